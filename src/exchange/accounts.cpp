@@ -3,8 +3,8 @@
 namespace furrow::exchange {
 namespace {
 
-constexpr Forest::TreeIndex kDeadlineQueue = 0;
-constexpr Forest::TreeIndex kUnfinishedQueue = 1;
+constexpr TreeIndex kDeadlineQueue = 0;
+constexpr TreeIndex kUnfinishedQueue = 1;
 constexpr std::uint32_t kQueueCount = 2;
 
 // Orders by deadline, then by account.
@@ -26,12 +26,8 @@ Accounts::Accounts(state::Store& store, const ExchangeLimits& limits, const Seed
 
 AccountId Accounts::add_account(const PublicKey& owner) {
   const Slot slot = owner_keys_.add_record(owner);
-  index_owner_key(slot);
-  return AccountId{slot - 1};
-}
-
-void Accounts::index_owner_key(Slot slot) {
   owner_index_.insert_slot(slot, [&](Slot other) { return hasher_.hash_key(owner_keys_.get(other)); });
+  return AccountId{slot - 1};
 }
 
 std::vector<PublicKey> Accounts::list_trade_keys(const state::View& view, AccountId id) const {
@@ -43,14 +39,10 @@ std::vector<PublicKey> Accounts::list_trade_keys(const state::View& view, Accoun
 }
 
 void Accounts::add_trade_key(AccountHandle account, const PublicKey& key) {
-  index_trade_key(trade_keys_.add_record({key, account.id, 1}));
-  ++account->trade_key_count;
-}
-
-void Accounts::index_trade_key(Slot slot) {
-  const TradeKey& record = trade_keys_.get(slot);
+  const Slot slot = trade_keys_.add_record({key, account.id, 1});
   trade_key_index_.insert_slot(slot, [&](Slot other) { return hasher_.hash_key(trade_keys_.get(other).key); });
-  trade_keys_by_account_.insert_entry(get_account_tree(record.account), {record.account.value, slot, slot});
+  trade_keys_by_account_.insert_entry(get_account_tree(account.id), {account.id.value, slot, slot});
+  ++account->trade_key_count;
 }
 
 void Accounts::remove_trade_key(AccountHandle account, const PublicKey& key) {
@@ -91,8 +83,11 @@ std::optional<AccountId> Accounts::find_due_cancel_all(UnixTimeMs time_ms) const
 }
 
 void Accounts::rebuild_indexes() {
-  for (AccountId id{0}; id.value < get_count(kNewestLayer); ++id.value) {
-    index_owner_key(id.value + 1);
+  const std::uint32_t account_count = get_count(kNewestLayer);
+  owner_index_.load_slots(account_count, [&](const auto& add) {
+    for (Slot slot = 1; slot <= account_count; ++slot) add(hasher_.hash_key(owner_keys_.get(slot)), slot);
+  });
+  for (AccountId id{0}; id.value < account_count; ++id.value) {
     const Account& account = accounts_.get(id.value);
     if (account.cancel_all_deadline_ms != 0) {
       cancel_all_queues_.insert_entry(kDeadlineQueue, make_queue_entry(account.cancel_all_deadline_ms, id));
@@ -101,9 +96,14 @@ void Accounts::rebuild_indexes() {
       cancel_all_queues_.insert_entry(kUnfinishedQueue, make_queue_entry(0, id));
     }
   }
-  for (Slot slot = 1; slot <= trade_keys_.get_last_slot(); ++slot) {
-    if (trade_keys_.get(slot).is_active != 0) index_trade_key(slot);
-  }
+  trade_key_index_.load_slots(trade_keys_.get_used_count(), [&](const auto& add) {
+    trade_keys_.visit_records([&](Slot slot, const TradeKey& record) { add(hasher_.hash_key(record.key), slot); });
+  });
+  trade_keys_by_account_.load_entries([&](const auto& add) {
+    trade_keys_.visit_records([&](Slot slot, const TradeKey& record) {
+      add(get_account_tree(record.account), TreeEntry{record.account.value, slot, slot});
+    });
+  });
 }
 
 PrefetchBatch<std::optional<AccountId>> Accounts::prefetch_lookups(const PrefetchBatch<const PublicKey*>& keys) const {

@@ -106,6 +106,8 @@ class Accounts {
     PublicKey key;
     AccountId account;
     std::uint32_t is_active;
+
+    [[nodiscard]] bool is_used() const { return is_active != 0; }
   };
 
   template <typename Source>
@@ -113,8 +115,6 @@ class Accounts {
     return trade_key_index_.find_slot(source, hasher_.hash_key(key),
                                       [&](Slot slot) { return source.get(trade_keys_, slot).key == key; });
   }
-  void index_owner_key(Slot slot);
-  void index_trade_key(Slot slot);
 
   SeededHasher hasher_;
   state::Table<Account> accounts_;

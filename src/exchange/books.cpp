@@ -9,7 +9,7 @@ Books::Books(state::Store& store, const ExchangeConfig& config, const state::Tab
       levels_by_price_{store, static_cast<std::uint32_t>(2 * config.markets.size()), config.limits.max_orders} {}
 
 void Books::append_order(Slot order, MarketId market, Side side, Price price, Quantity quantity) {
-  const Forest::TreeIndex side_index = get_side_index(market, side);
+  const TreeIndex side_index = get_side_index(market, side);
   Slot level_slot = levels_by_price_.find_slot(kNewestLayer, side_index, make_level_entry(side, price));
   if (level_slot == kNoSlot) {
     level_slot = levels_.add_record({.price = price, .first_order = order});
@@ -32,7 +32,7 @@ void Books::remove_order(Slot order, MarketId market, Side side, Quantity quanti
   const auto [previous_order, next_order, level_slot, next_in_bucket] = links_.get(order);
   Level& level = levels_.mutate(level_slot);
   if (--level.order_count == 0) {
-    const Forest::TreeIndex side_index = get_side_index(market, side);
+    const TreeIndex side_index = get_side_index(market, side);
     levels_by_price_.erase_entry(side_index, make_level_entry(side, level.price));
     levels_.release_slot(level_slot);
     if (best_levels_.get(side_index) == level_slot) update_best_level(side_index);
@@ -43,7 +43,7 @@ void Books::remove_order(Slot order, MarketId market, Side side, Quantity quanti
   (next_order == kNoSlot ? level.last_order : links_.mutate(next_order).previous_order) = previous_order;
 }
 
-void Books::update_best_level(Forest::TreeIndex side_index) {
+void Books::update_best_level(TreeIndex side_index) {
   const auto entry = levels_by_price_.find_first_entry(side_index);
   best_levels_.mutate(side_index) = entry ? entry->get_slot() : kNoSlot;
 }

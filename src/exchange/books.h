@@ -7,7 +7,7 @@
 namespace furrow::exchange {
 
 // Numbers the sides of all books.
-[[nodiscard]] constexpr Forest::TreeIndex get_side_index(MarketId market, Side side) {
+[[nodiscard]] constexpr TreeIndex get_side_index(MarketId market, Side side) {
   return (2U * market.value) + static_cast<std::uint32_t>(side);
 }
 
@@ -75,7 +75,7 @@ class Books {
   [[nodiscard]] static Forest::Search make_search(const LevelKey& key) {
     return {make_level_entry(key.side, key.price), get_side_index(key.market, key.side)};
   }
-  void update_best_level(Forest::TreeIndex side_index);
+  void update_best_level(TreeIndex side_index);
 
   Pool<Level> levels_;
   state::Table<OrderLinks> links_;  // By order slot.

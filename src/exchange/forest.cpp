@@ -13,6 +13,8 @@ constexpr std::size_t kMaxUnderfullSize = 6;
 constexpr std::size_t kMaxMergedSize = 13;
 // A full node gives entries to a left sibling that has at least this many unused ones, instead of splitting.
 constexpr std::size_t kMinShiftSize = 3;
+// A loaded node has room for some insertions before it splits.
+constexpr std::size_t kLoadedNodeSize = 13;
 // Sets the capacity of the node table. The sparsest trees have leaves that alternate between 1 and
 // kMaxUnderfullSize + 1 entries; the remainder covers the inner nodes.
 constexpr std::uint32_t kMinEntriesPerNode = 3;
@@ -80,6 +82,22 @@ Slot Forest::add_node(std::span<const TreeEntry> entries) {
   const Slot slot = nodes_.allocate_slot();
   nodes_.mutate(slot).assign_entries(entries);
   return slot;
+}
+
+// Builds the tree level by level, and overwrites the sorted `entries` with those of each next level.
+void Forest::load_tree(TreeIndex tree, std::span<TreeEntry> entries) {
+  std::uint32_t height = 0;
+  do {
+    const std::size_t node_count = divide_rounding_up(entries.size(), kLoadedNodeSize);
+    for (std::size_t index = 0; index < node_count; ++index) {
+      const std::size_t begin = index * entries.size() / node_count;
+      const std::size_t end = (index + 1) * entries.size() / node_count;
+      entries[index] = entries[begin].replace_slot(add_node(entries.subspan(begin, end - begin)));
+    }
+    entries = entries.first(node_count);
+    ++height;
+  } while (entries.size() > 1);
+  roots_.mutate(tree) = {entries.front().get_slot(), height};
 }
 
 void Forest::insert_entry(TreeIndex tree, TreeEntry entry) {

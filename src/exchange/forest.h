@@ -3,39 +3,21 @@
 #include <array>
 #include <optional>
 
-#include "exchange/arithmetic.h"
-#include "exchange/pool.h"
+#include "exchange/tree_entry.h"
 
 namespace furrow::exchange {
-
-// A 96-bit key and a slot, packed so that one integer comparison orders entries by group, then by rank.
-class TreeEntry {
- public:
-  TreeEntry() = default;
-  constexpr TreeEntry(std::uint32_t group, std::uint64_t rank, Slot slot = kNoSlot)
-      : bits_{(Uint128{group} << 96U) | (Uint128{rank} << 32U) | slot} {}
-
-  [[nodiscard]] constexpr std::uint32_t get_group() const { return static_cast<std::uint32_t>(bits_ >> 96U); }
-  [[nodiscard]] constexpr std::uint64_t get_rank() const { return static_cast<std::uint64_t>(bits_ >> 32U); }
-  [[nodiscard]] constexpr Slot get_slot() const { return static_cast<Slot>(bits_); }
-  [[nodiscard]] constexpr TreeEntry replace_slot(Slot slot) const { return {get_group(), get_rank(), slot}; }
-  [[nodiscard]] constexpr bool has_same_key(TreeEntry other) const { return (bits_ ^ other.bits_) >> 32U == 0; }
-
-  constexpr bool operator==(const TreeEntry&) const = default;
-  constexpr bool operator<(const TreeEntry& other) const { return bits_ < other.bits_; }
-
- private:
-  Uint128 bits_;
-};
 
 // Derived ordered maps from keys to slots: many B+ trees in one table. Splitting one index into many
 // trees by a prefix of the key removes the upper levels from each search. A key's group is below UINT32_MAX.
 class Forest {
  public:
-  using TreeIndex = std::uint32_t;
-
   Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_entry_count);
 
+  // Fills an empty forest. `enumerate` is that of visit_sorted_entries(), and the keys of each tree are distinct.
+  template <typename Enumerator>
+  void load_entries(const Enumerator& enumerate) {
+    visit_sorted_entries(enumerate, [this](TreeIndex tree, std::span<TreeEntry> entries) { load_tree(tree, entries); });
+  }
   // The entry's key is not in the tree.
   void insert_entry(TreeIndex tree, TreeEntry entry);
   // The key is in the tree.
@@ -138,6 +120,7 @@ class Forest {
     return true;
   }
 
+  void load_tree(TreeIndex tree, std::span<TreeEntry> entries);
   void find_path(Subtree root, TreeEntry key, Path& path) const;
   [[nodiscard]] Slot add_node(std::span<const TreeEntry> entries);
   [[nodiscard]] TreeEntry split_node(Node& node, std::size_t index, TreeEntry entry);
@@ -153,9 +136,7 @@ class Forest {
 
 // Consecutive accounts share a tree, so that an account with few entries does not need a node of its own.
 inline constexpr std::uint32_t kAccountsPerTree = 64;
-[[nodiscard]] constexpr Forest::TreeIndex get_account_tree(AccountId account) {
-  return account.value / kAccountsPerTree;
-}
+[[nodiscard]] constexpr TreeIndex get_account_tree(AccountId account) { return account.value / kAccountsPerTree; }
 [[nodiscard]] constexpr std::uint32_t count_account_trees(std::uint32_t max_accounts) {
   return get_account_tree(AccountId{max_accounts}) + 1;
 }

@@ -55,6 +55,24 @@ class HashIndex {
   // By slot.
   [[nodiscard]] const state::Table<Link>& get_links() const { return links_; }
 
+  // Fills an empty index. enumerate(add) calls add(hash, slot) for each of `slot_count` slots.
+  template <typename Enumerator>
+  void load_slots(std::uint32_t slot_count, const Enumerator& enumerate) {
+    if (slot_count == 0) return;
+    header_.mutate(0) = {slot_count, slot_count};
+    PrefetchBatch<std::pair<std::uint32_t, Slot>> batch;
+    const auto push_batch = [&] {
+      for (const auto& [hash, slot] : batch) push_slot(hash, slot);
+      batch.clear();
+    };
+    enumerate([&](std::uint32_t hash, Slot slot) {
+      buckets_.prefetch_page(get_bucket_index(kNewestLayer, hash));
+      batch.emplace_back(hash, slot);
+      if (batch.size() == kPrefetchActionCount) push_batch();
+    });
+    push_batch();
+  }
+
   // get_hash(slot) returns the hash of `slot` or of any slot in the index.
   template <typename HashFunction>
   void insert_slot(Slot slot, const HashFunction& get_hash) {

@@ -1,6 +1,17 @@
 #include "exchange/orders.h"
 
 namespace furrow::exchange {
+namespace {
+
+TreeEntry make_client_id_entry(const Order& order, Slot slot) {
+  return {order.account.value, order.client_order_id.value, slot};
+}
+
+TreeEntry make_good_till_entry(const Order& order, Slot slot) {
+  return make_expiry_entry(order.get_good_till_ms(), order.id.value, slot);
+}
+
+}  // namespace
 
 Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher)
     : hasher_{hasher},
@@ -11,20 +22,14 @@ Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHa
       expiry_queue_{store, 1, config.limits.max_orders} {}
 
 void Orders::add_order(AccountHandle account, const Order& order) {
-  index_order(orders_.add_record(order), order);
+  const Slot slot = orders_.add_record(order);
+  books_.append_order(slot, order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
+  id_index_.insert_slot(slot, [&](Slot other) { return hash_order(other); });
+  client_id_index_.insert_entry(get_account_tree(order.account), make_client_id_entry(order, slot));
+  if (order.get_good_till_ms() != 0) expiry_queue_.insert_entry(0, make_good_till_entry(order, slot));
   id_index_.get_links().prefetch_page(orders_.get_first_free_slot());
   ++account->order_count;
   account->order_margin += static_cast<Amount>(order.get_margin());
-}
-
-void Orders::index_order(Slot slot, const Order& order) {
-  books_.append_order(slot, order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
-  id_index_.insert_slot(slot, [&](Slot other) { return hash_order(other); });
-  client_id_index_.insert_entry(get_account_tree(order.account),
-                                {order.account.value, order.client_order_id.value, slot});
-  if (order.get_good_till_ms() != 0) {
-    expiry_queue_.insert_entry(0, make_expiry_entry(order.get_good_till_ms(), order.id.value, slot));
-  }
 }
 
 void Orders::reduce_order(AccountHandle account, Slot slot, Quantity reduction, bool is_fill) {
@@ -41,10 +46,8 @@ void Orders::remove_order(AccountHandle account, Slot slot) {
   account->order_margin -= static_cast<Amount>(order.get_margin());
   books_.remove_order(slot, order.get_market(), order.get_side(), order.get_resting_quantity());
   id_index_.erase_slot(hash_order(slot), slot);
-  client_id_index_.erase_entry(get_account_tree(order.account), {order.account.value, order.client_order_id.value});
-  if (order.get_good_till_ms() != 0) {
-    expiry_queue_.erase_entry(0, make_expiry_entry(order.get_good_till_ms(), order.id.value, slot));
-  }
+  client_id_index_.erase_entry(get_account_tree(order.account), make_client_id_entry(order, slot));
+  if (order.get_good_till_ms() != 0) expiry_queue_.erase_entry(0, make_good_till_entry(order, slot));
   orders_.release_slot(slot);
 }
 
@@ -54,33 +57,42 @@ Slot Orders::find_expired_order(UnixTimeMs time_ms) const {
 }
 
 void Orders::rebuild_indexes() {
-  std::vector<std::pair<OrderId, Slot>> slots;
-  slots.reserve(orders_.get_used_count());
-  for (Slot slot = 1; slot <= orders_.get_last_slot(); ++slot) {
-    if (const Order& order = orders_.get(slot); order.price.value != 0) slots.emplace_back(order.id, slot);
-  }
-  std::ranges::sort(slots);
-  for (std::size_t begin = 0; begin < slots.size(); begin += kPrefetchActionCount) {
-    PrefetchBatch<Slot> batch;
-    for (const auto& [id, slot] : std::span{slots}.subspan(begin, std::min(kPrefetchActionCount, slots.size() - begin)))
-      batch.push_back(slot);
-    prefetch_indexing(batch);
-    for (const Slot slot : batch) index_order(slot, orders_.get(slot));
-  }
+  id_index_.load_slots(orders_.get_used_count(), [&](const auto& add) {
+    orders_.visit_records([&](Slot slot, const Order& /*order*/) { add(hash_order(slot), slot); });
+  });
+  client_id_index_.load_entries([&](const auto& add) {
+    orders_.visit_records([&](Slot slot, const Order& order) {
+      add(get_account_tree(order.account), make_client_id_entry(order, slot));
+    });
+  });
+  expiry_queue_.load_entries([&](const auto& add) {
+    orders_.visit_records([&](Slot slot, const Order& order) {
+      if (order.get_good_till_ms() != 0) add(0, make_good_till_entry(order, slot));
+    });
+  });
+  rebuild_books();
 }
 
-void Orders::prefetch_indexing(const PrefetchBatch<Slot>& slots) const {
-  prefetch_records(orders_, slots);
-  prefetch_pages(id_index_.get_links(), slots);
-  PrefetchBatch<LevelKey> levels;
-  PrefetchBatch<ClientOrderKey> keys;
-  for (const Slot slot : slots) {
-    const Order& order = orders_.get(slot);
-    levels.push_back({order.get_market(), order.get_side(), order.price});
-    keys.push_back({order.account, order.client_order_id});
-  }
-  books_.prefetch_appends(levels);
-  prefetch_lookups(keys);
+// Appends the orders by side, price and id, so that only their own records miss the cache.
+void Orders::rebuild_books() {
+  const auto enumerate = [&](const auto& add) {
+    orders_.visit_records([&](Slot slot, const Order& order) {
+      add(get_side_index(order.get_market(), order.get_side()), TreeEntry{order.price.value, order.id.value, slot});
+    });
+  };
+  visit_sorted_entries(enumerate, [&](TreeIndex /*side_index*/, std::span<const TreeEntry> entries) {
+    while (!entries.empty()) {
+      const auto batch = entries.first(std::min(kPrefetchActionCount, entries.size()));
+      prefetch_records(orders_, batch, &TreeEntry::get_slot);
+      prefetch_pages(id_index_.get_links(), batch, &TreeEntry::get_slot);
+      for (const TreeEntry entry : batch) {
+        const Order& order = orders_.get(entry.get_slot());
+        books_.append_order(entry.get_slot(), order.get_market(), order.get_side(), order.price,
+                            order.get_resting_quantity());
+      }
+      entries = entries.subspan(batch.size());
+    }
+  });
 }
 
 PrefetchBatch<Slot> Orders::prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const {
@@ -103,8 +115,7 @@ void Orders::prefetch_removals(const PrefetchBatch<Slot>& slots) const {
     const Order& order = orders_.get(slot);
     levels.push_back({order.get_market(), order.get_side(), order.price});
     hashes.push_back(hash_order(slot));
-    if (order.get_good_till_ms() != 0)
-      expiry_searches.push_back({make_expiry_entry(order.get_good_till_ms(), order.id.value, slot)});
+    if (order.get_good_till_ms() != 0) expiry_searches.push_back({make_good_till_entry(order, slot)});
   }
   books_.prefetch_removals(slots, levels);
   id_index_.prefetch_lookups(

@@ -22,6 +22,7 @@ struct Order {
   AccountId account;
   std::uint32_t margin_per_lot;
 
+  [[nodiscard]] bool is_used() const { return price.value != 0; }
   [[nodiscard]] MarketId get_market() const { return MarketId{static_cast<std::uint16_t>(market_index)}; }
   [[nodiscard]] Side get_side() const { return is_sell != 0 ? Side::sell : Side::buy; }
   [[nodiscard]] Quantity get_resting_quantity() const { return Quantity{resting_lots}; }
@@ -92,8 +93,7 @@ class Orders {
   [[nodiscard]] std::uint32_t hash_order(Slot slot) const {
     return hasher_.hash_sequence_number(orders_.get(slot).id.value);
   }
-  void prefetch_indexing(const PrefetchBatch<Slot>& slots) const;
-  void index_order(Slot slot, const Order& order);
+  void rebuild_books();
 
   SeededHasher hasher_;
   Pool<Order> orders_;

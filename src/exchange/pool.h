@@ -58,13 +58,18 @@ class Pool : public state::Table<T> {
   [[nodiscard]] std::uint32_t get_used_count(const Source& source = {}) const {
     return source.get(header_, 0).used_count;
   }
+  // Calls visit(slot, record) for each record for which is_used() is true.
+  template <typename Visitor>
+  void visit_records(const Visitor& visit) const {
+    for (Slot slot = 1, last_slot = header_.get(0).last_slot; slot <= last_slot; ++slot) {
+      if (const T& record = this->get(slot); record.is_used()) visit(slot, record);
+    }
+  }
   [[nodiscard]] Slot get_first_free_slot() const { return header_.get(0).first_free_slot; }
-  // The highest slot that was ever allocated.
-  [[nodiscard]] Slot get_last_slot() const { return header_.get(0).last_slot; }
 
  private:
   struct Header {
-    Slot last_slot;
+    Slot last_slot;  // The highest slot that was ever allocated.
     Slot first_free_slot;
     std::uint32_t used_count;
   };

@@ -10,7 +10,7 @@ TreeEntry make_account_entry(const Position& position, Slot slot) {
   return {position.account.value, position.market_index, slot};
 }
 
-Forest::TreeIndex get_ranking_tree(const Position& position) {
+TreeIndex get_ranking_tree(const Position& position) {
   return get_side_index(position.get_market(), position.get_side());
 }
 
@@ -87,12 +87,16 @@ void Positions::store_position(Slot slot, const PositionChange& change) {
 }
 
 void Positions::rebuild_indexes() {
-  for (Slot slot = 1; slot <= positions_.get_last_slot(); ++slot) {
-    const Position& position = positions_.get(slot);
-    if (position.size == 0) continue;
-    account_index_.insert_entry(get_account_tree(position.account), make_account_entry(position, slot));
-    ranking_.insert_entry(get_ranking_tree(position), make_ranking_entry(position, slot));
-  }
+  account_index_.load_entries([&](const auto& add) {
+    positions_.visit_records([&](Slot slot, const Position& position) {
+      add(get_account_tree(position.account), make_account_entry(position, slot));
+    });
+  });
+  ranking_.load_entries([&](const auto& add) {
+    positions_.visit_records([&](Slot slot, const Position& position) {
+      add(get_ranking_tree(position), make_ranking_entry(position, slot));
+    });
+  });
 }
 
 void Positions::prefetch_trades(const PrefetchBatch<Trade>& trades) const {

@@ -13,6 +13,7 @@ struct Position {
   std::uint32_t market_index;
   std::uint64_t entry_price;  // cost / |size|, rounded down.
 
+  [[nodiscard]] bool is_used() const { return size != 0; }
   [[nodiscard]] MarketId get_market() const { return MarketId{static_cast<std::uint16_t>(market_index)}; }
   // The side of the trades that increase the position.
   [[nodiscard]] Side get_side() const { return size > 0 ? Side::buy : Side::sell; }

@@ -15,21 +15,17 @@ UnixTimeMs RecordedCancels::add_record(AccountHandle account, ClientOrderId id, 
     expiry_ms = std::max(expiry_ms, records_.get(old_slot).expiry_ms);
     remove_record(account, old_slot);
   }
-  index_record(records_.add_record({id, expiry_ms, number, account.id, 1}));
+  const Record record{id, expiry_ms, number, account.id, 1};
+  const Slot slot = records_.add_record(record);
+  client_id_index_.insert_entry(get_account_tree(account.id), record.make_client_id_entry(slot));
+  expiry_queue_.insert_entry(0, make_expiry_entry(expiry_ms, number, slot));
   ++account->recorded_cancel_count;
   return expiry_ms;
 }
 
-void RecordedCancels::index_record(Slot slot) {
-  const Record& record = records_.get(slot);
-  client_id_index_.insert_entry(get_account_tree(record.account),
-                                {record.account.value, record.client_order_id.value, slot});
-  expiry_queue_.insert_entry(0, make_expiry_entry(record.expiry_ms, record.number, slot));
-}
-
 void RecordedCancels::remove_record(AccountHandle account, Slot slot) {
   const Record& record = records_.get(slot);
-  client_id_index_.erase_entry(get_account_tree(account.id), {account.id.value, record.client_order_id.value});
+  client_id_index_.erase_entry(get_account_tree(account.id), record.make_client_id_entry(slot));
   expiry_queue_.erase_entry(0, make_expiry_entry(record.expiry_ms, record.number, slot));
   records_.release_slot(slot);
   --account->recorded_cancel_count;
@@ -46,9 +42,15 @@ void RecordedCancels::remove_expired_records(Accounts& accounts, UnixTimeMs time
 }
 
 void RecordedCancels::rebuild_indexes() {
-  for (Slot slot = 1; slot <= records_.get_last_slot(); ++slot) {
-    if (records_.get(slot).is_active != 0) index_record(slot);
-  }
+  client_id_index_.load_entries([&](const auto& add) {
+    records_.visit_records([&](Slot slot, const Record& record) {
+      add(get_account_tree(record.account), record.make_client_id_entry(slot));
+    });
+  });
+  expiry_queue_.load_entries([&](const auto& add) {
+    records_.visit_records(
+        [&](Slot slot, const Record& record) { add(0, make_expiry_entry(record.expiry_ms, record.number, slot)); });
+  });
 }
 
 void RecordedCancels::prefetch_lookups(const Accounts& accounts, const PrefetchBatch<ClientOrderKey>& keys) const {

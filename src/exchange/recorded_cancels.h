@@ -30,12 +30,16 @@ class RecordedCancels {
     std::uint64_t number;
     AccountId account;
     std::uint32_t is_active;
+
+    [[nodiscard]] bool is_used() const { return is_active != 0; }
+    [[nodiscard]] TreeEntry make_client_id_entry(Slot slot) const {
+      return {account.value, client_order_id.value, slot};
+    }
   };
 
   [[nodiscard]] Slot find_slot(AccountId account, ClientOrderId id) const {
     return client_id_index_.find_slot(kNewestLayer, get_account_tree(account), {account.value, id.value});
   }
-  void index_record(Slot slot);
   void remove_record(AccountHandle account, Slot slot);
 
   Pool<Record> records_;

@@ -107,9 +107,19 @@ bool ReplayFilter::admit_request(const RequestId& request_id) {
 }
 
 void ReplayFilter::rebuild_indexes() {
-  finder_.log_.for_each_entry([&](auto bucket, const RequestLog::Entry& entry, std::uint32_t position) {
-    get_or_add_index(bucket).insert_element({finder_.compute_fingerprint(entry.digest_prefix), position});
-  });
+  constexpr std::size_t kPrefetchDistance = 32;
+  std::vector<PositionIndex::Element> elements;
+  for (const RequestLog::BucketNumber bucket : finder_.log_.list_buckets()) {
+    elements.clear();
+    finder_.log_.for_each_entry(bucket, [&](const RequestLog::Entry& entry, std::uint32_t position) {
+      elements.push_back({finder_.compute_fingerprint(entry.digest_prefix), position});
+    });
+    PositionIndex& index = finder_.indexes_.try_emplace(bucket, elements.size()).first->second;
+    for (std::size_t offset = 0; offset < elements.size(); ++offset) {
+      index.prefetch_slot(elements[std::min(offset + kPrefetchDistance, elements.size() - 1)].fingerprint);
+      index.insert_element(elements[offset]);
+    }
+  }
 }
 
 }  // namespace furrow::execution

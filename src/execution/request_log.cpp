@@ -46,16 +46,23 @@ std::uint32_t RequestLog::append_entry(BucketNumber bucket_number, const Entry& 
   return (bucket.newest_page * kEntriesPerPage) + static_cast<std::uint32_t>(page.entry_count++);
 }
 
-void RequestLog::for_each_entry(const std::function<void(BucketNumber, const Entry&, std::uint32_t)>& visit) const {
+std::vector<RequestLog::BucketNumber> RequestLog::list_buckets() const {
+  std::vector<BucketNumber> numbers;
   for (std::uint32_t index = 0; index < kBucketCount; ++index) {
-    const Bucket& bucket = buckets_.get(index);
-    for (std::uint64_t page_index = bucket.newest_page; page_index != 0;
-         page_index = pages_.get(page_index).next_page) {
-      const Page& page = pages_.get(page_index);
-      for (std::uint64_t offset = 0; offset < page.entry_count; ++offset) {
-        visit(bucket.number, page.entries[offset], static_cast<std::uint32_t>((page_index * kEntriesPerPage) + offset));
-      }
+    if (const Bucket& bucket = buckets_.get(index); bucket.newest_page != 0) numbers.push_back(bucket.number);
+  }
+  return numbers;
+}
+
+void RequestLog::for_each_entry(BucketNumber bucket,
+                                const std::function<void(const Entry&, std::uint32_t)>& visit) const {
+  for (std::uint64_t page_index = buckets_.get(bucket % kBucketCount).newest_page; page_index != 0;) {
+    const Page& page = pages_.get(page_index);
+    pages_.prefetch(page.next_page);
+    for (std::uint64_t offset = 0; offset < page.entry_count; ++offset) {
+      visit(page.entries[offset], static_cast<std::uint32_t>((page_index * kEntriesPerPage) + offset));
     }
+    page_index = page.next_page;
   }
 }
 

@@ -33,7 +33,10 @@ class RequestLog {
   // Returns the entry's position, or 0 if the log is full. `bucket` must be within one lifetime of the time that was
   // last passed to drop_expired_buckets().
   [[nodiscard]] std::uint32_t append_entry(BucketNumber bucket, const Entry& entry);
-  void for_each_entry(const std::function<void(BucketNumber, const Entry&, std::uint32_t position)>& visit) const;
+  // The buckets that have entries.
+  [[nodiscard]] std::vector<BucketNumber> list_buckets() const;
+  void for_each_entry(BucketNumber bucket,
+                      const std::function<void(const Entry&, std::uint32_t position)>& visit) const;
 
   [[nodiscard]] const Entry& get_entry(std::uint32_t position) const {
     return pages_.get(position / kEntriesPerPage).entries[position % kEntriesPerPage];

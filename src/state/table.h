@@ -78,7 +78,11 @@ class Table {
   }
   // For a record that will be read.
   void prefetch(std::uint64_t index) const {
-    if (index < capacity_) prefetch_bytes<sizeof(T)>(&get(index));
+    if (index >= capacity_) return;
+    const auto* const record = reinterpret_cast<const std::byte*>(&get(index));
+    prefetch_bytes<sizeof(T)>(record);
+    // Such a record can start in the middle of a cache line, and then spans one more.
+    if constexpr (kCacheLineSize % sizeof(T) != 0 && kRecordsPerPage > 1) prefetch_bytes<1>(record + sizeof(T) - 1);
   }
   // For a record that will be mutated.
   void prefetch_page(std::uint64_t index) const {

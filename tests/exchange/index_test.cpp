@@ -17,15 +17,19 @@ class ForestTest : public testing::TestWithParam<KeyOrder> {
  protected:
   using Key = std::pair<std::uint32_t, std::uint64_t>;
 
-  void insert_next_key() {
+  void add_expected_key() {
     ++last_slot_;
     const std::uint64_t rank = GetParam() == KeyOrder::random      ? random_()
                                : GetParam() == KeyOrder::ascending ? last_slot_
                                                                    : UINT64_MAX - last_slot_;
     const Key key{random_() % 3, rank};
-    forest_.insert_entry(0, {key.first, key.second, last_slot_});
     expected_[key] = last_slot_;
     keys_.push_back(key);
+  }
+
+  void insert_next_key() {
+    add_expected_key();
+    forest_.insert_entry(0, {keys_.back().first, keys_.back().second, last_slot_});
   }
 
   void erase_random_key() {
@@ -67,6 +71,21 @@ TEST_P(ForestTest, MatchesStdMapWhileGrowingAndShrinking) {
       if (step % 2'000 == 0) expect_equal_entries();
     }
     expect_equal_entries();
+  }
+}
+
+TEST_P(ForestTest, MatchesStdMapAfterLoadingAndEmptying) {
+  store_.open_layer();
+  for (const std::size_t size : {0U, 1U, 13U, 14U, 169U, 170U, kMaxEntryCount - 100}) {
+    forest_.load_entries([&](const auto& add) {
+      while (keys_.size() < size) add_expected_key();
+      for (const Key& key : keys_) add(0, TreeEntry{key.first, key.second, expected_.at(key)});
+    });
+    expect_equal_entries();
+    for (int count = 0; count < 100; ++count) insert_next_key();
+    expect_equal_entries();
+    while (!keys_.empty() && !HasFailure()) erase_random_key();
+    ASSERT_EQ(forest_.find_first_entry(0), std::nullopt);
   }
 }
 
