@@ -82,6 +82,7 @@ class Authenticator final : public Component<AuthenticatorInput> {
 
   Result<void> verify_content(const PeerInput& input) const {
     return std::visit(Overloaded{[&](const Proposal& proposal) { return verify_proposal(input.peer, proposal); },
+                                 [&](const Vote& vote) { return verify_vote(vote); },
                                  [&](const Timeout& timeout) { return verify_timeout(timeout); },
                                  [&](const Certificates& certificates) {
                                    return verify_certificates(chain_, verifier_, certificates);
@@ -108,6 +109,13 @@ class Authenticator final : public Component<AuthenticatorInput> {
       return make_error("the block has {} batches of {} bytes", block.batches.size(), block.get_payload_bytes());
     }
     return verify_certificates(chain_, verifier_, proposal.certificates);
+  }
+
+  // The leader keeps each vote in memory, and a conflicting pair in every log segment, so its size must be bounded.
+  Result<void> verify_vote(const Vote& vote) const {
+    if (vote.data.demotions.size() <= chain_.get_max_faulty_count()) return {};
+    return make_error("the vote has {} demotions; expected at most {}", vote.data.demotions.size(),
+                      chain_.get_max_faulty_count());
   }
 
   Result<void> verify_timeout(const Timeout& timeout) const {

@@ -1,6 +1,7 @@
 #include "consensus/consensus.h"
 
 #include "common/log.h"
+#include "consensus/answer_limiter.h"
 #include "consensus/proposer.h"
 #include "consensus/startup_query.h"
 #include "consensus/view_changer.h"
@@ -102,7 +103,7 @@ class Consensus final : public Component<ConsensusInput> {
   void handle_peer_message(PeerIndex peer, CertificateQuery query, Instant now) {
     if (!is_loaded_) {
       deferred_queries_[peer] = query;
-    } else if (replica_.may_answer(peer, now.monotonic)) {
+    } else if (query_limiter_.admit_request(peer, now.monotonic)) {
       replica_.context.outbox.send_to_peer(peer, CertificateAnswer{query.nonce, replica_.safety.get_certificates()});
     }
   }
@@ -113,7 +114,7 @@ class Consensus final : public Component<ConsensusInput> {
   }
 
   void handle_peer_message(PeerIndex peer, const BlockRequest& request, Instant now) {
-    if (replica_.may_answer(peer, now.monotonic)) replica_.pipeline.handle_request(peer, request);
+    if (block_request_limiter_.admit_request(peer, now.monotonic)) replica_.pipeline.handle_request(peer, request);
   }
 
   void handle_peer_message(PeerIndex /*peer*/, const BlockResponse& response, Instant /*now*/) {
@@ -172,6 +173,8 @@ class Consensus final : public Component<ConsensusInput> {
   Proposer proposer_{replica_};
   Voter voter_{replica_, std::bind_front(&Consensus::send_vote, this)};
   ViewChanger view_changer_{replica_};
+  AnswerLimiter query_limiter_{replica_.chain};
+  AnswerLimiter block_request_limiter_{replica_.chain};
   Metric& current_height_gauge_;
   Metric& certified_height_gauge_;
   bool is_loaded_ = false;

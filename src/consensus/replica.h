@@ -1,6 +1,5 @@
 #pragma once
 
-#include "common/token_bucket.h"
 #include "consensus/block_pacer.h"
 #include "consensus/block_pipeline.h"
 #include "consensus/equivocation_detector.h"
@@ -24,8 +23,6 @@ struct Replica {
   // The payload bytes of the blocks of `branch` whose commit is not certified.
   [[nodiscard]] std::size_t count_uncommitted_bytes(const BlockTree::Branch& branch) const;
   void broadcast_message(ConsensusPeerMessage message) const;
-  // Answers are much larger than questions, so each peer gets a limited number. Honest peers ask again.
-  [[nodiscard]] bool may_answer(PeerIndex peer, MonotonicTime now) { return answer_limits[peer].take_tokens(1, now); }
 
   const ComponentContext context;
   const Chain& chain = context.chain;
@@ -37,9 +34,6 @@ struct Replica {
   ViewTimer timer{chain, links};
   BlockPacer pacer{chain.get_block_interval()};
   EquivocationDetector equivocations{context};
-  static constexpr double kAnswersPerPeerPerSecond = 10;
-  std::vector<TokenBucket> answer_limits{chain.get_validator_count(),
-                                         TokenBucket{kAnswersPerPeerPerSecond, kAnswersPerPeerPerSecond}};
   MonotonicTime height_start_time;
   MonotonicTime term_start_time;
   Metric& view_change_count;

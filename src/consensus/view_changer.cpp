@@ -18,7 +18,7 @@ void ViewChanger::handle_timeout(PeerIndex signer, const Timeout& timeout, Monot
   if (timeout.term < replica_.safety.get_current_term()) {
     if (replica_.links.is_up(signer) &&
         now > replica_.term_start_time + kInFlightPeriod + replica_.links.get_quorum_round_trip() &&
-        replica_.may_answer(signer, now)) {
+        stale_timeout_limiter_.admit_request(signer, now)) {
       replica_.context.outbox.send_to_peer(signer, replica_.safety.get_certificates());
     }
     return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "consensus/answer_limiter.h"
 #include "consensus/replica.h"
 #include "consensus/signature_collectors.h"
 
@@ -25,6 +26,7 @@ class ViewChanger {
 
   Replica& replica_;
   TimeoutCollector timeouts_;
+  AnswerLimiter stale_timeout_limiter_{replica_.chain};
   std::optional<Term> signed_term_;
   std::optional<Timeout> sent_timeout_;
   MonotonicTime next_repeat_time_;

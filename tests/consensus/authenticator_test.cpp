@@ -66,6 +66,13 @@ TEST_F(AuthenticatorTest, VoteCountsOnlyFromItsSigner) {
   EXPECT_FALSE(is_forwarded(4, vote));
 }
 
+TEST_F(AuthenticatorTest, DropsVoteWithMoreThanFDemotions) {
+  for (const std::size_t demotion_count : {1U, 2U}) {
+    const VoteData data{.height = {6}, .demotions = std::vector<Demotion>(demotion_count)};
+    EXPECT_EQ(is_forwarded(2, Vote{data, network.sign_digest(2, hash_vote(network.chain, data))}), demotion_count == 1);
+  }
+}
+
 TEST_F(AuthenticatorTest, TimeoutNeedsCertificatesThatOpenItsTerm) {
   for (const Term term : {Term{0}, Term{1}, Term{2}}) {
     const Timeout timeout{term, certificates, network.sign_digest(2, hash_timeout(network.chain, term, {5}))};

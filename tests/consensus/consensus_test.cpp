@@ -226,6 +226,12 @@ TEST_F(ConsensusTest, LimitsTheAnswersToAFloodingPeerOnly) {
   EXPECT_EQ(take_sent<CertificateAnswer>().size(), 1U);
 }
 
+TEST_F(ConsensusTest, AnswersTheQueryOfAPeerThatExceedsItsBlockRequestLimit) {
+  for (int count = 0; count < 20; ++count) receive_message(leader, BlockRequest{});
+  receive_message(leader, CertificateQuery{});
+  EXPECT_EQ(take_sent<CertificateAnswer>().size(), 1U);
+}
+
 TEST(BlockTreeTest, KeepsALongCertifiedBranchUntilItsCommitIsCertified) {
   BlockTree tree;
   BlockTree::BlockKey tip;
