@@ -38,6 +38,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   BoundStep bind_step(Step step) { return beast::bind_front_handler(step, shared_from_this()); }
 
   void handle_header(beast::error_code error, std::size_t /*byte_count*/) {
+    is_head_request_ = parser_->get().method() == http::verb::head;
     if (error || parser_->is_done()) return handle_request(error, 0);
     input_bytes_.set(parser_->content_length().value_or(kMaxHttpBodyBytes));
     if (server_->exceeds_input_share(input_bytes_.get())) {
@@ -70,6 +71,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       self->write_response(std::move(response), keep_alive);
     };
     if (request.method() == http::verb::options) return respond({.content_type = "text/plain"});  // A CORS preflight.
+    if (is_head_request_) request.method(http::verb::get);
     server_->handlers.handle_request(
         {std::string{request.method_string()}, std::string{request.target()}, std::move(request.body())}, respond);
   }
@@ -102,6 +104,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     }
     response_.keep_alive(keep_alive);
     response_.prepare_payload();
+    if (is_head_request_) response_.body().clear();  // Content-Length stays that of the GET response.
     stream_.expires_after(kTransferTimeout);
     http::async_write(stream_, response_, bind_step(&HttpConnection::handle_written));
   }
@@ -131,6 +134,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   beast::flat_buffer buffer_{kReadBufferBytes};
   std::optional<http::request_parser<http::string_body>> parser_;
   unsigned version_ = 11;
+  bool is_head_request_ = false;
   http::response<http::string_body> response_;
 };
 

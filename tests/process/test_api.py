@@ -9,6 +9,7 @@ import urllib.error
 import urllib.request
 from collections import Counter
 from pathlib import Path
+from socket import create_connection
 from typing import Any
 
 import aiohttp
@@ -191,3 +192,14 @@ def test_book_from_a_stream_equals_the_validators_across_a_leader_kill(localnet)
                 assert +book == index_book(expected)
 
     asyncio.run(follow_book())
+
+
+@pytest.mark.parametrize(("path", "expected_status"), [("/readyz", 200), ("/v1/genesis", 200), ("/v1/nothing", 404)])
+def test_head_has_the_headers_of_get_and_no_body(shared_localnet: Localnet, path: str, expected_status: int) -> None:
+    host, port = shared_localnet.validators[0].api_url.removeprefix("http://").split(":")
+    with create_connection((host, int(port)), TIMEOUT_S) as connection:
+        connection.sendall(f"HEAD {path} HTTP/1.1\r\n\r\nGET {path} HTTP/1.0\r\n\r\n".encode())
+        head_header, get_header, body = connection.makefile("rb").read().decode().split("\r\n\r\n")
+    assert head_header.startswith(f"HTTP/1.1 {expected_status} ")
+    assert get_header.startswith(f"HTTP/1.0 {expected_status} ")
+    assert f"Content-Length: {len(body)}" in head_header.splitlines()
