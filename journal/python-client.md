@@ -40,3 +40,18 @@ uses about twice the CPU of asyncio. The likely cause, not confirmed, is that li
 For large requests the time per order was 3.0 µs to convert decimals, 4.0 µs to encode and 7.4 µs to decode the event; a
 signature is 26 µs. An inline path for one-byte integers took decoding to 6.0 to 6.2 µs, and is kept. The same path for
 encoding measured 4.0 µs against 3.9 to 4.2 µs, and was removed. Generating source code per record was not tried.
+
+## Queries on 100 validators
+
+Query time is linear in the answer's size: 1.4 ms for one order, 0.55 s for 50,000 open orders, 1.1 s for 20,000 proven
+fills and 2.2 s for 70,000 stream events. The worst gap was in the number of validators instead. An absent order or an
+account id needs `f + 1` answers, and they were fetched one after another, as were the timeouts of stalled endpoints.
+`poll.py` now asks concurrently as many endpoints as the missing answers plus the failures so far. Asking all endpoints at
+once would be faster after failures, but would make every query cost 100 requests.
+
+The figures are from 100 mock endpoints on loopback that answer after 50 ms, with old and new run side by side three times.
+
+| Query | Before | After |
+|---|---|---|
+| An absent order | 5.32 to 5.33 s | 0.36 to 0.38 s |
+| The status, with the first 33 endpoints stalled | 99.1 s, beyond `query_timeout_s` | 15.1 s |

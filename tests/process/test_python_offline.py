@@ -1,5 +1,6 @@
 """The parts of the Python client that need no validator: formats, proofs, decimals, files and packaging."""
 
+import asyncio
 import copy
 import dataclasses
 import decimal
@@ -17,6 +18,7 @@ import pytest
 import furrow
 from furrow import actions, codec, digests, events, frames, genesis, proofs, requests, streams
 from furrow.codec import Codec
+from furrow.poll import Poll
 from furrow.transport import Transport
 from localnet import REPOSITORY_DIRECTORY, run_command, run_furrow
 from python_client_support import PACKAGE_DIRECTORY, run_async
@@ -185,6 +187,61 @@ def test_pending_stream_blocks_are_retracted_and_limited() -> None:
     run_async(add_pending_blocks(range(1)))
     with pytest.raises(furrow.ProtocolError, match="more than 1024 blocks"):
         run_async(add_pending_blocks(range(5000, 5001)))
+
+
+def make_poll(fetch_answer: Callable[[str], typing.Awaitable[int | None]], agreement_count: int) -> Poll[int]:
+    endpoints = [str(index) for index in range(100)]  # Never connects.
+    return Poll(Transport(endpoints, furrow.Settings(), max_faulty_count=33), fetch_answer, agreement_count)
+
+
+@pytest.mark.parametrize(("answer", "agreement_count", "expected_count"), [(7, 1, 1), (7, 34, 34), (None, 1, 34)])
+def test_poll_asks_the_missing_endpoints_concurrently(answer: int, agreement_count: int, expected_count: int) -> None:
+    asked_endpoints, barrier = [], asyncio.Barrier(33)
+
+    async def fetch_answer(endpoint: str) -> int | None:
+        asked_endpoints.append(endpoint)
+        if endpoint != "90":
+            await barrier.wait()
+        return answer
+
+    assert run_async(make_poll(fetch_answer, agreement_count).find_agreement("90")) == ("90", answer)
+    assert len(set(asked_endpoints)) == len(asked_endpoints) == expected_count
+
+
+@pytest.mark.parametrize("false_answer", [None, 6, ConnectionError()])
+def test_poll_outvotes_33_faulty_endpoints(false_answer: object) -> None:
+    async def fetch_answer(endpoint: str) -> int | None:
+        answer = false_answer if int(endpoint) < 33 else 7
+        if isinstance(answer, Exception):
+            raise answer
+        return answer
+
+    assert run_async(make_poll(fetch_answer, 34).find_agreement("0")) == ("33", 7)
+
+
+def test_endless_pages_of_open_orders_are_an_error(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def fetch_json(*_arguments: object) -> object:
+        return {"height": 1, "orders": [], "next_cursor": 1}
+
+    monkeypatch.setattr(Transport, "fetch_json", fetch_json)
+    with pytest.raises(furrow.UnavailableError, match="pages"):
+        run_async(furrow.Client("http://127.0.0.1", GENESIS).fetch_open_orders(bytes(32)))
+
+
+@pytest.mark.parametrize(
+    ("call", "message"),
+    [
+        (lambda client: client.submit_request(furrow.CancelAll()), "request must be a Request from sign_actions"),
+        (lambda client: client.execute_actions(furrow.CancelAll(), key="trader.key"), "key must be a Key"),
+        (lambda client: next(client.stream_trades(cursor=400)), "cursor must be a Cursor"),
+    ],
+)
+def test_argument_of_wrong_type_is_named(call: Callable[[furrow.BlockingClient], object], message: str) -> None:
+    with (
+        furrow.BlockingClient("http://127.0.0.1", GENESIS) as client,  # Never connects.
+        pytest.raises(furrow.InvalidInputError, match=message),
+    ):
+        call(client)
 
 
 def test_decimals_convert_exactly_in_any_context() -> None:

@@ -9,7 +9,7 @@ from typing import Any, ParamSpec, Self, TypeVar
 
 from furrow.actions import Action
 from furrow.client import Client
-from furrow.errors import ClientClosedError
+from furrow.errors import ClientClosedError, check_type
 from furrow.genesis import Genesis
 from furrow.keys import Key
 from furrow.requests import Request, Result
@@ -74,6 +74,7 @@ class BlockingClient:
 
     def submit_request(self, request: Request, on_update: UpdateCallback | None = None) -> Future[Result]:
         """See `Client.submit_request`. The future cannot be cancelled."""
+        check_type("request", request, Request, "sign_actions")
         future: Future[Result] = Future()
         future.set_running_or_notify_cancel()
         self._capacity.acquire()

@@ -10,7 +10,7 @@ from typing import Self
 from furrow import queries
 from furrow.actions import Action
 from furrow.book import Book, BookSubscription
-from furrow.errors import ClientClosedError, InvalidInputError
+from furrow.errors import ClientClosedError, InvalidInputError, check_type
 from furrow.genesis import Genesis, get_max_faulty_count, load_genesis
 from furrow.keys import KEY_BYTES, Key
 from furrow.proofs import ProofVerifier
@@ -38,8 +38,8 @@ class Client:
         key: Key | None = None,
         settings: Settings | None = None,
     ) -> None:
-        if key is not None and not isinstance(key, Key):
-            raise InvalidInputError(f"key must be a Key, such as the result of load_key, got a {type(key).__name__}")
+        if key is not None:
+            check_type("key", key, Key, "load_key")
         self.genesis = genesis if isinstance(genesis, Genesis) else load_genesis(genesis)
         self.key = key
         self.settings = settings or Settings()
@@ -91,6 +91,7 @@ class Client:
         The future ends with a verified Result, RequestExpiredError or OutcomeUnknownError. Cancelling it does not stop
         the request. `on_update` receives the unverified progress, including pending events and their retractions.
         """
+        check_type("request", request, Request, "sign_actions")
         await self._capacity.acquire()
         if self._transport.is_closed:
             self._capacity.release()
@@ -124,7 +125,8 @@ class Client:
 
     async def fetch_open_orders(self, account_key: bytes | None = None) -> list[Order]:
         """Reads all pages. Pages of 1,000 orders can come from different heights."""
-        return await self._queries.list_open_orders(self._resolve_account_key(account_key))
+        max_order_count = self.genesis.exchange.limits.max_orders_per_account
+        return await self._queries.list_open_orders(self._resolve_account_key(account_key), max_order_count)
 
     async def fetch_order(self, client_order_id: int, account_key: bytes | None = None) -> Order | None:
         """Returns None unless the order is open."""

@@ -47,3 +47,11 @@ class UnavailableError(FurrowError):
 
 class StreamError(FurrowError):
     """No reachable validator can continue a stream from its cursor."""
+
+
+def check_type(name: str, value: object, expected_type: type, source: str) -> None:
+    """`source` tells the caller where to get a valid value."""
+    if not isinstance(value, expected_type):
+        raise InvalidInputError(
+            f"{name} must be a {expected_type.__name__} from {source}, got a {type(value).__name__}"
+        )

@@ -11,8 +11,9 @@ from furrow.codec import I32, I64, U16, U32, U64, Bytes32, Codec
 from furrow.errors import ProofError, ProtocolError, UnavailableError
 from furrow.events import Fill, get_sequence
 from furrow.frames import BookLevel, ErrorCode
+from furrow.poll import Poll
 from furrow.proofs import EventProof, ProofVerifier
-from furrow.transport import ENDPOINT_ERRORS, RETRY_DELAY_S, Transport
+from furrow.transport import Transport
 
 T = TypeVar("T")
 PAGE_LIMIT = 1000
@@ -139,25 +140,20 @@ class QueryRunner:
 
     async def find_value(self, path: str, parse: Callable[[Any], T], agreement_count: int = 1) -> T | None:
         """Returns the first value that `agreement_count` endpoints give, or None if enough report `not_found`."""
-        transport, loop = self._transport, asyncio.get_running_loop()
-        deadline = loop.time() + transport.settings.query_timeout_s
-        min_height, endpoint = self._verifier.highest_height, self._endpoint
-        answers: dict[str, T | None] = {}
-        errors: dict[str, Exception] = {}
-        while loop.time() < deadline:
-            for _ in transport.endpoints:
-                try:
-                    body = await self._fetch_current_json(endpoint, path, min_height)
-                    answer = answers[endpoint] = None if body is None else parse(body)
-                    required_count = transport.confirmation_count if answer is None else agreement_count
-                    if list(answers.values()).count(answer) >= min(required_count, len(transport.endpoints)):
-                        self._endpoint = endpoint
-                        return answer
-                except ENDPOINT_ERRORS as error:
-                    errors[endpoint] = error
-                endpoint = transport.get_next_endpoint(endpoint)
-            await asyncio.sleep(RETRY_DELAY_S)
-        raise UnavailableError(f"no answer to {path} within query_timeout_s; the last errors were {errors}")
+        min_height = self._verifier.highest_height
+
+        async def fetch_answer(endpoint: str) -> T | None:
+            body = await self._fetch_current_json(endpoint, path, min_height)
+            return None if body is None else parse(body)
+
+        poll = Poll(self._transport, fetch_answer, agreement_count)
+        try:
+            async with asyncio.timeout(self._transport.settings.query_timeout_s):
+                self._endpoint, answer = await poll.find_agreement(self._endpoint)
+        except TimeoutError:
+            message = f"no answer to {path} within query_timeout_s; the last errors were {poll.errors}"
+            raise UnavailableError(message) from None
+        return answer
 
     async def fetch_value(self, path: str, parse: Callable[[Any], T]) -> T:
         value = await self.find_value(path, parse)
@@ -172,15 +168,19 @@ class QueryRunner:
             path, lambda body: ACCOUNT_CODEC.parse_json(body).id, self._transport.confirmation_count
         )
 
-    async def list_open_orders(self, key: bytes) -> list[Order]:
+    async def list_open_orders(self, key: bytes, max_order_count: int) -> list[Order]:
         orders: list[Order] = []
-        cursor: int | None = 0
-        while cursor is not None:
+        cursor = 0
+        # Orders that are placed meanwhile can add pages, but a faulty validator must not add them without a limit.
+        max_page_count = 2 * (max_order_count // PAGE_LIMIT + 1)
+        for _ in range(max_page_count):
             path = f"/v1/accounts/{key.hex()}/orders?limit={PAGE_LIMIT}&cursor={cursor}"
             page = await self.find_value(path, ORDER_PAGE_CODEC.parse_json) or OrderPage([], None)
             orders += page.orders
+            if page.next_cursor is None:
+                return orders
             cursor = page.next_cursor
-        return orders
+        raise UnavailableError(f"the open orders from {self._endpoint} exceed {max_page_count} pages")
 
     async def iterate_fills(self, key: bytes) -> AsyncGenerator[BlockFills, None]:
         account_id = await self.find_account_id(key)

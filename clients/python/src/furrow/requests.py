@@ -6,7 +6,7 @@ from functools import cached_property
 from furrow.actions import Action
 from furrow.codec import U64, Bytes32, Codec
 from furrow.digests import REQUEST_DOMAIN, compute_digest
-from furrow.errors import ActionRejectedError, InvalidInputError
+from furrow.errors import ActionRejectedError, InvalidInputError, check_type
 from furrow.events import EVENT_CODEC, ActionRejected, Event
 from furrow.frames import ErrorCode
 from furrow.keys import Key
@@ -43,6 +43,7 @@ class Request:
 
 def sign_request(key: Key, chain_id: bytes, actions: list[Action], expiry_ms: int, nonce: int) -> Request:
     """Signs without a connection."""
+    check_type("key", key, Key, "load_key")
     if not 1 <= len(actions) <= MAX_ACTIONS:
         raise InvalidInputError(f"a request has 1 to {MAX_ACTIONS} actions, got {len(actions)}")
     body = REQUEST_BODY_CODEC.encode_value(RequestBody(key.public_key, key.owner, nonce, expiry_ms, actions))

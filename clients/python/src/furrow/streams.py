@@ -8,7 +8,7 @@ from contextlib import aclosing, suppress
 from dataclasses import dataclass, replace
 
 from furrow import frames
-from furrow.errors import FurrowError, ProofError, ProtocolError, UnavailableError
+from furrow.errors import FurrowError, ProofError, ProtocolError, UnavailableError, check_type
 from furrow.events import Event, Fill, get_sequence
 from furrow.proofs import ProofVerifier
 from furrow.queries import ACCOUNT_CODEC, Account, QueryRunner
@@ -60,6 +60,8 @@ class _EventSubscription(Subscription[StreamUpdate]):
         cursor: Cursor | None,
         include_pending: bool,
     ) -> None:
+        if cursor is not None:
+            check_type("cursor", cursor, Cursor, "an earlier update")
         super().__init__(transport)
         self._verifier = verifier
         self._stream = stream
