@@ -13,6 +13,7 @@ constexpr std::uint32_t kMinDefaultAccountCount = 1'000;
 // Short enough that every run pays for funding several times.
 constexpr std::uint32_t kFundingIntervalMs = 10'000;
 constexpr double kMaxDurationS = 7 * 24 * 3'600;
+constexpr const char* kNewLocalnetGroup = "A new localnet, if no running cluster is given";
 
 struct BenchArguments {
   load::ClusterOptions cluster;
@@ -27,7 +28,7 @@ void add_target_options(CLI::App& command, BenchArguments& arguments) {
   add_cluster_options(command, arguments.cluster);
   command.add_option("--oracle-keys", arguments.cluster.oracle_key_files, "The key files that sign oracle prices")
       ->delimiter(',');
-  command.option_defaults()->group("A new localnet, if no running cluster is given");
+  command.option_defaults()->group(kNewLocalnetGroup);
   localnet::TestNetworkOptions& network = arguments.localnet.network;
   network.genesis.exchange.funding_interval_ms = kFundingIntervalMs;
   command.add_option("--validators", network.validator_count, "The number of validator processes");
@@ -113,16 +114,25 @@ void print_summary(json::Object summary) {
   fmt::print("{}", json::format_indented(summary));
 }
 
-void run_bench(BenchArguments& arguments) {
+// An option for a new localnet overrides $FURROW_LOCALNET, but not a cluster on the command line.
+bool needs_new_localnet(const CLI::App& command, const load::ClusterOptions& cluster) {
+  const auto localnet_options = command.get_options(
+      [](const CLI::Option* option) { return option->get_group() == kNewLocalnetGroup && option->count() > 0; });
+  if (cluster.localnet_path.empty() && cluster.endpoints.empty()) {
+    return !localnet_options.empty() || get_default_localnet_path().empty();
+  }
+  for (const CLI::Option* option : localnet_options) {
+    log_message(LogLevel::warning, "{} has no effect on a running cluster", option->get_name());
+  }
+  return false;
+}
+
+void run_bench(const CLI::App& command, BenchArguments& arguments) {
   complete_arguments(arguments);
   const std::atomic<bool>& is_cancelled = catch_stop_signals();
   std::optional<ScopedLocalnet> localnet;
-  if (arguments.cluster.localnet_path.empty() && arguments.cluster.endpoints.empty()) {
-    localnet.emplace(arguments.localnet, is_cancelled);
-  }
-  load::Cluster cluster = localnet
-                              ? localnet->read_cluster()
-                              : unwrap_or_fail(load::read_cluster(arguments.cluster), ExitCode::configuration_error);
+  if (needs_new_localnet(command, arguments.cluster)) localnet.emplace(arguments.localnet, is_cancelled);
+  load::Cluster cluster = localnet ? localnet->read_cluster() : read_running_cluster(arguments.cluster);
   const auto outcome = load::run_benchmark(cluster, arguments.benchmark, is_cancelled);
   for (const Error& error : localnet ? localnet->reap_exited_validators() : std::vector<Error>{}) {
     log_message(LogLevel::warning, "{}", error.message);
@@ -148,7 +158,7 @@ void add_bench_command(CLI::App& app) {
   add_workload_options(*command, *arguments);
   add_load_options(*command, arguments->benchmark.load);
   add_output_options(*command, *arguments);
-  command->callback([arguments] { run_bench(*arguments); });
+  command->callback([command, arguments] { run_bench(*command, *arguments); });
 }
 
 }  // namespace furrow::cli

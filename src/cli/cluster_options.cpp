@@ -18,10 +18,9 @@ std::filesystem::path create_temporary_directory() {
 }  // namespace
 
 void add_endpoint_options(CLI::App& command, load::ClusterOptions& options) {
-  command
-      .add_option("--localnet", options.localnet_path,
-                  "A running localnet's directory, which supplies the endpoints, the genesis and the keys")
-      ->envname("FURROW_LOCALNET");
+  command.add_option("--localnet", options.localnet_path,
+                     "A running localnet's directory, which supplies the endpoints, the genesis and the keys; "
+                     "$FURROW_LOCALNET by default");
   command.add_option("--endpoints", options.endpoints, "API URLs separated by commas, or a file that lists them")
       ->delimiter(',')
       ->allow_extra_args(false);
@@ -31,6 +30,23 @@ void add_cluster_options(CLI::App& command, load::ClusterOptions& options) {
   add_endpoint_options(command, options);
   command.add_option("--genesis", options.genesis_file, "The genesis file that results are verified against");
   command.add_option("--bridge-key", options.bridge_key_file, "The key file that signs deposits");
+}
+
+std::string get_default_localnet_path() {
+  const char* path = std::getenv("FURROW_LOCALNET");
+  return path == nullptr ? "" : path;
+}
+
+std::vector<client::Endpoint> read_running_endpoints(load::ClusterOptions options) {
+  if (options.localnet_path.empty() && options.endpoints.empty()) options.localnet_path = get_default_localnet_path();
+  return unwrap_or_fail(load::read_endpoints(options), ExitCode::configuration_error);
+}
+
+load::Cluster read_running_cluster(load::ClusterOptions options) {
+  if (options.localnet_path.empty() && (options.endpoints.empty() || options.genesis_file.empty())) {
+    options.localnet_path = get_default_localnet_path();
+  }
+  return unwrap_or_fail(load::read_cluster(options), ExitCode::configuration_error);
 }
 
 const std::atomic<bool>& catch_stop_signals() {

@@ -13,6 +13,12 @@ void add_endpoint_options(CLI::App& command, load::ClusterOptions& options);
 // Adds the endpoint options, --genesis and --bridge-key.
 void add_cluster_options(CLI::App& command, load::ClusterOptions& options);
 
+// Returns $FURROW_LOCALNET, or an empty string.
+[[nodiscard]] std::string get_default_localnet_path();
+// Both use the default localnet only if `options` does not identify a cluster, and end the command on failure.
+[[nodiscard]] std::vector<client::Endpoint> read_running_endpoints(load::ClusterOptions options);
+[[nodiscard]] load::Cluster read_running_cluster(load::ClusterOptions options);
+
 // Returns a flag that the first SIGINT or SIGTERM sets. A second one ends the process.
 [[nodiscard]] const std::atomic<bool>& catch_stop_signals();
 

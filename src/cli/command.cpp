@@ -1,9 +1,9 @@
 #include "cli/command.h"
 
-#include <cmath>
-
 #include <sys/resource.h>
 
+#include <charconv>
+#include <cmath>
 #include <csignal>
 
 namespace furrow::cli {
@@ -17,17 +17,51 @@ void raise_open_file_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Returns an error message, or rewrites `text` without leading zeros. CLI11 alone reads 010 as octal, wraps -1 and
+// saturates on overflow.
+std::string normalize_integer(std::string& text) {
+  std::uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc{} || end != text.data() + text.size()) {
+    return fmt::format("\"{}\" is not a decimal integer from 0 to 2^64 - 1", text);
+  }
+  text = std::to_string(value);
+  return {};
+}
+
+// CLI11 treats an empty value, such as an unset shell variable, as an absent option.
+std::string reject_empty_value(const std::string& text) { return text.empty() ? "the value is empty" : ""; }
+
+void add_value_checks(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_expected_max() == 0) continue;  // A flag.
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("INT") || type_name.starts_with("UINT")) {
+      option->transform(CLI::Validator{normalize_integer, ""});
+    }
+    option->transform(CLI::Validator{reject_empty_value, ""});
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) add_value_checks(*subcommand);
+}
+
 }  // namespace
 
 int run_command(CLI::App& app, int argc, char** argv) {
   raise_open_file_limit();
   std::signal(SIGPIPE, SIG_IGN);
+  add_value_checks(app);
   try {
     app.parse(argc, argv);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+      fail_command(ExitCode::failure, make_error("standard output is closed or full"));
+    }
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
     return static_cast<int>(app.exit(error) == 0 ? ExitCode::success : ExitCode::usage_error);
+  } catch (const std::system_error& error) {  // From fmt::print or std::filesystem.
+    std::cerr << "furrow: " << error.what() << '\n';
+    return static_cast<int>(ExitCode::failure);
   }
   return static_cast<int>(ExitCode::success);
 }
@@ -35,6 +69,14 @@ int run_command(CLI::App& app, int argc, char** argv) {
 void fail_command(ExitCode exit_code, const Error& error) {
   fmt::print(stderr, "furrow: {}\n", error.message);
   throw CLI::RuntimeError{static_cast<int>(exit_code)};
+}
+
+PublicKey parse_public_key(std::string_view option_name, const std::string& text) {
+  const auto public_key = PublicKey::parse_hex(text);
+  if (!public_key) {
+    fail_command(ExitCode::usage_error, make_error("{} is {}; expected 64 hexadecimal digits", option_name, text));
+  }
+  return *public_key;
 }
 
 CLI::Validator make_real_range(double minimum, double maximum) {

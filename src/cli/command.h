@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "common/bytes.h"
 #include "common/result.h"
 
 namespace furrow::cli {
@@ -22,7 +23,7 @@ enum class ExitCode : std::uint8_t {
 // Prepares the process, parses the arguments, runs the chosen subcommand and returns the exit code.
 [[nodiscard]] int run_command(CLI::App& app, int argc, char** argv);
 
-// Prints the error and ends the command with `exit_code`, by throwing an exception that main() catches.
+// Prints the error and ends the command with `exit_code`, by throwing an exception that run_command catches.
 [[noreturn]] void fail_command(ExitCode exit_code, const Error& error);
 
 template <typename T>
@@ -30,6 +31,9 @@ T unwrap_or_fail(Result<T> result, ExitCode exit_code) {
   if (!result) fail_command(exit_code, result.error());
   if constexpr (!std::is_void_v<T>) return *std::move(result);
 }
+
+// Ends the command unless `text` is a public key.
+[[nodiscard]] PublicKey parse_public_key(std::string_view option_name, const std::string& text);
 
 // Like CLI::Range, but also rejects NaN.
 [[nodiscard]] CLI::Validator make_real_range(double minimum, double maximum);

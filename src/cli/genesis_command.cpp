@@ -17,12 +17,6 @@ struct GenesisArguments {
   std::uint16_t base_port = 7400;
 };
 
-PublicKey parse_public_key(std::string_view option, const std::string& text) {
-  const auto public_key = PublicKey::parse_hex(text);
-  if (!public_key) fail_command(ExitCode::usage_error, make_error("{} is not 64 hexadecimal digits", option));
-  return *public_key;
-}
-
 void assemble_descriptors(const GenesisArguments& arguments) {
   config::PeersFile peers;
   for (const std::string& path : arguments.descriptor_files) {

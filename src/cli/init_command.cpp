@@ -18,7 +18,6 @@ struct InitArguments {
 network::Address choose_listen_address(const InitArguments& arguments) {
   const network::Address address = unwrap_or_fail(network::parse_address(arguments.address), ExitCode::usage_error);
   if (address.port == 0) fail_command(ExitCode::usage_error, make_error("--address needs a port from 1 to 65535"));
-  if (arguments.name.empty()) fail_command(ExitCode::usage_error, make_error("--name is empty"));
   return {address.host.find(':') == std::string::npos ? "0.0.0.0" : "::", address.port};
 }
 
@@ -27,11 +26,7 @@ void initialize_node(const InitArguments& arguments) {
   node::NodeConfig config;
   if (!is_follower) config.network.listen_address = choose_listen_address(arguments);
   for (const std::string& text : arguments.upstream_keys) {
-    const auto public_key = PublicKey::parse_hex(text);
-    if (!public_key) {
-      fail_command(ExitCode::usage_error, make_error("--upstream-key is {}; expected 64 hexadecimal digits", text));
-    }
-    config.follower.upstream_keys.push_back(*public_key);
+    config.follower.upstream_keys.push_back(parse_public_key("--upstream-key", text));
   }
   for (const std::string& assignment : arguments.settings) {
     unwrap_or_fail(node::apply_setting(config, assignment), ExitCode::configuration_error);

@@ -34,12 +34,7 @@ struct Inspection {
   }
 };
 
-void print_line(const json::Value& value) {
-  const std::string line = json::format_compact(value) + '\n';
-  if (std::fwrite(line.data(), 1, line.size(), stdout) != line.size()) {
-    fail_command(ExitCode::failure, make_error("standard output is closed or full"));
-  }
-}
+void print_line(const json::Value& value) { fmt::print("{}\n", json::format_compact(value)); }
 
 void run_verify(const Inspection& inspection) {
   const auto& [arguments, chain, directory] = inspection;

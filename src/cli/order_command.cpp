@@ -34,17 +34,13 @@ T parse_option(std::string_view name, const std::string& text) {
   return unwrap_option(name, json::from_json<T>(json::Value(text)));
 }
 
-load::Cluster read_cluster(const OrderArguments& arguments) {
-  return unwrap_or_fail(load::read_cluster(arguments.cluster), ExitCode::configuration_error);
-}
-
 crypto::Ed25519Signer read_signer(const OrderArguments& arguments) {
   return crypto::Ed25519Signer{
       unwrap_or_fail(config::read_key_file(arguments.key_file), ExitCode::configuration_error)};
 }
 
 void place_order(const OrderArguments& arguments) {
-  load::Cluster cluster = read_cluster(arguments);
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
   const exchange::ExchangeConfig& config = cluster.get_chain().get_genesis().exchange;
   exchange::PlaceOrder order{unwrap_option("--market", client::find_market(config, arguments.market))};
   const exchange::MarketConfig& market = config.markets[order.market.value];
@@ -60,19 +56,19 @@ void place_order(const OrderArguments& arguments) {
 }
 
 void cancel_order(const OrderArguments& arguments) {
-  load::Cluster cluster = read_cluster(arguments);
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
   exchange::Action action = exchange::CancelAll{};
   if (arguments.client_order_id) action = exchange::CancelOrder{{*arguments.client_order_id}};
   submit_and_display(cluster, read_signer(arguments), {action}, arguments.print_json);
 }
 
 void deposit_collateral(const OrderArguments& arguments) {
-  load::Cluster cluster = read_cluster(arguments);
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
   if (!cluster.bridge_signer)
     fail_command(ExitCode::usage_error, make_error("a deposit requires --bridge-key or --localnet"));
   const std::uint8_t decimals = cluster.get_chain().get_genesis().exchange.collateral_decimals;
   const exchange::Deposit deposit{
-      arguments.key_file.empty() ? parse_option<PublicKey>("--recipient", arguments.recipient)
+      arguments.key_file.empty() ? parse_public_key("--recipient", arguments.recipient)
                                  : read_signer(arguments).get_public_key(),
       static_cast<exchange::Amount>(
           unwrap_option("--amount", client::parse_decimal(arguments.amount, decimals, exchange::kMaxNetDeposits)))};

@@ -26,10 +26,10 @@ std::vector<replay::ActionRow> read_actions_file(const std::string& path) {
 void run_replay(const ReplayArguments& arguments) {
   const std::vector<replay::ActionRow> rows = read_actions_file(arguments.actions_file);
   if (arguments.is_dry_run) {
-    for (const auto& row : rows) fmt::print("{} {}\n", row.account, json::format_compact(json::to_json(row.action)));
+    for (const auto& row : rows) fmt::print("{} {}\n", row.account, json::format_record(row.action));
     return;
   }
-  load::Cluster cluster = unwrap_or_fail(load::read_cluster(arguments.cluster), ExitCode::configuration_error);
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
   std::ofstream fills_file;
   if (!arguments.fills_file.empty()) fills_file.open(arguments.fills_file);
   if (!fills_file) {
@@ -39,7 +39,7 @@ void run_replay(const ReplayArguments& arguments) {
   const auto result =
       unwrap_or_fail(replay::replay_actions(cluster, rows, arguments.replay, output), ExitCode::failure);
   fmt::print(stderr, "replayed {} actions: {} fills, rejects {}\n", rows.size(), result.fill_count,
-             json::format_compact(json::to_json(result.reject_counts)));
+             json::format_record(result.reject_counts));
 }
 
 }  // namespace

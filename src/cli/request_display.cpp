@@ -99,7 +99,7 @@ class RequestDisplay {
 
   template <typename Event>
   [[nodiscard]] static std::string describe_event(const Event& event) {
-    return fmt::format("{} {}", Event::kName, json::format_compact(json::to_json(event)));
+    return fmt::format("{} {}", Event::kName, json::format_record(event));
   }
 
   const Chain& chain_;

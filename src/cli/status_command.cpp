@@ -23,7 +23,7 @@ std::string describe_status(const Result<json::Value>& status) {
 }
 
 void run_status(const StatusArguments& arguments) {
-  const auto endpoints = unwrap_or_fail(load::read_endpoints(arguments.cluster), ExitCode::configuration_error);
+  const auto endpoints = read_running_endpoints(arguments.cluster);
   std::vector<std::future<Result<json::Value>>> responses;
   responses.reserve(endpoints.size());
   for (const client::Endpoint& endpoint : endpoints) {

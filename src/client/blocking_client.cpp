@@ -13,7 +13,9 @@ Error describe_failure(const RequestId& id, const Outcome& outcome) {
   if (outcome.status == FinalStatus::refused) {
     return make_error("request {} was refused: {}", id, enum_to_string(outcome.refusal_code, ""));
   }
-  if (outcome.status == FinalStatus::expired) return make_error("request {} expired without executing", id);
+  if (outcome.status == FinalStatus::expired) {
+    return make_error("request {} expired without executing, according to one validator", id);
+  }
   return make_error("request {} has the status {}: it may have executed", id, enum_to_string(outcome.status, ""));
 }
 

@@ -16,6 +16,9 @@ Result<localnet::LocalnetDescription> read_localnet(const ClusterOptions& option
   if (options.localnet_path.empty()) return localnet::LocalnetDescription{};
   std::filesystem::path path = options.localnet_path;
   if (std::error_code error; std::filesystem::is_directory(path, error)) path /= "localnet.json";
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
+    return make_error("{} does not exist: the localnet is not running, or is still starting", path.string());
+  }
   return config::read_json_file<localnet::LocalnetDescription>(path);
 }
 

@@ -120,8 +120,7 @@ Result<void> write_report(const std::filesystem::path& path, const json::Object&
   std::string text = json::format_indented(summary);
   text.erase(text.rfind("\n}"));
   text += fmt::format(",\n  \"time_series\": {},\n  \"measurement\": {}\n}}\n",
-                      json::format_compact(make_time_series(measurement)),
-                      json::format_compact(json::to_json(measurement)));
+                      json::format_compact(make_time_series(measurement)), json::format_record(measurement));
   return config::write_text_file(path, text, config::WriteMode::replace);
 }
 

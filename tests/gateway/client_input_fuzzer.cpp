@@ -24,7 +24,7 @@ void check_frame(std::string_view message, bool is_binary) {
   const RefusalOr<ClientFrame> frame = parse_client_frame(message, is_binary);
   if (!frame) return check_refusal(frame.error());
   FURROW_ASSERT(!is_binary || std::ranges::equal(encode(*frame), as_byte_view(message)), "the frame has two encodings");
-  const auto reparsed = parse_client_frame(json::format_compact(json::to_json(*frame)), false);
+  const auto reparsed = parse_client_frame(json::format_record(*frame), false);
   FURROW_ASSERT(reparsed && *reparsed == *frame, "the frame's JSON form parses to another value");
   if (const auto* submit = std::get_if<SubmitFrame>(&*frame)) {
     for (const Bytes& request : submit->requests) {

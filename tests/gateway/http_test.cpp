@@ -8,7 +8,7 @@ namespace {
 class HttpTest : public GatewayTest {
  protected:
   static std::string format_request(const EncodedRequest& request) {
-    return json::format_compact(json::to_json(*decode<SignedRequest>(request.bytes)));
+    return json::format_record(*decode<SignedRequest>(request.bytes));
   }
 
   std::string account_path = fmt::format("/v1/accounts/{}", trader_key);

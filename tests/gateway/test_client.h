@@ -38,8 +38,7 @@ class TestWebSocket {
   [[nodiscard]] Frame receive_frame() {
     ServerFrame frame = receive_any_frame();
     if (auto* expected = std::get_if<Frame>(&frame)) return std::move(*expected);
-    throw std::runtime_error{
-        fmt::format("expected {}; received {}", Frame::kName, json::format_compact(json::to_json(frame)))};
+    throw std::runtime_error{fmt::format("expected {}; received {}", Frame::kName, json::format_record(frame))};
   }
 
   // Throws if a frame has been sent and not yet received. The gateway has handled all earlier input when it returns.

@@ -46,6 +46,8 @@ def test_orders_cross_and_remainder_is_cancelled(shared_localnet: Localnet, trad
         ("--price", "1.001", ExitCode.USAGE_ERROR, "--price: 1.001 is not a multiple of 0.01"),
         ("--side", "long", ExitCode.USAGE_ERROR, "--side: expected one of buy, sell"),
         ("--market", "8", ExitCode.USAGE_ERROR, 'unknown market "8"'),
+        ("--id", "-1", ExitCode.USAGE_ERROR, '--id: "-1" is not a decimal integer'),
+        ("--id", str(2**64), ExitCode.USAGE_ERROR, "is not a decimal integer"),
         ("--key", "missing.key", ExitCode.CONFIGURATION_ERROR, "missing.key"),
         ("--quantity", "1000000", ExitCode.REQUEST_REJECTED, "insufficient_margin"),
     ],
@@ -57,6 +59,40 @@ def test_bad_order_names_cause(
     arguments = [argument for pair in options.items() for argument in pair]
     result = shared_localnet.run_client("order", "place", *arguments, expected_exit_code=expected_exit_code)
     assert expected_message in result.stderr
+
+
+def test_order_id_is_decimal_and_empty_id_cancels_nothing(shared_localnet: Localnet, trader_key: Path) -> None:
+    order = ("place", "--key", trader_key, "--side", "buy", "--price", "1", "--quantity", "1", "--id", "010")
+    assert run_order(shared_localnet, *order)[-1]["events"][0]["client_order_id"] == 10
+    cancel = ("cancel", "--key", trader_key, "--id")
+    result = shared_localnet.run_client("order", *cancel, "", expected_exit_code=ExitCode.USAGE_ERROR)
+    assert "--id: the value is empty" in result.stderr
+    assert run_order(shared_localnet, *cancel, 10)[-1]["events"][0]["type"] == "order_cancelled"
+
+
+def test_options_override_the_localnet_variable(
+    shared_localnet: Localnet, trader_key: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("FURROW_LOCALNET", str(tmp_path))
+    assert "is not running" in run_furrow("status", expected_exit_code=ExitCode.CONFIGURATION_ERROR).stderr
+    endpoints = ("--endpoints", shared_localnet.validators[0].api_url)
+    run_furrow("status", *endpoints)
+    run_furrow("order", "cancel", "--all", "--key", trader_key, *endpoints, "--genesis", shared_localnet.genesis_file)
+
+    monkeypatch.setenv("FURROW_LOCALNET", str(Path(shared_localnet.genesis_file).parent))
+    assert len(run_furrow("status").stdout.splitlines()) == 4
+    report_file = tmp_path / "report.json"
+    run_furrow("bench", "--validators", 5, "--resting-orders", 0, "--duration-s", 0.1, "--report", report_file)
+    assert json.loads(report_file.read_text())["settings"]["validators"] == 5
+
+
+@pytest.mark.parametrize("row_count", [1, 10_000])
+def test_unwritable_standard_output_fails_the_command(tmp_path: Path, row_count: int) -> None:
+    (tmp_path / "actions.csv").write_text("account,action\n" + "a,cancel_all\n" * row_count)
+    with open("/dev/full", "w") as full_device:
+        command = make_command("replay", tmp_path / "actions.csv", "--dry-run")
+        result = subprocess.run(command, stdout=full_device, stderr=subprocess.PIPE, text=True, check=False)
+    assert (result.returncode, result.stderr[:8]) == (ExitCode.FAILURE, "furrow: ")
 
 
 def test_order_of_unfunded_key_is_refused(shared_localnet: Localnet, tmp_path: Path) -> None:
