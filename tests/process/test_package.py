@@ -28,6 +28,8 @@ def test_package_has_the_configuration_rules_and_guide(root_directory: Path) -> 
     documentation_directory = root_directory / "usr/share/doc/furrow"
     assert 'data_directory = "/var/lib/furrow"' in (documentation_directory / "node.toml.example").read_text()
     assert (documentation_directory / "operations.md").is_file()
+    assert "third-party" in (documentation_directory / "copyright").read_text()
+    assert "ISC" in (documentation_directory / "third-party/libsodium").read_text()
     assert (root_directory / "usr/share/furrow/alerts.yml").is_file()
     assert list(root_directory.rglob("*.key")) == []
 
