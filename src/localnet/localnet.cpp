@@ -19,12 +19,18 @@ using boost::asio::ip::tcp;
 constexpr const char* kHost = "127.0.0.1";
 constexpr std::chrono::milliseconds kPollInterval{20};
 
-// The validators share this machine's cores, so each gets its share of signature checkers.
+// The validators share this machine's cores, so each gets its share of signature checkers. The caller's settings come
+// last and override these.
 TestNetworkOptions share_cores(TestNetworkOptions options) {
   constexpr std::size_t kMaxCheckerCount = 8;
-  const std::size_t count =
-      std::clamp<std::size_t>(std::thread::hardware_concurrency() / options.validator_count / 2, 1, kMaxCheckerCount);
-  options.node_settings.insert(options.node_settings.begin(), fmt::format("execution.checker_thread_count={}", count));
+  constexpr std::size_t kMaxValidatorCountAtNormalPriority = 16;
+  const std::size_t core_count = std::thread::hardware_concurrency();
+  const std::size_t checker_count =
+      std::clamp<std::size_t>(core_count / options.validator_count / 2, 1, kMaxCheckerCount);
+  const bool is_oversubscribed = options.validator_count > std::max(core_count, kMaxValidatorCountAtNormalPriority);
+  options.node_settings.insert(options.node_settings.begin(),
+                               {fmt::format("execution.checker_thread_count={}", checker_count),
+                                fmt::format("execution.use_idle_checker_priority={}", is_oversubscribed)});
   return options;
 }
 

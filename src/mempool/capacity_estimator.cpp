@@ -9,7 +9,10 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMinSampleBytes = 64 * kKibibyte;
 constexpr Duration kMinServiceTime = 100us;
 constexpr double kDecayPerBlock = 0.85;
-constexpr Duration kReportPeriod = 1s;
+// A report is a message to every peer, so a rate that has changed by less than this share is repeated less often.
+constexpr double kMinReportedChange = 0.15;
+constexpr Duration kMinReportPeriod = 1s;
+constexpr Duration kMaxReportPeriod = 3s;
 constexpr Duration kReportLifetime = 4s;
 // A validator that is busy for less than this share of the time has capacity to spare, and sends no reports.
 constexpr double kMinReportedUtilization = 0.4;
@@ -27,13 +30,18 @@ void CapacityEstimator::observe_block(const BlockProcessed& processed, Duration 
   if (const std::size_t block_bytes = processed.block->get_payload_bytes(); block_bytes >= kMinSampleBytes) {
     bytes_ = bytes_ * kDecayPerBlock + static_cast<double>(block_bytes);
     seconds_ = seconds_ * kDecayPerBlock + std::chrono::duration<double>{service_time}.count();
-    if (service_time > kMinReportedUtilization * context_.chain.get_block_interval() && now >= next_report_time_) {
-      next_report_time_ = now + kReportPeriod;
-      context_.outbox.send_to_peers(links_.get_connected_peers(),
-                                    CapacityReport{static_cast<std::uint64_t>(bytes_ / seconds_)});
-    }
+    if (service_time > kMinReportedUtilization * context_.chain.get_block_interval()) send_report(now);
   }
   update_quorum_rate(now);
+}
+
+void CapacityEstimator::send_report(MonotonicTime now) {
+  const double bytes_per_s = bytes_ / seconds_;
+  const bool has_changed = std::abs(bytes_per_s - sent_bytes_per_s_) > kMinReportedChange * sent_bytes_per_s_;
+  if (now < send_time_ + (has_changed ? kMinReportPeriod : kMaxReportPeriod)) return;
+  send_time_ = now;
+  sent_bytes_per_s_ = bytes_per_s;
+  context_.outbox.send_to_peers(links_.get_connected_peers(), CapacityReport{static_cast<std::uint64_t>(bytes_per_s)});
 }
 
 void CapacityEstimator::record_report(PeerIndex peer, CapacityReport report, MonotonicTime now) {

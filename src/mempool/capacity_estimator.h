@@ -25,6 +25,7 @@ class CapacityEstimator {
     MonotonicTime expiry_time = MonotonicTime::min();
   };
 
+  void send_report(MonotonicTime now);
   void update_quorum_rate(MonotonicTime now);
 
   const ComponentContext& context_;
@@ -33,7 +34,8 @@ class CapacityEstimator {
   double bytes_ = 1.0 * kMebibyte;
   double seconds_ = 1.0 / 16;
   MonotonicTime previous_finish_time_;
-  MonotonicTime next_report_time_;
+  MonotonicTime send_time_ = MonotonicTime::min();
+  double sent_bytes_per_s_ = 0;
   std::vector<Report> reports_;
   double quorum_bytes_per_s_ = bytes_ / seconds_;
 };

@@ -7,7 +7,8 @@ using namespace std::chrono_literals;
 
 // A claim of its own is a message to every peer, so digests wait this long for a batch to travel with.
 constexpr Duration kClaimPeriod = 100ms;
-constexpr Duration kClaimTimeout = 250ms;
+constexpr Duration kMinClaimTimeout = 250ms;
+constexpr Duration kMaxClaimTimeoutExtension = 750ms;
 constexpr Duration kCleanupPeriod = 1s;
 // Beyond f + 1, this share of the validators checks each batch too, so that a few slow ones do not matter.
 constexpr std::size_t kSpareCheckerPercent = 8;
@@ -38,6 +39,12 @@ Duration CheckSharer::get_expected_wait(MonotonicTime now) const {
   return is_rate_above(1, now) ? kClaimPeriod : Duration{};
 }
 
+// Peers' checks queue about as long as this validator's. With a fixed timeout, a long queue would make every validator
+// check every batch, which lengthens the queue.
+Duration CheckSharer::get_claim_timeout() const {
+  return kMinClaimTimeout + links_.get_quorum_round_trip() + std::min(2 * check_delay_, kMaxClaimTimeoutExtension);
+}
+
 // The checkers are a run of the connected validators, in index order, that starts where the digest says.
 bool CheckSharer::is_assigned(const Hash& digest) const {
   const std::size_t validator_count = context_.chain.get_validator_count();
@@ -52,11 +59,15 @@ bool CheckSharer::is_assigned(const Hash& digest) const {
 }
 
 void CheckSharer::prepare_batch(const Batch& batch, MonotonicTime now) {
-  if (!is_rate_above(1, now)) return context_.outbox.send<ExecutionInput>(PrepareBatch{batch});
+  if (!is_rate_above(1, now)) {
+    if (request_rate_.get_rate(now) < static_cast<double>(options_.early_check_threshold_per_s)) return;
+    return context_.outbox.send<ExecutionInput>(PrepareBatch{batch});
+  }
   Claims& claims = claims_[batch.get_digest()];
   if (claims.deferred_batch) return;
   claims.creation_time = now;
-  claims.is_settled = is_assigned(batch.get_digest()) || deferred_bytes_ > kMaxDeferredBytes;
+  claims.is_assigned = is_assigned(batch.get_digest());
+  claims.is_settled = claims.is_assigned || deferred_bytes_ > kMaxDeferredBytes;
   if (claims.is_settled) return context_.outbox.send<ExecutionInput>(PrepareBatch{batch});
 
   context_.outbox.send<ExecutionInput>(PrepareBatch{batch, PrepareBatch::Mode::defer});
@@ -75,6 +86,10 @@ void CheckSharer::settle_batch(Claims& claims, PrepareBatch::Mode mode) {
 
 void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now) {
   request_rate_.add_count(checked.request_count, now);
+  for (const Hash& digest : checked.valid_digests) {
+    const auto entry = claims_.find(digest);
+    if (entry != claims_.end() && entry->second.is_assigned) check_delay_ = now - entry->second.creation_time;
+  }
   if (!is_rate_above(kClaimThresholdFraction, now)) return;
   if (unsent_claim_.digests.empty()) oldest_unsent_time_ = now;
   for (const Hash& digest : checked.valid_digests) {
@@ -111,7 +126,7 @@ void CheckSharer::advance(NextDeadline& deadline) {
     const auto& [deferral_time, digest] = deferral_order_.front();
     const auto entry = claims_.find(digest);
     if (entry == claims_.end() || !entry->second.deferred_batch) continue;
-    if (!deadline.has_reached(deferral_time + kClaimTimeout + links_.get_quorum_round_trip())) break;
+    if (!deadline.has_reached(deferral_time + get_claim_timeout())) break;
     settle_batch(entry->second, PrepareBatch::Mode::check);
   }
   if (claims_.empty() || !deadline.consume_period(next_cleanup_time_, kCleanupPeriod)) return;

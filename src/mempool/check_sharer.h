@@ -23,7 +23,8 @@ class CheckSharer {
 
   CheckSharer(const ComponentContext& context, const Options& options, const LinkTable& links);
 
-  // Sends the batch to execution, to be checked or deferred.
+  // Sends the batch to execution, to be checked or deferred. Under light load it does nothing: the block starts the
+  // check.
   void prepare_batch(const Batch& batch, MonotonicTime now);
   void record_checks(const BatchesChecked& checked, MonotonicTime now);
   void record_claim(PeerIndex peer, const ValidityClaim& claim, MonotonicTime now);
@@ -38,11 +39,13 @@ class CheckSharer {
     std::vector<PeerIndex> claimants;  // At most f + 1.
     MonotonicTime creation_time;
     Batch deferred_batch;
+    bool is_assigned = false;
     bool is_settled = false;  // Execution has been told to check or to trust the batch.
   };
 
   [[nodiscard]] bool is_assigned(const Hash& digest) const;
   [[nodiscard]] bool is_rate_above(double threshold_fraction, MonotonicTime now) const;
+  [[nodiscard]] Duration get_claim_timeout() const;
   void settle_batch(Claims& claims, PrepareBatch::Mode mode);
 
   const ComponentContext& context_;
@@ -53,6 +56,7 @@ class CheckSharer {
   std::vector<std::size_t> early_claim_counts_;
   std::deque<std::pair<MonotonicTime, Hash>> deferral_order_;
   std::size_t deferred_bytes_ = 0;
+  Duration check_delay_{};  // From the arrival of the latest assigned batch to the end of its check.
   ValidityClaim unsent_claim_;
   MonotonicTime oldest_unsent_time_;
   MonotonicTime next_cleanup_time_;

@@ -1,10 +1,11 @@
 #include "mempool/mempool.h"
 
-#include "common/token_bucket.h"
 #include "mempool/admission.h"
 #include "mempool/batch_sealer.h"
 #include "mempool/batch_sender.h"
+#include "mempool/batch_server.h"
 #include "mempool/check_sharer.h"
+#include "mempool/early_writer.h"
 #include "mempool/hint_sender.h"
 #include "mempool/payload_fetcher.h"
 #include "mempool/payload_selector.h"
@@ -15,8 +16,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kExpiryCheckPeriod = 1s;
-// What one peer can make this validator upload by fetching and relaying, per second and in one burst.
-constexpr double kUploadPerPeerBytes = 16.0 * kMebibyte;
 
 class Mempool final : public Component<MempoolInput> {
  public:
@@ -74,7 +73,10 @@ class Mempool final : public Component<MempoolInput> {
     }
   }
 
-  void handle_input(const FetchPayload& request, Instant now) { fetcher_.fetch_payload(request, now.monotonic); }
+  void handle_input(const FetchPayload& request, Instant now) {
+    early_writer_.discard_group();
+    fetcher_.fetch_payload(request, now.monotonic);
+  }
 
   void handle_input(const SelectPayload& request, Instant now) {
     const std::size_t max_bytes = std::min(request.max_bytes, admission_.get_block_budget_bytes());
@@ -125,12 +127,8 @@ class Mempool final : public Component<MempoolInput> {
                                             hash_batch_relay(context_.chain, message.batch.get_digest()).bytes)) {
       return;
     }
-    if (!receive_batch(message.batch, true, now) || peer != author) return;
-    std::vector<PeerIndex> recipients = std::exchange(message.recipients, {});
-    std::erase_if(recipients, [&](PeerIndex recipient) { return !links_.is_up(recipient); });
-    if (upload_limits_[peer].take_tokens(recipients.size() * message.batch.get_encoded_size(), now.monotonic)) {
-      context_.outbox.send_to_peers(recipients, std::move(message));
-    }
+    if (receive_batch(message.batch, true, now) && peer == author)
+      server_.forward_batch(std::move(message), now.monotonic);
   }
 
   void handle_peer_message(PeerIndex peer, AvailabilityHint hint, Instant /*now*/) {
@@ -138,13 +136,7 @@ class Mempool final : public Component<MempoolInput> {
   }
 
   void handle_peer_message(PeerIndex peer, const BatchRequest& request, Instant now) {
-    if (request.digests.size() > PayloadFetcher::kMaxDigestsPerRequest) return;
-    for (const Hash& digest : request.digests) {
-      const Batch* const batch = pool_.find_batch(digest);
-      if (batch != nullptr && upload_limits_[peer].take_tokens(batch->get_encoded_size(), now.monotonic)) {
-        context_.outbox.send_to_peer(peer, BatchMessage{*batch});
-      }
-    }
+    server_.answer_request(peer, request, now.monotonic);
   }
 
   void handle_peer_message(PeerIndex peer, const ValidityClaim& claim, Instant now) {
@@ -187,7 +179,7 @@ class Mempool final : public Component<MempoolInput> {
   void announce_batch(const Batch& batch, MonotonicTime now) {
     sender_.count_batch(batch, now);
     if (admission_.is_syncing()) return;
-    context_.outbox.send<StorageInput>(StoreBatch{batch});
+    early_writer_.add_batch(batch);
     check_sharer_.prepare_batch(batch, now);
   }
 
@@ -208,15 +200,15 @@ class Mempool final : public Component<MempoolInput> {
   CapacityEstimator capacity_{context_, links_};
   Admission admission_{context_, options_, links_, pool_, capacity_};
   CheckSharer check_sharer_{context_, options_, links_};
+  EarlyWriter early_writer_{context_.outbox};
   BatchSealer sealer_{context_, options_, links_};
   BatchSender sender_{context_, options_, links_, pool_};
+  BatchServer server_{context_, links_, pool_};
   HintSender hint_sender_{context_, links_, pool_};
   PayloadSelector selector_{context_, links_, pool_};
   PayloadFetcher fetcher_{context_, links_, pool_};
   // The batches in the uncommitted blocks that consensus follows.
   DigestSet listed_digests_;
-  std::vector<TokenBucket> upload_limits_{context_.chain.get_validator_count(),
-                                          TokenBucket{kUploadPerPeerBytes, kUploadPerPeerBytes}};
   MonotonicTime next_expiry_check_time_;
 };
 

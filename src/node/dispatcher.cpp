@@ -12,7 +12,8 @@ void Dispatcher::create_runner(std::string name, ThreadPriority priority, Metric
       std::make_unique<ComponentRunner<Input>>(std::move(name), priority, metrics);
 }
 
-Dispatcher::Dispatcher(MetricRegistry& metrics, std::function<void(StopReason, const Error&)> on_failure)
+Dispatcher::Dispatcher(MetricRegistry& metrics, ThreadPriority checker_priority,
+                       std::function<void(StopReason, const Error&)> on_failure)
     : on_failure_{std::move(on_failure)} {
   using enum ThreadPriority;
   create_runner<AuthenticatorInput>("authenticator", latency, metrics);
@@ -20,7 +21,7 @@ Dispatcher::Dispatcher(MetricRegistry& metrics, std::function<void(StopReason, c
   create_runner<MempoolInput>("mempool", latency, metrics);
   create_runner<StorageInput>("log-writer", latency, metrics);
   create_runner<ExecutionInput>("executor", throughput, metrics);
-  create_runner<BatchCheckerInput>("batch-checker", throughput, metrics);
+  create_runner<BatchCheckerInput>("batch-checker", checker_priority, metrics);
   create_runner<HasherInput>("hasher", throughput, metrics);
   create_runner<SyncInput>("sync", throughput, metrics);
   create_runner<follower::IngressInput>("ingress", throughput, metrics);

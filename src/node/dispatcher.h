@@ -13,7 +13,8 @@ namespace furrow::node {
 class Dispatcher final : public Outbox, public network::Listener {
  public:
   // `on_failure` runs once, on the thread of the first component that calls stop_validator.
-  Dispatcher(MetricRegistry& metrics, std::function<void(StopReason, const Error&)> on_failure);
+  Dispatcher(MetricRegistry& metrics, ThreadPriority checker_priority,
+             std::function<void(StopReason, const Error&)> on_failure);
 
   // Adds another thread to the batch checker pool. Called before start().
   void add_batch_checker(validator::ComponentPointer<BatchCheckerInput> checker);

@@ -156,7 +156,8 @@ Result<std::optional<NodeFailure>> run_node(const NodeConfig& config, const Node
   MetricRegistry metrics;
   std::optional<NodeFailure> failure;  // Read only after every thread has been joined.
   std::unique_ptr<Outbox> decorated_outbox;
-  Dispatcher dispatcher{metrics, [&failure](StopReason reason, const Error& error) {
+  const auto checker_priority = config.use_idle_checker_priority ? ThreadPriority::idle : ThreadPriority::throughput;
+  Dispatcher dispatcher{metrics, checker_priority, [&failure](StopReason reason, const Error& error) {
                           log_message(LogLevel::error, "stopping: {}", error.message);
                           failure = NodeFailure{reason, error};
                           kill(getpid(), SIGTERM);

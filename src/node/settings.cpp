@@ -93,6 +93,8 @@ std::vector<Setting> list_mempool_settings(mempool::Options& mempool) {
        "If not 0, batches are sealed at this age instead. It sends more messages; use it only to compare."},
       {"mempool.relay_threshold_bytes_per_s", refer_to_integer(mempool.relay_threshold_bytes_per_s, 0),
        "The upload rate above which a popular validator sends its batches through relays. 0 turns relaying off."},
+      {"mempool.early_check_threshold_per_s", refer_to_integer(mempool.early_check_threshold_per_s, 0),
+       "The network's request rate from which signatures are checked when a batch arrives, instead of with its block."},
       {"mempool.shared_check_threshold_per_s", refer_to_integer(mempool.shared_check_threshold_per_s, 0),
        "The network's request rate above which validators divide the signature checks. 0 checks everything locally."},
   };
@@ -103,6 +105,9 @@ std::vector<Setting> list_execution_settings(NodeConfig& config) {
   return {
       {"execution.checker_thread_count", IntegerReference{&config.checker_thread_count, 0, kMaxThreadCount},
        "Threads that check the signatures in batches. 0 means half of the cores, and at most 8."},
+      {"execution.use_idle_checker_priority", &config.use_idle_checker_priority,
+       "true runs those threads only on otherwise idle cores. For many validators on a machine that runs nothing "
+       "else."},
       {"execution.max_prepared_bytes", refer_to_integer(execution.max_prepared_bytes),
        "Batches whose signature checks are cached ahead of their block."},
       {"execution.max_checking_bytes", refer_to_integer(execution.max_checking_bytes),

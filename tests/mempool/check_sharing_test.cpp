@@ -24,7 +24,13 @@ class CheckSharingTest : public MempoolFixture {
   void receive_claim(PeerIndex peer, const Batch& batch) { receive_message(peer, ValidityClaim{{batch.get_digest()}}); }
 };
 
-TEST_F(CheckSharingTest, ChecksEverythingUnderLightLoad) {
+TEST_F(CheckSharingTest, LeavesChecksToTheBlockUnderLightLoad) {
+  receive_batch(make_batch_with_first_checker(1));
+  EXPECT_TRUE(take_modes().empty());
+}
+
+TEST_F(CheckSharingTest, ChecksEveryBatchOnArrivalUnderMediumLoad) {
+  driver.deliver_message(BatchesChecked{.request_count = 20'000});
   receive_batch(make_batch_with_first_checker(1));
   EXPECT_EQ(take_modes(), std::vector{Mode::check});
 }
@@ -54,6 +60,18 @@ TEST_F(CheckSharingTest, ChecksLocallyWhenClaimsDoNotCome) {
   receive_batch(make_batch_with_first_checker(1));
   driver.advance_time(251ms);
   EXPECT_EQ(take_modes(), (std::vector{Mode::defer, Mode::check}));
+}
+
+TEST_F(CheckSharingTest, WaitsLongerForClaimsWhileOwnChecksAreSlow) {
+  report_heavy_load();
+  const Batch assigned_batch = receive_batch(make_batch_with_first_checker(0));
+  driver.advance_time(200ms);
+  driver.deliver_message(BatchesChecked{{assigned_batch.get_digest()}, 1});
+  receive_batch(make_batch_with_first_checker(1));
+  driver.advance_time(649ms);
+  EXPECT_EQ(take_modes(), (std::vector{Mode::check, Mode::defer}));
+  driver.advance_time(2ms);
+  EXPECT_EQ(take_modes(), std::vector{Mode::check});
 }
 
 TEST_F(CheckSharingTest, IgnoresEarlyClaimsPastThePeersLimit) {

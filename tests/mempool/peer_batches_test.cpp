@@ -1,3 +1,4 @@
+#include "mempool/batch_server.h"
 #include "mempool_fixture.h"
 
 namespace furrow::mempool {
@@ -149,11 +150,36 @@ TEST_F(PeerBatchesTest, ForwardsOnlyWhatTheAuthorSigned) {
   const Hash digest = hash_batch_relay(network.chain, batch.get_digest());
   receive_message(2, RelayedBatch{batch, network.sign_digest(3, digest), {4}});
   EXPECT_FALSE(is_held(batch));
-  receive_message(2, RelayedBatch{batch, network.sign_digest(2, digest), {0, 4, 5, 99}});
+  receive_message(2, RelayedBatch{batch, network.sign_digest(2, digest), {0, 4, 5, 4, 99}});
   const auto forwarded = take_sent<RelayedBatch>();
   ASSERT_EQ(forwarded.size(), 1U);
   EXPECT_EQ(forwarded[0].peers, (std::vector<PeerIndex>{4, 5}));
   EXPECT_TRUE(forwarded[0].message.recipients.empty());
+}
+
+TEST_F(PeerBatchesTest, LimitsTheRelayedBatchesOfOneAuthor) {
+  const auto count_forwarded_batches = [&](PeerIndex author) {
+    for (int count = 0; count < 100; ++count) {
+      const Batch batch = make_batch(author);
+      const Hash digest = hash_batch_relay(network.chain, batch.get_digest());
+      receive_message(author, RelayedBatch{batch, network.sign_digest(author, digest), {4}});
+    }
+    return take_sent<RelayedBatch>().size();
+  };
+  EXPECT_EQ(count_forwarded_batches(1), BatchServer::kRelayedBatchBurst);
+  EXPECT_EQ(count_forwarded_batches(2), BatchServer::kRelayedBatchBurst);
+}
+
+TEST_F(PeerBatchesTest, PassesBatchesToStorageInGroupsUntilABlockArrives) {
+  const auto count_stored_batches = [&] {
+    receive_batch(make_batch(1, 100'000));
+    return driver.take_messages<StorageInput, StoreBatch>().size();
+  };
+  EXPECT_EQ(count_stored_batches(), 0U);
+  EXPECT_EQ(count_stored_batches(), 2U);
+  EXPECT_EQ(count_stored_batches(), 0U);
+  driver.deliver_message(FetchPayload{make_block(1, {})});
+  EXPECT_EQ(count_stored_batches(), 0U);
 }
 
 TEST_F(PeerBatchesTest, LimitsTheUploadToOnePeer) {

@@ -57,7 +57,10 @@ void Host::start_process() {
   };
   if (decorator_) process_->decorated_outbox = decorator_(make_context(*this));
   process_->context.emplace(make_context(decorator_ ? *process_->decorated_outbox : get_outbox()));
-  auto components = validator::make_components(*process_->context, environment_.options, get_disk().open_file_system());
+  validator::Options options = environment_.options;
+  // A lying outbox sees peers' batches only if the mempool passes them to execution on arrival.
+  if (decorator_) options.mempool.early_check_threshold_per_s = 0;
+  auto components = validator::make_components(*process_->context, options, get_disk().open_file_system());
   if (!components) return stop_validator(StopReason::storage_failure, components.error());
   process_->components = std::move(*components);
   schedule_in_process(disk_.get_caller_time(), [](Host& host) {
