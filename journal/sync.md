@@ -44,3 +44,17 @@ machine at a load average above 200, where the download took 3 to 4 s and the re
   534 MiB from an empty disk. It now waits up to 500 ms for the poll before it restores the stored one.
 - A validator whose execution lagged would download blocks that execution already had, adding load to an overloaded node. This was
   found by reading the code, and its gain was not measured. Consensus now tells sync which commits it has submitted.
+
+## Start-up after a power loss
+
+On 100 validators the first commit came 5.5 s after the processes started. To divide that time, four validators with 1 million
+accounts and 2 million resting orders were killed and restarted with a cold page cache, on one shared machine: 0.2 s for the scan of
+120 MB of unsealed segments, 1.3 s for the snapshot and its indexes, and 2.7 s for the replay. The executor was busy for 4.0 of
+those 4.2 s, so the length of the replay matters most.
+
+| Option | Verdict |
+|---|---|
+| `snapshot_interval_bytes` of 16 MiB instead of 128 | Chosen. At 20,000 orders/s, 128 MiB gave a snapshot every 90 s with one order per request, and about every 5 minutes with ten. Both now reach the 45 s period, which still caps the writes, at 2.2 MB/s for a 101 MB snapshot. |
+| Read the stored snapshot during the gap poll, and hold back only its last chunk | Chosen. The poll takes its whole 500 ms when all validators start together and no quorum is linked yet. |
+| Read only the prefix of each results record after the scan has verified it | Chosen. The second read and the decoding were redundant. The gain was not measured alone. |
+| Smaller segments, or a new segment at each snapshot | Not built. Either shortens the scan by about 0.3 s, but triples the sealed segments, which cost 0.1 ms each at every start. |

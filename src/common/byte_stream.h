@@ -16,9 +16,10 @@ BOOST_DEFINE_ENUM_CLASS(DecodeError, truncated, trailing_bytes, non_minimal_inte
 // Appends bytes and unsigned LEB128 integers to a buffer that it owns.
 class Writer {
  public:
+  static constexpr std::size_t kMaxVarintBytes = 10;
+
   void write_varint(std::uint64_t value) {
-    constexpr std::size_t kMaxVarintSize = 10;
-    std::uint8_t* const begin = reserve_bytes(kMaxVarintSize);
+    std::uint8_t* const begin = reserve_bytes(kMaxVarintBytes);
     std::uint8_t* end = begin;
     for (; value >= 0x80; value >>= 7U) *end++ = static_cast<std::uint8_t>(value | 0x80U);
     *end++ = static_cast<std::uint8_t>(value);

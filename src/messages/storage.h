@@ -76,7 +76,10 @@ struct ReadStoredBlocks {
 };
 
 // From sync: read the next chunk of the snapshot that StorageOpened announced. Answered by StoredSnapshotChunkRead.
-struct ReadStoredSnapshotChunk {};
+struct ReadStoredSnapshotChunk {
+  // Starts again at the first chunk. Possible until the last chunk has been read.
+  bool is_first = false;
+};
 
 // From sync. Answered by MissingHistoryFound.
 struct FindMissingHistory {

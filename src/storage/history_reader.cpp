@@ -59,8 +59,9 @@ class HistoryReader final : public Component<HistoryReaderInput> {
     return answer;
   }
 
-  StoredSnapshotChunkRead answer_input(ReadStoredSnapshotChunk /*input*/) {
+  StoredSnapshotChunkRead answer_input(ReadStoredSnapshotChunk input) {
     if (!snapshot_) return {};
+    if (input.is_first) snapshot_->rewind_to_first_chunk();
     const std::uint32_t index = snapshot_->get_next_index();
     auto chunk = snapshot_->read_next_chunk();
     if (!chunk) log_message(LogLevel::warning, "snapshot chunk {} is unreadable: {}", index, chunk.error().message);

@@ -58,6 +58,18 @@ class RecordReader {
     return read_record<T>(*location);
   }
 
+  // Decodes the start of a record that scan_records() has verified.
+  template <typename Prefix>
+  [[nodiscard]] Result<Prefix> read_scanned_prefix(RecordLocation location) const {
+    Bytes bytes(std::min(location.size, Prefix::kMaxEncodedBytes));
+    FURROW_RETURN_IF_ERROR(file_->read_at(location.offset + kFrameBytes, bytes));
+    Reader reader{bytes};
+    Prefix prefix;
+    read_value(reader, prefix);
+    if (reader.has_failed()) return describe_damage(location.offset);
+    return prefix;
+  }
+
   // Verifies the whole file. Fails only if it cannot be read.
   [[nodiscard]] Result<FileScan> scan_records() const;
 

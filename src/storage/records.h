@@ -50,6 +50,8 @@ struct CommitRecord {
 
 // The results of the block at heights.last, whose parent is at heights.after. The encoded ResultPages follow.
 struct ResultsRecordPrefix {
+  static constexpr std::uint32_t kMaxEncodedBytes = 3 * Writer::kMaxVarintBytes;
+
   HeightRange heights;
   UnixTimeMs time_ms = 0;
   FURROW_RECORD(ResultsRecordPrefix, heights, time_ms)

@@ -27,8 +27,8 @@ Result<SegmentScan> scan_segment(const RecordReader& reader, SegmentNumber segme
       if (!commit || !commit->is_well_formed() || has_damaged_batch(*commit, segment, scan.file)) continue;
       scan.entries.push_back(make_index_entry(*commit, segment, location));
     } else if (type == kRecordType<ResultsRecord>) {
-      const auto results = reader.read_record<ResultsRecord>(location);
-      if (results) scan.entries.push_back(make_index_entry(results->prefix, segment, location));
+      const auto prefix = reader.read_scanned_prefix<ResultsRecordPrefix>(location);
+      if (prefix) scan.entries.push_back(make_index_entry(*prefix, segment, location));
     }
   }
   return scan;

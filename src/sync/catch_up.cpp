@@ -11,7 +11,7 @@ constexpr std::uint64_t kLogReadsPerWindow = 8;
 void CatchUp::open_storage(StorageOpened opened, MonotonicTime now) {
   progress_time_ = now;
   if (opened.certificate) stored_log_height_ = opened.certificate->get_committed_height();
-  unused_stored_snapshot_ = std::move(opened.snapshot);
+  candidate_snapshot_ = std::move(opened.snapshot);
   stored_snapshot_time_ = now + kStoredSnapshotDelay;
 }
 
@@ -73,34 +73,42 @@ void CatchUp::advance(NextDeadline& deadline) {
 }
 
 bool CatchUp::advance_snapshots(NextDeadline& deadline) {
-  if (!unused_stored_snapshot_ && !stored_snapshot_ && !snapshot_download_) return false;
+  if (!candidate_snapshot_ && !stored_snapshot_ && !snapshot_download_) return false;
   progress_time_ = deadline.get_now();
-  if (unused_stored_snapshot_ && !snapshot_download_) choose_first_snapshot(deadline);
+  if (candidate_snapshot_ && !snapshot_download_) choose_first_snapshot(deadline);
   if (snapshot_download_ && !snapshot_download_->advance(executed_height_, deadline)) {
     snapshot_download_.reset();
     restored_height_ = executed_height_;
     next_snapshot_time_ = deadline.get_now() + kStallTimeout;
-    if (unused_stored_snapshot_) choose_first_snapshot(deadline);
+    if (candidate_snapshot_) choose_first_snapshot(deadline);
   }
-  if (stored_snapshot_ && stored_snapshot_->is_finished(executed_height_)) stored_snapshot_.reset();
-  return unused_stored_snapshot_ || stored_snapshot_ || snapshot_download_;
+  if (stored_snapshot_ && stored_snapshot_->is_finished(executed_height_)) {
+    stored_snapshot_.reset();
+    candidate_snapshot_.reset();
+  }
+  return candidate_snapshot_ || stored_snapshot_ || snapshot_download_;
 }
 
-// Restoring the stored snapshot and then a downloaded one would take twice the time and the memory.
+// Restoring the stored snapshot and then a downloaded one would take twice the time and the memory. So its chunks are
+// read during the gap poll, but the restore completes only if the poll does not call for a download.
 void CatchUp::choose_first_snapshot(NextDeadline& deadline) {
-  const Height height = unused_stored_snapshot_->certificate->get_committed_height();
-  if (executed_height_ >= height) return unused_stored_snapshot_.reset();
+  const Height height = candidate_snapshot_->certificate->get_committed_height();
+  if (executed_height_ >= height) return candidate_snapshot_.reset();
+  if (!stored_snapshot_) {
+    stored_snapshot_.emplace(context_.component.outbox, *candidate_snapshot_, get_chunk_window(context_.options));
+  }
   if (!deadline.has_reached(stored_snapshot_time_)) {
     const std::optional<bool> is_gap_large = gap_poll_.is_gap_large(height, deadline);
     if (!is_gap_large) return;
     if (*is_gap_large) {
       stored_snapshot_time_ = deadline.get_now();  // It is the fallback.
+      stored_snapshot_.reset();
       snapshot_download_.emplace(context_, HeightRange{height, lag_.get_target_height()}, deadline.get_now());
       return;
     }
   }
-  stored_snapshot_.emplace(context_.component.outbox, *std::exchange(unused_stored_snapshot_, {}),
-                           get_chunk_window(context_.options));
+  candidate_snapshot_.reset();
+  stored_snapshot_->allow_completion();
 }
 
 bool CatchUp::check_stall(NextDeadline& deadline) {
@@ -176,7 +184,7 @@ std::uint64_t CatchUp::get_free_window_bytes() const {
 std::string CatchUp::describe_progress() const {
   if (stored_snapshot_) return stored_snapshot_->describe_progress();
   if (snapshot_download_) return snapshot_download_->describe_progress();
-  if (unused_stored_snapshot_ || !lag_.needs_blocks()) return "waiting for peers to report their commits";
+  if (!lag_.needs_blocks()) return "waiting for peers to report their commits";
   const bool is_from_log = executed_height_ < stored_log_height_ && !is_log_gap_reached_;
   return fmt::format("{}: height {} of {}", is_from_log ? "stored log" : "blocks", executed_height_,
                      lag_.get_target_height());

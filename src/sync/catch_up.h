@@ -14,7 +14,7 @@ class CatchUp {
  public:
   // After this long without progress, the blocks sent to execution are sent again, or a snapshot is tried.
   static constexpr Duration kStallTimeout = std::chrono::seconds{3};
-  // At start, the stored snapshot waits this long for the gap poll, which may show that it is too old to be useful.
+  // At start, the stored snapshot's last chunk waits this long for the gap poll, which may show that it is too old.
   static constexpr Duration kStoredSnapshotDelay = std::chrono::milliseconds{500};
 
   CatchUp(const DownloadContext& context, const LagTracker& lag) : context_{context}, lag_{lag}, gap_poll_{context} {}
@@ -77,7 +77,8 @@ class CatchUp {
   bool is_log_gap_reached_ = false;
   std::optional<Height> missing_after_height_;
 
-  std::optional<BeginSnapshotRestore> unused_stored_snapshot_;
+  // The stored snapshot, until it is chosen, fails or is overtaken.
+  std::optional<BeginSnapshotRestore> candidate_snapshot_;
   MonotonicTime stored_snapshot_time_;
   std::optional<StoredSnapshotRestore> stored_snapshot_;
   std::optional<SnapshotDownload> snapshot_download_;

@@ -5,6 +5,7 @@
 namespace furrow::sync {
 
 // Feeds the stored snapshot from the history reader to execution, with a bounded number of chunks between them.
+// The last chunk, which makes execution rebuild its indexes and replace its state, waits for allow_completion().
 class StoredSnapshotRestore {
  public:
   StoredSnapshotRestore(Outbox& outbox, BeginSnapshotRestore snapshot, std::size_t chunk_window)
@@ -29,6 +30,11 @@ class StoredSnapshotRestore {
     read_chunks();
   }
 
+  void allow_completion() {
+    is_completion_allowed_ = true;
+    read_chunks();
+  }
+
   [[nodiscard]] bool is_finished(Height committed_height) const { return has_failed_ || committed_height >= height_; }
   [[nodiscard]] std::string describe_progress() const {
     return fmt::format("stored snapshot: {} of {} chunks", restored_count_, chunk_count_);
@@ -36,8 +42,9 @@ class StoredSnapshotRestore {
 
  private:
   void read_chunks() {
-    for (; !has_failed_ && read_count_ < std::min(chunk_count_, restored_count_ + chunk_window_); ++read_count_) {
-      outbox_.send<HistoryReaderInput>(ReadStoredSnapshotChunk{});
+    const std::size_t allowed_count = is_completion_allowed_ || chunk_count_ == 0 ? chunk_count_ : chunk_count_ - 1;
+    for (; !has_failed_ && read_count_ < std::min(allowed_count, restored_count_ + chunk_window_); ++read_count_) {
+      outbox_.send<HistoryReaderInput>(ReadStoredSnapshotChunk{.is_first = read_count_ == 0});
     }
   }
 
@@ -51,6 +58,7 @@ class StoredSnapshotRestore {
   std::size_t chunk_count_ = 0;
   std::size_t read_count_ = 0;
   std::size_t restored_count_ = 0;
+  bool is_completion_allowed_ = false;
   bool has_failed_ = false;
 };
 

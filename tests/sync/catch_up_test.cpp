@@ -92,7 +92,10 @@ TEST_F(CatchUpTest, RestartReplaysTheStoredSnapshotAndLogWithoutPeers) {
   wait_until([&] { return get_client_height() == chain.get_height(); });
   disk.lose_power();
   restart_client();
-  run_for(CatchUp::kStoredSnapshotDelay);
+  run_for(CatchUp::kStoredSnapshotDelay / 2);
+  const std::uint32_t chunk_count = get_last_message<SyncInput, SnapshotManifestChecked>().chunk_count.value();
+  EXPECT_THAT((client->list_messages<SyncInput, SnapshotChunkChecked>()), SizeIs(chunk_count - 1));
+  run_for(CatchUp::kStoredSnapshotDelay / 2);
   EXPECT_EQ(get_client_height(), chain.get_height());
   EXPECT_EQ(count_restored_snapshots(), 1U);
   EXPECT_THAT((client->list_messages<ConsensusInput, BlockCommitted>()), SizeIs(2 + 10));
@@ -158,9 +161,8 @@ TEST_F(CatchUpTest, OldStoredSnapshotIsUsedOnlyIfPeersOfferNone) {
   for (const Height expected_height : {Height{25}, Height{5}}) {
     disk.restore_image(image);
     connect_and_catch_up();
-    const auto restores = client->list_messages<ExecutionInput, BeginSnapshotRestore>();
-    ASSERT_THAT(restores, SizeIs(1));
-    EXPECT_EQ(restores[0].certificate->get_committed_height(), expected_height);
+    ASSERT_EQ(count_restored_snapshots(), 1U);
+    EXPECT_EQ((get_last_message<GatewayInput, StoreRestoredState>().state->get_header().height), expected_height);
     for (const PeerIndex peer : {1, 2, 3}) {
       behaviors[peer] = [](SyncPeerMessage& message) {
         return std::holds_alternative<SnapshotOffer>(message) ? std::nullopt : std::optional{Duration{}};
