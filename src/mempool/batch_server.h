@@ -1,8 +1,9 @@
 #pragma once
 
+#include "common/deadline.h"
 #include "common/token_bucket.h"
 #include "mempool/batch_pool.h"
-#include "messages/link_table.h"
+#include "mempool/relay_group.h"
 
 namespace furrow::mempool {
 
@@ -12,14 +13,18 @@ class BatchServer {
   // For one peer's fetches and relays together, per second and in one burst.
   static constexpr std::size_t kUploadPerPeerBytes = 16 * kMebibyte;
   // Divided between f authors, so that what they relay stays below the recipients' limit on bulk frames.
-  static constexpr std::size_t kRelayedBatchesPerS = 300;
+  static constexpr std::size_t kRelayedBatchesPerS = 280;
+  static constexpr std::size_t kRelayedBatchesPerBlock = 3;
   static constexpr std::size_t kRelayedBatchBurst = 32;
 
-  BatchServer(const ComponentContext& context, const LinkTable& links, const BatchPool& pool);
+  BatchServer(const ComponentContext& context, const LinkTable& links, const BatchPool& pool,
+              const RelayGroup& relay_group);
 
   void answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now);
   // `message` came from its author. Each connected recipient gets it once.
   void forward_batch(RelayedBatch message, MonotonicTime now);
+  // Sends the collected group once it is due. The network joins messages that are sent together into one write.
+  void advance(NextDeadline& deadline);
 
  private:
   struct PeerLimits {
@@ -30,7 +35,10 @@ class BatchServer {
   const ComponentContext& context_;
   const LinkTable& links_;
   const BatchPool& pool_;
+  const RelayGroup& relay_group_;
   std::vector<PeerLimits> limits_;
+  std::vector<std::pair<std::vector<PeerIndex>, RelayedBatch>> group_;
+  MonotonicTime group_send_time_;
 };
 
 }  // namespace furrow::mempool

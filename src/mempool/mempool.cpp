@@ -31,6 +31,7 @@ class Mempool final : public Component<MempoolInput> {
     if (deadline.consume_period(next_expiry_check_time_, kExpiryCheckPeriod)) pool_.drop_expired_batches(now);
     check_sharer_.advance(deadline);
     if (links_.has_quorum()) sender_.resend_overdue_batches(listed_digests_, deadline);
+    server_.advance(deadline);
     fetcher_.advance(deadline);
     hint_sender_.advance(sealer_.get_margin(), listed_digests_, now.unix_ms, deadline);
     admission_.report_change(sealer_.get_open_bytes());
@@ -87,6 +88,7 @@ class Mempool final : public Component<MempoolInput> {
   void handle_input(const ProposalScheduled& schedule, Instant /*now*/) {
     listed_digests_ = collect_batch_digests(schedule.uncommitted_blocks);
     sealer_.set_proposal_time(schedule.time);
+    relay_group_.set_leader(schedule.leader);
     hint_sender_.set_schedule(schedule.leader, schedule.time);
     hint_sender_.mark_outdated();
   }
@@ -201,9 +203,10 @@ class Mempool final : public Component<MempoolInput> {
   Admission admission_{context_, options_, links_, pool_, capacity_};
   CheckSharer check_sharer_{context_, options_, links_};
   EarlyWriter early_writer_{context_.outbox};
-  BatchSealer sealer_{context_, options_, links_};
-  BatchSender sender_{context_, options_, links_, pool_};
-  BatchServer server_{context_, links_, pool_};
+  RelayGroup relay_group_{context_, options_, links_};
+  BatchSealer sealer_{context_, options_, links_, relay_group_};
+  BatchServer server_{context_, links_, pool_, relay_group_};
+  BatchSender sender_{context_, options_, links_, pool_, relay_group_, server_};
   HintSender hint_sender_{context_, links_, pool_};
   PayloadSelector selector_{context_, links_, pool_};
   PayloadFetcher fetcher_{context_, links_, pool_};

@@ -13,7 +13,8 @@ class MempoolFixture : public testing::Test {
   static constexpr Options kOptions{
       .author_quota_bytes = kMebibyte, .capacity_bytes = 2 * kMebibyte, .relay_threshold_bytes_per_s = 4 * kMebibyte};
 
-  MempoolFixture() {
+  explicit MempoolFixture(const Options& options = kOptions)
+      : driver{network, 0, [options](const ComponentContext& context) { return make_mempool(context, options); }} {
     for (PeerIndex peer = 1; peer < 7; ++peer) driver.deliver_message(LinkChanged{peer, true});
     driver.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = true});
     driver.deliver_message(SyncStatus{.is_syncing = false});
@@ -49,8 +50,7 @@ class MempoolFixture : public testing::Test {
   }
 
   TestNetwork network{7};
-  ComponentDriver<MempoolInput> driver{network, 0,
-                                       [](const ComponentContext& context) { return make_mempool(context, kOptions); }};
+  ComponentDriver<MempoolInput> driver;
   std::uint64_t counter = 0;
 };
 
