@@ -15,6 +15,7 @@ std::size_t get_accounted_bytes(const Batch& batch) { return batch.get_encoded_s
 CheckScheduler::CheckScheduler(const ComponentContext& context, const Options& options)
     : outbox_{context.outbox},
       options_{options},
+      max_request_lifetime_ms_{context.chain.get_genesis().max_request_lifetime_ms},
       cached_bytes_gauge_{
           context.metrics.get_gauge("execution_prepared_bytes", "Size of the batches whose checks are cached.")},
       checking_bytes_gauge_{
@@ -59,7 +60,7 @@ std::shared_ptr<const CheckedBatch> CheckScheduler::find_or_start_check(const Ba
 
 std::shared_ptr<CheckedBatch> CheckScheduler::add_cache_entry(const Batch& batch) {
   auto check = std::make_shared<CheckedBatch>();
-  cache_.push_back({batch.get_digest(), get_accounted_bytes(batch), check});
+  cache_.push_back({batch.get_digest(), get_accounted_bytes(batch), committed_time_ms_, check});
   cached_bytes_ += get_accounted_bytes(batch);
   while (cached_bytes_ > options_.max_prepared_bytes) evict_batch(cache_.front().digest);
   cached_bytes_gauge_.set(static_cast<std::int64_t>(cached_bytes_));
@@ -99,6 +100,10 @@ void CheckScheduler::finish_job(const BatchCheckJob& job) {
 
 void CheckScheduler::evict_batches(const Block& committed_block) {
   for (const BatchReference& reference : committed_block->batches) evict_batch(reference.digest);
+  committed_time_ms_ = committed_block->time_ms;
+  while (!cache_.empty() && cache_.front().insertion_time_ms + max_request_lifetime_ms_ < committed_time_ms_) {
+    evict_batch(cache_.front().digest);
+  }
   cached_bytes_gauge_.set(static_cast<std::int64_t>(cached_bytes_));
 }
 

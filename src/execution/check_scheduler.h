@@ -24,12 +24,14 @@ class CheckScheduler {
   // Sends the open job if a block waits for it.
   void send_awaited_job();
   void finish_job(const BatchCheckJob& job);
+  // Also evicts the batches that have outlived their requests without being listed.
   void evict_batches(const Block& committed_block);
 
  private:
   struct Entry {
     Hash digest;
     std::size_t size_bytes;
+    UnixTimeMs insertion_time_ms;  // The committed block time.
     std::shared_ptr<const CheckedBatch> check;
   };
   // Oldest first, and by digest.
@@ -51,10 +53,12 @@ class CheckScheduler {
 
   Outbox& outbox_;
   Options options_;
+  UnixTimeMs max_request_lifetime_ms_;
   Metric& cached_bytes_gauge_;
   Metric& checking_bytes_gauge_;
   Cache cache_;
   std::size_t cached_bytes_ = 0;
+  UnixTimeMs committed_time_ms_ = 0;
   // The mempool bounds these, and ends each one.
   std::map<Hash, DeferredCheck> deferred_checks_;
   BatchCheckJob open_job_;

@@ -125,6 +125,16 @@ TEST_F(RequestTest, ChecksAPreparedBatchOnceBeforeItsBlockAndEvictsItOnCommit) {
   EXPECT_EQ(validator_.get_gauge("execution_prepared_bytes"), 0);
 }
 
+TEST_F(RequestTest, EvictsAPreparedBatchThatNoBlockListsAfterTheRequestLifetime) {
+  validator_.process_message(PrepareBatch{factory_.generate_flow_block(tip_, 10).batches.front()});
+  const UnixTimeMs expiry_ms = tip_->time_ms + factory_.get_chain().get_genesis().max_request_lifetime_ms;
+  while (tip_->time_ms <= expiry_ms) {
+    ASSERT_GT(validator_.get_gauge("execution_prepared_bytes"), 0);
+    commit_child(factory_.make_block(tip_, {}));
+  }
+  EXPECT_EQ(validator_.get_gauge("execution_prepared_bytes"), 0);
+}
+
 TEST_F(RequestTest, LimitsPreparedBatchesWithoutChangingResults) {
   constexpr std::int64_t kLimitBytes = 40 * kKibibyte;
   Harness peer = make_peer({.max_prepared_bytes = kLimitBytes, .max_checking_bytes = kLimitBytes});
