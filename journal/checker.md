@@ -40,6 +40,13 @@ One reported violation was the checker's own error. A fault run lost the quorum 
 verdict charged those 30 s to the first heal. A heal that the next loss ends within 5 s, before any new commit, is now
 counted separately. One that lasts 5 s without a new commit is still a violation.
 
+A second false violation came from starting the `chain` step while the load was still draining: clients heard three heights above
+the downloaded chain. The step now records its time, and the verdict rejects such input. A height that was heard before the step
+began and is missing from the chain is still a violation.
+
+A second reading of the brief found a promise without a check. Any certificate with a committed header passed as a proof, so a
+node that committed one block early would have passed. The `disk` step now checks heights and parent links (`commit_rule`).
+
 A soak with 10 validators found one bug in the node. Four were paused, among them a liar. One honest validator kept its link to
 that liar up for 6.5 s, probably because it was still reading the liar's rate-limited flood, and so counted a quorum of links. It
 refused orders as `consensus_stalled` after 0.96 s, but accepted them again from 3 s on: the stall was recomputed from the view

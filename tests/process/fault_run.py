@@ -23,8 +23,7 @@ REQUEST_LIFETIME_MS = 3000
 # Small files and frequent snapshots, so that short runs also seal segments, download snapshots and backfill.
 SMALL_STORAGE_ARGUMENTS = (
     *("--set", "storage.segment_bytes=1048576", "--set", "storage.snapshot_interval_bytes=1048576"),
-    *("--set", "storage.snapshot_period_s=1"),
-    *("--set", "sync.snapshot_sync_gap_bytes=1048576", "--set", "storage.snapshot_period_s=1"),
+    *("--set", "storage.snapshot_period_s=1", "--set", "sync.snapshot_sync_gap_bytes=1048576"),
 )
 
 

@@ -1,5 +1,6 @@
 """Feeds the independent checker altered records of one healthy run. It must name exactly the violated promises."""
 
+import copy
 import json
 import shutil
 import time
@@ -15,7 +16,7 @@ from background_load import BackgroundLoad
 from localnet import Localnet
 from tools.checker import disk, history
 from tools.checker.cluster import Cluster
-from tools.checker.codec import Record, decode, encode
+from tools.checker.codec import InvalidDataError, Record, decode, encode
 from tools.checker.model.state import Account, State
 from tools.checker.native import compute_xxh3
 from tools.checker.proofs import Chain, compute_merkle_root, hash_block
@@ -202,17 +203,28 @@ def test_detects_block_on_fewer_disks_than_a_quorum(run: RecordedRun, tmp_path: 
     assert verdict.violation_counts == {"quorum_of_disks": 1}
 
 
-def test_detects_second_vote_at_one_height(run: RecordedRun, tmp_path: Path) -> None:
-    height = run.summaries["disk_0"].data["voted_heights"][0]
-    data = {"height": height, "block_id": bytes(32), "proposer": 0, "demotions": [], "committed_header": None}
+def list_violations_with_vote(run: RecordedRun, directory: Path, data: Record) -> set[str]:
     record = {
         **dict.fromkeys(("last_proposed_height", "last_voted_height", "locked_height", "first_signing_term"), 0),
         "highest_qc": run.get_committed_frame()["finality"]["certificate"],
         **dict.fromkeys(("commit_qc", "highest_tc")),
         "statement": {"type": "Vote", "data": data, "signature": run.sign_vote(0, data)},
     }
-    payload = encode("SafetyRecord", record)
-    assert run.list_violations_with_disk_record(tmp_path / "data", disk.SAFETY_TYPE, payload) == {"no_double_signing"}
+    return run.list_violations_with_disk_record(directory, disk.SAFETY_TYPE, encode("SafetyRecord", record))
+
+
+def test_detects_second_vote_at_one_height(run: RecordedRun, tmp_path: Path) -> None:
+    height = run.summaries["disk_0"].data["voted_heights"][0]
+    data = {"height": height, "block_id": bytes(32), "proposer": 0, "demotions": [], "committed_header": None}
+    assert list_violations_with_vote(run, tmp_path / "data", data) == {"no_double_signing"}
+
+
+@pytest.mark.parametrize("defect", ["height", "block_id"])
+def test_detects_vote_that_breaks_the_commit_rule(run: RecordedRun, tmp_path: Path, defect: str) -> None:
+    data = run.get_committed_frame()["finality"]["certificate"]["data"]
+    header = data["committed_header"]
+    header[defect] = header["height"] + 1 if defect == "height" else bytes(32)
+    assert list_violations_with_vote(run, tmp_path / "data", data) - {"no_double_signing"} == {"commit_rule"}
 
 
 def test_detects_other_state_hash_on_a_disk(run: RecordedRun, tmp_path: Path) -> None:
@@ -222,7 +234,18 @@ def test_detects_other_state_hash_on_a_disk(run: RecordedRun, tmp_path: Path) ->
     header["state_hash"] = bytes(32)
     entry = {"stored": {"block": block, "batch_locations": []}, "header": header, "invalid_signature_indexes": []}
     payload = encode("CommitRecord", {"blocks": [entry], "certificate": run.forge_certificate(header)})
-    assert run.list_violations_with_disk_record(tmp_path / "data", disk.COMMIT_TYPE, payload) == {"common_prefix"}
+    violations = run.list_violations_with_disk_record(tmp_path / "data", disk.COMMIT_TYPE, payload)
+    assert violations == {"common_prefix", "commit_rule"}
+
+
+def test_missing_end_of_the_chain_is_a_violation_unless_the_chain_step_began_too_early(run: RecordedRun) -> None:
+    chain = copy.deepcopy(run.summaries["chain"])
+    last_heard_height = run.summaries["history"].data["heard_headers"][-1][0]
+    chain.data["headers"] = [row for row in chain.data["headers"] if row[0] < last_heard_height]
+    assert run.list_violations(chain=chain) == {"committed_is_final"}
+    chain.data["time_s"] = run.records[0][2] / 1000
+    with pytest.raises(InvalidDataError, match="the chain step began"):
+        run.list_violations(chain=chain)
 
 
 def test_detects_orders_accepted_and_committed_without_a_quorum(run: RecordedRun) -> None:

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+import pytest
+
 from fault_run import SMALL_STORAGE_ARGUMENTS, FaultRun
 from localnet import Localnet
 
@@ -10,11 +12,14 @@ QUORUM_LOSS_S = 2.0
 ALWAYS_EXERCISED = (
     *("valid_proofs", "committed_is_final", "served_again", "quorum_of_disks", "common_prefix", "correct_execution"),
     *("at_most_once", "gapless_sequences", "pending_is_labelled", "commits_resume", "no_double_signing", "rejoin"),
+    "commit_rule",
 )
 
 
-def start_run(start_localnet: Callable[..., Localnet], validator_count: int, liar_count: int = 0) -> FaultRun:
-    localnet = start_localnet(*SMALL_STORAGE_ARGUMENTS, validator_count=validator_count)
+def start_run(
+    start_localnet: Callable[..., Localnet], *arguments: str, validator_count: int, liar_count: int = 0
+) -> FaultRun:
+    localnet = start_localnet(*SMALL_STORAGE_ARGUMENTS, *arguments, validator_count=validator_count)
     return FaultRun(localnet, seed=1, rate=1000, liar_count=liar_count)
 
 
@@ -23,8 +28,9 @@ def assert_promises_hold(run: FaultRun, *further_exercised: str) -> None:
     assert [name for name in ALWAYS_EXERCISED + further_exercised if not verdicts[name].startswith("holds")] == []
 
 
-def test_promises_hold_while_leaders_fail(start_localnet: Callable[..., Localnet]) -> None:
-    run = start_run(start_localnet, validator_count=7)
+@pytest.mark.parametrize("commit_rule", ["three_chain", "two_chain"])
+def test_promises_hold_while_leaders_fail(start_localnet: Callable[..., Localnet], commit_rule: str) -> None:
+    run = start_run(start_localnet, "--commit-rule", commit_rule, validator_count=7)
     for _ in range(2):
         run.kill_leader()
         run.pause_leader()

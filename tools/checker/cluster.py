@@ -3,6 +3,7 @@
 import http.client
 import json
 import multiprocessing
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -36,9 +37,10 @@ class Cluster:
         self.addresses = [get_address(url) for url in urls]
         self.faulty = faulty
         honest = [validator for validator in range(len(urls)) if validator not in faulty]
+        self.query_time_s = time.time()
         with ThreadPoolExecutor(len(honest)) as executor:
             statuses = executor.map(self.fetch_json, honest, ["/v1/status"] * len(honest))
-        # Of the reachable honest validators.
+        # Of the reachable honest validators, no earlier than query_time_s.
         self.committed_heights = {
             validator: int(status["committed_height"])
             for validator, status in zip(honest, statuses, strict=True)

@@ -58,6 +58,9 @@ class _DiskScan:
         self.summary = Summary()
         self.batch_digests: set[bytes] = set()
         self.block_batches: dict[tuple[int, str], list[bytes]] = {}
+        self.parent_ids: dict[bytes, bytes] = {}  # By block id.
+        # The height and block id of each vote or certificate that commits, then those of the committed block.
+        self.commit_links: set[tuple[int, bytes, int, bytes]] = set()
         self.committed_headers: set[tuple[int, str]] = set()
         self.voted_heights: set[int] = set()
 
@@ -78,8 +81,13 @@ class _DiskScan:
     def add_block(self, block: Record) -> bytes:
         block_id = hash_block(block)
         self.block_batches[block["height"], shorten_digest(block_id)] = [batch["digest"] for batch in block["batches"]]
+        self.parent_ids[block_id] = block["parent_id"]
         self.summary.add_proposal(block["height"], block_id, block["proposer"])
         return block_id
+
+    def add_commit_link(self, data: Record) -> None:
+        if header := data["committed_header"]:
+            self.commit_links.add((data["height"], data["block_id"], header["height"], header["block_id"]))
 
     def add_statement(self, validator: int, statement: Record) -> None:
         self.chain.verify_statement(validator, statement)
@@ -93,6 +101,7 @@ class _DiskScan:
             self.add_statement(self.validator, statement)
             if statement["type"] == "Vote":
                 self.voted_heights.add(statement["data"]["height"])
+                self.add_commit_link(statement["data"])
         for certificate in (record["highest_qc"], record["commit_qc"]):
             if certificate and certificate["data"]["height"] > 0:
                 self.chain.verify_certificate(certificate)
@@ -103,9 +112,26 @@ class _DiskScan:
         self.chain.verify_finality({"headers": headers[:-1], "certificate": record["certificate"]})
         require(headers[-1] == record["certificate"]["data"]["committed_header"], "the last header is not certified")
         self.summary.add_certificate(self.chain, record["certificate"])
+        self.add_commit_link(record["certificate"]["data"])
         for entry, header in zip(record["blocks"], headers, strict=True):
             require(self.add_block(entry["stored"]["block"]) == header["block_id"], "a block differs from its header")
             self.committed_headers.add((header["height"], shorten_digest(hash_header(header))))
+
+    def find_ancestor(self, block_id: bytes, depth: int) -> bytes | None:
+        """Returns None if the disk lacks a block on the path, as it may after sync or damage."""
+        if depth == 0:
+            return block_id
+        return self.find_ancestor(self.parent_ids[block_id], depth - 1) if block_id in self.parent_ids else None
+
+    def check_commit_rule(self) -> None:
+        depth = self.chain.commit_depth
+        for height, block_id, committed_height, committed_id in sorted(self.commit_links):
+            holds = height == committed_height + depth and self.find_ancestor(block_id, depth) in (committed_id, None)
+            message = (
+                f"validator {self.validator} stored a vote at height {height} that commits height {committed_height}, "
+                f"expected its ancestor at height {height - depth}"
+            )
+            self.summary.check_promise(Promise.COMMIT_RULE, holds, message)
 
 
 def summarize_disk(chain: Chain, label: str, validator: int, data_directory: Path) -> Summary:
@@ -119,6 +145,7 @@ def summarize_disk(chain: Chain, label: str, validator: int, data_directory: Pat
                 scan.add_record(record_type, payload)
             except InvalidDataError as error:
                 scan.summary.add_violation(Promise.VALID_PROOFS, f"validator {validator} stored in {path}: {error}")
+    scan.check_commit_rule()
     scan.summary.data = {
         "step": "disk",
         "validator": validator,

@@ -10,6 +10,8 @@ from .native import SIGNATURE_BYTES, verify_signature
 
 GENESIS_DOMAIN, REQUEST_DOMAIN, BATCH_DOMAIN, BLOCK_DOMAIN = 16, 17, 18, 19
 HEADER_DOMAIN, INVALID_SIGNATURES_DOMAIN, PROPOSAL_DOMAIN, VOTE_DOMAIN = 20, 21, 22, 23
+# By CommitRule: the heights from a block to the block whose certificate commits it.
+COMMIT_DEPTHS = (2, 1)
 
 
 def compute_digest(domain: int, encoded: bytes) -> bytes:
@@ -69,6 +71,7 @@ class Chain:
         self.chain_id = compute_digest(GENESIS_DOMAIN, encode("Genesis", self.genesis))
         self.public_keys: list[bytes] = [validator["public_key"] for validator in self.genesis["validators"]]
         self.quorum = len(self.public_keys) - (len(self.public_keys) - 1) // 3
+        self.commit_depth: int = COMMIT_DEPTHS[self.genesis["commit_rule"]]
         self._verified_certificates: set[bytes] = set()
 
     def hash_request(self, encoded_request: bytes) -> bytes:

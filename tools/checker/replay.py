@@ -190,6 +190,7 @@ def summarize_chain(cluster: Cluster, worker_count: int) -> Summary:
             sys.setswitchinterval(switch_interval_s)
     summary.data = {
         "step": "chain",
+        "time_s": cluster.query_time_s,
         "headers": [
             [
                 header["height"],

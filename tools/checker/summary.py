@@ -20,6 +20,7 @@ class Promise(Enum):
     """docs/guarantees.md describes each by its value."""
 
     VALID_PROOFS = "valid_proofs"
+    COMMIT_RULE = "commit_rule"
     COMMITTED_IS_FINAL = "committed_is_final"
     SERVED_AGAIN = "served_again"
     QUORUM_OF_DISKS = "quorum_of_disks"

@@ -80,7 +80,7 @@ class Verdict(Summary):
         self.block_times_ms: dict[int, int] = {row[0]: row[3] for row in rows}
         self.counters.update(chain_blocks=len(rows), disks=len(self.disks), histories=len(self.histories))
         self.intervals = sorted((row for step in self.histories for row in step["intervals"]), key=itemgetter(0))
-        self.check_heard_headers()
+        self.check_heard_headers(max(step["time_s"] for step in steps["chain"]))
         self.check_prefixes(steps["chain"])
         self.check_disk_copies()
         self.check_signatures()
@@ -89,9 +89,12 @@ class Verdict(Summary):
         self.check_progress(losses)
         self.check_restarts([fault for fault in faults if isinstance(fault, Restart)])
 
-    def check_heard_headers(self) -> None:
+    def check_heard_headers(self, chain_time_s: float) -> None:
+        last_height = max(self.header_hashes, default=0)
         for history in self.histories:
-            for height, header_hash, _ in history["heard_headers"]:
+            for height, header_hash, time_ms in history["heard_headers"]:
+                is_too_new = height > last_height and time_ms > chain_time_s * 1000
+                require(not is_too_new, f"the chain step began at {chain_time_s}, before height {height} was heard")
                 actual = self.header_hashes.get(height)
                 message = f"a client heard header {header_hash} at height {height}, where the chain has {actual}"
                 self.check_promise(Promise.COMMITTED_IS_FINAL, actual == header_hash, message)
