@@ -71,7 +71,7 @@ ScopedLocalnet::ScopedLocalnet(localnet::LocalnetOptions options, const std::ato
     temporary_directory_.reset(&directory_);
   }
   log_message(LogLevel::info, "starting {} validators in {}", options.network.validator_count, directory_.string());
-  localnet_ = unwrap_or_fail(localnet::Localnet::start(options), ExitCode::configuration_error);
+  localnet_ = unwrap_or_fail(localnet::Localnet::start_network(options), ExitCode::configuration_error);
   unwrap_or_fail(
       localnet_->wait_until_ready(localnet::Localnet::kDefaultReadyTimeout, [&] { return is_cancelled.load(); }),
       ExitCode::failure);

@@ -28,19 +28,26 @@ void assemble_descriptors(const GenesisArguments& arguments) {
   std::ranges::sort(peers.validators, {}, &config::ValidatorDescriptor::name);
 
   Genesis genesis = localnet::add_default_markets(arguments.network.genesis, arguments.network.market_count);
-  if (!arguments.bridge_key.empty())
+  if (!arguments.bridge_key.empty()) {
     genesis.exchange.bridge_key = parse_public_key("--bridge-key", arguments.bridge_key);
+  }
   if (genesis.exchange.bridge_key == PublicKey{}) {
     fail_command(ExitCode::usage_error, make_error("--bridge-key is required: without it nobody can deposit"));
   }
-  for (const std::string& text : arguments.oracle_keys)
+  for (const std::string& text : arguments.oracle_keys) {
     genesis.exchange.oracle_keys.push_back(parse_public_key("--oracle-key", text));
+  }
   const Chain chain = unwrap_or_fail(config::write_chain_files(arguments.network.directory, genesis, peers), kBadInput);
   fmt::print("Wrote genesis.json and peers.json for {} validators to {}.\nchain_id: {}\n", chain.get_validator_count(),
              arguments.network.directory.string(), chain.get_id());
 }
 
 void generate_test_network(const GenesisArguments& arguments) {
+  if (std::error_code error;
+      arguments.hosts.size() == 1 && std::filesystem::is_regular_file(arguments.hosts[0], error)) {
+    fail_command(ExitCode::usage_error,
+                 make_error("--hosts: \"{}\" is a file; expected hosts separated by commas", arguments.hosts[0]));
+  }
   for (const std::string& host : arguments.hosts) {
     const bool has_port = network::parse_address(host).has_value();
     if (!has_port && network::parse_address(network::format_address({host, arguments.base_port}))) continue;

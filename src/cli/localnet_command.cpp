@@ -9,7 +9,7 @@ void run_localnet(const localnet::LocalnetOptions& options) {
   constexpr std::chrono::milliseconds kReapInterval{50};
   node::StopSignals stop_signals;
   const auto is_stopping = [&stop_signals] { return stop_signals.wait_for_signal({}); };
-  const auto cluster = unwrap_or_fail(localnet::Localnet::start(options), ExitCode::failure);
+  const auto cluster = unwrap_or_fail(localnet::Localnet::start_network(options), ExitCode::failure);
   const auto ready = cluster->wait_until_ready(localnet::Localnet::kDefaultReadyTimeout, is_stopping);
   if (is_stopping()) return;
   unwrap_or_fail(ready, ExitCode::failure);

@@ -12,8 +12,9 @@ struct NodeArguments {
 void run_node_command(const NodeArguments& arguments, const node::OutboxDecorator& decorate_outbox) {
   constexpr ExitCode kBadInput = ExitCode::configuration_error;
   node::NodeConfig config = unwrap_or_fail(node::read_node_config(arguments.config_file), kBadInput);
-  for (const std::string& assignment : arguments.settings)
+  for (const std::string& assignment : arguments.settings) {
     unwrap_or_fail(node::apply_setting(config, assignment), kBadInput);
+  }
   if (!arguments.data_directory.empty()) config.data_directory = arguments.data_directory;
   const node::NodeIdentity identity = unwrap_or_fail(node::read_node_identity(config), kBadInput);
   const auto failure =

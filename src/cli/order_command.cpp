@@ -64,8 +64,9 @@ void cancel_order(const OrderArguments& arguments) {
 
 void deposit_collateral(const OrderArguments& arguments) {
   load::Cluster cluster = read_running_cluster(arguments.cluster);
-  if (!cluster.bridge_signer)
+  if (!cluster.bridge_signer) {
     fail_command(ExitCode::usage_error, make_error("a deposit requires --bridge-key or --localnet"));
+  }
   const std::uint8_t decimals = cluster.get_chain().get_genesis().exchange.collateral_decimals;
   const exchange::Deposit deposit{
       arguments.key_file.empty() ? parse_public_key("--recipient", arguments.recipient)

@@ -19,7 +19,7 @@ static_assert(sizeof(RecordHeader) == 15);
 
 }  // namespace
 
-Result<std::unique_ptr<HistoryWriter>> HistoryWriter::open(const std::filesystem::path& path) {
+Result<std::unique_ptr<HistoryWriter>> HistoryWriter::create_file(const std::filesystem::path& path) {
   std::unique_ptr<HistoryWriter> writer{new HistoryWriter{path}};
   writer->file_ << kFileHeader;
   FURROW_RETURN_IF_ERROR(writer->flush_records());

@@ -16,7 +16,7 @@ enum class HistoryRecordKind : std::uint8_t { sent = 0, received = 1, connected 
 // Thread-safe.
 class HistoryWriter {
  public:
-  [[nodiscard]] static Result<std::unique_ptr<HistoryWriter>> open(const std::filesystem::path& path);
+  [[nodiscard]] static Result<std::unique_ptr<HistoryWriter>> create_file(const std::filesystem::path& path);
 
   void write_record(HistoryRecordKind kind, std::uint16_t endpoint_index, ByteView payload);
   // Fails if any write has failed.

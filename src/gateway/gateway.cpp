@@ -20,8 +20,9 @@ constexpr std::size_t kMaxAdminConnections = 32;
 std::size_t limit_connection_count(std::size_t configured_count, std::size_t validator_count) {
   const std::size_t reserved_count = 512 + 4 * validator_count;
   rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur >= configured_count + reserved_count)
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur >= configured_count + reserved_count) {
     return configured_count;
+  }
   const std::size_t count = limit.rlim_cur - std::min<std::size_t>(reserved_count, limit.rlim_cur * 7 / 8);
   log_message(LogLevel::warning, "the open file limit {} lowers max_connections from {} to {}", limit.rlim_cur,
               configured_count, count);
@@ -31,8 +32,9 @@ std::size_t limit_connection_count(std::size_t configured_count, std::size_t val
 // Returns the proof material of blocks[index]: its header leads to the certificate through those of its descendants.
 ProvenResults prove_block(const StoreCommit& commit, std::size_t index) {
   ProvenResults block{commit.blocks[index].committed.header, {{}, *commit.certificate}, commit.blocks[index].results};
-  for (; index + 1 < commit.blocks.size(); ++index)
+  for (; index + 1 < commit.blocks.size(); ++index) {
     block.finality.headers.push_back(commit.blocks[index].committed.header);
+  }
   return block;
 }
 
@@ -68,16 +70,16 @@ class ThreadedGateway final : public Gateway {
     const Options& options = environment_.options;
     const std::size_t max_connections =
         limit_connection_count(options.max_connections, environment_.context.chain.get_validator_count());
-    const Result<std::uint16_t> port = listen_on("api", options.listen_host, options.listen_port, max_connections,
-                                                 {std::bind_front(&Router::route_request, &api_router_),
-                                                  std::bind_front(&ThreadedGateway::handle_client_message, this),
-                                                  std::bind_front(&StreamHub::remove_client, &streams_)});
+    const Result<std::uint16_t> port = start_listener("api", options.listen_host, options.listen_port, max_connections,
+                                                      {std::bind_front(&Router::route_request, &api_router_),
+                                                       std::bind_front(&ThreadedGateway::handle_client_message, this),
+                                                       std::bind_front(&StreamHub::remove_client, &streams_)});
     if (!port) return port.error();
     listen_port_ = *port;
     if (!options.admin_port) return {};
     const Result<std::uint16_t> admin_port =
-        listen_on("admin", options.admin_host, *options.admin_port, kMaxAdminConnections,
-                  {std::bind_front(&Router::route_request, &admin_router_)});
+        start_listener("admin", options.admin_host, *options.admin_port, kMaxAdminConnections,
+                       {std::bind_front(&Router::route_request, &admin_router_)});
     if (!admin_port) return admin_port.error();
     admin_port_ = *admin_port;
     return {};
@@ -100,8 +102,8 @@ class ThreadedGateway final : public Gateway {
  private:
   std::array<WorkerPool*, 4> list_pools() { return {&io_thread_, &verifier_threads_, &query_threads_, &scan_thread_}; }
 
-  Result<std::uint16_t> listen_on(std::string name, std::string host, std::uint16_t port, std::size_t max_connections,
-                                  ServerHandlers handlers) {
+  Result<std::uint16_t> start_listener(std::string name, std::string host, std::uint16_t port,
+                                       std::size_t max_connections, ServerHandlers handlers) {
     const Options& options = environment_.options;
     return start_server(io_thread_.get_context(),
                         {std::move(name), std::move(host), port, max_connections, options.max_connection_output_bytes,
@@ -150,8 +152,9 @@ class ThreadedGateway final : public Gateway {
 
   void handle_input(const ShadowDiscarded& block) {
     pending_blocks_.retract_block(block.height, block.block_id);
-    if (block.height > environment_.get_committed_height())
+    if (block.height > environment_.get_committed_height()) {
       monitor_.record_shadow_state(block.height, block.block_id, false);
+    }
   }
 
   void handle_input(const RequestsAdmitted& admitted) { tracker_.handle_admission(admitted); }

@@ -65,7 +65,7 @@ HttpResponse make_binary_response(const T& record) {
 }
 
 template <typename T>
-HttpResponse respond_with(const Result<T>& record, const RecordParameters& parameters) {
+HttpResponse make_record_response(const Result<T>& record, const RecordParameters& parameters) {
   if (!record) return report_unavailable(record.error());
   if (parameters.format == ResponseFormat::binary) return make_binary_response(*record);
   return make_response_at(parameters.height, *record);
@@ -80,12 +80,12 @@ HttpResponse get_block(const QuerySource& source, const HeightField& parameters)
 
 HttpResponse get_block_requests(const QuerySource& source, const RecordParameters& parameters) {
   if (auto error = check_block_exists(source, parameters.height)) return *error;
-  return respond_with(source.results->get_history().read_block(parameters.height), parameters);
+  return make_record_response(source.results->get_history().read_block(parameters.height), parameters);
 }
 
 HttpResponse get_block_finality(const QuerySource& source, const RecordParameters& parameters) {
   if (auto error = check_block_exists(source, parameters.height)) return *error;
-  return respond_with(source.results->get_history().read_finality(parameters.height), parameters);
+  return make_record_response(source.results->get_history().read_finality(parameters.height), parameters);
 }
 
 HttpResponse get_block_results(const QuerySource& source, const ResultParameters& parameters) {

@@ -21,20 +21,20 @@ struct RequestParameters {
   FURROW_RECORD(RequestParameters, request_id, wait)
 };
 
-// Answers an HTTP request with the first status of one request, or with its final status if `waits` is true.
+// Answers an HTTP request with the first status of one request, or with its final status if `should_wait` is true.
 class HttpClient final : public Client {
  public:
-  static SharedClient create(boost::asio::io_context& context, const RequestId& request_id, bool waits,
-                             Responder respond) {
-    const auto client = std::make_shared<HttpClient>(context, request_id, waits, std::move(respond));
+  static SharedClient create_client(boost::asio::io_context& context, const RequestId& request_id, bool should_wait,
+                                    Responder respond) {
+    const auto client = std::make_shared<HttpClient>(context, request_id, should_wait, std::move(respond));
     client->timer_.async_wait([client](boost::system::error_code) { client->send_latest_status(); });
     return client;
   }
 
-  HttpClient(boost::asio::io_context& context, const RequestId& request_id, bool waits, Responder respond)
+  HttpClient(boost::asio::io_context& context, const RequestId& request_id, bool should_wait, Responder respond)
       : timer_{context, kMaxWaitTime},
         latest_status_{UnknownFrame{{request_id}}},
-        waits_{waits},
+        should_wait_{should_wait},
         respond_{std::move(respond)} {}
 
   [[nodiscard]] bool is_open() const override { return respond_ != nullptr; }
@@ -44,7 +44,7 @@ class HttpClient final : public Client {
   void send_shared_frame(OutgoingFrame& frame) override {
     if (!is_open()) return;
     latest_status_ = frame.get_frame();
-    if (!waits_ || !std::holds_alternative<AcceptedFrame>(latest_status_)) send_latest_status();
+    if (!should_wait_ || !std::holds_alternative<AcceptedFrame>(latest_status_)) send_latest_status();
   }
 
   void wait_until_drained(std::function<void()> resume) override {
@@ -60,7 +60,7 @@ class HttpClient final : public Client {
 
   boost::asio::steady_timer timer_;
   ServerFrame latest_status_;
-  bool waits_;
+  bool should_wait_;
   Responder respond_;
 };
 
@@ -80,13 +80,14 @@ void add_request_routes(Router& router, RequestTracker& tracker, boost::asio::io
         RefusalOr<Submission> submission = tracker.parse_request(std::move(*encoded));
         if (!submission) return respond(make_frame_response(submission.error()));
         submission->client =
-            HttpClient::create(io_context, submission->request.id, parameters.wait, std::move(respond));
+            HttpClient::create_client(io_context, submission->request.id, parameters.wait, std::move(respond));
         tracker.submit_parsed_requests({std::move(*submission)});
       });
   router.add_route<RequestParameters>(
       "GET", "/v1/requests/{request_id}", [&](RequestParameters parameters, const HttpRequest&, Responder respond) {
         const RequestId& request_id = parameters.request_id;
-        const SharedClient client = HttpClient::create(io_context, request_id, parameters.wait, std::move(respond));
+        const SharedClient client =
+            HttpClient::create_client(io_context, request_id, parameters.wait, std::move(respond));
         if (parameters.wait) return tracker.watch_requests(client, {&request_id, 1});
         tracker.report_status(client, request_id);
       });

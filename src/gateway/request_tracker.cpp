@@ -106,8 +106,9 @@ bool RequestTracker::admit_submission(const Submission& submission, UnixTimeMs n
   // A request that has just expired may be in an uncommitted block, so the next commits decide it.
   const bool is_past_expiry = get_expiry_ms(request_id) < now_ms;
   const bool is_new = !is_resend && !is_past_expiry;
-  if (const auto refusal = is_new ? check_new_request(submission, now_ms) : std::nullopt)
+  if (const auto refusal = is_new ? check_new_request(submission, now_ms) : std::nullopt) {
     return refuse_request(*refusal);
+  }
   const bool is_undecidable = is_past_expiry && !is_resend && environment_.get_order_refusal();
   if (is_undecidable || !can_add_waiter(request_id, !is_new && !is_resend)) {
     if (is_new) return refuse_request(ErrorCode::overloaded);

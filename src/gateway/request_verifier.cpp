@@ -88,8 +88,9 @@ void RequestVerifier::queue_submissions(std::vector<Submission> submissions) {
   }
   client_queued_counts_[submissions.front().client.get()] += submissions.size();
   for (Submission& submission : submissions) {
-    if (spans_.size() == started_span_count_ || spans_.back().submissions.size() == kMaxSpanLength)
+    if (spans_.size() == started_span_count_ || spans_.back().submissions.size() == kMaxSpanLength) {
       spans_.emplace_back();
+    }
     queued_bytes_ += get_memory_size(submission);
     spans_.back().submissions.push_back(std::move(submission));
   }

@@ -40,8 +40,9 @@ void add_query_route(Router& router, Environment& environment, QueryKind kind, s
   router.add_route<Parameters>(
       "GET", pattern, [=, &environment](Parameters parameters, const HttpRequest&, Responder respond) {
         const std::optional<ErrorCode> refusal = environment.get_state_refusal();
-        if (refusal && (kind == QueryKind::current_state || !environment.is_open()))
+        if (refusal && (kind == QueryKind::current_state || !environment.is_open())) {
           return respond(make_error_response(*refusal));
+        }
         if (environment.is_queue_full(environment.queries)) return respond(make_error_response(ErrorCode::overloaded));
         const QuerySource source{environment.context.chain, environment.state, environment.results};
         environment.queries.run_job([=] { return answer_query(source, parameters); }, std::move(respond));

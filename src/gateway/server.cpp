@@ -52,8 +52,9 @@ class Listener : public std::enable_shared_from_this<Listener> {
   void serve_connection(Socket socket) {
     error_code ignored;
     std::ignore = socket.set_option(tcp::no_delay{true}, ignored);
-    if (server_->connection_count.get() < server_->options.max_connections)
+    if (server_->connection_count.get() < server_->options.max_connections) {
       return serve_http(server_, std::move(socket));
+    }
     // The response fits the empty send buffer, so the write does not block.
     const std::string body =
         make_error_response(ErrorCode::overloaded, "this validator has reached max_connections").body;

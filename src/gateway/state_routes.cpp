@@ -66,7 +66,7 @@ struct FillPage {
 };
 
 template <typename T>
-HttpResponse respond_with(const QuerySource& source, const T& record) {
+HttpResponse make_record_response(const QuerySource& source, const T& record) {
   return make_response_at(source.get_height(), record);
 }
 
@@ -84,39 +84,41 @@ HttpResponse resolve_account(const QuerySource& source, const Parameters& parame
 
 HttpResponse get_account(const QuerySource& source, exchange::AccountId account,
                          const AccountParameters& /*parameters*/) {
-  return respond_with(source, source.get_exchange().find_account(account).value());
+  return make_record_response(source, source.get_exchange().find_account(account).value());
 }
 
 HttpResponse list_positions(const QuerySource& source, exchange::AccountId account,
                             const AccountParameters& /*parameters*/) {
-  return respond_with(source, PositionList{source.get_exchange().find_account(account).value().positions});
+  return make_record_response(source, PositionList{source.get_exchange().find_account(account).value().positions});
 }
 
 HttpResponse list_orders(const QuerySource& source, exchange::AccountId account,
                          const OrderListParameters& parameters) {
   if (auto error = check_count("limit", parameters.limit, kMaxOrdersPerPage)) return *error;
-  return respond_with(source, source.get_exchange().list_open_orders(account, parameters.cursor, parameters.limit));
+  return make_record_response(source,
+                              source.get_exchange().list_open_orders(account, parameters.cursor, parameters.limit));
 }
 
 HttpResponse get_client_order(const QuerySource& source, exchange::AccountId account,
                               const ClientOrderParameters& parameters) {
   const auto order = source.get_exchange().find_client_order(account, parameters.client_order_id);
-  if (!order)
+  if (!order) {
     return report_missing(source, fmt::format("open order with client_order_id {}", parameters.client_order_id));
-  return respond_with(source, *order);
+  }
+  return make_record_response(source, *order);
 }
 
 HttpResponse get_order(const QuerySource& source, const OrderParameters& parameters) {
   const auto order = source.get_exchange().find_order(parameters.order_id);
   if (!order) return report_missing(source, fmt::format("open order with order_id {}", parameters.order_id));
-  return respond_with(source, *order);
+  return make_record_response(source, *order);
 }
 
 HttpResponse get_book(const QuerySource& source, const BookParameters& parameters) {
   if (auto error = check_count("depth", parameters.depth, kMaxBookDepth)) return *error;
   const auto book = source.get_exchange().find_book(parameters.market, parameters.depth);
   if (!book) return report_missing(source, fmt::format("market {}", parameters.market));
-  return respond_with(source, *book);
+  return make_record_response(source, *book);
 }
 
 HttpResponse list_markets(const QuerySource& source, const NoParameters& /*parameters*/) {
@@ -158,7 +160,7 @@ HttpResponse list_fills(const QuerySource& source, exchange::AccountId account, 
     height = (fills[0].maker.account.id == account ? fills[0].maker : fills[0].taker).previous_fill_height;
   }
   if (height != Height{}) page.next_cursor = height;
-  return respond_with(source, page);
+  return make_record_response(source, page);
 }
 
 }  // namespace

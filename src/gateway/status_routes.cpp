@@ -99,8 +99,9 @@ HealthReport check_readiness(const Environment& environment, const RequestTracke
   if (HealthReport liveness = check_liveness(environment, tracker); !liveness.ok) return liveness;
   std::optional<ErrorCode> code = environment.get_order_refusal();
   if (!code) code = environment.get_state_refusal();
-  if (!code && read_monotonic_time() - environment.last_commit_time > kMaxCommitAge)
+  if (!code && read_monotonic_time() - environment.last_commit_time > kMaxCommitAge) {
     code = ErrorCode::consensus_stalled;
+  }
   if (!code) return {true, std::nullopt, "the validator accepts orders"};
   std::string message{describe_error(*code).message};
   if (code == ErrorCode::syncing && !environment.sync.progress.empty()) message += ": " + environment.sync.progress;

@@ -145,14 +145,16 @@ void StreamHub::finish_catch_up(const SharedSubscription& subscription, const Ca
   if (subscription->has_ended) return;
   subscription->position = result.position;
   for (const SharedFrame& frame : result.frames) subscription->client->send_shared_frame(*frame);
-  if (result.error)
+  if (result.error) {
     return end_subscription(subscription, make_refusal(ErrorCode::history_unavailable, result.error->message));
+  }
   subscription->client->wait_until_drained([this, subscription] { catch_up(subscription); });
 }
 
 void StreamHub::remove_subscription(const SharedClient& client, const Stream& stream) {
-  if (const SharedSubscription subscription = find_subscription(client, stream))
+  if (const SharedSubscription subscription = find_subscription(client, stream)) {
     return end_subscription(subscription, {});
+  }
   client->send_frame(UnsubscribedFrame{stream, {}, ErrorCode::not_found, "the connection has no such subscription"});
 }
 
@@ -220,8 +222,9 @@ void StreamHub::handle_committed_block(const ProvenResults& block) {
                                                               kHeartbeatIntervalMs;
   for (Subscription* subscription : subscriptions) {
     if (!factory.has_content(subscription->position)) {
-      if (block.header.time_ms < subscription->last_frame_time_ms + kHeartbeatIntervalMs || heartbeat_budget == 0)
+      if (block.header.time_ms < subscription->last_frame_time_ms + kHeartbeatIntervalMs || heartbeat_budget == 0) {
         continue;
+      }
       --heartbeat_budget;
     }
     subscription->client->send_shared_frame(*factory.get_committed_frame(subscription->position, block));

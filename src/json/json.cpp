@@ -60,21 +60,21 @@ std::string format_indented(const Value& value) {
 
 namespace detail {
 
-bool Parser::read(const Value& json, bool& value) {
-  if (!json.is_bool()) return fail("expected true or false");
+bool Parser::read_value(const Value& json, bool& value) {
+  if (!json.is_bool()) return set_error("expected true or false");
   value = json.get_bool();
   return true;
 }
 
-bool Parser::read(const Value& json, std::string& value) {
-  if (!json.is_string()) return fail("expected a string");
+bool Parser::read_value(const Value& json, std::string& value) {
+  if (!json.is_string()) return set_error("expected a string");
   value = json.get_string();
   return true;
 }
 
-bool Parser::read(const Value& json, Bytes& value) {
+bool Parser::read_value(const Value& json, Bytes& value) {
   auto bytes = json.is_string() ? decode_hex(json.get_string()) : std::nullopt;
-  if (!bytes) return fail("expected an even number of hexadecimal digits");
+  if (!bytes) return set_error("expected an even number of hexadecimal digits");
   value = std::move(*bytes);
   return true;
 }
@@ -84,12 +84,12 @@ Error Parser::get_error() const {
   return make_error("{}: {}", path_.substr(path_.front() == '.' ? 1 : 0), message_);
 }
 
-bool Parser::fail(std::string message) {
+bool Parser::set_error(std::string message) {
   message_ = std::move(message);
   return false;
 }
 
-bool Parser::fail_at(std::string_view path_segment) {
+bool Parser::prepend_error_path(std::string_view path_segment) {
   path_.insert(0, path_segment);
   return false;
 }

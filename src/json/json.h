@@ -41,23 +41,23 @@ class Parser {
   explicit Parser(MissingFields missing_fields) : missing_fields_{missing_fields} {}
 
   template <typename T>
-  bool read(const Value& json, T& value) {
+  bool read_value(const Value& json, T& value) {
     if constexpr (std::integral<T> && !std::same_as<T, bool>) {
       return read_integer(json, value);
     } else if constexpr (std::is_enum_v<T>) {
       return read_enumerator(json, value);
     } else if constexpr (kIsInstance<T, StrongInteger>) {
-      return read(json, value.value);
+      return read_value(json, value.value);
     } else if constexpr (HexadecimalArray<T>) {
       const auto parsed = json.is_string() ? T::parse_hex(json.get_string()) : std::nullopt;
       if (parsed) value = *parsed;
-      return parsed || fail(fmt::format("expected {} hexadecimal digits", 2 * T::size()));
+      return parsed || set_error(fmt::format("expected {} hexadecimal digits", 2 * T::size()));
     } else if constexpr (kIsInstance<T, std::optional>) {
       value.reset();
-      return json.is_null() || read(json, value.emplace());
+      return json.is_null() || read_value(json, value.emplace());
     } else if constexpr (DigestWrapper<T>) {
       std::remove_cvref_t<decltype(*value)> record;
-      return read(json, record) && (value = T{std::move(record)}, true);
+      return read_value(json, record) && (value = T{std::move(record)}, true);
     } else if constexpr (kIsInstance<T, std::vector>) {
       return read_array(json, value);
     } else if constexpr (kIsInstance<T, std::map>) {
@@ -68,15 +68,15 @@ class Parser {
       return read_record(json, value, false);
     }
   }
-  bool read(const Value& json, bool& value);
-  bool read(const Value& json, std::string& value);
-  bool read(const Value& json, Bytes& value);
+  bool read_value(const Value& json, bool& value);
+  bool read_value(const Value& json, std::string& value);
+  bool read_value(const Value& json, Bytes& value);
 
   [[nodiscard]] Error get_error() const;
 
  private:
-  bool fail(std::string message);
-  bool fail_at(std::string_view path_segment);
+  bool set_error(std::string message);
+  bool prepend_error_path(std::string_view path_segment);
 
   template <typename T>
   bool read_integer(const Value& json, T& value) {
@@ -88,7 +88,7 @@ class Parser {
       const auto [end, code] = std::from_chars(text->begin(), text->end(), value);
       if (code == std::errc{} && end == text->end()) return true;
     }
-    return fail(
+    return set_error(
         fmt::format("expected an integer from {} to {}", std::numeric_limits<T>::min(), std::numeric_limits<T>::max()));
   }
 
@@ -102,26 +102,27 @@ class Parser {
       value = descriptor.value;
       is_found = true;
     });
-    return is_found || fail(fmt::format("expected one of {}", fmt::join(names, ", ")));
+    return is_found || set_error(fmt::format("expected one of {}", fmt::join(names, ", ")));
   }
 
   template <typename T>
   bool read_array(const Value& json, std::vector<T>& elements) {
-    if (!json.is_array()) return fail("expected an array");
+    if (!json.is_array()) return set_error("expected an array");
     elements.clear();
     for (const Value& element : json.get_array()) {
-      if (!read(element, elements.emplace_back())) return fail_at(fmt::format("[{}]", elements.size() - 1));
+      if (!read_value(element, elements.emplace_back()))
+        return prepend_error_path(fmt::format("[{}]", elements.size() - 1));
     }
     return true;
   }
 
   template <typename Key, typename T>
   bool read_map(const Value& json, std::map<Key, T>& elements) {
-    if (!json.is_object()) return fail("expected an object");
+    if (!json.is_object()) return set_error("expected an object");
     elements.clear();
     for (const auto& field : json.get_object()) {
-      if (Key key{}; !read(Value(field.key()), key) || !read(field.value(), elements[key])) {
-        return fail_at(fmt::format(".{}", abbreviate_key(field.key())));
+      if (Key key{}; !read_value(Value(field.key()), key) || !read_value(field.value(), elements[key])) {
+        return prepend_error_path(fmt::format(".{}", abbreviate_key(field.key())));
       }
     }
     return true;
@@ -133,7 +134,7 @@ class Parser {
     const Value* type = json.is_object() ? json.get_object().if_contains("type") : nullptr;
     const auto name = std::ranges::find(names, type && type->is_string() ? std::string_view{type->get_string()} : "");
     if (name == names.end()) {
-      return fail(fmt::format("expected an object whose \"type\" is one of {}", fmt::join(names, ", ")));
+      return set_error(fmt::format("expected an object whose \"type\" is one of {}", fmt::join(names, ", ")));
     }
     return boost::mp11::mp_with_index<sizeof...(Alternatives)>(name - names.begin(), [&](auto index) {
       return read_record(json, value.template emplace<decltype(index)::value>(), true);
@@ -142,19 +143,19 @@ class Parser {
 
   template <Record T>
   bool read_record(const Value& json, T& record, bool has_type_field) {
-    if (!json.is_object()) return fail("expected an object");
+    if (!json.is_object()) return set_error("expected an object");
     for (const auto& field : json.get_object()) {
       bool is_known = has_type_field && field.key() == "type";
       for_each_member(record, [&](const char* name, auto&) { is_known = is_known || field.key() == name; });
-      if (!is_known) return fail(fmt::format("unknown field \"{}\"", abbreviate_key(field.key())));
+      if (!is_known) return set_error(fmt::format("unknown field \"{}\"", abbreviate_key(field.key())));
     }
     bool is_valid = true;
     for_each_member(record, [&]<typename Member>(const char* name, Member& member) {
       if (!is_valid) return;
       if (const Value* field = json.get_object().if_contains(name)) {
-        is_valid = read(*field, member) || fail_at(fmt::format(".{}", name));
+        is_valid = read_value(*field, member) || prepend_error_path(fmt::format(".{}", name));
       } else if (missing_fields_ == MissingFields::reject && !kIsInstance<Member, std::optional>) {
-        is_valid = fail(fmt::format("missing field \"{}\"", name));
+        is_valid = set_error(fmt::format("missing field \"{}\"", name));
       }
     });
     return is_valid;
@@ -175,7 +176,7 @@ template <typename T>
 [[nodiscard]] Result<T> from_json(const Value& json, MissingFields missing_fields = MissingFields::reject) {
   detail::Parser parser{missing_fields};
   T value{};
-  if (!parser.read(json, value)) return parser.get_error();
+  if (!parser.read_value(json, value)) return parser.get_error();
   return {boost::system::in_place_value, std::move(value)};
 }
 

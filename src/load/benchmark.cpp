@@ -171,7 +171,7 @@ Result<std::optional<BenchmarkResult>> run_benchmark(Cluster& cluster, const Ben
                                                      const std::atomic<bool>& is_cancelled) {
   std::unique_ptr<client::HistoryWriter> history;
   if (!options.history_file.empty()) {
-    auto opened = client::HistoryWriter::open(options.history_file);
+    auto opened = client::HistoryWriter::create_file(options.history_file);
     if (!opened) return opened.error();
     history = *std::move(opened);
   }

@@ -28,8 +28,9 @@ Result<std::vector<std::string>> expand_endpoint_files(const std::vector<std::st
     const bool is_url = entry.find(':') != std::string::npos;
     Result<std::string> text =
         is_url ? Result<std::string>{boost::system::in_place_value, entry} : config::read_text_file(entry);
-    if (!text)
+    if (!text) {
       return make_error("endpoint \"{}\" is neither http://HOST:PORT nor a file: {}", entry, text.error().message);
+    }
     std::ranges::replace(*text, ',', ' ');
     std::istringstream stream{*text};
     for (std::string url; stream >> url;) urls.push_back(url);

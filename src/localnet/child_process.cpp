@@ -14,8 +14,8 @@ namespace {
 // Runs between fork and exec, where only async-signal-safe calls are allowed.
 [[noreturn]] void execute_child(char* const* arguments, int log_descriptor, pid_t parent_pid) {
   constexpr int kExecFailureCode = 127;
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid && dup2(log_descriptor, STDOUT_FILENO) >= 0 &&
-      dup2(log_descriptor, STDERR_FILENO) >= 0) {
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid && setpgid(0, 0) == 0 &&
+      dup2(log_descriptor, STDOUT_FILENO) >= 0 && dup2(log_descriptor, STDERR_FILENO) >= 0) {
     closefrom(STDERR_FILENO + 1);
     execv(arguments[0], arguments);
   }

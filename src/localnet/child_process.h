@@ -11,7 +11,8 @@
 namespace furrow::localnet {
 
 // Starts `command`, whose first element is a path, with its output appended to `log_file`. The child receives SIGKILL
-// when the calling thread exits.
+// when the calling thread exits. It has its own process group, so Ctrl-C reaches only the caller, which can still use
+// it.
 [[nodiscard]] Result<pid_t> spawn_process(const std::vector<std::string>& command, const std::string& log_file);
 
 // If the child has ended, reaps it and says how, as in "exited with code 3".

@@ -21,7 +21,7 @@ constexpr std::chrono::milliseconds kPollInterval{20};
 
 // The validators share this machine's cores, so each gets its share of signature checkers. The caller's settings come
 // last and override these.
-TestNetworkOptions share_cores(TestNetworkOptions options) {
+TestNetworkOptions add_checker_settings(TestNetworkOptions options) {
   constexpr std::size_t kMaxCheckerCount = 8;
   constexpr std::size_t kMaxValidatorCountAtNormalPriority = 16;
   const std::size_t core_count = std::thread::hardware_concurrency();
@@ -75,7 +75,7 @@ class Localnet::PortReservations {
 
 Localnet::Localnet() : ports_{std::make_unique<PortReservations>()} {}
 
-Result<std::unique_ptr<Localnet>> Localnet::start(const LocalnetOptions& options) {
+Result<std::unique_ptr<Localnet>> Localnet::start_network(const LocalnetOptions& options) {
   std::unique_ptr<Localnet> localnet{new Localnet};
   auto addresses = assign_addresses(options.network.validator_count, {kHost}, options.base_port);
   if (!addresses) return addresses.error();
@@ -88,7 +88,7 @@ Result<std::unique_ptr<Localnet>> Localnet::start(const LocalnetOptions& options
   if (!directory) return directory.error();
   localnet->locked_directory_ = *directory;
   FURROW_RETURN_IF_ERROR(localnet->locked_directory_->lock_directory());
-  const auto network = write_test_network(share_cores(options.network), *addresses, kHost);
+  const auto network = write_test_network(add_checker_settings(options.network), *addresses, kHost);
   if (!network) return network.error();
 
   localnet->description_file_ = options.network.directory / "localnet.json";

@@ -46,7 +46,7 @@ class Localnet {
   static constexpr std::chrono::seconds kStopTimeout{10};
 
   // Fails without changing any file if another Localnet uses the directory.
-  [[nodiscard]] static Result<std::unique_ptr<Localnet>> start(const LocalnetOptions& options);
+  [[nodiscard]] static Result<std::unique_ptr<Localnet>> start_network(const LocalnetOptions& options);
   // Sends SIGTERM to the children and waits for them, then SIGKILL after kStopTimeout. Removes localnet.json.
   ~Localnet();
 

@@ -12,7 +12,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kLoopbackHost = "127.0.0.1";
 
-Result<PublicKey> provide_key(const fs::path& key_file) {
+Result<PublicKey> read_or_create_public_key(const fs::path& key_file) {
   const auto private_key = config::read_or_create_key_file(key_file);
   if (!private_key) return private_key.error();
   return crypto::Ed25519Signer{*private_key}.get_public_key();
@@ -21,13 +21,13 @@ Result<PublicKey> provide_key(const fs::path& key_file) {
 Result<void> write_exchange_keys(const TestNetworkOptions& options, const fs::path& directory,
                                  exchange::ExchangeConfig& exchange, TestNetwork& network) {
   network.bridge_key_file = directory / "keys" / "bridge.key";
-  const auto bridge_key = provide_key(network.bridge_key_file);
+  const auto bridge_key = read_or_create_public_key(network.bridge_key_file);
   if (!bridge_key) return bridge_key.error();
   exchange.bridge_key = *bridge_key;
   exchange.oracle_keys.clear();
   for (std::size_t index = 0; index < options.oracle_count; ++index) {
     network.oracle_key_files.push_back(directory / "keys" / fmt::format("oracle-{}.key", index));
-    const auto oracle_key = provide_key(network.oracle_key_files.back());
+    const auto oracle_key = read_or_create_public_key(network.oracle_key_files.back());
     if (!oracle_key) return oracle_key.error();
     exchange.oracle_keys.push_back(*oracle_key);
   }
@@ -70,8 +70,9 @@ Result<std::vector<ValidatorAddress>> assign_addresses(std::size_t validator_cou
 }
 
 Genesis add_default_markets(Genesis genesis, std::size_t market_count) {
-  if (genesis.exchange.markets.empty())
+  if (genesis.exchange.markets.empty()) {
     genesis.exchange.markets = exchange::make_default_config(market_count, {}, {}).markets;
+  }
   return genesis;
 }
 
@@ -85,7 +86,7 @@ Result<TestNetwork> write_test_network(const TestNetworkOptions& options,
     const auto config = make_node_config(options, address, listen_host);
     if (!config) return config.error();
     const std::string name = fmt::format("validator-{}", peers.validators.size());
-    const auto public_key = provide_key(directory / name / config->key_file);
+    const auto public_key = read_or_create_public_key(directory / name / config->key_file);
     if (!public_key) return public_key.error();
     config_texts.push_back(node::format_node_config(*config));
     peers.validators.push_back({name, *public_key, network::format_address({address.host, address.peer_port})});

@@ -1,8 +1,10 @@
 """`furrow bench` and `furrow bench-report`. The tests assert counts and agreement, never speed."""
 
 import json
+import os
 import signal
 import struct
+import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -10,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from localnet import TIMEOUT_S, ExitCode, Localnet, run_furrow
+from localnet import TIMEOUT_S, ExitCode, Localnet, make_command, run_furrow
 
 HISTORY_HEADER = b"furrow.history.v1\n"
 HISTORY_RECORD_HEADER = struct.Struct("<BHqI")
@@ -135,3 +137,17 @@ def test_bad_option_names_cause(
 def test_bench_report_rejects_other_file(shared_localnet: Localnet) -> None:
     result = run_furrow("bench-report", shared_localnet.genesis_file, expected_exit_code=ExitCode.FAILURE)
     assert "no field /measurement" in result.stderr
+
+
+def test_sigint_to_the_process_group_ends_the_schedule_before_the_validators() -> None:
+    command = make_command("bench", "--resting-orders", 0, "--duration-s", 600)
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen(command, **pipes, text=True, start_new_session=True) as bench:
+        try:
+            next(line for line in bench.stderr if "mean latency" in line)
+        finally:
+            os.killpg(bench.pid, signal.SIGINT)
+        report = json.loads(bench.communicate(timeout=TIMEOUT_S)[0])
+    assert bench.returncode == 0
+    assert report["unanswered_count"] == 0
+    assert report["state_hash_check"]["agreeing_count"] == 4

@@ -10,7 +10,17 @@ from pathlib import Path
 
 import pytest
 
-from localnet import TIMEOUT_S, ExitCode, Localnet, Validator, make_command, reserve_address, run_furrow, wait_until
+from localnet import (
+    TIMEOUT_S,
+    ExitCode,
+    Localnet,
+    Validator,
+    make_command,
+    reserve_address,
+    run_command,
+    run_furrow,
+    wait_until,
+)
 
 BRIDGE_KEY = "ab" * 32
 
@@ -175,3 +185,9 @@ def test_localnet_stops_its_validators_and_resumes_the_chain(tmp_path: Path, sta
     assert validators[0].fetch_json(block_path)["state_hash"] == block["state_hash"]
     launcher.kill()
     wait_until(lambda: not any(validator.is_running() for validator in validators), "validators die with the launcher")
+
+
+def test_file_is_not_taken_for_a_host_name(tmp_path: Path) -> None:
+    (tmp_path / "hosts.txt").write_text("a.invalid\nb.invalid\n")
+    command = make_command("genesis", "--directory", "net", "--hosts", "hosts.txt")
+    assert "is a file" in run_command(*command, directory=tmp_path, expected_exit_code=ExitCode.USAGE_ERROR).stderr

@@ -312,6 +312,9 @@ def test_genesis_file_is_checked_against_the_chain_id(tmp_path: Path) -> None:
     genesis_file.write_text(json.dumps(members))
     with pytest.raises(furrow.InvalidInputError, match="expected " + CHAIN_ID.hex()):
         furrow.load_genesis(genesis_file, CHAIN_ID.hex())
+    genesis_file.write_text(json.dumps(members | {"chain_name": None}))
+    with pytest.raises(furrow.InvalidInputError, match="chain_name: expected a string"):
+        furrow.load_genesis(genesis_file)
 
 
 @pytest.mark.parametrize("source", ["git", "wheel"])

@@ -111,7 +111,12 @@ def _make_string_format() -> _Format:
         value, offset = content.read(data, offset)
         return value.decode(), offset
 
-    return _Format(lambda output, value: content.write(output, value.encode()), read, lambda text: str.__str__(text))
+    def check_string(value: Any) -> Any:
+        if not isinstance(value, str):
+            raise ValueError(f"expected a string, got {value!r}")
+        return value
+
+    return _Format(lambda output, value: content.write(output, check_string(value).encode()), read, check_string)
 
 
 def _make_enumeration_format(values: tuple[Any, ...]) -> _Format:

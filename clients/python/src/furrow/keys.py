@@ -53,7 +53,7 @@ def load_key(path: str | os.PathLike[str]) -> Key:
     try:
         members = json.loads(Path(path).read_bytes())
         if members["format_version"] != KEY_FILE_FORMAT_VERSION:
-            raise ValueError(f"unsupported format_version {members['format_version']}")
+            raise ValueError(f"unsupported format_version {members['format_version']!r}")
         key = Key(bytes.fromhex(members["private_key"]))
         if key.public_key != bytes.fromhex(members["public_key"]):
             raise ValueError("public_key does not match private_key")
