@@ -234,9 +234,11 @@ def test_endless_pages_of_open_orders_are_an_error(monkeypatch: pytest.MonkeyPat
         (lambda client: client.submit_request(furrow.CancelAll()), "request must be a Request from sign_actions"),
         (lambda client: client.execute_actions(furrow.CancelAll(), key="trader.key"), "key must be a Key"),
         (lambda client: next(client.stream_trades(cursor=400)), "cursor must be a Cursor"),
+        (lambda client: next(client.stream_trades(cursor=furrow.Cursor(0))), "heights start at 1"),
+        (lambda client: client.fetch_order_by_id(-1), "order_id must be an integer"),
     ],
 )
-def test_argument_of_wrong_type_is_named(call: Callable[[furrow.BlockingClient], object], message: str) -> None:
+def test_invalid_argument_is_named(call: Callable[[furrow.BlockingClient], object], message: str) -> None:
     with (
         furrow.BlockingClient("http://127.0.0.1", GENESIS) as client,  # Never connects.
         pytest.raises(furrow.InvalidInputError, match=message),

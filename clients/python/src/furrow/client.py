@@ -24,6 +24,11 @@ from furrow.units import MAX_AMOUNT, Market, Scale
 MAX_BOOK_DEPTH = 10_000
 
 
+def _check_order_id(name: str, value: int) -> None:
+    if type(value) is not int or not 0 <= value < 1 << 64:
+        raise InvalidInputError(f"{name} must be an integer from 0 to 2^64 - 1, got {value!r}")
+
+
 class Client:
     """A client of one chain, for one event loop. It connects on demand.
 
@@ -130,12 +135,14 @@ class Client:
 
     async def fetch_order(self, client_order_id: int, account_key: bytes | None = None) -> Order | None:
         """Returns None unless the order is open."""
-        path = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}/orders/{client_order_id:d}"
+        _check_order_id("client_order_id", client_order_id)
+        path = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}/orders/{client_order_id}"
         return await self._queries.find_value(path, queries.ORDER_CODEC.parse_json)
 
     async def fetch_order_by_id(self, order_id: int) -> Order | None:
         """Returns None unless the order is open."""
-        return await self._queries.find_value(f"/v1/orders/{order_id:d}", queries.ORDER_CODEC.parse_json)
+        _check_order_id("order_id", order_id)
+        return await self._queries.find_value(f"/v1/orders/{order_id}", queries.ORDER_CODEC.parse_json)
 
     def iterate_fills(self, account_key: bytes | None = None) -> AsyncGenerator[BlockFills, None]:
         """Yields the account's verified fills by block, from the latest block backwards."""

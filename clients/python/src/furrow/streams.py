@@ -8,7 +8,7 @@ from contextlib import aclosing, suppress
 from dataclasses import dataclass, replace
 
 from furrow import frames
-from furrow.errors import FurrowError, ProofError, ProtocolError, UnavailableError, check_type
+from furrow.errors import FurrowError, InvalidInputError, ProofError, ProtocolError, UnavailableError, check_type
 from furrow.events import Event, Fill, get_sequence
 from furrow.proofs import ProofVerifier
 from furrow.queries import ACCOUNT_CODEC, Account, QueryRunner
@@ -31,6 +31,10 @@ class Cursor:
     next_height: int = 1
     rewind_height: int = 1
     last_sequence: int = 0
+
+    def __post_init__(self) -> None:
+        if min(self.next_height, self.rewind_height) < 1 or self.last_sequence < 0:
+            raise InvalidInputError(f"heights start at 1 and last_sequence at 0, got {self}")
 
 
 def make_account_cursor(account: Account) -> Cursor:
@@ -90,7 +94,7 @@ class _EventSubscription(Subscription[StreamUpdate]):
 
     async def handle_frame(self, frame: frames.ServerFrame) -> StreamUpdate | None:
         match frame:
-            case frames.SubscribedFrame():
+            case frames.SubscribedFrame() if frame.from_height > 0:
                 self._cursor = self._cursor or Cursor(frame.from_height, frame.from_height)
                 return None
             case frames.StreamFrame() if self._cursor is not None:
