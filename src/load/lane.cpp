@@ -74,7 +74,9 @@ void Lane::start_threads(Instant measurement_start) {
 Measurement Lane::take_measurement() {
   producer_thread_.join();
   client_thread_.join();
-  return recorder_->take_measurement(client_.get_counters());
+  Measurement measurement = recorder_->take_measurement(client_.get_counters());
+  measurement.duration_ms = static_cast<std::uint32_t>(std::max<std::int64_t>(scheduled_end_ms_, 0));
+  return measurement;
 }
 
 void Lane::run_client() {

@@ -33,10 +33,8 @@ class Lane {
   void start_threads(Instant measurement_start);
   // Whether every request has its outcome.
   [[nodiscard]] bool is_finished() const { return is_finished_; }
-  // Blocks until the lane is finished.
+  // Blocks until the lane is finished. The duration is shorter than scheduled if the run was cancelled.
   [[nodiscard]] Measurement take_measurement();
-  // Where the schedule ended, which is early if the run was cancelled. Valid after take_measurement().
-  [[nodiscard]] std::int64_t get_scheduled_end_ms() const { return scheduled_end_ms_; }
 
  private:
   void run_producer(Instant measurement_start);

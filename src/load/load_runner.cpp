@@ -100,10 +100,6 @@ Result<Measurement> offer_load(const LoadContext& context, const LoadObserver& o
   for (std::size_t index = 1; index < lanes.size(); ++index) {
     FURROW_RETURN_IF_ERROR(merge_measurement(total, lanes[index].take_measurement()));
   }
-  total.duration_ms = 0;
-  for (const Lane& lane : lanes) {
-    total.duration_ms = std::max<std::int64_t>(total.duration_ms, lane.get_scheduled_end_ms());
-  }
   return total;
 }
 

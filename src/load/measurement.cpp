@@ -11,8 +11,8 @@ void add_counts(Counts& total, const Counts& part) {
 }
 
 std::string describe_schedule(const Measurement& measurement) {
-  return fmt::format("format_version={} start_unix_ms={} duration_ms={} interval_ms={}", measurement.format_version,
-                     measurement.start_unix_ms, measurement.duration_ms, measurement.interval_ms);
+  return fmt::format("format_version={} start_unix_ms={} interval_ms={}", measurement.format_version,
+                     measurement.start_unix_ms, measurement.interval_ms);
 }
 
 }  // namespace
@@ -61,6 +61,7 @@ Result<void> merge_measurement(Measurement& total, const Measurement& part) {
     return make_error("cannot merge a measurement with {} into one with {}", describe_schedule(part),
                       describe_schedule(total));
   }
+  total.duration_ms = std::max(total.duration_ms, part.duration_ms);
   total.intervals.resize(std::max(total.intervals.size(), part.intervals.size()));
   for (std::size_t index = 0; index < part.intervals.size(); ++index) {
     merge_interval(total.intervals[index], part.intervals[index]);

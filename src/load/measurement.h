@@ -69,7 +69,8 @@ struct Measurement {
 };
 
 void merge_interval(Interval& total, const Interval& part);
-// Fails unless both have the same format version, start, duration and interval.
+// Fails unless both have the same format version, start and interval. A signal ends each part at its own time, so
+// the result has the longer duration.
 [[nodiscard]] Result<void> merge_measurement(Measurement& total, const Measurement& part);
 
 }  // namespace furrow::load

@@ -100,6 +100,9 @@ TEST_F(ReportTest, MergesSamplesAndCountsSharedBlocksOnce) {
   EXPECT_EQ(summary.at("committed_count"), 8);
   EXPECT_EQ(summary.at("p50_ms"), 300);
   EXPECT_EQ(summary.at("blocks_per_s"), 1.0);
+  ++part.duration_ms;
+  ASSERT_TRUE(merge_measurement(total, part));
+  EXPECT_EQ(total.duration_ms, part.duration_ms);
   ++part.start_unix_ms;
   EXPECT_FALSE(merge_measurement(total, part));
 }
