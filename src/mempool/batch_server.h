@@ -12,18 +12,16 @@ class BatchServer {
  public:
   // For one peer's fetches and relays together, per second and in one burst.
   static constexpr std::size_t kUploadPerPeerBytes = 16 * kMebibyte;
-  // Divided between f authors, so that what they relay stays below the recipients' limit on bulk frames.
-  static constexpr std::size_t kRelayedBatchesPerS = 280;
-  static constexpr std::size_t kRelayedBatchesPerBlock = 3;
+  // One author gets this burst and one f-th of get_max_relayed_batches_per_s().
   static constexpr std::size_t kRelayedBatchBurst = 32;
 
   BatchServer(const ComponentContext& context, const LinkTable& links, const BatchPool& pool,
               const RelayGroup& relay_group);
 
   void answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now);
-  // `message` came from its author. Each connected recipient gets it once.
+  // `message` came from its author. Each connected recipient gets it once; if it joins a group, every peer does.
   void forward_batch(RelayedBatch message, MonotonicTime now);
-  // Sends the collected group once it is due. The network joins messages that are sent together into one write.
+  // Sends the collected group once it is due.
   void advance(NextDeadline& deadline);
 
  private:
@@ -32,12 +30,14 @@ class BatchServer {
     TokenBucket relayed_batches;
   };
 
+  void send_group();
+
   const ComponentContext& context_;
   const LinkTable& links_;
   const BatchPool& pool_;
   const RelayGroup& relay_group_;
   std::vector<PeerLimits> limits_;
-  std::vector<std::pair<std::vector<PeerIndex>, RelayedBatch>> group_;
+  RelayedGroup group_;
   MonotonicTime group_send_time_;
 };
 

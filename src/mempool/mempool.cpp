@@ -9,6 +9,7 @@
 #include "mempool/hint_sender.h"
 #include "mempool/payload_fetcher.h"
 #include "mempool/payload_selector.h"
+#include "mempool/relay_verifier.h"
 
 namespace furrow::mempool {
 namespace {
@@ -123,14 +124,16 @@ class Mempool final : public Component<MempoolInput> {
   }
 
   void handle_peer_message(PeerIndex peer, RelayedBatch message, Instant now) {
-    const PeerIndex author = message.batch->author;
-    if (!context_.chain.is_validator(author) ||
-        !context_.verifier.verify_signature(context_.chain.get_public_key(author), message.signature,
-                                            hash_batch_relay(context_.chain, message.batch.get_digest()).bytes)) {
-      return;
-    }
-    if (receive_batch(message.batch, true, now) && peer == author)
+    if (relay_verifier_.select_authentic_batches(peer, {&message, 1}, now.monotonic).empty()) return;
+    if (receive_batch(message.batch, true, now) && peer == message.batch->author) {
       server_.forward_batch(std::move(message), now.monotonic);
+    }
+  }
+
+  void handle_peer_message(PeerIndex peer, const RelayedGroup& group, Instant now) {
+    for (const Batch& batch : relay_verifier_.select_authentic_batches(peer, group.batches, now.monotonic)) {
+      receive_batch(batch, true, now);
+    }
   }
 
   void handle_peer_message(PeerIndex peer, AvailabilityHint hint, Instant /*now*/) {
@@ -204,6 +207,7 @@ class Mempool final : public Component<MempoolInput> {
   CheckSharer check_sharer_{context_, options_, links_};
   EarlyWriter early_writer_{context_.outbox};
   RelayGroup relay_group_{context_, options_, links_};
+  RelayVerifier relay_verifier_{context_};
   BatchSealer sealer_{context_, options_, links_, relay_group_};
   BatchServer server_{context_, links_, pool_, relay_group_};
   BatchSender sender_{context_, options_, links_, pool_, relay_group_, server_};

@@ -7,11 +7,12 @@
 namespace furrow::mempool {
 
 // With short blocks, every author sending a small batch to every peer for each block is n^2 messages. Instead, about
-// sqrt(n) authors form a group, and one of them relays the group's batches to each peer in one write.
+// sqrt(n) authors form a group, and one of them relays the group's batches to each peer in one message.
 class RelayGroup {
  public:
-  // A larger batch is worth a write of its own.
+  // A larger batch is worth a message of its own.
   static constexpr std::size_t kMaxGroupedBatchBytes = 4 * kKibibyte;
+  static constexpr std::size_t kMaxBatchCount = 16;  // In one message.
   // The members seal at about the same time. Their relay waits this long after the first batch for the others.
   static constexpr std::chrono::milliseconds kCollectionTime{3};
 

@@ -48,6 +48,10 @@ class MempoolFixture : public testing::Test {
   auto take_sent() {
     return driver.take_peer_messages<MempoolPeerMessage, Message>();
   }
+  bool is_held(const Batch& batch) {
+    receive_message(6, BatchRequest{{batch.get_digest()}});
+    return !take_sent<BatchMessage>().empty();
+  }
 
   TestNetwork network{7};
   ComponentDriver<MempoolInput> driver;
