@@ -13,7 +13,7 @@ namespace furrow::consensus {
 class StartupQuery {
  public:
   StartupQuery(const ComponentContext& context, const LinkTable& links)
-      : context_{context}, links_{links}, nonce_{compute_first_nonce(context.random_seed)} {}
+      : context_{context}, links_{links}, nonce_{derive_secret(context.random_seed, "start-up query nonce")} {}
 
   void handle_link_change(LinkChanged change);
   // The caller adopts the answer's certificates.
@@ -23,11 +23,6 @@ class StartupQuery {
   [[nodiscard]] bool is_complete() const { return answer_count_ + 1 >= context_.chain.get_quorum_size(); }
 
  private:
-  // Peers see the nonce, so it must not reveal the seed.
-  static std::uint64_t compute_first_nonce(std::uint64_t seed) {
-    return crypto::compute_sha256(encode(seed)).get_prefix();
-  }
-
   const ComponentContext& context_;
   const LinkTable& links_;
   std::uint64_t nonce_;

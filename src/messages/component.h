@@ -38,6 +38,11 @@ class Outbox {
   void send_to_peer(PeerIndex peer, PeerMessage message) { send_to_peers({&peer, 1}, std::move(message)); }
 };
 
+// Returns a value that reveals nothing about `seed` or about the value for another `purpose`.
+[[nodiscard]] inline std::uint64_t derive_secret(std::uint64_t seed, const std::string& purpose) {
+  return crypto::compute_sha256(encode(seed, purpose)).get_prefix();
+}
+
 // What every component is constructed with. The referenced objects outlive the components.
 struct ComponentContext {
   const Chain& chain;
@@ -46,16 +51,8 @@ struct ComponentContext {
   const crypto::Verifier& verifier;
   Outbox& outbox;
   MetricRegistry& metrics;
-  // Secret, and different at every start. The only source of randomness.
+  // Secret, and different at every start. The only source of randomness. Use derive_secret() for a value that peers see.
   std::uint64_t random_seed;
-
-  [[nodiscard]] std::vector<PeerIndex> list_other_validators() const {
-    std::vector<PeerIndex> peers;
-    for (PeerIndex peer = 0; chain.is_validator(peer); ++peer) {
-      if (peer != self) peers.push_back(peer);
-    }
-    return peers;
-  }
 };
 
 // A deterministic state machine. The runtime and the simulator call it from one thread at a time: start() once, then

@@ -3,13 +3,13 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "common/log.h"
+#include "messages/component.h"
 #include "storage/segment_scan.h"
 
 namespace furrow::storage {
 
 Result<RecordWriter> DataDirectory::create_writer(const std::string& name) const {
-  const std::uint64_t salt = crypto::compute_sha256({ByteView{encode(secret_seed, name)}}).get_prefix();
-  return RecordWriter::create(*file_system, name, chain_id, salt);
+  return RecordWriter::create(*file_system, name, chain_id, derive_secret(secret_seed, name));
 }
 
 Result<RecordReader> DataDirectory::open_reader(const std::string& name) const {

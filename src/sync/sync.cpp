@@ -13,8 +13,8 @@ constexpr Duration kProgressInterval = std::chrono::milliseconds{250};
 constexpr Duration kProgressLogInterval = std::chrono::seconds{2};
 
 // Request ids start at a random value, so that a response to an earlier process's request matches nothing.
-SyncRequestId make_first_request_id(const ComponentContext& context, std::uint8_t pool_index) {
-  return 1 + crypto::compute_sha256({ByteView{encode(context.random_seed, pool_index)}}).get_prefix() / 2;
+SyncRequestId make_first_request_id(const ComponentContext& context, const std::string& pool_name) {
+  return 1 + derive_secret(context.random_seed, pool_name) / 2;
 }
 
 class Sync final : public Component<SyncInput> {
@@ -155,8 +155,8 @@ class Sync final : public Component<SyncInput> {
   LinkTable links_{context_.chain};
   LagTracker lag_{context_.chain, context_.self};
   // Separate pools, so that peers that have pruned old history are still asked for recent blocks.
-  RequestPool catch_up_pool_{context_, make_first_request_id(context_, 0)};
-  RequestPool backfill_pool_{context_, make_first_request_id(context_, 1)};
+  RequestPool catch_up_pool_{context_, make_first_request_id(context_, "catch-up requests")};
+  RequestPool backfill_pool_{context_, make_first_request_id(context_, "backfill requests")};
   CatchUp catch_up_{{context_, options_, links_, catch_up_pool_}, lag_};
   Backfill backfill_{{context_, options_, links_, backfill_pool_}};
   SyncServer server_{context_, options_};

@@ -16,6 +16,14 @@ std::optional<Behavior> LiarContext::choose_behavior(std::initializer_list<Behav
   return random.draw_element(enabled);
 }
 
+Peers LiarContext::list_other_validators() const {
+  Peers peers;
+  for (PeerIndex peer = 0; chain.is_validator(peer); ++peer) {
+    if (peer != self) peers.push_back(peer);
+  }
+  return peers;
+}
+
 Peers LiarContext::split_peers(Peers& peers) {
   random.shuffle_elements(peers);
   const std::size_t kept_count = random.draw_between(0, peers.size());

@@ -18,6 +18,7 @@ class LiarContext : public ComponentContext {
   // Returns one of the enabled `candidates`, or nothing if this message is to be honest.
   [[nodiscard]] std::optional<Behavior> choose_behavior(std::initializer_list<Behavior> candidates);
   [[nodiscard]] bool should_lie(Behavior behavior) { return choose_behavior({behavior}).has_value(); }
+  [[nodiscard]] Peers list_other_validators() const;
   // Removes a random number of random peers from `peers` and returns them.
   Peers split_peers(Peers& peers);
 
