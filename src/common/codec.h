@@ -52,6 +52,18 @@ template <typename T>
   return value;
 }
 
+// Calls visit(const T&) for each value of a concatenation. Returns false if the bytes are malformed.
+template <typename T, typename Visitor>
+bool for_each_encoded(ByteView bytes, Visitor&& visit) {
+  Reader reader{bytes};
+  T value{};
+  while (reader.get_remaining_size() > 0) {
+    read_value(reader, value);
+    if (!reader.has_failed()) visit(std::as_const(value));
+  }
+  return !reader.has_failed();
+}
+
 template <std::unsigned_integral T>
 struct Codec<T> {
   static void write(Writer& writer, T value) { writer.write_varint(value); }

@@ -13,12 +13,10 @@ Result<Chain> write_chain_files(const std::filesystem::path& directory, Genesis 
     }
     genesis.validators.push_back({descriptor.name, descriptor.public_key});
   }
-  auto status = validate_genesis(genesis);
-  if (!status) return status.error();
+  FURROW_RETURN_IF_ERROR(validate_genesis(genesis));
   Chain chain{std::move(genesis)};
-  status = write_genesis_file(directory / "genesis.json", chain);
-  if (status) status = write_json_file(directory / "peers.json", peers, WriteMode::replace);
-  if (!status) return status.error();
+  FURROW_RETURN_IF_ERROR(write_genesis_file(directory / "genesis.json", chain));
+  FURROW_RETURN_IF_ERROR(write_json_file(directory / "peers.json", peers, WriteMode::replace));
   return chain;
 }
 

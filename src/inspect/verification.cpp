@@ -67,8 +67,7 @@ class DirectoryVerifier {
       previous_header_ = header;
       if (!is_linked || hash_invalid_signatures(invalid_signature_indexes) != header.invalid_signatures_hash) {
         report_.errors.push_back(
-            fmt::format("the header of height {} does not match its parent or its "
-                        "invalid-signature list",
+            fmt::format("the header of height {} does not match its parent or its invalid-signature list",
                         header.height));
         continue;
       }

@@ -26,12 +26,7 @@ using Batch = Hashed<BatchContent>;
 // Calls visit(ByteView) for each length-prefixed entry of `batch.requests`. A malformed prefix ends the list.
 template <typename Visitor>
 void for_each_request(const BatchContent& batch, Visitor&& visit) {
-  Reader reader{batch.requests};
-  while (reader.get_remaining_size() > 0) {
-    ByteView request;
-    read_value(reader, request);
-    if (!reader.has_failed()) visit(request);
-  }
+  for_each_encoded<ByteView>(batch.requests, std::forward<Visitor>(visit));
 }
 
 struct BatchReference {

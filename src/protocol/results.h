@@ -18,18 +18,6 @@ struct Receipt {
   BOOST_DESCRIBE_CLASS(Receipt, (), (request_id, encoded_events), (), ())
 };
 
-// Calls visit(const T&) for each value of a concatenation. Returns false if the bytes are malformed.
-template <typename T, typename Visitor>
-bool for_each_encoded(ByteView bytes, Visitor&& visit) {
-  Reader reader{bytes};
-  T value{};
-  while (reader.get_remaining_size() > 0) {
-    read_value(reader, value);
-    if (!reader.has_failed()) visit(std::as_const(value));
-  }
-  return !reader.has_failed();
-}
-
 struct DecodedReceipt {
   std::optional<RequestId> request_id;
   std::vector<exchange::Event> events;

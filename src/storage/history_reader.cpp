@@ -1,7 +1,7 @@
 #include "storage/history_reader.h"
 
 #include "common/log.h"
-#include "common/rate_limiter.h"
+#include "common/byte_pacer.h"
 #include "storage/history_server.h"
 #include "storage/retention.h"
 
@@ -19,7 +19,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
         history_{recovered.history},
         snapshot_{recovered.snapshot},
         scrub_height_{history_->get_catalog().get_last_commit_height()},
-        scrub_rate_{options.scrub_bytes_per_s} {}
+        scrub_pacer_{options.scrub_bytes_per_s} {}
 
   void handle_message(HistoryReaderInput message, Instant /*now*/) override {
     std::visit([this](const auto& input) { outbox_.send<SyncInput>(answer_input(input)); }, message);
@@ -27,12 +27,12 @@ class HistoryReader final : public Component<HistoryReaderInput> {
 
   std::optional<MonotonicTime> advance(Instant now) override {
     if (!is_scrub_enabled_ || scrub_height_ == Height{}) return std::nullopt;
-    if (now.monotonic >= scrub_rate_.get_ready_time()) {
+    if (now.monotonic >= scrub_pacer_.get_ready_time()) {
       std::uint64_t read_bytes = 0;
       while (scrub_height_ != Height{} && read_bytes < kScrubStepBytes) read_bytes += scrub_next_commit();
-      scrub_rate_.charge_bytes(read_bytes, now.monotonic);
+      scrub_pacer_.charge_bytes(read_bytes, now.monotonic);
     }
-    return scrub_rate_.get_ready_time();
+    return scrub_pacer_.get_ready_time();
   }
 
  private:
@@ -98,7 +98,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
   HistoryServer server_{*history_};
   std::optional<SnapshotFileReader> snapshot_;
   Height scrub_height_;
-  RateLimiter scrub_rate_;
+  BytePacer scrub_pacer_;
   bool is_scrub_enabled_ = false;
 };
 

@@ -2,7 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "storage/recovery.h"
+#include "storage/checkpoint.h"
 #include "storage/segment_writer.h"
 
 namespace furrow::storage {

@@ -1,7 +1,7 @@
 #include "storage/snapshot_writer.h"
 
 #include "common/log.h"
-#include "common/rate_limiter.h"
+#include "common/byte_pacer.h"
 #include "storage/retention.h"
 #include "storage/segment_writer.h"
 
@@ -17,7 +17,7 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
       : outbox_{context.outbox},
         options_{options},
         history_{std::move(history)},
-        snapshot_rate_{options.snapshot_write_bytes_per_s} {}
+        snapshot_pacer_{options.snapshot_write_bytes_per_s} {}
 
   void handle_message(SnapshotWriterInput message, Instant now) override {
     if (has_stopped_) return;
@@ -28,9 +28,9 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
   std::optional<MonotonicTime> advance(Instant now) override {
     now_ = now.monotonic;
     if (!has_stopped_ && backfill_) stop_on_failure(advance_backfill());
-    if (!has_stopped_ && snapshot_ && now_ >= snapshot_rate_.get_ready_time()) stop_on_failure(advance_snapshot());
+    if (!has_stopped_ && snapshot_ && now_ >= snapshot_pacer_.get_ready_time()) stop_on_failure(advance_snapshot());
     if (has_stopped_) return std::nullopt;
-    if (snapshot_) return std::max(now_, snapshot_rate_.get_ready_time());
+    if (snapshot_) return std::max(now_, snapshot_pacer_.get_ready_time());
     return backfill_ ? std::optional{backfill_seal_time_} : std::nullopt;
   }
 
@@ -96,7 +96,7 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
     const SnapshotChunk chunk{snapshot_->content->read_chunk(snapshot_->next_chunk_index++)};
     if (*free_bytes / 2 < options_.min_free_bytes + chunk.bytes.size()) return abandon_snapshot(*free_bytes);
     snapshot_->file.append_record(chunk);
-    snapshot_rate_.charge_bytes(chunk.bytes.size(), now_);
+    snapshot_pacer_.charge_bytes(chunk.bytes.size(), now_);
     return snapshot_->file.flush();
   }
 
@@ -130,7 +130,7 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
   bool has_stopped_ = false;
 
   std::optional<UnfinishedSnapshot> snapshot_;
-  RateLimiter snapshot_rate_;
+  BytePacer snapshot_pacer_;
 
   std::optional<SegmentWriter> backfill_;
   std::size_t unanswered_backfill_count_ = 0;

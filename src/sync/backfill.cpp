@@ -7,7 +7,7 @@ Backfill::Backfill(const DownloadContext& context)
       stored_blocks_{context.component.metrics.get_counter("sync_backfilled_blocks_total",
                                                            "Blocks downloaded to fill gaps in the history.")},
       window_bytes_{std::min(context.options.window_bytes, kMaxWindowBytes)},
-      rate_{context.options.backfill_bytes_per_s} {}
+      pacer_{context.options.backfill_bytes_per_s} {}
 
 void Backfill::handle_missing_history(const MissingHistoryFound& found, MonotonicTime now) {
   is_poll_pending_ = false;
@@ -39,7 +39,7 @@ void Backfill::advance(const ExecutionHeader& stored_header, NextDeadline& deadl
 void Backfill::advance_download(NextDeadline& deadline) {
   const MonotonicTime now = deadline.get_now();
   const auto can_store = [&] {
-    return unstored_bytes_ < window_bytes_ && deadline.has_reached(rate_.get_ready_time());
+    return unstored_bytes_ < window_bytes_ && deadline.has_reached(pacer_.get_ready_time());
   };
   while (can_store()) {
     auto commit = download_->take_commit();
@@ -48,7 +48,7 @@ void Backfill::advance_download(NextDeadline& deadline) {
     for (const auto& [committed, results] : commit->blocks) {
       size_bytes += estimate_window_bytes(*committed.full_block.block) + results->pages.bytes.size();
     }
-    rate_.charge_bytes(size_bytes, now);
+    pacer_.charge_bytes(size_bytes, now);
     unstored_bytes_ += unstored_commit_bytes_.emplace_back(size_bytes);
     stored_blocks_.add(std::ssize(commit->blocks));
     context_.component.outbox.send<SnapshotWriterInput>(std::move(*commit));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/rate_limiter.h"
+#include "common/byte_pacer.h"
 #include "sync/block_download.h"
 
 namespace furrow::sync {
@@ -31,7 +31,7 @@ class Backfill {
   DownloadContext context_;
   Metric& stored_blocks_;
   std::uint64_t window_bytes_;
-  RateLimiter rate_;
+  BytePacer pacer_;
   std::optional<BlockDownload> download_;
   std::uint64_t step_heights_ = kInitialStepHeights;
   std::deque<std::uint64_t> unstored_commit_bytes_;

@@ -16,7 +16,7 @@ SyncServer::SyncServer(const ComponentContext& context, const Options& options)
           context.metrics.get_counter("sync_served_bytes_total", "Bytes read to answer peers' sync requests.")},
       refused_requests_{context.metrics.get_counter("sync_refused_requests_total",
                                                     "Sync requests that were too large or found their queue full.")},
-      rate_{options.serve_bytes_per_s, kServingBurst},
+      pacer_{options.serve_bytes_per_s, kServingBurst},
       snapshots_{context} {}
 
 void SyncServer::open_storage(std::shared_ptr<const QuorumCertificate> certificate) {
@@ -64,7 +64,7 @@ void SyncServer::remove_peer(PeerIndex peer) {
 void SyncServer::advance(NextDeadline& deadline) {
   if (!is_storage_open_) return;
   announce_commit();
-  while (!queues_.empty() && !is_read_pending_ && deadline.has_reached(rate_.get_ready_time())) {
+  while (!queues_.empty() && !is_read_pending_ && deadline.has_reached(pacer_.get_ready_time())) {
     serve_next_request(deadline.get_now());
   }
   snapshots_.advance(deadline);
@@ -101,7 +101,7 @@ void SyncServer::serve_next_request(MonotonicTime now) {
 }
 
 void SyncServer::send_response(PeerIndex peer, SyncResponse response, std::uint64_t cost_bytes, MonotonicTime now) {
-  rate_.charge_bytes(std::max(cost_bytes, kMinRequestCostBytes), now);
+  pacer_.charge_bytes(std::max(cost_bytes, kMinRequestCostBytes), now);
   served_bytes_.add(static_cast<std::int64_t>(cost_bytes));
   outbox_.send_to_peer(peer, SyncPeerMessage{std::move(response)});
 }

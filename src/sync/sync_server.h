@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "common/rate_limiter.h"
+#include "common/byte_pacer.h"
 #include "sync/options.h"
 #include "sync/request_pool.h"
 #include "sync/snapshot_server.h"
@@ -37,7 +37,7 @@ class SyncServer {
   std::uint64_t response_bytes_;
   Metric& served_bytes_;
   Metric& refused_requests_;
-  RateLimiter rate_;
+  BytePacer pacer_;
   SnapshotServer snapshots_;
 
   bool is_storage_open_ = false;

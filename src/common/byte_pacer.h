@@ -7,10 +7,10 @@
 namespace furrow {
 
 // Paces work whose size is known only afterwards: do it when get_ready_time() has passed, then call charge_bytes().
-class RateLimiter {
+class BytePacer {
  public:
   // `bytes_per_s` must be positive. After an idle period, `burst` of time's worth of bytes passes without delay.
-  explicit RateLimiter(std::uint64_t bytes_per_s, Duration burst = {}) : bytes_per_s_{bytes_per_s}, burst_{burst} {}
+  explicit BytePacer(std::uint64_t bytes_per_s, Duration burst = {}) : bytes_per_s_{bytes_per_s}, burst_{burst} {}
 
   [[nodiscard]] MonotonicTime get_ready_time() const { return ready_time_; }
 

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <map>
+
+#include "storage/history.h"
+
+namespace furrow::storage {
+
+// The records that are not history. Every log segment starts with a copy, so a start reads only the last segment.
+struct Checkpoint {
+  // One pair of statements proves a validator faulty; a few more show whether it continued.
+  static constexpr std::size_t kMaxEquivocationsPerValidator = 4;
+
+  std::optional<SafetyRecord> safety;
+  std::map<Hash, BlockRecord> uncommitted_blocks;
+  std::vector<Equivocation> equivocations;
+
+  // Returns false for a duplicate or beyond the limit.
+  bool add_equivocation(const Equivocation& equivocation);
+  void remove_blocks_up_to(Height committed_height);
+  // Returns the blocks above `committed_height` in ascending order, and removes the others and the unreadable ones.
+  [[nodiscard]] std::vector<FullBlock> read_blocks_above(const History& history, Height committed_height);
+};
+
+}  // namespace furrow::storage
