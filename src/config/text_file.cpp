@@ -7,13 +7,15 @@
 #include <cstdio>
 #include <memory>
 
+#include "common/directory.h"
+
 namespace furrow::config {
 namespace {
 
 using FilePointer = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
-Error make_file_error(std::string_view operation, const std::filesystem::path& path) {
-  return make_error("cannot {} {}: {}", operation, path.string(), std::generic_category().message(errno));
+Error make_file_error(std::string_view operation, const std::filesystem::path& path, int error_number = errno) {
+  return make_error("cannot {} {}: {}", operation, path.string(), std::generic_category().message(error_number));
 }
 
 bool write_new_file(const std::filesystem::path& path, std::string_view text, mode_t permissions) {
@@ -42,15 +44,17 @@ Result<std::string> read_text_file(const std::filesystem::path& path) {
 }
 
 Result<void> write_text_file(const std::filesystem::path& path, std::string_view text, WriteMode mode) {
-  std::error_code ignored;  // A failure to create the directory is reported by the write.
-  std::filesystem::create_directories(path.parent_path(), ignored);
+  if (const auto error = create_durable_directory(path.parent_path()))
+    return make_file_error("write", path, error.value());
   const std::filesystem::path temporary_path = fmt::format("{}.{}.tmp", path.string(), getpid());
   const unsigned rename_flags = mode == WriteMode::replace ? 0 : RENAME_NOREPLACE;
   if (write_new_file(temporary_path, text, mode == WriteMode::create_secret ? 0600 : 0644) &&
       renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), rename_flags) == 0) {
+    if (const auto error = sync_directory(path.parent_path())) return make_file_error("write", path, error.value());
     return {};
   }
   Error error = make_file_error("write", path);
+  std::error_code ignored;
   std::filesystem::remove(temporary_path, ignored);
   return error;
 }

@@ -24,7 +24,7 @@ enum class WriteMode : std::uint8_t {
   create_secret,  // Fails if the file exists. The file has mode 0600.
 };
 
-// Creates missing parent directories. The file is fsynced, and appears complete or not at all.
+// Creates missing parent directories. The file and its name are fsynced, and it appears complete or not at all.
 [[nodiscard]] Result<void> write_text_file(const std::filesystem::path& path, std::string_view text, WriteMode mode);
 
 }  // namespace furrow::config

@@ -66,9 +66,8 @@ class DirectoryVerifier {
                              hash_header(*previous_header_) == header.previous_header_hash;
       previous_header_ = header;
       if (!is_linked || hash_invalid_signatures(invalid_signature_indexes) != header.invalid_signatures_hash) {
-        report_.errors.push_back(
-            fmt::format("the header of height {} does not match its parent or its invalid-signature list",
-                        header.height));
+        report_.errors.push_back(fmt::format(
+            "the header of height {} does not match its parent or its invalid-signature list", header.height));
         continue;
       }
       ++report_.block_count;

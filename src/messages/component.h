@@ -51,7 +51,8 @@ struct ComponentContext {
   const crypto::Verifier& verifier;
   Outbox& outbox;
   MetricRegistry& metrics;
-  // Secret, and different at every start. The only source of randomness. Use derive_secret() for a value that peers see.
+  // Secret, and different at every start. The only source of randomness. Use derive_secret() for a value that peers
+  // see.
   std::uint64_t random_seed;
 };
 

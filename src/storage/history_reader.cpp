@@ -1,7 +1,7 @@
 #include "storage/history_reader.h"
 
-#include "common/log.h"
 #include "common/byte_pacer.h"
+#include "common/log.h"
 #include "storage/history_server.h"
 #include "storage/retention.h"
 

@@ -12,6 +12,7 @@
 #include <system_error>
 
 #include "common/clock.h"
+#include "common/directory.h"
 
 namespace furrow::storage {
 namespace {
@@ -181,25 +182,13 @@ class PosixFileSystem final : public FileSystem {
   DurationHistogram* sync_durations_;
 };
 
-// Creates the missing components of the absolute path `directory` and makes their names durable.
-Result<void> create_durable_directory(const std::filesystem::path& directory) {
-  std::error_code error;
-  if (std::filesystem::exists(directory, error) || directory == directory.parent_path()) return {};
-  FURROW_RETURN_IF_ERROR(create_durable_directory(directory.parent_path()));
-  std::filesystem::create_directory(directory, error);
-  if (error) return make_system_error("creation", directory, error.value());
-  const auto parent = open_posix_file_system(directory.parent_path(), AccessMode::read_only);
-  return parent ? (*parent)->sync_directory() : parent.error();
-}
-
 }  // namespace
 
 Result<std::shared_ptr<FileSystem>> open_posix_file_system(const std::filesystem::path& data_directory, AccessMode mode,
                                                            DurationHistogram* sync_durations) {
   if (mode == AccessMode::read_write) {
-    std::error_code error;
-    const auto created = create_durable_directory(std::filesystem::absolute(data_directory, error));
-    if (!created) return created.error();
+    const std::error_code error = create_durable_directory(data_directory);
+    if (error) return make_system_error("creation", data_directory, error.value());
   }
   const int number = ::open(data_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (number < 0) return make_system_error("open", data_directory);

@@ -1,7 +1,7 @@
 #include "storage/snapshot_writer.h"
 
-#include "common/log.h"
 #include "common/byte_pacer.h"
+#include "common/log.h"
 #include "storage/retention.h"
 #include "storage/segment_writer.h"
 

@@ -1,1 +1,1 @@
-furrow_add_test(common DEPENDS furrow_common)
+furrow_add_test(common DEPENDS furrow_common furrow_temporary_directory)
