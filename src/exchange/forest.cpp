@@ -1,7 +1,5 @@
 #include "exchange/forest.h"
 
-#include <numeric>
-
 namespace furrow::exchange {
 namespace {
 
@@ -19,21 +17,29 @@ constexpr std::size_t kLoadedNodeSize = 13;
 // kMaxUnderfullSize + 1 entries; the remainder covers the inner nodes.
 constexpr std::uint32_t kMinEntriesPerNode = 3;
 constexpr std::uint32_t kSpareNodeCount = 1024;
+// Several times the number of searches in a typical prefetch batch, so that few hints collide.
+constexpr unsigned kHintIndexBits = 11;
+
+// Keys that collide lose their hints and nothing else, so this needs no secret.
+std::uint32_t hash_key(TreeIndex tree, TreeEntry key) {
+  constexpr std::uint64_t kMultiplier = 0x9E37'79B9'7F4A'7C15;
+  const std::uint64_t prefix = ((std::uint64_t{tree} << 32U) | key.get_group()) * kMultiplier;
+  return static_cast<std::uint32_t>(((prefix ^ key.get_rank()) * kMultiplier) >> 32U);
+}
+
+std::size_t get_hint_index(std::uint32_t key_hash) { return key_hash >> (32 - kHintIndexBits); }
 
 }  // namespace
 
-// The nodes from a leaf (level 0) to the root, and the index of the searched key in each.
+// The steps from a leaf (level 0) to the root.
 struct Forest::Path {
-  struct Step {
-    Slot node;
-    std::uint32_t index;
-  };
   std::array<Step, kMaxHeight> steps;
 };
 
 Forest::Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_entry_count)
     : roots_{store.add_table<Subtree>(tree_count, state::TableKind::derived)},
-      nodes_{store, (max_entry_count / kMinEntriesPerNode) + tree_count + kSpareNodeCount, state::TableKind::derived} {}
+      nodes_{store, (max_entry_count / kMinEntriesPerNode) + tree_count + kSpareNodeCount, state::TableKind::derived},
+ leaf_hints_(std::size_t{1} << kHintIndexBits) {}
 
 void Forest::Node::assign_entries(std::span<const TreeEntry> new_entries) {
   std::fill(std::ranges::copy(new_entries, entries.begin()).out, entries.end(), kUnusedEntry);
@@ -67,6 +73,39 @@ std::optional<TreeEntry> Forest::find_first_entry(TreeIndex tree, TreeEntry firs
   return first_entry;
 }
 
+// Returns a step with kNoSlot unless the hint for `key` is a leaf of `tree` with entries on both sides of it, or with
+// the key itself. No other leaf can then hold the key.
+inline Forest::Step Forest::find_hinted_step(TreeIndex tree, TreeEntry key) const {
+  const std::uint32_t key_hash = hash_key(tree, key);
+  const LeafHint hint = leaf_hints_[get_hint_index(key_hash)];
+  if (hint.key_hash != key_hash) return {};
+  const Node& leaf = nodes_.get(hint.leaf);
+  const std::size_t index = leaf.find_lower_bound(key);
+  if (leaf.leaf_tag != get_leaf_tag(tree) || index == kNodeCapacity || leaf.entries[index] == kUnusedEntry ||
+      key.replace_slot(UINT32_MAX) < leaf.entries[0]) {
+    return {};
+  }
+  return {hint.leaf, static_cast<std::uint32_t>(index)};
+}
+
+template <typename Source>
+Slot Forest::search_from_root(const Source& source, TreeIndex tree, TreeEntry key) const {
+  Subtree subtree = source.get(roots_, tree);
+  if (subtree.height == 0) return kNoSlot;
+  while (subtree.height > 1) subtree = get_child(source, subtree, key);
+  const Node& leaf = source.get(nodes_, subtree.node);
+  return leaf.get_matching_slot(leaf.find_lower_bound(key), key);
+}
+
+Slot Forest::find_slot(NewestLayer source, TreeIndex tree, TreeEntry key) const {
+  const auto [leaf, index] = find_hinted_step(tree, key);
+  return leaf != kNoSlot ? nodes_.get(leaf).get_matching_slot(index, key) : search_from_root(source, tree, key);
+}
+
+Slot Forest::find_slot(const state::View& view, TreeIndex tree, TreeEntry key) const {
+  return search_from_root(view, tree, key);
+}
+
 void Forest::find_path(Subtree root, TreeEntry key, Path& path) const {
   Slot slot = root.node;
   for (std::uint32_t level = root.height - 1; level > 0; --level) {
@@ -78,9 +117,11 @@ void Forest::find_path(Subtree root, TreeEntry key, Path& path) const {
   path.steps[0] = {slot, static_cast<std::uint32_t>(nodes_.get(slot).find_lower_bound(key))};
 }
 
-Slot Forest::add_node(std::span<const TreeEntry> entries) {
+Slot Forest::add_node(std::span<const TreeEntry> entries, std::uint64_t leaf_tag) {
   const Slot slot = nodes_.allocate_slot();
-  nodes_.mutate(slot).assign_entries(entries);
+  Node& node = nodes_.mutate(slot);
+  node.assign_entries(entries);
+  node.leaf_tag = leaf_tag;
   return slot;
 }
 
@@ -92,7 +133,8 @@ void Forest::load_tree(TreeIndex tree, std::span<TreeEntry> entries) {
     for (std::size_t index = 0; index < node_count; ++index) {
       const std::size_t begin = index * entries.size() / node_count;
       const std::size_t end = (index + 1) * entries.size() / node_count;
-      entries[index] = entries[begin].replace_slot(add_node(entries.subspan(begin, end - begin)));
+      const Slot node = add_node(entries.subspan(begin, end - begin), height == 0 ? get_leaf_tag(tree) : 0);
+      entries[index] = entries[begin].replace_slot(node);
     }
     entries = entries.first(node_count);
     ++height;
@@ -101,9 +143,15 @@ void Forest::load_tree(TreeIndex tree, std::span<TreeEntry> entries) {
 }
 
 void Forest::insert_entry(TreeIndex tree, TreeEntry entry) {
+  const auto [leaf, index] = find_hinted_step(tree, entry);
+  if (leaf == kNoSlot || nodes_.get(leaf).entries.back() != kUnusedEntry) return insert_from_root(tree, entry);
+  nodes_.mutate(leaf).insert_entry(index, entry);
+}
+
+void Forest::insert_from_root(TreeIndex tree, TreeEntry entry) {
   const Subtree root = roots_.get(tree);
   if (root.height == 0) {
-    roots_.mutate(tree) = {add_node({&entry, 1}), 1};
+    roots_.mutate(tree) = {add_node({&entry, 1}, get_leaf_tag(tree)), 1};
     return;
   }
   Path path;
@@ -115,7 +163,7 @@ void Forest::insert_entry(TreeIndex tree, TreeEntry entry) {
     if (level + 1 < root.height && insert_with_shift(path, level, index, entry)) return;
     entry = split_node(node, index, entry);
   }
-  roots_.mutate(tree) = {add_node(std::array{TreeEntry{0, 0, root.node}, entry}), root.height + 1};
+  roots_.mutate(tree) = {add_node(std::array{TreeEntry{0, 0, root.node}, entry}, 0), root.height + 1};
 }
 
 // Inserts `entry` into the full `node` and returns the parent's entry for the new right sibling.
@@ -123,7 +171,7 @@ TreeEntry Forest::split_node(Node& node, std::size_t index, TreeEntry entry) {
   constexpr std::size_t kLeftSize = (kNodeCapacity + 1) / 2;
   const auto entries = node.copy_with_entry(index, entry);
   node.assign_entries(std::span{entries}.first(kLeftSize));
-  return entries[kLeftSize].replace_slot(add_node(std::span{entries}.subspan(kLeftSize)));
+  return entries[kLeftSize].replace_slot(add_node(std::span{entries}.subspan(kLeftSize), node.leaf_tag));
 }
 
 // Inserts `entry` into the full node at `level` by filling its left sibling, if that has room. Ascending keys, which
@@ -131,10 +179,11 @@ TreeEntry Forest::split_node(Node& node, std::size_t index, TreeEntry entry) {
 bool Forest::insert_with_shift(const Path& path, std::uint32_t level, std::size_t index, TreeEntry entry) {
   const auto [parent_slot, child_index] = path.steps[level + 1];
   if (child_index == 0) return false;
-  Node& parent = nodes_.mutate(parent_slot);
-  const std::size_t unused_count = kNodeCapacity - nodes_.get(parent.entries[child_index - 1].get_slot()).get_size();
+  const Slot left_slot = nodes_.get(parent_slot).entries[child_index - 1].get_slot();
+  const std::size_t unused_count = kNodeCapacity - nodes_.get(left_slot).get_size();
   if (unused_count < kMinShiftSize) return false;
 
+  Node& parent = nodes_.mutate(parent_slot);
   const std::size_t shift_size = std::min(unused_count, kNodeCapacity / 2);
   Node& node = nodes_.mutate(path.steps[level].node);
   const auto entries = node.copy_with_entry(index, entry);
@@ -154,6 +203,12 @@ void Forest::append_to_left_sibling(const Node& parent, std::size_t right_index,
 }
 
 void Forest::erase_entry(TreeIndex tree, TreeEntry key) {
+  const auto [leaf, index] = find_hinted_step(tree, key);
+  if (leaf == kNoSlot || nodes_.get(leaf).entries[kMaxUnderfullSize + 1] == kUnusedEntry) return erase_from_root(tree, key);
+  nodes_.mutate(leaf).erase_entry(index);
+}
+
+void Forest::erase_from_root(TreeIndex tree, TreeEntry key) {
   const Subtree root = roots_.get(tree);
   Path path;
   find_path(root, key, path);
@@ -204,26 +259,29 @@ void Forest::prefetch_searches(PrefetchBatch<Search>& searches) const {
     Search* search;
     Subtree subtree;
   };
-  // Searches start when the deepest ones reach their height, so that all reach their leaves in the same step.
+  // Each pass moves the cursors at inner nodes down one level. add_cursor() sorts them without a branch.
   std::array<Cursor, kMaxPrefetchBatchSize> cursors;
-  std::array<std::uint32_t, kMaxHeight + 1> height_ends{};
+  std::array<Cursor, kMaxPrefetchBatchSize> leaf_cursors;
+  std::size_t inner_count = 0;
+  std::size_t leaf_count = 0;
+  const auto add_cursor = [&](Cursor cursor) {
+    nodes_.prefetch(cursor.subtree.node);
+    cursors[inner_count] = leaf_cursors[leaf_count] = cursor;
+    inner_count += cursor.subtree.height > 1 ? 1 : 0;
+    leaf_count += cursor.subtree.height == 1 ? 1 : 0;
+  };
   prefetch_records(roots_, searches, &Search::tree);
-  for (const Search& search : searches) ++height_ends[kMaxHeight - roots_.get(search.tree).height];
-  std::exclusive_scan(height_ends.begin(), height_ends.end(), height_ends.begin(), 0U);
-  for (Search& search : searches) {
-    const Subtree root = roots_.get(search.tree);
-    cursors[height_ends[kMaxHeight - root.height]++] = {&search, root};
-  }
-  for (std::uint32_t height = searches.empty() ? 0 : cursors[0].subtree.height; height > 0; --height) {
-    const std::span active{cursors.data(), height_ends[kMaxHeight - height]};
-    prefetch_records(nodes_, active, [](const Cursor& cursor) { return cursor.subtree.node; });
-    for (auto& [search, subtree] : active) {
-      if (height > 1) {
-        subtree = get_child(kNewestLayer, subtree, search->key);
-      } else {
-        search->slot = nodes_.get(subtree.node).find_slot(search->key);
-      }
+  for (Search& search : searches) add_cursor({&search, roots_.get(search.tree)});
+  while (inner_count != 0) {
+    for (const auto [search, subtree] : std::span{cursors.data(), std::exchange(inner_count, 0)}) {
+      add_cursor({search, get_child(kNewestLayer, subtree, search->key)});
     }
+  }
+  for (const auto& [search, subtree] : std::span{leaf_cursors.data(), leaf_count}) {
+    const Node& leaf = nodes_.get(subtree.node);
+    search->slot = leaf.get_matching_slot(leaf.find_lower_bound(search->key), search->key);
+    const std::uint32_t key_hash = hash_key(search->tree, search->key);
+    leaf_hints_[get_hint_index(key_hash)] = {key_hash, subtree.node};
   }
 }
 

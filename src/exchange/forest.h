@@ -9,6 +9,9 @@ namespace furrow::exchange {
 
 // Derived ordered maps from keys to slots: many B+ trees in one table. Splitting one index into many
 // trees by a prefix of the key removes the upper levels from each search. A key's group is below UINT32_MAX.
+//
+// An action searches for one key up to three times: to prefetch, to check and to update. prefetch_searches() therefore
+// records the leaf of each key as a hint. A hint is verified against the leaf's content, so it needs no invalidation.
 class Forest {
  public:
   Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_entry_count);
@@ -24,13 +27,8 @@ class Forest {
   void erase_entry(TreeIndex tree, TreeEntry key);
 
   // Returns kNoSlot if the key is not in the tree.
-  template <typename Source>
-  [[nodiscard]] Slot find_slot(const Source& source, TreeIndex tree, TreeEntry key) const {
-    Subtree subtree = source.get(roots_, tree);
-    if (subtree.height == 0) return kNoSlot;
-    while (subtree.height > 1) subtree = get_child(source, subtree, key);
-    return source.get(nodes_, subtree.node).find_slot(key);
-  }
+  [[nodiscard]] Slot find_slot(NewestLayer source, TreeIndex tree, TreeEntry key) const;
+  [[nodiscard]] Slot find_slot(const state::View& view, TreeIndex tree, TreeEntry key) const;
 
   // Calls visit(entry) in key order, from `first_key` until it returns false. `visit` does not change the forest.
   template <typename Source, typename Visitor>
@@ -71,6 +69,7 @@ class Forest {
   // keys; the first entry's key is ignored.
   struct Node {
     std::array<TreeEntry, kNodeCapacity> entries;
+    std::uint64_t leaf_tag;  // get_leaf_tag() of a leaf's tree; 0 in an inner or released node.
 
     // A branch-free search in two steps of three independent comparisons.
     [[nodiscard]] std::size_t count_entries_below(TreeEntry bound, bool always_counts_first) const {
@@ -87,8 +86,9 @@ class Forest {
     [[nodiscard]] std::size_t find_lower_bound(TreeEntry key) const {
       return count_entries_below(key.replace_slot(kNoSlot), false);
     }
-    [[nodiscard]] Slot find_slot(TreeEntry key) const {
-      const TreeEntry entry = entries[std::min(find_lower_bound(key), kNodeCapacity - 1)];
+    // `index` is the lower bound of `key`.
+    [[nodiscard]] Slot get_matching_slot(std::size_t index, TreeEntry key) const {
+      const TreeEntry entry = entries[std::min(index, kNodeCapacity - 1)];
       return entry.has_same_key(key) ? entry.get_slot() : kNoSlot;
     }
     void assign_entries(std::span<const TreeEntry> new_entries);
@@ -97,7 +97,25 @@ class Forest {
     void insert_entry(std::size_t index, TreeEntry entry);
     void erase_entry(std::size_t index);
   };
+  static_assert(state::Table<Node>::kUnitSize == 4 * state::kCacheLineSize);
+
+  // A node and the index of the searched key in it.
+  struct Step {
+    Slot node;
+    std::uint32_t index;
+  };
   struct Path;
+  struct LeafHint {
+    std::uint32_t key_hash;
+    Slot leaf;
+  };
+
+  [[nodiscard]] static std::uint64_t get_leaf_tag(TreeIndex tree) { return std::uint64_t{tree} + 1; }
+  [[nodiscard]] Step find_hinted_step(TreeIndex tree, TreeEntry key) const;
+  template <typename Source>
+  [[nodiscard]] Slot search_from_root(const Source& source, TreeIndex tree, TreeEntry key) const;
+  void insert_from_root(TreeIndex tree, TreeEntry entry);
+  void erase_from_root(TreeIndex tree, TreeEntry key);
 
   template <typename Source>
   [[nodiscard]] Subtree get_child(const Source& source, Subtree parent, TreeEntry key) const {
@@ -122,7 +140,7 @@ class Forest {
 
   void load_tree(TreeIndex tree, std::span<TreeEntry> entries);
   void find_path(Subtree root, TreeEntry key, Path& path) const;
-  [[nodiscard]] Slot add_node(std::span<const TreeEntry> entries);
+  [[nodiscard]] Slot add_node(std::span<const TreeEntry> entries, std::uint64_t leaf_tag);
   [[nodiscard]] TreeEntry split_node(Node& node, std::size_t index, TreeEntry entry);
   [[nodiscard]] bool insert_with_shift(const Path& path, std::uint32_t level, std::size_t index, TreeEntry entry);
   void append_to_left_sibling(const Node& parent, std::size_t right_index, std::span<const TreeEntry> entries,
@@ -132,6 +150,7 @@ class Forest {
 
   state::Table<Subtree> roots_;
   Pool<Node> nodes_;
+  mutable std::vector<LeafHint> leaf_hints_;  // By key hash. Only the store's thread uses them.
 };
 
 // Consecutive accounts share a tree, so that an account with few entries does not need a node of its own.

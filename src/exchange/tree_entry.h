@@ -29,7 +29,9 @@ class TreeEntry {
   constexpr bool operator<(const TreeEntry& other) const { return bits_ < other.bits_; }
 
  private:
-  Uint128 bits_;
+  // The lower alignment leaves room for another member in a tree node.
+  using Bits [[gnu::aligned(8)]] = Uint128;
+  Bits bits_;
 };
 
 // Calls visit(tree, sorted entries) for each tree that has entries. enumerate(add) calls add(tree, entry) for each
