@@ -16,9 +16,9 @@ TreeEntry make_queue_entry(UnixTimeMs deadline_ms, AccountId id) {
 
 Accounts::Accounts(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher)
     : hasher_{hasher},
-      accounts_{store.add_table<Account>(limits.max_accounts, state::TableKind::hashed)},
-      owner_keys_{store, limits.max_accounts, state::TableKind::hashed},
-      trade_keys_{store, limits.max_accounts, state::TableKind::hashed},
+      accounts_{store, limits.max_accounts},
+      owner_keys_{store, limits.max_accounts},
+      trade_keys_{store, limits.max_accounts},
       owner_index_{store, limits.max_accounts},
       trade_key_index_{store, limits.max_accounts},
       trade_keys_by_account_{store, count_account_trees(limits.max_accounts), limits.max_accounts},
@@ -110,9 +110,9 @@ PrefetchBatch<std::optional<AccountId>> Accounts::prefetch_lookups(const Prefetc
   PrefetchBatch<std::uint32_t> hashes;
   for (const PublicKey* key : keys) hashes.push_back(hasher_.hash_key(*key));
   const PrefetchBatch<Slot> slots = owner_index_.prefetch_lookups(
-      hashes, [&](const PrefetchBatch<Slot>& candidates) { prefetch_records(owner_keys_, candidates); },
+      hashes, [&](const PrefetchBatch<Slot>& candidates) { prefetch_reads(owner_keys_, candidates); },
       [&](std::size_t index, Slot slot) { return owner_keys_.get(slot) == *keys[index]; });
-  prefetch_pages(accounts_, slots, [](Slot slot) { return slot - 1; });
+  prefetch_writes(accounts_, slots, [](Slot slot) { return slot - 1; });
   PrefetchBatch<std::optional<AccountId>> ids;
   for (const Slot slot : slots) ids.push_back(slot == kNoSlot ? std::nullopt : std::optional{AccountId{slot - 1}});
   return ids;

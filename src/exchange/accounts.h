@@ -96,7 +96,7 @@ class Accounts {
   [[nodiscard]] PrefetchBatch<std::optional<AccountId>> prefetch_lookups(
       const PrefetchBatch<const PublicKey*>& keys) const;
   void prefetch_accounts(const PrefetchBatch<AccountId>& ids) const {
-    prefetch_pages(accounts_, ids, &AccountId::value);
+    prefetch_writes(accounts_, ids, &AccountId::value);
   }
 
   void rebuild_indexes();
@@ -117,9 +117,9 @@ class Accounts {
   }
 
   SeededHasher hasher_;
-  state::Table<Account> accounts_;
-  Pool<PublicKey> owner_keys_;  // The slot is the account id plus 1.
-  Pool<TradeKey> trade_keys_;
+  state::HashedTable<Account> accounts_;
+  HashedPool<PublicKey> owner_keys_;  // The slot is the account id plus 1.
+  HashedPool<TradeKey> trade_keys_;
 
   HashIndex<> owner_index_;
   HashIndex<> trade_key_index_;

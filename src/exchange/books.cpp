@@ -2,10 +2,10 @@
 
 namespace furrow::exchange {
 
-Books::Books(state::Store& store, const ExchangeConfig& config, const state::Table<OrderLinks>& links)
-    : levels_{store, config.limits.max_orders, state::TableKind::derived},
+Books::Books(state::Store& store, const ExchangeConfig& config, const state::DerivedTable<OrderLinks>& links)
+    : levels_{store, config.limits.max_orders},
       links_{links},
-      best_levels_{store.add_table<Slot>(2 * config.markets.size(), state::TableKind::derived)},
+      best_levels_{store, 2 * config.markets.size()},
       levels_by_price_{store, static_cast<std::uint32_t>(2 * config.markets.size()), config.limits.max_orders} {}
 
 void Books::append_order(Slot order, MarketId market, Side side, Price price, Quantity quantity) {
@@ -64,17 +64,17 @@ void Books::prefetch_appends(const PrefetchBatch<LevelKey>& keys) const {
   PrefetchBatch<Forest::Search> searches;
   for (const LevelKey& key : keys) searches.push_back(make_search(key));
   levels_by_price_.prefetch_searches(searches);
-  prefetch_pages(levels_, searches, &Forest::Search::slot);
-  prefetch_pages(links_, searches, [&](const Forest::Search& search) { return levels_.get(search.slot).last_order; });
+  prefetch_writes(levels_, searches, &Forest::Search::slot);
+  prefetch_writes(links_, searches, [&](const Forest::Search& search) { return levels_.get(search.slot).last_order; });
 }
 
 void Books::prefetch_removals(const PrefetchBatch<Slot>& orders, const PrefetchBatch<LevelKey>& keys) const {
-  prefetch_pages(links_, orders);
+  prefetch_writes(links_, orders);
   PrefetchBatch<OrderLinks> links;
   for (const Slot order : orders) links.push_back(links_.get(order));
-  prefetch_pages(levels_, links, &OrderLinks::level);
-  prefetch_pages(links_, links, &OrderLinks::previous_order);
-  prefetch_pages(links_, links, &OrderLinks::next_order);
+  prefetch_writes(levels_, links, &OrderLinks::level);
+  prefetch_writes(links_, links, &OrderLinks::previous_order);
+  prefetch_writes(links_, links, &OrderLinks::next_order);
   PrefetchBatch<Forest::Search> emptied_levels;
   for (std::size_t index = 0; index < links.size(); ++index) {
     if (links[index].previous_order == links[index].next_order) emptied_levels.push_back(make_search(keys[index]));

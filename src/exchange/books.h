@@ -36,7 +36,7 @@ class Books {
     Slot last_order;
   };
 
-  Books(state::Store& store, const ExchangeConfig& config, const state::Table<OrderLinks>& links);
+  Books(state::Store& store, const ExchangeConfig& config, const state::DerivedTable<OrderLinks>& links);
 
   // Adds `order` to the end of its level's queue.
   void append_order(Slot order, MarketId market, Side side, Price price, Quantity quantity);
@@ -77,9 +77,9 @@ class Books {
   }
   void update_best_level(TreeIndex side_index);
 
-  Pool<Level> levels_;
-  state::Table<OrderLinks> links_;  // By order slot.
-  state::Table<Slot> best_levels_;  // By side index.
+  DerivedPool<Level> levels_;
+  state::DerivedTable<OrderLinks> links_;  // By order slot.
+  state::DerivedTable<Slot> best_levels_;  // By side index.
   Forest levels_by_price_;          // One tree per side index.
 };
 

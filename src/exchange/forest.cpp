@@ -37,8 +37,8 @@ struct Forest::Path {
 };
 
 Forest::Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_entry_count)
-    : roots_{store.add_table<Subtree>(tree_count, state::TableKind::derived)},
-      nodes_{store, (max_entry_count / kMinEntriesPerNode) + tree_count + kSpareNodeCount, state::TableKind::derived},
+    : roots_{store, tree_count},
+      nodes_{store, (max_entry_count / kMinEntriesPerNode) + tree_count + kSpareNodeCount},
  leaf_hints_(std::size_t{1} << kHintIndexBits) {}
 
 void Forest::Node::assign_entries(std::span<const TreeEntry> new_entries) {
@@ -265,12 +265,12 @@ void Forest::prefetch_searches(PrefetchBatch<Search>& searches) const {
   std::size_t inner_count = 0;
   std::size_t leaf_count = 0;
   const auto add_cursor = [&](Cursor cursor) {
-    nodes_.prefetch(cursor.subtree.node);
+    nodes_.prefetch_for_read(cursor.subtree.node);
     cursors[inner_count] = leaf_cursors[leaf_count] = cursor;
     inner_count += cursor.subtree.height > 1 ? 1 : 0;
     leaf_count += cursor.subtree.height == 1 ? 1 : 0;
   };
-  prefetch_records(roots_, searches, &Search::tree);
+  prefetch_reads(roots_, searches, &Search::tree);
   for (Search& search : searches) add_cursor({&search, roots_.get(search.tree)});
   while (inner_count != 0) {
     for (const auto [search, subtree] : std::span{cursors.data(), std::exchange(inner_count, 0)}) {

@@ -97,7 +97,7 @@ class Forest {
     void insert_entry(std::size_t index, TreeEntry entry);
     void erase_entry(std::size_t index);
   };
-  static_assert(state::Table<Node>::kUnitSize == 4 * state::kCacheLineSize);
+  static_assert(state::DerivedTable<Node>::kUnitSize == 4 * state::kCacheLineSize);
 
   // A node and the index of the searched key in it.
   struct Step {
@@ -148,8 +148,8 @@ class Forest {
   [[nodiscard]] bool merge_children(Slot parent_slot, std::size_t right_index, bool are_leaves);
   void shrink_root(TreeIndex tree);
 
-  state::Table<Subtree> roots_;
-  Pool<Node> nodes_;
+  state::DerivedTable<Subtree> roots_;
+  DerivedPool<Node> nodes_;
   mutable std::vector<LeafHint> leaf_hints_;  // By key hash. Only the store's thread uses them.
 };
 

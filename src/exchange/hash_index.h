@@ -48,12 +48,12 @@ template <typename Link = BucketLink>
 class HashIndex {
  public:
   HashIndex(state::Store& store, std::uint32_t max_slot)
-      : header_{store.add_table<Header>(1, state::TableKind::derived)},
-        buckets_{store.add_table<Slot>(max_slot + 1, state::TableKind::derived)},
-        links_{store.add_table<Link>(max_slot + 1, state::TableKind::derived)} {}
+      : header_{store, 1},
+        buckets_{store, max_slot + 1},
+        links_{store, max_slot + 1} {}
 
   // By slot.
-  [[nodiscard]] const state::Table<Link>& get_links() const { return links_; }
+  [[nodiscard]] const state::DerivedTable<Link>& get_links() const { return links_; }
 
   // Fills an empty index. enumerate(add) calls add(hash, slot) for each of `slot_count` slots.
   template <typename Enumerator>
@@ -66,7 +66,7 @@ class HashIndex {
       batch.clear();
     };
     enumerate([&](std::uint32_t hash, Slot slot) {
-      buckets_.prefetch_page(get_bucket_index(kNewestLayer, hash));
+      buckets_.prefetch_for_write(get_bucket_index(kNewestLayer, hash));
       batch.emplace_back(hash, slot);
       if (batch.size() == kPrefetchActionCount) push_batch();
     });
@@ -120,10 +120,10 @@ class HashIndex {
       indexes.push_back(slots.size());
       slots.push_back(get_bucket_index(kNewestLayer, hash));
     }
-    prefetch_pages(buckets_, slots);
+    prefetch_writes(buckets_, slots);
     for (Slot& slot : slots) slot = buckets_.get(slot);
     while (!slots.empty()) {
-      prefetch_pages(links_, slots);
+      prefetch_writes(links_, slots);
       prefetch_slots(slots);
       std::size_t count = 0;
       for (std::size_t position = 0; position < slots.size(); ++position) {
@@ -154,9 +154,9 @@ class HashIndex {
     links_.mutate(slot).next_in_bucket = std::exchange(buckets_.mutate(get_bucket_index(kNewestLayer, hash)), slot);
   }
 
-  state::Table<Header> header_;
-  state::Table<Slot> buckets_;
-  state::Table<Link> links_;
+  state::DerivedTable<Header> header_;
+  state::DerivedTable<Slot> buckets_;
+  state::DerivedTable<Link> links_;
 };
 
 }  // namespace furrow::exchange

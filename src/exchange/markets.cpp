@@ -6,10 +6,10 @@ namespace furrow::exchange {
 
 Markets::Markets(state::Store& store, const ExchangeConfig& config)
     : config_{&config},
-      markets_{store.add_table<Market>(config.markets.size(), state::TableKind::hashed)},
-      reports_{store.add_table<OracleReport>(config.markets.size() * kMaxOracleCount, state::TableKind::hashed)},
-      funding_clock_{store.add_table<FundingClock>(1, state::TableKind::hashed)},
-      drift_{store.add_table<Drift>(1, state::TableKind::derived)} {}
+      markets_{store, config.markets.size()},
+      reports_{store, config.markets.size() * kMaxOracleCount},
+      funding_clock_{store, 1},
+      drift_{store, 1} {}
 
 void Markets::record_oracle_price(std::size_t oracle_index, const OraclePrice& price, UnixTimeMs publish_time_ms) {
   const std::size_t index = get_report_index(price.market, oracle_index);

@@ -84,10 +84,10 @@ class Markets {
   void apply_funding(std::int64_t sample_count, std::vector<Event>& events);
 
   const ExchangeConfig* config_;
-  state::Table<Market> markets_;
-  state::Table<OracleReport> reports_;
-  state::Table<FundingClock> funding_clock_;
-  state::Table<Drift> drift_;
+  state::HashedTable<Market> markets_;
+  state::HashedTable<OracleReport> reports_;
+  state::HashedTable<FundingClock> funding_clock_;
+  state::DerivedTable<Drift> drift_;
 };
 
 }  // namespace furrow::exchange

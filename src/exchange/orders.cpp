@@ -15,7 +15,7 @@ TreeEntry make_good_till_entry(const Order& order, Slot slot) {
 
 Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher)
     : hasher_{hasher},
-      orders_{store, config.limits.max_orders, state::TableKind::hashed},
+      orders_{store, config.limits.max_orders},
       id_index_{store, config.limits.max_orders},
       books_{store, config, id_index_.get_links()},
       client_id_index_{store, count_account_trees(config.limits.max_accounts), config.limits.max_orders},
@@ -27,7 +27,7 @@ void Orders::add_order(AccountHandle account, const Order& order) {
   id_index_.insert_slot(slot, [&](Slot other) { return hash_order(other); });
   client_id_index_.insert_entry(get_account_tree(order.account), make_client_id_entry(order, slot));
   if (order.get_good_till_ms() != 0) expiry_queue_.insert_entry(0, make_good_till_entry(order, slot));
-  id_index_.get_links().prefetch_page(orders_.get_first_free_slot());
+  id_index_.get_links().prefetch_for_write(orders_.get_first_free_slot());
   ++account->order_count;
   account->order_margin += static_cast<Amount>(order.get_margin());
 }
@@ -83,8 +83,8 @@ void Orders::rebuild_books() {
   visit_sorted_entries(enumerate, [&](TreeIndex /*side_index*/, std::span<const TreeEntry> entries) {
     while (!entries.empty()) {
       const auto batch = entries.first(std::min(kPrefetchActionCount, entries.size()));
-      prefetch_records(orders_, batch, &TreeEntry::get_slot);
-      prefetch_pages(id_index_.get_links(), batch, &TreeEntry::get_slot);
+      prefetch_reads(orders_, batch, &TreeEntry::get_slot);
+      prefetch_writes(id_index_.get_links(), batch, &TreeEntry::get_slot);
       for (const TreeEntry entry : batch) {
         const Order& order = orders_.get(entry.get_slot());
         books_.append_order(entry.get_slot(), order.get_market(), order.get_side(), order.price,
@@ -107,7 +107,7 @@ PrefetchBatch<Slot> Orders::prefetch_lookups(const PrefetchBatch<ClientOrderKey>
 }
 
 void Orders::prefetch_removals(const PrefetchBatch<Slot>& slots) const {
-  prefetch_pages(orders_, slots);
+  prefetch_writes(orders_, slots);
   PrefetchBatch<LevelKey> levels;
   PrefetchBatch<std::uint32_t> hashes;
   PrefetchBatch<Forest::Search> expiry_searches;

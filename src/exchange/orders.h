@@ -96,7 +96,7 @@ class Orders {
   void rebuild_books();
 
   SeededHasher hasher_;
-  Pool<Order> orders_;
+  HashedPool<Order> orders_;
 
   HashIndex<OrderLinks> id_index_;
   Books books_;

@@ -3,7 +3,7 @@
 #include <cstring>
 
 #include "exchange/prefetch_batch.h"
-#include "state/store.h"
+#include "state/table.h"
 
 namespace furrow::exchange {
 
@@ -14,19 +14,18 @@ inline constexpr Slot kNoSlot = 0;
 // Read methods take a `source`: either a state::View, or this object for the store's newest layer. A view
 // returns copies and this object returns references, so methods that pass a record on return decltype(auto).
 inline constexpr struct NewestLayer {
-  template <typename T>
-  [[nodiscard]] const T& get(const state::Table<T>& table, std::uint64_t index) const {
+  template <typename Table>
+  [[nodiscard]] const typename Table::Record& get(const Table& table, std::uint64_t index) const {
     return table.get(index);
   }
 } kNewestLayer;
 
 // A table with slot allocation. The slot released last is reused first, because its page is probably already dirty.
 // A released record is zero except for its first four bytes, which link the free list.
-template <state::TableRecord T>
-class Pool : public state::Table<T> {
+template <template <state::TableRecord> typename Table, state::TableRecord T>
+class Pool : public Table<T> {
  public:
-  Pool(state::Store& store, std::uint64_t capacity, state::TableKind kind)
-      : state::Table<T>{store.add_table<T>(capacity + 1, kind)}, header_{store.add_table<Header>(1, kind)} {}
+  Pool(state::Store& store, std::uint64_t capacity) : Table<T>{store, capacity + 1}, header_{store, 1} {}
 
   // The caller overwrites the whole record.
   [[nodiscard]] Slot allocate_slot() {
@@ -35,7 +34,7 @@ class Pool : public state::Table<T> {
     const Slot slot = header.first_free_slot;
     if (slot == kNoSlot) return ++header.last_slot;
     std::memcpy(&header.first_free_slot, &this->get(slot), sizeof(Slot));
-    this->prefetch_page(header.first_free_slot);
+    this->prefetch_for_write(header.first_free_slot);
     return slot;
   }
 
@@ -74,7 +73,12 @@ class Pool : public state::Table<T> {
     std::uint32_t used_count;
   };
 
-  state::Table<Header> header_;
+  Table<Header> header_;
 };
+
+template <typename T>
+using HashedPool = Pool<state::HashedTable, T>;
+template <typename T>
+using DerivedPool = Pool<state::DerivedTable, T>;
 
 }  // namespace furrow::exchange

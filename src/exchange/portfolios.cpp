@@ -19,10 +19,10 @@ Portfolios::Portfolios(state::Store& store, const ExchangeLimits& limits, const 
                        const Positions& positions)
     : markets_{&markets},
       positions_{&positions},
-      portfolios_{store, limits.max_accounts, state::TableKind::hashed},
-      valuations_{store.add_table<CachedValuation>(limits.max_accounts + 1, state::TableKind::derived)},
-      safe_drift_limits_{store.add_table<Drift>(limits.max_accounts + 1, state::TableKind::derived)},
-      group_drift_limits_{store.add_table<Drift>((limits.max_accounts / kGroupSize) + 1, state::TableKind::derived)} {}
+      portfolios_{store, limits.max_accounts},
+      valuations_{store, limits.max_accounts + 1},
+      safe_drift_limits_{store, limits.max_accounts + 1},
+      group_drift_limits_{store, (limits.max_accounts / kGroupSize) + 1} {}
 
 Height Portfolios::record_fill(AccountHandle account, const PositionChange& change, const LotValues& values,
                                Height height) {
@@ -114,15 +114,15 @@ Slot Portfolios::find_undercollateralized(const Accounts& accounts, Slot first_s
 }
 
 void Portfolios::prefetch_valuations(const Accounts& accounts, const PrefetchBatch<AccountId>& ids) const {
-  prefetch_records(valuations_, ids, [&](AccountId id) { return accounts.get_account(kNewestLayer, id).portfolio; });
+  prefetch_reads(valuations_, ids, [&](AccountId id) { return accounts.get_account(kNewestLayer, id).portfolio; });
 }
 
 void Portfolios::prefetch_portfolios(const Accounts& accounts, const PrefetchBatch<AccountId>& ids) const {
   PrefetchBatch<Slot> slots;
   for (const AccountId id : ids) slots.push_back(accounts.get_account(kNewestLayer, id).portfolio);
-  prefetch_pages(portfolios_, slots);
-  prefetch_pages(valuations_, slots);
-  prefetch_pages(safe_drift_limits_, slots);
+  prefetch_writes(portfolios_, slots);
+  prefetch_writes(valuations_, slots);
+  prefetch_writes(safe_drift_limits_, slots);
 }
 
 }  // namespace furrow::exchange

@@ -92,12 +92,12 @@ class Portfolios {
 
   const Markets* markets_;
   const Positions* positions_;
-  Pool<Portfolio> portfolios_;
-  state::Table<CachedValuation> valuations_;
+  HashedPool<Portfolio> portfolios_;
+  state::DerivedTable<CachedValuation> valuations_;
   // Derived. While the drift is below this limit, the account is known to have its maintenance margin.
-  state::Table<Drift> safe_drift_limits_;
+  state::DerivedTable<Drift> safe_drift_limits_;
   // Derived. At most the limit of each slot in a group of kGroupSize, so that a scan can skip the group.
-  state::Table<Drift> group_drift_limits_;
+  state::DerivedTable<Drift> group_drift_limits_;
 };
 
 }  // namespace furrow::exchange

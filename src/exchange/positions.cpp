@@ -52,7 +52,7 @@ bool has_new_rank(const PositionChange& change) {
 }  // namespace
 
 Positions::Positions(state::Store& store, const ExchangeConfig& config)
-    : positions_{store, get_position_capacity(config.limits), state::TableKind::hashed},
+    : positions_{store, get_position_capacity(config.limits)},
       account_index_{store, count_account_trees(config.limits.max_accounts), get_position_capacity(config.limits)},
       ranking_{store, static_cast<std::uint32_t>(2 * config.markets.size()), get_position_capacity(config.limits)} {}
 
@@ -104,7 +104,7 @@ void Positions::prefetch_trades(const PrefetchBatch<Trade>& trades) const {
   for (const Trade& trade : trades)
     searches.push_back({{trade.account.value, trade.market.value}, get_account_tree(trade.account)});
   account_index_.prefetch_searches(searches);
-  prefetch_pages(positions_, searches, &Forest::Search::slot);
+  prefetch_writes(positions_, searches, &Forest::Search::slot);
   PrefetchBatch<Forest::Search> rank_searches;
   for (std::size_t index = 0; index < trades.size(); ++index) {
     const PositionChange change = compute_change(positions_.get(searches[index].slot), trades[index], {});

@@ -80,7 +80,7 @@ class Positions {
   }
   void store_position(Slot slot, const PositionChange& change);
 
-  Pool<Position> positions_;
+  HashedPool<Position> positions_;
   Forest account_index_;
   Forest ranking_;  // One tree per side index.
 };

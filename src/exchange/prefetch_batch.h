@@ -17,18 +17,24 @@ inline constexpr std::size_t kMaxPrefetchBatchSize = 1536;
 template <typename T>
 using PrefetchBatch = boost::container::static_vector<T, kMaxPrefetchBatchSize>;
 
-// For records that will be read. get_index(element) is the record's index in `table`.
-template <typename T, typename Range, typename Projection = std::identity>
-void prefetch_records(const state::Table<T>& table, const Range& elements, Projection get_index = {}) {
-  for (const auto& element : elements) table.prefetch_handle(std::invoke(get_index, element));
-  for (const auto& element : elements) table.prefetch(std::invoke(get_index, element));
+// get_index(element) is the index of a record in `table`.
+template <typename Table, typename Range, typename Projection>
+void prefetch_handles(const Table& table, const Range& elements, Projection get_index) {
+  if constexpr (requires { table.prefetch_handle(0); }) {
+    for (const auto& element : elements) table.prefetch_handle(std::invoke(get_index, element));
+  }
 }
 
-// For records that will be mutated.
-template <typename T, typename Range, typename Projection = std::identity>
-void prefetch_pages(const state::Table<T>& table, const Range& elements, Projection get_index = {}) {
-  for (const auto& element : elements) table.prefetch_handle(std::invoke(get_index, element));
-  for (const auto& element : elements) table.prefetch_page(std::invoke(get_index, element));
+template <typename Table, typename Range, typename Projection = std::identity>
+void prefetch_reads(const Table& table, const Range& elements, Projection get_index = {}) {
+  prefetch_handles(table, elements, get_index);
+  for (const auto& element : elements) table.prefetch_for_read(std::invoke(get_index, element));
+}
+
+template <typename Table, typename Range, typename Projection = std::identity>
+void prefetch_writes(const Table& table, const Range& elements, Projection get_index = {}) {
+  prefetch_handles(table, elements, get_index);
+  for (const auto& element : elements) table.prefetch_for_write(std::invoke(get_index, element));
 }
 
 }  // namespace furrow::exchange

@@ -5,7 +5,7 @@
 namespace furrow::exchange {
 
 RecordedCancels::RecordedCancels(state::Store& store, const ExchangeLimits& limits)
-    : records_{store, limits.max_orders, state::TableKind::hashed},
+    : records_{store, limits.max_orders},
       client_id_index_{store, count_account_trees(limits.max_accounts), limits.max_orders},
       expiry_queue_{store, 1, limits.max_orders} {}
 

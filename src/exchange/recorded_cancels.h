@@ -42,7 +42,7 @@ class RecordedCancels {
   }
   void remove_record(AccountHandle account, Slot slot);
 
-  Pool<Record> records_;
+  HashedPool<Record> records_;
   Forest client_id_index_;
   Forest expiry_queue_;
 };

@@ -25,7 +25,7 @@ struct Globals {
 struct State {
   State(ExchangeConfig exchange_config, state::Store& store, const SeededHasher& hasher)
       : config{std::move(exchange_config)},
-        globals{store.add_table<Globals>(1, state::TableKind::hashed)},
+        globals{store, 1},
         markets{store, config},
         accounts{store, config.limits, hasher},
         orders{store, config, hasher},
@@ -40,7 +40,7 @@ struct State {
   }
 
   const ExchangeConfig config;
-  state::Table<Globals> globals;
+  state::HashedTable<Globals> globals;
   Markets markets;
   Accounts accounts;
   Orders orders;

@@ -7,9 +7,9 @@ namespace furrow::execution {
 // An interval of one lifetime overlaps at most kBucketCount buckets of this width.
 RequestLog::RequestLog(state::Store& store, std::uint32_t max_lifetime_ms, std::uint32_t page_capacity)
     : bucket_width_ms_{(max_lifetime_ms / (kBucketCount - 1)) + 1},
-      allocator_{store.add_table<Allocator>(1, state::TableKind::hashed)},
-      buckets_{store.add_table<Bucket>(kBucketCount, state::TableKind::hashed)},
-      pages_{store.add_table<Page>(page_capacity, state::TableKind::hashed)} {}
+      allocator_{store, 1},
+      buckets_{store, kBucketCount},
+      pages_{store, page_capacity} {}
 
 void RequestLog::drop_expired_buckets(UnixTimeMs time_ms) {
   const BucketNumber first_unexpired = get_bucket_number(time_ms);
@@ -27,7 +27,7 @@ std::uint32_t RequestLog::allocate_page() {
   const std::uint32_t page = allocator.first_free_page;
   if (page == 0) return allocator.last_used_page + 1 < pages_.get_capacity() ? ++allocator.last_used_page : 0;
   allocator.first_free_page = static_cast<std::uint32_t>(pages_.get(page).next_page);
-  pages_.prefetch_page(allocator.first_free_page);
+  pages_.prefetch_for_write(allocator.first_free_page);
   return page;
 }
 
@@ -58,7 +58,7 @@ void RequestLog::for_each_entry(BucketNumber bucket,
                                 const std::function<void(const Entry&, std::uint32_t)>& visit) const {
   for (std::uint64_t page_index = buckets_.get(bucket % kBucketCount).newest_page; page_index != 0;) {
     const Page& page = pages_.get(page_index);
-    pages_.prefetch(page.next_page);
+    pages_.prefetch_for_read(page.next_page);
     for (std::uint64_t offset = 0; offset < page.entry_count; ++offset) {
       visit(page.entries[offset], static_cast<std::uint32_t>((page_index * kEntriesPerPage) + offset));
     }

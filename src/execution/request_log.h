@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "protocol/request.h"
-#include "state/store.h"
+#include "state/table.h"
 
 namespace furrow::execution {
 
@@ -68,9 +68,9 @@ class RequestLog {
   [[nodiscard]] std::uint32_t allocate_page();
 
   std::uint64_t bucket_width_ms_;
-  state::Table<Allocator> allocator_;
-  state::Table<Bucket> buckets_;  // By bucket number modulo kBucketCount.
-  state::Table<Page> pages_;
+  state::HashedTable<Allocator> allocator_;
+  state::HashedTable<Bucket> buckets_;  // By bucket number modulo kBucketCount.
+  state::HashedTable<Page> pages_;
 };
 
 }  // namespace furrow::execution

@@ -67,6 +67,7 @@ PageHandle PageMap::allocate_version() {
 std::byte* PageMap::copy_page(Entry* entry) {
   const auto page = static_cast<PageIndex>(entry - get_entries());
   FURROW_ASSERT(has_open_layer(), "page {} is mutated while no layer is open", page);
+  FURROW_ASSERT((*entry & kWritableFlag) == 0, "page {} is already writable", page);
   const PageHandle old_handle = *entry;
   const PageHandle new_handle = allocate_version();
   std::byte* const data = get_page_data(new_handle);

@@ -102,7 +102,7 @@ Result<void> restore_chunk(Store& store, const ChunkDescriptor& descriptor, Byte
     return make_error("snapshot chunk at position={} does not match digest={}", descriptor.position, descriptor.digest);
   }
   for (const PageIndex offset : offsets) {
-    std::memcpy(store.mutate_page((descriptor.position * kPagesPerChunk) + offset).data(), &pages[offset * kPageSize],
+    std::memcpy(store.copy_page((descriptor.position * kPagesPerChunk) + offset).data(), &pages[offset * kPageSize],
                 kPageSize);
   }
   return {};

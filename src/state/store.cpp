@@ -1,8 +1,7 @@
 #include "state/store.h"
 
-#include <array>
-
 #include "common/assert.h"
+#include "state/table.h"
 
 namespace furrow::state {
 
@@ -55,9 +54,9 @@ void Store::promote_layer() {
   undo_log_->promote_layer();
 }
 
-std::span<std::byte, kPageSize> Store::mutate_page(PageIndex page) {
-  using Page = std::array<std::byte, kPageSize>;
-  return Table<Page>{*page_map_, 0, kHashedPageCount}.mutate(page);
+std::span<std::byte, kPageSize> Store::copy_page(PageIndex page) {
+  check_index(page, kHashedPageCount);
+  return std::span<std::byte, kPageSize>{page_map_->copy_page(page_map_->get_entries() + page), kPageSize};
 }
 
 std::size_t Store::get_shadow_bytes() const {

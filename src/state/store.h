@@ -4,15 +4,9 @@
 #include <span>
 #include <vector>
 
-#include "state/table.h"
 #include "state/view.h"
 
 namespace furrow::state {
-
-enum class TableKind {
-  hashed,   // Copy-on-write, and part of the state hash and of snapshots.
-  derived,  // Follows the layers through an undo log. Empty after a snapshot restore: its owner rebuilds it.
-};
 
 struct PageVersion {
   PageIndex page;
@@ -29,7 +23,7 @@ struct LayerDelta {
 // A committed state and a linear chain of shadow layers over it. One thread uses a store and its tables.
 //
 //   Store store;
-//   auto accounts = store.add_table<Account>(1 << 24, TableKind::hashed);
+//   HashedTable<Account> accounts{store, 1 << 24};  // See state/table.h.
 //   store.open_layer();
 //   accounts.mutate(7).balance += 5;
 //   store.seal_layer();
@@ -42,15 +36,6 @@ class Store {
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
 
-  // Adds a table of `capacity` zero records; only written pages consume memory. The order, record sizes and capacities
-  // of the hashed tables are part of the state hash's definition. Hashed tables can total 32 GiB, derived ones 64.
-  template <TableRecord T>
-  [[nodiscard]] Table<T> add_table(std::uint64_t capacity, TableKind kind) {
-    if (kind == TableKind::derived) return {*undo_log_, capacity};
-    const std::uint64_t page_count = (capacity + Table<T>::kRecordsPerPage - 1) / Table<T>::kRecordsPerPage;
-    return {*page_map_, reserve_pages(page_count), capacity};
-  }
-
   // Starts a shadow layer over the newest one. Tables can be mutated until it is sealed.
   void open_layer();
   LayerDelta seal_layer();
@@ -62,8 +47,8 @@ class Store {
   // Returns a view of the committed state.
   [[nodiscard]] View create_view() const { return {hashed_layers_.get_committed_pin(), undo_log_}; }
 
-  // The bytes of a page in the open layer, for a snapshot restore.
-  [[nodiscard]] std::span<std::byte, kPageSize> mutate_page(PageIndex page);
+  // For a snapshot restore: returns the bytes of a page that the open layer has not written yet.
+  [[nodiscard]] std::span<std::byte, kPageSize> copy_page(PageIndex page);
 
   [[nodiscard]] std::size_t get_shadow_layer_count() const { return hashed_layers_.get_shadow_layer_count(); }
   // The memory that the shadow layers take.
@@ -73,9 +58,12 @@ class Store {
   // Frees the versions that only destroyed views and deltas needed. open_layer() calls it.
   void collect_garbage();
 
- private:
+  // For the constructors of tables. reserve_pages() returns the first page.
   [[nodiscard]] PageIndex reserve_pages(std::uint64_t page_count);
+  [[nodiscard]] PageMap& get_page_map() { return *page_map_; }
+  [[nodiscard]] UndoLog& get_undo_log() { return *undo_log_; }
 
+ private:
   std::shared_ptr<PageMap> page_map_ = std::make_shared<PageMap>();
   LayerChain hashed_layers_{page_map_};
   std::shared_ptr<UndoLog> undo_log_ = std::make_shared<UndoLog>();

@@ -1,9 +1,15 @@
 #pragma once
 
+// The two kinds of table in a Store. Each is a sparse array of `capacity` records as of the store's newest layer, in
+// which only written records consume memory.
+//
+// A table is a cheap handle: copy it freely. Only the store's thread may call its methods, while the store exists;
+// other threads pass it to a View. mutate() requires an open layer, and its result stays valid and current until the
+// layer is sealed. The prefetch methods ignore an index out of range.
+
 #include <type_traits>
 
-#include "state/page_map.h"
-#include "state/undo_log.h"
+#include "state/store.h"
 
 namespace furrow::state {
 
@@ -14,6 +20,85 @@ concept TableRecord =
 
 [[noreturn, gnu::cold]] void abort_on_index_out_of_range(std::uint64_t index, std::uint64_t capacity);
 
+inline void check_index(std::uint64_t index, std::uint64_t capacity) {
+  if (index >= capacity) [[unlikely]] {
+    abort_on_index_out_of_range(index, capacity);
+  }
+}
+
+// `record` is in an array that starts at a cache line and has more than one element if `CanStartMidLine`.
+template <bool CanStartMidLine, typename T>
+void prefetch_array_element(const T& record) {
+  prefetch_bytes<sizeof(T)>(&record);
+  if constexpr (CanStartMidLine && kCacheLineSize % sizeof(T) != 0) {
+    prefetch_bytes<1>(reinterpret_cast<const std::byte*>(&record + 1) - 1);
+  }
+}
+
+// Copy-on-write pages that are part of the state hash and of snapshots. A record never spans two pages. The order of
+// construction, the record sizes and the capacities of a store's hashed tables are part of the state hash's definition,
+// and they can total 32 GiB.
+template <TableRecord T>
+class HashedTable {
+ public:
+  using Record = T;
+  static constexpr std::uint64_t kRecordsPerPage = kPageSize / sizeof(T);
+
+  HashedTable(Store& store, std::uint64_t capacity)
+      : page_map_{&store.get_page_map()},
+        first_page_{store.reserve_pages((capacity + kRecordsPerPage - 1) / kRecordsPerPage)},
+        entries_{page_map_->get_entries() + first_page_},
+        pages_{page_map_->get_page_data(kZeroPageHandle)},
+        capacity_{capacity} {}
+
+  // The reference stays readable until the layer is sealed, but it may or may not show a later mutate() of this record:
+  // a layer's first mutate() of any record in a page moves the page.
+  [[nodiscard]] const T& get(std::uint64_t index) const {
+    check_index(index, capacity_);
+    return get_page_records(entries_[index / kRecordsPerPage])[index % kRecordsPerPage];
+  }
+
+  // The first call for a page in a layer copies it, and causes it to be hashed.
+  [[nodiscard]] T& mutate(std::uint64_t index) {
+    check_index(index, capacity_);
+    PageMap::Entry* const entry = entries_ + (index / kRecordsPerPage);
+    T* const records = (*entry & PageMap::kWritableFlag) != 0 ? get_page_records(*entry)
+                                                              : reinterpret_cast<T*>(page_map_->copy_page(entry));
+    return records[index % kRecordsPerPage];
+  }
+
+  // Prefetching has two stages: prefetch_handle() and, some actions later, one of the methods that read the handle.
+  void prefetch_handle(std::uint64_t index) const {
+    if (index < capacity_) prefetch_bytes<1>(entries_ + (index / kRecordsPerPage));
+  }
+  void prefetch_for_read(std::uint64_t index) const {
+    if (index < capacity_) prefetch_array_element<(kRecordsPerPage > 1)>(get(index));
+  }
+  void prefetch_for_write(std::uint64_t index) const {
+    if (index < capacity_) prefetch_bytes<kPageSize>(get_page_records(entries_[index / kRecordsPerPage]));
+  }
+
+  [[nodiscard]] std::uint64_t get_capacity() const { return capacity_; }
+
+ private:
+  friend class View;
+
+  [[nodiscard]] T read_record(const LayerPin& pin, const UndoLog& /*undo_log*/, std::uint64_t index) const {
+    check_index(index, capacity_);
+    const auto page = static_cast<PageIndex>(first_page_ + (index / kRecordsPerPage));
+    return reinterpret_cast<const T*>(pin.get_page_data(page))[index % kRecordsPerPage];
+  }
+  [[nodiscard]] T* get_page_records(PageMap::Entry entry) const {
+    return reinterpret_cast<T*>(pages_ + (std::size_t{entry & ~PageMap::kWritableFlag} * kPageSize));
+  }
+
+  PageMap* page_map_;
+  PageIndex first_page_;
+  PageMap::Entry* entries_;
+  std::byte* pages_;
+  std::uint64_t capacity_;
+};
+
 // Returns the smallest size of an UndoLog unit that records of `record_size` fill to at least 70%.
 [[nodiscard]] consteval std::size_t choose_unit_size(std::size_t record_size) {
   std::size_t size = kCacheLineSize;
@@ -23,98 +108,62 @@ concept TableRecord =
   return size;
 }
 
-// A sparse array of records in a Store, as of its newest layer. It is a cheap handle: copy it freely. Only the store's
-// thread may call its methods, while the store exists; other threads pass it to a View.
-//
-// A hashed table packs its records into pages, and a derived table into UndoLog units. A record never spans two.
+// UndoLog units that are updated in place and not hashed. A record never spans two units. The table is empty after a
+// snapshot restore, and its owner rebuilds it. A store's derived tables can total 64 GiB.
 template <TableRecord T>
-class Table {
+class DerivedTable {
  public:
-  static constexpr std::uint64_t kRecordsPerPage = kPageSize / sizeof(T);
+  using Record = T;
   static constexpr std::size_t kUnitSize = choose_unit_size(sizeof(T));
   static constexpr std::uint64_t kRecordsPerUnit = (kUnitSize - sizeof(UndoLog::Link)) / sizeof(T);
 
-  Table() = default;
-  Table(PageMap& page_map, PageIndex first_page, std::uint64_t capacity)
-      : entries_{page_map.get_entries() + first_page},
-        data_{page_map.get_page_data(kZeroPageHandle)},
-        capacity_{capacity},
-        page_map_{&page_map},
-        first_page_{first_page} {}
-  Table(UndoLog& undo_log, std::uint64_t capacity)
-      : data_{undo_log.reserve_memory(((capacity / kRecordsPerUnit) + 1) * kUnitSize)},
-        capacity_{capacity},
-        undo_log_{&undo_log} {}
+  DerivedTable(Store& store, std::uint64_t capacity)
+      : undo_log_{&store.get_undo_log()},
+        units_{undo_log_->reserve_memory(((capacity / kRecordsPerUnit) + 1) * kUnitSize)},
+        capacity_{capacity} {}
 
-  // The reference stays readable until the layer is sealed, but it may or may not show a later mutate() of this record:
-  // the first mutate() of any record in a hashed page moves the page.
   [[nodiscard]] const T& get(std::uint64_t index) const {
-    check_index(index);
-    if (is_derived()) return get_unit_record(index);
-    return get_page_records(entries_[index / kRecordsPerPage])[index % kRecordsPerPage];
+    check_index(index, capacity_);
+    return get_record(index);
   }
 
-  // Requires an open layer. The reference stays valid and current until the layer is sealed. The first call for a page
-  // or unit in a layer copies it, and causes a page to be hashed.
+  // The first call for a unit in a layer saves it in the undo log.
   [[nodiscard]] T& mutate(std::uint64_t index) {
-    check_index(index);
-    if (is_derived()) {
-      std::byte* const unit = get_unit(index);
-      if (!undo_log_->is_saved(reinterpret_cast<const UndoLog::Link*>(unit + kUnitSize)[-1])) {
-        undo_log_->save_unit<kUnitSize>(unit);
-      }
-      return get_unit_record(index);
+    check_index(index, capacity_);
+    std::byte* const unit = get_unit(index);
+    T& record = get_record(index);
+    if (!undo_log_->is_saved(reinterpret_cast<const UndoLog::Link*>(unit + kUnitSize)[-1])) {
+      undo_log_->save_unit<kUnitSize>(unit);
     }
-    PageMap::Entry* const entry = entries_ + (index / kRecordsPerPage);
-    T* const records = (*entry & PageMap::kWritableFlag) != 0 ? get_page_records(*entry)
-                                                              : reinterpret_cast<T*>(page_map_->copy_page(entry));
-    return records[index % kRecordsPerPage];
+    return record;
   }
 
-  // Prefetching a hashed record has two stages: prefetch_handle() and, some actions later, prefetch() or
-  // prefetch_page(), which read the handle. A derived record has no handle. All three ignore an index out of range.
-  void prefetch_handle(std::uint64_t index) const {
-    if (!is_derived() && index < capacity_) __builtin_prefetch(entries_ + (index / kRecordsPerPage));
+  void prefetch_for_read(std::uint64_t index) const {
+    if (index < capacity_) prefetch_array_element<(kRecordsPerUnit > 1 && kUnitSize > kCacheLineSize)>(get_record(index));
   }
-  // For a record that will be read.
-  void prefetch(std::uint64_t index) const {
-    if (index >= capacity_) return;
-    const auto* const record = reinterpret_cast<const std::byte*>(&get(index));
-    prefetch_bytes<sizeof(T)>(record);
-    // Such a record can start in the middle of a cache line, and then spans one more.
-    if constexpr (kCacheLineSize % sizeof(T) != 0 && kRecordsPerPage > 1) prefetch_bytes<1>(record + sizeof(T) - 1);
+  void prefetch_for_write(std::uint64_t index) const {
+    if (index < capacity_) prefetch_bytes<kUnitSize>(get_unit(index));
   }
-  // For a record that will be mutated.
-  void prefetch_page(std::uint64_t index) const {
-    if (index >= capacity_) return;
-    if (is_derived()) return prefetch_bytes<kUnitSize>(get_unit(index));
-    prefetch_bytes<kPageSize>(get_page_records(entries_[index / kRecordsPerPage]));
-  }
-
-  [[nodiscard]] std::uint64_t get_capacity() const { return capacity_; }
 
  private:
   friend class View;
 
-  [[nodiscard]] bool is_derived() const { return entries_ == nullptr; }
-  void check_index(std::uint64_t index) const {
-    if (index >= capacity_) [[unlikely]]
-      abort_on_index_out_of_range(index, capacity_);
+  [[nodiscard]] T read_record(const LayerPin& pin, const UndoLog& undo_log, std::uint64_t index) const {
+    check_index(index, capacity_);
+    T record;
+    undo_log.read_unit(get_unit(index), kUnitSize, pin.layer, index % kRecordsPerUnit * sizeof(T), sizeof(T), &record);
+    return record;
   }
-  [[nodiscard]] T* get_page_records(PageMap::Entry entry) const {
-    return reinterpret_cast<T*>(data_ + (std::size_t{entry & ~PageMap::kWritableFlag} * kPageSize));
-  }
-  [[nodiscard]] std::byte* get_unit(std::uint64_t index) const { return data_ + (index / kRecordsPerUnit * kUnitSize); }
-  [[nodiscard]] T& get_unit_record(std::uint64_t index) const {
-    return reinterpret_cast<T*>(get_unit(index))[index % kRecordsPerUnit];
+  [[nodiscard]] std::byte* get_unit(std::uint64_t index) const { return units_ + (index / kRecordsPerUnit * kUnitSize); }
+  // Skips the tails of the preceding units, which takes fewer instructions than a remainder.
+  [[nodiscard]] T& get_record(std::uint64_t index) const {
+    constexpr std::size_t kTailSize = kUnitSize - (kRecordsPerUnit * sizeof(T));
+    return *reinterpret_cast<T*>(units_ + (index * sizeof(T)) + (index / kRecordsPerUnit * kTailSize));
   }
 
-  PageMap::Entry* entries_ = nullptr;
-  std::byte* data_ = nullptr;  // All page versions, or this table's units.
-  std::uint64_t capacity_ = 0;
-  UndoLog* undo_log_ = nullptr;
-  PageMap* page_map_ = nullptr;
-  PageIndex first_page_ = 0;
+  UndoLog* undo_log_;
+  std::byte* units_;
+  std::uint64_t capacity_;
 };
 
 }  // namespace furrow::state

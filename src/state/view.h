@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "state/layer_chain.h"
-#include "state/table.h"
+#include "state/undo_log.h"
 
 namespace furrow::state {
 
@@ -18,17 +18,9 @@ class View {
       : hashed_pin_{std::move(hashed_pin)}, undo_log_{std::move(undo_log)}, undo_pin_{undo_log_->get_committed_pin()} {}
 
   // Returns a copy, because a derived record can be overwritten at any time.
-  template <TableRecord T>
-  [[nodiscard]] T get(const Table<T>& table, std::uint64_t index) const {
-    table.check_index(index);
-    if (table.is_derived()) {
-      T record;
-      undo_log_->read_unit(table.get_unit(index), Table<T>::kUnitSize, hashed_pin_->layer,
-                           index % Table<T>::kRecordsPerUnit * sizeof(T), sizeof(T), &record);
-      return record;
-    }
-    const auto page = static_cast<PageIndex>(table.first_page_ + (index / Table<T>::kRecordsPerPage));
-    return reinterpret_cast<const T*>(hashed_pin_->get_page_data(page))[index % Table<T>::kRecordsPerPage];
+  template <typename Table>
+  [[nodiscard]] typename Table::Record get(const Table& table, std::uint64_t index) const {
+    return table.read_record(*hashed_pin_, *undo_log_, index);
   }
 
   // Retains at most one version of each hashed page and nothing else, so a snapshot can hold it for minutes.

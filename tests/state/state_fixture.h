@@ -3,7 +3,7 @@
 #include <map>
 
 #include "state/state_hasher.h"
-#include "state/store.h"
+#include "state/table.h"
 
 namespace furrow::state {
 
@@ -27,8 +27,8 @@ struct HashedStore {
   }
 
   Store store;
-  Table<std::uint64_t> hashed = store.add_table<std::uint64_t>(kCapacity, TableKind::hashed);
-  Table<std::uint64_t> derived = store.add_table<std::uint64_t>(kCapacity, TableKind::derived);
+  HashedTable<std::uint64_t> hashed{store, kCapacity};
+  DerivedTable<std::uint64_t> derived{store, kCapacity};
   StateHasher hasher;
 };
 

@@ -12,7 +12,7 @@
 namespace furrow::state {
 namespace {
 
-constexpr std::uint64_t kRecordsPerPage = Table<std::uint64_t>::kRecordsPerPage;
+constexpr std::uint64_t kRecordsPerPage = HashedTable<std::uint64_t>::kRecordsPerPage;
 
 TEST(StoreTest, DiscardRestoresTheParentLayer) {
   HashedStore state;
@@ -26,7 +26,7 @@ TEST(StoreTest, DiscardRestoresTheParentLayer) {
 
 TEST(StoreTest, ViewShowsOnlyPromotedLayersAndOutlivesTheStore) {
   auto state = std::make_unique<HashedStore>();
-  const Table<std::uint64_t> table = state->hashed;
+  const HashedTable<std::uint64_t> table = state->hashed;
   state->add_layer({{1, 10}});
   state->add_layer({{1, 20}});
   const View empty_view = state->store.create_view();
@@ -72,7 +72,7 @@ TEST(StoreTest, LargeDerivedRecordsFollowLayersThatSpanManyUndoBlocks) {
   using Record = std::array<std::uint32_t, 64>;
   constexpr std::uint32_t kRecordCount = 10'000;
   Store store;
-  auto table = store.add_table<Record>(kRecordCount, TableKind::derived);
+  DerivedTable<Record> table{store, kRecordCount};
   const auto write_layer = [&](std::uint32_t offset) {
     store.open_layer();
     for (std::uint32_t index = 0; index < kRecordCount; ++index) table.mutate(index).fill(index + offset);
@@ -173,7 +173,7 @@ TEST_P(RandomHistoryTest, MatchesTheModel) {
       const std::uint64_t index = draw_index();
       ASSERT_EQ(state_.derived.get(index), models_.back()[index]);
       for (auto& [view, model] : views_)
-        ASSERT_EQ(view.get(probe % 2 == 0 ? state_.hashed : state_.derived, index), model[index]);
+        ASSERT_EQ(probe % 2 == 0 ? view.get(state_.hashed, index) : view.get(state_.derived, index), model[index]);
     }
   }
   deltas_.clear();
@@ -198,8 +198,9 @@ TEST(StoreTest, ConcurrentViewsStayConsistentWhileVersionsAreReused) {
       lock.unlock();
       for (unsigned read = 0; read < reads_per_view; ++read) {
         const std::uint64_t page = read % kPages;
-        const auto& table = (read / kPages) % 2 == 0 ? state.hashed : state.derived;
-        if (view.get(table, page * kRecordsPerPage) != layer_value * (page + 1)) ++mismatch_count;
+        const std::uint64_t index = page * kRecordsPerPage;
+        const std::uint64_t value = (read / kPages) % 2 == 0 ? view.get(state.hashed, index) : view.get(state.derived, index);
+        if (value != layer_value * (page + 1)) ++mismatch_count;
       }
     }
   };
