@@ -1,5 +1,7 @@
 #include "exchange/forest.h"
 
+#include <numeric>
+
 namespace furrow::exchange {
 namespace {
 
@@ -41,8 +43,13 @@ Forest::Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_
       nodes_{store, (max_entry_count / kMinEntriesPerNode) + tree_count + kSpareNodeCount},
  leaf_hints_(std::size_t{1} << kHintIndexBits) {}
 
+void Forest::Node::clear_first_inner_key() {
+  if (leaf_tag == 0 && entries[0] != kUnusedEntry) entries[0] = {0, 0, entries[0].get_slot()};
+}
+
 void Forest::Node::assign_entries(std::span<const TreeEntry> new_entries) {
   std::fill(std::ranges::copy(new_entries, entries.begin()).out, entries.end(), kUnusedEntry);
+  clear_first_inner_key();
 }
 
 std::array<TreeEntry, Forest::kNodeCapacity + 1> Forest::Node::copy_with_entry(std::size_t index,
@@ -62,6 +69,7 @@ void Forest::Node::insert_entry(std::size_t index, TreeEntry entry) {
 void Forest::Node::erase_entry(std::size_t index) {
   std::copy(entries.begin() + index + 1, entries.end(), entries.begin() + index);
   entries.back() = kUnusedEntry;
+  clear_first_inner_key();
 }
 
 std::optional<TreeEntry> Forest::find_first_entry(TreeIndex tree, TreeEntry first_key) const {
@@ -120,8 +128,8 @@ void Forest::find_path(Subtree root, TreeEntry key, Path& path) const {
 Slot Forest::add_node(std::span<const TreeEntry> entries, std::uint64_t leaf_tag) {
   const Slot slot = nodes_.allocate_slot();
   Node& node = nodes_.mutate(slot);
-  node.assign_entries(entries);
   node.leaf_tag = leaf_tag;
+  node.assign_entries(entries);
   return slot;
 }
 
@@ -256,32 +264,37 @@ void Forest::shrink_root(TreeIndex tree) {
 
 void Forest::prefetch_searches(PrefetchBatch<Search>& searches) const {
   struct Cursor {
-    Search* search;
-    Subtree subtree;
+    TreeEntry key;
+    Slot node;
+    std::uint32_t search_index;
   };
-  // Each pass moves the cursors at inner nodes down one level. add_cursor() sorts them without a branch.
-  std::array<Cursor, kMaxPrefetchBatchSize> cursors;
-  std::array<Cursor, kMaxPrefetchBatchSize> leaf_cursors;
-  std::size_t inner_count = 0;
-  std::size_t leaf_count = 0;
-  const auto add_cursor = [&](Cursor cursor) {
-    nodes_.prefetch_for_read(cursor.subtree.node);
-    cursors[inner_count] = leaf_cursors[leaf_count] = cursor;
-    inner_count += cursor.subtree.height > 1 ? 1 : 0;
-    leaf_count += cursor.subtree.height == 1 ? 1 : 0;
-  };
+  // Searches start when the deepest ones reach their height, so that all reach their leaves in the same step.
+  std::array<std::uint32_t, kMaxHeight + 1> height_ends{};
+  std::uint32_t max_height = 0;
   prefetch_reads(roots_, searches, &Search::tree);
-  for (Search& search : searches) add_cursor({&search, roots_.get(search.tree)});
-  while (inner_count != 0) {
-    for (const auto [search, subtree] : std::span{cursors.data(), std::exchange(inner_count, 0)}) {
-      add_cursor({search, get_child(kNewestLayer, subtree, search->key)});
+  for (const Search& search : searches) {
+    const std::uint32_t height = roots_.get(search.tree).height;
+    ++height_ends[kMaxHeight - height];
+    max_height = std::max(max_height, height);
+  }
+  std::exclusive_scan(height_ends.end() - max_height - 1, height_ends.end(), height_ends.end() - max_height - 1, 0U);
+  std::array<Cursor, kMaxPrefetchBatchSize> cursors;
+  for (std::uint32_t index = 0; index < searches.size(); ++index) {
+    const Subtree root = roots_.get(searches[index].tree);
+    nodes_.prefetch_for_read(root.node);
+    cursors[height_ends[kMaxHeight - root.height]++] = {searches[index].key, root.node, index};
+  }
+  for (std::uint32_t height = max_height; height > 1; --height) {
+    for (Cursor& cursor : std::span{cursors.data(), height_ends[kMaxHeight - height]}) {
+      cursor.node = get_child(kNewestLayer, {cursor.node, height}, cursor.key).node;
+      nodes_.prefetch_for_read(cursor.node);
     }
   }
-  for (const auto& [search, subtree] : std::span{leaf_cursors.data(), leaf_count}) {
-    const Node& leaf = nodes_.get(subtree.node);
-    search->slot = leaf.get_matching_slot(leaf.find_lower_bound(search->key), search->key);
-    const std::uint32_t key_hash = hash_key(search->tree, search->key);
-    leaf_hints_[get_hint_index(key_hash)] = {key_hash, subtree.node};
+  for (const auto& [key, node, search_index] : std::span{cursors.data(), height_ends[kMaxHeight - 1]}) {
+    const Node& leaf = nodes_.get(node);
+    searches[search_index].slot = leaf.get_matching_slot(leaf.find_lower_bound(key), key);
+    const std::uint32_t key_hash = hash_key(searches[search_index].tree, key);
+    leaf_hints_[get_hint_index(key_hash)] = {key_hash, node};
   }
 }
 

@@ -66,31 +66,32 @@ class Forest {
   static constexpr TreeEntry kUnusedEntry{UINT32_MAX, UINT64_MAX, UINT32_MAX};
 
   // Sorted entries followed by kUnusedEntry. In an inner node each entry holds a child and a lower bound of the child's
-  // keys; the first entry's key is ignored.
+  // keys; the first entry's key is zero.
   struct Node {
     std::array<TreeEntry, kNodeCapacity> entries;
     std::uint64_t leaf_tag;  // get_leaf_tag() of a leaf's tree; 0 in an inner or released node.
 
     // A branch-free search in two steps of three independent comparisons.
-    [[nodiscard]] std::size_t count_entries_below(TreeEntry bound, bool always_counts_first) const {
+    [[nodiscard]] std::size_t count_entries_below(TreeEntry bound) const {
       static_assert(kNodeCapacity == (3 * 4) + 3);
       const auto is_below = [&](std::size_t index) { return std::size_t{entries[index] < bound}; };
       const std::size_t base = 4 * (is_below(3) + is_below(7) + is_below(11));
-      return base + (is_below(base) | std::size_t{always_counts_first && base == 0}) + is_below(base + 1) +
-             is_below(base + 2);
+      const TreeEntry* const group = entries.data() + base;
+      return base + std::size_t{group[0] < bound} + std::size_t{group[1] < bound} + std::size_t{group[2] < bound};
     }
-    [[nodiscard]] std::size_t get_size() const { return count_entries_below(kUnusedEntry, false); }
+    [[nodiscard]] std::size_t get_size() const { return count_entries_below(kUnusedEntry); }
     [[nodiscard]] std::size_t find_child_index(TreeEntry key) const {
-      return count_entries_below(key.replace_slot(UINT32_MAX), true) - 1;
+      return count_entries_below(key.replace_slot(UINT32_MAX)) - 1;
     }
     [[nodiscard]] std::size_t find_lower_bound(TreeEntry key) const {
-      return count_entries_below(key.replace_slot(kNoSlot), false);
+      return count_entries_below(key.replace_slot(kNoSlot));
     }
     // `index` is the lower bound of `key`.
     [[nodiscard]] Slot get_matching_slot(std::size_t index, TreeEntry key) const {
       const TreeEntry entry = entries[std::min(index, kNodeCapacity - 1)];
       return entry.has_same_key(key) ? entry.get_slot() : kNoSlot;
     }
+    void clear_first_inner_key();
     void assign_entries(std::span<const TreeEntry> new_entries);
     // Returns the entries of a full node with `entry` inserted.
     [[nodiscard]] std::array<TreeEntry, kNodeCapacity + 1> copy_with_entry(std::size_t index, TreeEntry entry) const;
