@@ -7,10 +7,6 @@ TreeEntry make_client_id_entry(const Order& order, Slot slot) {
   return {order.account.value, order.client_order_id.value, slot};
 }
 
-TreeEntry make_good_till_entry(const Order& order, Slot slot) {
-  return make_expiry_entry(order.get_good_till_ms(), order.id.value, slot);
-}
-
 }  // namespace
 
 Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher)
@@ -19,14 +15,14 @@ Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHa
       id_index_{store, config.limits.max_orders},
       books_{store, config, id_index_.get_links()},
       client_id_index_{store, count_account_trees(config.limits.max_accounts), config.limits.max_orders},
-      expiry_queue_{store, 1, config.limits.max_orders} {}
+      expiries_{store, orders_, config.limits.max_orders} {}
 
 void Orders::add_order(AccountHandle account, const Order& order) {
   const Slot slot = orders_.add_record(order);
   books_.append_order(slot, order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
   id_index_.insert_slot(slot, [&](Slot other) { return hash_order(other); });
   client_id_index_.insert_entry(get_account_tree(order.account), make_client_id_entry(order, slot));
-  if (order.get_good_till_ms() != 0) expiry_queue_.insert_entry(0, make_good_till_entry(order, slot));
+  expiries_.add_order(slot, order);
   id_index_.get_links().prefetch_for_write(orders_.get_first_free_slot());
   ++account->order_count;
   account->order_margin += static_cast<Amount>(order.get_margin());
@@ -47,13 +43,8 @@ void Orders::remove_order(AccountHandle account, Slot slot) {
   books_.remove_order(slot, order.get_market(), order.get_side(), order.get_resting_quantity());
   id_index_.erase_slot(hash_order(slot), slot);
   client_id_index_.erase_entry(get_account_tree(order.account), make_client_id_entry(order, slot));
-  if (order.get_good_till_ms() != 0) expiry_queue_.erase_entry(0, make_good_till_entry(order, slot));
+  expiries_.remove_order(slot, order);
   orders_.release_slot(slot);
-}
-
-Slot Orders::find_expired_order(UnixTimeMs time_ms) const {
-  const auto entry = expiry_queue_.find_first_entry(0);
-  return entry && orders_.get(entry->get_slot()).is_expired(time_ms) ? entry->get_slot() : kNoSlot;
 }
 
 void Orders::rebuild_indexes() {
@@ -65,11 +56,7 @@ void Orders::rebuild_indexes() {
       add(get_account_tree(order.account), make_client_id_entry(order, slot));
     });
   });
-  expiry_queue_.load_entries([&](const auto& add) {
-    orders_.visit_records([&](Slot slot, const Order& order) {
-      if (order.get_good_till_ms() != 0) add(0, make_good_till_entry(order, slot));
-    });
-  });
+  expiries_.rebuild_index();
   rebuild_books();
 }
 
@@ -110,17 +97,15 @@ void Orders::prefetch_removals(const PrefetchBatch<Slot>& slots) const {
   prefetch_writes(orders_, slots);
   PrefetchBatch<LevelKey> levels;
   PrefetchBatch<std::uint32_t> hashes;
-  PrefetchBatch<Forest::Search> expiry_searches;
   for (const Slot slot : slots) {
     const Order& order = orders_.get(slot);
     levels.push_back({order.get_market(), order.get_side(), order.price});
     hashes.push_back(hash_order(slot));
-    if (order.get_good_till_ms() != 0) expiry_searches.push_back({make_good_till_entry(order, slot)});
   }
   books_.prefetch_removals(slots, levels);
   id_index_.prefetch_lookups(
       hashes, [](const PrefetchBatch<Slot>&) {}, [&](std::size_t index, Slot slot) { return slot == slots[index]; });
-  expiry_queue_.prefetch_searches(expiry_searches);
+  expiries_.prefetch_removals(slots);
 }
 
 }  // namespace furrow::exchange

@@ -1,6 +1,6 @@
 #include "exchange/recorded_cancels.h"
 
-#include "exchange/orders.h"
+#include "exchange/order_expiries.h"
 
 namespace furrow::exchange {
 
