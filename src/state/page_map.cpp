@@ -24,7 +24,7 @@ PageMap::PageMap()
       links_{kMaxVersionCount * sizeof(std::uint64_t)} {
   pages_.enable_huge_pages(2 * VirtualMemory::kHugePageSize);
   links_.enable_huge_pages(VirtualMemory::kHugePageSize);
-  for (PageHandle& handle : reserved_handles_) handle = allocator_.allocate_handle();
+  reserve_versions(reserved_handles_);
 }
 
 std::atomic_ref<std::uint64_t> PageMap::get_link(PageHandle handle) const {
@@ -56,12 +56,25 @@ void PageMap::open_layer(LayerNumber layer) {
   open_layer_ = layer;
 }
 
+// A prefetch that misses the TLB stalls like a load, so those of a group are issued together and overlap.
+void PageMap::reserve_versions(std::span<PageHandle> handles) {
+  for (PageHandle& handle : handles) {
+    handle = allocator_.allocate_handle();
+    FURROW_ASSERT(handle < kMaxVersionCount, "all {} page versions are in use", kMaxVersionCount);
+  }
+  for (const PageHandle handle : handles) {
+    prefetch_bytes<kPageSize>(get_page_data(handle));
+    __builtin_prefetch(links_.get_array<std::uint64_t>() + handle);
+  }
+}
+
 PageHandle PageMap::allocate_version() {
-  const PageHandle later_handle = allocator_.allocate_handle();
-  FURROW_ASSERT(later_handle < kMaxVersionCount, "all {} page versions are in use", kMaxVersionCount);
-  prefetch_bytes<kPageSize>(get_page_data(later_handle));
-  __builtin_prefetch(links_.get_array<std::uint64_t>() + later_handle);
-  return std::exchange(reserved_handles_[allocation_count_++ % reserved_handles_.size()], later_handle);
+  const std::size_t index = allocation_count_++ % reserved_handles_.size();
+  const PageHandle handle = reserved_handles_[index];
+  if ((index + 1) % kReservationGroupSize == 0) {
+    reserve_versions(std::span{reserved_handles_}.subspan(index + 1 - kReservationGroupSize, kReservationGroupSize));
+  }
+  return handle;
 }
 
 std::byte* PageMap::copy_page(Entry* entry) {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <span>
 #include <vector>
 
 #include "state/handle_allocator.h"
@@ -56,9 +57,12 @@ class PageMap {
   // Restarts each concurrent find_version(), which may be passing through a version that is about to be reused.
   void invalidate_traversals() { reuse_epoch_.fetch_add(1); }
 
-  [[nodiscard]] std::size_t get_version_count() const { return allocator_.get_used_count() - reserved_handles_.size(); }
+  [[nodiscard]] std::size_t get_version_count() const { return allocator_.get_used_count() - reserved_handles_.size() + (allocation_count_ % kReservationGroupSize); }
 
  private:
+  static constexpr std::size_t kReservationGroupSize = 16;
+
+  void reserve_versions(std::span<PageHandle> handles);
   [[nodiscard]] PageHandle allocate_version();
   [[nodiscard]] std::atomic_ref<std::uint64_t> get_link(PageHandle handle) const;
   [[nodiscard]] std::atomic_ref<Entry> get_entry(PageIndex page) const;
@@ -71,7 +75,8 @@ class PageMap {
   alignas(kCacheLineSize) LayerNumber open_layer_ = 0;
   std::vector<PageChange> open_changes_;
   HandleAllocator allocator_;
-  std::array<PageHandle, 8> reserved_handles_{};  // A ring of the next versions, which are being prefetched.
+  // A ring of the next versions, which are being prefetched.
+  std::array<PageHandle, 2 * kReservationGroupSize> reserved_handles_{};
   std::size_t allocation_count_ = 0;
 };
 
