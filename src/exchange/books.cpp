@@ -60,6 +60,13 @@ std::vector<BookLevel> Books::list_levels(const state::View& view, MarketId mark
   return levels;
 }
 
+void Books::prefetch_best_levels(const PrefetchBatch<MarketId>& markets) const {
+  prefetch_reads(best_levels_, markets, [](MarketId market) { return get_side_index(market, Side::buy); });
+  for (const MarketId market : markets) {
+    for (const Side side : {Side::buy, Side::sell}) levels_.prefetch_for_read(best_levels_.get(get_side_index(market, side)));
+  }
+}
+
 void Books::prefetch_appends(const PrefetchBatch<LevelKey>& keys) const {
   PrefetchBatch<Forest::Search> searches;
   for (const LevelKey& key : keys) searches.push_back(make_search(key));

@@ -63,6 +63,8 @@ class Books {
   [[nodiscard]] std::vector<BookLevel> list_levels(const state::View& view, MarketId market, Side side,
                                                    std::size_t depth) const;
 
+  // For get_best_level() of both sides.
+  void prefetch_best_levels(const PrefetchBatch<MarketId>& markets) const;
   void prefetch_appends(const PrefetchBatch<LevelKey>& keys) const;
   // keys[index] is the level of orders[index].
   void prefetch_removals(const PrefetchBatch<Slot>& orders, const PrefetchBatch<LevelKey>& keys) const;

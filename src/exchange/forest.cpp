@@ -281,14 +281,13 @@ void Forest::prefetch_searches(PrefetchBatch<Search>& searches) const {
   std::array<Cursor, kMaxPrefetchBatchSize> cursors;
   for (std::uint32_t index = 0; index < searches.size(); ++index) {
     const Subtree root = roots_.get(searches[index].tree);
-    nodes_.prefetch_for_read(root.node);
     cursors[height_ends[kMaxHeight - root.height]++] = {searches[index].key, root.node, index};
   }
-  for (std::uint32_t height = max_height; height > 1; --height) {
-    for (Cursor& cursor : std::span{cursors.data(), height_ends[kMaxHeight - height]}) {
-      cursor.node = get_child(kNewestLayer, {cursor.node, height}, cursor.key).node;
-      nodes_.prefetch_for_read(cursor.node);
-    }
+  for (std::uint32_t height = max_height; height > 0; --height) {
+    const std::span active{cursors.data(), height_ends[kMaxHeight - height]};
+    prefetch_reads(nodes_, active, &Cursor::node);
+    if (height == 1) break;
+    for (Cursor& cursor : active) cursor.node = get_child(kNewestLayer, {cursor.node, height}, cursor.key).node;
   }
   for (const auto& [key, node, search_index] : std::span{cursors.data(), height_ends[kMaxHeight - 1]}) {
     const Node& leaf = nodes_.get(node);

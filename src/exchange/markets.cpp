@@ -18,6 +18,11 @@ void Markets::record_oracle_price(std::size_t oracle_index, const OraclePrice& p
   }
 }
 
+void Markets::prefetch_markets(const PrefetchBatch<MarketId>& ids) const {
+  for (const MarketId id : ids) state::prefetch_bytes<1>(&config_->markets[id.value].initial_margin_ppm);
+  prefetch_reads(markets_, ids, &MarketId::value);
+}
+
 // Returns nothing unless a majority of the oracles have a fresh price.
 std::optional<Price> Markets::compute_median_price(MarketId id, UnixTimeMs time_ms) const {
   boost::container::static_vector<std::uint64_t, kMaxOracleCount> prices;

@@ -61,6 +61,8 @@ class Markets {
   // Ignores a price unless it is newer than the oracle's last one for that market.
   void record_oracle_price(std::size_t oracle_index, const OraclePrice& price, UnixTimeMs publish_time_ms);
 
+  void prefetch_markets(const PrefetchBatch<MarketId>& ids) const;
+
   // The two steps at the end of each block.
   void update_mark_prices(UnixTimeMs time_ms, std::vector<Event>& events);
   void update_funding(const Books& books, UnixTimeMs time_ms, std::vector<Event>& events);

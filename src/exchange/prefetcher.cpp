@@ -19,9 +19,12 @@ class Prefetcher {
     for (std::size_t index = 0; index < requests.size(); ++index) {
       if (accounts[index]) add_request(*accounts[index], *requests[index]);
     }
+    state_.markets.prefetch_markets(markets_);
+    state_.orders.get_books().prefetch_best_levels(markets_);
     state_.portfolios.prefetch_valuations(state_.accounts, placing_accounts_);
     state_.recorded_cancels.prefetch_lookups(state_.accounts, new_orders_);
     state_.orders.prefetch_lookups(new_orders_);
+    for (std::size_t index = 0; index < placements_.size(); ++index) predict_placement(new_orders_[index].account, *placements_[index]);
     state_.orders.get_books().prefetch_appends(new_levels_);
     PrefetchBatch<Slot> removed_orders = state_.orders.prefetch_lookups(changed_orders_);
     for (const PredictedFill& fill : fills_) removed_orders.push_back(fill.maker_order);
@@ -53,8 +56,13 @@ class Prefetcher {
 
   void add_order(AccountId account, const PlaceOrder& order) {
     if (order.market.value >= state_.config.markets.size()) return;
-    const Books& books = state_.orders.get_books();
     new_orders_.push_back({account, order.client_order_id});
+    placements_.push_back(&order);
+    markets_.push_back(order.market);
+  }
+
+  void predict_placement(AccountId account, const PlaceOrder& order) {
+    const Books& books = state_.orders.get_books();
     if (is_crossing(books, order.market, order.side, order.price)) {
       fills_.push_back(
           {account, order.quantity, books.get_best_level(order.market, get_opposite_side(order.side)).first_order});
@@ -85,7 +93,10 @@ class Prefetcher {
 
   const State& state_;
   PrefetchBatch<AccountId> placing_accounts_;
+  // These three have one element for each PlaceOrder.
   PrefetchBatch<ClientOrderKey> new_orders_;
+  PrefetchBatch<const PlaceOrder*> placements_;
+  PrefetchBatch<MarketId> markets_;
   PrefetchBatch<ClientOrderKey> changed_orders_;
   PrefetchBatch<LevelKey> new_levels_;
   PrefetchBatch<PredictedFill> fills_;
