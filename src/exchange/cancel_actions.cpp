@@ -1,16 +1,10 @@
 #include "exchange/cancel_actions.h"
 
 #include "exchange/matching.h"
+#include "exchange/prefetcher.h"
 
 namespace furrow::exchange {
 namespace {
-
-// Takes one unit of the block's bulk cancel budget, if any remains.
-bool consume_budget(BlockContext& block) {
-  if (block.globals.bulk_cancel_budget == 0) return false;
-  --block.globals.bulk_cancel_budget;
-  return true;
-}
 
 Rejection record_cancel(BlockContext& block, const ActionContext& context, ClientOrderId id) {
   const AccountHandle account = context.account;
@@ -21,6 +15,21 @@ Rejection record_cancel(BlockContext& block, const ActionContext& context, Clien
                                                   ++block.globals.recorded_cancel_number);
   block.events.emplace_back(CancelRecorded{context.index, account.allocate_stamp(), id, expiry_ms});
   return std::nullopt;
+}
+
+void cancel_expired_orders(BlockContext& block) {
+  State& state = block.state;
+  std::uint64_t& budget = block.globals.bulk_cancel_budget;
+  while (true) {
+    const auto slots = state.orders.list_expired_orders(block.globals.time_ms, std::min(budget, kPrefetchActionCount));
+    if (slots.empty()) return;
+    budget -= slots.size();
+    prefetch_cancels(state, slots);
+    for (const Slot slot : slots) {
+      const AccountId id = state.orders.get_order(kNewestLayer, slot).account;
+      cancel_order(block, state.accounts.mutate_account(id), slot, CancelReason::expired);
+    }
+  }
 }
 
 }  // namespace
@@ -61,7 +70,7 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
 }
 
 void cancel_all_orders(BlockContext& block, AccountHandle account, CancelReason reason) {
-  while (account->order_count != 0 && consume_budget(block)) {
+  for (std::uint64_t& budget = block.globals.bulk_cancel_budget; account->order_count != 0 && budget != 0; --budget) {
     Slot first_slot = kNoSlot;
     block.state.orders.visit_account_orders(kNewestLayer, account.id, {}, [&](Slot slot) {
       first_slot = slot;
@@ -86,10 +95,7 @@ void run_timed_cancels(BlockContext& block) {
     if (account->order_count == 0) --budget;
     cancel_all_orders(block, account, CancelReason::cancel_all);
   }
-  for (Slot slot = kNoSlot; (slot = state.orders.find_expired_order(time_ms)) != kNoSlot && consume_budget(block);) {
-    const AccountId id = state.orders.get_order(kNewestLayer, slot).account;
-    cancel_order(block, state.accounts.mutate_account(id), slot, CancelReason::expired);
-  }
+  cancel_expired_orders(block);
   state.recorded_cancels.remove_expired_records(state.accounts, time_ms, block.limits.max_bulk_cancels_per_block);
 }
 

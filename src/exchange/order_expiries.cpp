@@ -54,11 +54,17 @@ void OrderExpiries::empty_ring() {
   }
 }
 
-Slot OrderExpiries::find_expired_order(UnixTimeMs time_ms) {
+PrefetchBatch<Slot> OrderExpiries::list_expired_orders(UnixTimeMs time_ms, std::size_t max_count) {
   const UnixTimeMs min_ring_time_ms = ring_bounds_.get(0).min_good_till_ms;
   if (min_ring_time_ms != 0 && min_ring_time_ms <= time_ms) empty_ring();
-  const auto entry = queue_.find_first_entry(0);
-  return entry && orders_.get(entry->get_slot()).is_expired(time_ms) ? entry->get_slot() : kNoSlot;
+  const TreeEntry last_entry = make_expiry_entry(std::min(time_ms, kMaxTimeMs), UINT64_MAX, UINT32_MAX);
+  PrefetchBatch<Slot> slots;
+  queue_.visit_entries(kNewestLayer, 0, {0, 0}, [&](TreeEntry entry) {
+    if (slots.size() == max_count || last_entry < entry) return false;
+    slots.push_back(entry.get_slot());
+    return true;
+  });
+  return slots;
 }
 
 void OrderExpiries::prefetch_removals(const PrefetchBatch<Slot>& slots) const {

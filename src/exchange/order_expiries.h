@@ -21,8 +21,8 @@ class OrderExpiries {
   // Both ignore an order without a good-till time. An added order has the highest id so far.
   void add_order(Slot slot, const Order& order);
   void remove_order(Slot slot, const Order& order);
-  // Returns the expired order with the lowest good-till time, then the lowest id, or kNoSlot.
-  [[nodiscard]] Slot find_expired_order(UnixTimeMs time_ms);
+  // Returns the first `max_count` expired orders, at most kMaxPrefetchBatchSize, by good-till time and then by id.
+  [[nodiscard]] PrefetchBatch<Slot> list_expired_orders(UnixTimeMs time_ms, std::size_t max_count);
 
   void prefetch_removals(const PrefetchBatch<Slot>& slots) const;
   void rebuild_index();

@@ -37,8 +37,9 @@ class Orders {
   [[nodiscard]] Slot find_by_client_id(const Source& source, AccountId account, ClientOrderId id) const {
     return client_id_index_.find_slot(source, get_account_tree(account), {account.value, id.value});
   }
-  // Finds the expired order with the lowest good-till time, then the lowest id.
-  [[nodiscard]] Slot find_expired_order(UnixTimeMs time_ms) { return expiries_.find_expired_order(time_ms); }
+  [[nodiscard]] PrefetchBatch<Slot> list_expired_orders(UnixTimeMs time_ms, std::size_t max_count) {
+    return expiries_.list_expired_orders(time_ms, max_count);
+  }
 
   // Calls visit(slot) by client order id, from `first_id` until it returns false.
   template <typename Source, typename Visitor>

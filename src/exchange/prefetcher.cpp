@@ -117,4 +117,17 @@ PrefetchBatch<std::optional<AccountId>> prefetch_requests(const State& state,
   return Prefetcher{state}.prefetch_batch(requests.first(request_count));
 }
 
+void prefetch_cancels(const State& state, const PrefetchBatch<Slot>& slots) {
+  state.orders.prefetch_removals(slots);
+  PrefetchBatch<AccountId> accounts;
+  PrefetchBatch<ClientOrderKey> keys;
+  for (const Slot slot : slots) {
+    const Order& order = state.orders.get_order(kNewestLayer, slot);
+    accounts.push_back(order.account);
+    keys.push_back({order.account, order.client_order_id});
+  }
+  state.accounts.prefetch_accounts(accounts);
+  state.orders.prefetch_lookups(keys);
+}
+
 }  // namespace furrow::exchange

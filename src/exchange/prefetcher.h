@@ -11,4 +11,7 @@ namespace furrow::exchange {
 [[nodiscard]] PrefetchBatch<std::optional<AccountId>> prefetch_requests(const State& state,
                                                                         std::span<const RequestBody* const> requests);
 
+// Prefetches what cancelling the resting orders in `slots` will touch.
+void prefetch_cancels(const State& state, const PrefetchBatch<Slot>& slots);
+
 }  // namespace furrow::exchange
