@@ -95,7 +95,10 @@ class Accounts {
   // Returns the account that each key owns.
   [[nodiscard]] PrefetchBatch<std::optional<AccountId>> prefetch_lookups(
       const PrefetchBatch<const PublicKey*>& keys) const;
-  void prefetch_accounts(const PrefetchBatch<AccountId>& ids) const {
+  void prefetch_accounts_for_read(const PrefetchBatch<AccountId>& ids) const {
+    prefetch_reads(accounts_, ids, &AccountId::value);
+  }
+  void prefetch_accounts_for_write(const PrefetchBatch<AccountId>& ids) const {
     prefetch_writes(accounts_, ids, &AccountId::value);
   }
 

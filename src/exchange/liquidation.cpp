@@ -115,8 +115,12 @@ void run_liquidations(BlockContext& block) {
   auto cursor = static_cast<std::uint32_t>(block.globals.margin_check_cursor);
   std::uint32_t check_budget = std::min(block.limits.margin_checks_per_block, portfolio_count);
   std::int64_t step_budget = block.limits.max_liquidation_steps_per_block;
+  Slot end_slot = kNoSlot;  // Of the prefetched range.
   while (check_budget != 0 && step_budget > 0) {
-    const Slot end_slot = std::min(cursor + check_budget, portfolio_count) + 1;
+    if (cursor == 0 || cursor + 1 >= end_slot) {
+      end_slot = portfolios.prefetch_margin_checks(block.state.accounts, cursor + 1,
+                                                   std::min(cursor + check_budget, portfolio_count) + 1);
+    }
     const Slot slot = portfolios.find_undercollateralized(block.state.accounts, cursor + 1, end_slot);
     const Slot last_checked_slot = std::min(slot, end_slot - 1);
     check_budget -= last_checked_slot - cursor;

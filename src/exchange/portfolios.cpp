@@ -113,6 +113,31 @@ Slot Portfolios::find_undercollateralized(const Accounts& accounts, Slot first_s
   return end_slot;
 }
 
+Slot Portfolios::prefetch_margin_checks(const Accounts& accounts, Slot first_slot, Slot end_slot) const {
+  const Drift drift = markets_->get_drift();
+  PrefetchBatch<Slot> groups;
+  Slot end_group = first_slot / kGroupSize;
+  for (; end_group * kGroupSize < end_slot && groups.size() < kMaxPrefetchBatchSize / kGroupSize; ++end_group) {
+    if (drift < group_drift_limits_.get(end_group)) continue;
+    groups.push_back(end_group);
+    for (Slot offset = 0; offset < kGroupSize; offset += decltype(safe_drift_limits_)::kRecordsPerUnit) {
+      safe_drift_limits_.prefetch_for_write((end_group * kGroupSize) + offset);
+    }
+  }
+  PrefetchBatch<Slot> slots;
+  for (const Slot group : groups) {
+    for (Slot slot = group * kGroupSize; slot < std::min(end_slot, (group + 1) * kGroupSize); ++slot) {
+      if (drift >= safe_drift_limits_.get(slot)) slots.push_back(slot);
+    }
+  }
+  prefetch_reads(portfolios_, slots);
+  prefetch_reads(valuations_, slots);
+  PrefetchBatch<AccountId> ids;
+  for (const Slot slot : slots) ids.push_back(portfolios_.get(slot).account);
+  accounts.prefetch_accounts_for_read(ids);
+  return std::min(end_slot, end_group * kGroupSize);
+}
+
 void Portfolios::prefetch_valuations(const Accounts& accounts, const PrefetchBatch<AccountId>& ids) const {
   prefetch_reads(valuations_, ids, [&](AccountId id) { return accounts.get_account(kNewestLayer, id).portfolio; });
 }

@@ -66,6 +66,9 @@ class Portfolios {
   // end_slot.
   [[nodiscard]] Slot find_undercollateralized(const Accounts& accounts, Slot first_slot, Slot end_slot);
 
+  // Prefetches for the first few accounts that find_undercollateralized() has to check. Returns the end of their range,
+  // which is above `first_slot`.
+  [[nodiscard]] Slot prefetch_margin_checks(const Accounts& accounts, Slot first_slot, Slot end_slot) const;
   // Before a margin question, and before a fill.
   void prefetch_valuations(const Accounts& accounts, const PrefetchBatch<AccountId>& ids) const;
   void prefetch_portfolios(const Accounts& accounts, const PrefetchBatch<AccountId>& ids) const;

@@ -85,7 +85,7 @@ class Prefetcher {
       trades.push_back({taker, order.get_market(), -size_change, order.price});
       parties.insert(parties.end(), {order.account, taker});
     }
-    state_.accounts.prefetch_accounts(parties);
+    state_.accounts.prefetch_accounts_for_write(parties);
     state_.orders.prefetch_lookups(maker_keys);
     state_.positions.prefetch_trades(trades);
     state_.portfolios.prefetch_portfolios(state_.accounts, parties);
@@ -126,7 +126,7 @@ void prefetch_cancels(const State& state, const PrefetchBatch<Slot>& slots) {
     accounts.push_back(order.account);
     keys.push_back({order.account, order.client_order_id});
   }
-  state.accounts.prefetch_accounts(accounts);
+  state.accounts.prefetch_accounts_for_write(accounts);
   state.orders.prefetch_lookups(keys);
 }
 
