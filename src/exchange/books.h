@@ -50,6 +50,9 @@ class Books {
     return levels_.get(best_levels_.get(get_side_index(market, side)));
   }
 
+  // Returns the order after `order` in its level, or kNoSlot.
+  [[nodiscard]] Slot get_next_order(Slot order) const { return links_.get(order).next_order; }
+
   // Calls visit(order slot) in price-time priority until it returns false.
   template <typename Visitor>
   void visit_orders(MarketId market, Side side, Visitor&& visit) const {

@@ -51,6 +51,11 @@ class Orders {
 
   // Returns the slots of the orders that exist.
   PrefetchBatch<Slot> prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const;
+  // For get_order() and Books::get_next_order().
+  void prefetch_queue_entries(const PrefetchBatch<Slot>& slots) const {
+    prefetch_reads(orders_, slots);
+    prefetch_reads(id_index_.get_links(), slots);
+  }
   void prefetch_removals(const PrefetchBatch<Slot>& slots) const;
 
   void rebuild_indexes();

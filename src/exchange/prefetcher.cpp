@@ -5,8 +5,9 @@
 namespace furrow::exchange {
 namespace {
 
-// An action adds at most four elements to a batch: the old and new ranks of a fill's two parties.
-static_assert(4 * (kPrefetchActionCount + kMaxActionsPerRequest) <= kMaxPrefetchBatchSize);
+constexpr std::size_t kMaxActionCount = kPrefetchActionCount + kMaxActionsPerRequest;
+// A predicted fill adds at most four elements to a batch: the old and new ranks of its two parties.
+static_assert(4 * kMaxActionCount <= kMaxPrefetchBatchSize);
 
 class Prefetcher {
  public:
@@ -25,7 +26,9 @@ class Prefetcher {
     state_.recorded_cancels.prefetch_lookups(state_.accounts, new_orders_);
     state_.orders.prefetch_lookups(new_orders_);
     for (std::size_t index = 0; index < placements_.size(); ++index) predict_placement(new_orders_[index].account, *placements_[index]);
+    state_.orders.prefetch_queue_entries(first_makers_);
     state_.orders.get_books().prefetch_appends(new_levels_);
+    predict_second_fills();
     PrefetchBatch<Slot> removed_orders = state_.orders.prefetch_lookups(changed_orders_);
     for (const PredictedFill& fill : fills_) removed_orders.push_back(fill.maker_order);
     state_.orders.prefetch_removals(removed_orders);
@@ -64,14 +67,23 @@ class Prefetcher {
   void predict_placement(AccountId account, const PlaceOrder& order) {
     const Books& books = state_.orders.get_books();
     if (is_crossing(books, order.market, order.side, order.price)) {
-      fills_.push_back(
-          {account, order.quantity, books.get_best_level(order.market, get_opposite_side(order.side)).first_order});
+      first_makers_.push_back(books.get_best_level(order.market, get_opposite_side(order.side)).first_order);
+      fills_.push_back({account, order.quantity, first_makers_.back()});
     } else {
       new_levels_.push_back({order.market, order.side, order.price});
     }
   }
 
-  // Only the first fill of each taker is predicted.
+  // Fills after a taker's second one, or in another level than its first one, are not predicted.
+  void predict_second_fills() {
+    for (std::size_t index = 0; index < first_makers_.size() && fills_.size() < kMaxActionCount; ++index) {
+      const auto [taker, quantity, slot] = fills_[index];
+      const Quantity resting_quantity = state_.orders.get_order(kNewestLayer, slot).get_resting_quantity();
+      const Slot next_slot = state_.orders.get_books().get_next_order(slot);
+      if (quantity > resting_quantity && next_slot != kNoSlot) fills_.push_back({taker, quantity - resting_quantity.value, next_slot});
+    }
+  }
+
   void prefetch_fills() {
     PrefetchBatch<ClientOrderKey> maker_keys;
     PrefetchBatch<Trade> trades;
@@ -99,6 +111,7 @@ class Prefetcher {
   PrefetchBatch<MarketId> markets_;
   PrefetchBatch<ClientOrderKey> changed_orders_;
   PrefetchBatch<LevelKey> new_levels_;
+  PrefetchBatch<Slot> first_makers_;
   PrefetchBatch<PredictedFill> fills_;
 };
 
