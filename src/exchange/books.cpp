@@ -13,6 +13,7 @@ void Books::append_order(Slot order, MarketId market, Side side, Price price, Qu
   Slot level_slot = levels_by_price_.find_slot(kNewestLayer, side_index, make_level_entry(side, price));
   if (level_slot == kNoSlot) {
     level_slot = levels_.add_record({.price = price, .first_order = order});
+    levels_.prefetch_next_allocation();
     levels_by_price_.insert_entry(side_index, make_level_entry(side, price, level_slot));
     const Level& best_level = get_best_level(market, side);
     if (best_level.order_count == 0 || make_level_entry(side, price) < make_level_entry(side, best_level.price)) {

@@ -127,6 +127,7 @@ void Forest::find_path(Subtree root, TreeEntry key, Path& path) const {
 
 Slot Forest::add_node(std::span<const TreeEntry> entries, std::uint64_t leaf_tag) {
   const Slot slot = nodes_.allocate_slot();
+  nodes_.prefetch_next_allocation();
   Node& node = nodes_.mutate(slot);
   node.leaf_tag = leaf_tag;
   node.assign_entries(entries);

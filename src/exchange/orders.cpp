@@ -3,6 +3,9 @@
 namespace furrow::exchange {
 namespace {
 
+// More than the orders that can expire in a block by default.
+constexpr std::uint32_t kFreeSlotHintCount = 1U << 16U;
+
 TreeEntry make_client_id_entry(const Order& order, Slot slot) {
   return {order.account.value, order.client_order_id.value, slot};
 }
@@ -12,6 +15,7 @@ TreeEntry make_client_id_entry(const Order& order, Slot slot) {
 Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher)
     : hasher_{hasher},
       orders_{store, config.limits.max_orders},
+      free_slot_hints_{store, kFreeSlotHintCount},
       id_index_{store, config.limits.max_orders},
       books_{store, config, id_index_.get_links()},
       client_id_index_{store, count_account_trees(config.limits.max_accounts), config.limits.max_orders},
@@ -23,7 +27,6 @@ void Orders::add_order(AccountHandle account, const Order& order) {
   id_index_.insert_slot(slot, [&](Slot other) { return hash_order(other); });
   client_id_index_.insert_entry(get_account_tree(order.account), make_client_id_entry(order, slot));
   expiries_.add_order(slot, order);
-  id_index_.get_links().prefetch_for_write(orders_.get_first_free_slot());
   ++account->order_count;
   account->order_margin += static_cast<Amount>(order.get_margin());
 }
@@ -44,6 +47,7 @@ void Orders::remove_order(AccountHandle account, Slot slot) {
   id_index_.erase_slot(hash_order(slot), slot);
   client_id_index_.erase_entry(get_account_tree(order.account), make_client_id_entry(order, slot));
   expiries_.remove_order(slot, order);
+  free_slot_hints_.mutate(orders_.get_free_count() % kFreeSlotHintCount) = slot;
   orders_.release_slot(slot);
 }
 
@@ -91,6 +95,16 @@ PrefetchBatch<Slot> Orders::prefetch_lookups(const PrefetchBatch<ClientOrderKey>
     if (search.slot != kNoSlot) slots.push_back(search.slot);
   }
   return slots;
+}
+
+void Orders::prefetch_free_slots(std::size_t count) const {
+  const std::uint32_t free_count = orders_.get_free_count();
+  PrefetchBatch<Slot> slots;
+  while (slots.size() < std::min<std::size_t>(count, free_count)) {
+    slots.push_back(free_slot_hints_.get((free_count - 1 - slots.size()) % kFreeSlotHintCount));
+  }
+  prefetch_writes(orders_, slots);
+  prefetch_writes(id_index_.get_links(), slots);
 }
 
 void Orders::prefetch_removals(const PrefetchBatch<Slot>& slots) const {

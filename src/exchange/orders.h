@@ -56,6 +56,8 @@ class Orders {
     prefetch_reads(orders_, slots);
     prefetch_reads(id_index_.get_links(), slots);
   }
+  // The slots that the next `count` orders get if none is removed meanwhile.
+  void prefetch_free_slots(std::size_t count) const;
   void prefetch_removals(const PrefetchBatch<Slot>& slots) const;
 
   void rebuild_indexes();
@@ -69,6 +71,8 @@ class Orders {
   SeededHasher hasher_;
   HashedPool<Order> orders_;
 
+  // The top of the free list of orders_ as an array, which unlike the list can be prefetched in parallel.
+  state::DerivedTable<Slot> free_slot_hints_;
   HashIndex<OrderLinks> id_index_;
   Books books_;
   Forest client_id_index_;

@@ -34,9 +34,10 @@ class Pool : public Table<T> {
     const Slot slot = header.first_free_slot;
     if (slot == kNoSlot) return ++header.last_slot;
     std::memcpy(&header.first_free_slot, &this->get(slot), sizeof(Slot));
-    this->prefetch_for_write(header.first_free_slot);
     return slot;
   }
+
+  void prefetch_next_allocation() const { this->prefetch_for_write(header_.get(0).first_free_slot); }
 
   [[nodiscard]] Slot add_record(const T& record) {
     const Slot slot = allocate_slot();
@@ -64,7 +65,7 @@ class Pool : public Table<T> {
       if (const T& record = this->get(slot); record.is_used()) visit(slot, record);
     }
   }
-  [[nodiscard]] Slot get_first_free_slot() const { return header_.get(0).first_free_slot; }
+  [[nodiscard]] std::uint32_t get_free_count() const { return header_.get(0).last_slot - header_.get(0).used_count; }
 
  private:
   struct Header {

@@ -73,6 +73,7 @@ void Positions::store_position(Slot slot, const PositionChange& change) {
   const bool is_rank_changed = has_new_rank(change);
   if (slot == kNoSlot) {
     slot = positions_.allocate_slot();
+    positions_.prefetch_next_allocation();
     account_index_.insert_entry(get_account_tree(position.account), make_account_entry(position, slot));
   } else if (is_rank_changed) {
     ranking_.erase_entry(get_ranking_tree(old_position), make_ranking_entry(old_position, slot));

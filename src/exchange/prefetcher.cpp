@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kMaxActionCount = kPrefetchActionCount + kMaxActionsPerRequest;
 // A predicted fill adds at most four elements to a batch: the old and new ranks of its two parties.
 static_assert(4 * kMaxActionCount <= kMaxPrefetchBatchSize);
+// New orders reuse the slots of cancelled ones. This many may come before the batch's cancels.
+constexpr std::size_t kFreeSlotMargin = 12;
 
 class Prefetcher {
  public:
@@ -33,6 +35,8 @@ class Prefetcher {
     for (const PredictedFill& fill : fills_) removed_orders.push_back(fill.maker_order);
     state_.orders.prefetch_removals(removed_orders);
     prefetch_fills();
+    const std::size_t surplus = new_levels_.size() - std::min(new_levels_.size(), changed_orders_.size());
+    state_.orders.prefetch_free_slots(std::min(new_levels_.size(), surplus + kFreeSlotMargin));
     return accounts;
   }
 

@@ -17,6 +17,7 @@ UnixTimeMs RecordedCancels::add_record(AccountHandle account, ClientOrderId id, 
   }
   const Record record{id, expiry_ms, number, account.id, 1};
   const Slot slot = records_.add_record(record);
+  records_.prefetch_next_allocation();
   client_id_index_.insert_entry(get_account_tree(account.id), record.make_client_id_entry(slot));
   expiry_queue_.insert_entry(0, make_expiry_entry(expiry_ms, number, slot));
   ++account->recorded_cancel_count;

@@ -5,6 +5,7 @@
 
 #include "exchange/forest.h"
 #include "exchange/hash_index.h"
+#include "exchange/order_expiries.h"
 
 namespace furrow::exchange {
 namespace {
@@ -27,14 +28,23 @@ class ForestTest : public testing::TestWithParam<KeyOrder> {
     keys_.push_back(key);
   }
 
+  // Leaves `next_key` with a current hint or none, and a random key with a hint that is stale when it is used.
+  void prefetch_some_keys(const Key& next_key) {
+    const Key& key = random_() % 2 == 0 ? next_key : keys_[random_() % keys_.size()];
+    PrefetchBatch<Forest::Search> searches{{{key.first, key.second}}};
+    forest_.prefetch_searches(searches);
+  }
+
   void insert_next_key() {
     add_expected_key();
+    prefetch_some_keys(keys_.back());
     forest_.insert_entry(0, {keys_.back().first, keys_.back().second, last_slot_});
   }
 
   void erase_random_key() {
     std::swap(keys_[random_() % keys_.size()], keys_.back());
     const TreeEntry key{keys_.back().first, keys_.back().second};
+    prefetch_some_keys(keys_.back());
     ASSERT_EQ(forest_.find_slot(kNewestLayer, 0, key), expected_.extract(keys_.back()).mapped());
     forest_.erase_entry(0, key);
     ASSERT_EQ(forest_.find_slot(kNewestLayer, 0, key), kNoSlot);
@@ -91,6 +101,52 @@ TEST_P(ForestTest, MatchesStdMapAfterLoadingAndEmptying) {
 
 INSTANTIATE_TEST_SUITE_P(KeyOrders, ForestTest,
                          testing::Values(KeyOrder::random, KeyOrder::ascending, KeyOrder::descending));
+
+TEST(ForestHintTest, IgnoresAHintWhoseLeafNowBelongsToAnotherTree) {
+  state::Store store;
+  Forest forest{store, 2, kMaxEntryCount};
+  store.open_layer();
+  forest.insert_entry(0, {0, 7, 1});
+  PrefetchBatch<Forest::Search> searches{{{0, 7}}};
+  forest.prefetch_searches(searches);
+  ASSERT_EQ(searches.front().slot, 1);
+  store.discard_layer();
+  store.open_layer();
+  forest.insert_entry(1, {0, 7, 2});
+  EXPECT_EQ(forest.find_slot(kNewestLayer, 0, {0, 7}), kNoSlot);
+}
+
+// The expiry index has a ring of 2^18 elements, which the reference model's flows are too short to fill.
+TEST(OrderExpiriesTest, ListsOrdersByTimeAndIdAfterTheRingWraps) {
+  state::Store store;
+  HashedPool<Order> orders{store, kMaxEntryCount};
+  OrderExpiries expiries{store, orders, kMaxEntryCount};
+  std::map<std::pair<UnixTimeMs, OrderId>, Slot> expected;
+  const auto remove_order = [&](auto element) {
+    expiries.remove_order(element->second, orders.get(element->second));
+    orders.release_slot(element->second);
+    expected.erase(element);
+  };
+  std::mt19937_64 random{1};
+  store.open_layer();
+  OrderId id;
+  for (std::uint32_t time_ms = 1; time_ms <= 200; ++time_ms) {
+    for (int count = 0; count < 100; ++count) {
+      id.value += 4096 * (1 + (random() % 3));
+      const Order order{.id = id, .good_till_low_bits = time_ms + 1 + static_cast<std::uint32_t>(random() % 50)};
+      const Slot slot = expected[{order.get_good_till_ms(), id}] = orders.add_record(order);
+      expiries.add_order(slot, order);
+      const auto victim = expected.lower_bound({time_ms + (random() % 100), id});
+      if (victim != expected.end()) remove_order(victim);
+    }
+    for (const Slot slot : expiries.list_expired_orders(time_ms, kMaxPrefetchBatchSize)) {
+      ASSERT_EQ(slot, expected.begin()->second);
+      ASSERT_LE(expected.begin()->first.first, time_ms);
+      remove_order(expected.begin());
+    }
+    ASSERT_GT(expected.begin()->first.first, time_ms);
+  }
+}
 
 TEST(HashIndexTest, FindsExactlyTheInsertedSlotsDespiteEqualHashes) {
   state::Store store;
