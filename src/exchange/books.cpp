@@ -64,7 +64,8 @@ std::vector<BookLevel> Books::list_levels(const state::View& view, MarketId mark
 void Books::prefetch_best_levels(const PrefetchBatch<MarketId>& markets) const {
   prefetch_reads(best_levels_, markets, [](MarketId market) { return get_side_index(market, Side::buy); });
   for (const MarketId market : markets) {
-    for (const Side side : {Side::buy, Side::sell}) levels_.prefetch_for_read(best_levels_.get(get_side_index(market, side)));
+    for (const Side side : {Side::buy, Side::sell})
+      levels_.prefetch_for_read(best_levels_.get(get_side_index(market, side)));
   }
 }
 

@@ -85,7 +85,7 @@ class Books {
   DerivedPool<Level> levels_;
   state::DerivedTable<OrderLinks> links_;  // By order slot.
   state::DerivedTable<Slot> best_levels_;  // By side index.
-  Forest levels_by_price_;          // One tree per side index.
+  Forest levels_by_price_;                 // One tree per side index.
 };
 
 }  // namespace furrow::exchange

@@ -41,7 +41,7 @@ struct Forest::Path {
 Forest::Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_entry_count)
     : roots_{store, tree_count},
       nodes_{store, (max_entry_count / kMinEntriesPerNode) + tree_count + kSpareNodeCount},
- leaf_hints_(std::size_t{1} << kHintIndexBits) {}
+      leaf_hints_(std::size_t{1} << kHintIndexBits) {}
 
 void Forest::Node::clear_first_inner_key() {
   if (leaf_tag == 0 && entries[0] != kUnusedEntry) entries[0] = {0, 0, entries[0].get_slot()};
@@ -213,7 +213,8 @@ void Forest::append_to_left_sibling(const Node& parent, std::size_t right_index,
 
 void Forest::erase_entry(TreeIndex tree, TreeEntry key) {
   const auto [leaf, index] = find_hinted_step(tree, key);
-  if (leaf == kNoSlot || nodes_.get(leaf).entries[kMaxUnderfullSize + 1] == kUnusedEntry) return erase_from_root(tree, key);
+  if (leaf == kNoSlot || nodes_.get(leaf).entries[kMaxUnderfullSize + 1] == kUnusedEntry)
+    return erase_from_root(tree, key);
   nodes_.mutate(leaf).erase_entry(index);
 }
 

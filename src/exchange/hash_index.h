@@ -48,9 +48,7 @@ template <typename Link = BucketLink>
 class HashIndex {
  public:
   HashIndex(state::Store& store, std::uint32_t max_slot)
-      : header_{store, 1},
-        buckets_{store, max_slot + 1},
-        links_{store, max_slot + 1} {}
+      : header_{store, 1}, buckets_{store, max_slot + 1}, links_{store, max_slot + 1} {}
 
   // By slot.
   [[nodiscard]] const state::DerivedTable<Link>& get_links() const { return links_; }

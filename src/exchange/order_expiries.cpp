@@ -47,7 +47,8 @@ void OrderExpiries::empty_ring() {
   for (OrderId id = bounds.first_id; id < end_id;) {
     PrefetchBatch<Slot> slots;
     for (; id < end_id && slots.size() < kPrefetchActionCount; ++id.value) {
-      if (ring_.get(get_ring_index(id)) != kNoSlot) slots.push_back(std::exchange(ring_.mutate(get_ring_index(id)), kNoSlot));
+      if (ring_.get(get_ring_index(id)) != kNoSlot)
+        slots.push_back(std::exchange(ring_.mutate(get_ring_index(id)), kNoSlot));
     }
     prefetch_reads(orders_, slots);
     for (const Slot slot : slots) enqueue_order(slot);

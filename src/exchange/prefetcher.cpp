@@ -27,7 +27,8 @@ class Prefetcher {
     state_.portfolios.prefetch_valuations(state_.accounts, placing_accounts_);
     state_.recorded_cancels.prefetch_lookups(state_.accounts, new_orders_);
     state_.orders.prefetch_lookups(new_orders_);
-    for (std::size_t index = 0; index < placements_.size(); ++index) predict_placement(new_orders_[index].account, *placements_[index]);
+    for (std::size_t index = 0; index < placements_.size(); ++index)
+      predict_placement(new_orders_[index].account, *placements_[index]);
     state_.orders.prefetch_queue_entries(first_makers_);
     state_.orders.get_books().prefetch_appends(new_levels_);
     predict_second_fills();
@@ -84,7 +85,8 @@ class Prefetcher {
       const auto [taker, quantity, slot] = fills_[index];
       const Quantity resting_quantity = state_.orders.get_order(kNewestLayer, slot).get_resting_quantity();
       const Slot next_slot = state_.orders.get_books().get_next_order(slot);
-      if (quantity > resting_quantity && next_slot != kNoSlot) fills_.push_back({taker, quantity - resting_quantity.value, next_slot});
+      if (quantity > resting_quantity && next_slot != kNoSlot)
+        fills_.push_back({taker, quantity - resting_quantity.value, next_slot});
     }
   }
 

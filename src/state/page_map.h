@@ -57,7 +57,9 @@ class PageMap {
   // Restarts each concurrent find_version(), which may be passing through a version that is about to be reused.
   void invalidate_traversals() { reuse_epoch_.fetch_add(1); }
 
-  [[nodiscard]] std::size_t get_version_count() const { return allocator_.get_used_count() - reserved_handles_.size() + (allocation_count_ % kReservationGroupSize); }
+  [[nodiscard]] std::size_t get_version_count() const {
+    return allocator_.get_used_count() - reserved_handles_.size() + (allocation_count_ % kReservationGroupSize);
+  }
 
  private:
   static constexpr std::size_t kReservationGroupSize = 16;

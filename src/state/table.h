@@ -139,7 +139,8 @@ class DerivedTable {
   }
 
   void prefetch_for_read(std::uint64_t index) const {
-    if (index < capacity_) prefetch_array_element<(kRecordsPerUnit > 1 && kUnitSize > kCacheLineSize)>(get_record(index));
+    if (index < capacity_)
+      prefetch_array_element<(kRecordsPerUnit > 1 && kUnitSize > kCacheLineSize)>(get_record(index));
   }
   void prefetch_for_write(std::uint64_t index) const {
     if (index < capacity_) prefetch_bytes<kUnitSize>(get_unit(index));
@@ -154,7 +155,9 @@ class DerivedTable {
     undo_log.read_unit(get_unit(index), kUnitSize, pin.layer, index % kRecordsPerUnit * sizeof(T), sizeof(T), &record);
     return record;
   }
-  [[nodiscard]] std::byte* get_unit(std::uint64_t index) const { return units_ + (index / kRecordsPerUnit * kUnitSize); }
+  [[nodiscard]] std::byte* get_unit(std::uint64_t index) const {
+    return units_ + (index / kRecordsPerUnit * kUnitSize);
+  }
   // Skips the tails of the preceding units, which takes fewer instructions than a remainder.
   [[nodiscard]] T& get_record(std::uint64_t index) const {
     constexpr std::size_t kTailSize = kUnitSize - (kRecordsPerUnit * sizeof(T));

@@ -199,7 +199,8 @@ TEST(StoreTest, ConcurrentViewsStayConsistentWhileVersionsAreReused) {
       for (unsigned read = 0; read < reads_per_view; ++read) {
         const std::uint64_t page = read % kPages;
         const std::uint64_t index = page * kRecordsPerPage;
-        const std::uint64_t value = (read / kPages) % 2 == 0 ? view.get(state.hashed, index) : view.get(state.derived, index);
+        const std::uint64_t value =
+            (read / kPages) % 2 == 0 ? view.get(state.hashed, index) : view.get(state.derived, index);
         if (value != layer_value * (page + 1)) ++mismatch_count;
       }
     }
