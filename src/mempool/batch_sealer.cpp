@@ -17,9 +17,8 @@ constexpr Duration kEarlySealGap = 40ms;
 
 }  // namespace
 
-BatchSealer::BatchSealer(const ComponentContext& context, const Options& options, const LinkTable& links,
-                         const RelayGroup& relay_group)
-    : context_{context}, options_{options}, links_{links}, relay_group_{relay_group} {}
+BatchSealer::BatchSealer(const ComponentContext& context, const Options& options, const LinkTable& links)
+    : context_{context}, options_{options}, links_{links} {}
 
 Duration BatchSealer::get_margin() const {
   return std::min<Duration>(std::chrono::milliseconds{options_.seal_margin_ms},
@@ -45,8 +44,7 @@ bool BatchSealer::is_due(NextDeadline& deadline) const {
   }
   // The first time after the oldest request that lies one lead before a proposal, assuming the schedule continues.
   const Duration interval = context_.chain.get_block_interval();
-  const MonotonicTime phase =
-      proposal_time_ - links_.get_quorum_round_trip() - relay_group_.get_added_delay() - get_margin();
+  const MonotonicTime phase = proposal_time_ - links_.get_quorum_round_trip() - get_margin();
   const Duration wait = ((phase - first_request_time_) % interval + interval) % interval;
   return deadline.has_reached(first_request_time_ + (wait > 2 * kEarlySealGap ? wait - kEarlySealGap : wait));
 }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "common/deadline.h"
-#include "mempool/relay_group.h"
+#include "mempool/options.h"
+#include "messages/component.h"
+#include "messages/link_table.h"
 
 namespace furrow::mempool {
 
@@ -9,8 +11,7 @@ namespace furrow::mempool {
 // network's main cost, so a batch is sealed just in time for each proposal unless it grows large first.
 class BatchSealer {
  public:
-  BatchSealer(const ComponentContext& context, const Options& options, const LinkTable& links,
-              const RelayGroup& relay_group);
+  BatchSealer(const ComponentContext& context, const Options& options, const LinkTable& links);
 
   void set_proposal_time(MonotonicTime time) { proposal_time_ = time; }
   // How long before a proposal a batch that has spread must be reported to the leader.
@@ -27,7 +28,6 @@ class BatchSealer {
   const ComponentContext& context_;
   Options options_;
   const LinkTable& links_;
-  const RelayGroup& relay_group_;
   MonotonicTime proposal_time_;
   Writer requests_;
   UnixTimeMs expiry_ms_ = 0;

@@ -21,13 +21,11 @@ Metric& get_sent_batch_counter(MetricRegistry& metrics, std::string_view route) 
 }  // namespace
 
 BatchSender::BatchSender(const ComponentContext& context, const Options& options, const LinkTable& links,
-                         const BatchPool& pool, const RelayGroup& relay_group, BatchServer& server)
+                         const BatchPool& pool)
     : context_{context},
       options_{options},
       links_{links},
       pool_{pool},
-      relay_group_{relay_group},
-      server_{server},
       generator_{context.random_seed + 1},
       direct_batch_count_{get_sent_batch_counter(context.metrics, "direct")},
       relayed_batch_count_{get_sent_batch_counter(context.metrics, "relayed")},
@@ -42,7 +40,7 @@ std::size_t BatchSender::choose_relay_count(MonotonicTime now) const {
   const auto peer_count = static_cast<double>(links_.get_connected_peers().size());
   const auto threshold = static_cast<double>(options_.relay_threshold_bytes_per_s);
   const double own_bytes_per_s = own_rate_.get_rate(now);
-  if (threshold == 0 || own_bytes_per_s * peer_count <= threshold ||
+  if (threshold == 0 || now < relay_allowed_time_ || own_bytes_per_s * peer_count <= threshold ||
       own_bytes_per_s * (peer_count + 1) <= kMinTrafficShareForRelays * total_rate_.get_rate(now)) {
     return 0;
   }
@@ -50,38 +48,22 @@ std::size_t BatchSender::choose_relay_count(MonotonicTime now) const {
   return static_cast<std::size_t>(std::ceil(std::min(std::sqrt(peer_count), threshold / own_bytes_per_s)));
 }
 
-std::vector<PeerIndex> BatchSender::choose_relays(const Batch& batch, bool has_claim, MonotonicTime now) {
-  if (now < relay_allowed_time_) return {};
-  if (const std::size_t count = choose_relay_count(now); count > 0) return links_.sample_peers(count, generator_);
-  // A claim cannot be relayed, so it needs a message to every peer anyway.
-  if (has_claim || !relay_group_.should_group(batch)) return {};
-  const std::optional<PeerIndex> relay = relay_group_.choose_relay();
-  return relay ? std::vector{*relay} : std::vector<PeerIndex>{};
-}
-
 void BatchSender::send_batch(const Batch& batch, ValidityClaim& claim, MonotonicTime now) {
-  const std::vector<PeerIndex> relays = choose_relays(batch, !claim.digests.empty(), now);
-  if (!relays.empty()) return send_through_relays(batch, relays, now);
-  direct_batch_count_.add();
-  context_.outbox.send_to_peers(links_.get_connected_peers(), BatchMessage{batch, std::exchange(claim, {})});
-}
-
-void BatchSender::send_through_relays(const Batch& batch, const std::vector<PeerIndex>& relays, MonotonicTime now) {
+  const std::size_t relay_count = choose_relay_count(now);
+  if (relay_count == 0) {
+    direct_batch_count_.add();
+    return context_.outbox.send_to_peers(links_.get_connected_peers(), BatchMessage{batch, std::exchange(claim, {})});
+  }
   relayed_batch_count_.add();
   const Signature signature = context_.signer.sign_message(hash_batch_relay(context_.chain, batch.get_digest()).bytes);
-  std::vector<PeerIndex> recipients = links_.get_connected_peers();
-  std::erase_if(recipients, [&](PeerIndex peer) { return std::ranges::count(relays, peer) > 0; });
-  std::ranges::shuffle(recipients, generator_);
-  for (std::size_t relay_index = 0; relay_index < relays.size(); ++relay_index) {
+  std::vector<PeerIndex> peers = links_.get_connected_peers();
+  std::ranges::shuffle(peers, generator_);
+  for (std::size_t relay = 0; relay < relay_count; ++relay) {
     RelayedBatch message{batch, signature};
-    for (std::size_t index = relay_index; index < recipients.size(); index += relays.size()) {
-      message.recipients.push_back(recipients[index]);
+    for (std::size_t index = relay + relay_count; index < peers.size(); index += relay_count) {
+      message.recipients.push_back(peers[index]);
     }
-    if (relays[relay_index] == context_.self) {
-      server_.forward_batch(std::move(message), now);
-    } else {
-      context_.outbox.send_to_peer(relays[relay_index], std::move(message));
-    }
+    context_.outbox.send_to_peer(peers[relay], std::move(message));
   }
 }
 

@@ -1,15 +1,16 @@
 #pragma once
 
-#include "mempool/batch_server.h"
+#include "common/deadline.h"
+#include "mempool/batch_pool.h"
 #include "mempool/rate_meter.h"
+#include "messages/link_table.h"
 
 namespace furrow::mempool {
 
 // Gets this validator's batches to its peers, directly or through relays, until a block lists them.
 class BatchSender {
  public:
-  BatchSender(const ComponentContext& context, const Options& options, const LinkTable& links, const BatchPool& pool,
-              const RelayGroup& relay_group, BatchServer& server);
+  BatchSender(const ComponentContext& context, const Options& options, const LinkTable& links, const BatchPool& pool);
 
   // Measures the traffic of every author, this validator included.
   void count_batch(const Batch& batch, MonotonicTime now);
@@ -20,19 +21,13 @@ class BatchSender {
   void resend_overdue_batches(const DigestSet& listed_digests, NextDeadline& deadline);
 
  private:
-  // 0 unless this validator's upload needs relays.
+  // 0 if batches go directly to every peer.
   [[nodiscard]] std::size_t choose_relay_count(MonotonicTime now) const;
-  // Empty if the batch goes directly to every peer.
-  [[nodiscard]] std::vector<PeerIndex> choose_relays(const Batch& batch, bool has_claim, MonotonicTime now);
-  // Each relay forwards the batch to an equal share of the other peers. A relay can be this validator.
-  void send_through_relays(const Batch& batch, const std::vector<PeerIndex>& relays, MonotonicTime now);
 
   const ComponentContext& context_;
   Options options_;
   const LinkTable& links_;
   const BatchPool& pool_;
-  const RelayGroup& relay_group_;
-  BatchServer& server_;
   std::mt19937_64 generator_;
   RateMeter own_rate_;
   RateMeter total_rate_;

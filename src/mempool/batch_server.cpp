@@ -1,17 +1,14 @@
 #include "mempool/batch_server.h"
 
 #include "mempool/payload_fetcher.h"
-#include "mempool/relay_verifier.h"
 
 namespace furrow::mempool {
 
-BatchServer::BatchServer(const ComponentContext& context, const LinkTable& links, const BatchPool& pool,
-                         const RelayGroup& relay_group)
-    : context_{context}, links_{links}, pool_{pool}, relay_group_{relay_group} {
-  const double batches_per_s = get_max_relayed_batches_per_s(context.chain);
+BatchServer::BatchServer(const ComponentContext& context, const LinkTable& links, const BatchPool& pool)
+    : context_{context}, links_{links}, pool_{pool} {
   const auto faulty_count = static_cast<double>(std::max<std::size_t>(context.chain.get_max_faulty_count(), 1));
-  limits_.assign(context.chain.get_validator_count(),
-                 {{kUploadPerPeerBytes, kUploadPerPeerBytes}, {batches_per_s / faulty_count, kRelayedBatchBurst}});
+  limits_.assign(context.chain.get_validator_count(), {{kUploadPerPeerBytes, kUploadPerPeerBytes},
+                                                       {kRelayedBatchesPerS / faulty_count, kRelayedBatchBurst}});
 }
 
 void BatchServer::answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now) {
@@ -27,27 +24,13 @@ void BatchServer::answer_request(PeerIndex peer, const BatchRequest& request, Mo
 void BatchServer::forward_batch(RelayedBatch message, MonotonicTime now) {
   const std::vector<PeerIndex> listed_peers = std::exchange(message.recipients, {});
   if (listed_peers.size() > limits_.size()) return;
-  const bool is_grouped = relay_group_.should_group(message.batch);
   std::vector<PeerIndex> recipients = links_.get_connected_peers();
-  if (!is_grouped)
-    std::erase_if(recipients, [&](PeerIndex peer) { return std::ranges::count(listed_peers, peer) == 0; });
+  std::erase_if(recipients, [&](PeerIndex peer) { return std::ranges::count(listed_peers, peer) == 0; });
   PeerLimits& limits = limits_[message.batch->author];
-  if (!limits.relayed_batches.take_tokens(1, now) ||
-      !limits.upload_bytes.take_tokens(recipients.size() * message.batch.get_encoded_size(), now)) {
-    return;
+  if (limits.relayed_batches.take_tokens(1, now) &&
+      limits.upload_bytes.take_tokens(recipients.size() * message.batch.get_encoded_size(), now)) {
+    context_.outbox.send_to_peers(recipients, std::move(message));
   }
-  if (!is_grouped) return context_.outbox.send_to_peers(recipients, std::move(message));
-  if (group_.batches.empty()) group_send_time_ = now + RelayGroup::kCollectionTime;
-  group_.batches.push_back(std::move(message));
-  if (group_.batches.size() == RelayGroup::kMaxBatchCount) send_group();
-}
-
-void BatchServer::advance(NextDeadline& deadline) {
-  if (!group_.batches.empty() && deadline.has_reached(group_send_time_)) send_group();
-}
-
-void BatchServer::send_group() {
-  context_.outbox.send_to_peers(links_.get_connected_peers(), std::exchange(group_, {}));
 }
 
 }  // namespace furrow::mempool

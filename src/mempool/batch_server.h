@@ -1,9 +1,8 @@
 #pragma once
 
-#include "common/deadline.h"
 #include "common/token_bucket.h"
 #include "mempool/batch_pool.h"
-#include "mempool/relay_group.h"
+#include "messages/link_table.h"
 
 namespace furrow::mempool {
 
@@ -12,17 +11,15 @@ class BatchServer {
  public:
   // For one peer's fetches and relays together, per second and in one burst.
   static constexpr std::size_t kUploadPerPeerBytes = 16 * kMebibyte;
-  // One author gets this burst and one f-th of get_max_relayed_batches_per_s().
+  // Divided between f authors, so that what they relay stays below the recipients' limit on bulk frames.
+  static constexpr std::size_t kRelayedBatchesPerS = 300;
   static constexpr std::size_t kRelayedBatchBurst = 32;
 
-  BatchServer(const ComponentContext& context, const LinkTable& links, const BatchPool& pool,
-              const RelayGroup& relay_group);
+  BatchServer(const ComponentContext& context, const LinkTable& links, const BatchPool& pool);
 
   void answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now);
-  // `message` came from its author. Each connected recipient gets it once; if it joins a group, every peer does.
+  // `message` came from its author. Each connected recipient gets it once.
   void forward_batch(RelayedBatch message, MonotonicTime now);
-  // Sends the collected group once it is due.
-  void advance(NextDeadline& deadline);
 
  private:
   struct PeerLimits {
@@ -30,15 +27,10 @@ class BatchServer {
     TokenBucket relayed_batches;
   };
 
-  void send_group();
-
   const ComponentContext& context_;
   const LinkTable& links_;
   const BatchPool& pool_;
-  const RelayGroup& relay_group_;
   std::vector<PeerLimits> limits_;
-  RelayedGroup group_;
-  MonotonicTime group_send_time_;
 };
 
 }  // namespace furrow::mempool

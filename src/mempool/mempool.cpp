@@ -9,7 +9,6 @@
 #include "mempool/hint_sender.h"
 #include "mempool/payload_fetcher.h"
 #include "mempool/payload_selector.h"
-#include "mempool/relay_verifier.h"
 
 namespace furrow::mempool {
 namespace {
@@ -32,7 +31,6 @@ class Mempool final : public Component<MempoolInput> {
     if (deadline.consume_period(next_expiry_check_time_, kExpiryCheckPeriod)) pool_.drop_expired_batches(now);
     check_sharer_.advance(deadline);
     if (links_.has_quorum()) sender_.resend_overdue_batches(listed_digests_, deadline);
-    server_.advance(deadline);
     fetcher_.advance(deadline);
     hint_sender_.advance(sealer_.get_margin(), listed_digests_, now.unix_ms, deadline);
     admission_.report_change(sealer_.get_open_bytes());
@@ -89,7 +87,6 @@ class Mempool final : public Component<MempoolInput> {
   void handle_input(const ProposalScheduled& schedule, Instant /*now*/) {
     listed_digests_ = collect_batch_digests(schedule.uncommitted_blocks);
     sealer_.set_proposal_time(schedule.time);
-    relay_group_.set_leader(schedule.leader);
     hint_sender_.set_schedule(schedule.leader, schedule.time);
     hint_sender_.mark_outdated();
   }
@@ -124,16 +121,14 @@ class Mempool final : public Component<MempoolInput> {
   }
 
   void handle_peer_message(PeerIndex peer, RelayedBatch message, Instant now) {
-    if (relay_verifier_.select_authentic_batches(peer, {&message, 1}, now.monotonic).empty()) return;
-    if (receive_batch(message.batch, true, now) && peer == message.batch->author) {
+    const PeerIndex author = message.batch->author;
+    if (!context_.chain.is_validator(author) ||
+        !context_.verifier.verify_signature(context_.chain.get_public_key(author), message.signature,
+                                            hash_batch_relay(context_.chain, message.batch.get_digest()).bytes)) {
+      return;
+    }
+    if (receive_batch(message.batch, true, now) && peer == author)
       server_.forward_batch(std::move(message), now.monotonic);
-    }
-  }
-
-  void handle_peer_message(PeerIndex peer, const RelayedGroup& group, Instant now) {
-    for (const Batch& batch : relay_verifier_.select_authentic_batches(peer, group.batches, now.monotonic)) {
-      receive_batch(batch, true, now);
-    }
   }
 
   void handle_peer_message(PeerIndex peer, AvailabilityHint hint, Instant /*now*/) {
@@ -206,11 +201,9 @@ class Mempool final : public Component<MempoolInput> {
   Admission admission_{context_, options_, links_, pool_, capacity_};
   CheckSharer check_sharer_{context_, options_, links_};
   EarlyWriter early_writer_{context_.outbox};
-  RelayGroup relay_group_{context_, options_, links_};
-  RelayVerifier relay_verifier_{context_};
-  BatchSealer sealer_{context_, options_, links_, relay_group_};
-  BatchServer server_{context_, links_, pool_, relay_group_};
-  BatchSender sender_{context_, options_, links_, pool_, relay_group_, server_};
+  BatchSealer sealer_{context_, options_, links_};
+  BatchSender sender_{context_, options_, links_, pool_};
+  BatchServer server_{context_, links_, pool_};
   HintSender hint_sender_{context_, links_, pool_};
   PayloadSelector selector_{context_, links_, pool_};
   PayloadFetcher fetcher_{context_, links_, pool_};

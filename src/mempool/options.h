@@ -19,9 +19,6 @@ struct Options {
   // A validator with far more than its share of the traffic sends batches through relays once sending them to every
   // peer would take more than this. 0 turns relaying off.
   std::size_t relay_threshold_bytes_per_s = 24 * kMebibyte;
-  // Above this many validators times blocks per second, small batches are relayed in groups. 0 turns that off. See
-  // journal/batch-timing.md.
-  std::size_t relay_group_threshold_per_s = 1'500;
   // Above this many requests per second in the whole network, a batch's signature checks start when it arrives. Below
   // it they start with its block, so that they do not compete with sending batches. See journal/single-machine.md.
   std::size_t early_check_threshold_per_s = 30'000;
@@ -29,8 +26,7 @@ struct Options {
   // 0 makes this validator check everything itself. See journal/shared-signature-checks.md.
   std::size_t shared_check_threshold_per_s = 60'000;
   FURROW_RECORD(Options, author_quota_bytes, capacity_bytes, seal_margin_ms, fixed_seal_interval_ms,
-                relay_threshold_bytes_per_s, relay_group_threshold_per_s, early_check_threshold_per_s,
-                shared_check_threshold_per_s)
+                relay_threshold_bytes_per_s, early_check_threshold_per_s, shared_check_threshold_per_s)
 };
 
 }  // namespace furrow::mempool

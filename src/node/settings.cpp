@@ -93,8 +93,6 @@ std::vector<Setting> list_mempool_settings(mempool::Options& mempool) {
        "If not 0, batches are sealed at this age instead. It sends more messages; use it only to compare."},
       {"mempool.relay_threshold_bytes_per_s", refer_to_integer(mempool.relay_threshold_bytes_per_s, 0),
        "The upload rate above which a popular validator sends its batches through relays. 0 turns relaying off."},
-      {"mempool.relay_group_threshold_per_s", refer_to_integer(mempool.relay_group_threshold_per_s, 0),
-       "The validator count times blocks per second above which small batches are relayed in groups. 0 turns it off."},
       {"mempool.early_check_threshold_per_s", refer_to_integer(mempool.early_check_threshold_per_s, 0),
        "The network's request rate from which signatures are checked when a batch arrives, instead of with its block."},
       {"mempool.shared_check_threshold_per_s", refer_to_integer(mempool.shared_check_threshold_per_s, 0),

@@ -28,12 +28,6 @@ struct RelayedBatch {
   FURROW_RECORD(RelayedBatch, batch, signature, recipients)
 };
 
-// From a relay to every peer: the small batches of several authors, without recipients.
-struct RelayedGroup {
-  std::vector<RelayedBatch> batches;
-  FURROW_RECORD(RelayedGroup, batches)
-};
-
 [[nodiscard]] inline Hash hash_batch_relay(const Chain& chain, const Hash& batch_digest) {
   return hash_values(Domain::batch_relay, chain.get_id(), batch_digest);
 }
@@ -78,8 +72,7 @@ struct AdmissionReport {
   FURROW_RECORD(AdmissionReport, refusal)
 };
 
-using MempoolPeerMessage =
-    std::variant<BatchMessage, RelayedBatch, AvailabilityHint, BatchRequest, ValidityClaim, CapacityReport,
-                 ForwardedRequests, ForwardingResult, AdmissionReport, RelayedGroup>;
+using MempoolPeerMessage = std::variant<BatchMessage, RelayedBatch, AvailabilityHint, BatchRequest, ValidityClaim,
+                                        CapacityReport, ForwardedRequests, ForwardingResult, AdmissionReport>;
 
 }  // namespace furrow

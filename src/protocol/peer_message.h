@@ -18,7 +18,6 @@ enum class Lane : std::uint8_t { control, bulk };
   if (const auto* mempool_message = std::get_if<MempoolPeerMessage>(&message)) {
     const bool has_requests = std::holds_alternative<BatchMessage>(*mempool_message) ||
                               std::holds_alternative<RelayedBatch>(*mempool_message) ||
-                              std::holds_alternative<RelayedGroup>(*mempool_message) ||
                               std::holds_alternative<ForwardedRequests>(*mempool_message);
     return has_requests ? Lane::bulk : Lane::control;
   }

@@ -13,8 +13,7 @@ class MempoolFixture : public testing::Test {
   static constexpr Options kOptions{
       .author_quota_bytes = kMebibyte, .capacity_bytes = 2 * kMebibyte, .relay_threshold_bytes_per_s = 4 * kMebibyte};
 
-  explicit MempoolFixture(const Options& options = kOptions)
-      : driver{network, 0, [options](const ComponentContext& context) { return make_mempool(context, options); }} {
+  MempoolFixture() {
     for (PeerIndex peer = 1; peer < 7; ++peer) driver.deliver_message(LinkChanged{peer, true});
     driver.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = true});
     driver.deliver_message(SyncStatus{.is_syncing = false});
@@ -48,13 +47,10 @@ class MempoolFixture : public testing::Test {
   auto take_sent() {
     return driver.take_peer_messages<MempoolPeerMessage, Message>();
   }
-  bool is_held(const Batch& batch) {
-    receive_message(6, BatchRequest{{batch.get_digest()}});
-    return !take_sent<BatchMessage>().empty();
-  }
 
   TestNetwork network{7};
-  ComponentDriver<MempoolInput> driver;
+  ComponentDriver<MempoolInput> driver{network, 0,
+                                       [](const ComponentContext& context) { return make_mempool(context, kOptions); }};
   std::uint64_t counter = 0;
 };
 

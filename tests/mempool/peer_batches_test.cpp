@@ -29,6 +29,10 @@ class PeerBatchesTest : public MempoolFixture {
     receive_message(proposer, BatchMessage{batch});
     commit_block(Block{content});
   }
+  bool is_held(const Batch& batch) {
+    receive_message(6, BatchRequest{{batch.get_digest()}});
+    return !take_sent<BatchMessage>().empty();
+  }
   std::size_t count_ready_payloads() { return driver.take_messages<ConsensusInput, PayloadReady>().size(); }
 };
 

@@ -51,7 +51,6 @@ validator::Options draw_validator_options(Random& random) {
   if (random.draw_chance(30)) options.mempool.shared_check_threshold_per_s = 1;
   if (random.draw_chance(30)) options.execution.actions_per_step = 1;
   if (random.draw_chance(50)) options.mempool.early_check_threshold_per_s = 0;
-  if (random.draw_chance(20)) options.mempool.relay_group_threshold_per_s = 1;
   if (random.draw_chance(20)) {
     options.mempool.author_quota_bytes = 16 * kKibibyte;
     options.mempool.capacity_bytes = 64 * kKibibyte;
