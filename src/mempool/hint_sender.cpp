@@ -15,11 +15,14 @@ void HintSender::set_schedule(PeerIndex leader, MonotonicTime proposal_time) {
 void HintSender::advance(Duration margin, const DigestSet& listed_digests, UnixTimeMs unix_ms, NextDeadline& deadline) {
   if (!is_outdated_ || !leader_ || !links_.is_up(*leader_)) return;
   const MonotonicTime last_useful_time = proposal_time_ - links_.get_round_trip(*leader_) / 2;
-  if (!deadline.has_reached(std::max(next_hint_time_, last_useful_time - margin))) return;
+  // Under load a new leader's schedule can be more than `margin` ahead, and without any hint its block would be empty.
+  const Duration first_hint_lead = std::min(3 * margin, context_.chain.get_block_interval() / 2);
+  if (!deadline.has_reached(std::max(next_hint_time_, last_useful_time - first_hint_lead))) return;
   is_outdated_ = false;
-  // The later the proposal, the less likely it is to come, and the rarer the hints.
+  // Hints are most frequent around the proposal. The later it is, the less likely it is to come.
   const MonotonicTime now = deadline.get_now();
-  next_hint_time_ = now + std::clamp<Duration>((now - last_useful_time) / 4, margin / 3, std::chrono::seconds{1});
+  const Duration period = std::max((last_useful_time - now) / 2, (now - last_useful_time) / 4);
+  next_hint_time_ = now + std::clamp<Duration>(period, margin / 3, std::chrono::seconds{1});
 
   AvailabilityHint hint;
   for (PeerIndex author = 0; context_.chain.is_validator(author); ++author) {

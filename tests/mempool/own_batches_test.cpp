@@ -28,6 +28,15 @@ TEST_F(OwnBatchesTest, SealsTwiceJustBeforeAProposal) {
   EXPECT_EQ(hints.back().message.digest_prefixes.size(), 2U);
 }
 
+TEST_F(OwnBatchesTest, HintsEarlyEnoughForALeaderWhoseScheduleIsAhead) {
+  driver.deliver_message(ProposalScheduled{1, driver.now.monotonic + 250ms});
+  receive_batch(make_batch(2));
+  driver.advance_time(189ms);
+  EXPECT_TRUE(take_sent<AvailabilityHint>().empty());
+  driver.advance_time(2ms);
+  EXPECT_EQ(take_sent<AvailabilityHint>().size(), 1U);
+}
+
 TEST_F(OwnBatchesTest, ResendsUntilListedOrExpired) {
   ASSERT_FALSE(submit_request());
   driver.advance_time(250ms);
