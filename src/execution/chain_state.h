@@ -10,7 +10,7 @@ namespace furrow::execution {
 // A block and the outcome of its checks.
 struct BlockInput {
   FullBlock full_block;
-  std::vector<std::shared_ptr<const CheckedBatch>> checks;  // One for each batch.
+  std::vector<std::shared_ptr<const CheckedBatch>> checks;  // Of the first batches. It may grow between steps.
   std::vector<std::uint32_t> invalid_signature_indexes;     // See hash_invalid_signatures().
 };
 
@@ -25,8 +25,8 @@ class ChainState {
   // Builds the indexes, commits the state and returns its hash.
   [[nodiscard]] Hash initialize_state();
 
-  // A block is begin_block(), execute_step() until it returns true, and end_block(). Between these calls only
-  // discard_block() and the methods on the committed state may be called.
+  // A block is begin_block(), execute_step() until it returns true with all checks, and end_block(). Between these
+  // calls only discard_block() and the methods on the committed state may be called.
   void begin_block(const BlockContent& block);
   [[nodiscard]] bool execute_step(const BlockInput& input, std::size_t action_limit);
   [[nodiscard]] std::shared_ptr<HashingJob> end_block();

@@ -8,16 +8,6 @@ constexpr std::size_t kBlockOverheadBytes = 16 * kKibibyte;
 
 std::size_t get_accounted_bytes(const Block& block) { return block->get_payload_bytes() + kBlockOverheadBytes; }
 
-std::vector<std::uint32_t> list_invalid_signatures(const std::vector<std::shared_ptr<const CheckedBatch>>& checks) {
-  std::vector<std::uint32_t> indexes;
-  std::uint32_t first_entry_index = 0;
-  for (const auto& check : checks) {
-    for (const std::uint32_t index : check->invalid_signature_indexes) indexes.push_back(first_entry_index + index);
-    first_entry_index += check->entry_count;
-  }
-  return indexes;
-}
-
 std::string format_header(const ExecutionHeader& header) {
   return fmt::format("state_hash={} results_root={} invalid_signatures_hash={} previous_header_hash={}",
                      header.state_hash, header.results_root, header.invalid_signatures_hash,
@@ -86,7 +76,7 @@ ShadowChain::ShadowBlock* ShadowChain::append_block(FullBlock full_block, std::s
   truncate_chain(parent_depth);
   backlog_bytes_ += get_accounted_bytes(full_block.block);
   auto checks = checks_.check_block(full_block, needs_signature_check);
-  return &blocks_.emplace_back(ShadowBlock{{std::move(full_block), std::move(checks)}, now});
+  return &blocks_.emplace_back(ShadowBlock{{std::move(full_block)}, std::move(checks), now});
 }
 
 void ShadowChain::execute_block(FullBlock full_block, MonotonicTime now) {
@@ -160,26 +150,33 @@ void ShadowChain::apply_blocks(ApplyCommittedBlocks message, MonotonicTime now) 
   commit_block(message.certificate);
 }
 
-bool ShadowChain::try_begin_block(ShadowBlock& shadow) {
-  if (hashing_job_count_ >= options_.max_hashing_block_count ||
-      !std::ranges::all_of(shadow.input.checks, &CheckedBatch::is_ready)) {
-    return false;
+bool ShadowChain::ShadowBlock::take_ready_checks() {
+  while (input.checks.size() < checks.size() && checks[input.checks.size()]->is_ready) {
+    const CheckedBatch& check = *input.checks.emplace_back(checks[input.checks.size()]);
+    if (has_certified_signature_list) continue;
+    for (const std::uint32_t index : check.invalid_signature_indexes) {
+      input.invalid_signature_indexes.push_back(ready_entry_count + index);
+    }
+    ready_entry_count += check.entry_count;
   }
-  if (!shadow.has_certified_signature_list) {
-    shadow.input.invalid_signature_indexes = list_invalid_signatures(shadow.input.checks);
-  }
-  state_->begin_block(*shadow.get_block());
-  is_block_open_ = true;
-  return true;
+  return input.checks.size() == checks.size();
 }
 
+// A block's first batches execute while its last ones are still being checked.
 bool ShadowChain::execute_step() {
   if (executed_count_ == blocks_.size()) return false;
   ShadowBlock& shadow = blocks_[executed_count_];
-  if (!is_block_open_ && !try_begin_block(shadow)) return false;
+  if (!is_block_open_) {
+    if (hashing_job_count_ >= options_.max_hashing_block_count) return false;
+    state_->begin_block(*shadow.get_block());
+    is_block_open_ = true;
+  }
+  const bool has_all_checks = shadow.take_ready_checks();
   if (!state_->execute_step(shadow.input, options_.actions_per_step)) return true;
+  if (!has_all_checks) return false;
 
   shadow.hashing_job = state_->end_block();
+  shadow.checks.clear();
   shadow.input.checks.clear();
   is_block_open_ = false;
   ++executed_count_;

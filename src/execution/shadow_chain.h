@@ -32,7 +32,9 @@ class ShadowChain {
  private:
   struct ShadowBlock {
     BlockInput input;
+    std::vector<std::shared_ptr<const CheckedBatch>> checks;  // One for each batch, ready or not.
     MonotonicTime arrival_time;
+    std::uint32_t ready_entry_count = 0;  // In input.checks.
     bool has_certified_signature_list = false;
     bool is_header_requested = false;
     std::shared_ptr<HashingJob> hashing_job;
@@ -41,6 +43,8 @@ class ShadowChain {
     std::shared_ptr<const QuorumCertificate> certificate;
 
     [[nodiscard]] const Block& get_block() const { return input.full_block.block; }
+    // Extends `input` up to the first check that is not ready. Returns whether it then has all.
+    [[nodiscard]] bool take_ready_checks();
   };
 
   // A depth is a count of blocks above the committed one, whose own depth is 0.
@@ -50,7 +54,6 @@ class ShadowChain {
                                           MonotonicTime now);
   [[nodiscard]] bool has_capacity() const;
   void truncate_chain(std::size_t depth);
-  [[nodiscard]] bool try_begin_block(ShadowBlock& shadow);
   void promote_certified_blocks();
   void promote_oldest_block();
   void update_gauges();

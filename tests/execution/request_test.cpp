@@ -125,6 +125,26 @@ TEST_F(RequestTest, ChecksAPreparedBatchOnceBeforeItsBlockAndEvictsItOnCommit) {
   EXPECT_EQ(validator_.get_gauge("execution_prepared_bytes"), 0);
 }
 
+TEST_F(RequestTest, ABlockThatWaitsForItsLastCheckGetsTheSameHeaderAndCanBeDiscarded) {
+  const FullBlock block = factory_.generate_flow_block(tip_, 3'000);
+  const FullBlock other_block = factory_.generate_flow_block(tip_, 3'000);
+  ASSERT_GT(block.batches.size(), 1U);
+  Harness peer = make_peer();
+  peer.process_message(get_history());
+  const ExecutionHeader expected_header = peer.execute_block(block);
+  const auto count_headers = [&] { return validator_.list_messages<ConsensusInput, BlockExecuted>().size(); };
+  const std::size_t header_count = count_headers();
+
+  for (const FullBlock& waiting_block : {other_block, block}) {
+    validator_.process_message(PrepareBatch{waiting_block.batches.back(), PrepareBatch::Mode::defer});
+    validator_.process_message(ExecuteBlock{waiting_block});
+  }
+  EXPECT_EQ(count_headers(), header_count);
+  validator_.process_message(PrepareBatch{block.batches.back(), PrepareBatch::Mode::trust});
+  ASSERT_EQ(count_headers(), header_count + 1);
+  EXPECT_EQ(validator_.execute_block(block), expected_header);
+}
+
 TEST_F(RequestTest, EvictsAPreparedBatchThatNoBlockListsAfterTheRequestLifetime) {
   validator_.process_message(PrepareBatch{factory_.generate_flow_block(tip_, 10).batches.front()});
   const UnixTimeMs expiry_ms = tip_->time_ms + factory_.get_chain().get_genesis().max_request_lifetime_ms;
