@@ -1,6 +1,7 @@
 #include "common/thread.h"
 
 #include <pthread.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -34,6 +35,12 @@ void configure_current_thread(const std::string& name, ThreadPriority priority) 
                                  .nice = getpriority(PRIO_PROCESS, thread_id) + static_cast<int>(priority),
                                  .runtime_ns = priority == ThreadPriority::latency ? kLatencySliceNs : 0};
   syscall(SYS_sched_setattr, thread_id, &attributes, 0);  // A failure only leaves the default priority.
+}
+
+std::uint32_t count_available_cores() {
+  cpu_set_t cores;
+  // The call fails only on a machine with more cores than cpu_set_t holds.
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 }  // namespace furrow

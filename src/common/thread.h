@@ -12,4 +12,7 @@ enum class ThreadPriority : std::uint8_t { latency = 0, throughput = 5, backgrou
 // Linux shows the first 15 characters of `name`.
 void configure_current_thread(const std::string& name, ThreadPriority priority);
 
+// The cores that this process may run on, at least 1. std::thread::hardware_concurrency() ignores the affinity mask.
+[[nodiscard]] std::uint32_t count_available_cores();
+
 }  // namespace furrow

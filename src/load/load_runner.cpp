@@ -6,6 +6,7 @@
 
 #include "common/clock.h"
 #include "common/log.h"
+#include "common/thread.h"
 
 namespace furrow::load {
 namespace {
@@ -25,7 +26,7 @@ std::uint32_t choose_lane_count(const LoadContext& context) {
   const double order_rate = context.options.rate * context.population.get_shard_share();
   const double lane_count = std::max(order_rate / context.options.orders_per_request / kRequestsPerSecondPerLane,
                                      order_rate / kOrdersPerSecondPerLane);
-  const std::uint32_t max_lane_count = std::clamp(std::thread::hardware_concurrency(), 1U, Lane::kMaxLaneCount);
+  const std::uint32_t max_lane_count = std::clamp(count_available_cores(), 1U, Lane::kMaxLaneCount);
   return std::clamp(static_cast<std::uint32_t>(std::ceil(lane_count)), 1U, max_lane_count);
 }
 

@@ -2,11 +2,11 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
-#include <thread>
 
 #include "client/blocking_client.h"
 #include "common/clock.h"
 #include "common/log.h"
+#include "common/thread.h"
 #include "workload/generator.h"
 
 namespace furrow::load {
@@ -32,7 +32,7 @@ std::vector<exchange::Deposit> make_deposits(const workload::Population& populat
   constexpr std::size_t kChunkSize = 1'024;
   const std::vector<workload::AccountIndex> accounts = population.list_accounts();
   std::vector<exchange::Deposit> deposits(accounts.size());
-  boost::asio::thread_pool pool{std::max(1U, std::thread::hardware_concurrency())};
+  boost::asio::thread_pool pool{count_available_cores()};
   for (std::size_t begin = 0; begin < accounts.size(); begin += kChunkSize) {
     boost::asio::post(pool, [&, begin] {
       for (std::size_t index = begin; index < std::min(begin + kChunkSize, accounts.size()); ++index) {

@@ -7,6 +7,7 @@
 
 #include "client/http_client.h"
 #include "common/clock.h"
+#include "common/thread.h"
 #include "config/json_file.h"
 #include "localnet/child_process.h"
 #include "storage/posix_file_system.h"
@@ -24,7 +25,7 @@ constexpr std::chrono::milliseconds kPollInterval{20};
 TestNetworkOptions add_checker_settings(TestNetworkOptions options) {
   constexpr std::size_t kMaxCheckerCount = 8;
   constexpr std::size_t kMaxValidatorCountAtNormalPriority = 16;
-  const std::size_t core_count = std::thread::hardware_concurrency();
+  const std::size_t core_count = count_available_cores();
   const std::size_t checker_count =
       std::clamp<std::size_t>(core_count / options.validator_count / 2, 1, kMaxCheckerCount);
   const bool is_oversubscribed = options.validator_count > std::max(core_count, kMaxValidatorCountAtNormalPriority);

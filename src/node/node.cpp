@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "common/thread.h"
 #include "config/genesis_file.h"
 #include "config/json_file.h"
 #include "config/key_file.h"
@@ -80,7 +81,7 @@ void publish_key_cache_metrics(const crypto::Verifier& verifier, MetricRegistry&
 std::size_t choose_checker_thread_count(const NodeConfig& config) {
   constexpr std::size_t kMaxAutomaticCount = 8;
   if (config.checker_thread_count != 0) return config.checker_thread_count;
-  return std::clamp<std::size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxAutomaticCount);
+  return std::clamp<std::size_t>(count_available_cores() / 2, 1, kMaxAutomaticCount);
 }
 
 // Locks the data directory before it binds a port, so that a second process for one node reports the lock.

@@ -6,10 +6,10 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
-#include <thread>
 
 #include "common/assert.h"
 #include "common/log.h"
+#include "common/thread.h"
 #include "protocol/genesis.h"
 #include "sim/random_run.h"
 
@@ -23,7 +23,7 @@ constexpr unsigned kSeedTimeoutS = 1800;
 struct Arguments {
   RunOptions first_run{.seed = 1};
   std::uint64_t seed_count = 1;
-  std::size_t job_count = std::min<std::size_t>(std::max(1U, std::thread::hardware_concurrency()), kMaxJobCount);
+  std::size_t job_count = std::min<std::size_t>(count_available_cores(), kMaxJobCount);
   std::uint64_t max_failure_count = 10;
 };
 
