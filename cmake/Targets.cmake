@@ -50,3 +50,11 @@ function(furrow_add_benchmark name)
   set_target_properties(${name}_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
   target_link_libraries(${name}_benchmark PRIVATE ${arg_DEPENDS} benchmark::benchmark_main)
 endfunction()
+
+# Compiles a library of the executor thread with -O3, which saves 3 to 6% (journal/executor-speed.md).
+function(furrow_optimize_library name)
+  if(NOT FURROW_SANITIZERS)
+    # At -O3, g++ 12 reports an overflow in fmt 9 that cannot happen.
+    target_compile_options(furrow_${name} PRIVATE -O3 $<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow>)
+  endif()
+endfunction()

@@ -1,1 +1,2 @@
 furrow_add_library(exchange DEPENDS furrow_exchange_api furrow_state)
+furrow_optimize_library(exchange)

@@ -1,1 +1,2 @@
 furrow_add_library(execution DEPENDS furrow_messages furrow_exchange furrow_state)
+furrow_optimize_library(execution)

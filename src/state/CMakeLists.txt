@@ -1,1 +1,2 @@
 furrow_add_library(state DEPENDS furrow_common furrow_crypto)
+furrow_optimize_library(state)
