@@ -82,7 +82,7 @@ void UndoLog::save_unit(std::byte* unit) {
   get_link(unit, UnitSize).store(min_open_link_ | image_position, std::memory_order_release);
   fence_stores();
   shadow_layers_.back().saved_units.push_back(
-      {static_cast<std::uint32_t>(offset / kCacheLineSize), image_position, kLineCount});
+      {static_cast<std::uint32_t>(offset / kCacheLineSize), image_position | (kLineCount << kPositionBits)});
 }
 
 template void UndoLog::save_unit<kCacheLineSize>(std::byte*);
@@ -126,11 +126,12 @@ void UndoLog::discard_layer() {
   discard_epoch_.fetch_add(1);
   for (const SavedUnit saved : shadow_layers_.back().saved_units) {
     std::byte* const unit = units_.get_array<std::byte>() + (std::size_t{saved.unit_position} * kCacheLineSize);
-    std::byte* const image = get_image(saved.image_position);
-    const std::size_t size = saved.line_count * kCacheLineSize;
+    const std::uint32_t image_position = saved.image_extent % kPositionCount;
+    std::byte* const image = get_image(image_position);
+    const std::size_t size = (saved.image_extent >> kPositionBits) * kCacheLineSize;
     std::memcpy(unit, image, size - sizeof(Link));
     get_link(unit, size).store(get_link(image, size).load(std::memory_order_relaxed), std::memory_order_release);
-    if (saved.image_position == 0) written_unit_bytes_ -= size;
+    if (image_position == 0) written_unit_bytes_ -= size;
   }
   discard_epoch_.fetch_add(1);
   release_blocks(shadow_layers_.back());

@@ -54,8 +54,8 @@ class UndoLog {
   // Positions count cache lines.
   struct SavedUnit {
     std::uint32_t unit_position;
-    std::uint32_t image_position : 27;
-    std::uint32_t line_count : 5;
+    // The image's position, and its line count in the upper bits. A store to a bit field would read the cold memory.
+    std::uint32_t image_extent;
   };
   struct Layer {
     std::vector<SavedUnit> saved_units;
