@@ -64,6 +64,7 @@ std::size_t ChainState::collect_run(const BlockInput& input) {
     action_count += request.action_count;
     if (has_invalid_signature(input, request)) continue;
     const ByteView batch_bytes = input.full_block.batches[cursor_.batch_index]->requests;
+    state::prefetch_bytes<1>(body_pool_[run_.size()].actions.data());
     run_.push_back({&request.id, batch_bytes.subspan(request.body_offset)});
     filter_.prefetch_request(request.id);
     state::prefetch_bytes<2 * state::kCacheLineSize>(run_.back().bytes.data());
