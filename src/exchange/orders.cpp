@@ -82,7 +82,8 @@ void Orders::rebuild_books() {
       entries = entries.subspan(batch.size());
     }
   });
-  orders_.visit_records([&](Slot slot, const Order& order) { books_.increase_order(slot, order.get_resting_quantity()); });
+  orders_.visit_records(
+      [&](Slot slot, const Order& order) { books_.increase_order(slot, order.get_resting_quantity()); });
 }
 
 PrefetchBatch<Slot> Orders::prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const {

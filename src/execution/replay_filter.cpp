@@ -41,7 +41,8 @@ ReplayFilter::ReplayFilter(state::Store& store, std::uint32_t max_lifetime_ms, s
               crypto::compute_sha256(encode(hash_seed)).get_prefix() | 1U} {}
 
 void ReplayFilter::begin_block(Height height, UnixTimeMs time_ms) {
-  blocks_.push_back({height, time_ms});
+  const std::size_t previous_count = blocks_.empty() ? 0 : blocks_.back().insertions.size();
+  blocks_.emplace_back(UncommittedBlock{height, time_ms}).insertions.reserve(previous_count + (previous_count / 4));
   finder_.log_.drop_expired_buckets(time_ms);
 }
 
@@ -64,10 +65,19 @@ void ReplayFilter::promote_block() {
   blocks_.pop_front();
 }
 
+PositionIndex* ReplayFilter::find_index(RequestLog::BucketNumber bucket) {
+  auto& indexes = finder_.indexes_;
+  if (last_index_offset_ >= indexes.size() || indexes.nth(last_index_offset_)->first != bucket) {
+    last_index_offset_ = indexes.index_of(indexes.find(bucket));
+    if (last_index_offset_ == indexes.size()) return nullptr;
+  }
+  return &indexes.nth(last_index_offset_)->second;
+}
+
 // Under steady load a bucket receives about as many requests as the one before it, so its index never has to grow.
 PositionIndex& ReplayFilter::get_or_add_index(RequestLog::BucketNumber bucket) {
   auto& indexes = finder_.indexes_;
-  if (const auto found = indexes.find(bucket); found != indexes.end()) return found->second;
+  if (PositionIndex* const index = find_index(bucket)) return *index;
   const auto previous = indexes.find(bucket - 1);
   const std::size_t expected_count = previous == indexes.end() ? 0 : previous->second.get_element_count();
   if (retired_indexes_.empty() || !retired_indexes_.front().try_recycle(expected_count)) {
@@ -78,10 +88,10 @@ PositionIndex& ReplayFilter::get_or_add_index(RequestLog::BucketNumber bucket) {
   return index;
 }
 
-void ReplayFilter::prefetch_request(const RequestId& request_id) const {
-  const auto found = finder_.indexes_.find(finder_.log_.get_bucket_number(get_expiry_ms(request_id)));
-  if (found == finder_.indexes_.end()) return;
-  found->second.prefetch_slot(finder_.compute_fingerprint(get_digest_prefix(request_id)));
+void ReplayFilter::prefetch_request(const RequestId& request_id) {
+  if (const PositionIndex* const index = find_index(finder_.log_.get_bucket_number(get_expiry_ms(request_id)))) {
+    index->prefetch_slot(finder_.compute_fingerprint(get_digest_prefix(request_id)));
+  }
 }
 
 bool ReplayFilter::admit_request(const RequestId& request_id) {

@@ -40,7 +40,7 @@ class ReplayFilter {
   void discard_block();
   void promote_block();
 
-  void prefetch_request(const RequestId& request_id) const;
+  void prefetch_request(const RequestId& request_id);
   // Returns whether the request executes in the current block, and if so records it. A full log admits nothing.
   [[nodiscard]] bool admit_request(const RequestId& request_id);
 
@@ -59,10 +59,12 @@ class ReplayFilter {
     std::vector<Insertion> insertions;
   };
 
+  [[nodiscard]] PositionIndex* find_index(RequestLog::BucketNumber bucket);
   [[nodiscard]] PositionIndex& get_or_add_index(RequestLog::BucketNumber bucket);
 
   std::uint32_t max_lifetime_ms_;
   RequestFinder finder_;
+  std::size_t last_index_offset_ = 0;  // In finder_.indexes_. Consecutive requests have similar expiry times.
   std::deque<UncommittedBlock> blocks_;
   // Of expired buckets, oldest first. Reuse avoids the page faults of new memory.
   std::deque<PositionIndex> retired_indexes_;
