@@ -196,6 +196,14 @@ void liquidate_after_price_drop(benchmark::State& state) {
   }
 }
 
+// The busiest account has enough orders to use the whole bulk cancel budget of each block.
+void cancel_all_of_busiest_account(benchmark::State& state) {
+  LoadedExchange exchange{{kAccountCount, kOrderCount}, 1};
+  for (int count = 0; count < 10; ++count) exchange.execute_flow_block(100'000);
+  exchange.add_setup_request(make_key(0), {CancelAll{}});
+  for ([[maybe_unused]] auto iteration : state) state.SetIterationTime(exchange.execute_block().seconds);
+}
+
 const ExchangeReader& get_loaded_reader() {
   static const auto reader = [] {
     LoadedExchange exchange{{kAccountCount, kOrderCount}, 1};
@@ -252,6 +260,7 @@ void run_query(benchmark::State& state, Query query) {
   register_query("query/markets", [](Reader reader, AccountId, std::uint32_t) { return reader.list_markets(); });
   return true;
 }();
+BENCHMARK(cancel_all_of_busiest_account)->Iterations(4)->UseManualTime()->Unit(benchmark::kMillisecond);
 // The time is that of the slowest block.
 BENCHMARK(liquidate_after_price_drop)->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
 

@@ -17,18 +17,20 @@ Rejection record_cancel(BlockContext& block, const ActionContext& context, Clien
   return std::nullopt;
 }
 
-void cancel_expired_orders(BlockContext& block) {
+// Cancels orders for one unit of the block's budget each. list_orders(max_count) returns the next ones.
+template <typename Lister>
+void cancel_in_bulk(BlockContext& block, CancelReason reason, const Lister& list_orders) {
   State& state = block.state;
-  std::uint64_t& budget = block.globals.bulk_cancel_budget;
-  while (true) {
-    const auto slots = state.orders.list_expired_orders(block.globals.time_ms, std::min(budget, kPrefetchActionCount));
-    if (slots.empty()) return;
+  for (std::uint64_t& budget = block.globals.bulk_cancel_budget; budget != 0;) {
+    const std::size_t max_count = std::min(budget, kPrefetchActionCount);
+    const PrefetchBatch<Slot> slots = list_orders(max_count);
     budget -= slots.size();
-    prefetch_cancels(state, slots);
+    if (slots.size() > 1) prefetch_cancels(state, slots);
     for (const Slot slot : slots) {
       const AccountId id = state.orders.get_order(kNewestLayer, slot).account;
-      cancel_order(block, state.accounts.mutate_account(id), slot, CancelReason::expired);
+      cancel_order(block, state.accounts.mutate_account(id), slot, reason);
     }
+    if (slots.size() < max_count) return;
   }
 }
 
@@ -70,14 +72,15 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
 }
 
 void cancel_all_orders(BlockContext& block, AccountHandle account, CancelReason reason) {
-  for (std::uint64_t& budget = block.globals.bulk_cancel_budget; account->order_count != 0 && budget != 0; --budget) {
-    Slot first_slot = kNoSlot;
+  cancel_in_bulk(block, reason, [&](std::size_t max_count) {
+    PrefetchBatch<Slot> slots;
+    if (account->order_count == 0) return slots;
     block.state.orders.visit_account_orders(kNewestLayer, account.id, {}, [&](Slot slot) {
-      first_slot = slot;
-      return false;
+      slots.push_back(slot);
+      return slots.size() < max_count;
     });
-    cancel_order(block, account, first_slot, reason);
-  }
+    return slots;
+  });
   block.state.accounts.set_unfinished_cancel_all(account, account->order_count != 0);
 }
 
@@ -95,7 +98,8 @@ void run_timed_cancels(BlockContext& block) {
     if (account->order_count == 0) --budget;
     cancel_all_orders(block, account, CancelReason::cancel_all);
   }
-  cancel_expired_orders(block);
+  cancel_in_bulk(block, CancelReason::expired,
+                 [&](std::size_t max_count) { return state.orders.list_expired_orders(time_ms, max_count); });
   state.recorded_cancels.remove_expired_records(state.accounts, time_ms, block.limits.max_bulk_cancels_per_block);
 }
 
