@@ -13,6 +13,10 @@ constexpr std::size_t kMinWindowBytes = 6 * kMebibyte;
 constexpr std::size_t kMinBlockBudgetBytes = 2 * kMebibyte;
 // One slow block, such as the large one after a view change, refuses nothing.
 constexpr std::size_t kLateBlocksBeforeShedding = 3;
+// A validator is behind if a block of this size finishes this long after the time of its commit. A smaller block is
+// late because of a pause, which has ended by then.
+constexpr std::size_t kMinBlockBytesForLag = 256 * kKibibyte;
+constexpr Duration kMaxExecutionLag = 150ms;
 
 // Requests that only cancel may use a tenth more, so they are shed last.
 std::size_t scale_limit(std::size_t cancel_limit_bytes, bool is_cancel_only) {
@@ -38,7 +42,18 @@ Admission::Admission(const ComponentContext& context, const Options& options, co
 
 void Admission::observe_block(const BlockProcessed& processed) {
   late_block_count_ = processed.execution_delay > get_window_duration() ? late_block_count_ + 1 : 0;
+  is_behind_quorum_ = was_executed_behind_quorum(processed);
   window_gauge_.set(static_cast<std::int64_t>(get_window_bytes()));
+}
+
+// The committing certificate has a quorum's results, so this is true for at most f validators. Their clients are better
+// served by another validator, whereas `overloaded` says that the whole network is full.
+bool Admission::was_executed_behind_quorum(const BlockProcessed& processed) const {
+  constexpr int kCommitDepth = 2;
+  const Duration commit_delay = kCommitDepth * context_.chain.get_block_interval() + links_.get_quorum_round_trip();
+  return consensus_.certified_height >= processed.block->height + kCommitDepth &&
+         processed.execution_delay > commit_delay + kMaxExecutionLag &&
+         processed.block->get_payload_bytes() >= kMinBlockBytesForLag;
 }
 
 Duration Admission::get_window_duration() const {
@@ -73,7 +88,7 @@ bool Admission::has_room(std::size_t open_bytes, bool is_cancel_only) const {
 std::optional<ErrorCode> Admission::find_refusal(std::size_t open_bytes, bool is_cancel_only) const {
   if (!consensus_.has_quorum_links) return ErrorCode::no_quorum;
   if (consensus_.is_recovering) return ErrorCode::recovering;
-  if (is_syncing_) return ErrorCode::syncing;
+  if (is_syncing_ || is_behind_quorum_) return ErrorCode::syncing;
   if (is_disk_nearly_full_) return ErrorCode::disk_full;
   if (consensus_.is_stalled) return ErrorCode::consensus_stalled;
   if (!has_room(open_bytes, is_cancel_only)) return ErrorCode::overloaded;

@@ -30,6 +30,7 @@ class Admission {
   void report_change(std::size_t open_bytes);
 
  private:
+  [[nodiscard]] bool was_executed_behind_quorum(const BlockProcessed& processed) const;
   [[nodiscard]] Duration get_window_duration() const;
   [[nodiscard]] std::size_t get_window_bytes() const;
   [[nodiscard]] bool has_room(std::size_t open_bytes, bool is_cancel_only) const;
@@ -41,6 +42,7 @@ class Admission {
   const CapacityEstimator& capacity_;
   ConsensusStatus consensus_;
   bool is_syncing_ = true;
+  bool is_behind_quorum_ = false;
   bool is_disk_nearly_full_ = false;
   // Blocks in a row that executed too late for their results to be timely.
   std::size_t late_block_count_ = 0;

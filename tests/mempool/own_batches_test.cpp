@@ -100,6 +100,18 @@ TEST_F(OwnBatchesTest, ShedsOrdersOnlyWhileExecutionStaysLate) {
   EXPECT_FALSE(submit_after_block(10ms));
 }
 
+TEST_F(OwnBatchesTest, SendsClientsElsewhereWhileItExecutesLargeBlocksLaterThanTheQuorum) {
+  driver.deliver_message(ConsensusStatus{.certified_height = {12}, .is_recovering = false, .has_quorum_links = true});
+  const auto submit_after_block = [&](std::uint64_t height, std::size_t size_bytes, Duration delay) {
+    driver.deliver_message(BlockProcessed{make_block(height, {make_batch(1, size_bytes)}), delay});
+    return submit_request();
+  };
+  EXPECT_EQ(submit_after_block(10, 300'000, 700ms), ErrorCode::syncing);
+  EXPECT_FALSE(submit_after_block(10, 300'000, 600ms));
+  EXPECT_FALSE(submit_after_block(10, 100'000, 700ms));
+  EXPECT_FALSE(submit_after_block(11, 300'000, 700ms));
+}
+
 TEST_F(OwnBatchesTest, ReportsCapacityWithoutTheTimeSpentQueuedBehindAnotherBlock) {
   for (int index = 0; index < 100; ++index) {
     driver.advance_time(500ms);
