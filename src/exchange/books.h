@@ -40,9 +40,6 @@ class Books {
 
   // Adds `order` to the end of its level's queue.
   void append_order(Slot order, MarketId market, Side side, Price price, Quantity quantity);
-  void increase_order(Slot order, Quantity increase) {
-    levels_.mutate(links_.get(order).level).quantity.value += increase.value;
-  }
   void reduce_order(Slot order, Quantity reduction) {
     levels_.mutate(links_.get(order).level).quantity.value -= reduction.value;
   }

@@ -64,26 +64,26 @@ void Orders::rebuild_indexes() {
   rebuild_books();
 }
 
-// Appends the orders by side, price and id, so that only their links miss the cache. Their quantities follow in slot
-// order, which reads the orders sequentially.
+// Appends the orders by side, price and id, so that only their own records miss the cache.
 void Orders::rebuild_books() {
   const auto enumerate = [&](const auto& add) {
     orders_.visit_records([&](Slot slot, const Order& order) {
       add(get_side_index(order.get_market(), order.get_side()), TreeEntry{order.price.value, order.id.value, slot});
     });
   };
-  visit_sorted_entries(enumerate, [&](TreeIndex side_index, std::span<const TreeEntry> entries) {
-    const MarketId market{static_cast<std::uint16_t>(side_index / 2)};
-    const auto side = static_cast<Side>(side_index % 2);
+  visit_sorted_entries(enumerate, [&](TreeIndex /*side_index*/, std::span<const TreeEntry> entries) {
     while (!entries.empty()) {
       const auto batch = entries.first(std::min(kPrefetchActionCount, entries.size()));
+      prefetch_reads(orders_, batch, &TreeEntry::get_slot);
       prefetch_writes(id_index_.get_links(), batch, &TreeEntry::get_slot);
-      for (const TreeEntry entry : batch) books_.append_order(entry.get_slot(), market, side, {entry.get_group()}, {});
+      for (const TreeEntry entry : batch) {
+        const Order& order = orders_.get(entry.get_slot());
+        books_.append_order(entry.get_slot(), order.get_market(), order.get_side(), order.price,
+                            order.get_resting_quantity());
+      }
       entries = entries.subspan(batch.size());
     }
   });
-  orders_.visit_records(
-      [&](Slot slot, const Order& order) { books_.increase_order(slot, order.get_resting_quantity()); });
 }
 
 PrefetchBatch<Slot> Orders::prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const {
