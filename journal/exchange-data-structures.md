@@ -62,3 +62,4 @@ Three runs, on different cores, load average 180 to 340. Hashing, decoding and t
 
 What remains is spread evenly. Not tried: reusing the path of the duplicate check for the insertion (estimated 3%),
 prefetching beyond a taker's first fill, and prefetching for `cancel_order_by_id` and deposits.
+[executor-speed.md](executor-speed.md) continues from here.
