@@ -152,6 +152,10 @@ class Consensus final : public Component<ConsensusInput> {
     if (deadline.has_reached(replica_.height_start_time + 2 * replica_.timer.get_timeout())) {
       stalled_start_time_ = replica_.height_start_time;
     }
+    // Faulty peers can lengthen the view timeout and keep a link up for a while, but cannot move this time.
+    constexpr std::chrono::milliseconds kMaxCertificateLateness{600};
+    const MonotonicTime overdue_time =
+        replica_.height_start_time + replica_.chain.get_block_interval() + kMaxCertificateLateness;
     const ConsensusStatus status{
         .current_height = safety.get_current_height(),
         .certified_height = replica_.get_certified_block().height,
@@ -160,6 +164,7 @@ class Consensus final : public Component<ConsensusInput> {
         .is_recovering = safety.is_recovering(),
         .is_voting = !safety.is_recovering() && safety.get_current_term() >= first_voting_term_,
         .has_quorum_links = replica_.links.has_quorum(),
+        .is_certificate_overdue = deadline.has_reached(overdue_time),
         .is_stalled = stalled_start_time_ == replica_.height_start_time};
     if (std::exchange(reported_status_, status) == status) return;
     current_height_gauge_.set(static_cast<std::int64_t>(status.current_height.value));

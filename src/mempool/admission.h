@@ -24,6 +24,11 @@ class Admission {
 
   // The most that this validator puts in a block as leader. It binds only if authors ignore the window.
   [[nodiscard]] std::size_t get_block_budget_bytes() const;
+  // Whether answers wait for the next status, which shows either a certificate or a reason to refuse.
+  [[nodiscard]] bool is_quorum_uncertain() const {
+    return consensus_.is_certificate_overdue && consensus_.has_quorum_links && !consensus_.is_recovering &&
+           !consensus_.is_stalled;
+  }
   // `open_bytes` are the accepted requests that are in no batch yet.
   [[nodiscard]] std::optional<ErrorCode> find_refusal(std::size_t open_bytes, bool is_cancel_only) const;
   // Tells the gateway and the followers if the answer for a new order has changed.

@@ -9,6 +9,7 @@
 #include "mempool/hint_sender.h"
 #include "mempool/payload_fetcher.h"
 #include "mempool/payload_selector.h"
+#include "mempool/submission_queue.h"
 
 namespace furrow::mempool {
 namespace {
@@ -55,22 +56,19 @@ class Mempool final : public Component<MempoolInput> {
     links_.apply_measurement(std::move(measurement));
   }
 
-  void handle_input(const SubmitRequests& submission, Instant now) {
-    std::vector<std::optional<ErrorCode>> refusals;
-    refusals.reserve(submission.entries.size());
-    for (const SubmitRequests::Entry& entry : submission.entries) {
-      refusals.push_back(entry.refusal ? entry.refusal
-                                       : admission_.find_refusal(sealer_.get_open_bytes(), entry.is_cancel_only));
-      if (refusals.back()) continue;
-      if (!sealer_.has_room_for(entry.request)) seal_batch(now.monotonic);
-      sealer_.add_request(entry.request, now.monotonic);
+  void handle_input(SubmitRequests submission, Instant now) {
+    if (admission_.is_quorum_uncertain()) {
+      if (waiting_submissions_.try_push(submission)) return;
+      for (SubmitRequests::Entry& entry : submission.entries)
+        entry.refusal = entry.refusal.value_or(ErrorCode::consensus_stalled);
     }
-    if (submission.follower) {
-      context_.outbox.send_to_peer(*submission.follower,
-                                   ForwardingResult{submission.submission_id, std::move(refusals)});
-    } else {
-      context_.outbox.send<GatewayInput>(RequestsAdmitted{submission.submission_id, std::move(refusals)});
-    }
+    answer_submission(submission, now);
+  }
+
+  void handle_input(const ConsensusStatus& status, Instant now) {
+    admission_.update_status(status);
+    if (admission_.is_quorum_uncertain()) return;
+    for (const SubmitRequests& submission : waiting_submissions_.take_submissions()) answer_submission(submission, now);
   }
 
   void handle_input(const FetchPayload& request, Instant now) {
@@ -152,6 +150,24 @@ class Mempool final : public Component<MempoolInput> {
   static void handle_peer_message(PeerIndex /*peer*/, const ForwardingResult& /*message*/, Instant /*now*/) {}
   static void handle_peer_message(PeerIndex /*peer*/, AdmissionReport /*message*/, Instant /*now*/) {}
 
+  void answer_submission(const SubmitRequests& submission, Instant now) {
+    std::vector<std::optional<ErrorCode>> refusals;
+    refusals.reserve(submission.entries.size());
+    for (const SubmitRequests::Entry& entry : submission.entries) {
+      refusals.push_back(entry.refusal ? entry.refusal
+                                       : admission_.find_refusal(sealer_.get_open_bytes(), entry.is_cancel_only));
+      if (refusals.back()) continue;
+      if (!sealer_.has_room_for(entry.request)) seal_batch(now.monotonic);
+      sealer_.add_request(entry.request, now.monotonic);
+    }
+    if (submission.follower) {
+      context_.outbox.send_to_peer(*submission.follower,
+                                   ForwardingResult{submission.submission_id, std::move(refusals)});
+    } else {
+      context_.outbox.send<GatewayInput>(RequestsAdmitted{submission.submission_id, std::move(refusals)});
+    }
+  }
+
   // Returns whether the batch became a candidate.
   bool receive_batch(const Batch& batch, bool is_from_author, Instant now) {
     if (batch.get_encoded_size() > kMaxBatchBytes) return false;
@@ -199,6 +215,7 @@ class Mempool final : public Component<MempoolInput> {
   BatchPool pool_{context_, options_};
   CapacityEstimator capacity_{context_, links_};
   Admission admission_{context_, options_, links_, pool_, capacity_};
+  SubmissionQueue waiting_submissions_;
   CheckSharer check_sharer_{context_, options_, links_};
   EarlyWriter early_writer_{context_.outbox};
   BatchSealer sealer_{context_, options_, links_};

@@ -55,7 +55,8 @@ struct ConsensusStatus {
   bool is_recovering = true;  // The start-up query has not finished.
   bool is_voting = false;     // The terms that the start-up rule sits out have passed.
   bool has_quorum_links = false;
-  bool is_stalled = false;  // Certificates have stopped forming.
+  bool is_certificate_overdue = false;  // It may be a faulty leader or a loss of quorum.
+  bool is_stalled = false;              // Certificates have stopped forming.
   bool operator==(const ConsensusStatus&) const = default;
 };
 

@@ -255,6 +255,18 @@ TEST(BlockTreeTest, DropsTheLowestBlockPastItsCapacity) {
   EXPECT_TRUE(tree.has_block_at({2}));
 }
 
+TEST_F(ConsensusTest, ReportsAnOverdueCertificateHoweverLongTheRoundTripsAre) {
+  const auto get_last_status = [&] { return driver.take_messages<GatewayInput, ConsensusStatus>().back(); };
+  enter_first_voting_term();
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 3s)});
+  driver.advance_time(840ms);
+  EXPECT_FALSE(get_last_status().is_certificate_overdue);
+  driver.advance_time(20ms);
+  const ConsensusStatus status = get_last_status();
+  EXPECT_TRUE(status.is_certificate_overdue);
+  EXPECT_FALSE(status.is_stalled);
+}
+
 TEST_F(ConsensusTest, StaysStalledUntilACertificateFormsEvenIfTheTimeoutGrows) {
   const auto list_statuses = [&] { return driver.take_messages<GatewayInput, ConsensusStatus>(); };
   enter_first_voting_term();

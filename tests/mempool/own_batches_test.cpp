@@ -1,4 +1,5 @@
 #include "mempool/capacity_estimator.h"
+#include "mempool/submission_queue.h"
 #include "mempool_fixture.h"
 
 namespace furrow::mempool {
@@ -60,6 +61,49 @@ TEST_F(OwnBatchesTest, RefusedRequestNeverLeaves) {
   EXPECT_EQ(submit_request(), ErrorCode::no_quorum);
   EXPECT_EQ((driver.take_messages<GatewayInput, AdmissionChanged>().back().refusal), ErrorCode::no_quorum);
   EXPECT_EQ(count_batches_after(5s), 0U);
+}
+
+class OverdueCertificateTest : public OwnBatchesTest {
+ protected:
+  OverdueCertificateTest() { report_status(true, false); }
+
+  void report_status(bool is_certificate_overdue, bool is_stalled) {
+    driver.deliver_message(ConsensusStatus{.is_recovering = false,
+                                           .has_quorum_links = true,
+                                           .is_certificate_overdue = is_certificate_overdue,
+                                           .is_stalled = is_stalled});
+  }
+  void send_submission(std::size_t size_bytes = 100) {
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000);
+    driver.deliver_message(SubmitRequests{++counter, {{{id, Bytes(size_bytes)}}}});
+  }
+  std::vector<RequestsAdmitted> take_answers() { return driver.take_messages<GatewayInput, RequestsAdmitted>(); }
+};
+
+TEST_F(OverdueCertificateTest, AcceptsWaitingSubmissionsInOrderWithTheNextCertificate) {
+  send_submission();
+  send_submission();
+  EXPECT_EQ(count_batches_after(1s), 0U);
+  EXPECT_TRUE(take_answers().empty());
+  report_status(false, false);
+  const auto answers = take_answers();
+  ASSERT_EQ(answers.size(), 2U);
+  EXPECT_LT(answers[0].submission_id, answers[1].submission_id);
+  EXPECT_EQ(answers[0].refusals.at(0), std::nullopt);
+  EXPECT_EQ(count_batches_after(250ms), 1U);
+}
+
+TEST_F(OverdueCertificateTest, RefusesWaitingSubmissionsOnceConsensusHasStalled) {
+  send_submission();
+  report_status(true, true);
+  EXPECT_EQ(take_answers().at(0).refusals.at(0), ErrorCode::consensus_stalled);
+  EXPECT_EQ(count_batches_after(1s), 0U);
+}
+
+TEST_F(OverdueCertificateTest, RefusesAtOnceWhenTheQueueIsFull) {
+  for (std::size_t count = 0; count < SubmissionQueue::kCapacityBytes / kMaxRequestBytes; ++count)
+    send_submission(kMaxRequestBytes);
+  EXPECT_EQ(submit_request(), ErrorCode::consensus_stalled);
 }
 
 TEST_F(OwnBatchesTest, ShedsOrdersBeforeCancelsAndStaysWithinTheQuota) {
