@@ -38,5 +38,8 @@ blocks. The median resident size, profiler included, was 53, 59, 69, 62, 67, 69,
 key cache stopped at 7.5 MiB, and the live heap without the mempool's batches stayed between 20 and 22.5 MiB over the second half. This run
 does not isolate the fix, because checks no longer start before their block at this load; `RequestTest` does.
 
+The checker found one violation in that run: no commit for 8.2 s with a quorum up. An unrelated soak on the same machine stalled in the
+same seconds, at a load average of 80 to 176, so the likely cause is CPU starvation. Every other promise held.
+
 One structure still grows without retention: the catalog keeps a summary of each sealed segment, a few hundred bytes per 256 MiB or
 8,192 blocks.
