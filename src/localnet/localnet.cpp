@@ -8,8 +8,8 @@
 #include "client/http_client.h"
 #include "common/clock.h"
 #include "common/thread.h"
-#include "crypto/cpu_features.h"
 #include "config/json_file.h"
+#include "crypto/cpu_features.h"
 #include "localnet/child_process.h"
 #include "storage/posix_file_system.h"
 

@@ -8,14 +8,17 @@ using namespace std::chrono_literals;
 // A request waits up to one interval for a block, which commits two intervals later.
 constexpr int kWindowIntervals = 3;
 constexpr Duration kWindowSlack = 250ms;
-// Keeps the daily load flowing whatever the estimate says.
-constexpr std::size_t kMinWindowBytes = 6 * kMebibyte;
-constexpr std::size_t kMinBlockBudgetBytes = 2 * kMebibyte;
+// The window grows to this size, which keeps the daily load flowing through a view change, unless that is more work
+// than the duration. A slow network would otherwise admit requests that expire before they execute.
+constexpr std::size_t kPreferredWindowBytes = 6 * kMebibyte;
+constexpr Duration kMaxPreferredWindowDuration = 3s;
+// Keeps blocks large enough to measure the capacity with.
+constexpr std::size_t kMinWindowBytes = 3 * kMaxBatchBytes;
 // One slow block, such as the large one after a view change, refuses nothing.
 constexpr std::size_t kLateBlocksBeforeShedding = 3;
 // A validator is behind if a block of this size finishes this long after the time of its commit. A smaller block is
 // late because of a pause, which has ended by then.
-constexpr std::size_t kMinBlockBytesForLag = 256 * kKibibyte;
+constexpr std::size_t kMinBlockBytesForLag = 64 * kKibibyte;
 constexpr Duration kMaxExecutionLag = 150ms;
 
 // Requests that only cancel may use a tenth more, so they are shed last.
@@ -61,15 +64,16 @@ Duration Admission::get_window_duration() const {
 }
 
 std::size_t Admission::get_window_bytes() const {
-  const double bytes =
-      capacity_.get_quorum_bytes_per_s() * std::chrono::duration<double>{get_window_duration()}.count();
+  const auto get_work_bytes = [&](std::chrono::duration<double> duration) {
+    return static_cast<std::size_t>(capacity_.get_quorum_bytes_per_s() * duration.count());
+  };
+  const std::size_t min_bytes =
+      std::clamp(get_work_bytes(kMaxPreferredWindowDuration), kMinWindowBytes, kPreferredWindowBytes);
   // Honest authors together must stay within the capacity of their peers' pools, or batches would be dropped.
-  return std::min(std::max(static_cast<std::size_t>(bytes), kMinWindowBytes), options_.capacity_bytes / 8 * 5);
+  return std::min(std::max(get_work_bytes(get_window_duration()), min_bytes), options_.capacity_bytes / 8 * 5);
 }
 
-std::size_t Admission::get_block_budget_bytes() const {
-  return std::max(kMinBlockBudgetBytes, get_window_bytes() / 5 * 2);
-}
+std::size_t Admission::get_block_budget_bytes() const { return std::max(kMaxBatchBytes, get_window_bytes() / 5 * 2); }
 
 bool Admission::has_room(std::size_t open_bytes, bool is_cancel_only) const {
   const bool has_room_at_peers =

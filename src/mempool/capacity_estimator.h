@@ -31,8 +31,8 @@ class CapacityEstimator {
   const ComponentContext& context_;
   const LinkTable& links_;
   // Decaying sums. The prior is 16 MiB/s, with the weight of one small block.
-  double bytes_ = 1.0 * kMebibyte;
-  double seconds_ = 1.0 / 16;
+  double bytes_ = 0.25 * kMebibyte;
+  double seconds_ = 0.25 / 16;
   MonotonicTime previous_finish_time_;
   MonotonicTime send_time_ = MonotonicTime::min();
   double sent_bytes_per_s_ = 0;

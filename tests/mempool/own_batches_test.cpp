@@ -152,8 +152,16 @@ TEST_F(OwnBatchesTest, SendsClientsElsewhereWhileItExecutesLargeBlocksLaterThanT
   };
   EXPECT_EQ(submit_after_block(10, 300'000, 700ms), ErrorCode::syncing);
   EXPECT_FALSE(submit_after_block(10, 300'000, 600ms));
-  EXPECT_FALSE(submit_after_block(10, 100'000, 700ms));
+  EXPECT_FALSE(submit_after_block(10, 50'000, 700ms));
   EXPECT_FALSE(submit_after_block(11, 300'000, 700ms));
+}
+
+TEST_F(OwnBatchesTest, WindowOfASlowNetworkHoldsThreeSecondsOfWork) {
+  for (int index = 0; index < 100; ++index) {
+    driver.advance_time(500ms);
+    driver.deliver_message(BlockProcessed{Block{BlockContent{.batches = {{{}, 150'000}}}}, 500ms});
+  }
+  EXPECT_NEAR(driver.metrics.get_gauge("mempool_admission_window_bytes", "").get(), 900'000, 1e3);
 }
 
 TEST_F(OwnBatchesTest, ReportsCapacityWithoutTheTimeSpentQueuedBehindAnotherBlock) {
