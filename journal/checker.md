@@ -54,3 +54,36 @@ timeout, which grows with the measured round trips. A stall now lasts until the 
 
 Reading the mempool found that one lying leader could get every honest author deferred, by listing invented batches in their
 names: batches are unsigned, and a fetched batch counted against its author.
+
+## Earlier soaks
+
+All on loopback on a shared 32-core machine, with 250 ms blocks. None violated a promise about results, durability or signatures.
+
+| Commit; validators; lying | Minutes; faults | Finding |
+|---|---|---|
+| `6344fab`; 7; 1 | 60; 259 | No violation. Memory grew by 9 MiB over the last 45 minutes; see [memory-growth.md](memory-growth.md). |
+| `22536b7`; 7; 1 | 49; 294 | 1 of 97 heals took 5.7 s, after rapid restarts while 100 validators were starting on the same machine. The cause was not isolated. |
+| `dd50828`; 10; 2 | 16; 135 | Orders were accepted 6.6 s after a quorum loss: the recomputed stall, above. |
+| `252698d`; 10; 2 | 15; 104 | Orders were accepted 1.1 s after 1 of 21 losses. No commit for 8.9 s while the load average rose from 80 to 176. |
+| `b9b5b61`; 7; 1, at 5,000 orders/s | 15 | Orders were accepted 4.1 s after 1 of 23 losses. |
+
+The first fix of the late acceptance treated one case, not the kind. Both triggers of a refusal depended on values that a liar
+controls. Its rate-limited flood keeps its link up for seconds after it is paused, and its inflated round trip lengthens both the
+link's silence timeout and the view timeout, from which the stall is computed. `96948c4` ends acceptance one block interval plus
+600 ms after the last certificate, which no peer can move. In the next one-hour soak the last acceptance of 65 losses came at 858 ms.
+The hour at `6344fab` had missed this bug, which two quarter-hours with other seeds and shorter gaps between faults both found.
+
+In the 8.9 s stall, certificates formed but each term expired before a three-chain. An unrelated localnet on the same machine
+stalled for 8.2 s in the same seconds, which points to CPU starvation. The time bounds do not hold on a starved machine.
+
+## The campaign on 100 validators
+
+[docs/testing.md](../docs/testing.md#results-on-100-validators) has the results. A rehearsal on 10 validators, three to a four-core
+machine, needed 7.3 s from the process start after a power loss to the first new commit. 4 to 6 s of it was the snapshot restore,
+which was then made about twice as fast. The rehearsal's machines had half the cores, so the later 4.4 s is not that change's gain alone.
+
+Killing the next 33 leaders stopped commits for 1.1 s in one run and 3.0 s in the other. Both skipped 33 terms; the cause of the
+difference was not isolated.
+
+On eight cores, `history` took 52 to 65 s for each shard of 2.5 million requests, and `chain` 218 s for 9.0 million actions in
+6.0 million requests. The next chain's faults ran meanwhile, on other ports of the same machines.
