@@ -33,8 +33,28 @@ These runs had 2 million resting orders and no bandwidth cap, 10 s each, one run
 | 15 ms, `fixed_seal_interval_ms = 35` (75f0ac2) | 43.3 | 16.7 | 125 | 413 |
 
 A round takes 9 ms when the network is quiet. At these intervals 100 authors send 3,200 batches a second to each validator, and
-the proposal and votes queue behind them in the machines' network stacks. Shorter intervals only add messages. Combining several
-authors' batches at relays would cut the messages but add a hop; it was not built.
+the proposal and votes queue behind them in the machines' network stacks. Shorter intervals only add messages.
+
+## Relay groups
+
+Commits a36fad2 and dcaaab1 cut those messages, and 1fcb171 removes them again. Ten authors form a group and send their signed batches
+to one member, which collects them for a few milliseconds and sends one message to each peer. The machines had 3 ms round trips and more
+competition from other tenants than above; 200,000 resting orders, 6 s, one run each.
+
+| Interval | Option | Bulk messages per validator per second | Round, ms | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| 25 ms | Direct | 3,100 | 21.8 | 147 | 252 |
+| 25 ms | Groups, collected for 3 ms | 1,270 | 15.8 | 147 | 520 |
+| 25 ms | Groups, collected for 6 ms | 720 | 13.6 | 122 | 621 |
+| 25 ms | Direct, with clients at only 10 validators | 430 | 8.3 | 101 | 135 |
+| 15 ms | Direct | | | 152 | 413 |
+| 15 ms | Groups, collected for 6 ms | | | 132 | 264 |
+| 15 ms | Direct, with clients at only 10 validators | | | 90 | 153 |
+
+I expected a p50 of 85 ms. The members do not seal within 3 ms of each other, so a group left in about four messages, and a longer collection adds to
+every order's latency. The rows with 10 authors are the best that any grouping could reach, without its extra hop: barely 100 ms. Groups also put
+ten authors behind one machine, and at 25 ms the p99 doubled. On one machine they were worse throughout (50 ms blocks: p50 183 against 168 ms), because
+the authors' signatures and the heartbeats of now idle links cost more than the messages saved.
 
 ## Popular validators
 

@@ -38,7 +38,7 @@ With libsodium instead of the kernel, one run of 8 s each:
 
 The expected gain was 2.4 times; it was 1.2, and overload made it worse. The likely cause, which was not confirmed: once the checkers queue for over
 250 ms, claims come late, validators fall back to checking everything, and the queue grows further. A claim timeout that follows
-the local queue's length is the next thing to try.
+the local queue's length was added later; see [capacity-tail.md](capacity-tail.md).
 
 ## Choice
 

@@ -55,6 +55,7 @@ def main() -> None:
     plot_reports = plot_against_load if arguments.kind == "load" else plot_over_time
     plot_reports(axes, {path: json.loads(path.read_text()) for path in arguments.reports})
     axes.set_ylabel("Submit to verified commit, ms")
+    axes.margins(x=0.1, y=0.12)
     axes.set_ylim(bottom=0)
     axes.grid(alpha=0.3)
     axes.legend(loc="lower right", ncol=2)
