@@ -31,5 +31,6 @@ listed, saw only the unlisted bytes, and kept 24 MB of them queued for the slowe
 ## Left open
 
 A validator that is slower than the quorum falls behind under overload and its own clients wait for seconds, which is the p99
-of the committed orders in design 3 (4.2 s). It refuses orders after three late blocks, but those already accepted are late.
+of the committed orders in design 3 (4.2 s). It refuses orders after three late blocks, but those already accepted are late;
+[capacity-tail.md](capacity-tail.md) has the later remedy.
 Junk batches are cheap to execute and inflate the capacity estimate, so under a flood the window sits at its cap.
