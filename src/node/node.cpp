@@ -7,6 +7,7 @@
 #include "config/json_file.h"
 #include "config/key_file.h"
 #include "config/peers_file.h"
+#include "crypto/cpu_features.h"
 #include "node/dispatcher.h"
 #include "node/stop_signals.h"
 #include "storage/posix_file_system.h"
@@ -84,6 +85,13 @@ std::size_t choose_checker_thread_count(const NodeConfig& config) {
   return std::clamp<std::size_t>(count_available_cores() / 2, 1, kMaxAutomaticCount);
 }
 
+// libsodium's checks take too long to wait for their block at any rate. See journal/single-machine.md.
+validator::Options choose_component_options(const NodeConfig& config) {
+  validator::Options options = config.components;
+  if (!config.verifier.use_vector_kernel || !crypto::has_vector_kernels()) options.mempool.early_check_threshold_per_s = 0;
+  return options;
+}
+
 // Locks the data directory before it binds a port, so that a second process for one node reports the lock.
 Result<void> start_node(const NodeConfig& config, const NodeIdentity& identity, const ComponentContext& context,
                         Dispatcher& dispatcher) {
@@ -91,7 +99,7 @@ Result<void> start_node(const NodeConfig& config, const NodeIdentity& identity, 
       config.data_directory, storage::AccessMode::read_write,
       &context.metrics.get_histogram("storage_fsync_seconds", "Duration of each fdatasync in the data directory."));
   if (!file_system) return file_system.error();
-  auto components = validator::make_components(context, config.components, *std::move(file_system));
+  auto components = validator::make_components(context, choose_component_options(config), *std::move(file_system));
   if (!components) return config::locate_error(config.data_directory, components.error());
   const bool is_follower = !identity.upstreams.empty();
   if (is_follower) replace_voting_components(context, identity, *components);

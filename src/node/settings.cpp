@@ -94,7 +94,7 @@ std::vector<Setting> list_mempool_settings(mempool::Options& mempool) {
       {"mempool.relay_threshold_bytes_per_s", refer_to_integer(mempool.relay_threshold_bytes_per_s, 0),
        "The upload rate above which a popular validator sends its batches through relays. 0 turns relaying off."},
       {"mempool.early_check_threshold_per_s", refer_to_integer(mempool.early_check_threshold_per_s, 0),
-       "The network's request rate from which signatures are checked when a batch arrives, instead of with its block."},
+       "The network's request rate from which the vector kernel checks a batch on arrival, instead of with its block."},
       {"mempool.shared_check_threshold_per_s", refer_to_integer(mempool.shared_check_threshold_per_s, 0),
        "The network's request rate above which validators divide the signature checks. 0 checks everything locally."},
   };
