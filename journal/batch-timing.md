@@ -56,6 +56,8 @@ every order's latency. The rows with 10 authors are the best that any grouping c
 ten authors behind one machine, and at 25 ms the p99 doubled. On one machine they were worse throughout (50 ms blocks: p50 183 against 168 ms), because
 the authors' signatures and the heartbeats of now idle links cost more than the messages saved.
 
+Three alternating runs without groups showed no change from the other work since 5fafa10: p50 181, 168 and 145 ms before, and 160, 155 and 150 ms at db546bb.
+
 ## Popular validators
 
 All traffic entered at one validator, which would have to upload 2 Gbit/s.

@@ -82,8 +82,6 @@ Phases of 7 s in one run per row; other jobs used about four cores. The second r
 
 Grouping the writes cut the log writers from 1.4 to 1.0 cores. Executors must stay above the checkers, because a commit passes through them.
 
-@FINAL@
-
 **With libsodium the same changes were wrong.** At 10 orders per signature its checks take 11 cores and the machine has no idle phase to move them to. p99 in ms
 of 60 s runs on a host without AVX-512 IFMA; the first two rows alternated, and so did the last two:
 
