@@ -12,7 +12,7 @@ include(cmake/Dependencies.cmake)
 include(cmake/Targets.cmake)
 enable_testing()
 
-file(GLOB directory_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt bench/*/CMakeLists.txt)
+file(GLOB_RECURSE directory_lists CONFIGURE_DEPENDS src/CMakeLists.txt tests/CMakeLists.txt bench/CMakeLists.txt)
 foreach(directory_list IN LISTS directory_lists)
   cmake_path(GET directory_list PARENT_PATH directory)
   add_subdirectory(${directory})

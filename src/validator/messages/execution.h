@@ -61,7 +61,7 @@ struct RestoreSnapshotChunk {
   Bytes chunk;
 };
 
-// Execution's messages to and from its own workers. Their contents are defined in src/execution.
+// Execution's messages to and from its own workers. Their contents are defined in src/validator/execution.
 struct BatchCheckJob;
 struct HashingJob;
 
