@@ -96,6 +96,8 @@ class Mempool final : public Component<MempoolInput> {
 
   void handle_input(const BatchesChecked& checked, Instant now) { check_sharer_.record_checks(checked, now.monotonic); }
 
+  static void handle_input(const RequestsSkipped& /*skipped*/, Instant /*now*/) {}
+
   void handle_input(const BlockLoaded& loaded, Instant /*now*/) {
     pool_.pin_block(loaded.full_block.block);
     for (const Batch& batch : loaded.full_block.batches) pool_.add_pinned(batch);

@@ -4,12 +4,17 @@
 
 namespace furrow {
 
+// Each priority has admission capacity that the lower ones cannot use. The gateway grants `cancel` only to requests
+// that can remove an order, and `oracle` only to an oracle's price updates, both within a limit for each account.
+enum class RequestPriority : std::uint8_t { normal, cancel, oracle };
+
 // From the gateway: well-formed requests with valid signatures, in arrival order. Answered by RequestsAdmitted.
 struct SubmitRequests {
   struct Entry {
     EncodedRequest request;
     bool is_cancel_only = false;
     std::optional<ErrorCode> refusal;  // Set if a follower's request has already failed a check.
+    RequestPriority priority = is_cancel_only ? RequestPriority::cancel : RequestPriority::normal;
   };
   std::uint64_t submission_id = 0;  // Chosen by the gateway.
   std::vector<Entry> entries;
@@ -18,26 +23,34 @@ struct SubmitRequests {
 };
 
 // From consensus: collect the block's batches, fetching what is missing, and keep them until its height is committed.
-// Answered by PayloadReady, or never if the data does not exist.
+// Answered by PayloadReady, or never if the data does not exist. Sending it again updates `is_certified` and `signers`.
+// The fetch is suspended by a ProposalScheduled that omits the block, and resumed by one that lists it.
 struct FetchPayload {
   Block block;
   bool is_certified = false;
+  // The signers of a QC for this block or a descendant. The honest ones hold the batches.
+  std::vector<PeerIndex> signers;
+  // The batches that came with the proposal. Those that the block does not list are ignored.
+  std::vector<Batch> inline_batches;
 };
 
-// From consensus: choose batches for a proposal. Answered at once by PayloadSelected.
+// From consensus: choose batches for a proposal. Answered by PayloadSelected, at `deadline` at the latest. It replaces
+// an unanswered one.
 struct SelectPayload {
   Height height;
   Hash parent_id;
   std::vector<Block> uncommitted_ancestors;
   std::size_t max_bytes = 0;
+  MonotonicTime deadline;
 };
 
 // From consensus: who proposes the next block that carries data, and when.
 struct ProposalScheduled {
   PeerIndex leader = 0;
   MonotonicTime time;
-  // The blocks whose batches need no further hint.
+  // The branch that consensus follows, parents first.
   std::vector<Block> uncommitted_blocks;
+  Height height;  // Of the next block.
 };
 
 // From consensus: how long this validator took over a block. Admission control works from it.
@@ -54,18 +67,36 @@ struct BatchesChecked {
   std::size_t request_count = 0;  // In all the batches, trusted ones included.
 };
 
+// From execution, just before the BlockCommitted of a block in which some entry of a batch did not execute.
+struct RequestsSkipped {
+  enum class Outcome : std::uint8_t {
+    invalid,  // Malformed or wrongly signed. No honest validator accepts such a request.
+    ignored,  // A duplicate, outside its lifetime, or rejected as a whole at no cost to any account.
+    executed,
+  };
+  struct BatchOutcomes {
+    std::uint32_t batch_index = 0;  // In BlockContent::batches.
+    std::vector<Outcome> outcomes;  // One for each entry that for_each_request() visits.
+  };
+  Height height;
+  // In ascending order. A batch whose entries all executed is omitted.
+  std::vector<BatchOutcomes> batches;
+};
+
 // From storage at start: a stored uncommitted block. Peers may need its batches.
 struct BlockLoaded {
   FullBlock full_block;
 };
 
-// From storage, on each change. It starts as false.
+// From storage, on each change. Both start as false.
 struct DiskStatus {
-  bool is_nearly_full = false;
+  bool is_nearly_full = false;        // Requests of normal priority are refused.
+  bool is_reserve_exhausted = false;  // All requests are refused.
 };
 
-using MempoolInput = std::variant<FromPeer<MempoolPeerMessage>, LinkChanged, RoundTripsMeasured, SubmitRequests,
-                                  FetchPayload, SelectPayload, ProposalScheduled, BlockProcessed, BatchesChecked,
-                                  BlockLoaded, BlockCommitted, ConsensusStatus, SyncStatus, DiskStatus>;
+using MempoolInput =
+    std::variant<FromPeer<MempoolPeerMessage>, LinkChanged, RoundTripsMeasured, SubmitRequests, FetchPayload,
+                 SelectPayload, ProposalScheduled, BlockProcessed, BatchesChecked, RequestsSkipped, BlockLoaded,
+                 BlockCommitted, ConsensusStatus, SyncStatus, DiskStatus>;
 
 }  // namespace furrow
