@@ -11,18 +11,25 @@ class NextDeadline {
  public:
   explicit NextDeadline(MonotonicTime now) : now_{now} {}
 
-  // Returns whether `time` has been reached. If not, the deadline becomes at most `time`.
-  bool has_reached(MonotonicTime time) {
-    if (time <= now_) return true;
-    if (!earliest_ || time < *earliest_) earliest_ = time;
-    return false;
+  // Requests another pass at `time`, if that is in the future.
+  void schedule_wakeup(MonotonicTime time) {
+    if (time > now_ && (!earliest_ || time < *earliest_)) earliest_ = time;
   }
 
-  // Returns whether `next_time` has been reached, and if so moves it one `period` past the present.
+  // Returns whether a timer that expires at `time` has expired. If it has not, schedules a wakeup at `time`.
+  [[nodiscard]] bool poll_timer(MonotonicTime time) {
+    schedule_wakeup(time);
+    return time <= now_;
+  }
+
+  // Deprecated: use poll_timer() or schedule_wakeup().
+  bool has_reached(MonotonicTime time) { return poll_timer(time); }
+
+  // Polls a timer that expires at `next_time`. If it has expired, restarts it for one `period`.
   bool consume_period(MonotonicTime& next_time, Duration period) {
-    if (!has_reached(next_time)) return false;
+    if (!poll_timer(next_time)) return false;
     next_time = now_ + period;
-    has_reached(next_time);
+    schedule_wakeup(next_time);
     return true;
   }
 

@@ -30,8 +30,7 @@ ResponseQuality Backfill::handle_response(AnsweredRequest answered, MonotonicTim
 
 void Backfill::advance(const ExecutionHeader& stored_header, NextDeadline& deadline) {
   if (download_) advance_download(deadline);
-  if (download_ || is_poll_pending_ || !unstored_commit_bytes_.empty() || !deadline.has_reached(next_poll_time_))
-    return;
+  if (download_ || is_poll_pending_ || !unstored_commit_bytes_.empty() || !deadline.poll_timer(next_poll_time_)) return;
   is_poll_pending_ = true;
   context_.component.outbox.send<HistoryReaderInput>(FindMissingHistory{stored_header});
 }
@@ -39,7 +38,7 @@ void Backfill::advance(const ExecutionHeader& stored_header, NextDeadline& deadl
 void Backfill::advance_download(NextDeadline& deadline) {
   const MonotonicTime now = deadline.get_now();
   const auto can_store = [&] {
-    return unstored_bytes_ < window_bytes_ && deadline.has_reached(pacer_.get_ready_time());
+    return unstored_bytes_ < window_bytes_ && deadline.poll_timer(pacer_.get_ready_time());
   };
   while (can_store()) {
     auto commit = download_->take_commit();
@@ -59,7 +58,7 @@ void Backfill::advance_download(NextDeadline& deadline) {
     return download_.reset();
   }
   if (std::exchange(is_paused_, !can_store()) || is_paused_) resume_time_ = now;
-  if (deadline.has_reached(std::max(resume_time_, download_->get_progress_time()) + kStallTimeout)) {
+  if (deadline.poll_timer(std::max(resume_time_, download_->get_progress_time()) + kStallTimeout)) {
     next_poll_time_ = step_heights_ == 1 ? now + kRetryInterval : now;
     step_heights_ = std::max<std::uint64_t>(1, step_heights_ / 4);
     return download_.reset();

@@ -97,7 +97,7 @@ void CatchUp::choose_first_snapshot(NextDeadline& deadline) {
   if (!stored_snapshot_) {
     stored_snapshot_.emplace(context_.component.outbox, *candidate_snapshot_, get_chunk_window(context_.options));
   }
-  if (!deadline.has_reached(stored_snapshot_time_)) {
+  if (!deadline.poll_timer(stored_snapshot_time_)) {
     const std::optional<bool> is_gap_large = gap_poll_.is_gap_large(height, deadline);
     if (!is_gap_large) return;
     if (*is_gap_large) {
@@ -114,10 +114,9 @@ void CatchUp::choose_first_snapshot(NextDeadline& deadline) {
 bool CatchUp::check_stall(NextDeadline& deadline) {
   // The few peers that are ahead may all lack the blocks, and be outvoted in the poll by those that are behind too.
   const bool may_need_snapshot = applied_height_ == executed_height_ && gap_poll_.count_large_answers() > 0;
-  if (!deadline.has_reached(progress_time_ + (may_need_snapshot ? GapPoll::kPollInterval : kStallTimeout)))
-    return false;
+  if (!deadline.poll_timer(progress_time_ + (may_need_snapshot ? GapPoll::kPollInterval : kStallTimeout))) return false;
   progress_time_ = deadline.get_now();
-  deadline.has_reached(progress_time_ + kStallTimeout);
+  deadline.schedule_wakeup(progress_time_ + kStallTimeout);
   if (applied_height_ == executed_height_) return stored_height_ == executed_height_ && !is_log_read_pending_;
   // Execution drops blocks while its backlog is full.
   applied_height_ = executed_height_;
@@ -133,7 +132,7 @@ bool CatchUp::needs_snapshot(NextDeadline& deadline) {
   if (check_stall(deadline)) return true;
   // Restored states must not pile up in front of a stalled disk.
   if (!lag_.is_syncing() || applied_height_ >= lag_.get_target_height() || stored_height_ < restored_height_ ||
-      !deadline.has_reached(next_snapshot_time_)) {
+      !deadline.poll_timer(next_snapshot_time_)) {
     gap_poll_.clear_answers();
     return false;
   }

@@ -40,8 +40,8 @@ void LagTracker::update_state(const ExecutionHeader& committed_header, NextDeadl
       std::ranges::upper_bound(unreached_targets_, submitted_height_, {}, &UnreachedTarget::height);
   needs_blocks_ =
       needs_blocks_ || is_syncing_ || is_follower_ ||
-      deadline.has_reached(lag_start + kSubmittedGraceFactor * grace_period_) ||
-      (unsubmitted != unreached_targets_.end() && deadline.has_reached(unsubmitted->arrival_time + grace_period_));
+      deadline.poll_timer(lag_start + kSubmittedGraceFactor * grace_period_) ||
+      (unsubmitted != unreached_targets_.end() && deadline.poll_timer(unsubmitted->arrival_time + grace_period_));
   if (is_syncing_) {
     const bool is_close = block_time_lag <= 2 * grace_period_ && deadline.get_now() < lag_start + 2 * grace_period_;
     is_syncing_ = !has_started || !is_close;
@@ -49,7 +49,7 @@ void LagTracker::update_state(const ExecutionHeader& committed_header, NextDeadl
     // The first commit after an outage is far ahead in height and in time, and yet arrives within the grace period.
     const bool is_far =
         block_time_lag > syncing_lag_ && target_.height > committed_header.height + syncing_height_count_;
-    is_syncing_ = deadline.has_reached(lag_start + (is_far ? grace_period_ : syncing_lag_));
+    is_syncing_ = deadline.poll_timer(lag_start + (is_far ? grace_period_ : syncing_lag_));
     needs_blocks_ = needs_blocks_ || is_syncing_;
   }
 }

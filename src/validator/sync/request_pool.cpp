@@ -17,13 +17,13 @@ RequestPool::RequestPool(const ComponentContext& context, SyncRequestId first_re
 void RequestPool::expire_requests(NextDeadline& deadline) {
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     SentRequest& request = entry->second;
-    if (!request.is_overdue && deadline.has_reached(request.send_time + overdue_timeout_)) {
+    if (!request.is_overdue && deadline.poll_timer(request.send_time + overdue_timeout_)) {
       request.is_overdue = true;
       --awaited_count_;
       ++peers_[request.peer].overdue_count;
       overdue_requests_.add();
     }
-    const bool has_expired = request.is_overdue && deadline.has_reached(request.send_time + kResponseTimeout);
+    const bool has_expired = request.is_overdue && deadline.poll_timer(request.send_time + kResponseTimeout);
     if (request.is_overdue) peers_[request.peer].slow_until = deadline.get_now() + kSlowPeerPenalty;
     entry = has_expired ? erase_request(entry) : std::next(entry);
   }
@@ -44,7 +44,7 @@ bool RequestPool::ensure_request(std::optional<SyncRequestId>& request_id, const
   requests_.emplace(*request_id, SentRequest{*peer, body, deadline.get_now()});
   ++awaited_count_;
   ++peers_[*peer].request_count;
-  deadline.has_reached(deadline.get_now() + overdue_timeout_);
+  deadline.schedule_wakeup(deadline.get_now() + overdue_timeout_);
   outbox_.send_to_peer(*peer, SyncPeerMessage{SyncRequest{*request_id, body}});
   return true;
 }
@@ -55,7 +55,7 @@ std::optional<PeerIndex> RequestPool::select_peer(std::span<const PeerIndex> can
   bool is_fast_peer_busy = false;
   for (const PeerIndex candidate : candidates) {
     const Peer& peer = peers_[candidate];
-    if (peer.overdue_count > 0 || !deadline.has_reached(std::max(peer.retry_time, peer.banned_until))) continue;
+    if (peer.overdue_count > 0 || !deadline.poll_timer(std::max(peer.retry_time, peer.banned_until))) continue;
     const bool is_slow = deadline.get_now() < peer.slow_until;
     if (peer.request_count < kMaxRequestsPerPeer) {
       (is_slow ? slow_peers : fast_peers).push_back(candidate);

@@ -66,7 +66,7 @@ bool SnapshotDownload::advance(Height committed_height, NextDeadline& deadline) 
   if (!height_) {
     const auto has_offered = [&](PeerIndex peer) { return bool{has_offered_[peer]}; };
     const bool has_timed_out =
-        std::ranges::all_of(context_.links.get_connected_peers(), has_offered) || deadline.has_reached(selection_time_);
+        std::ranges::all_of(context_.links.get_connected_peers(), has_offered) || deadline.poll_timer(selection_time_);
     select_offer(has_timed_out);
     progress_time_ = deadline.get_now();
     if (!height_) return !has_timed_out;
@@ -77,7 +77,7 @@ bool SnapshotDownload::advance(Height committed_height, NextDeadline& deadline) 
   const bool awaits_execution = pieces_.empty() || std::ranges::any_of(pieces_, is_being_checked);
   const auto is_banned = [&](PeerIndex peer) { return context_.pool.is_banned(peer, deadline.get_now()); };
   const bool has_source = !std::ranges::all_of(offers_.at(*height_).peers, is_banned);
-  return awaits_execution || (has_source && !deadline.has_reached(progress_time_ + kStallTimeout));
+  return awaits_execution || (has_source && !deadline.poll_timer(progress_time_ + kStallTimeout));
 }
 
 void SnapshotDownload::request_pieces(NextDeadline& deadline) {

@@ -35,7 +35,7 @@ void SnapshotServer::advance(NextDeadline& deadline) {
   answer_queries(deadline);
   std::erase_if(pins_, [&](const auto& entry) {
     const Pin& pin = entry.second;
-    return deadline.has_reached(std::min(pin.last_use_time + kPinIdleTimeout, pin.creation_time + kMaxPinLifetime));
+    return deadline.poll_timer(std::min(pin.last_use_time + kPinIdleTimeout, pin.creation_time + kMaxPinLifetime));
   });
   pin_count_.set(std::ssize(pins_));
 }
@@ -46,7 +46,7 @@ void SnapshotServer::answer_queries(NextDeadline& deadline) {
     const bool is_reached = latest_commit_.state && latest_commit_.state->get_header().height >= query.min_height;
     // A stalled chain may be waiting for this very peer.
     const MonotonicTime stall_time = latest_commit_time_ + offer_timeout_;
-    if (!is_reached && !deadline.has_reached(std::min(query.timeout_time, stall_time))) return false;
+    if (!is_reached && !deadline.poll_timer(std::min(query.timeout_time, stall_time))) return false;
     if (latest_commit_.certificate) send_offer(peer, query.min_height, deadline.get_now());
     return true;
   });

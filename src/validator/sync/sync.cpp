@@ -135,7 +135,7 @@ class Sync final : public Component<SyncInput> {
       return send_status({false, stored_header_->height});
     }
     SyncStatus status{true, lag_.get_target_height(), catch_up_.describe_progress()};
-    if (status == status_ || (status_.is_syncing && !deadline.has_reached(next_progress_time_))) return;
+    if (status == status_ || (status_.is_syncing && !deadline.poll_timer(next_progress_time_))) return;
     next_progress_time_ = deadline.get_now() + kProgressInterval;
     if (deadline.get_now() >= next_log_time_) {
       next_log_time_ = deadline.get_now() + kProgressLogInterval;

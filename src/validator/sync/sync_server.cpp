@@ -64,7 +64,7 @@ void SyncServer::remove_peer(PeerIndex peer) {
 void SyncServer::advance(NextDeadline& deadline) {
   if (!is_storage_open_) return;
   announce_commit();
-  while (!queues_.empty() && !is_read_pending_ && deadline.has_reached(pacer_.get_ready_time())) {
+  while (!queues_.empty() && !is_read_pending_ && deadline.poll_timer(pacer_.get_ready_time())) {
     serve_next_request(deadline.get_now());
   }
   snapshots_.advance(deadline);
