@@ -768,15 +768,17 @@ components:
     BatchReference:
       type: object
       additionalProperties: false
-      required: [digest, size_bytes]
+      required: [digest, size_bytes, action_count]
       properties:
+        action_count: {$ref: '#/components/schemas/u32'}
         digest: {$ref: '#/components/schemas/bytes32'}
         size_bytes: {$ref: '#/components/schemas/u32'}
     BlockContent:
       type: object
       additionalProperties: false
-      required: [height, time_ms, proposer, parent_height, parent_id, batches]
+      required: [rules_version, height, time_ms, proposer, parent_height, parent_id, batches]
       properties:
+        rules_version: {$ref: '#/components/schemas/u32'}
         height: {$ref: '#/components/schemas/u64'}
         time_ms: {$ref: '#/components/schemas/u64'}
         proposer: {$ref: '#/components/schemas/u16'}
@@ -1043,11 +1045,13 @@ components:
         validators: {type: array, items: {$ref: '#/components/schemas/GenesisValidator'}}
         commit_rule: {$ref: '#/components/schemas/CommitRule'}
         block_interval_ms: {$ref: '#/components/schemas/u32'}
+        min_block_interval_ms: {$ref: '#/components/schemas/u32'}
         term_length: {$ref: '#/components/schemas/u32'}
         max_clock_skew_ms: {$ref: '#/components/schemas/u32'}
         max_request_lifetime_ms: {$ref: '#/components/schemas/u32'}
         max_block_bytes: {$ref: '#/components/schemas/u32'}
         max_uncommitted_bytes: {$ref: '#/components/schemas/u32'}
+        max_block_actions: {$ref: '#/components/schemas/u32'}
         exchange: {$ref: '#/components/schemas/ExchangeConfig'}
         chain_id: {$ref: '#/components/schemas/bytes32'}
     SignedBlockId:

@@ -1,11 +1,36 @@
 #include "protocol/genesis.h"
 
+#include <map>
 #include <set>
 
+#include "json/json.h"
 #include "protocol/block.h"
 #include "protocol/domain.h"
 
 namespace furrow {
+namespace {
+
+// Orders the members of every object in `value` by name.
+void sort_members(json::Value& value) {
+  if (value.is_array()) {
+    for (json::Value& element : value.get_array()) sort_members(element);
+  } else if (value.is_object()) {
+    std::map<std::string, json::Value> members;
+    for (auto& member : value.get_object()) sort_members(members[member.key()] = std::move(member.value()));
+    value = json::Object(members.begin(), members.end());
+  }
+}
+
+// Hashes canonical JSON, not the binary encoding, so that a client needs no schema of the parameters.
+Hash compute_chain_id(std::string_view document) {
+  json::Value value = json::parse_own_text(document);
+  sort_members(value);
+  Bytes bytes = encode(kGenesisFormatVersion);
+  std::ranges::copy(json::format_compact(value), std::back_inserter(bytes));
+  return hash_in_domain(Domain::genesis, bytes);
+}
+
+}  // namespace
 
 Result<void> validate_genesis(const Genesis& genesis) {
   struct Range {
@@ -18,11 +43,14 @@ Result<void> validate_genesis(const Genesis& genesis) {
       {"format_version", genesis.format_version, kGenesisFormatVersion, kGenesisFormatVersion},
       {"validator count", genesis.validators.size(), kMinValidatorCount, kMaxValidatorCount},
       {"block_interval_ms", genesis.block_interval_ms, 5, 2'000},
+      {"min_block_interval_ms", genesis.min_block_interval_ms, 1,
+       std::max(genesis.block_interval_ms, kDefaultMinBlockIntervalMs)},
       {"term_length", genesis.term_length, 4, 64},
       {"max_clock_skew_ms", genesis.max_clock_skew_ms, 100, 60'000},
       {"max_request_lifetime_ms", genesis.max_request_lifetime_ms, 5'000, 600'000},
       {"max_block_bytes", genesis.max_block_bytes, kMaxBatchBytes, 128 * kMebibyte},
       {"max_uncommitted_bytes", genesis.max_uncommitted_bytes, genesis.max_block_bytes, 1024 * kMebibyte},
+      {"max_block_actions", genesis.max_block_actions, kMaxBatchActions, 4'000'000},
   };
   for (const Range& range : ranges) {
     if (range.value < range.min || range.value > range.max) {
@@ -39,6 +67,17 @@ Result<void> validate_genesis(const Genesis& genesis) {
   return {};
 }
 
-Chain::Chain(Genesis genesis) : genesis_{std::move(genesis)}, id_{hash_values(Domain::genesis, genesis_)} {}
+Chain::Chain(Genesis genesis) : Chain{std::move(genesis), {}, {}, kRulesVersion} {
+  document_ = json::format_record(genesis_);
+  id_ = compute_chain_id(document_);
+}
+
+Chain::Chain(Genesis genesis, const Hash& id, std::string document, RulesVersion initial_rules_version)
+    : genesis_{std::move(genesis)},
+      id_{id},
+      document_{std::move(document)},
+      initial_rules_version_{initial_rules_version} {
+  genesis_.min_block_interval_ms = std::min(genesis_.min_block_interval_ms, genesis_.block_interval_ms);
+}
 
 }  // namespace furrow

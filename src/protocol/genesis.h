@@ -18,7 +18,14 @@ using PeerIndex = std::uint16_t;
 // A leader's run of Genesis::term_length consecutive heights. Term 0 starts at height 1.
 using Term = StrongInteger<struct TermTag, std::uint64_t>;
 
-inline constexpr std::uint32_t kGenesisFormatVersion = 1;
+// Identifies the rules that turn a block into state and results. Validators propose and vote for blocks of
+// kRulesVersion only, and the first such block converts the state. docs/upgrading.md describes the mechanism.
+using RulesVersion = std::uint32_t;
+inline constexpr RulesVersion kFirstRulesVersion = 1;
+inline constexpr RulesVersion kRulesVersion = 2;
+
+inline constexpr std::uint32_t kGenesisFormatVersion = 2;
+inline constexpr std::uint32_t kDefaultMinBlockIntervalMs = 10;
 inline constexpr std::size_t kMinValidatorCount = 4;
 inline constexpr std::size_t kMaxValidatorCount = 1000;
 
@@ -34,12 +41,16 @@ struct GenesisValidator {
 };
 
 // Everything that all validators must agree on. Network addresses are node configuration, so they can change.
+// A chain whose genesis file predates a parameter runs with that parameter's default.
 struct Genesis {
   std::uint32_t format_version = kGenesisFormatVersion;
   std::string chain_name;
   std::vector<GenesisValidator> validators;
   CommitRule commit_rule = CommitRule::three_chain;
+  // The time after which a block is due even without requests.
   std::uint32_t block_interval_ms = 250;
+  // The least time between blocks. Chain lowers the default to block_interval_ms if that is less.
+  std::uint32_t min_block_interval_ms = kDefaultMinBlockIntervalMs;
   std::uint32_t term_length = 4;
   // The most that a block's time may differ from a voter's clock.
   std::uint32_t max_clock_skew_ms = 2'000;
@@ -48,9 +59,12 @@ struct Genesis {
   // Limits on the encoded batches of one block, and of a block with its uncommitted ancestors.
   std::uint32_t max_block_bytes = 24 * kMebibyte;
   std::uint32_t max_uncommitted_bytes = 96 * kMebibyte;
+  // Limit on the actions of one block. 2 million a second at 250 ms blocks, and a fifth more to clear a backlog.
+  std::uint32_t max_block_actions = 600'000;
   exchange::ExchangeConfig exchange;
-  FURROW_RECORD(Genesis, format_version, chain_name, validators, commit_rule, block_interval_ms, term_length,
-                max_clock_skew_ms, max_request_lifetime_ms, max_block_bytes, max_uncommitted_bytes, exchange)
+  FURROW_RECORD(Genesis, format_version, chain_name, validators, commit_rule, block_interval_ms, min_block_interval_ms,
+                term_length, max_clock_skew_ms, max_request_lifetime_ms, max_block_bytes, max_uncommitted_bytes,
+                max_block_actions, exchange)
 };
 
 [[nodiscard]] Result<void> validate_genesis(const Genesis& genesis);
@@ -59,9 +73,15 @@ struct Genesis {
 class Chain {
  public:
   explicit Chain(Genesis genesis);
+  // A chain that an earlier release created. `genesis` holds its parameters in their current form.
+  Chain(Genesis genesis, const Hash& id, std::string document, RulesVersion initial_rules_version);
 
   [[nodiscard]] const Genesis& get_genesis() const { return genesis_; }
-  // hash_values(Domain::genesis, genesis). It is also the block id of height 0.
+  // The JSON text of the genesis file without "chain_id", in the format_version in which the chain was created.
+  [[nodiscard]] const std::string& get_document() const { return document_; }
+  // The rules version of the state at height 0.
+  [[nodiscard]] RulesVersion get_initial_rules_version() const { return initial_rules_version_; }
+  // The digest of the document, as in docs/encoding.md. It is also the block id of height 0.
   [[nodiscard]] const Hash& get_id() const { return id_; }
   [[nodiscard]] std::size_t get_validator_count() const { return genesis_.validators.size(); }
   [[nodiscard]] std::size_t get_max_faulty_count() const { return (get_validator_count() - 1) / 3; }
@@ -69,6 +89,9 @@ class Chain {
   [[nodiscard]] bool is_validator(PeerIndex index) const { return index < get_validator_count(); }
   [[nodiscard]] const PublicKey& get_public_key(PeerIndex index) const { return genesis_.validators[index].public_key; }
   [[nodiscard]] Duration get_block_interval() const { return std::chrono::milliseconds{genesis_.block_interval_ms}; }
+  [[nodiscard]] Duration get_min_block_interval() const {
+    return std::chrono::milliseconds{genesis_.min_block_interval_ms};
+  }
 
   // Height 0 counts as term 0.
   [[nodiscard]] Term get_term(Height height) const {
@@ -79,6 +102,8 @@ class Chain {
  private:
   Genesis genesis_;
   Hash id_;
+  std::string document_;
+  RulesVersion initial_rules_version_;
 };
 
 }  // namespace furrow

@@ -22,6 +22,20 @@ UnixTimeMs get_expiry_ms(const RequestId& request_id) {
   return boost::endian::load_big_u64(request_id.data() + kDigestPrefixSize);
 }
 
+std::optional<RequestDefect> check_request_form(ByteView encoded_request, SignedRequest& request) {
+  if (encoded_request.size() > kMaxRequestBytes) return RequestDefect::too_many_bytes;
+  Reader reader{encoded_request};
+  read_value(reader, request);
+  if (reader.has_failed() || reader.get_remaining_size() != 0) return RequestDefect::invalid_encoding;
+  if (request.body.actions.empty()) return RequestDefect::no_actions;
+  if (request.body.actions.size() > exchange::kMaxActionsPerRequest) return RequestDefect::too_many_actions;
+  return std::nullopt;
+}
+
+bool is_system_key(const exchange::ExchangeConfig& config, const PublicKey& key) {
+  return key == config.bridge_key || std::ranges::find(config.oracle_keys, key) != config.oracle_keys.end();
+}
+
 Hash compute_request_digest(const Hash& chain_id, ByteView encoded_request) {
   const auto domain = static_cast<std::uint8_t>(Domain::request);
   return crypto::compute_sha256(

@@ -3,6 +3,7 @@
 #include "common/codec.h"
 #include "crypto/signature.h"
 #include "exchange_api/actions.h"
+#include "exchange_api/config.h"
 
 // A signed request is encode(RequestBody) followed by a 64-byte signature by RequestBody::signer over the request's
 // digest, SHA-256(Domain::request || chain id || encode(RequestBody)).
@@ -22,6 +23,23 @@ struct SignedRequest {
   Signature signature;
   FURROW_RECORD(SignedRequest, body, signature)
 };
+
+// The rules of a request's validity that need no state. The gateway refuses what execution would skip.
+
+BOOST_DEFINE_ENUM_CLASS(RequestDefect, too_many_bytes, invalid_encoding, no_actions, too_many_actions)
+
+// Returns nothing if `encoded_request` is well-formed. Unless the defect is too_many_bytes or invalid_encoding,
+// `request` receives the decoded value.
+[[nodiscard]] std::optional<RequestDefect> check_request_form(ByteView encoded_request, SignedRequest& request);
+
+// Returns whether a request that expires at `expiry_ms` may execute at `time_ms`.
+[[nodiscard]] constexpr bool is_within_lifetime(UnixTimeMs expiry_ms, UnixTimeMs time_ms,
+                                                std::uint32_t max_lifetime_ms) {
+  return expiry_ms >= time_ms && expiry_ms - time_ms <= max_lifetime_ms;
+}
+
+// The bridge and the oracles sign without an account.
+[[nodiscard]] bool is_system_key(const exchange::ExchangeConfig& config, const PublicKey& key);
 
 // `encoded_request` is a whole encoded SignedRequest.
 [[nodiscard]] Hash compute_request_digest(const Hash& chain_id, ByteView encoded_request);

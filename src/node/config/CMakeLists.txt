@@ -1,1 +1,1 @@
-furrow_add_library(config DEPENDS furrow_json furrow_protocol)
+furrow_add_library(config DEPENDS furrow_json furrow_migration furrow_protocol)

@@ -10,7 +10,8 @@ namespace furrow::config {
 // Fails if the genesis is invalid or its hash differs from the stated chain_id.
 [[nodiscard]] Result<Chain> read_genesis_file(const std::filesystem::path& path);
 
-// Fails if the file exists and describes another chain.
-[[nodiscard]] Result<void> write_genesis_file(const std::filesystem::path& path, const Chain& chain);
+// Returns the file's chain. An existing file is kept if the same options created it, also in an earlier release; any
+// other is an error.
+[[nodiscard]] Result<Chain> write_genesis_file(const std::filesystem::path& path, const Chain& chain);
 
 }  // namespace furrow::config

@@ -14,8 +14,8 @@ Result<Chain> write_chain_files(const std::filesystem::path& directory, Genesis 
     genesis.validators.push_back({descriptor.name, descriptor.public_key});
   }
   FURROW_RETURN_IF_ERROR(validate_genesis(genesis));
-  Chain chain{std::move(genesis)};
-  FURROW_RETURN_IF_ERROR(write_genesis_file(directory / "genesis.json", chain));
+  auto chain = write_genesis_file(directory / "genesis.json", Chain{std::move(genesis)});
+  if (!chain) return chain;
   FURROW_RETURN_IF_ERROR(write_json_file(directory / "peers.json", peers, WriteMode::replace));
   return chain;
 }

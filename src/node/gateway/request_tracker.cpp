@@ -12,10 +12,6 @@ constexpr std::size_t kMaxMalformedRequestsPerFrame = 256;
 // Bounds the search for a client among a request's waiters. Further clients are refused or told `unknown`.
 constexpr std::size_t kMaxWaitersPerRequest = 64;
 
-bool is_system_key(const exchange::ExchangeConfig& config, const PublicKey& key) {
-  return key == config.bridge_key || std::ranges::find(config.oracle_keys, key) != config.oracle_keys.end();
-}
-
 void append_pending_receipt(const Receipt& receipt, Writer& output) {
   Writer events;
   for_each_encoded<exchange::Event>(receipt.encoded_events, [&](exchange::Event event) {

@@ -133,7 +133,7 @@ HttpResponse make_health_response(const HealthReport& report) {
 }
 
 HttpResponse make_genesis_response(const Chain& chain) {
-  json::Value genesis = json::to_json(chain.get_genesis());
+  json::Value genesis = json::parse_own_text(chain.get_document());
   genesis.get_object().emplace("chain_id", json::to_json(chain.get_id()));
   return make_json_response(genesis);
 }

@@ -104,10 +104,7 @@ class Authenticator final : public Component<AuthenticatorInput> {
     if (block.height != get_opened_height(chain_, proposal.certificates)) {
       return make_error("the proposal's certificates do not open height {}", block.height);
     }
-    if (block.batches.size() > kMaxBatchesPerBlock ||
-        block.get_payload_bytes() > chain_.get_genesis().max_block_bytes) {
-      return make_error("the block has {} batches of {} bytes", block.batches.size(), block.get_payload_bytes());
-    }
+    FURROW_RETURN_IF_ERROR(validate_proposed_block(chain_, block));
     return verify_certificates(chain_, verifier_, proposal.certificates);
   }
 

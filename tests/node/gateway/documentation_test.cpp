@@ -128,12 +128,7 @@ json::Object make_test_vectors() {
       {exchange::PlaceOrder{{1}, exchange::Side::sell, {100}, {2}, {300}}, exchange::CancelAll{}}};
   const EncodedRequest request = sign_request(chain.get_id(), body, signer);
   const Batch batch{BatchContent{2, {}, body.expiry_ms, encode(request.bytes)}};
-  const Block block{BlockContent{{5},
-                                 1'800'000'000'000,
-                                 1,
-                                 {0},
-                                 chain.get_id(),
-                                 {{batch.get_digest(), static_cast<std::uint32_t>(batch.get_encoded_size())}}}};
+  const Block block{BlockContent{{5}, 1'800'000'000'000, 1, {0}, chain.get_id(), {make_batch_reference(batch)}}};
 
   const Event rejected = exchange::ActionRejected{1, {}, exchange::RejectReason::rate_limited};
   const Event liquidated = exchange::AccountLiquidated{{kTrader, {3}}, -129, 64, 129};

@@ -1,0 +1,1 @@
+furrow_add_library(migration DEPENDS furrow_json furrow_protocol)
