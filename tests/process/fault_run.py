@@ -9,13 +9,17 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterable
+from contextlib import ExitStack
 from functools import partial
 
 from background_load import BackgroundLoad, wait_for_new_trade
+from follower_node import start_follower
 from localnet import PIPELINE_DEPTH, REPOSITORY_DIRECTORY, Localnet, Validator, wait_until
+from stream_recording import record_streams
 
 CHECKER_JOB_COUNT = 2
 DAMAGED_BYTE_COUNT = 64
+FOLLOWER_DIRECTORY_NAME = "follower"
 RAPID_RESTART_COUNT = 12
 MAX_RAPID_RESTART_GAP_S = 0.3
 # Short, so that requests expire during a quorum loss.
@@ -36,11 +40,13 @@ class FaultRun:
 
     Each fault method returns when all validators vote again. Liars count among the f validators that it may stop.
     The validators in `protected` are paused instead of killed, except by `kill_all_validators`.
+    A follower takes a share of the load, and streams are recorded from it and from the honest validators.
     """
 
     def __init__(
         self, localnet: Localnet, seed: int, rate: int, liar_count: int = 0, protected: Iterable[int] = ()
     ) -> None:
+        """`localnet` admits the follower whose directory, FOLLOWER_DIRECTORY_NAME, is beside its own."""
         self.localnet = localnet
         self.validators = localnet.validators
         self.random = random.Random(seed)
@@ -56,8 +62,20 @@ class FaultRun:
             validator.command = [*validator.command, "--set", "signatures.use_vector_kernel=false"]
             validator.restart_process()
         self.wait_for_progress(self.validators)
-        load_arguments = ("--history-file", self.history_file, "--request-lifetime-ms", REQUEST_LIFETIME_MS)
-        self.load = BackgroundLoad(localnet, *load_arguments, *["--tolerate-lies"] * bool(self.liars), rate=rate)
+        follower_directory = localnet.directory.with_name(FOLLOWER_DIRECTORY_NAME)
+        self.follower = localnet.resources.enter_context(
+            start_follower(localnet, follower_directory, range(len(self.honest)))
+        )
+        self.nodes = [*self.validators, self.follower]
+        self.endpoints = ",".join(node.api_url for node in self.nodes)
+        load_arguments = (
+            *("--history-file", self.history_file, "--request-lifetime-ms", REQUEST_LIFETIME_MS),
+            *("--endpoints", self.endpoints, *["--tolerate-lies"] * bool(self.liars)),
+        )
+        self.load = BackgroundLoad(localnet, *load_arguments, rate=rate)
+        self.streams_file = localnet.directory / "streams.history"
+        self.stream_recording = localnet.resources.enter_context(ExitStack())
+        self.stream_recording.enter_context(record_streams([*self.honest, self.follower], self.streams_file))
         for liar in self.liars:
             liar.restart_as_liar("--seed", seed, "--lie-percent", 50)
 
@@ -71,15 +89,15 @@ class FaultRun:
             options += ["--output-directory", self.summary_directory, "--jobs", CHECKER_JOB_COUNT]
         if step != "disk":
             options += ["--faulty", ",".join(str(self.validators.index(liar)) for liar in self.liars)]
-        if step in ("history", "chain"):
-            options += ["--endpoints", ",".join(validator.api_url for validator in self.validators)]
+        if step in ("history", "streams", "chain"):
+            options += ["--endpoints", self.endpoints]
         command = [sys.executable, "-m", "tools.checker", step, *map(str, (*options, *arguments))]
         result = subprocess.run(command, cwd=REPOSITORY_DIRECTORY, capture_output=True, text=True)
         assert not result.stderr, result.stderr
         return result
 
     def summarize_disks(self, label: str, validators: list[Validator]) -> None:
-        disks = (f"{self.validators.index(validator)}={validator.data_directory}" for validator in validators)
+        disks = (f"{self.nodes.index(validator)}={validator.data_directory}" for validator in validators)
         self.run_checker("disk", "--label", label, *disks)
 
     def wait_for_progress(self, validators: list[Validator]) -> None:
@@ -229,10 +247,13 @@ class FaultRun:
         """Ends the load and asserts that the checker finds no violation. Returns each promise's line of the report."""
         wait_for_new_trade(self.honest[0])
         self.load.stop_load()
+        self.stream_recording.close()
         assert all(validator.is_running() for validator in self.honest)
+        self.follower.wait_until_ready(self.honest[0].get_committed_height())
+        self.run_checker("streams", self.streams_file)
         self.run_checker("history", self.history_file)
         self.run_checker("chain")
-        self.summarize_disks("final", self.validators)
+        self.summarize_disks("final", self.nodes)
         result = self.run_checker("verdict", "--faults", self.faults_file, self.summary_directory)
         print(result.stdout)
         assert result.returncode == 0, result.stdout

@@ -176,6 +176,7 @@ class Localnet:
         self.genesis_file = directory / "genesis.json"
         self.description: dict[str, Any] = {}
         self.validators: list[Validator] = []
+        self.resources = contextlib.ExitStack()  # Closed with the localnet.
         self._command = make_command(
             *("localnet", "--directory", directory, "--base-port", 0, "--validators", validator_count),
             *("--block-interval-ms", block_interval_ms, "--markets", market_count, *arguments),
@@ -203,6 +204,7 @@ class Localnet:
         for process in self._processes:
             process.kill()
             process.wait()
+        self.resources.close()
         logs = {log_file: log_file.read_text(errors="replace") for log_file in sorted(self.directory.glob("*/*.log"))}
         for log_file, text in logs.items():
             print(f"--- {log_file}", *text.splitlines()[-LOG_TAIL_LINE_COUNT:], sep="\n")

@@ -13,7 +13,8 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from fault_run import FaultRun
+from fault_run import FOLLOWER_DIRECTORY_NAME, FaultRun
+from follower_node import create_follower_key
 from localnet import Localnet
 
 SAMPLE_INTERVAL_S = 5
@@ -89,7 +90,8 @@ def run_soak() -> None:
     settings = [argument for setting in (*STORAGE_SETTINGS, *options.set) for argument in ("--set", setting)]
     sizes = {"validator_count": options.validators, "block_interval_ms": options.block_interval_ms}
     directory = options.directory.resolve()
-    with Localnet(directory, *settings, **sizes) as localnet:
+    settings += create_follower_key(directory / FOLLOWER_DIRECTORY_NAME)
+    with Localnet(directory / "localnet", *settings, **sizes) as localnet:
         run = FaultRun(localnet, options.seed, options.rate, liar_count=options.liars, protected=[0])
         run.kill_all_validators()
         stop_event = threading.Event()

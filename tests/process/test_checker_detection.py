@@ -13,7 +13,8 @@ import pytest
 from nacl.signing import SigningKey
 
 from background_load import BackgroundLoad
-from localnet import Localnet
+from localnet import Localnet, wait_until
+from stream_recording import record_streams
 from tools.checker import disk, history
 from tools.checker.cluster import Cluster
 from tools.checker.codec import InvalidDataError, Record, decode, encode
@@ -21,12 +22,23 @@ from tools.checker.model.state import Account, State
 from tools.checker.native import compute_xxh3
 from tools.checker.proofs import Chain, compute_merkle_root, hash_block
 from tools.checker.replay import summarize_chain
+from tools.checker.streams import summarize_streams
 from tools.checker.summary import Summary
 from tools.checker.verdict import Fault, QuorumLoss, Restart, Verdict
 
-# At 50 ms per block, long enough for a claimed quorum loss of more than a second.
+# Long enough for a claimed quorum loss of more than a second.
+MIN_DURATION_S = 2.5
 HEIGHT_COUNT = 50
 WORKER_COUNT = 2
+
+# Kind, endpoint, time in ms, payload.
+HistoryRecord = tuple[int, int, int, bytes]
+
+
+def read_history(path: Path) -> list[HistoryRecord]:
+    content = path.read_bytes()
+    located = history.read_records(content, len(history.FILE_HEADER))
+    return [(kind, endpoint, time_ms, content[begin:end]) for kind, endpoint, time_ms, begin, end in located]
 
 
 @dataclass
@@ -34,18 +46,30 @@ class RecordedRun:
     localnet: Localnet
     chain: Chain
     cluster: Cluster
-    records: list[tuple[int, int, int, bytes]]  # Kind, endpoint, time in ms, payload.
+    records: list[HistoryRecord]
+    stream_records: list[HistoryRecord]
     summaries: dict[str, Summary]
 
     def list_violations(self, faults: tuple[Fault, ...] = (), **replaced: Summary) -> set[str]:
         verdict = Verdict(self.chain, list((self.summaries | replaced).values()), set(), list(faults))
         return {promise.value for promise in verdict.list_violated_promises()}
 
-    def summarize_records(self, records: list[tuple[int, int, int, bytes]]) -> Summary:
+    def write_history(self, records: list[HistoryRecord]) -> Path:
         path = self.localnet.directory / "altered.history"
         framed = (history.RECORD_HEADER.pack(*key, ms * 1000, len(data)) + data for *key, ms, data in records)
         path.write_bytes(history.FILE_HEADER + b"".join(framed))
-        return history.summarize_history(self.cluster, path, WORKER_COUNT)
+        return path
+
+    def summarize_records(self, records: list[HistoryRecord]) -> Summary:
+        return history.summarize_history(self.cluster, self.write_history(records), WORKER_COUNT)
+
+    def list_violations_with_streams(self, frames: list[Record]) -> set[str]:
+        path = self.write_history([(history.RECEIVED, 0, 0, encode("ServerFrame", frame)) for frame in frames])
+        return self.list_violations(streams=summarize_streams(self.cluster, path, WORKER_COUNT))
+
+    def list_stream_frames(self) -> list[Record]:
+        frames = (decode("ServerFrame", data) for kind, _, _, data in self.stream_records if kind == history.RECEIVED)
+        return [frame for frame in frames if frame["type"] == "StreamFrame"]
 
     def list_violations_with_frame(self, frame: Record) -> set[str]:
         record = (history.RECEIVED, 0, self.records[-1][2] + 1, encode("ServerFrame", frame))
@@ -85,24 +109,55 @@ class RecordedRun:
 def run(shared_localnet: Localnet) -> Iterator[RecordedRun]:
     history_file = shared_localnet.directory / "load.history"
     load = BackgroundLoad(shared_localnet, "--history-file", history_file, rate=500)
-    shared_localnet.wait_until_ready(shared_localnet.validators[0].get_committed_height() + HEIGHT_COUNT)
+    start_s = time.time()
+    streams_file = shared_localnet.directory / "streams.history"
+    with record_streams(shared_localnet.validators, streams_file):
+        wait_until(lambda: streams_file.exists() and len(read_history(streams_file)) > 1, "the recorder has a frame")
+        shared_localnet.wait_until_ready(shared_localnet.validators[0].get_committed_height() + HEIGHT_COUNT)
+        time.sleep(max(0, start_s + MIN_DURATION_S - time.time()))
     load.stop_load()
     chain = Chain(shared_localnet.genesis_file)
     cluster = Cluster(chain, [validator.api_url for validator in shared_localnet.validators], set())
-    content = history_file.read_bytes()
-    located = history.read_records(content, len(history.FILE_HEADER))
-    records = [(kind, endpoint, time_ms, content[begin:end]) for kind, endpoint, time_ms, begin, end in located]
     summaries = {
         "history": history.summarize_history(cluster, history_file, WORKER_COUNT),
         "chain": summarize_chain(cluster, WORKER_COUNT),
     }
     for index, validator in enumerate(shared_localnet.validators):
         summaries[f"disk_{index}"] = disk.summarize_disk(chain, "final", index, validator.data_directory)
-    yield RecordedRun(shared_localnet, chain, cluster, records, summaries)
+    yield RecordedRun(
+        shared_localnet, chain, cluster, read_history(history_file), read_history(streams_file), summaries
+    )
 
 
 def test_genuine_records_violate_nothing(run: RecordedRun) -> None:
     assert run.list_violations(history=run.summarize_records(run.records)) == set()
+    assert run.list_violations_with_streams(run.list_stream_frames()) == set()
+
+
+@pytest.mark.parametrize(
+    ("stream_type", "defect"),
+    [
+        ("AccountStream", "omitted_element"),
+        ("AccountStream", "emptied_frame"),
+        ("TradeStream", "reordered_elements"),
+        ("TradeStream", "repeated_frame"),
+        ("BookStream", "omitted_element"),
+    ],
+)
+def test_detects_stream_that_differs_from_the_chain(run: RecordedRun, stream_type: str, defect: str) -> None:
+    frames = [frame for frame in run.list_stream_frames() if frame["stream"]["type"] == stream_type]
+    name = "book_changes" if stream_type == "BookStream" else "events"
+    frame = max(frames, key=lambda candidate: len(candidate[name]))
+    match defect:
+        case "omitted_element":
+            frame[name].pop()
+        case "emptied_frame":
+            frame[name].clear()
+        case "reordered_elements":
+            frame[name].reverse()
+        case "repeated_frame":
+            frames.insert(frames.index(frame), frame)
+    assert run.list_violations_with_streams(frames) == {"complete_streams"}
 
 
 @pytest.mark.parametrize("defect", ["page", "signature", "signer_count", "repeated_signer", "header", "request_id"])

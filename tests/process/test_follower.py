@@ -1,15 +1,13 @@
 """A non-voting follower of validators that prune."""
 
-import json
-import subprocess
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
 
-from localnet import ExitCode, Localnet, Validator, make_command, reserve_address, run_furrow, wait_until
+from follower_node import create_follower_key, list_validator_keys, start_follower
+from localnet import ExitCode, Localnet, Validator, run_furrow, wait_until
 
 PRUNING_SETTINGS = ("storage.retention_age_s=5", "storage.segment_bytes=20000", "storage.snapshot_interval_blocks=10")
 UPSTREAM_INDEXES = (1, 2)
@@ -33,28 +31,10 @@ class FollowedNetwork:
 @pytest.fixture
 def network(start_localnet: Callable[..., Localnet], tmp_path: Path) -> Iterator[FollowedNetwork]:
     directory = tmp_path / "follower"
-    directory.mkdir()
-    public_key = run_furrow("keygen", "--output", directory / "validator.key").stdout.strip()
-    settings = (*PRUNING_SETTINGS, f"network.follower_keys=['{public_key}']")
-    localnet = start_localnet(*(argument for setting in settings for argument in ("--set", setting)))
-    validators = json.loads(localnet.genesis_file.read_text())["validators"]
-    upstream_keys = [validators[index]["public_key"] for index in UPSTREAM_INDEXES]
-    with ExitStack() as stack:
-        api_address, admin_address = reserve_address(stack), reserve_address(stack)
-        run_furrow(
-            *("init", "--directory", directory, "--upstream-key", *upstream_keys),
-            *("--set", f"gateway.listen_address={api_address}", "--set", f"gateway.admin_address={admin_address}"),
-        )
-        for name in ("genesis.json", "peers.json"):
-            (directory / name).symlink_to(localnet.directory / name)
-        command = make_command("node", "--config", directory / "node.toml")
-        process = stack.enter_context(subprocess.Popen(command))
-        urls = {"api_url": f"http://{api_address}", "admin_url": f"http://{admin_address}"}
-        files = {"data_directory": directory / "data", "log_file": directory / "node.log"}
-        follower = Validator({"pid": process.pid, "command": command, **urls, **files})
-        stack.callback(follower.kill_process)
-        follower.wait_until_ready()
-        yield FollowedNetwork(localnet, follower, upstream_keys)
+    settings = (argument for setting in PRUNING_SETTINGS for argument in ("--set", setting))
+    localnet = start_localnet(*settings, *create_follower_key(directory))
+    with start_follower(localnet, directory, UPSTREAM_INDEXES) as follower:
+        yield FollowedNetwork(localnet, follower, list_validator_keys(localnet, UPSTREAM_INDEXES))
 
 
 def test_follower_serves_orders_and_full_history_while_validators_prune_and_fail(network: FollowedNetwork) -> None:

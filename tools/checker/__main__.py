@@ -7,12 +7,13 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from .cluster import Cluster
+from .cluster import Cluster, parse_endpoints
 from .codec import InvalidDataError, require
 from .disk import summarize_disk
 from .history import summarize_history
 from .proofs import Chain
 from .replay import summarize_chain
+from .streams import summarize_streams
 from .summary import Summary, read_summary
 from .verdict import RETIRED_LABEL, Verdict, read_faults
 
@@ -25,10 +26,6 @@ def parse_validators(text: str) -> set[int]:
     return {index for bounds in ranges for index in range(int(bounds[0]), int(bounds[-1]) + 1)}
 
 
-def parse_endpoints(text: str) -> list[str]:
-    return (Path(text).read_text() if os.path.isfile(text) else text).replace(",", " ").split()
-
-
 def parse_disk(text: str) -> tuple[int, Path]:
     index, directory = text.split("=", 1)
     return int(index), Path(directory)
@@ -39,21 +36,23 @@ def make_parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(dest="step", required=True)
     disk = commands.add_parser("disk", help="summarize data directories")
     history = commands.add_parser("history", help="check client histories against a running cluster")
+    streams = commands.add_parser("streams", help="check the files of stream_recorder against a running cluster")
     chain = commands.add_parser("chain", help="replay a running cluster's chain through the reference model")
     verdict = commands.add_parser("verdict", help="merge the summaries and print a verdict for each promise")
-    for command in (disk, history, chain, verdict):
+    for command in (disk, history, streams, chain, verdict):
         command.add_argument("--genesis", type=Path, required=True)
-    for command in (disk, history, chain):
+    for command in (disk, history, streams, chain):
         command.add_argument("--output-directory", type=Path, required=True)
         command.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="worker processes")
-    for command in (history, chain, verdict):
+    for command in (history, streams, chain, verdict):
         command.add_argument("--faulty", type=parse_validators, default="", help="validators that lie, as in 3,67-99")
-    for command in (history, chain):
-        help_text = "all validators' API URLs in genesis order, separated by commas, or a file that lists them"
+    for command in (history, streams, chain):
+        help_text = "the API URLs of all validators in genesis order and then of any followers, or a file of them"
         command.add_argument("--endpoints", type=parse_endpoints, required=True, help=help_text)
     disk.add_argument("--label", default="final", help=f"names the moment; {RETIRED_LABEL} before a disk is replaced")
     disk.add_argument("disks", type=parse_disk, nargs="+", metavar="VALIDATOR=DATA_DIRECTORY")
-    history.add_argument("history_files", type=Path, nargs="+")
+    for command in (history, streams):
+        command.add_argument("history_files", type=Path, nargs="+")
     verdict.add_argument("--faults", type=Path, help="JSON lines with the times of quorum losses and restarts")
     verdict.add_argument("summary_directories", type=Path, nargs="+", help="searched recursively")
     return parser
@@ -86,9 +85,10 @@ def run_step(options: argparse.Namespace) -> int:
     if options.step == "chain":
         write_summary(summarize_chain(cluster, options.jobs), chain, options.output_directory, "chain")
     else:
+        summarize_file = summarize_history if options.step == "history" else summarize_streams
         for index, path in enumerate(options.history_files):
-            summary = summarize_history(cluster, path, options.jobs)
-            write_summary(summary, chain, options.output_directory, f"history-{index}-{path.name}")
+            summary = summarize_file(cluster, path, options.jobs)
+            write_summary(summary, chain, options.output_directory, f"{options.step}-{index}-{path.name}")
     return 0
 
 

@@ -3,6 +3,7 @@
 import http.client
 import json
 import multiprocessing
+import os
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from itertools import pairwise
 from multiprocessing.pool import Pool
+from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
@@ -24,15 +26,20 @@ FETCH_PASS_COUNT = 3
 T = TypeVar("T")
 
 
+def parse_endpoints(text: str) -> list[str]:
+    """`text` has URLs that are separated by commas, or names a file that lists them."""
+    return (Path(text).read_text() if os.path.isfile(text) else text).replace(",", " ").split()
+
+
 def get_address(url: str) -> str:
     return urlsplit(url if "//" in url else f"//{url}").netloc
 
 
 class Cluster:
-    """The validators' APIs. `addresses` are in validator order. Only those not in `faulty` are held to the promises."""
+    """The nodes' APIs: the validators in order, then any followers. Those in `faulty` are not held to the promises."""
 
     def __init__(self, chain: Chain, urls: list[str], faulty: set[int]) -> None:
-        require(len(urls) == len(chain.public_keys), f"{len(urls)} endpoints for {len(chain.public_keys)} validators")
+        require(len(urls) >= len(chain.public_keys), f"{len(urls)} endpoints for {len(chain.public_keys)} validators")
         self.chain = chain
         self.addresses = [get_address(url) for url in urls]
         self.faulty = faulty

@@ -126,6 +126,19 @@ def _make_variant_decoder(variant_name: str) -> Decoder:
     return decode_variant
 
 
+def _decode_block(data: bytes, offset: int) -> tuple[Record, int]:
+    block, offset = get_decoder("Version1Block" if data[offset] else "VersionedBlock")(data, offset)
+    return {"rules_version": 1} | block, offset
+
+
+_NAMED_DECODERS: dict[str, Decoder] = {
+    "bool": _decode_flag,
+    "bytes": _make_bytes_decoder(None),
+    "string": _make_bytes_decoder(None),
+    "BlockContent": _decode_block,
+}
+
+
 @cache
 def get_decoder(type_name: str) -> Decoder:
     """Booleans and enumerations decode to integers, and strings to bytes."""
@@ -139,10 +152,8 @@ def get_decoder(type_name: str) -> Decoder:
         return _make_variant_decoder(type_name)
     if type_name in ENUMERATIONS:
         return _make_unsigned_decoder(len(ENUMERATIONS[type_name].split()))
-    if type_name == "bool":
-        return _decode_flag
-    if type_name in ("bytes", "string"):
-        return _make_bytes_decoder(None)
+    if type_name in _NAMED_DECODERS:
+        return _NAMED_DECODERS[type_name]
     if type_name.startswith("bytes"):
         return _make_bytes_decoder(int(type_name.removeprefix("bytes")))
     bit_count = int(type_name[1:])
@@ -176,6 +187,8 @@ def encode(type_name: str, value: Any) -> bytes:
         return encode_varint(len(value)) + b"".join(encode(type_name[:-2], element) for element in value)
     if type_name.endswith("?"):
         return b"\0" if value is None else b"\1" + encode(type_name[:-1], value)
+    if type_name == "BlockContent":
+        type_name = "Version1Block" if value["rules_version"] == 1 else "VersionedBlock"
     if type_name in RECORDS:
         return b"".join(encode(field_type, value[name]) for name, field_type in _list_fields(type_name))
     if type_name in VARIANTS:

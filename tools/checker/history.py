@@ -68,7 +68,9 @@ class _Observations:
         elif validator in cluster.faulty:
             return
         elif kind == "AcceptedFrame":
-            self.acceptances.append((time_ms, frame["request_ids"]))
+            # A follower also answers so for a request whose upstream has failed, with or without a quorum.
+            if cluster.chain.is_validator(validator):
+                self.acceptances.append((time_ms, frame["request_ids"]))
         elif kind == "RefusedFrame":
             self.refused_ids += frame["request_ids"]
             self.summary.counters[f"refused_{ERROR_CODES[frame['code']]}"] += len(frame["request_ids"])

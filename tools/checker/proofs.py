@@ -11,7 +11,7 @@ from .native import SIGNATURE_BYTES, verify_signature
 GENESIS_DOMAIN, REQUEST_DOMAIN, BATCH_DOMAIN, BLOCK_DOMAIN = 16, 17, 18, 19
 HEADER_DOMAIN, INVALID_SIGNATURES_DOMAIN, PROPOSAL_DOMAIN, VOTE_DOMAIN = 20, 21, 22, 23
 # By CommitRule: the heights from a block to the block whose certificate commits it.
-COMMIT_DEPTHS = (2, 1)
+COMMIT_DEPTHS = {"three_chain": 2, "two_chain": 1}
 
 
 def compute_digest(domain: int, encoded: bytes) -> bytes:
@@ -63,16 +63,29 @@ def verify_page(header: Record, proof: Record) -> None:
     require(not path and node == header["results_root"], f"a page is not in the results of height {header['height']}")
 
 
+def _compute_chain_id(genesis: Record) -> bytes:
+    if (version := genesis.get("format_version")) == 1:
+        return compute_digest(GENESIS_DOMAIN, encode("Version1Genesis", convert_json("Version1Genesis", genesis)))
+    require(version == 2, f"the genesis has format_version {version}, expected 1 or 2")
+    text = json.dumps(genesis, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
+    return compute_digest(GENESIS_DOMAIN, encode("u32", version) + text.encode())
+
+
 class Chain:
     """Verifies signed data from the genesis file alone."""
 
     def __init__(self, genesis_file: Path) -> None:
-        self.genesis: Record = convert_json("Genesis", json.loads(genesis_file.read_text()))
-        self.chain_id = compute_digest(GENESIS_DOMAIN, encode("Genesis", self.genesis))
-        self.public_keys: list[bytes] = [validator["public_key"] for validator in self.genesis["validators"]]
+        self.genesis: Record = json.loads(genesis_file.read_text(encoding="utf-8"))  # In its JSON form.
+        self.genesis.pop("chain_id", None)
+        self.chain_id = _compute_chain_id(self.genesis)
+        self.public_keys = [bytes.fromhex(validator["public_key"]) for validator in self.genesis["validators"]]
         self.quorum = len(self.public_keys) - (len(self.public_keys) - 1) // 3
         self.commit_depth: int = COMMIT_DEPTHS[self.genesis["commit_rule"]]
         self._verified_certificates: set[bytes] = set()
+
+    def is_validator(self, node_index: int) -> bool:
+        """Followers have the indexes after the validators'."""
+        return node_index < len(self.public_keys)
 
     def hash_request(self, encoded_request: bytes) -> bytes:
         return compute_digest(REQUEST_DOMAIN, self.chain_id + encoded_request[:-SIGNATURE_BYTES])
@@ -85,9 +98,7 @@ class Chain:
         return compute_digest(VOTE_DOMAIN, self.chain_id + encode("VoteData", data))
 
     def verify_signer(self, validator: int, digest: bytes, signature: bytes) -> None:
-        is_valid = validator < len(self.public_keys) and verify_signature(
-            self.public_keys[validator], digest, signature
-        )
+        is_valid = self.is_validator(validator) and verify_signature(self.public_keys[validator], digest, signature)
         require(is_valid, f"invalid signature of validator {validator}")
 
     def verify_statement(self, validator: int, statement: Record) -> None:

@@ -15,7 +15,7 @@ from multiprocessing.pool import AsyncResult, Pool
 from typing import Any
 
 from .cluster import Cluster, fetch_headers, get_worker_cluster, start_workers
-from .codec import InvalidDataError, Record, decode, decode_concatenation, encode, encode_varint
+from .codec import InvalidDataError, Record, convert_json, decode, decode_concatenation, encode, encode_varint
 from .model.exchange import Exchange, Receipt, Request
 from .native import verify_signature
 from .proofs import INVALID_SIGNATURES_DOMAIN, Chain, compute_digest, hash_header, make_request_id, match_results
@@ -143,7 +143,7 @@ class _RequestLog:
 
 
 def _replay_blocks(chain: Chain, pool: Pool, headers: list[Record], window: int, summary: Summary) -> None:
-    exchange = Exchange(chain.genesis["exchange"])
+    exchange = Exchange(convert_json("Version1ExchangeConfig", chain.genesis["exchange"]))
     request_log = _RequestLog()
     comparisons = []
     for header, (block, evidence) in zip(headers, _prefetch_blocks(pool, headers, window), strict=True):

@@ -54,14 +54,19 @@ RECORDS = {
     "QuorumCertificate": "data:VoteData signatures:ValidatorSignature[]",
     "FinalityProof": "headers:ExecutionHeader[] certificate:QuorumCertificate",
     "PageProof": "page_index:u32 page:bytes path:bytes32[]",
-    "BatchReference": "digest:bytes32 size_bytes:u32",
-    "BlockContent": "height:u64 time_ms:u64 proposer:u16 parent_height:u64 parent_id:bytes32 batches:BatchReference[]",
+    # A BlockContent is a VersionedBlock if its first byte is 0, and otherwise a Version1Block.
+    "BatchReference": "digest:bytes32 size_bytes:u32 action_count:u32",
+    "VersionedBlock": "marker:u8 rules_version:u32 height:u64 time_ms:u64 proposer:u16 parent_height:u64 "
+    "parent_id:bytes32 batches:BatchReference[]",
+    "Version1BatchReference": "digest:bytes32 size_bytes:u32",
+    "Version1Block": "height:u64 time_ms:u64 proposer:u16 parent_height:u64 parent_id:bytes32 "
+    "batches:Version1BatchReference[]",
     "BatchContent": "author:u16 previous_digest:bytes32 expiry_ms:u64 requests:bytes",
     "FullBlock": "block:BlockContent batches:BatchContent[]",
     "SignedBlockId": "height:u64 block_id:bytes32 signature:bytes64",
     "Vote": "data:VoteData signature:bytes64",
     "Equivocation": "validator:u16 first:SignedStatement second:SignedStatement",
-    # Frames about requests. Streams are not recorded.
+    # Frames about requests.
     "SubmitFrame": "requests:bytes[] send_pending_results:bool",
     "WatchFrame": "request_ids:bytes24[]",
     "AcceptedFrame": "request_ids:bytes24[]",
@@ -71,18 +76,34 @@ RECORDS = {
     "CommittedFrame": "finality:FinalityProof pages:PageProof[] request_ids:bytes24[]",
     "ExpiredFrame": "request_ids:bytes24[]",
     "UnknownFrame": "request_ids:bytes24[]",
-    # Genesis.
-    "GenesisValidator": "name:string public_key:bytes32",
-    "MarketConfig": "symbol:string price_decimals:u8 quantity_decimals:u8 initial_price:u32 initial_margin_ppm:i32 "
-    "maintenance_margin_ppm:i32 maker_fee_ppm:i32 taker_fee_ppm:i32 liquidation_fee_ppm:i32 max_funding_rate_ppm:i32",
-    "ExchangeLimits": "max_accounts:u32 max_orders:u32 max_orders_per_account:u32 max_positions:u32 "
+    # Frames of streams.
+    "AccountStream": "key:bytes32",
+    "BookStream": "market:u16",
+    "TradeStream": "market:u16?",
+    "SubscribeFrame": "stream:Stream from_height:u64? send_pending_results:bool send_proofs:bool",
+    "BookLevel": "price:u32 quantity:u64 order_count:u32",
+    "BookInfo": "bids:BookLevel[] asks:BookLevel[]",
+    "SubscribedFrame": "stream:Stream from_height:u64 book:BookInfo?",
+    "BookChange": "side:Side price:u32 quantity_change:i64",
+    "EventProof": "finality:FinalityProof pages:PageProof[]",
+    "StreamFrame": "stream:Stream from_height:u64 height:u64 time_ms:u64 account:u32? events:Event[] "
+    "book_changes:BookChange[] proof:EventProof?",
+    "PendingStreamFrame": "stream:Stream height:u64 block_id:bytes32 events:Event[] book_changes:BookChange[]",
+    "UnsubscribedFrame": "stream:Stream from_height:u64? code:ErrorCode? message:string",
+    # The chain_id of a genesis with format_version 1 is the digest of these records.
+    "Version1GenesisValidator": "name:string public_key:bytes32",
+    "Version1MarketConfig": "symbol:string price_decimals:u8 quantity_decimals:u8 initial_price:u32 "
+    "initial_margin_ppm:i32 maintenance_margin_ppm:i32 maker_fee_ppm:i32 taker_fee_ppm:i32 liquidation_fee_ppm:i32 "
+    "max_funding_rate_ppm:i32",
+    "Version1ExchangeLimits": "max_accounts:u32 max_orders:u32 max_orders_per_account:u32 max_positions:u32 "
     "max_trade_keys_per_account:u32 max_actions_per_second:u32 max_matches_per_order:u32 "
     "max_bulk_cancels_per_block:u32 margin_checks_per_block:u32 max_liquidation_steps_per_block:u32",
-    "ExchangeConfig": "collateral_decimals:u8 markets:MarketConfig[] bridge_key:bytes32 oracle_keys:bytes32[] "
-    "max_oracle_age_ms:u32 funding_interval_ms:u32 initial_insurance_fund:i64 limits:ExchangeLimits",
-    "Genesis": "format_version:u32 chain_name:string validators:GenesisValidator[] commit_rule:CommitRule "
-    "block_interval_ms:u32 term_length:u32 max_clock_skew_ms:u32 max_request_lifetime_ms:u32 max_block_bytes:u32 "
-    "max_uncommitted_bytes:u32 exchange:ExchangeConfig",
+    "Version1ExchangeConfig": "collateral_decimals:u8 markets:Version1MarketConfig[] bridge_key:bytes32 "
+    "oracle_keys:bytes32[] max_oracle_age_ms:u32 funding_interval_ms:u32 initial_insurance_fund:i64 "
+    "limits:Version1ExchangeLimits",
+    "Version1Genesis": "format_version:u32 chain_name:string validators:Version1GenesisValidator[] "
+    "commit_rule:CommitRule block_interval_ms:u32 term_length:u32 max_clock_skew_ms:u32 max_request_lifetime_ms:u32 "
+    "max_block_bytes:u32 max_uncommitted_bytes:u32 exchange:Version1ExchangeConfig",
     # Disk records.
     "BatchLocation": "segment:u64 offset:u64 size:u32",
     "BlockRecord": "block:BlockContent batch_locations:BatchLocation[]",
@@ -102,8 +123,10 @@ VARIANTS = {
     "Event": "OrderPlaced OrderCancelled OrderReplaced Fill ActionRejected CancelRecorded CancelAllAccepted "
     "CancelAllScheduled Deposited Withdrawn Transferred TradeKeyChanged OraclePricesAccepted MarkPriceUpdated "
     "FundingApplied AccountLiquidated",
-    "ClientFrame": "SubmitFrame WatchFrame",
-    "ServerFrame": "AcceptedFrame RefusedFrame PendingFrame RetractedFrame CommittedFrame ExpiredFrame UnknownFrame",
+    "ClientFrame": "SubmitFrame WatchFrame SubscribeFrame",
+    "Stream": "AccountStream BookStream TradeStream",
+    "ServerFrame": "AcceptedFrame RefusedFrame PendingFrame RetractedFrame CommittedFrame ExpiredFrame UnknownFrame "
+    "SubscribedFrame StreamFrame PendingStreamFrame UnsubscribedFrame",
     "SignedStatement": "SignedBlockId Vote",
 }
 

@@ -28,6 +28,7 @@ class Promise(Enum):
     CORRECT_EXECUTION = "correct_execution"
     AT_MOST_ONCE = "at_most_once"
     GAPLESS_SEQUENCES = "gapless_sequences"
+    COMPLETE_STREAMS = "complete_streams"
     REFUSED_NEVER_EXECUTES = "refused_never_executes"
     EXPIRED_NEVER_EXECUTES = "expired_never_executes"
     PENDING_IS_LABELLED = "pending_is_labelled"

@@ -114,12 +114,13 @@ class Verdict(Summary):
                 self.check_promise(Promise.COMMON_PREFIX, header_hash == expected, message)
 
     def check_disk_copies(self) -> None:
+        validator_disks = [disk for disk in self.disks if self.chain.is_validator(disk["validator"])]
         for label in sorted({disk["label"] for disk in self.disks} - {RETIRED_LABEL}):
             time_s = min(disk["time_s"] for disk in self.disks if disk["label"] == label)
             heard = (row for history in self.histories for row in history["heard_headers"] if row[2] <= time_s * 1000)
             last_height = max((row[0] for row in heard), default=0)
             heights: defaultdict[int, set[int]] = defaultdict(set)
-            for disk in self.disks:
+            for disk in validator_disks:
                 if disk["label"] == label or (disk["label"] == RETIRED_LABEL and disk["time_s"] <= time_s):
                     stored = (height for height, block_id in disk["blocks"] if self.block_ids.get(height) == block_id)
                     heights[disk["validator"]].update(stored)
