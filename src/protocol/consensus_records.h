@@ -41,7 +41,13 @@ struct Timeout {
   FURROW_RECORD(Timeout, term, certificates, signature)
 };
 
-// The start-up query and its answer.
+// The sender has waited too long for a certificate at `height`. It promises nothing, so it needs no signature.
+struct Suspicion {
+  Height height;
+  FURROW_RECORD(Suspicion, height)
+};
+
+// Asks for a peer's highest certificates. The start-up query sets the nonce.
 struct CertificateQuery {
   std::uint64_t nonce = 0;
   FURROW_RECORD(CertificateQuery, nonce)
@@ -67,7 +73,7 @@ struct BlockResponse {
 };
 
 using ConsensusPeerMessage = std::variant<Proposal, Vote, Timeout, Certificates, CertificateQuery, CertificateAnswer,
-                                          BlockRequest, BlockResponse>;
+                                          BlockRequest, BlockResponse, Suspicion>;
 
 // A proposal's signature, without the block.
 struct SignedBlockId {
@@ -90,6 +96,7 @@ struct Equivocation {
 
 // What a validator must remember across restarts. Each record replaces the one before.
 struct SafetyRecord {
+  // The highest height that is reserved for this validator's proposals.
   Height last_proposed_height;
   Height last_voted_height;
   Height locked_height;

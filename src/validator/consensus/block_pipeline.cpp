@@ -71,11 +71,12 @@ bool BlockPipeline::is_far_behind() const {
   return tree_.get_certified_commit_height() > tree_.get_root().height + BlockTree::kRecentCommitCapacity;
 }
 
-bool BlockPipeline::follow_branch(const BlockTree::Branch& branch, Height certified_height, NextDeadline& deadline) {
+bool BlockPipeline::follow_branch(const BlockTree::Branch& branch, const QuorumCertificate& certificate,
+                                  NextDeadline& deadline) {
   if (branch.missing_block) request_block(*branch.missing_block, deadline);
   if (branch.is_complete) {
     discard_other_branch(branch);
-    extend_shadow_chain(branch, certified_height, deadline.get_now());
+    extend_shadow_chain(branch, certificate, deadline.get_now());
     repeat_unanswered_executions(branch, deadline);
   }
   commit_certified_blocks();
@@ -102,7 +103,8 @@ void BlockPipeline::discard_other_branch(const BlockTree::Branch& branch) {
       DiscardShadowStates{shadow_chain_.empty() ? tree_.get_root().block_id : shadow_chain_.back()});
 }
 
-void BlockPipeline::extend_shadow_chain(const BlockTree::Branch& branch, Height certified_height, MonotonicTime now) {
+void BlockPipeline::extend_shadow_chain(const BlockTree::Branch& branch, const QuorumCertificate& certificate,
+                                        MonotonicTime now) {
   if (stored_height_ && tree_.get_root().height > *stored_height_ + kMaxUnstoredHeights) return;
   // A valid branch exceeds max_uncommitted_bytes only by blocks whose commit this validator has yet to execute.
   const std::size_t max_bytes = 2 * std::size_t{context_.chain.get_genesis().max_uncommitted_bytes};
@@ -113,11 +115,15 @@ void BlockPipeline::extend_shadow_chain(const BlockTree::Branch& branch, Height 
     if (total_bytes > max_bytes) return;
     if (node.block->batches.empty()) node.batches.emplace();
 
-    const bool is_certified = node.block->height <= certified_height;
+    const bool is_certified = node.block->height <= certificate.data.height;
     if (!node.batches && (!node.is_payload_requested || (is_certified && !node.is_requested_as_certified))) {
       node.is_payload_requested = true;
       node.is_requested_as_certified = is_certified;
-      context_.outbox.send<MempoolInput>(FetchPayload{node.block, is_certified});
+      FetchPayload fetch{node.block, is_certified};
+      if (is_certified) {
+        std::ranges::transform(certificate.signatures, std::back_inserter(fetch.signers), &ValidatorSignature::signer);
+      }
+      context_.outbox.send<MempoolInput>(std::move(fetch));
     }
     if (node.batches && index == shadow_chain_.size()) {
       shadow_chain_.push_back(node.block.get_digest());
@@ -133,7 +139,7 @@ void BlockPipeline::extend_shadow_chain(const BlockTree::Branch& branch, Height 
 void BlockPipeline::repeat_unanswered_executions(const BlockTree::Branch& branch, NextDeadline& deadline) {
   const std::span shadow_nodes = std::span{branch.nodes}.first(shadow_chain_.size());
   const auto first = std::ranges::find_if(shadow_nodes, [](const BlockTree::Node* node) { return !node->header; });
-  if (first == shadow_nodes.end() || !deadline.has_reached((*first)->execution_request_time + kExecutionRetryDelay))
+  if (first == shadow_nodes.end() || !deadline.poll_timer((*first)->execution_request_time + kExecutionRetryDelay))
     return;
   // Once everything that execution answered has committed, it has room again.
   if (first == shadow_nodes.begin() && has_commit_since_retry_) next_execution_retry_time_ = deadline.get_now();

@@ -28,9 +28,9 @@ class BlockPipeline {
   void handle_response(const BlockResponse& response);
   void add_commit_certificate(std::shared_ptr<const QuorumCertificate> certificate);
 
-  // Works toward the last block of `branch`. Blocks up to `certified_height` are known to be certified.
+  // Works toward the last block of `branch`. `certificate` certifies that block or its parent.
   // Returns whether all of the branch has been sent to storage and execution.
-  bool follow_branch(const BlockTree::Branch& branch, Height certified_height, NextDeadline& deadline);
+  bool follow_branch(const BlockTree::Branch& branch, const QuorumCertificate& certificate, NextDeadline& deadline);
 
   // Whether the certified commits are so far ahead that only sync can close the gap.
   [[nodiscard]] bool is_far_behind() const;
@@ -38,7 +38,7 @@ class BlockPipeline {
  private:
   void request_block(const BlockTree::BlockKey& key, NextDeadline& deadline);
   void discard_other_branch(const BlockTree::Branch& branch);
-  void extend_shadow_chain(const BlockTree::Branch& branch, Height certified_height, MonotonicTime now);
+  void extend_shadow_chain(const BlockTree::Branch& branch, const QuorumCertificate& certificate, MonotonicTime now);
   void repeat_unanswered_executions(const BlockTree::Branch& branch, NextDeadline& deadline);
   void commit_certified_blocks();
 

@@ -19,6 +19,7 @@ void CachingVerifier::verify_signatures(std::span<crypto::SignatureCheck> checks
     if (!check.is_valid) misses.push_back(check);
   }
   if (misses.empty()) return;
+  miss_count_ += misses.size();
   verifier_.verify_signatures(misses);
   auto miss = misses.begin();
   for (crypto::SignatureCheck& check : checks) {

@@ -16,6 +16,8 @@ class CachingVerifier final : public crypto::Verifier {
 
   explicit CachingVerifier(const crypto::Verifier& verifier) : verifier_{verifier} {}
   void verify_signatures(std::span<crypto::SignatureCheck> checks) const override;
+  // How many signatures have needed a real check.
+  [[nodiscard]] std::size_t get_miss_count() const { return miss_count_; }
 
  private:
   struct Entry {
@@ -31,6 +33,7 @@ class CachingVerifier final : public crypto::Verifier {
   static Entry make_entry(const crypto::SignatureCheck& check);
 
   const crypto::Verifier& verifier_;
+  mutable std::size_t miss_count_ = 0;
   mutable boost::unordered_flat_set<Entry> newer_;
   mutable boost::unordered_flat_set<Entry> older_;
 };

@@ -31,8 +31,8 @@ void merge_certificates(const Chain& chain, Certificates& own, const Certificate
   }
 }
 
-Result<void> verify_certificates(const Chain& chain, const crypto::Verifier& verifier,
-                                 const Certificates& certificates) {
+Result<void> verify_certificates(const Chain& chain, const crypto::Verifier& verifier, const Certificates& certificates,
+                                 const Certificates* held) {
   const QuorumCertificate& highest_qc = certificates.highest_qc;
   if (const auto& commit_qc = certificates.commit_qc) {
     if (commit_qc->data.height >= highest_qc.data.height ||
@@ -48,7 +48,15 @@ Result<void> verify_certificates(const Chain& chain, const crypto::Verifier& ver
     }
     FURROW_RETURN_IF_ERROR(verify_certificate(chain, verifier, *highest_tc));
   }
+  if (held != nullptr && held->highest_qc.data == highest_qc.data) return {};
   return verify_certificate(chain, verifier, highest_qc);
+}
+
+std::size_t count_uncommitted_bytes(std::span<const Block> blocks, const Certificates& certificates) {
+  const Height committed_height = get_commit_certificate(certificates).get_committed_height();
+  std::size_t total_bytes = 0;
+  for (const Block& block : blocks) total_bytes += block->height > committed_height ? block->get_payload_bytes() : 0;
+  return total_bytes;
 }
 
 }  // namespace furrow::consensus

@@ -13,8 +13,12 @@ namespace furrow::consensus {
 // Raises each certificate of `own` to that of `other` where it is higher.
 void merge_certificates(const Chain& chain, Certificates& own, const Certificates& other);
 
-// Checks every signature and the relations between the certificates.
+// Checks every signature and the relations between the certificates. The signatures of a QC are skipped if `held`
+// certifies the same data, because merge_certificates() then ignores that QC.
 [[nodiscard]] Result<void> verify_certificates(const Chain& chain, const crypto::Verifier& verifier,
-                                               const Certificates& certificates);
+                                               const Certificates& certificates, const Certificates* held = nullptr);
+
+// The payload bytes of those `blocks` whose commit is not proven by `certificates`.
+[[nodiscard]] std::size_t count_uncommitted_bytes(std::span<const Block> blocks, const Certificates& certificates);
 
 }  // namespace furrow::consensus

@@ -27,8 +27,10 @@ class Consensus final : public Component<ConsensusInput> {
     NextDeadline deadline{now.monotonic};
     if (!is_loaded_) return std::nullopt;
     if (replica_.safety.is_recovering()) advance_recovery(deadline);
-    if (const auto proposal = proposer_.advance(now, deadline)) voter_.handle_proposal(*proposal, now);
+    if (auto proposal = proposer_.advance(now, deadline)) voter_.accept_proposal(std::move(*proposal), now.monotonic);
+    spreader_.advance(deadline);
     const BlockTree::Branch branch = voter_.advance(now, deadline);
+    adjust_timer(branch);
     view_changer_.advance(deadline);
     report_schedule(branch);
     report_status(deadline);
@@ -37,7 +39,7 @@ class Consensus final : public Component<ConsensusInput> {
 
  private:
   void handle_input(FromPeer<ConsensusPeerMessage> input, Instant now) {
-    std::visit([&](const auto& message) { handle_peer_message(input.peer, message, now); }, input.message);
+    std::visit([&](auto& message) { handle_peer_message(input.peer, std::move(message), now); }, input.message);
   }
 
   void handle_input(LinkChanged change, Instant now) {
@@ -82,9 +84,12 @@ class Consensus final : public Component<ConsensusInput> {
     if (commit.certificate) replica_.adopt_certificates({.highest_qc = *commit.certificate}, now.monotonic);
   }
 
-  void handle_peer_message(PeerIndex /*peer*/, const Proposal& proposal, Instant now) {
-    replica_.adopt_certificates(proposal.certificates, now.monotonic);
-    voter_.handle_proposal(proposal, now);
+  void handle_peer_message(PeerIndex peer, Proposal proposal, Instant now) {
+    voter_.handle_peer_proposal(peer, std::move(proposal), now);
+  }
+
+  void handle_peer_message(PeerIndex peer, Suspicion suspicion, Instant /*now*/) {
+    view_changer_.handle_suspicion(peer, suspicion);
   }
 
   void handle_peer_message(PeerIndex peer, const Vote& vote, Instant now) {
@@ -121,35 +126,52 @@ class Consensus final : public Component<ConsensusInput> {
     replica_.pipeline.handle_response(response);
   }
 
-  void send_vote(PeerIndex leader, const Vote& vote, MonotonicTime now) {
-    if (leader == replica_.context.self) return proposer_.handle_vote(leader, vote, now);
-    replica_.context.outbox.send_to_peer(leader, vote);
+  // A term's last vote also goes to the next leader, so that a change of leader costs no message delay.
+  void send_vote(const Vote& vote, MonotonicTime now) {
+    std::vector<PeerIndex> leaders{vote.data.proposer};
+    const PeerIndex next_leader = replica_.safety.get_schedule().get_leader(vote.data.height + 1, vote.data);
+    if (next_leader != vote.data.proposer) leaders.push_back(next_leader);
+    const bool is_for_self = std::erase(leaders, replica_.context.self) > 0;
+    if (!leaders.empty()) replica_.context.outbox.send_to_peers(leaders, vote);
+    if (is_for_self) proposer_.handle_vote(replica_.context.self, vote, now);
   }
 
   void advance_recovery(NextDeadline& deadline) {
     startup_query_.advance(deadline);
     if (!startup_query_.is_complete()) return;
     replica_.safety.finish_recovery();
-    replica_.safety_log.persist_record(replica_.safety.get_record(), deadline.get_now());
-    replica_.timer.restart_after_view_change(deadline.get_now());
+    replica_.safety_log.persist_record(deadline.get_now());
+    replica_.timer.start_term(deadline.get_now());
     replica_.height_start_time = deadline.get_now();
     first_voting_term_ = replica_.safety.get_record().first_signing_term;
     log_message(LogLevel::info, "a quorum is at height {}; voting starts at height {}",
                 replica_.safety.get_current_height(), replica_.chain.get_first_height(first_voting_term_));
   }
 
+  void adjust_timer(const BlockTree::Branch& branch) {
+    const VoteData& certified = replica_.get_certified_block();
+    if (certified.proposer == replica_.get_current_leader()) return;
+    for (const BlockTree::Node* node : branch.nodes) {
+      if (node->block->height == certified.height) {
+        replica_.timer.allow_for_inherited_block(node->block->get_payload_bytes());
+      }
+    }
+  }
+
   void report_schedule(const BlockTree::Branch& branch) {
-    const Height next_height = replica_.safety.get_current_height() + (voter_.has_current_proposal() ? 1 : 0);
-    const std::tuple schedule{replica_.get_leader(next_height), replica_.pacer.get_next_proposal_time(),
-                              branch.nodes.empty() ? Hash{} : branch.nodes.back()->block.get_digest()};
-    if (std::exchange(reported_schedule_, schedule) == schedule) return;
-    replica_.context.outbox.send<MempoolInput>(
-        ProposalScheduled{std::get<PeerIndex>(schedule), std::get<MonotonicTime>(schedule), branch.list_blocks()});
+    const Height next_height = replica_.safety.get_current_height() + (replica_.proposal_arrival_time ? 1 : 0);
+    const PeerIndex leader = replica_.get_leader(next_height);
+    const MonotonicTime time = replica_.pacer.get_next_proposal_time();
+    const std::tuple schedule{leader, time, branch.nodes.empty() ? Hash{} : branch.nodes.back()->block.get_digest(),
+                              next_height};
+    if (reported_schedule_ == schedule) return;
+    reported_schedule_ = schedule;
+    replica_.context.outbox.send<MempoolInput>(ProposalScheduled{leader, time, branch.list_blocks(), next_height});
   }
 
   void report_status(NextDeadline& deadline) {
     const SafetyRules& safety = replica_.safety;
-    if (deadline.has_reached(replica_.height_start_time + 2 * replica_.timer.get_timeout())) {
+    if (deadline.poll_timer(replica_.height_start_time + 2 * replica_.timer.get_idle_timeout())) {
       stalled_start_time_ = replica_.height_start_time;
     }
     // Faulty peers can lengthen the view timeout and keep a link up for a while, but cannot move this time.
@@ -164,9 +186,10 @@ class Consensus final : public Component<ConsensusInput> {
         .is_recovering = safety.is_recovering(),
         .is_voting = !safety.is_recovering() && safety.get_current_term() >= first_voting_term_,
         .has_quorum_links = replica_.links.has_quorum(),
-        .is_certificate_overdue = deadline.has_reached(overdue_time),
+        .is_certificate_overdue = deadline.poll_timer(overdue_time),
         .is_stalled = stalled_start_time_ == replica_.height_start_time};
-    if (std::exchange(reported_status_, status) == status) return;
+    if (reported_status_ == status) return;
+    reported_status_ = status;
     current_height_gauge_.set(static_cast<std::int64_t>(status.current_height.value));
     certified_height_gauge_.set(static_cast<std::int64_t>(status.certified_height.value));
     replica_.context.outbox.send<MempoolInput>(status);
@@ -175,7 +198,8 @@ class Consensus final : public Component<ConsensusInput> {
 
   Replica replica_;
   StartupQuery startup_query_{replica_.context, replica_.links};
-  Proposer proposer_{replica_};
+  CertificateSpreader spreader_{replica_};
+  Proposer proposer_{replica_, spreader_};
   Voter voter_{replica_, std::bind_front(&Consensus::send_vote, this)};
   ViewChanger view_changer_{replica_};
   AnswerLimiter query_limiter_{replica_.chain};
@@ -186,7 +210,7 @@ class Consensus final : public Component<ConsensusInput> {
   // The latest query of each peer that asked before the disk was loaded.
   std::map<PeerIndex, CertificateQuery> deferred_queries_;
   Term first_voting_term_;
-  std::optional<std::tuple<PeerIndex, MonotonicTime, Hash>> reported_schedule_;
+  std::optional<std::tuple<PeerIndex, MonotonicTime, Hash, Height>> reported_schedule_;
   std::optional<ConsensusStatus> reported_status_;
   // The height_start_time of the last stalled height. Only a certificate ends a stall; a longer timeout does not.
   std::optional<MonotonicTime> stalled_start_time_;

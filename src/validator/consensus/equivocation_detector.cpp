@@ -17,6 +17,11 @@ void EquivocationDetector::observe_proposal(const Proposal& proposal) {
   if (proposals_.size() > kProposalCapacity) proposals_.erase(proposals_.begin());
 }
 
+bool EquivocationDetector::has_observed(const Proposal& proposal) const {
+  const auto entry = proposals_.find({proposal.block->height, proposal.block->proposer});
+  return entry != proposals_.end() && entry->second.block_id == proposal.block.get_digest();
+}
+
 void EquivocationDetector::report_equivocation(Equivocation equivocation) {
   if (!reported_validators_.insert(equivocation.validator).second) return;
   log_message(LogLevel::warning, "validator {} signed two conflicting statements at one height",

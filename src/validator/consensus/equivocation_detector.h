@@ -17,6 +17,8 @@ class EquivocationDetector {
 
   // `proposal` is verified and from the leader of its height.
   void observe_proposal(const Proposal& proposal);
+  // Whether a verified proposal of the same block has been observed.
+  [[nodiscard]] bool has_observed(const Proposal& proposal) const;
   void report_equivocation(Equivocation equivocation);
 
  private:

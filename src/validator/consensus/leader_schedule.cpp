@@ -4,21 +4,32 @@
 #include <random>
 
 namespace furrow::consensus {
+namespace {
 
-PeerIndex LeaderSchedule::get_permuted_leader(Term term) const {
-  const std::size_t validator_count = chain_.get_validator_count();
-  const std::uint64_t rotation = term.value / validator_count;
-  if (cached_rotation_ != rotation) {
-    cached_rotation_ = rotation;
-    cached_permutation_.resize(validator_count);
-    std::iota(cached_permutation_.begin(), cached_permutation_.end(), PeerIndex{0});
-    // The standard fixes the output of mt19937_64 but not that of std::shuffle, so the shuffle is spelled out.
-    std::mt19937_64 generator{hash_values(Domain::leader_schedule, chain_.get_id(), rotation).get_prefix()};
-    for (std::size_t count = validator_count; count > 1; --count) {
-      std::swap(cached_permutation_[count - 1], cached_permutation_[generator() % count]);
-    }
+constexpr std::size_t kCachedPermutationCapacity = 3;
+// Per validator in the network, when blocks come at the block interval.
+constexpr std::uint64_t kDemotionTermCount = 8;
+
+std::vector<PeerIndex> draw_permutation(const Chain& chain, std::uint64_t rotation) {
+  std::vector<PeerIndex> permutation(chain.get_validator_count());
+  std::iota(permutation.begin(), permutation.end(), PeerIndex{0});
+  // The standard fixes the output of mt19937_64 but not that of std::shuffle, so the shuffle is spelled out.
+  std::mt19937_64 generator{hash_values(Domain::leader_schedule, chain.get_id(), rotation).get_prefix()};
+  for (std::size_t count = permutation.size(); count > 1; --count) {
+    std::swap(permutation[count - 1], permutation[generator() % count]);
   }
-  return cached_permutation_[term.value % validator_count];
+  return permutation;
+}
+
+}  // namespace
+
+PeerIndex LeaderSchedule::get_sequence_entry(std::uint64_t index) const {
+  const std::uint64_t rotation = index / chain_.get_validator_count();
+  if (!cached_permutations_.contains(rotation)) {
+    if (cached_permutations_.size() == kCachedPermutationCapacity) cached_permutations_.clear();
+    cached_permutations_[rotation] = draw_permutation(chain_, rotation);
+  }
+  return cached_permutations_[rotation][index % chain_.get_validator_count()];
 }
 
 PeerIndex LeaderSchedule::get_leader(Height height, const VoteData& parent) const {
@@ -26,15 +37,23 @@ PeerIndex LeaderSchedule::get_leader(Height height, const VoteData& parent) cons
   const Term parent_term = chain_.get_term(parent.height);
   if (term == parent_term && parent.height != Height{}) return parent.proposer;
 
-  // In a run of timeouts, validators may hold different highest QCs and so different demotions. Every second term
-  // then ignores demotions, which gives leaders that everyone agrees on.
-  const bool ignores_demotions = term > parent_term + 2 && term.value % 2 == 1;
   const auto is_demoted = [&](PeerIndex validator) {
     return std::ranges::any_of(parent.demotions, [&](const Demotion& demotion) {
       return demotion.validator == validator && term < demotion.until_term;
     });
   };
-  PeerIndex leader = get_permuted_leader(term);
+  // The sequence starts one rotation early, so that the search for a repeat always ends.
+  std::uint64_t index = chain_.get_validator_count() + term.value / 2;
+  if (term.value % 2 == 1) {
+    index -= kRepeatDistance;
+    while (is_demoted(get_sequence_entry(index))) --index;
+    return get_sequence_entry(index);
+  }
+
+  // In a run of timeouts, validators may hold different highest QCs and so different demotions. Even terms then ignore
+  // demotions, which gives leaders that everyone agrees on.
+  const bool ignores_demotions = term > parent_term + 2;
+  PeerIndex leader = get_sequence_entry(index);
   for (std::uint64_t attempt = 0; !ignores_demotions && is_demoted(leader); ++attempt) {
     const Hash draw = hash_values(Domain::leader_schedule, chain_.get_id(), term, attempt);
     leader = static_cast<PeerIndex>(draw.get_prefix() % chain_.get_validator_count());
@@ -42,16 +61,22 @@ PeerIndex LeaderSchedule::get_leader(Height height, const VoteData& parent) cons
   return leader;
 }
 
+// At the highest block rate, a demotion lasts as long as it does at a fixed cadence.
+std::uint64_t LeaderSchedule::get_demotion_term_count() const {
+  const auto rate_ratio = static_cast<std::uint64_t>(chain_.get_block_interval() / chain_.get_min_block_interval());
+  return kDemotionTermCount * chain_.get_validator_count() * rate_ratio;
+}
+
 std::vector<Demotion> LeaderSchedule::compute_demotions(Height height, const VoteData& parent) const {
   const Term term = chain_.get_term(height);
   std::vector<Demotion> demotions = parent.demotions;
   std::erase_if(demotions, [&](const Demotion& demotion) { return demotion.until_term <= term; });
-  // The first terms of a network always time out, because every validator sits them out.
+  // The first terms of a network always time out, because every validator abstains in them.
   if (parent.height == Height{}) return demotions;
 
   const std::size_t max_count = chain_.get_max_faulty_count();
   const Term oldest_considered = term - std::min<std::uint64_t>(term.value, max_count);
-  const Term until_term = term + kDemotionRotationCount * chain_.get_validator_count();
+  const Term until_term = term + get_demotion_term_count();
   for (Term failed = std::max(chain_.get_term(parent.height + 1), oldest_considered); failed < term;
        failed = failed + 1) {
     const PeerIndex leader = get_leader(chain_.get_first_height(failed), parent);

@@ -3,12 +3,16 @@
 namespace furrow::consensus {
 namespace {
 
-constexpr Duration kMaxCertificateDelay = std::chrono::milliseconds{6};
+// A QC travels in the next proposal if that is due within this time.
+constexpr Duration kMaxCertificateDelay = std::chrono::milliseconds{10};
+// The blocks that restore commits after a view change are small, in case overload caused it.
+constexpr std::size_t kMaxUnpacedBlockBytes = 2 * kMebibyte;
 
 }  // namespace
 
-Proposer::Proposer(Replica& replica)
+Proposer::Proposer(Replica& replica, CertificateSpreader& spreader)
     : replica_{replica},
+      spreader_{spreader},
       votes_{replica.chain},
       round_duration_{replica.context.metrics.get_histogram(
           "consensus_round_seconds", "Time from this validator's proposal until its quorum certificate.")} {}
@@ -17,79 +21,71 @@ void Proposer::handle_vote(PeerIndex signer, const Vote& vote, MonotonicTime now
   if (const Vote* first = votes_.find_vote(signer, vote.data.height); first != nullptr && first->data != vote.data) {
     replica_.equivocations.report_equivocation({signer, *first, vote});
   }
+  if (vote.data.height <= replica_.get_certified_block().height) return;
   auto certificate = votes_.add_vote(signer, vote);
   if (!certificate) return;
-  round_duration_.record_duration(now - proposal_time_);
-  const Certificates certificates{.highest_qc = std::move(*certificate)};
-  replica_.adopt_certificates(certificates, now);
-  // The next proposal carries the certificate. If that is about to leave, a second broadcast would only delay it.
-  const bool is_proposal_imminent = replica_.get_current_leader() == replica_.context.self &&
-                                    replica_.pacer.get_next_proposal_time() < now + kMaxCertificateDelay / 2;
-  certificate_broadcast_time_ = now + (is_proposal_imminent ? kMaxCertificateDelay : Duration{});
+  const PeerIndex self = replica_.context.self;
+  if (vote.data.proposer == self && vote.data.height == replica_.safety.get_current_height() &&
+      replica_.proposal_arrival_time) {
+    round_duration_.record_duration(now - *replica_.proposal_arrival_time);
+  }
+  replica_.adopt_certificates({.highest_qc = std::move(*certificate)}, now);
+
+  const PeerIndex leader = replica_.get_current_leader();
+  // The next leader collects the same votes, but may lack the faulty validators' ones.
+  if (replica_.links.is_up(leader)) replica_.context.outbox.send_to_peer(leader, replica_.safety.get_certificates());
+  spreader_.schedule_broadcast(leader != self || replica_.pacer.get_next_proposal_time() < now + kMaxCertificateDelay,
+                               now);
 }
 
-std::optional<Proposal> Proposer::advance(Instant now, NextDeadline& deadline) {
-  auto proposal = try_propose(now, deadline);
-  if (proposal) certificate_broadcast_time_.reset();
-  if (certificate_broadcast_time_ && deadline.has_reached(*certificate_broadcast_time_)) {
-    certificate_broadcast_time_.reset();
-    replica_.broadcast_message(replica_.safety.get_certificates());
+std::optional<VerifiedProposal> Proposer::advance(Instant now, NextDeadline& deadline) {
+  SafetyRules& safety = replica_.safety;
+  if (!safety.may_propose() || replica_.safety_log.is_full()) return std::nullopt;
+  if (safety.get_record().last_proposed_height < safety.get_current_height()) {
+    safety.reserve_term(safety.get_current_term());
+    replica_.safety_log.persist_record(now.monotonic);
   }
-  return proposal;
-}
-
-std::optional<Proposal> Proposer::try_propose(Instant now, NextDeadline& deadline) {
-  if (replica_.get_current_leader() != replica_.context.self || replica_.safety_log.is_full()) return std::nullopt;
-  const Height height = replica_.safety.get_current_height();
-  if (replica_.safety.reserve_proposal()) {
-    replica_.safety_log.persist_record(replica_.safety.get_record(), now.monotonic,
-                                       [this, height](MonotonicTime) { reserved_height_ = height; });
-  }
-  if (reserved_height_ != height) return std::nullopt;
+  if (!safety.is_term_reserved()) return std::nullopt;
 
   const VoteData& parent = replica_.get_certified_block();
   BlockTree& tree = replica_.pipeline.get_tree();
   const BlockTree::Branch branch = tree.find_branch({parent.height, parent.block_id});
   if (!branch.is_complete) return std::nullopt;
-  const bool is_unpaced = is_unpaced_block(height, parent);
-  auto batches = is_unpaced ? std::vector<BatchReference>{} : take_payload(branch, deadline);
-  if (!batches) return std::nullopt;
+  auto payload = take_payload(branch, deadline);
+  if (!payload) return std::nullopt;
 
-  reserved_height_.reset();
   const UnixTimeMs parent_time_ms =
       branch.nodes.empty() ? tree.get_root().time_ms : branch.nodes.back()->block->time_ms;
-  const Block block{BlockContent{height, std::max(now.unix_ms, parent_time_ms + 1), replica_.context.self,
-                                 parent.height, parent.block_id, std::move(*batches)}};
-  const auto signature = replica_.safety.sign_proposal(block);
-  if (!signature) return std::nullopt;
-  const Duration lateness = is_unpaced ? Duration{} : replica_.pacer.record_own_proposal(now.monotonic);
-  Proposal proposal{block, replica_.safety.get_certificates(), *signature,
-                    static_cast<std::uint32_t>(lateness.count())};
-  replica_.broadcast_message(proposal);
-  replica_.safety_log.persist_record(replica_.safety.get_record(), now.monotonic);
-  votes_.start_height(height);
-  proposal_time_ = now.monotonic;
+  VerifiedProposal proposal = safety.sign_proposal(std::move(payload->batches), parent_time_ms, now.unix_ms);
+  Proposal message = *proposal;
+  if (!is_unpaced_block(message.block->height, parent)) {
+    message.lateness_us = static_cast<std::uint32_t>(replica_.pacer.record_own_proposal(now.monotonic).count());
+  }
+  replica_.broadcast_message(std::move(message));
+  // For audits only: nothing waits for it.
+  replica_.safety_log.persist_record(now.monotonic);
   return proposal;
 }
 
-std::optional<std::vector<BatchReference>> Proposer::take_payload(const BlockTree::Branch& branch,
-                                                                  NextDeadline& deadline) {
+std::optional<PayloadSelected> Proposer::take_payload(const BlockTree::Branch& branch, NextDeadline& deadline) {
   const Height height = replica_.safety.get_current_height();
-  const Hash& parent_id = replica_.get_certified_block().block_id;
-  if (selection_ && selection_->height == height && selection_->parent_id == parent_id) {
-    return std::exchange(selection_, std::nullopt)->batches;
+  const VoteData& parent = replica_.get_certified_block();
+  if (selection_ && selection_->height == height && selection_->parent_id == parent.block_id) {
+    return std::exchange(selection_, std::nullopt);
   }
-  if (requested_selection_ == std::pair{height, parent_id} ||
-      !deadline.has_reached(replica_.pacer.get_next_proposal_time())) {
+  const bool is_unpaced = is_unpaced_block(height, parent);
+  if (requested_selection_ == std::pair{height, parent.block_id} ||
+      !(is_unpaced || deadline.poll_timer(replica_.pacer.get_next_proposal_time()))) {
     return std::nullopt;
   }
-  requested_selection_ = {height, parent_id};
+  requested_selection_ = {height, parent.block_id};
   const Genesis& genesis = replica_.chain.get_genesis();
-  const std::size_t used_bytes =
-      std::min<std::size_t>(replica_.count_uncommitted_bytes(branch), genesis.max_uncommitted_bytes);
-  replica_.context.outbox.send<MempoolInput>(
-      SelectPayload{height, parent_id, branch.list_blocks(),
-                    std::min<std::size_t>(genesis.max_block_bytes, genesis.max_uncommitted_bytes - used_bytes)});
+  std::vector<Block> ancestors = branch.list_blocks();
+  const std::size_t used_bytes = std::min<std::size_t>(
+      count_uncommitted_bytes(ancestors, replica_.safety.get_certificates()), genesis.max_uncommitted_bytes);
+  std::size_t max_bytes = std::min<std::size_t>(genesis.max_block_bytes, genesis.max_uncommitted_bytes - used_bytes);
+  if (is_unpaced) max_bytes = std::min(max_bytes, kMaxUnpacedBlockBytes);
+  replica_.context.outbox.send<MempoolInput>(SelectPayload{height, parent.block_id, std::move(ancestors), max_bytes});
   return std::nullopt;
 }
 

@@ -1,36 +1,31 @@
 #pragma once
 
-#include "consensus/replica.h"
+#include "consensus/certificate_spreader.h"
 #include "consensus/signature_collectors.h"
 
 namespace furrow::consensus {
 
-// The leader's role: proposes on schedule, collects its own votes and broadcasts each certificate at once.
+// The leader's role: proposes on schedule and collects the votes, those for the previous term's last block included.
 class Proposer {
  public:
-  explicit Proposer(Replica& replica);
+  Proposer(Replica& replica, CertificateSpreader& spreader);
 
   void handle_selection(PayloadSelected selection) { selection_ = std::move(selection); }
   // `vote` is authentic.
   void handle_vote(PeerIndex signer, const Vote& vote, MonotonicTime now);
-  // Returns the proposal, if it broadcast one.
-  [[nodiscard]] std::optional<Proposal> advance(Instant now, NextDeadline& deadline);
+  // Returns the proposal, if it sent one.
+  [[nodiscard]] std::optional<VerifiedProposal> advance(Instant now, NextDeadline& deadline);
 
  private:
-  [[nodiscard]] std::optional<Proposal> try_propose(Instant now, NextDeadline& deadline);
   // The payload for a block on `branch`, once the block is due and the mempool has answered.
-  [[nodiscard]] std::optional<std::vector<BatchReference>> take_payload(const BlockTree::Branch& branch,
-                                                                        NextDeadline& deadline);
+  [[nodiscard]] std::optional<PayloadSelected> take_payload(const BlockTree::Branch& branch, NextDeadline& deadline);
 
   Replica& replica_;
+  CertificateSpreader& spreader_;
   VoteCollector votes_;
   DurationHistogram& round_duration_;
-  // The height whose reservation is durable and whose block has not been sent.
-  std::optional<Height> reserved_height_;
   std::optional<std::pair<Height, Hash>> requested_selection_;
   std::optional<PayloadSelected> selection_;
-  MonotonicTime proposal_time_;
-  std::optional<MonotonicTime> certificate_broadcast_time_;
 };
 
 }  // namespace furrow::consensus

@@ -3,7 +3,6 @@
 #include "consensus/block_pacer.h"
 #include "consensus/block_pipeline.h"
 #include "consensus/equivocation_detector.h"
-#include "consensus/leader_schedule.h"
 #include "consensus/safety_log.h"
 #include "consensus/safety_rules.h"
 #include "consensus/view_timer.h"
@@ -18,29 +17,29 @@ struct Replica {
   void adopt_certificates(const Certificates& certificates, MonotonicTime now);
 
   [[nodiscard]] const VoteData& get_certified_block() const { return safety.get_certificates().highest_qc.data; }
-  [[nodiscard]] PeerIndex get_leader(Height height) const { return schedule.get_leader(height, get_certified_block()); }
+  [[nodiscard]] PeerIndex get_leader(Height height) const {
+    return safety.get_schedule().get_leader(height, get_certified_block());
+  }
   [[nodiscard]] PeerIndex get_current_leader() const { return get_leader(safety.get_current_height()); }
-  // The payload bytes of the blocks of `branch` whose commit is not certified.
-  [[nodiscard]] std::size_t count_uncommitted_bytes(const BlockTree::Branch& branch) const;
   void broadcast_message(ConsensusPeerMessage message) const;
 
   const ComponentContext context;
   const Chain& chain = context.chain;
   LinkTable links{chain};
-  LeaderSchedule schedule{chain};
-  SafetyRules safety{chain, context.signer};
-  SafetyLog safety_log{context.outbox};
+  SafetyRules safety{chain, context.self, context.signer, context.verifier};
+  SafetyLog safety_log{safety, context.outbox};
   BlockPipeline pipeline{context, links};
   ViewTimer timer{chain, links};
   BlockPacer pacer{chain.get_block_interval()};
   EquivocationDetector equivocations{context};
   MonotonicTime height_start_time;
+  std::optional<MonotonicTime> proposal_arrival_time;  // Of the current height.
   MonotonicTime term_start_time;
   Metric& view_change_count;
 };
 
-// A block that does not directly extend a committing certificate restores commits after a view change. It is empty and
-// goes out at once, outside the block schedule.
+// A block that does not directly extend a committing certificate restores commits after a view change. It goes out
+// at once, outside the block schedule.
 [[nodiscard]] inline bool is_unpaced_block(Height height, const VoteData& parent) {
   return height != parent.height + 1 || !parent.committed_header;
 }

@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 
+#include "consensus/safety_rules.h"
 #include "messages/component.h"
 
 namespace furrow::consensus {
@@ -14,15 +15,15 @@ class SafetyLog {
   // With this many records waiting for the disk, nothing more is signed.
   static constexpr std::size_t kPendingCapacity = 16;
 
-  explicit SafetyLog(Outbox& outbox) : outbox_{outbox} {}
+  SafetyLog(SafetyRules& safety, Outbox& outbox) : safety_{safety}, outbox_{outbox} {}
 
   [[nodiscard]] bool is_full() const { return pending_.size() >= kPendingCapacity; }
   // How long the latest durable record took.
   [[nodiscard]] Duration get_latency() const { return latency_; }
 
-  void persist_record(const SafetyRecord& record, MonotonicTime now, Continuation on_durable = {}) {
-    pending_.push_back({++sequence_, now, std::move(on_durable)});
-    outbox_.send<StorageInput>(PersistSafety{sequence_, record});
+  void persist_record(MonotonicTime now, Continuation on_durable = {}) {
+    pending_.push_back({++sequence_, safety_.get_record().last_proposed_height, now, std::move(on_durable)});
+    outbox_.send<StorageInput>(PersistSafety{sequence_, safety_.get_record()});
   }
 
   void handle_persisted(std::uint64_t sequence, MonotonicTime now) {
@@ -30,6 +31,7 @@ class SafetyLog {
       const PendingRecord record = std::move(pending_.front());
       pending_.pop_front();
       latency_ = now - record.write_time;
+      safety_.confirm_reservation(record.reserved_height);
       if (record.on_durable) record.on_durable(now);
     }
   }
@@ -37,10 +39,12 @@ class SafetyLog {
  private:
   struct PendingRecord {
     std::uint64_t sequence;
+    Height reserved_height;
     MonotonicTime write_time;
     Continuation on_durable;
   };
 
+  SafetyRules& safety_;
   Outbox& outbox_;
   std::uint64_t sequence_ = 0;
   std::deque<PendingRecord> pending_;

@@ -1,6 +1,26 @@
 #include "consensus/safety_rules.h"
 
+#include "common/assert.h"
+
 namespace furrow::consensus {
+namespace {
+
+using enum RefusalReason;
+
+UnixTimeMs get_parent_time_ms(const Ancestry& ancestry) {
+  return ancestry.uncommitted.empty() ? ancestry.committed.time_ms : ancestry.uncommitted.back()->time_ms;
+}
+
+bool is_ancestry_of(const BlockContent& block, const Ancestry& ancestry) {
+  Hash expected_id = block.parent_id;
+  for (auto ancestor = ancestry.uncommitted.rbegin(); ancestor != ancestry.uncommitted.rend(); ++ancestor) {
+    if (ancestor->get_digest() != expected_id) return false;
+    expected_id = (*ancestor)->parent_id;
+  }
+  return expected_id == ancestry.committed.block_id;
+}
+
+}  // namespace
 
 std::optional<Hash> find_block_to_commit(CommitRule rule, const BlockContent& block, const BlockContent& parent) {
   if (block.height != parent.height + 1) return std::nullopt;
@@ -9,12 +29,19 @@ std::optional<Hash> find_block_to_commit(CommitRule rule, const BlockContent& bl
   return parent.parent_id;
 }
 
-SafetyRules::SafetyRules(const Chain& chain, const crypto::Signer& signer)
-    : chain_{chain}, signer_{signer}, record_{.certificates = {.highest_qc = make_genesis_certificate(chain)}} {}
+SafetyRules::SafetyRules(const Chain& chain, PeerIndex self, const crypto::Signer& signer,
+                         const crypto::Verifier& verifier)
+    : chain_{chain},
+      self_{self},
+      signer_{signer},
+      verifier_{verifier},
+      record_{.certificates = {.highest_qc = make_genesis_certificate(chain)}} {}
 
 void SafetyRules::load_record(SafetyRecord record) {
+  FURROW_ASSERT(is_recovering_, "a record was loaded after recovery, at height {}", get_current_height());
   merge_certificates(chain_, record.certificates, record_.certificates);
   record_ = std::move(record);
+  proposed_height_ = record_.last_proposed_height;
   record_.statement.reset();
 }
 
@@ -25,52 +52,164 @@ void SafetyRules::adopt_certificates(const Certificates& certificates) {
 void SafetyRules::finish_recovery() {
   // A forgotten vote was opened by a certificate that an honest answerer signed. That answerer holds the certificate
   // before it, so the vote was in the current term or the next, and its lock was at most the highest QC.
-  record_.first_signing_term = std::max(record_.first_signing_term, get_current_term() + 2);
+  record_.first_signing_term = std::max(record_.first_signing_term, get_current_term() + kAbstainedTermCount);
   record_.locked_height = std::max(record_.locked_height, record_.certificates.highest_qc.data.height);
   is_recovering_ = false;
 }
 
-bool SafetyRules::may_sign_at(Height height) const {
-  return !is_recovering_ && height == get_current_height() && !has_given_up_term();
+void SafetyRules::reserve_term(Term term) {
+  record_.last_proposed_height = std::max(record_.last_proposed_height, chain_.get_first_height(term + 1) - 1);
 }
 
-bool SafetyRules::reserve_proposal() {
+bool SafetyRules::may_propose() const {
+  // Two parents can give one height two leaders, so a vote at this height rules out a proposal too.
   const Height height = get_current_height();
-  if (!may_sign_at(height) || height <= record_.last_proposed_height) return false;
-  record_.last_proposed_height = height;
-  record_.statement.reset();
-  reserved_height_ = height;
-  return true;
+  return !is_recovering_ && !is_abstaining() && height > proposed_height_ && height > record_.last_voted_height &&
+         schedule_.get_leader(height, record_.certificates.highest_qc.data) == self_;
 }
 
-std::optional<Signature> SafetyRules::sign_proposal(const Block& block) {
-  if (!may_sign_at(block->height) || reserved_height_ != block->height) return std::nullopt;
-  reserved_height_.reset();
-  const Signature signature = signer_.sign_message(hash_proposal(chain_, block->height, block.get_digest()).bytes);
-  record_.statement = SignedBlockId{block->height, block.get_digest(), signature};
-  return signature;
+VerifiedProposal SafetyRules::sign_proposal(std::vector<BatchReference> batches, UnixTimeMs parent_time_ms,
+                                            UnixTimeMs now_ms) {
+  const Height height = get_current_height();
+  FURROW_ASSERT(may_propose() && is_term_reserved(), "height {} is not open for a proposal", height);
+  const VoteData& parent = record_.certificates.highest_qc.data;
+  const Block block{BlockContent{height, std::max(now_ms, parent_time_ms + 1), self_, parent.height, parent.block_id,
+                                 std::move(batches)}};
+  const Signature signature = signer_.sign_message(hash_proposal(chain_, height, block.get_digest()).bytes);
+  record_.statement = SignedBlockId{height, block.get_digest(), signature};
+  proposed_height_ = height;
+  proposed_block_id_ = block.get_digest();
+  return {Proposal{block, record_.certificates, signature}, now_ms};
 }
 
-bool SafetyRules::may_vote(const BlockContent& block) const {
-  return may_sign_at(block.height) && block.height > record_.last_voted_height &&
-         block.parent_height >= record_.locked_height;
+Result<VerifiedProposal, VoteRefusal> SafetyRules::verify_proposal(Proposal proposal, UnixTimeMs now_ms) const {
+  const BlockContent& block = *proposal.block;
+  const VoteData& parent = proposal.certificates.highest_qc.data;
+  if (const auto validity = validate_proposed_block(chain_, block); !validity) {
+    return VoteRefusal{invalid_block, validity.error().message};
+  }
+  if (block.parent_id != parent.block_id || block.parent_height != parent.height) {
+    return make_refusal(uncertified_parent, "the parent is {} at height {}, but the QC is for {} at height {}",
+                        block.parent_id, block.parent_height, parent.block_id, parent.height);
+  }
+  if (const Height opened_height = get_opened_height(chain_, proposal.certificates); block.height != opened_height) {
+    return make_refusal(unopened_height, "its certificates open height {}", opened_height);
+  }
+  // Before the leader, because the schedule relies on a certified list of demotions.
+  if (const auto validity = verify_certificates(chain_, verifier_, proposal.certificates, &record_.certificates);
+      !validity) {
+    return VoteRefusal{invalid_certificate, validity.error().message};
+  }
+  if (const PeerIndex leader = schedule_.get_leader(block.height, parent); block.proposer != leader) {
+    return make_refusal(wrong_leader, "the leader is validator {}", leader);
+  }
+  const Hash digest = hash_proposal(chain_, block.height, proposal.block.get_digest());
+  if (!verifier_.verify_signature(chain_.get_public_key(block.proposer), proposal.signature, digest.bytes)) {
+    return make_refusal(invalid_signature, "validator {} did not sign it", block.proposer);
+  }
+  return VerifiedProposal{std::move(proposal), now_ms};
 }
 
-std::optional<Vote> SafetyRules::sign_vote(const BlockContent& block, Height grandparent_height, VoteData data) {
-  if (!may_vote(block)) return std::nullopt;
-  record_.last_voted_height = block.height;
-  record_.locked_height = std::max(record_.locked_height, grandparent_height);
+Result<void, VoteRefusal> SafetyRules::check_extension(const VerifiedProposal& proposal,
+                                                       const Ancestry& ancestry) const {
+  const BlockContent& block = *proposal->block;
+  const Genesis& genesis = chain_.get_genesis();
+  if (!is_ancestry_of(block, ancestry)) {
+    return make_refusal(unknown_ancestry, "it does not extend the committed height {}", ancestry.committed.height);
+  }
+  if (block.time_ms <= get_parent_time_ms(ancestry)) {
+    return make_refusal(invalid_time, "time_ms is {}, and the parent's is {}", block.time_ms,
+                        get_parent_time_ms(ancestry));
+  }
+  if (block.time_ms < proposal.arrival_time_ms_ &&
+      proposal.arrival_time_ms_ - block.time_ms > genesis.max_clock_skew_ms) {
+    return make_refusal(invalid_time, "it is {} ms behind this validator's clock; max_clock_skew_ms is {}",
+                        proposal.arrival_time_ms_ - block.time_ms, genesis.max_clock_skew_ms);
+  }
+  // An empty block is valid whatever its ancestors hold, because only more blocks can commit them.
+  const std::size_t total_bytes =
+      count_uncommitted_bytes(ancestry.uncommitted, proposal->certificates) + block.get_payload_bytes();
+  if (!block.batches.empty() && total_bytes > genesis.max_uncommitted_bytes) {
+    return make_refusal(too_many_uncommitted_bytes, "its branch holds {} bytes; max_uncommitted_bytes is {}",
+                        total_bytes, genesis.max_uncommitted_bytes);
+  }
+  return {};
+}
+
+Result<void, VoteRefusal> SafetyRules::check_voting_state(const VerifiedProposal& proposal) const {
+  const BlockContent& block = *proposal->block;
+  if (is_recovering_) return make_refusal(recovering, "the start-up query has not finished");
+  if (block.height != get_current_height()) {
+    return make_refusal(not_current_height, "the current height is {}", get_current_height());
+  }
+  if (is_abstaining()) {
+    return make_refusal(abstaining, "the term is {}, and voting resumes in term {}", get_current_term(),
+                        record_.first_signing_term);
+  }
+  const bool has_proposed_another =
+      block.height <= proposed_height_ && proposal->block.get_digest() != proposed_block_id_;
+  if (block.height <= record_.last_voted_height || has_proposed_another) {
+    return make_refusal(already_signed, "the last vote was at height {} and the last proposal at height {}",
+                        record_.last_voted_height, proposed_height_);
+  }
+  if (block.parent_height < record_.locked_height) {
+    return make_refusal(below_lock, "the parent's height is {}, and the lock is {}", block.parent_height,
+                        record_.locked_height);
+  }
+  return {};
+}
+
+UnixTimeMs SafetyRules::get_earliest_vote_time_ms(const BlockContent& block, const Ancestry& ancestry) const {
+  // A leader must follow its predecessor's time, however far ahead that was.
+  if (block.time_ms == get_parent_time_ms(ancestry) + 1) return 0;
+  return block.time_ms - std::min<UnixTimeMs>(block.time_ms, chain_.get_genesis().max_clock_skew_ms);
+}
+
+Result<Vote, VoteRefusal> SafetyRules::sign_vote(const VerifiedProposal& proposal, const Ancestry& ancestry,
+                                                 const std::optional<ExecutionHeader>& header, UnixTimeMs now_ms) {
+  // The timeout rule: every later timeout reports a QC at least as high as the parent's.
+  adopt_certificates(proposal->certificates);
+  FURROW_RETURN_IF_ERROR(check_voting_state(proposal));
+  FURROW_RETURN_IF_ERROR(check_extension(proposal, ancestry));
+  const BlockContent& block = *proposal->block;
+  if (now_ms < get_earliest_vote_time_ms(block, ancestry)) {
+    return make_refusal(invalid_time, "it is {} ms ahead of this validator's clock", block.time_ms - now_ms);
+  }
+
+  // The locking rule: the grandparent's height. A committed parent is never abandoned, so its own height serves too.
+  Height lock_height = block.parent_height;
+  std::optional<Hash> committed_id;
+  if (!ancestry.uncommitted.empty()) {
+    const BlockContent& parent = *ancestry.uncommitted.back();
+    lock_height = parent.parent_height;
+    committed_id = find_block_to_commit(chain_.get_genesis().commit_rule, block, parent);
+  } else if (block.height == block.parent_height + 1) {
+    return make_refusal(not_current_height, "its parent at height {} has committed", block.parent_height);
+  }
+  if (committed_id != (header ? std::optional{header->block_id} : std::nullopt)) {
+    return make_refusal(wrong_header, "its certificate would commit block {}", committed_id.value_or(Hash{}));
+  }
+
+  VoteData data{block.height, proposal->block.get_digest(), block.proposer,
+                schedule_.compute_demotions(block.height, proposal->certificates.highest_qc.data), header};
   const Signature signature = signer_.sign_message(hash_vote(chain_, data).bytes);
   Vote vote{std::move(data), signature};
+  record_.last_voted_height = block.height;
+  record_.locked_height = std::max(record_.locked_height, lock_height);
   record_.statement = vote;
+  const Term next_term = get_current_term() + 1;
+  const Height next_term_height = chain_.get_first_height(next_term);
+  const bool has_proposals_left = block.proposer == self_ && block.height + 1 < next_term_height;
+  if (!has_proposals_left && schedule_.get_leader(next_term_height, vote.data) == self_) reserve_term(next_term);
   return vote;
 }
 
-std::optional<Timeout> SafetyRules::sign_timeout() {
-  if (is_recovering_) return std::nullopt;
+Timeout SafetyRules::sign_timeout() {
   const Term term = get_current_term();
+  FURROW_ASSERT(!is_recovering_, "a timeout for term {} was requested during recovery", term);
   record_.first_signing_term = std::max(record_.first_signing_term, term + 1);
   record_.statement.reset();
+  reserve_term(term + 1);
   const Hash digest = hash_timeout(chain_, term, record_.certificates.highest_qc.data.height);
   return Timeout{term, record_.certificates, signer_.sign_message(digest.bytes)};
 }

@@ -1,55 +1,99 @@
 #pragma once
 
 #include "consensus/certificates.h"
+#include "consensus/leader_schedule.h"
+#include "consensus/vote_refusal.h"
 
 namespace furrow::consensus {
 
-// The id of the block that a certificate for `block` commits, if any. `parent` is the block's parent.
+// A block signed by the leader of its height, with valid certificates that open that height and certify its parent.
+// Only SafetyRules creates one.
+class VerifiedProposal {
+ public:
+  [[nodiscard]] const Proposal& operator*() const { return proposal_; }
+  [[nodiscard]] const Proposal* operator->() const { return &proposal_; }
+
+ private:
+  friend class SafetyRules;
+  VerifiedProposal(Proposal proposal, UnixTimeMs arrival_time_ms)
+      : proposal_{std::move(proposal)}, arrival_time_ms_{arrival_time_ms} {}
+
+  Proposal proposal_;
+  UnixTimeMs arrival_time_ms_;
+};
+
+// What a block extends. SafetyRules checks the links by digest.
+struct Ancestry {
+  ExecutionHeader committed;
+  std::vector<Block> uncommitted;  // Parents first, ending with the block's parent.
+};
+
+// The commit rule: the id of the block that a certificate for `block` commits, if any.
 [[nodiscard]] std::optional<Hash> find_block_to_commit(CommitRule rule, const BlockContent& block,
                                                        const BlockContent& parent);
 
-// The only code that signs consensus messages. A vote or timeout may leave the process only once the get_record() that
-// followed its signing is durable; a proposal, only once the record that followed its reservation is.
+// The only code that signs consensus messages, and the whole of the voting rule. A vote or timeout may leave the
+// process only once the get_record() that followed its signing is durable.
 class SafetyRules {
  public:
-  SafetyRules(const Chain& chain, const crypto::Signer& signer);
+  // After a start, no vote or proposal is signed in this many terms, counting the current one.
+  static constexpr std::uint64_t kAbstainedTermCount = 2;
+
+  SafetyRules(const Chain& chain, PeerIndex self, const crypto::Signer& signer, const crypto::Verifier& verifier);
 
   void load_record(SafetyRecord record);
   [[nodiscard]] const SafetyRecord& get_record() const { return record_; }
+  // Reports that a record with this last_proposed_height is durable.
+  void confirm_reservation(Height height) { durable_reserved_height_ = height; }
+
   [[nodiscard]] const Certificates& get_certificates() const { return record_.certificates; }
   [[nodiscard]] Height get_current_height() const { return get_opened_height(chain_, record_.certificates); }
   [[nodiscard]] Term get_current_term() const { return chain_.get_term(get_current_height()); }
-
+  [[nodiscard]] const LeaderSchedule& get_schedule() const { return schedule_; }
   // `certificates` are verified.
   void adopt_certificates(const Certificates& certificates);
 
   // Applies the start-up rule, once the answers' certificates are adopted. Nothing is signed before it.
   void finish_recovery();
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
-  // Whether the current term has been given up, by a timeout or by the start-up rule.
-  [[nodiscard]] bool has_given_up_term() const { return get_current_term() < record_.first_signing_term; }
+  // Whether a timeout or the start-up rule forbids votes and proposals in the current term.
+  [[nodiscard]] bool is_abstaining() const { return get_current_term() < record_.first_signing_term; }
 
-  // Claims the current height for one proposal. The claim is persisted ahead of the block's scheduled time, which takes
-  // the fsync off the path between choosing batches and sending the block. A restart forfeits it.
-  [[nodiscard]] bool reserve_proposal();
-  [[nodiscard]] std::optional<Signature> sign_proposal(const Block& block);
+  // A proposal needs no fsync of its own, because a durable record has reserved its whole term. A restart forfeits the
+  // reservation. Votes and timeouts reserve the next term, so a leader rarely has to call this.
+  void reserve_term(Term term);
+  [[nodiscard]] bool is_term_reserved() const { return get_current_height() <= durable_reserved_height_; }
+  [[nodiscard]] bool may_propose() const;
+  // Builds and signs a block on the highest certified one. Requires may_propose() and is_term_reserved().
+  [[nodiscard]] VerifiedProposal sign_proposal(std::vector<BatchReference> batches, UnixTimeMs parent_time_ms,
+                                               UnixTimeMs now_ms);
 
-  // `block` is from a valid proposal by the leader of its height.
-  [[nodiscard]] bool may_vote(const BlockContent& block) const;
-  // `data` describes `block`. `grandparent_height` is the parent_height of its parent.
-  [[nodiscard]] std::optional<Vote> sign_vote(const BlockContent& block, Height grandparent_height, VoteData data);
+  // The three checks below make up the voting rule. They are public so that no work is spent on a block that fails.
+  [[nodiscard]] Result<VerifiedProposal, VoteRefusal> verify_proposal(Proposal proposal, UnixTimeMs now_ms) const;
+  [[nodiscard]] Result<void, VoteRefusal> check_extension(const VerifiedProposal& proposal,
+                                                          const Ancestry& ancestry) const;
+  [[nodiscard]] Result<void, VoteRefusal> check_voting_state(const VerifiedProposal& proposal) const;
+  // The reading of this validator's clock before which the block is too far in the future for a vote.
+  [[nodiscard]] UnixTimeMs get_earliest_vote_time_ms(const BlockContent& block, const Ancestry& ancestry) const;
+  // `header` is the execution header of the block that find_block_to_commit() names.
+  [[nodiscard]] Result<Vote, VoteRefusal> sign_vote(const VerifiedProposal& proposal, const Ancestry& ancestry,
+                                                    const std::optional<ExecutionHeader>& header, UnixTimeMs now_ms);
 
-  // Gives up the rest of the current term.
-  [[nodiscard]] std::optional<Timeout> sign_timeout();
+  // Abstains for the rest of the current term. Requires !is_recovering().
+  [[nodiscard]] Timeout sign_timeout();
 
  private:
-  [[nodiscard]] bool may_sign_at(Height height) const;
-
   const Chain& chain_;
+  PeerIndex self_;
   const crypto::Signer& signer_;
+  const crypto::Verifier& verifier_;
+  LeaderSchedule schedule_{chain_};
   SafetyRecord record_;
   bool is_recovering_ = true;
-  std::optional<Height> reserved_height_;
+  Height durable_reserved_height_;
+  // The last proposal. After a start it is unknown, and counts as being at the last reserved height.
+  Height proposed_height_;
+  Hash proposed_block_id_;
 };
 
 }  // namespace furrow::consensus

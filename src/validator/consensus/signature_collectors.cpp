@@ -2,25 +2,20 @@
 
 namespace furrow::consensus {
 
-void VoteCollector::start_height(Height height) {
-  height_ = height;
-  votes_.clear();
-}
-
 std::optional<QuorumCertificate> VoteCollector::add_vote(PeerIndex signer, const Vote& vote) {
-  if (vote.data.height != height_ || !votes_.try_emplace(signer, vote).second) return std::nullopt;
-  if (votes_.size() < chain_.get_quorum_size()) return std::nullopt;
+  if (votes_[signer] && votes_[signer]->data.height >= vote.data.height) return std::nullopt;
+  votes_[signer] = vote;
+  const auto is_equal = [&](const std::optional<Vote>& other) { return other && other->data == vote.data; };
+  if (std::cmp_not_equal(std::ranges::count_if(votes_, is_equal), chain_.get_quorum_size())) return std::nullopt;
   QuorumCertificate certificate{.data = vote.data};
-  for (const auto& [voter, other] : votes_) {
-    if (other.data == vote.data) certificate.signatures.push_back({voter, other.signature});
+  for (PeerIndex voter = 0; chain_.is_validator(voter); ++voter) {
+    if (is_equal(votes_[voter])) certificate.signatures.push_back({voter, votes_[voter]->signature});
   }
-  if (certificate.signatures.size() != chain_.get_quorum_size()) return std::nullopt;
   return certificate;
 }
 
 const Vote* VoteCollector::find_vote(PeerIndex signer, Height height) const {
-  const auto entry = votes_.find(signer);
-  return height == height_ && entry != votes_.end() ? &entry->second : nullptr;
+  return votes_[signer] && votes_[signer]->data.height == height ? &*votes_[signer] : nullptr;
 }
 
 std::optional<TimeoutCertificate> TimeoutCollector::add_timeout(PeerIndex signer, const Timeout& timeout) {

@@ -7,12 +7,11 @@
 // Both collectors take verified signatures and count one per validator.
 namespace furrow::consensus {
 
-// The votes for this validator's latest proposal.
+// The highest vote of each validator. Votes can overtake their proposal on the way to the next leader.
 class VoteCollector {
  public:
-  explicit VoteCollector(const Chain& chain) : chain_{chain} {}
+  explicit VoteCollector(const Chain& chain) : chain_{chain}, votes_(chain.get_validator_count()) {}
 
-  void start_height(Height height);
   // Returns a certificate for the vote that completes a quorum.
   [[nodiscard]] std::optional<QuorumCertificate> add_vote(PeerIndex signer, const Vote& vote);
   // The vote that was counted for `signer` at `height`, if any.
@@ -20,8 +19,7 @@ class VoteCollector {
 
  private:
   const Chain& chain_;
-  std::optional<Height> height_;
-  std::map<PeerIndex, Vote> votes_;
+  std::vector<std::optional<Vote>> votes_;
 };
 
 // The timeouts for the highest term that has any.

@@ -23,14 +23,14 @@ void StartupQuery::advance(NextDeadline& deadline) {
   if (is_complete() || !links_.has_quorum()) return;
   const Duration retry_delay =
       (has_new_link_ ? kRetryDelayWithNewLink : kRetryDelay) + 3 * links_.get_quorum_round_trip();
-  if (query_time_ && !deadline.has_reached(*query_time_ + retry_delay)) return;
+  if (query_time_ && !deadline.poll_timer(*query_time_ + retry_delay)) return;
 
   const std::vector<PeerIndex>& peers = links_.get_connected_peers();
   awaited_peers_ = {peers.begin(), peers.end()};
   answer_count_ = 0;
   has_new_link_ = false;
   query_time_ = deadline.get_now();
-  deadline.has_reached(*query_time_ + kRetryDelay);
+  deadline.schedule_wakeup(*query_time_ + kRetryDelay);
   context_.outbox.send_to_peers(peers, CertificateQuery{++nonce_});
 }
 

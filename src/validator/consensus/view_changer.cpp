@@ -10,9 +10,25 @@ constexpr Duration kRedialPeriod = 400ms;
 // Timeouts that arrive this soon after their term ended were merely in flight, and their senders need no answer.
 constexpr Duration kInFlightPeriod = 100ms;
 // While all validators replay their logs, terms would otherwise change as fast as the network allows.
-constexpr Duration kResignationDelay = 60ms;
+constexpr Duration kFarBehindTimeoutDelay = 60ms;
 
 }  // namespace
+
+ViewChanger::ViewChanger(Replica& replica)
+    : replica_{replica},
+      timeouts_{replica.chain},
+      suspicion_reporter_{replica.context.metrics, "consensus_suspicions_total",
+                          "Heights at which this validator suspected the leader."},
+      timeout_reporter_{replica.context.metrics, "consensus_timeouts_total", "Timeouts that this validator signed."},
+      suspected_heights_(replica.chain.get_validator_count()) {}
+
+void ViewChanger::handle_suspicion(PeerIndex peer, Suspicion suspicion) {
+  suspected_heights_[peer] = suspicion.height;
+  // A quorum must suspect at one height, so a validator that is behind needs the peer's certificates.
+  if (suspicion.height > replica_.safety.get_current_height() && !replica_.safety.is_recovering()) {
+    replica_.context.outbox.send_to_peer(peer, CertificateQuery{});
+  }
+}
 
 void ViewChanger::handle_timeout(PeerIndex signer, const Timeout& timeout, MonotonicTime now) {
   if (timeout.term < replica_.safety.get_current_term()) {
@@ -37,45 +53,96 @@ void ViewChanger::handle_link_change(LinkChanged change, MonotonicTime now) {
   }
   if (!change.is_up) return;
   replica_.context.outbox.send_to_peer(change.peer, replica_.safety.get_certificates());
-  if (has_current_timeout()) replica_.context.outbox.send_to_peer(change.peer, *sent_timeout_);
+  if (auto announcement = find_announcement()) {
+    replica_.context.outbox.send_to_peer(change.peer, std::move(*announcement));
+  }
 }
 
 void ViewChanger::advance(NextDeadline& deadline) {
-  if (has_current_timeout() && deadline.consume_period(next_repeat_time_, get_repeat_period())) {
-    replica_.broadcast_message(*sent_timeout_);
+  const MonotonicTime now = deadline.get_now();
+  if (!replica_.safety.is_recovering() && signed_term_ != replica_.safety.get_current_term()) {
+    if (suspected_heights_[replica_.context.self] != replica_.safety.get_current_height()) {
+      if (const auto reason = find_suspicion_reason(deadline)) announce_suspicion(*reason, now);
+    }
+    if (const auto reason = find_timeout_reason(deadline); reason && !replica_.safety_log.is_full()) {
+      sign_timeout(*reason, now);
+    }
   }
-  if (signed_term_ == replica_.safety.get_current_term()) {
-    // The timer also counts the terms that run into the timeout after this validator has given them up.
-    static_cast<void>(replica_.timer.has_expired(deadline));
-    return;
-  }
-  if (replica_.safety.is_recovering() || replica_.safety_log.is_full() || !should_give_up_term(deadline)) return;
-
-  const Timeout timeout = *replica_.safety.sign_timeout();
-  signed_term_ = timeout.term;
-  // The record holds the certificates that opened this term. The start-up rule relies on them being durable.
-  replica_.safety_log.persist_record(replica_.safety.get_record(), deadline.get_now(),
-                                     [this, timeout](MonotonicTime now) {
-                                       sent_timeout_ = timeout;
-                                       next_repeat_time_ = now + get_repeat_period();
-                                       if (has_current_timeout()) replica_.broadcast_message(timeout);
-                                       handle_timeout(replica_.context.self, timeout, now);
-                                     });
+  while (next_repeat_time_ && deadline.poll_timer(*next_repeat_time_)) broadcast_announcement(now);
 }
 
-bool ViewChanger::should_give_up_term(NextDeadline& deadline) {
-  const Term term = replica_.safety.get_current_term();
+std::optional<SuspicionReason> ViewChanger::find_suspicion_reason(NextDeadline& deadline) const {
+  if (deadline.poll_timer(replica_.timer.get_expiry_time())) return SuspicionReason::timer_expired;
   const PeerIndex leader = replica_.get_current_leader();
-  if (replica_.timer.has_expired(deadline) || replica_.safety.has_given_up_term()) return true;
-  // One of f + 1 is honest, and a leader that has timed out proposes nothing more.
-  if (timeouts_.count_timeouts(term) > replica_.chain.get_max_faulty_count() || timeouts_.has_timeout(term, leader)) {
-    return true;
+  if (leader != replica_.context.self && !replica_.links.is_up(leader) && quorum_links_start_time_ &&
+      deadline.poll_timer(*quorum_links_start_time_ + kRedialPeriod + 3 * replica_.links.get_quorum_round_trip())) {
+    return SuspicionReason::leader_link_down;
   }
-  if (leader == replica_.context.self) {
-    return replica_.pipeline.is_far_behind() && deadline.has_reached(replica_.term_start_time + kResignationDelay);
+  return std::nullopt;
+}
+
+std::optional<TimeoutReason> ViewChanger::find_timeout_reason(NextDeadline& deadline) const {
+  if (replica_.safety.is_abstaining()) return TimeoutReason::startup_abstention;
+  if (count_suspicions() >= replica_.chain.get_quorum_size()) return TimeoutReason::quorum_suspects_leader;
+  const PeerIndex leader = replica_.get_current_leader();
+  if (timeouts_.has_timeout(replica_.safety.get_current_term(), leader)) return TimeoutReason::leader_timed_out;
+  if (leader == replica_.context.self && replica_.pipeline.is_far_behind() &&
+      deadline.poll_timer(replica_.term_start_time + kFarBehindTimeoutDelay)) {
+    return TimeoutReason::far_behind;
   }
-  return !replica_.links.is_up(leader) && quorum_links_start_time_ &&
-         deadline.has_reached(*quorum_links_start_time_ + kRedialPeriod + 3 * replica_.links.get_quorum_round_trip());
+  return std::nullopt;
+}
+
+std::size_t ViewChanger::count_suspicions() const {
+  const Height height = replica_.safety.get_current_height();
+  const Term term = replica_.chain.get_term(height);
+  std::size_t count = 0;
+  for (PeerIndex validator = 0; replica_.chain.is_validator(validator); ++validator) {
+    count += suspected_heights_[validator] == height || timeouts_.has_timeout(term, validator) ? 1 : 0;
+  }
+  return count;
+}
+
+void ViewChanger::announce_suspicion(SuspicionReason reason, MonotonicTime now) {
+  const Height height = replica_.safety.get_current_height();
+  suspected_heights_[replica_.context.self] = height;
+  suspicion_reporter_.report_event(
+      reason,
+      fmt::format("suspecting leader {} at height {}, which opened {} ms ago and has {} proposal",
+                  replica_.get_current_leader(), height, (now - replica_.height_start_time) / 1ms,
+                  replica_.proposal_arrival_time ? "a" : "no"),
+      now);
+  broadcast_announcement(now);
+}
+
+void ViewChanger::sign_timeout(TimeoutReason reason, MonotonicTime now) {
+  const Timeout timeout = replica_.safety.sign_timeout();
+  signed_term_ = timeout.term;
+  timeout_reporter_.report_event(reason,
+                                 fmt::format("timing out term {} of leader {} at height {}", timeout.term,
+                                             replica_.get_current_leader(), replica_.safety.get_current_height()),
+                                 now);
+  // The record holds the certificates that opened this term. The start-up rule relies on them being durable.
+  replica_.safety_log.persist_record(now, [this, timeout](MonotonicTime durable_time) {
+    durable_timeout_ = timeout;
+    broadcast_announcement(durable_time);
+    handle_timeout(replica_.context.self, timeout, durable_time);
+  });
+}
+
+std::optional<ConsensusPeerMessage> ViewChanger::find_announcement() const {
+  if (durable_timeout_ && durable_timeout_->term == replica_.safety.get_current_term()) return *durable_timeout_;
+  const Height height = replica_.safety.get_current_height();
+  if (suspected_heights_[replica_.context.self] == height) return Suspicion{height};
+  return std::nullopt;
+}
+
+void ViewChanger::broadcast_announcement(MonotonicTime now) {
+  next_repeat_time_.reset();
+  if (auto announcement = find_announcement()) {
+    replica_.broadcast_message(std::move(*announcement));
+    next_repeat_time_ = now + 2 * replica_.timer.get_idle_timeout();
+  }
 }
 
 }  // namespace furrow::consensus

@@ -1,16 +1,23 @@
 #pragma once
 
 #include "consensus/answer_limiter.h"
+#include "consensus/event_reporter.h"
 #include "consensus/replica.h"
 #include "consensus/signature_collectors.h"
 
 namespace furrow::consensus {
 
-// Gives up terms and turns a quorum of timeouts into a timeout certificate.
+BOOST_DEFINE_ENUM_CLASS(SuspicionReason, timer_expired, leader_link_down)
+BOOST_DEFINE_ENUM_CLASS(TimeoutReason, quorum_suspects_leader, leader_timed_out, far_behind, startup_abstention)
+
+// Ends a term in two steps. A validator first announces that it suspects the leader, and keeps voting. Once a quorum
+// does, each signs a timeout, and a quorum of timeouts is a timeout certificate. Early timers of up to f honest
+// validators thus cost nothing, even when every honest vote is needed.
 class ViewChanger {
  public:
-  explicit ViewChanger(Replica& replica) : replica_{replica}, timeouts_{replica.chain} {}
+  explicit ViewChanger(Replica& replica);
 
+  void handle_suspicion(PeerIndex peer, Suspicion suspicion);
   // `timeout` is authentic and its certificates have been adopted.
   void handle_timeout(PeerIndex signer, const Timeout& timeout, MonotonicTime now);
   // Call after the link table has applied `change`.
@@ -18,18 +25,26 @@ class ViewChanger {
   void advance(NextDeadline& deadline);
 
  private:
-  [[nodiscard]] bool should_give_up_term(NextDeadline& deadline);
-  [[nodiscard]] bool has_current_timeout() const {
-    return sent_timeout_ && sent_timeout_->term == replica_.safety.get_current_term();
-  }
-  [[nodiscard]] Duration get_repeat_period() const { return 2 * replica_.timer.get_timeout(); }
+  [[nodiscard]] std::optional<SuspicionReason> find_suspicion_reason(NextDeadline& deadline) const;
+  [[nodiscard]] std::optional<TimeoutReason> find_timeout_reason(NextDeadline& deadline) const;
+  // The validators that suspect the leader at the current height or have timed out in its term.
+  [[nodiscard]] std::size_t count_suspicions() const;
+  void announce_suspicion(SuspicionReason reason, MonotonicTime now);
+  void sign_timeout(TimeoutReason reason, MonotonicTime now);
+  // This validator's timeout for the current term, or else its suspicion at the current height.
+  [[nodiscard]] std::optional<ConsensusPeerMessage> find_announcement() const;
+  void broadcast_announcement(MonotonicTime now);
 
   Replica& replica_;
   TimeoutCollector timeouts_;
   AnswerLimiter stale_timeout_limiter_{replica_.chain};
+  EventReporter<SuspicionReason> suspicion_reporter_;
+  EventReporter<TimeoutReason> timeout_reporter_;
+  // By validator, this one included: the height of its latest suspicion.
+  std::vector<Height> suspected_heights_;
   std::optional<Term> signed_term_;
-  std::optional<Timeout> sent_timeout_;
-  MonotonicTime next_repeat_time_;
+  std::optional<Timeout> durable_timeout_;
+  std::optional<MonotonicTime> next_repeat_time_;
   std::optional<MonotonicTime> quorum_links_start_time_;
 };
 

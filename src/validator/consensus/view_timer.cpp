@@ -5,87 +5,107 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kTimeoutSlack = 250ms;
+constexpr Duration kHeightSlack = 40ms;
+constexpr Duration kReserveSlack = 200ms;
 constexpr Duration kMaxLocalWait = 2s;
-// The timeout allows for the farthest peer too. A faulty peer can inflate its own round trip, so only up to the first
-// limit, which matters with short block intervals, or up to the second for some commits after a premature expiry.
-constexpr Duration kDistantPeerLimit = 500ms;
-constexpr Duration kExtendedDistantPeerLimit = 1s;
-constexpr std::size_t kExtendedCommitCount = 256;
-// Round trips and local waits are measured, so growth is only a fallback. A grown timeout delays the recovery after a
+// A faulty peer can inflate its own round trip, and so give a local network the timers of a global one, but no more.
+constexpr Duration kMaxDistantPeerRoundTrip = 250ms;
+constexpr std::size_t kAssumedFetchBytesPerSecond = 32 * kMebibyte;
+constexpr std::size_t kMinRoundSampleCount = 12;
+constexpr std::size_t kMaxRoundSampleCount = 63;
+constexpr Duration kMaxProcessingTime = 500ms;
+// Round trips and processing are measured, so growth is only a fallback. A grown reserve delays the recovery after a
 // heal.
-constexpr std::size_t kMaxGrowthStepCount = 8;
-constexpr std::size_t kCommitsPerGrowthStep = 16;
+constexpr int kMaxGrowthStepCount = 8;
 
 }  // namespace
 
-void ViewTimer::restart(MonotonicTime now) {
-  start_time_ = now;
-  local_wait_start_time_.reset();
-  local_wait_ = {};
-  has_expired_ = false;
+void ViewTimer::start_term(MonotonicTime now) {
+  height_ = {now};
+  overrun_ = {};
+  max_overrun_ = {};
 }
 
-void ViewTimer::restart_after_commit(MonotonicTime now, bool has_term_ended) {
-  if (has_expired_ || (has_term_ended && expired_term_count_ > 0)) {
-    extended_commit_count_ = kExtendedCommitCount;
-  } else if (extended_commit_count_ > 0) {
-    --extended_commit_count_;
+void ViewTimer::start_term_after_view_change(MonotonicTime now) {
+  if (now >= get_expiry_time()) {
+    // Up to f expired terms in a row can be faulty leaders. More show that the reserve is too small.
+    ++expired_term_count_;
+    if (expired_term_count_ > chain_.get_max_faulty_count() || growth_step_count_ > 0) {
+      growth_step_count_ = std::min(growth_step_count_ + 1, kMaxGrowthStepCount);
+    }
   }
-  if (follows_view_change_ && !has_term_ended && now - start_time_ < compute_base_timeout()) {
-    grown_commit_count_ = 0;  // The network is fast again, and a long timeout would only help faulty leaders.
-  } else if (expired_term_count_ > 0) {
-    grown_commit_count_ = count_growth_steps() * kCommitsPerGrowthStep;
-  }
-  if (grown_commit_count_ > 0) --grown_commit_count_;
-  expired_term_count_ = 0;
-  follows_view_change_ = false;
-  restart(now);
+  start_term(now);
 }
 
-void ViewTimer::restart_after_view_change(MonotonicTime now) {
-  if (has_expired_) ++expired_term_count_;
-  follows_view_change_ = true;
-  restart(now);
+void ViewTimer::start_term_after_certificate(MonotonicTime now) {
+  start_next_height(now);
+  // The network is fast again, and a large reserve would only help faulty leaders.
+  if (max_overrun_ < get_base_reserve()) growth_step_count_ = 0;
+  start_term(now);
+}
+
+void ViewTimer::start_next_height(MonotonicTime now) {
+  end_local_wait(now);
+  overrun_ = std::clamp(overrun_ + (now - get_allowance_end_time()), Duration{}, get_reserve());
+  max_overrun_ = std::max(max_overrun_, overrun_);
+  height_ = {now};
+}
+
+void ViewTimer::record_round(Duration duration) {
+  recent_rounds_.push_back(duration);
+  if (recent_rounds_.size() > kMaxRoundSampleCount) recent_rounds_.pop_front();
+  if (recent_rounds_.size() < kMinRoundSampleCount) return;
+  // The lower tercile, which faulty leaders cannot raise unless they lead two thirds of the terms.
+  std::vector<Duration> rounds{recent_rounds_.begin(), recent_rounds_.end()};
+  const auto tercile = rounds.begin() + std::ssize(rounds) / 3;
+  std::ranges::nth_element(rounds, tercile);
+  processing_time_ = std::clamp(*tercile - get_round_trip_bound(), Duration{}, kMaxProcessingTime);
+}
+
+void ViewTimer::expect_prompt_block(MonotonicTime now) {
+  if (!height_.work_start_time) height_.work_start_time = now;
+}
+
+void ViewTimer::allow_for_inherited_block(std::size_t payload_bytes) {
+  height_.transfer_allowance = Duration{1s} * payload_bytes / kAssumedFetchBytesPerSecond;
 }
 
 void ViewTimer::begin_local_wait(MonotonicTime now) {
-  if (!local_wait_start_time_) local_wait_start_time_ = now;
+  if (!height_.local_wait_start_time) height_.local_wait_start_time = now;
 }
 
 void ViewTimer::end_local_wait(MonotonicTime now) {
-  if (local_wait_start_time_) local_wait_ = std::min(kMaxLocalWait, local_wait_ + (now - *local_wait_start_time_));
-  local_wait_start_time_.reset();
+  if (!height_.local_wait_start_time) return;
+  height_.local_wait = std::min(kMaxLocalWait, height_.local_wait + (now - *height_.local_wait_start_time));
+  height_.local_wait_start_time.reset();
 }
 
-Duration ViewTimer::compute_base_timeout() const {
-  // The first commit after a view change takes three round trips.
-  const int round_trip_count = follows_view_change_ ? 3 : 2;
-  const auto compute_timeout = [&](Duration round_trip) {
-    return chain_.get_block_interval() + kTimeoutSlack + round_trip_count * round_trip;
-  };
-  const Duration limit = extended_commit_count_ > 0 ? kExtendedDistantPeerLimit : kDistantPeerLimit;
-  return std::max(compute_timeout(links_.get_quorum_round_trip()),
-                  std::min(compute_timeout(links_.get_max_round_trip()), limit));
+// Nearby faulty validators can withhold their votes, and the farthest peer's vote is then needed.
+Duration ViewTimer::get_round_trip_bound() const {
+  return std::max(links_.get_quorum_round_trip(), std::min(links_.get_max_round_trip(), kMaxDistantPeerRoundTrip));
 }
 
-Duration ViewTimer::get_timeout() const {
-  const Duration base = compute_base_timeout();
-  return base + base * static_cast<Duration::rep>(count_growth_steps()) / 4;
+// One round trip for the vote, and one to fetch a batch that a faulty author withheld.
+Duration ViewTimer::get_allowance(Duration pacing_delay) const {
+  return std::max(pacing_delay, 2 * (get_round_trip_bound() + processing_time_)) + kHeightSlack;
 }
 
-std::size_t ViewTimer::count_growth_steps() const {
-  // Up to f expired terms in a row can be faulty leaders. More show that the timeout is too short, and for some commits
-  // after that, every expired term counts.
-  const std::size_t kept_count = (grown_commit_count_ + kCommitsPerGrowthStep - 1) / kCommitsPerGrowthStep;
-  const std::size_t ignored_count = kept_count > 0 ? 0 : std::min(expired_term_count_, chain_.get_max_faulty_count());
-  return std::min(kept_count + expired_term_count_ - ignored_count, kMaxGrowthStepCount);
+MonotonicTime ViewTimer::get_allowance_end_time() const {
+  const Duration pacing_delay = height_.work_start_time
+                                    ? std::clamp(*height_.work_start_time - height_.start_time,
+                                                 chain_.get_min_block_interval(), chain_.get_block_interval())
+                                    : chain_.get_block_interval();
+  return height_.start_time + get_allowance(pacing_delay) + height_.transfer_allowance +
+         (height_.local_wait_start_time ? kMaxLocalWait : height_.local_wait);
 }
 
-bool ViewTimer::has_expired(NextDeadline& deadline) {
-  has_expired_ =
-      deadline.has_reached(start_time_ + get_timeout() + (local_wait_start_time_ ? kMaxLocalWait : local_wait_));
-  return has_expired_;
-}
+// Two round trips let a voter fetch a block and its batches that the previous leader withheld.
+Duration ViewTimer::get_base_reserve() const { return kReserveSlack + 2 * (get_round_trip_bound() + processing_time_); }
+
+Duration ViewTimer::get_reserve() const { return get_base_reserve() + get_base_reserve() * growth_step_count_ / 2; }
+
+MonotonicTime ViewTimer::get_expiry_time() const { return get_allowance_end_time() + get_reserve() - overrun_; }
+
+Duration ViewTimer::get_idle_timeout() const { return get_allowance(chain_.get_block_interval()) + get_reserve(); }
 
 }  // namespace furrow::consensus

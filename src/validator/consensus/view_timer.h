@@ -1,48 +1,68 @@
 #pragma once
 
-#include "common/deadline.h"
+#include <deque>
+
 #include "messages/link_table.h"
 
 namespace furrow::consensus {
 
-// Decides when a term has gone too long without a commit. Only a commit or a TC restarts it: if every QC did, a faulty
-// leader could hold its term for three timeouts without committing anything.
+// Decides when the leader is suspected. Each height has an allowance, and the heights of a term share one reserve for
+// exceeding it. An honest leader therefore survives a delay as long as the reserve, and a faulty one cannot spend the
+// reserve once per height.
 class ViewTimer {
  public:
   ViewTimer(const Chain& chain, const LinkTable& links) : chain_{chain}, links_{links} {}
 
-  // `has_term_ended` tells whether a TC had already ended the term of the committing QC.
-  void restart_after_commit(MonotonicTime now, bool has_term_ended);
-  void restart_after_view_change(MonotonicTime now);
+  // One of these starts each height. The first follows recovery.
+  void start_term(MonotonicTime now);
+  void start_term_after_view_change(MonotonicTime now);
+  void start_term_after_certificate(MonotonicTime now);
+  void start_next_height(MonotonicTime now);
+
+  void record_commit() { expired_term_count_ = 0; }
+  // `duration` runs from a proposal's arrival to that of its QC.
+  void record_round(Duration duration);
+  // The leader has work from `now` on, so it may not wait for the block interval at this height.
+  void expect_prompt_block(MonotonicTime now);
+  // The previous leader's last block has `payload_bytes`, which it may have withheld from f honest validators.
+  void allow_for_inherited_block(std::size_t payload_bytes);
 
   // The time that a vote waits for this validator's own execution and disk is not the leader's fault and does not
   // count, up to a limit. Otherwise an overloaded network would add view changes to its load.
   void begin_local_wait(MonotonicTime now);
   void end_local_wait(MonotonicTime now);
 
-  [[nodiscard]] bool has_expired(NextDeadline& deadline);
-  [[nodiscard]] Duration get_timeout() const;
+  [[nodiscard]] MonotonicTime get_expiry_time() const;
+  // How long a leader without work may stay silent at the start of its term.
+  [[nodiscard]] Duration get_idle_timeout() const;
 
  private:
-  void restart(MonotonicTime now);
-  [[nodiscard]] Duration compute_base_timeout() const;
-  [[nodiscard]] std::size_t count_growth_steps() const;
+  struct HeightState {
+    MonotonicTime start_time;
+    std::optional<MonotonicTime> work_start_time;
+    Duration transfer_allowance{};
+    std::optional<MonotonicTime> local_wait_start_time;
+    Duration local_wait{};
+  };
+
+  [[nodiscard]] Duration get_round_trip_bound() const;
+  [[nodiscard]] Duration get_allowance(Duration pacing_delay) const;
+  [[nodiscard]] MonotonicTime get_allowance_end_time() const;
+  [[nodiscard]] Duration get_base_reserve() const;
+  [[nodiscard]] Duration get_reserve() const;
 
   const Chain& chain_;
   const LinkTable& links_;
-  MonotonicTime start_time_;
-  std::optional<MonotonicTime> local_wait_start_time_;
-  Duration local_wait_{};
-  bool follows_view_change_ = false;
-  bool has_expired_ = false;
-  // Terms in a row that ran into the timeout. It cannot grow without a quorum, because only a TC ends such a term.
+  HeightState height_;
+  // The part of the reserve that is spent, now and at most in this term. Heights under their allowance repay it.
+  Duration overrun_{};
+  Duration max_overrun_{};
+  std::deque<Duration> recent_rounds_;
+  // What recent rounds took beyond the round trip.
+  Duration processing_time_{};
+  // Terms that expired since the last commit. It cannot grow without a quorum, because only a TC ends such a term.
   std::size_t expired_term_count_ = 0;
-  // A commit from a term that had expired shows that the nearest quorum is not the one that votes. For this many more
-  // commits, the timeout may be longer.
-  std::size_t extended_commit_count_ = 0;
-  // Growth outlasts a commit and decays with this count. Otherwise a network that stays slow would need f expired terms
-  // again for each commit.
-  std::size_t grown_commit_count_ = 0;
+  int growth_step_count_ = 0;
 };
 
 }  // namespace furrow::consensus

@@ -5,98 +5,119 @@ namespace furrow::consensus {
 Voter::Voter(Replica& replica, VoteHandler on_durable_vote)
     : replica_{replica},
       on_durable_vote_{std::move(on_durable_vote)},
+      refusal_reporter_{replica.context.metrics, "consensus_vote_refusals_total",
+                        "Proposals for which this validator refused to vote."},
       vote_delay_{replica.context.metrics.get_histogram(
           "consensus_vote_delay_seconds", "Time from a proposal's arrival until this validator's vote was durable.")} {}
 
-void Voter::handle_proposal(const Proposal& proposal, Instant now) {
-  const Block& block = proposal.block;
-  const VoteData& parent = proposal.certificates.highest_qc.data;
-  if (block->proposer != replica_.schedule.get_leader(block->height, parent)) return;
-  replica_.equivocations.observe_proposal(proposal);
+void Voter::handle_peer_proposal(PeerIndex peer, Proposal proposal, Instant now) {
+  if (replica_.equivocations.has_observed(proposal) || budget_.is_exhausted(peer, now.monotonic)) return;
+  const Block block = proposal.block;
+  auto verified = replica_.safety.verify_proposal(std::move(proposal), now.unix_ms);
+  const Height next_height = replica_.safety.get_current_height() + (replica_.proposal_arrival_time ? 1 : 0);
+  if (!verified || block->height < next_height) {
+    budget_.charge_checks(peer, replica_.chain.get_quorum_size(), now.monotonic);
+  }
+  if (!verified) return report_refusal(*block, verified.error(), now.monotonic);
+  accept_proposal(std::move(*verified), now.monotonic);
+}
+
+void Voter::accept_proposal(VerifiedProposal proposal, MonotonicTime now) {
+  const Block block = proposal->block;
+  replica_.adopt_certificates(proposal->certificates, now);
+  replica_.equivocations.observe_proposal(*proposal);
 
   // A second block at a height is fetched if it turns out to be certified.
   BlockTree& tree = replica_.pipeline.get_tree();
   const bool is_first_for_current_height =
-      block->height == replica_.safety.get_current_height() && !has_current_proposal();
+      block->height == replica_.safety.get_current_height() && !replica_.proposal_arrival_time;
   if (is_first_for_current_height || !tree.has_block_at(block->height)) tree.add_block(block);
   if (!is_first_for_current_height) return;
 
-  proposal_height_ = block->height;
+  replica_.proposal_arrival_time = now;
   replica_.context.outbox.send<GatewayInput>(BlockProposed{block});
-  if (block->proposer != replica_.context.self && !is_unpaced_block(block->height, parent)) {
-    replica_.pacer.record_peer_proposal(now.monotonic - replica_.links.get_round_trip(block->proposer) / 2,
-                                        Duration{proposal.lateness_us});
+  if (block->proposer != replica_.context.self &&
+      !is_unpaced_block(block->height, proposal->certificates.highest_qc.data)) {
+    replica_.pacer.record_peer_proposal(now - replica_.links.get_round_trip(block->proposer) / 2,
+                                        Duration{proposal->lateness_us});
   }
-  const bool is_backdated =
-      block->time_ms < now.unix_ms - std::min<UnixTimeMs>(now.unix_ms, replica_.chain.get_genesis().max_clock_skew_ms);
-  if (!is_backdated) candidate_ = {block, replica_.schedule.compute_demotions(block->height, parent), now.monotonic};
+  const auto permission = replica_.safety.check_voting_state(proposal);
+  if (!permission) report_refusal(*block, permission.error(), now);
+  candidate_ = {std::move(proposal), !permission};
 }
 
 BlockTree::Branch Voter::advance(Instant now, NextDeadline& deadline) {
   BlockTree& tree = replica_.pipeline.get_tree();
-  if (candidate_ && candidate_->block->height != replica_.safety.get_current_height()) candidate_.reset();
+  if (candidate_ && candidate_->proposal->block->height != replica_.safety.get_current_height()) candidate_.reset();
 
   BlockTree::Branch branch;
+  Ancestry ancestry{tree.get_root()};
   if (candidate_) {
-    branch = tree.find_branch({candidate_->block->height, candidate_->block.get_digest()});
-    if (branch.is_complete ? !is_valid_extension(branch) : !branch.missing_block) candidate_.reset();
+    const Block block = candidate_->proposal->block;
+    branch = tree.find_branch({block->height, block.get_digest()});
+    ancestry.uncommitted = branch.list_blocks();
+    if (!ancestry.uncommitted.empty()) ancestry.uncommitted.pop_back();
+    if (!branch.missing_block) {
+      if (const auto validity = replica_.safety.check_extension(candidate_->proposal, ancestry); !validity) {
+        if (!candidate_->is_decided) report_refusal(*block, validity.error(), now.monotonic);
+        candidate_.reset();
+      }
+    }
   }
   const VoteData& certified = replica_.get_certified_block();
   if (!candidate_) branch = tree.find_branch({certified.height, certified.block_id});
 
-  const Height certified_height = candidate_ ? candidate_->block->parent_height : certified.height;
-  const bool is_stored = replica_.pipeline.follow_branch(branch, certified_height, deadline);
-  if (!candidate_ || !is_stored || !replica_.safety.may_vote(*candidate_->block) || replica_.safety_log.is_full()) {
-    return branch;
-  }
-  const UnixTimeMs max_skew_ms = replica_.chain.get_genesis().max_clock_skew_ms;
-  if (candidate_->block->time_ms > now.unix_ms + max_skew_ms) {
-    const UnixTimeMs wait_ms = std::min(candidate_->block->time_ms - now.unix_ms - max_skew_ms, max_skew_ms);
-    deadline.has_reached(now.monotonic + std::chrono::milliseconds{wait_ms});
-  } else {
-    vote_when_executed(branch, now.monotonic);
+  const Certificates& certificates =
+      candidate_ ? candidate_->proposal->certificates : replica_.safety.get_certificates();
+  const bool is_stored = replica_.pipeline.follow_branch(branch, certificates.highest_qc, deadline);
+  if (candidate_ && !candidate_->is_decided && is_stored && !replica_.safety_log.is_full()) {
+    vote_when_executed(branch, ancestry, now, deadline);
   }
   return branch;
 }
 
-bool Voter::is_valid_extension(const BlockTree::Branch& branch) const {
-  if (branch.nodes.empty()) return false;
-  const BlockContent& block = *branch.nodes.back()->block;
-  const UnixTimeMs parent_time_ms = branch.nodes.size() > 1 ? branch.nodes.end()[-2]->block->time_ms
-                                                            : replica_.pipeline.get_tree().get_root().time_ms;
-  // An empty block is valid whatever its ancestors hold, because only more blocks can commit them.
-  return block.time_ms > parent_time_ms &&
-         (block.batches.empty() ||
-          replica_.count_uncommitted_bytes(branch) <= replica_.chain.get_genesis().max_uncommitted_bytes);
-}
-
-void Voter::vote_when_executed(const BlockTree::Branch& branch, MonotonicTime now) {
-  const Block block = candidate_->block;
-  VoteData data{block->height, block.get_digest(), block->proposer, candidate_->demotions};
-  Height grandparent_height;
-  replica_.timer.begin_local_wait(now);
-  if (block->parent_height != Height{}) {
-    // If the parent is committed already, this height was certified without this validator.
-    if (branch.nodes.size() < 2) return;
-    const BlockContent& parent = *branch.nodes.end()[-2]->block;
-    grandparent_height = parent.parent_height;
-    if (const auto committed_id = find_block_to_commit(replica_.chain.get_genesis().commit_rule, *block, parent)) {
-      const auto node = std::ranges::find_if(
-          branch.nodes, [&](const BlockTree::Node* entry) { return entry->block.get_digest() == committed_id; });
-      if (node == branch.nodes.end() || !(*node)->header) return;
-      data.committed_header = (*node)->header;
-    }
+void Voter::vote_when_executed(const BlockTree::Branch& branch, const Ancestry& ancestry, Instant now,
+                               NextDeadline& deadline) {
+  const BlockContent& block = *candidate_->proposal->block;
+  const Genesis& genesis = replica_.chain.get_genesis();
+  if (const UnixTimeMs vote_time_ms = replica_.safety.get_earliest_vote_time_ms(block, ancestry);
+      now.unix_ms < vote_time_ms) {
+    const auto wait_ms = std::min<UnixTimeMs>(vote_time_ms - now.unix_ms, genesis.max_clock_skew_ms);
+    deadline.schedule_wakeup(now.monotonic + std::chrono::milliseconds{wait_ms});
+    return;
   }
-  auto vote = replica_.safety.sign_vote(*block, grandparent_height, std::move(data));
-  if (!vote) return;
+
+  replica_.timer.begin_local_wait(now.monotonic);
+  const auto committed_id = ancestry.uncommitted.empty()
+                                ? std::nullopt
+                                : find_block_to_commit(genesis.commit_rule, block, *ancestry.uncommitted.back());
+  std::optional<ExecutionHeader> header;
+  for (const BlockTree::Node* node : branch.nodes) {
+    if (node->block.get_digest() == committed_id) header = node->header;
+  }
+  if (committed_id && !header) return;
+
+  candidate_->is_decided = true;
+  auto vote = replica_.safety.sign_vote(candidate_->proposal, ancestry, header, now.unix_ms);
+  if (!vote) {
+    replica_.timer.end_local_wait(now.monotonic);
+    return report_refusal(block, vote.error(), now.monotonic);
+  }
   // The branch went to storage before this record, so the same fsync covers it.
   replica_.safety_log.persist_record(
-      replica_.safety.get_record(), now,
-      [this, vote = std::move(*vote), arrival_time = candidate_->arrival_time](MonotonicTime durable_time) {
-        replica_.timer.end_local_wait(durable_time);
+      now.monotonic,
+      [this, vote = std::move(*vote), arrival_time = *replica_.proposal_arrival_time](MonotonicTime durable_time) {
+        if (vote.data.height == replica_.safety.get_current_height()) replica_.timer.end_local_wait(durable_time);
         vote_delay_.record_duration(durable_time - arrival_time);
-        on_durable_vote_(vote.data.proposer, vote, durable_time);
+        on_durable_vote_(vote, durable_time);
       });
+}
+
+void Voter::report_refusal(const BlockContent& block, const VoteRefusal& refusal, MonotonicTime now) {
+  refusal_reporter_.report_event(refusal.reason,
+                                 fmt::format("no vote for the block of validator {} at height {}: {}", block.proposer,
+                                             block.height, refusal.detail),
+                                 now);
 }
 
 }  // namespace furrow::consensus

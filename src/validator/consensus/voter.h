@@ -1,39 +1,42 @@
 #pragma once
 
+#include "consensus/event_reporter.h"
 #include "consensus/replica.h"
+#include "consensus/verification_budget.h"
 
 namespace furrow::consensus {
 
-// Follows the current height's proposal, or else the highest certified block, and votes when the rules allow.
+// Follows the current height's proposal, or else the highest certified block, and asks SafetyRules for a vote once the
+// branch is stored and executed.
 class Voter {
  public:
-  // `on_durable_vote` receives each vote, and the leader that it is for, once it may leave the process.
-  using VoteHandler = std::function<void(PeerIndex leader, const Vote& vote, MonotonicTime now)>;
+  // `on_durable_vote` receives each vote once it may leave the process.
+  using VoteHandler = std::function<void(const Vote& vote, MonotonicTime now)>;
 
   Voter(Replica& replica, VoteHandler on_durable_vote);
 
-  // `proposal` is authentic and its certificates have been adopted.
-  void handle_proposal(const Proposal& proposal, Instant now);
+  // `proposal` is untrusted.
+  void handle_peer_proposal(PeerIndex peer, Proposal proposal, Instant now);
+  void accept_proposal(VerifiedProposal proposal, MonotonicTime now);
   // Returns the branch that is being followed.
   BlockTree::Branch advance(Instant now, NextDeadline& deadline);
 
-  [[nodiscard]] bool has_current_proposal() const { return proposal_height_ == replica_.safety.get_current_height(); }
-
  private:
   struct Candidate {
-    Block block;
-    std::vector<Demotion> demotions;
-    MonotonicTime arrival_time;
+    VerifiedProposal proposal;
+    bool is_decided = false;  // The vote is signed or refused. The block is still executed.
   };
 
-  [[nodiscard]] bool is_valid_extension(const BlockTree::Branch& branch) const;
-  void vote_when_executed(const BlockTree::Branch& branch, MonotonicTime now);
+  void vote_when_executed(const BlockTree::Branch& branch, const Ancestry& ancestry, Instant now,
+                          NextDeadline& deadline);
+  void report_refusal(const BlockContent& block, const VoteRefusal& refusal, MonotonicTime now);
 
   Replica& replica_;
   VoteHandler on_durable_vote_;
+  VerificationBudget budget_{replica_.chain};
+  EventReporter<RefusalReason> refusal_reporter_;
   DurationHistogram& vote_delay_;
-  // Only a height's first proposal is considered.
-  Height proposal_height_;
+  // The first proposal of the current height. No other is considered.
   std::optional<Candidate> candidate_;
 };
 

@@ -14,50 +14,10 @@ class AuthenticatorTest : public testing::Test {
     return !driver.take_messages<ConsensusInput, FromPeer<ConsensusPeerMessage>>().empty();
   }
 
-  bool is_proposal_forwarded() {
-    const Block block{content};
-    const Signature signature = network.sign_digest(1, hash_proposal(network.chain, block->height, block.get_digest()));
-    return is_forwarded(1, Proposal{block, certificates, signature});
-  }
-
   TestNetwork network{4};
   ComponentDriver<AuthenticatorInput> driver{network, 0, make_authenticator};
   Certificates certificates{network.certify_vote({.height = {5}, .block_id = hash_values(Domain::block, 5U)})};
-  BlockContent content{.height = {6}, .proposer = 1, .parent_height = {5}, .parent_id = hash_values(Domain::block, 5U)};
 };
-
-TEST_F(AuthenticatorTest, ProposalNeedsACertificateThatOpensItsHeight) {
-  EXPECT_TRUE(is_proposal_forwarded());
-  content.height = {9};
-  EXPECT_FALSE(is_proposal_forwarded());
-  certificates.highest_tc = network.certify_timeout({1}, {5});
-  EXPECT_TRUE(is_proposal_forwarded());
-  content.height = {10};
-  EXPECT_FALSE(is_proposal_forwarded());
-}
-
-TEST_F(AuthenticatorTest, DropsProposalBelowAQcThatItsTcReports) {
-  content.height = {9};
-  certificates.highest_tc = network.certify_timeout({1}, {6});
-  EXPECT_FALSE(is_proposal_forwarded());
-}
-
-TEST_F(AuthenticatorTest, DropsProposalWhoseParentIsNotTheCertifiedBlock) {
-  content.parent_id = {};
-  EXPECT_FALSE(is_proposal_forwarded());
-}
-
-TEST_F(AuthenticatorTest, DropsProposalInAnotherValidatorsName) {
-  content.proposer = 2;
-  EXPECT_FALSE(is_proposal_forwarded());
-}
-
-TEST_F(AuthenticatorTest, DropsOversizedBlock) {
-  content.batches = {{{}, network.chain.get_genesis().max_block_bytes + 1}};
-  EXPECT_FALSE(is_proposal_forwarded());
-  content.batches.assign(kMaxBatchesPerBlock + 1, {});
-  EXPECT_FALSE(is_proposal_forwarded());
-}
 
 TEST_F(AuthenticatorTest, VoteCountsOnlyFromItsSigner) {
   const Vote vote{{.height = {6}}, network.sign_digest(2, hash_vote(network.chain, {.height = {6}}))};
@@ -85,6 +45,16 @@ TEST_F(AuthenticatorTest, CachedSignaturesDoNotValidateAnEditedCertificate) {
   certificates.highest_qc.data.height = {500};
   EXPECT_FALSE(is_forwarded(1, certificates));
   EXPECT_FALSE(is_forwarded(1, CertificateAnswer{1, certificates}));
+}
+
+TEST_F(AuthenticatorTest, FloodOfInvalidCertificatesCostsItsSenderAlone) {
+  Certificates forged = certificates;
+  forged.highest_qc.data.height = {500};
+  for (int count = 0; count < 200; ++count) EXPECT_FALSE(is_forwarded(1, forged));
+  EXPECT_FALSE(is_forwarded(1, certificates));
+  EXPECT_TRUE(is_forwarded(2, certificates));
+  driver.advance_time(std::chrono::seconds{1});
+  EXPECT_TRUE(is_forwarded(1, certificates));
 }
 
 TEST(CachingVerifierTest, ForgetsSignaturesPastItsCapacity) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "component_support/component_driver.h"
 #include "consensus/block_tree.h"
 #include "consensus/leader_schedule.h"
@@ -22,6 +24,12 @@ class ConsensusTest : public testing::Test {
 
   [[nodiscard]] PeerIndex get_term_leader(std::uint64_t term) const {
     return schedule.get_leader(network.chain.get_first_height({term}), {});
+  }
+  [[nodiscard]] PeerIndex find_validator_without_early_term() const {
+    const std::set<PeerIndex> leaders{get_term_leader(0), get_term_leader(1), get_term_leader(2), get_term_leader(3)};
+    PeerIndex validator = 0;
+    while (leaders.contains(validator)) ++validator;
+    return validator;
   }
   [[nodiscard]] std::vector<PeerIndex> list_peers() const {
     std::vector<PeerIndex> peers{0, 1, 2, 3, 4, 5, 6};
@@ -60,7 +68,8 @@ class ConsensusTest : public testing::Test {
                                    parent.height,
                                    parent.block_id,
                                    std::move(batches)}};
-    receive_message(leader, Proposal{block, certificates});
+    const Hash digest = hash_proposal(network.chain, block->height, block.get_digest());
+    receive_message(leader, Proposal{block, certificates, network.sign_digest(leader, digest)});
     return block;
   }
   void certify_block(const Block& block, std::optional<ExecutionHeader> header = {}) {
@@ -75,10 +84,22 @@ class ConsensusTest : public testing::Test {
     finish_fsync();
     return take_sent<Timeout>().size();
   }
+  std::size_t count_suspicions_after(Duration duration) {
+    driver.advance_time(duration);
+    return take_sent<Suspicion>().size();
+  }
+  [[nodiscard]] std::vector<PeerIndex> list_voters() const {
+    std::vector<PeerIndex> voters = list_peers();
+    std::erase(voters, leader);
+    return voters;
+  }
+  std::int64_t get_count(std::string_view name, std::string_view reason) {
+    return driver.metrics.get_counter(name, "", fmt::format("reason=\"{}\"", reason)).get();
+  }
 
   TestNetwork network{7};
   LeaderSchedule schedule{network.chain};
-  PeerIndex self = get_term_leader(6);
+  PeerIndex self = find_validator_without_early_term();
   PeerIndex leader = get_term_leader(2);
   ComponentDriver<ConsensusInput> driver{network, self, make_consensus};
   Certificates certificates{make_genesis_certificate(network.chain)};
@@ -159,6 +180,7 @@ TEST_F(ConsensusTest, RefusesBackdatedBlock) {
   enter_first_voting_term();
   propose_block(9, {}, -2'100);
   EXPECT_EQ(count_votes_after_fsync(), 0U);
+  EXPECT_EQ(get_count("consensus_vote_refusals_total", "invalid_time"), 1);
 }
 
 TEST_F(ConsensusTest, DelaysEarlyBlock) {
@@ -180,31 +202,80 @@ TEST_F(ConsensusTest, RefusesDataPastTheUncommittedLimit) {
     EXPECT_LT(fetch.block->height, Height{13});
 }
 
-TEST_F(ConsensusTest, QcWithoutCommitDoesNotRestartTheTimer) {
+TEST_F(ConsensusTest, HeightsOfATermShareOneReserve) {
   enter_first_voting_term();
   const Block block = propose_block(9);
   finish_fsync();
-  EXPECT_EQ(count_timeouts_after(400ms), 0U);
+  EXPECT_EQ(count_suspicions_after(480ms), 0U);
   certify_block(block);
   receive_message(leader, certificates);
-  driver.advance_time(101ms);
+  EXPECT_EQ(count_suspicions_after(290ms), 0U);
+  EXPECT_EQ(count_suspicions_after(20ms), 1U);
+  EXPECT_EQ(get_count("consensus_suspicions_total", "timer_expired"), 1);
+}
+
+TEST_F(ConsensusTest, SuspectsAtOnceOnADeadLink) {
+  driver.advance_time(410ms);
+  enter_first_voting_term();
+  take_sent<Suspicion>();
+  driver.deliver_message(LinkChanged{leader, false});
+  EXPECT_EQ(count_suspicions_after(0ms), 1U);
+  EXPECT_EQ(get_count("consensus_suspicions_total", "leader_link_down"), 1);
+}
+
+TEST_F(ConsensusTest, KeepsVotingAfterItsOwnTimerAndFTimeouts) {
+  enter_first_voting_term();
+  for (const std::size_t index : {0, 1, 2}) receive_message(list_voters()[index], Timeout{{2}, certificates});
+  EXPECT_EQ(count_timeouts_after(900ms), 0U);
+  EXPECT_EQ(take_sent<Suspicion>().size(), 1U);
+  propose_block(9);
+  EXPECT_EQ(count_votes_after_fsync(), 1U);
+}
+
+TEST_F(ConsensusTest, TimesOutOnceAQuorumSuspectsAtTheCurrentHeight) {
+  enter_first_voting_term();
+  certify_block(propose_block(9));
+  receive_message(leader, certificates);
+  const std::vector<PeerIndex> voters = list_voters();
+  for (const PeerIndex voter : voters) receive_message(voter, Suspicion{{9}});
+  receive_message(voters[0], Timeout{{2}, certificates});
+  for (const std::size_t index : {1, 2, 3}) receive_message(voters[index], Suspicion{{10}});
+  EXPECT_EQ(count_timeouts_after(0ms), 0U);
+  receive_message(voters[4], Suspicion{{10}});
   EXPECT_TRUE(take_sent<Timeout>().empty());
   EXPECT_EQ(count_timeouts_after(0ms), 1U);
+  EXPECT_EQ(get_count("consensus_timeouts_total", "quorum_suspects_leader"), 1);
 }
 
-TEST_F(ConsensusTest, TimesOutAtOnceOnADeadLink) {
+TEST_F(ConsensusTest, FollowsTheTimeoutOfTheLeader) {
   enter_first_voting_term();
-  EXPECT_EQ(count_timeouts_after(410ms), 0U);
-  driver.deliver_message(LinkChanged{leader, false});
+  receive_message(leader, Timeout{{2}, certificates});
   EXPECT_EQ(count_timeouts_after(0ms), 1U);
 }
 
-TEST_F(ConsensusTest, JoinsOnlyMoreThanFTimeouts) {
+TEST_F(ConsensusTest, AsksForTheCertificatesOfAPeerThatSuspectsAtAGreaterHeight) {
   enter_first_voting_term();
-  for (const std::uint64_t term : {0, 1}) receive_message(get_term_leader(term), Timeout{{2}, certificates});
-  EXPECT_EQ(count_timeouts_after(0ms), 0U);
-  receive_message(get_term_leader(3), Timeout{{2}, certificates});
-  EXPECT_EQ(count_timeouts_after(0ms), 1U);
+  receive_message(list_voters()[0], Suspicion{{11}});
+  EXPECT_EQ(take_sent<CertificateQuery>().at(0).peers, std::vector{list_voters()[0]});
+}
+
+TEST_F(ConsensusTest, SendsTheLastVoteOfATermToTheNextLeaderToo) {
+  enter_first_voting_term();
+  for (std::uint64_t height = 9; height <= 12; ++height) {
+    const Block block = propose_block(height);
+    driver.deliver_message(BlockExecuted{{.height = {height}, .block_id = block.get_digest()}});
+    finish_fsync();
+    const std::vector<PeerIndex> peers = take_sent<Vote>().at(0).peers;
+    EXPECT_EQ(std::set(peers.begin(), peers.end()), (std::set{leader, height == 12 ? get_term_leader(3) : leader}));
+    certify_block(block);
+  }
+}
+
+TEST_F(ConsensusTest, ForwardsTheOpeningCertificateToALeaderThatHasNotProposed) {
+  enter_first_voting_term();
+  take_sent<Certificates>();
+  driver.advance_time(30ms);
+  EXPECT_EQ(take_sent<Certificates>().at(0).peers, std::vector{leader});
 }
 
 TEST_F(ConsensusTest, FetchesAMissingParentAndAcceptsOnlyThatBlock) {

@@ -17,13 +17,13 @@ class LeaderScheduleTest : public testing::Test {
     return schedule.get_leader(height, {.height = height - 1, .demotions = demotions});
   }
 
-  TestNetwork network{100};
+  TestNetwork network{100, [](Genesis& genesis) { genesis.min_block_interval_ms = genesis.block_interval_ms; }};
   LeaderSchedule schedule{network.chain};
 };
 
 TEST_F(LeaderScheduleTest, EachRotationIsANewPermutation) {
   std::array<std::vector<PeerIndex>, 2> rotations;
-  for (std::uint64_t term = 0; term < 200; ++term) rotations.at(term / 100).push_back(get_term_leader(term));
+  for (std::uint64_t term = 0; term < 400; term += 2) rotations.at(term / 200).push_back(get_term_leader(term));
   for (const auto& leaders : rotations) EXPECT_EQ(std::set(leaders.begin(), leaders.end()).size(), 100U);
   EXPECT_NE(rotations[0], rotations[1]);
 }
@@ -52,10 +52,28 @@ TEST_F(LeaderScheduleTest, DemotesAtMostThirtyThree) {
 }
 
 TEST_F(LeaderScheduleTest, RunOfTimeoutsReachesALeaderThatIgnoresDemotions) {
-  const PeerIndex leader = get_term_leader(5);
-  EXPECT_NE(get_term_leader(5, {{leader, {900}}}), leader);
-  EXPECT_EQ(schedule.get_leader(network.chain.get_first_height({5}), {.height = {4}, .demotions = {{leader, {900}}}}),
+  const PeerIndex leader = get_term_leader(4);
+  EXPECT_NE(get_term_leader(4, {{leader, {900}}}), leader);
+  EXPECT_EQ(schedule.get_leader(network.chain.get_first_height({4}), {.height = {4}, .demotions = {{leader, {900}}}}),
             leader);
+}
+
+// Even 33 that are adjacent in the permutation.
+TEST_F(LeaderScheduleTest, LeadersThatAlwaysFailNeverComeTwiceInARow) {
+  std::set<PeerIndex> faulty;
+  for (std::uint64_t term = 20; faulty.size() < 33; term += 2) faulty.insert(get_term_leader(term));
+  VoteData parent{.height = network.chain.get_first_height({20}) - 1};
+  std::size_t failure_count = 0;
+  for (Term term{20}; term < Term{600}; term = term + 1) {
+    const Height height = network.chain.get_first_height(term);
+    if (faulty.contains(schedule.get_leader(height, parent))) {
+      ASSERT_EQ(height, parent.height + 1) << "term " << term.value;
+      ++failure_count;
+    } else {
+      parent = {.height = height + 3, .demotions = schedule.compute_demotions(height, parent)};
+    }
+  }
+  EXPECT_EQ(failure_count, 33U);
 }
 
 }  // namespace

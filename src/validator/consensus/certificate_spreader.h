@@ -1,0 +1,27 @@
+#pragma once
+
+#include "consensus/replica.h"
+
+namespace furrow::consensus {
+
+// Sends the certificates that opened the current height, unless its proposal carries them to everyone first.
+class CertificateSpreader {
+ public:
+  explicit CertificateSpreader(const Replica& replica) : replica_{replica} {}
+
+  // This validator formed the QC that opened the current height.
+  void schedule_broadcast(bool is_proposal_imminent, MonotonicTime now);
+  void advance(NextDeadline& deadline);
+
+ private:
+  struct Broadcast {
+    Height height;
+    MonotonicTime time;
+  };
+
+  const Replica& replica_;
+  std::optional<Broadcast> broadcast_;
+  Height forwarded_height_;
+};
+
+}  // namespace furrow::consensus
