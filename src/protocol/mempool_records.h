@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/block.h"
+#include "protocol/bounded_vector.h"
 #include "protocol/error_code.h"
 
 // The records that mempools exchange. docs/mempool.md states the rules.
@@ -8,11 +9,12 @@ namespace furrow {
 
 // The sender has itself checked every signature in these batches, and all are valid.
 struct ValidityClaim {
-  std::vector<Hash> digests;
+  static constexpr std::size_t kMaxCount = 2048;
+  BoundedVector<Hash, kMaxCount> digests;
   FURROW_RECORD(ValidityClaim, digests)
 };
 
-// A batch from its author, or an answer to a BatchRequest.
+// A batch from its author.
 struct BatchMessage {
   Batch batch;
   ValidityClaim claim;  // About other batches. It saves a message of its own.
@@ -39,9 +41,22 @@ struct AvailabilityHint {
   FURROW_RECORD(AvailabilityHint, digest_prefixes)
 };
 
+// From an author: its batches that no block lists yet. The receiver requests those that it lacks.
+struct BatchOffer {
+  static constexpr std::size_t kMaxCount = 256;
+  BoundedVector<Hash, kMaxCount> digests;
+  FURROW_RECORD(BatchOffer, digests)
+};
+
 struct BatchRequest {
-  std::vector<Hash> digests;
+  BoundedVector<Hash, kMaxBatchesPerBlock> digests;
   FURROW_RECORD(BatchRequest, digests)
+};
+
+// Requested batches. One request can have several responses, or none.
+struct BatchResponse {
+  BoundedVector<Batch, kMaxBatchesPerBlock> batches;
+  FURROW_RECORD(BatchResponse, batches)
 };
 
 // How many bytes of batches per second the sender can execute and store.
@@ -55,14 +70,16 @@ struct ForwardedRequests {
   static constexpr std::size_t kMaxBytes = kMebibyte;
   static constexpr std::size_t kMaxCount = 1024;
   std::uint64_t forwarding_id = 0;
-  std::vector<Bytes> requests;
-  FURROW_RECORD(ForwardedRequests, forwarding_id, requests)
+  BoundedVector<Bytes, kMaxCount> requests;
+  // The requests to which the follower's gateway gave a priority above normal.
+  BoundedVector<std::uint32_t, kMaxCount> priority_indexes;
+  FURROW_RECORD(ForwardedRequests, forwarding_id, requests, priority_indexes)
 };
 
 // One entry per forwarded request. An absent refusal means accepted.
 struct ForwardingResult {
   std::uint64_t forwarding_id = 0;
-  std::vector<std::optional<ErrorCode>> refusals;
+  BoundedVector<std::optional<ErrorCode>, ForwardedRequests::kMaxCount> refusals;
   FURROW_RECORD(ForwardingResult, forwarding_id, refusals)
 };
 
@@ -72,7 +89,8 @@ struct AdmissionReport {
   FURROW_RECORD(AdmissionReport, refusal)
 };
 
-using MempoolPeerMessage = std::variant<BatchMessage, RelayedBatch, AvailabilityHint, BatchRequest, ValidityClaim,
-                                        CapacityReport, ForwardedRequests, ForwardingResult, AdmissionReport>;
+using MempoolPeerMessage =
+    std::variant<BatchMessage, RelayedBatch, AvailabilityHint, BatchRequest, ValidityClaim, CapacityReport,
+                 ForwardedRequests, ForwardingResult, AdmissionReport, BatchOffer, BatchResponse>;
 
 }  // namespace furrow

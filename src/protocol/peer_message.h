@@ -16,10 +16,13 @@ enum class Lane : std::uint8_t { control, bulk };
 
 [[nodiscard]] inline Lane select_lane(const PeerMessage& message) {
   if (const auto* mempool_message = std::get_if<MempoolPeerMessage>(&message)) {
-    const bool has_requests = std::holds_alternative<BatchMessage>(*mempool_message) ||
-                              std::holds_alternative<RelayedBatch>(*mempool_message) ||
-                              std::holds_alternative<ForwardedRequests>(*mempool_message);
-    return has_requests ? Lane::bulk : Lane::control;
+    // Hints and claims lose their use behind batches. Everything whose volume a faulty leader can raise is bulk.
+    const bool is_urgent = std::holds_alternative<AvailabilityHint>(*mempool_message) ||
+                           std::holds_alternative<ValidityClaim>(*mempool_message) ||
+                           std::holds_alternative<CapacityReport>(*mempool_message) ||
+                           std::holds_alternative<ForwardingResult>(*mempool_message) ||
+                           std::holds_alternative<AdmissionReport>(*mempool_message);
+    return is_urgent ? Lane::control : Lane::bulk;
   }
   return std::holds_alternative<SyncPeerMessage>(message) ? Lane::bulk : Lane::control;
 }

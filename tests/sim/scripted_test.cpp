@@ -194,7 +194,7 @@ class AbandonedForkTest : public ScriptedTest<100>, public testing::WithParamInt
  protected:
   Block propose_batch(const Certificates& certificates, const Batch& batch) {
     BlockContent content = make_block(certificates);
-    content.batches = {{batch.get_digest(), static_cast<std::uint32_t>(batch.get_encoded_size())}};
+    content.batches = {make_batch_reference(batch)};
     Block block = propose_block(certificates, std::move(content));
     send_message(0, BatchMessage{batch});
     return block;

@@ -18,9 +18,11 @@ Connector::Connector(const NetworkContext& context, const crypto::PrivateKey& pr
     : context_{context},
       workers_{workers},
       tls_context_{private_key, collect_trusted_keys(context.chain, options)},
+      hello_{.chain_id = context.chain.get_id(),
+             .process_id = std::uniform_int_distribution<std::uint64_t>{}(random_device_)},
       acceptor_{loop_.get_context(),
                 tls_context_,
-                Hello{.chain_id = context.chain.get_id()},
+                hello_,
                 options.max_unauthenticated_connections +
                     kLanes.size() * (context.chain.get_validator_count() + options.follower_keys.size()),
                 context.metrics,
@@ -69,8 +71,8 @@ void Connector::dial_peer(PeerIndex index) {
   peer.next_dial_time = read_monotonic_time() + kRedialInterval;
   peer.dialing_lane_count = kLanes.size();
   const Duration timeout = ++peer.attempt_count % kSlowAttemptPeriod == 0 ? kSlowConnectTimeout : kConnectTimeout;
-  Hello hello{.chain_id = context_.chain.get_id(),
-              .link_id = std::uniform_int_distribution<std::uint64_t>{}(random_device_)};
+  Hello hello = hello_;
+  hello.link_id = std::uniform_int_distribution<std::uint64_t>{}(random_device_);
   for (const Lane lane : kLanes) {
     hello.is_bulk = lane == Lane::bulk;
     std::make_shared<Handshake>(Socket{loop_.get_context()}, tls_context_, hello,
@@ -105,6 +107,8 @@ void Connector::handle_accepted(const asio::ip::address& source, HandshakeResult
   }
   const auto peer = std::ranges::find(peers_, result->tls->get_peer_key(), &Peer::public_key);
   const auto index = static_cast<PeerIndex>(peer - peers_.begin());
+  if (index == context_.self)
+    own_key_reporter_.report_duplicate("this node", fmt::format("the other connected from {}", source.to_string()));
   if (index <= context_.self) {
     return report_rejection(source.to_string(),
                             fmt::format("it has the key of {}, which never dials this node", peer->name));
@@ -125,8 +129,9 @@ void Connector::pair_stream(PeerIndex index, AuthenticatedStream stream) {
   }
 
   if (peer.link) peer.link->close(Error{"the peer opened a new link"});
-  peer.link =
-      std::make_shared<Link>(index, context_.listener, std::bind_front(&Connector::handle_link_closed, this, index));
+  const bool is_key_duplicated = record_process(peer, stream.dialer_hello.process_id);
+  peer.link = std::make_shared<Link>(index, is_key_duplicated, context_.listener,
+                                     std::bind_front(&Connector::handle_link_closed, this, index));
   peer.link_open_time = read_monotonic_time();
   links_up_.add();
   peer.link->open([&] {
@@ -134,6 +139,16 @@ void Connector::pair_stream(PeerIndex index, AuthenticatedStream stream) {
     workers_[other_stream->dialer_hello.get_lane()].attach_connection(peer.link, *std::move(other_stream));
   });
   log_message(LogLevel::debug, "link to {} is up", peer.name);
+}
+
+// A restart also changes the process id, but the earlier process then never returns.
+bool Connector::record_process(Peer& peer, std::uint64_t process_id) {
+  if (peer.process_id == process_id) return false;
+  const bool has_returned = peer.previous_process_id == process_id;
+  peer.previous_process_id = peer.process_id;
+  peer.process_id = process_id;
+  if (has_returned) peer_key_reporter_.report_duplicate(peer.name, "they replace each other's links");
+  return has_returned;
 }
 
 // Runs on the thread that closes the link.

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "network/acceptor.h"
+#include "network/duplicate_key_reporter.h"
 #include "network/lane_worker.h"
 
 namespace furrow::network {
@@ -35,6 +36,9 @@ class Connector {
     std::optional<Address> dial_address;  // Absent if the peer dials this node.
     std::shared_ptr<Link> link;
     MonotonicTime link_open_time;
+    // Hello::process_id of the process that dialled last, and of the different one before it.
+    std::optional<std::uint64_t> process_id;
+    std::optional<std::uint64_t> previous_process_id;
     std::optional<AuthenticatedStream> unpaired_stream;
     asio::steady_timer redial_timer;
     MonotonicTime next_dial_time;
@@ -47,20 +51,25 @@ class Connector {
   void handle_dialed(PeerIndex index, HandshakeResult result);
   void handle_accepted(const asio::ip::address& source, HandshakeResult result);
   void pair_stream(PeerIndex index, AuthenticatedStream stream);
+  // Returns whether two processes use the key of `peer`.
+  bool record_process(Peer& peer, std::uint64_t process_id);
   void handle_link_closed(PeerIndex index, const Error& reason);
   void report_rejection(std::string_view peer_name, std::string_view reason);
 
   NetworkContext context_;
   PerLane<LaneWorker>& workers_;
   TlsContext tls_context_;
+  std::random_device random_device_;
+  Hello hello_;
   EventLoop loop_;
   Acceptor acceptor_;
   std::vector<Peer> peers_;  // By PeerIndex.
-  std::random_device random_device_;
   MonotonicTime next_rejection_log_time_;
   Metric& links_up_;
   Metric& link_closures_;
   Metric& rejections_;
+  DuplicateKeyReporter own_key_reporter_{context_.metrics, "own"};
+  DuplicateKeyReporter peer_key_reporter_{context_.metrics, "peer"};
 };
 
 }  // namespace furrow::network

@@ -28,7 +28,9 @@ struct Hello {
   // Set by the dialer. The two connections of a link have the same random `link_id`.
   bool is_bulk = false;
   std::uint64_t link_id = 0;
-  FURROW_RECORD(Hello, protocol_version, chain_id, is_bulk, link_id)
+  // Random, and constant for the life of the sender's process.
+  std::uint64_t process_id = 0;
+  FURROW_RECORD(Hello, protocol_version, chain_id, is_bulk, link_id, process_id)
 
   [[nodiscard]] Lane get_lane() const { return is_bulk ? Lane::bulk : Lane::control; }
 };
@@ -41,7 +43,9 @@ struct Heartbeat {
   std::uint64_t echo_delay_us = 0;
   // The bytes that the sender has written to the bulk lane's socket since the handshake.
   std::uint64_t bulk_sent_bytes = 0;
-  FURROW_RECORD(Heartbeat, time_us, echoed_time_us, echo_delay_us, bulk_sent_bytes)
+  // Another process also connects to the sender with the receiver's key.
+  bool is_key_duplicated = false;
+  FURROW_RECORD(Heartbeat, time_us, echoed_time_us, echo_delay_us, bulk_sent_bytes, is_key_duplicated)
 };
 
 // A frame is a little-endian 32-bit body size, a FrameType byte, and the body.

@@ -10,7 +10,7 @@ LaneWorker::LaneWorker(Lane lane, std::size_t peer_count, const Options& options
       queue_overflows_{
           context.metrics.get_counter("peer_send_queue_overflows_total", "Links closed for a full send queue.")},
       resources_{lane, context.metrics},
-      rate_limiters_(peer_count, RateLimiter{lane, options, context.chain.get_block_interval()}),
+      rate_limiters_(peer_count, RateLimiter{lane, options, context.chain}),
       connections_(peer_count) {
   for (std::size_t peer = 0; peer < peer_count; ++peer) {
     windows_.emplace_back(kReceiveWindowBytes[lane], [this, peer] {

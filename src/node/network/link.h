@@ -21,8 +21,12 @@ class Link {
   };
 
   // `on_closed` runs once, on the closing thread, after the listener has been told.
-  Link(PeerIndex peer, Listener& listener, std::function<void(const Error& reason)> on_closed)
-      : peer_{peer}, listener_{listener}, on_closed_{std::move(on_closed)} {}
+  Link(PeerIndex peer, bool is_peer_key_duplicated, Listener& listener,
+       std::function<void(const Error& reason)> on_closed)
+      : peer_{peer},
+        is_peer_key_duplicated_{is_peer_key_duplicated},
+        listener_{listener},
+        on_closed_{std::move(on_closed)} {}
 
   // Calls `attach_connections`, then reports the link as up. Nothing is delivered in between.
   void open(const std::function<void()>& attach_connections) {
@@ -52,11 +56,14 @@ class Link {
     const Counters& counters = counters_[lane];
     return {counters.received_bytes, counters.sent_bytes, counters.prompt_write_count, counters.is_reading_paused};
   }
-  // Only the control thread may use it.
+  // Only the control thread may use these two. The first returns true at most once, so that the warnings end when
+  // one of the processes does.
+  [[nodiscard]] bool take_is_peer_key_duplicated() { return std::exchange(is_peer_key_duplicated_, false); }
   [[nodiscard]] LinkMonitor& get_monitor() { return monitor_; }
 
  private:
   PeerIndex peer_;
+  bool is_peer_key_duplicated_;
   Listener& listener_;
   std::function<void(const Error&)> on_closed_;
   std::mutex mutex_;

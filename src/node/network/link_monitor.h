@@ -33,6 +33,8 @@ class LinkMonitor {
   [[nodiscard]] bool is_heartbeat_due() const;
   [[nodiscard]] Heartbeat make_heartbeat(MonotonicTime now);
   void handle_heartbeat(const Heartbeat& heartbeat, MonotonicTime now);
+  // Returns true once for each heartbeat that has `is_key_duplicated` set.
+  [[nodiscard]] bool take_duplicate_key_notice() { return std::exchange(last_heartbeat_.is_key_duplicated, false); }
   // Zero until the first measurement.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
 

@@ -65,15 +65,20 @@ class TcpNetwork final : public Network {
     return false;
   }
 
-  static void monitor_link(Connection& control_connection, bool is_bulk_thread_late) {
+  void monitor_link(Connection& control_connection, bool is_bulk_thread_late) {
     Link& link = control_connection.get_link();
     PerLane<LaneActivity> activity{link.get_activity(Lane::control), link.get_activity(Lane::bulk)};
     activity.bulk.is_reading_paused |= is_bulk_thread_late;
     LinkMonitor& monitor = link.get_monitor();
+    if (monitor.take_duplicate_key_notice() && context_.chain.is_validator(link.get_peer())) {
+      const std::string& name = context_.chain.get_genesis().validators[link.get_peer()].name;
+      own_key_reporter_.report_duplicate("this node", fmt::format("{} says that both connect to it", name));
+    }
     if (const auto alive = monitor.advance_tick(activity); !alive) return link.close(alive.error());
     // Queued frames reach the peer no later than a heartbeat would.
     if (!monitor.is_heartbeat_due() || control_connection.get_queued_bytes() > 0) return;
-    const Heartbeat heartbeat = monitor.make_heartbeat(read_monotonic_time());
+    Heartbeat heartbeat = monitor.make_heartbeat(read_monotonic_time());
+    heartbeat.is_key_duplicated = link.take_is_peer_key_duplicated();
     control_connection.enqueue_frame(std::make_shared<const Bytes>(encode_frame(FrameType::heartbeat, heartbeat)));
     control_connection.flush_queue();
   }
@@ -93,6 +98,7 @@ class TcpNetwork final : public Network {
   PerLane<LaneWorker> workers_;
   Connector connector_;
   asio::steady_timer tick_timer_;
+  DuplicateKeyReporter own_key_reporter_{context_.metrics, "own"};
   std::uint64_t tick_count_ = 0;
   std::atomic<bool> is_probe_pending_{false};
 };

@@ -9,18 +9,21 @@ namespace furrow::network {
 // Limits the frames that one peer can deliver on one lane. See journal/peer-network.md.
 class RateLimiter {
  public:
-  // Honest traffic grows with the block rate, so each block adds to the rates in Options.
-  static constexpr PerLane<double> kFramesPerBlock{16, 4};
-  static constexpr double kControlBytesPerBlock = 32 * kKibibyte;
+  // Each block interval adds this to the rates in Options.
+  static constexpr PerLane<double> kFramesPerInterval{16, 4};
+  // Rounds can be far more frequent. In each, a peer may relay the proposal, and in one of n it is the leader or this
+  // node is. Any more would multiply what f flooding peers can send.
+  static constexpr double kFramesPerRound = 2;
+  static constexpr double kFramesPerLedRound = 32;
+  static constexpr double kControlBytesPerRound = 64 * kKibibyte;
   static constexpr double kBurstFrames = 600;
   static constexpr double kControlBurstBytes = 4 * kMaxControlMessageBytes;
 
-  RateLimiter(Lane lane, const Options& options, Duration block_interval)
-      : frames_{add_block_rate(lane == Lane::control ? options.control_messages_per_s : options.bulk_messages_per_s,
-                               kFramesPerBlock[lane], block_interval),
-                kBurstFrames} {
+  RateLimiter(Lane lane, const Options& options, const Chain& chain)
+      : frames_{compute_frames_per_s(lane, options, chain), kBurstFrames} {
     if (lane == Lane::bulk) return;
-    bytes_.emplace(add_block_rate(options.control_bytes_per_s, kControlBytesPerBlock, block_interval),
+    bytes_.emplace(static_cast<double>(options.control_bytes_per_s) +
+                       compute_rate(kControlBytesPerRound, chain.get_min_block_interval()),
                    kControlBurstBytes);
   }
 
@@ -30,8 +33,16 @@ class RateLimiter {
   }
 
  private:
-  static double add_block_rate(std::size_t base_per_s, double amount_per_block, Duration block_interval) {
-    return static_cast<double>(base_per_s) + amount_per_block / std::chrono::duration<double>{block_interval}.count();
+  static double compute_rate(double amount, Duration period) {
+    return amount / std::chrono::duration<double>{period}.count();
+  }
+
+  static double compute_frames_per_s(Lane lane, const Options& options, const Chain& chain) {
+    const double frames_per_round =
+        kFramesPerRound + kFramesPerLedRound / static_cast<double>(chain.get_validator_count());
+    return static_cast<double>(lane == Lane::control ? options.control_messages_per_s : options.bulk_messages_per_s) +
+           compute_rate(kFramesPerInterval[lane], chain.get_block_interval()) +
+           compute_rate(frames_per_round, chain.get_min_block_interval());
   }
 
   TokenBucket frames_;

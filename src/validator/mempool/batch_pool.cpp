@@ -1,5 +1,7 @@
 #include "mempool/batch_pool.h"
 
+#include "common/assert.h"
+
 namespace furrow::mempool {
 namespace {
 
@@ -11,18 +13,18 @@ constexpr Duration kMinCandidateRetention = 5s;
 
 }  // namespace
 
-DigestSet collect_batch_digests(const std::vector<Block>& blocks) {
-  DigestSet digests;
-  for (const Block& block : blocks) {
-    for (const BatchReference& reference : block->batches) digests.insert(reference.digest);
-  }
-  return digests;
+void BatchPool::Entry::set_batch(const Batch& arrived_batch) {
+  if (batch) return;
+  batch = arrived_batch;
+  reference = make_batch_reference(batch);
 }
 
 BatchPool::BatchPool(const ComponentContext& context, const Options& options)
     : context_{context},
       options_{options},
+      entries_{0, DigestHasher{context}},
       authors_(context.chain.get_validator_count()),
+      committed_digests_{0, DigestHasher{context}},
       unlisted_bytes_gauge_{context.metrics.get_gauge("mempool_unlisted_bytes", "Batches that no block lists yet.")},
       dropped_batch_count_{
           context.metrics.get_counter("mempool_dropped_batches_total", "Batches dropped for exceeding a quota.")} {}
@@ -38,8 +40,9 @@ void BatchPool::update_entry(const Hash& digest, Change change) {
   const bool was_candidate = entry.is_candidate;
   change(entry);
   if (entry.is_candidate != was_candidate) {
-    const std::size_t bytes = entry.batch.get_encoded_size();
-    authors_[entry.batch->author].candidate_bytes += was_candidate ? 0 - bytes : bytes;
+    const std::size_t added_bytes = was_candidate ? 0 - entry.batch.get_encoded_size() : entry.batch.get_encoded_size();
+    authors_[entry.batch->author].candidate_bytes += added_bytes;
+    candidate_bytes_ += added_bytes;
   }
   if (const std::size_t bytes = count_unlisted_bytes(); bytes != previous_bytes) {
     authors_[entry.batch->author].unlisted_bytes += bytes - previous_bytes;
@@ -60,14 +63,15 @@ void BatchPool::drop_candidates(Author& author, Predicate should_drop) {
 
 bool BatchPool::add_candidate(const Batch& batch, MonotonicTime now) {
   const Hash& digest = batch.get_digest();
-  if (is_candidate(digest) || is_committed(digest)) return false;
+  FURROW_ASSERT(context_.chain.is_validator(batch->author), "batch {} has author {}", digest, batch->author);
+  if (!is_new(digest)) return false;
   // The author's admission control bounds its own batches, and accepted requests must not be dropped here.
   if (batch->author != context_.self && !make_room(batch)) {
     dropped_batch_count_.add();
     return false;
   }
   update_entry(digest, [&](Entry& entry) {
-    entry.batch = batch;
+    entry.set_batch(batch);
     entry.is_candidate = true;
   });
   // A relayed or resent batch can arrive after its successor.
@@ -78,24 +82,35 @@ bool BatchPool::add_candidate(const Batch& batch, MonotonicTime now) {
   return true;
 }
 
+PeerIndex BatchPool::find_largest_peer() const {
+  PeerIndex largest = context_.self == 0 ? 1 : 0;
+  for (PeerIndex peer = 0; context_.chain.is_validator(peer); ++peer) {
+    if (peer != context_.self && authors_[peer].unlisted_bytes > authors_[largest].unlisted_bytes) largest = peer;
+  }
+  return largest;
+}
+
+bool BatchPool::has_room_for(PeerIndex author, std::size_t size_bytes) const {
+  const std::size_t author_bytes = authors_[author].unlisted_bytes + size_bytes;
+  return author_bytes <= options_.author_quota_bytes && authors_[author].candidates.size() < kMaxCandidatesPerAuthor &&
+         (unlisted_bytes_ + size_bytes <= options_.capacity_bytes ||
+          authors_[find_largest_peer()].unlisted_bytes > author_bytes);
+}
+
 bool BatchPool::make_room(const Batch& batch) {
-  const Author& author = authors_[batch->author];
-  const std::size_t author_bytes = author.unlisted_bytes + batch.get_encoded_size();
-  if (author_bytes > options_.author_quota_bytes || author.candidates.size() >= kMaxCandidatesPerAuthor) return false;
-  while (unlisted_bytes_ + batch.get_encoded_size() > options_.capacity_bytes) {
-    Author& largest = *std::ranges::max_element(authors_, {}, [&](const Author& other) {
-      return &other == &authors_[context_.self] ? 0 : other.unlisted_bytes;
-    });
-    if (largest.unlisted_bytes <= author_bytes || &largest == &authors_[context_.self]) return false;
+  while (has_room_for(batch->author, batch.get_encoded_size())) {
+    if (unlisted_bytes_ + batch.get_encoded_size() <= options_.capacity_bytes) return true;
+    Author& largest = authors_[find_largest_peer()];
     update_entry(largest.candidates.back().batch.get_digest(), [](Entry& entry) { entry.is_candidate = false; });
     largest.candidates.pop_back();
     dropped_batch_count_.add();
   }
-  return true;
+  return false;
 }
 
 void BatchPool::pin_block(const Block& block) {
-  if (block->height <= committed_height_) return;
+  FURROW_ASSERT(block->height > committed_height_, "pinning height {} at committed height {}", block->height,
+                committed_height_);
   if (!pinned_blocks_.try_emplace({block->height, block.get_digest()}, block).second) return;
   pinned_bytes_ += block->get_payload_bytes();
   for (const BatchReference& reference : block->batches) {
@@ -103,11 +118,20 @@ void BatchPool::pin_block(const Block& block) {
   }
 }
 
-bool BatchPool::add_pinned(const Batch& batch) {
+void BatchPool::unpin_block(const Block& block) {
+  const auto pin = pinned_blocks_.extract({block->height, block.get_digest()});
+  FURROW_ASSERT(!pin.empty(), "block {} at height {} is not pinned", block.get_digest(), block->height);
+  pinned_bytes_ -= block->get_payload_bytes();
+  for (const BatchReference& reference : block->batches) {
+    update_entry(reference.digest, [](Entry& entry) { --entry.pin_count; });
+  }
+}
+
+BatchReference BatchPool::add_pinned(const Batch& batch) {
   const auto position = entries_.find(batch.get_digest());
-  if (position == entries_.end() || position->second.batch) return false;
-  position->second.batch = batch;
-  return true;
+  FURROW_ASSERT(position != entries_.end(), "no pinned block lists batch {}", batch.get_digest());
+  position->second.set_batch(batch);
+  return position->second.reference;
 }
 
 void BatchPool::commit_block(Height height, const Block& block, MonotonicTime now) {
@@ -121,11 +145,7 @@ void BatchPool::commit_block(Height height, const Block& block, MonotonicTime no
     });
   }
   while (!pinned_blocks_.empty() && pinned_blocks_.begin()->first.first <= height) {
-    const Block unpinned = pinned_blocks_.extract(pinned_blocks_.begin()).mapped();
-    pinned_bytes_ -= unpinned->get_payload_bytes();
-    for (const BatchReference& reference : unpinned->batches) {
-      update_entry(reference.digest, [](Entry& entry) { --entry.pin_count; });
-    }
+    unpin_block(pinned_blocks_.begin()->second);
   }
   drop_recent_commits(now);
 }
@@ -168,6 +188,11 @@ void BatchPool::drop_expired_batches(Instant now) {
 const Batch* BatchPool::find_batch(const Hash& digest) const {
   const auto position = entries_.find(digest);
   return position != entries_.end() && position->second.batch ? &position->second.batch : nullptr;
+}
+
+const BatchReference* BatchPool::find_reference(const Hash& digest) const {
+  const auto position = entries_.find(digest);
+  return position != entries_.end() && position->second.batch ? &position->second.reference : nullptr;
 }
 
 bool BatchPool::is_candidate(const Hash& digest) const {

@@ -17,8 +17,9 @@ constexpr Duration kEarlySealGap = 40ms;
 
 }  // namespace
 
-BatchSealer::BatchSealer(const ComponentContext& context, const Options& options, const LinkTable& links)
-    : context_{context}, options_{options}, links_{links} {}
+BatchSealer::BatchSealer(const ComponentContext& context, const Options& options, const LinkTable& links,
+                         const BatchPool& pool)
+    : context_{context}, options_{options}, links_{links}, pool_{pool} {}
 
 Duration BatchSealer::get_margin() const {
   return std::min<Duration>(std::chrono::milliseconds{options_.seal_margin_ms},
@@ -26,34 +27,48 @@ Duration BatchSealer::get_margin() const {
 }
 
 bool BatchSealer::has_room_for(const EncodedRequest& request) const {
-  return requests_.size() + request.bytes.size() + kBatchOverheadBytes <= kMaxBatchBytes;
+  return requests_.size() + request.bytes.size() + kBatchOverheadBytes <= kMaxBatchBytes &&
+         action_count_ + count_request_actions(request.bytes) <= kMaxBatchActions;
 }
 
 void BatchSealer::add_request(const EncodedRequest& request, MonotonicTime now) {
   if (requests_.size() == 0) first_request_time_ = now;
   write_value(requests_, request.bytes);
+  action_count_ += count_request_actions(request.bytes);
   expiry_ms_ = std::max(expiry_ms_, get_expiry_ms(request.id));
 }
 
-bool BatchSealer::is_due(NextDeadline& deadline) const {
+bool BatchSealer::has_backlog(const DigestSet& listed_digests, NextDeadline& deadline) const {
+  std::size_t unlisted_count = 0;
+  for (const auto& [batch, seal_time] : pool_.get_candidates(context_.self)) {
+    if (!listed_digests.contains(batch.get_digest()) && !deadline.poll_timer(seal_time + kBacklogPeriod))
+      ++unlisted_count;
+  }
+  return unlisted_count >= kMaxBacklogBatches;
+}
+
+bool BatchSealer::is_due(const DigestSet& listed_digests, NextDeadline& deadline) const {
   if (requests_.size() == 0) return false;
-  if (requests_.size() >= kLargeBatchBytes && deadline.has_reached(first_request_time_ + kMinLargeBatchAge))
-    return true;
+  if (requests_.size() >= kLargeBatchBytes && deadline.poll_timer(first_request_time_ + kMinLargeBatchAge)) return true;
+  if (has_backlog(listed_digests, deadline)) return false;
   if (options_.fixed_seal_interval_ms != 0) {
-    return deadline.has_reached(first_request_time_ + std::chrono::milliseconds{options_.fixed_seal_interval_ms});
+    return deadline.poll_timer(first_request_time_ + std::chrono::milliseconds{options_.fixed_seal_interval_ms});
   }
   // The first time after the oldest request that lies one lead before a proposal, assuming the schedule continues.
   const Duration interval = context_.chain.get_block_interval();
   const MonotonicTime phase = proposal_time_ - links_.get_quorum_round_trip() - get_margin();
   const Duration wait = ((phase - first_request_time_) % interval + interval) % interval;
-  return deadline.has_reached(first_request_time_ + (wait > 2 * kEarlySealGap ? wait - kEarlySealGap : wait));
+  return deadline.poll_timer(first_request_time_ + (wait > 2 * kEarlySealGap ? wait - kEarlySealGap : wait));
 }
 
-Batch BatchSealer::seal_batch(const Hash& previous_digest) {
+Batch BatchSealer::seal_batch() {
+  const std::deque<BatchPool::Candidate>& own_batches = pool_.get_candidates(context_.self);
+  const Hash previous_digest = own_batches.empty() ? Hash{} : own_batches.back().batch.get_digest();
   const ByteView requests = requests_.get_view();
   Batch batch{
       BatchContent{context_.self, previous_digest, std::exchange(expiry_ms_, 0), {requests.begin(), requests.end()}}};
   requests_.clear();
+  action_count_ = 0;
   return batch;
 }
 

@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 constexpr double kMinTrafficShareForRelays = 3;
 // A batch that goes missing may have met faulty relays, so batches then go directly for a while.
 constexpr Duration kRelaySuspension = 2s;
-constexpr Duration kMinResendDelay = 750ms;
+constexpr Duration kMinOfferDelay = 750ms;
 
 Metric& get_sent_batch_counter(MetricRegistry& metrics, std::string_view route) {
   return metrics.get_counter("mempool_sent_batches_total", "This validator's batches that were sent to its peers.",
@@ -26,7 +26,7 @@ BatchSender::BatchSender(const ComponentContext& context, const Options& options
       options_{options},
       links_{links},
       pool_{pool},
-      generator_{context.random_seed + 1},
+      generator_{derive_secret(context.random_seed, "batch relays")},
       direct_batch_count_{get_sent_batch_counter(context.metrics, "direct")},
       relayed_batch_count_{get_sent_batch_counter(context.metrics, "relayed")},
       resent_batch_count_{get_sent_batch_counter(context.metrics, "resent")} {}
@@ -67,28 +67,36 @@ void BatchSender::send_batch(const Batch& batch, ValidityClaim& claim, Monotonic
   }
 }
 
-void BatchSender::resend_to_peer(PeerIndex peer, const DigestSet& listed_digests) {
-  for (const BatchPool::Candidate& candidate : pool_.get_candidates(context_.self)) {
-    if (!listed_digests.contains(candidate.batch.get_digest())) {
-      context_.outbox.send_to_peer(peer, BatchMessage{candidate.batch});
-    }
+BatchOffer BatchSender::make_offer(const DigestSet& listed_digests, MonotonicTime seal_time, UnixTimeMs unix_ms) const {
+  BatchOffer offer;
+  for (const auto& [batch, arrival_time] : pool_.get_candidates(context_.self)) {
+    if (arrival_time > seal_time || offer.digests.size() == BatchOffer::kMaxCount) break;
+    if (batch->expiry_ms >= unix_ms && !listed_digests.contains(batch.get_digest()))
+      offer.digests.push_back(batch.get_digest());
   }
+  return offer;
 }
 
-// Each period resends one batch's worth of the oldest overdue batches, so that resending cannot feed an overload.
-void BatchSender::resend_overdue_batches(const DigestSet& listed_digests, NextDeadline& deadline) {
+void BatchSender::offer_to_peer(PeerIndex peer, const DigestSet& listed_digests, Instant now) {
+  BatchOffer offer = make_offer(listed_digests, now.monotonic, now.unix_ms);
+  if (!offer.digests.empty()) context_.outbox.send_to_peer(peer, std::move(offer));
+}
+
+void BatchSender::offer_overdue_batches(const DigestSet& listed_digests, UnixTimeMs unix_ms, NextDeadline& deadline) {
   const Duration delay =
-      std::max(kMinResendDelay, 3 * context_.chain.get_block_interval()) + 2 * links_.get_quorum_round_trip();
-  std::size_t resent_bytes = 0;
-  for (const BatchPool::Candidate& candidate : pool_.get_candidates(context_.self)) {
-    if (listed_digests.contains(candidate.batch.get_digest())) continue;
-    if (resent_bytes >= kMaxBatchBytes || !deadline.has_reached(candidate.arrival_time + delay)) return;
-    if (resent_bytes == 0 && !deadline.consume_period(next_resend_time_, delay)) return;
-    resent_bytes += candidate.batch.get_encoded_size();
-    resent_batch_count_.add();
-    relay_allowed_time_ = deadline.get_now() + kRelaySuspension;
-    context_.outbox.send_to_peers(links_.get_connected_peers(), BatchMessage{candidate.batch});
+      std::max(kMinOfferDelay, 3 * context_.chain.get_block_interval()) + 2 * links_.get_quorum_round_trip();
+  const std::deque<BatchPool::Candidate>& candidates = pool_.get_candidates(context_.self);
+  const auto oldest = std::ranges::find_if(candidates, [&](const BatchPool::Candidate& candidate) {
+    return candidate.batch->expiry_ms >= unix_ms && !listed_digests.contains(candidate.batch.get_digest());
+  });
+  if (oldest == candidates.end() || !deadline.poll_timer(oldest->arrival_time + delay) ||
+      !deadline.consume_period(next_offer_time_, delay)) {
+    return;
   }
+  BatchOffer offer = make_offer(listed_digests, deadline.get_now() - delay, unix_ms);
+  resent_batch_count_.add(std::ssize(offer.digests));
+  relay_allowed_time_ = deadline.get_now() + kRelaySuspension;
+  context_.outbox.send_to_peers(links_.get_connected_peers(), std::move(offer));
 }
 
 }  // namespace furrow::mempool

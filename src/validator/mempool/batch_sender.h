@@ -16,11 +16,15 @@ class BatchSender {
   void count_batch(const Batch& batch, MonotonicTime now);
   // Takes the digests out of `claim` if they can travel with the batch.
   void send_batch(const Batch& batch, ValidityClaim& claim, MonotonicTime now);
+  // Both send digests only, and a peer requests what it lacks: a backlog must not multiply the upload.
   // `listed_digests` are the batches in uncommitted blocks.
-  void resend_to_peer(PeerIndex peer, const DigestSet& listed_digests);
-  void resend_overdue_batches(const DigestSet& listed_digests, NextDeadline& deadline);
+  void offer_to_peer(PeerIndex peer, const DigestSet& listed_digests, Instant now);
+  void offer_overdue_batches(const DigestSet& listed_digests, UnixTimeMs unix_ms, NextDeadline& deadline);
 
  private:
+  // Of the unlisted, unexpired batches that were sealed by `seal_time`.
+  [[nodiscard]] BatchOffer make_offer(const DigestSet& listed_digests, MonotonicTime seal_time,
+                                      UnixTimeMs unix_ms) const;
   // 0 if batches go directly to every peer.
   [[nodiscard]] std::size_t choose_relay_count(MonotonicTime now) const;
 
@@ -31,7 +35,7 @@ class BatchSender {
   std::mt19937_64 generator_;
   RateMeter own_rate_;
   RateMeter total_rate_;
-  MonotonicTime next_resend_time_;
+  MonotonicTime next_offer_time_;
   MonotonicTime relay_allowed_time_;
   Metric& direct_batch_count_;
   Metric& relayed_batch_count_;

@@ -1,24 +1,53 @@
 #include "mempool/batch_server.h"
 
-#include "mempool/payload_fetcher.h"
-
 namespace furrow::mempool {
 
 BatchServer::BatchServer(const ComponentContext& context, const LinkTable& links, const BatchPool& pool)
-    : context_{context}, links_{links}, pool_{pool} {
-  const auto faulty_count = static_cast<double>(std::max<std::size_t>(context.chain.get_max_faulty_count(), 1));
-  limits_.assign(context.chain.get_validator_count(), {{kUploadPerPeerBytes, kUploadPerPeerBytes},
-                                                       {kRelayedBatchesPerS / faulty_count, kRelayedBatchBurst}});
+    : context_{context},
+      links_{links},
+      pool_{pool},
+      refusal_count_{context.metrics.get_counter("mempool_limited_peer_requests_total",
+                                                 "Fetches, offers and relays that exceeded their sender's limit.")} {
+  const auto faulty_count = static_cast<double>(context.chain.get_max_faulty_count());
+  const double fetch_bytes = std::max<double>(kFetchBytesOfFaultyPeers / faulty_count, kMaxBatchBytes);
+  limits_.assign(context.chain.get_validator_count(),
+                 {.lookups = {kLookupsPerS, kLookupsPerS},
+                  .fetched_bytes = {fetch_bytes, fetch_bytes},
+                  .relayed_bytes = {kRelayBytesPerPeer, kRelayBytesPerPeer},
+                  .relayed_batches = {kRelayedBatchesPerS / faulty_count, kRelayedBatchBurst}});
+}
+
+bool BatchServer::take_tokens(TokenBucket& bucket, std::size_t count, MonotonicTime now) {
+  if (bucket.take_tokens(count, now)) return true;
+  refusal_count_.add();
+  return false;
 }
 
 void BatchServer::answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now) {
-  if (request.digests.size() > PayloadFetcher::kMaxDigestsPerRequest) return;
+  if (!take_tokens(limits_[peer].lookups, request.digests.size(), now)) return;
+  BatchResponse response;
+  std::size_t response_bytes = 0;
   for (const Hash& digest : request.digests) {
     const Batch* const batch = pool_.find_batch(digest);
-    if (batch != nullptr && limits_[peer].upload_bytes.take_tokens(batch->get_encoded_size(), now)) {
-      context_.outbox.send_to_peer(peer, BatchMessage{*batch});
-    }
+    if (batch == nullptr) continue;
+    if (!take_tokens(limits_[peer].fetched_bytes, batch->get_encoded_size(), now)) break;
+    response.batches.push_back(*batch);
+    response_bytes += batch->get_encoded_size();
+    if (response_bytes < kMaxBatchBytes) continue;
+    context_.outbox.send_to_peer(peer, std::exchange(response, {}));
+    response_bytes = 0;
   }
+  if (!response.batches.empty()) context_.outbox.send_to_peer(peer, std::move(response));
+}
+
+void BatchServer::answer_offer(PeerIndex author, const BatchOffer& offer, MonotonicTime now) {
+  if (!pool_.has_room_for(author, kMaxBatchBytes) || !take_tokens(limits_[author].lookups, offer.digests.size(), now))
+    return;
+  BatchRequest request;
+  for (const Hash& digest : offer.digests) {
+    if (pool_.is_new(digest)) request.digests.push_back(digest);
+  }
+  if (!request.digests.empty()) context_.outbox.send_to_peer(author, std::move(request));
 }
 
 void BatchServer::forward_batch(RelayedBatch message, MonotonicTime now) {
@@ -27,8 +56,8 @@ void BatchServer::forward_batch(RelayedBatch message, MonotonicTime now) {
   std::vector<PeerIndex> recipients = links_.get_connected_peers();
   std::erase_if(recipients, [&](PeerIndex peer) { return std::ranges::count(listed_peers, peer) == 0; });
   PeerLimits& limits = limits_[message.batch->author];
-  if (limits.relayed_batches.take_tokens(1, now) &&
-      limits.upload_bytes.take_tokens(recipients.size() * message.batch.get_encoded_size(), now)) {
+  if (take_tokens(limits.relayed_batches, 1, now) &&
+      take_tokens(limits.relayed_bytes, recipients.size() * message.batch.get_encoded_size(), now)) {
     context_.outbox.send_to_peers(recipients, std::move(message));
   }
 }

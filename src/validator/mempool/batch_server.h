@@ -6,11 +6,15 @@
 
 namespace furrow::mempool {
 
-// Uploads other authors' batches on a peer's behalf, within limits for each peer. Past a limit the request is ignored.
+// Does what peers ask of the pool, within limits for each peer. Past a limit the message is ignored.
 class BatchServer {
  public:
-  // For one peer's fetches and relays together, per second and in one burst.
-  static constexpr std::size_t kUploadPerPeerBytes = 16 * kMebibyte;
+  // Divided between f peers, so that the faulty ones together cannot fill the uplink. A fetcher spreads its requests
+  // over all peers. Each byte limit is per second and for one burst.
+  static constexpr std::size_t kFetchBytesOfFaultyPeers = 32 * kMebibyte;
+  static constexpr std::size_t kRelayBytesPerPeer = 16 * kMebibyte;
+  // Digests in one peer's requests and offers.
+  static constexpr std::size_t kLookupsPerS = 4 * kMaxBatchesPerBlock;
   // Divided between f authors, so that what they relay stays below the recipients' limit on bulk frames.
   static constexpr std::size_t kRelayedBatchesPerS = 300;
   static constexpr std::size_t kRelayedBatchBurst = 32;
@@ -18,19 +22,27 @@ class BatchServer {
   BatchServer(const ComponentContext& context, const LinkTable& links, const BatchPool& pool);
 
   void answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now);
+  // Requests the offered batches that have not come from `author`.
+  void answer_offer(PeerIndex author, const BatchOffer& offer, MonotonicTime now);
   // `message` came from its author. Each connected recipient gets it once.
   void forward_batch(RelayedBatch message, MonotonicTime now);
 
  private:
   struct PeerLimits {
-    TokenBucket upload_bytes;
+    TokenBucket lookups;
+    TokenBucket fetched_bytes;
+    TokenBucket relayed_bytes;
     TokenBucket relayed_batches;
   };
+
+  // Counts a refusal.
+  [[nodiscard]] bool take_tokens(TokenBucket& bucket, std::size_t count, MonotonicTime now);
 
   const ComponentContext& context_;
   const LinkTable& links_;
   const BatchPool& pool_;
   std::vector<PeerLimits> limits_;
+  Metric& refusal_count_;
 };
 
 }  // namespace furrow::mempool

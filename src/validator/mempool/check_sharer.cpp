@@ -12,6 +12,8 @@ constexpr Duration kMaxClaimTimeoutExtension = 750ms;
 constexpr Duration kCleanupPeriod = 1s;
 // Beyond f + 1, this share of the validators checks each batch too, so that a few slow ones do not matter.
 constexpr std::size_t kSpareCheckerPercent = 8;
+// More validators check each batch while over this share of the deferred batches gets too few claims.
+constexpr std::size_t kMaxUnclaimedPercent = 5;
 // Validators start claiming at a lower rate than they start waiting, because their measurements differ.
 constexpr double kClaimThresholdFraction = 0.8;
 
@@ -26,6 +28,7 @@ CheckSharer::CheckSharer(const ComponentContext& context, const Options& options
     : context_{context},
       options_{options},
       links_{links},
+      claims_{0, DigestHasher{context}},
       early_claim_counts_(context.chain.get_validator_count()),
       trusted_batch_count_{get_outcome_counter(context.metrics, "trusted")},
       unclaimed_batch_count_{get_outcome_counter(context.metrics, "unclaimed")} {}
@@ -48,8 +51,8 @@ Duration CheckSharer::get_claim_timeout() const {
 // The checkers are a run of the connected validators, in index order, that starts where the digest says.
 bool CheckSharer::is_assigned(const Hash& digest) const {
   const std::size_t validator_count = context_.chain.get_validator_count();
-  const std::size_t checker_count =
-      context_.chain.get_max_faulty_count() + 1 + (validator_count * kSpareCheckerPercent + 99) / 100;
+  const std::size_t checker_count = context_.chain.get_max_faulty_count() + 1 +
+                                    (validator_count * kSpareCheckerPercent + 99) / 100 + extra_checker_count_;
   const std::vector<PeerIndex>& peers = links_.get_connected_peers();
   const auto first_index = static_cast<PeerIndex>(digest.get_prefix() % validator_count);
   const std::ptrdiff_t distance =
@@ -79,9 +82,23 @@ void CheckSharer::prepare_batch(const Batch& batch, MonotonicTime now) {
 
 void CheckSharer::settle_batch(Claims& claims, PrepareBatch::Mode mode) {
   (mode == PrepareBatch::Mode::trust ? trusted_batch_count_ : unclaimed_batch_count_).add();
+  ++recent_settled_count_;
+  recent_unclaimed_count_ += mode == PrepareBatch::Mode::check ? 1 : 0;
   deferred_bytes_ -= claims.deferred_batch.get_encoded_size();
   claims.is_settled = true;
   context_.outbox.send<ExecutionInput>(PrepareBatch{std::exchange(claims.deferred_batch, {}), mode});
+}
+
+// Honest validators all miss the same claims, so they lengthen their runs of checkers together.
+void CheckSharer::adapt_checker_count() {
+  const std::size_t max_faulty_count = context_.chain.get_max_faulty_count();
+  if (recent_unclaimed_count_ * 100 > recent_settled_count_ * kMaxUnclaimedPercent) {
+    extra_checker_count_ = std::min(max_faulty_count, extra_checker_count_ + (max_faulty_count + 1) / 2);
+  } else if (recent_unclaimed_count_ == 0 && extra_checker_count_ > 0) {
+    --extra_checker_count_;
+  }
+  recent_settled_count_ = 0;
+  recent_unclaimed_count_ = 0;
 }
 
 void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now) {
@@ -93,12 +110,12 @@ void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now
   if (!is_rate_above(kClaimThresholdFraction, now)) return;
   if (unsent_claim_.digests.empty()) oldest_unsent_time_ = now;
   for (const Hash& digest : checked.valid_digests) {
-    if (unsent_claim_.digests.size() < kMaxEarlyClaimsPerPeer) unsent_claim_.digests.push_back(digest);
+    if (unsent_claim_.digests.size() < ValidityClaim::kMaxCount) unsent_claim_.digests.push_back(digest);
   }
 }
 
 void CheckSharer::record_claim(PeerIndex peer, const ValidityClaim& claim, MonotonicTime now) {
-  if (!is_rate_above(kClaimThresholdFraction, now)) return;
+  if (claim.digests.empty() || !is_rate_above(kClaimThresholdFraction, now)) return;
   const std::size_t max_faulty_count = context_.chain.get_max_faulty_count();
   for (const Hash& digest : claim.digests) {
     auto entry = claims_.find(digest);
@@ -119,17 +136,18 @@ void CheckSharer::record_claim(PeerIndex peer, const ValidityClaim& claim, Monot
 
 void CheckSharer::advance(NextDeadline& deadline) {
   if (!unsent_claim_.digests.empty() &&
-      deadline.has_reached(oldest_unsent_time_ + std::min(kClaimPeriod, context_.chain.get_block_interval()))) {
+      deadline.poll_timer(oldest_unsent_time_ + std::min(kClaimPeriod, context_.chain.get_block_interval()))) {
     context_.outbox.send_to_peers(links_.get_connected_peers(), std::exchange(unsent_claim_, {}));
   }
   for (; !deferral_order_.empty(); deferral_order_.pop_front()) {
     const auto& [deferral_time, digest] = deferral_order_.front();
     const auto entry = claims_.find(digest);
     if (entry == claims_.end() || !entry->second.deferred_batch) continue;
-    if (!deadline.has_reached(deferral_time + get_claim_timeout())) break;
+    if (!deadline.poll_timer(deferral_time + get_claim_timeout())) break;
     settle_batch(entry->second, PrepareBatch::Mode::check);
   }
   if (claims_.empty() || !deadline.consume_period(next_cleanup_time_, kCleanupPeriod)) return;
+  adapt_checker_count();
   std::ranges::fill(early_claim_counts_, 0);
   boost::unordered::erase_if(claims_, [&](const auto& entry) {
     return !entry.second.deferred_batch && entry.second.creation_time + kCleanupPeriod < deadline.get_now();

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
 #include "common/deadline.h"
+#include "mempool/digest_table.h"
 #include "mempool/options.h"
 #include "mempool/rate_meter.h"
 #include "messages/component.h"
@@ -47,16 +47,22 @@ class CheckSharer {
   [[nodiscard]] bool is_rate_above(double threshold_fraction, MonotonicTime now) const;
   [[nodiscard]] Duration get_claim_timeout() const;
   void settle_batch(Claims& claims, PrepareBatch::Mode mode);
+  void adapt_checker_count();
 
   const ComponentContext& context_;
   Options options_;
   const LinkTable& links_;
   RateMeter request_rate_;
-  boost::unordered_flat_map<Hash, Claims> claims_;
+  DigestMap<Claims> claims_;
   std::vector<std::size_t> early_claim_counts_;
   std::deque<std::pair<MonotonicTime, Hash>> deferral_order_;
   std::size_t deferred_bytes_ = 0;
   Duration check_delay_{};  // From the arrival of the latest assigned batch to the end of its check.
+  // Checkers beyond the usual number, which replace those that withhold their claims. At most f.
+  std::size_t extra_checker_count_ = 0;
+  // Deferred batches since the last adapt_checker_count(), and those of them whose claims did not come.
+  std::size_t recent_settled_count_ = 0;
+  std::size_t recent_unclaimed_count_ = 0;
   ValidityClaim unsent_claim_;
   MonotonicTime oldest_unsent_time_;
   MonotonicTime next_cleanup_time_;

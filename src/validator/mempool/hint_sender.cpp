@@ -17,7 +17,7 @@ void HintSender::advance(Duration margin, const DigestSet& listed_digests, UnixT
   const MonotonicTime last_useful_time = proposal_time_ - links_.get_round_trip(*leader_) / 2;
   // Under load a new leader's schedule can be more than `margin` ahead, and without any hint its block would be empty.
   const Duration first_hint_lead = std::min(3 * margin, context_.chain.get_block_interval() / 2);
-  if (!deadline.has_reached(std::max(next_hint_time_, last_useful_time - first_hint_lead))) return;
+  if (!deadline.poll_timer(std::max(next_hint_time_, last_useful_time - first_hint_lead))) return;
   is_outdated_ = false;
   // Hints are most frequent around the proposal. The later it is, the less likely it is to come.
   const MonotonicTime now = deadline.get_now();

@@ -17,6 +17,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kExpiryCheckPeriod = 1s;
+// An honest relay forwards only what it has verified. A peer that sends a wrong signature gets no check for this long.
+constexpr Duration kInvalidRelayPenalty = 10s;
 
 class Mempool final : public Component<MempoolInput> {
  public:
@@ -28,13 +30,14 @@ class Mempool final : public Component<MempoolInput> {
 
   std::optional<MonotonicTime> advance(Instant now) override {
     NextDeadline deadline{now.monotonic};
-    if (sealer_.is_due(deadline)) seal_batch(now.monotonic);
+    answer_waiting_submissions(now);
+    if (sealer_.is_due(listed_digests_, deadline)) seal_batch(now.monotonic);
     if (deadline.consume_period(next_expiry_check_time_, kExpiryCheckPeriod)) pool_.drop_expired_batches(now);
     check_sharer_.advance(deadline);
-    if (links_.has_quorum()) sender_.resend_overdue_batches(listed_digests_, deadline);
+    if (links_.has_quorum()) sender_.offer_overdue_batches(listed_digests_, now.unix_ms, deadline);
     fetcher_.advance(deadline);
     hint_sender_.advance(sealer_.get_margin(), listed_digests_, now.unix_ms, deadline);
-    admission_.report_change(sealer_.get_open_bytes());
+    admission_.report_change(sealer_.get_open_bytes(), deadline);
     return deadline.get_earliest();
   }
 
@@ -44,11 +47,11 @@ class Mempool final : public Component<MempoolInput> {
     std::visit([&](auto& message) { handle_peer_message(input.peer, std::move(message), now); }, input.message);
   }
 
-  void handle_input(LinkChanged change, Instant /*now*/) {
+  void handle_input(LinkChanged change, Instant now) {
     if (!context_.chain.is_validator(change.peer)) return admission_.update_follower_link(change);
     links_.apply_change(change);
     if (!links_.is_up(change.peer)) return;
-    sender_.resend_to_peer(change.peer, listed_digests_);
+    sender_.offer_to_peer(change.peer, listed_digests_, now);
     hint_sender_.mark_outdated();
   }
 
@@ -57,7 +60,8 @@ class Mempool final : public Component<MempoolInput> {
   }
 
   void handle_input(SubmitRequests submission, Instant now) {
-    if (admission_.is_quorum_uncertain()) {
+    answer_waiting_submissions(now);
+    if (admission_.is_quorum_uncertain(now.monotonic)) {
       if (waiting_submissions_.try_push(submission)) return;
       for (SubmitRequests::Entry& entry : submission.entries)
         entry.refusal = entry.refusal.value_or(ErrorCode::consensus_stalled);
@@ -66,24 +70,25 @@ class Mempool final : public Component<MempoolInput> {
   }
 
   void handle_input(const ConsensusStatus& status, Instant now) {
-    admission_.update_status(status);
-    if (admission_.is_quorum_uncertain()) return;
-    for (const SubmitRequests& submission : waiting_submissions_.take_submissions()) answer_submission(submission, now);
+    admission_.update_status(status, now.monotonic);
+    answer_waiting_submissions(now);
   }
 
   void handle_input(const FetchPayload& request, Instant now) {
     early_writer_.discard_group();
     fetcher_.fetch_payload(request, now.monotonic);
+    for (const Batch& batch : request.inline_batches) fetcher_.accept_batch(request.block->proposer, batch);
   }
 
   void handle_input(const SelectPayload& request, Instant now) {
-    const std::size_t max_bytes = std::min(request.max_bytes, admission_.get_block_budget_bytes());
+    const std::size_t max_bytes = std::min(request.max_bytes, admission_.get_block_budget_bytes(now.monotonic));
     context_.outbox.send<ConsensusInput>(PayloadSelected{
         request.height, request.parent_id, selector_.select_batches(request.uncommitted_ancestors, max_bytes, now)});
   }
 
-  void handle_input(const ProposalScheduled& schedule, Instant /*now*/) {
-    listed_digests_ = collect_batch_digests(schedule.uncommitted_blocks);
+  void handle_input(const ProposalScheduled& schedule, Instant now) {
+    assign_batch_digests(schedule.uncommitted_blocks, listed_digests_);
+    fetcher_.follow_branch(schedule.uncommitted_blocks, now.monotonic);
     sealer_.set_proposal_time(schedule.time);
     hint_sender_.set_schedule(schedule.leader, schedule.time);
     hint_sender_.mark_outdated();
@@ -96,15 +101,20 @@ class Mempool final : public Component<MempoolInput> {
 
   void handle_input(const BatchesChecked& checked, Instant now) { check_sharer_.record_checks(checked, now.monotonic); }
 
-  static void handle_input(const RequestsSkipped& /*skipped*/, Instant /*now*/) {}
+  void handle_input(RequestsSkipped skipped, Instant /*now*/) { skipped_requests_ = std::move(skipped); }
+
+  // Only a follower receives this.
+  static void handle_input(const RequestsCommitted& /*committed*/, Instant /*now*/) {}
 
   void handle_input(const BlockLoaded& loaded, Instant /*now*/) {
+    if (loaded.full_block.block->height <= pool_.get_committed_height()) return;
     pool_.pin_block(loaded.full_block.block);
     for (const Batch& batch : loaded.full_block.batches) pool_.add_pinned(batch);
   }
 
   void handle_input(const BlockCommitted& commit, Instant now) {
-    if (commit.block && !admission_.is_syncing()) record_withheld_batches(*commit.block, now.monotonic);
+    admission_.observe_commit(now.monotonic);
+    if (commit.block) charge_authors(*commit.block, now.monotonic);
     pool_.commit_block(commit.header.height, commit.block, now.monotonic);
     fetcher_.forget_blocks_up_to(commit.header.height);
   }
@@ -116,19 +126,21 @@ class Mempool final : public Component<MempoolInput> {
   }
 
   void handle_peer_message(PeerIndex peer, const BatchMessage& message, Instant now) {
-    receive_batch(message.batch, message.batch->author == peer, now);
+    receive_batch(peer, message.batch, message.batch->author == peer, now);
     check_sharer_.record_claim(peer, message.claim, now.monotonic);
   }
 
   void handle_peer_message(PeerIndex peer, RelayedBatch message, Instant now) {
-    const PeerIndex author = message.batch->author;
-    if (!context_.chain.is_validator(author) ||
-        !context_.verifier.verify_signature(context_.chain.get_public_key(author), message.signature,
-                                            hash_batch_relay(context_.chain, message.batch.get_digest()).bytes)) {
-      return;
-    }
-    if (receive_batch(message.batch, true, now) && peer == author)
-      server_.forward_batch(std::move(message), now.monotonic);
+    const bool is_relayable = receive_batch(peer, message.batch, verify_author(peer, message, now), now);
+    if (is_relayable && peer == message.batch->author) server_.forward_batch(std::move(message), now.monotonic);
+  }
+
+  void handle_peer_message(PeerIndex peer, const BatchResponse& response, Instant now) {
+    for (const Batch& batch : response.batches) receive_batch(peer, batch, batch->author == peer, now);
+  }
+
+  void handle_peer_message(PeerIndex peer, const BatchOffer& offer, Instant now) {
+    if (!budgets_.is_exhausted(peer, now.monotonic)) server_.answer_offer(peer, offer, now.monotonic);
   }
 
   void handle_peer_message(PeerIndex peer, AvailabilityHint hint, Instant /*now*/) {
@@ -152,12 +164,17 @@ class Mempool final : public Component<MempoolInput> {
   static void handle_peer_message(PeerIndex /*peer*/, const ForwardingResult& /*message*/, Instant /*now*/) {}
   static void handle_peer_message(PeerIndex /*peer*/, AdmissionReport /*message*/, Instant /*now*/) {}
 
+  void answer_waiting_submissions(Instant now) {
+    if (admission_.is_quorum_uncertain(now.monotonic)) return;
+    for (const SubmitRequests& submission : waiting_submissions_.take_submissions()) answer_submission(submission, now);
+  }
+
   void answer_submission(const SubmitRequests& submission, Instant now) {
     std::vector<std::optional<ErrorCode>> refusals;
     refusals.reserve(submission.entries.size());
     for (const SubmitRequests::Entry& entry : submission.entries) {
       refusals.push_back(entry.refusal ? entry.refusal
-                                       : admission_.find_refusal(sealer_.get_open_bytes(), entry.is_cancel_only));
+                                       : admission_.admit_request(entry, sealer_.get_open_bytes(), now.monotonic));
       if (refusals.back()) continue;
       if (!sealer_.has_room_for(entry.request)) seal_batch(now.monotonic);
       sealer_.add_request(entry.request, now.monotonic);
@@ -170,24 +187,44 @@ class Mempool final : public Component<MempoolInput> {
     }
   }
 
-  // Returns whether the batch became a candidate.
-  bool receive_batch(const Batch& batch, bool is_from_author, Instant now) {
-    if (batch.get_encoded_size() > kMaxBatchBytes) return false;
+  // Whether a peer's batch may become a candidate, apart from the quotas.
+  [[nodiscard]] bool is_acceptable(const Batch& batch, Instant now) const {
+    return context_.chain.is_validator(batch->author) && batch->author != context_.self &&
+           batch.get_encoded_size() <= kMaxBatchBytes && batch->expiry_ms >= now.unix_ms &&
+           !budgets_.is_exhausted(batch->author, now.monotonic) && pool_.is_new(batch.get_digest());
+  }
+
+  // Checks the signature only of a batch that would be kept, so that the author's quotas bound the checks too.
+  bool verify_author(PeerIndex relay, const RelayedBatch& message, Instant now) {
+    const Batch& batch = message.batch;
+    if (now.monotonic < relay_penalty_end_times_[relay] || !is_acceptable(batch, now) ||
+        !pool_.has_room_for(batch->author, batch.get_encoded_size())) {
+      return false;
+    }
+    const bool is_valid =
+        context_.verifier.verify_signature(context_.chain.get_public_key(batch->author), message.signature,
+                                           hash_batch_relay(context_.chain, batch.get_digest()).bytes);
+    if (!is_valid) relay_penalty_end_times_[relay] = now.monotonic + kInvalidRelayPenalty;
+    return is_valid;
+  }
+
+  // Returns whether the batch became a candidate within its author's budget for early work.
+  bool receive_batch(PeerIndex sender, const Batch& batch, bool is_from_author, Instant now) {
     const bool was_held = pool_.find_batch(batch.get_digest()) != nullptr;
-    const bool was_awaited = pool_.add_pinned(batch);
-    if (was_awaited) fetcher_.notify_batch_added();
-    const bool is_candidate = is_from_author && batch->author != context_.self && batch->expiry_ms >= now.unix_ms &&
-                              pool_.add_candidate(batch, now.monotonic);
-    if (!was_held && (was_awaited || is_candidate)) announce_batch(batch, now.monotonic);
+    const bool was_awaited = fetcher_.accept_batch(sender, batch);
+    const bool is_candidate = is_from_author && is_acceptable(batch, now) && pool_.add_candidate(batch, now.monotonic);
+    const bool is_within_budget =
+        is_candidate && budgets_.take_early_work(batch->author, batch.get_encoded_size(), now.monotonic);
+    if (!was_held && (was_awaited || is_within_budget)) announce_batch(batch, now.monotonic);
     if (is_candidate) hint_sender_.mark_outdated();
-    return is_candidate;
+    return is_within_budget;
   }
 
   void seal_batch(MonotonicTime now) {
-    const std::deque<BatchPool::Candidate>& own_batches = pool_.get_candidates(context_.self);
-    const Batch batch = sealer_.seal_batch(own_batches.empty() ? Hash{} : own_batches.back().batch.get_digest());
+    const Batch batch = sealer_.seal_batch();
     // The same requests may be submitted again, and then make a batch that is committed already.
     if (!pool_.add_candidate(batch, now)) return;
+    fetcher_.accept_batch(context_.self, batch);
     sender_.send_batch(batch, check_sharer_.get_unsent_claim(), now);
     announce_batch(batch, now);
     hint_sender_.mark_outdated();
@@ -201,12 +238,23 @@ class Mempool final : public Component<MempoolInput> {
     check_sharer_.prepare_batch(batch, now);
   }
 
-  void record_withheld_batches(const BlockContent& block, MonotonicTime now) {
-    for (const BatchReference& reference : block.batches) {
-      const Batch* const batch = pool_.find_batch(reference.digest);
-      if (batch != nullptr && links_.is_up((*batch)->author) && !pool_.is_candidate(reference.digest) &&
-          !pool_.is_committed(reference.digest)) {
-        selector_.record_withheld_batch((*batch)->author, block.proposer, now);
+  // A faulty leader can invent a batch in any author's name, or list a real one again. So an author is charged only
+  // for a batch that came from it, and only once.
+  void charge_authors(const BlockContent& block, MonotonicTime now) {
+    if (skipped_requests_.height != block.height) skipped_requests_ = {};
+    auto skipped = skipped_requests_.batches.begin();
+    DigestSet charged_digests{block.batches.size(), listed_digests_.hash_function()};
+    for (std::size_t index = 0; index < block.batches.size(); ++index) {
+      std::span<const RequestsSkipped::Outcome> outcomes;
+      if (skipped != skipped_requests_.batches.end() && skipped->batch_index == index) outcomes = (skipped++)->outcomes;
+      const Hash& digest = block.batches[index].digest;
+      const Batch* const batch = pool_.find_batch(digest);
+      if (batch == nullptr || pool_.is_committed(digest) || !charged_digests.insert(digest).second) continue;
+      const PeerIndex author = (*batch)->author;
+      if (pool_.is_candidate(digest)) {
+        budgets_.record_usage(author, measure_usage(**batch, outcomes), now);
+      } else if (links_.is_up(author) && !admission_.is_syncing()) {
+        selector_.record_withheld_batch(author, block.proposer, now);
       }
     }
   }
@@ -216,18 +264,21 @@ class Mempool final : public Component<MempoolInput> {
   LinkTable links_{context_.chain};
   BatchPool pool_{context_, options_};
   CapacityEstimator capacity_{context_, links_};
-  Admission admission_{context_, options_, links_, pool_, capacity_};
+  AuthorBudgets budgets_{context_};
+  Admission admission_{context_, options_, links_, pool_, capacity_, budgets_};
   SubmissionQueue waiting_submissions_;
   CheckSharer check_sharer_{context_, options_, links_};
   EarlyWriter early_writer_{context_.outbox};
-  BatchSealer sealer_{context_, options_, links_};
+  BatchSealer sealer_{context_, options_, links_, pool_};
   BatchSender sender_{context_, options_, links_, pool_};
   BatchServer server_{context_, links_, pool_};
   HintSender hint_sender_{context_, links_, pool_};
-  PayloadSelector selector_{context_, links_, pool_};
+  PayloadSelector selector_{context_, links_, pool_, budgets_};
   PayloadFetcher fetcher_{context_, links_, pool_};
   // The batches in the uncommitted blocks that consensus follows.
-  DigestSet listed_digests_;
+  DigestSet listed_digests_{0, DigestHasher{context_}};
+  RequestsSkipped skipped_requests_;
+  std::vector<MonotonicTime> relay_penalty_end_times_{context_.chain.get_validator_count()};
   MonotonicTime next_expiry_check_time_;
 };
 

@@ -9,35 +9,58 @@ namespace furrow::mempool {
 // Collects the batches of the blocks that consensus follows, asking peers for those that do not arrive by themselves.
 class PayloadFetcher {
  public:
-  static constexpr std::size_t kMaxDigestsPerRequest = 16;
+  // Peers are asked for the batches of this many blocks at a time, lowest height first.
+  static constexpr std::size_t kMaxConcurrentFetches = 8;
+  // The most bytes of batches that one attempt asks for, unless that would be fewer than two copies of each.
+  static constexpr std::size_t kMaxAttemptBytes = 4 * kMebibyte;
 
   PayloadFetcher(const ComponentContext& context, const LinkTable& links, BatchPool& pool);
 
   void fetch_payload(const FetchPayload& request, MonotonicTime now);
-  // Call when BatchPool::add_pinned has accepted a batch.
-  void notify_batch_added() { has_new_batch_ = true; }
+  // Suspends the fetches of blocks outside `branch`, and resumes the others.
+  void follow_branch(const std::vector<Block>& branch, MonotonicTime now);
+  // Adds `batch` to the pool if a block lacks it and has declared it correctly, and returns whether it did.
+  bool accept_batch(PeerIndex sender, const Batch& batch);
   void forget_blocks_up_to(Height height);
   void advance(NextDeadline& deadline);
 
  private:
-  struct PendingBlock {
+  // Exists while the block is pinned.
+  struct Progress {
     Block block;
-    std::size_t attempt_count = 0;
+    DigestMap<BatchReference> missing_batches;
     MonotonicTime next_attempt_time;
+    std::size_t attempt_count = 0;
+    // How many peers have been asked for each missing batch.
+    std::size_t asked_peer_count = 0;
+    // The peers that have supplied a batch since the last attempt.
+    std::vector<PeerIndex> responders;
   };
 
-  // Returns whether the block needs no more fetching.
-  [[nodiscard]] bool deliver_if_complete(const Block& block);
-  void request_missing_batches(const PendingBlock& pending);
-  [[nodiscard]] Duration get_attempt_delay(std::size_t attempt_count) const;
+  struct Fetch {
+    bool is_certified = false;
+    bool is_followed = true;
+    std::vector<PeerIndex> signers;  // In ascending order.
+    std::optional<Progress> progress;
+  };
+
+  // Both return whether the fetch has ended, because the block is complete or can never be.
+  [[nodiscard]] bool start_fetch(Fetch& fetch, const Block& block, MonotonicTime now);
+  [[nodiscard]] bool deliver_if_complete(const Progress& progress);
+  void reject_block(const Block& block);
+  void request_missing_batches(Fetch& fetch, MonotonicTime now);
+  [[nodiscard]] std::vector<PeerIndex> list_sources(const Fetch& fetch) const;
+  [[nodiscard]] std::size_t choose_fan_out(const Fetch& fetch, std::size_t missing_bytes) const;
 
   const ComponentContext& context_;
   const LinkTable& links_;
   BatchPool& pool_;
-  std::mt19937_64 generator_;
-  std::map<Hash, PendingBlock> pending_blocks_;
-  bool has_new_batch_ = false;
+  DigestHasher hasher_;
+  // A secret permutation of the validators, so that faulty ones cannot arrange to be asked one after another.
+  std::vector<PeerIndex> source_order_;
+  std::map<std::pair<Height, Hash>, Fetch> fetches_;
   Metric& requested_batch_count_;
+  Metric& misdeclared_block_count_;
 };
 
 }  // namespace furrow::mempool

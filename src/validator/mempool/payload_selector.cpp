@@ -1,5 +1,7 @@
 #include "mempool/payload_selector.h"
 
+#include "mempool/fair_share.h"
+
 namespace furrow::mempool {
 namespace {
 
@@ -14,13 +16,15 @@ constexpr Duration kOverdueAge = 400ms;
 
 }  // namespace
 
-PayloadSelector::PayloadSelector(const ComponentContext& context, const LinkTable& links, const BatchPool& pool)
+PayloadSelector::PayloadSelector(const ComponentContext& context, const LinkTable& links, const BatchPool& pool,
+                                 const AuthorBudgets& budgets)
     : context_{context},
       links_{links},
       pool_{pool},
+      budgets_{budgets},
       hints_(context.chain.get_validator_count()),
       strike_expiry_times_(context.chain.get_validator_count()),
-      generator_{context.random_seed + 3},
+      hasher_{context},
       withheld_batch_count_{context.metrics.get_counter(
           "mempool_withheld_batches_total", "Committed batches that were fetched and never came from their author.")} {}
 
@@ -69,10 +73,11 @@ PayloadSelector::HolderCounts PayloadSelector::count_holders() const {
   return counts;
 }
 
-std::vector<const Batch*> PayloadSelector::list_eligible_batches(PeerIndex author, const HolderCounts& holder_counts,
-                                                                 DigestSet& listed_digests, Instant now) const {
+std::vector<BatchReference> PayloadSelector::list_eligible_batches(PeerIndex author, const HolderCounts& holder_counts,
+                                                                   DigestSet& listed_digests, Instant now) const {
+  if (pool_.get_candidates(author).empty() || budgets_.is_exhausted(author, now.monotonic)) return {};
   const bool is_deferred = is_author_deferred(author, now.monotonic);
-  std::vector<const Batch*> batches;
+  std::vector<BatchReference> batches;
   std::size_t total_bytes = 0;
   for (const auto& [batch, arrival_time] : pool_.get_candidates(author)) {
     const Duration age = now.monotonic - arrival_time;
@@ -85,7 +90,7 @@ std::vector<const Batch*> PayloadSelector::list_eligible_batches(PeerIndex autho
     const bool needs_fetches = is_deferred && holder_count <= links_.get_connected_peers().size();
     if (needs_fetches && (age < kDeferralDelay || total_bytes >= kDeferredBytesPerBlock)) continue;
     if (!listed_digests.insert(batch.get_digest()).second) continue;
-    batches.push_back(&batch);
+    batches.push_back(*pool_.find_reference(batch.get_digest()));
     total_bytes += batch.get_encoded_size();
   }
   return batches;
@@ -93,36 +98,23 @@ std::vector<const Batch*> PayloadSelector::list_eligible_batches(PeerIndex autho
 
 std::vector<BatchReference> PayloadSelector::select_batches(const std::vector<Block>& ancestors, std::size_t max_bytes,
                                                             Instant now) {
-  struct AuthorQueue {
-    std::vector<const Batch*> batches;
-    std::size_t next_index = 0;
-    std::size_t selected_bytes = 0;
-  };
   const HolderCounts holder_counts = count_holders();
-  DigestSet listed_digests = collect_batch_digests(ancestors);
-  std::vector<AuthorQueue> queues;
+  DigestSet listed_digests{0, hasher_};
+  assign_batch_digests(ancestors, listed_digests);
+  std::vector<std::vector<BatchReference>> queues;
   for (PeerIndex author = 0; context_.chain.is_validator(author); ++author) {
     auto batches = list_eligible_batches(author, holder_counts, listed_digests, now);
-    if (!batches.empty()) queues.push_back({std::move(batches)});
+    if (!batches.empty()) queues.push_back(std::move(batches));
   }
-  // No author's clients are always first in the block.
-  std::ranges::shuffle(queues, generator_);
-
-  // The next batch comes from the author that would then have the fewest bytes, so a flood delays only its author.
+  const std::size_t max_count = std::clamp(kListedBatchesPerValidator * context_.chain.get_validator_count(),
+                                           kMinListedBatchLimit, kMaxBatchesPerBlock);
+  // Neither the size nor the number of an author's batches affects its position. Each order has a seed of its own, so
+  // earlier blocks reveal nothing about it.
+  const std::string purpose = fmt::format("author order {}", ++selection_count_);
+  std::ranges::shuffle(queues, std::mt19937_64{derive_secret(context_.random_seed, purpose)});
+  truncate_to_fair_shares(queues, {max_bytes, context_.chain.get_genesis().max_block_actions, max_count});
   std::vector<BatchReference> references;
-  while (!queues.empty() && references.size() < kMaxBatchesPerBlock) {
-    const auto queue = std::ranges::min_element(queues, {}, [](const AuthorQueue& entry) {
-      return entry.selected_bytes + entry.batches[entry.next_index]->get_encoded_size();
-    });
-    const Batch& batch = *queue->batches[queue->next_index++];
-    const bool fits = batch.get_encoded_size() <= max_bytes;
-    if (fits) {
-      max_bytes -= batch.get_encoded_size();
-      queue->selected_bytes += batch.get_encoded_size();
-      references.push_back({batch.get_digest(), static_cast<std::uint32_t>(batch.get_encoded_size())});
-    }
-    if (!fits || queue->next_index == queue->batches.size()) queues.erase(queue);
-  }
+  for (const auto& queue : queues) references.insert(references.end(), queue.begin(), queue.end());
   return references;
 }
 

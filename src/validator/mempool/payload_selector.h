@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mempool/author_budgets.h"
 #include "mempool/batch_pool.h"
 #include "messages/link_table.h"
 
@@ -10,8 +11,12 @@ class PayloadSelector {
  public:
   // A hint lists only this many of each author's oldest unlisted batches, so that authors that flood cannot bloat it.
   static constexpr std::size_t kMaxHintedBatchesPerAuthor = 48;
+  // A proposal goes to every peer within the view timeout, so its length must not grow with the backlog.
+  static constexpr std::size_t kListedBatchesPerValidator = 4;
+  static constexpr std::size_t kMinListedBatchLimit = 256;
 
-  PayloadSelector(const ComponentContext& context, const LinkTable& links, const BatchPool& pool);
+  PayloadSelector(const ComponentContext& context, const LinkTable& links, const BatchPool& pool,
+                  const AuthorBudgets& budgets);
 
   void record_hint(PeerIndex peer, AvailabilityHint hint);
   // A committed batch of `author` had to be fetched and never came from the author. A faulty proposer can invent such
@@ -27,16 +32,18 @@ class PayloadSelector {
   [[nodiscard]] bool is_author_deferred(PeerIndex author, MonotonicTime now) const;
   [[nodiscard]] HolderCounts count_holders() const;
   [[nodiscard]] std::size_t get_min_holder_count(Duration age) const;
-  [[nodiscard]] std::vector<const Batch*> list_eligible_batches(PeerIndex author, const HolderCounts& holder_counts,
-                                                                DigestSet& listed_digests, Instant now) const;
+  [[nodiscard]] std::vector<BatchReference> list_eligible_batches(PeerIndex author, const HolderCounts& holder_counts,
+                                                                  DigestSet& listed_digests, Instant now) const;
 
   const ComponentContext& context_;
   const LinkTable& links_;
   const BatchPool& pool_;
+  const AuthorBudgets& budgets_;
   std::vector<std::vector<std::uint64_t>> hints_;
   // By author, then by proposer.
   std::vector<std::map<PeerIndex, MonotonicTime>> strike_expiry_times_;
-  std::mt19937_64 generator_;
+  DigestHasher hasher_;
+  std::uint64_t selection_count_ = 0;
   Metric& withheld_batch_count_;
 };
 

@@ -22,6 +22,11 @@ struct SubmitRequests {
   std::optional<PeerIndex> follower;
 };
 
+// From a follower's gateway to its forwarder: requests that it submitted have committed.
+struct RequestsCommitted {
+  std::vector<RequestId> request_ids;
+};
+
 // From consensus: collect the block's batches, fetching what is missing, and keep them until its height is committed.
 // Answered by PayloadReady, or never if the data does not exist. Sending it again updates `is_certified` and `signers`.
 // The fetch is suspended by a ProposalScheduled that omits the block, and resumed by one that lists it.
@@ -97,6 +102,6 @@ struct DiskStatus {
 using MempoolInput =
     std::variant<FromPeer<MempoolPeerMessage>, LinkChanged, RoundTripsMeasured, SubmitRequests, FetchPayload,
                  SelectPayload, ProposalScheduled, BlockProcessed, BatchesChecked, RequestsSkipped, BlockLoaded,
-                 BlockCommitted, ConsensusStatus, SyncStatus, DiskStatus>;
+                 BlockCommitted, ConsensusStatus, SyncStatus, DiskStatus, RequestsCommitted>;
 
 }  // namespace furrow

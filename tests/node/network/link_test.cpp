@@ -118,6 +118,24 @@ TEST(LinkTest, ANewLinkReplacesOneThatIsStillOpen) {
   EXPECT_TRUE(new_peer.wait_for_messages(0, Lane::control, 1));
 }
 
+TEST(LinkTest, ReportsOneKeyInTwoProcessesOnBothSidesButNotARestart) {
+  constexpr std::string_view kDuplicates = "peer_duplicate_keys_total";
+  TestNode node{{}};
+  const TestNodeOptions options{.self = 1, .network = {.validator_addresses = {node.get_address()}}};
+  for (std::size_t start_count = 1; start_count <= 3; ++start_count) {
+    const TestNode restarted{options};
+    ASSERT_TRUE(node.wait_for_link_changes(1, 2 * start_count - 1));
+  }
+  EXPECT_EQ(node.get_counter(kDuplicates, R"(key="peer")"), 0);
+
+  TestNode first{options};
+  TestNode second{options};
+  EXPECT_TRUE(wait_until([&] {
+    return node.get_counter(kDuplicates, R"(key="peer")") > 0 &&
+           first.get_counter(kDuplicates, R"(key="own")") + second.get_counter(kDuplicates, R"(key="own")") > 0;
+  }));
+}
+
 TEST(LinkTest, ClosesALinkThatFallsSilentWithItsSocketsOpen) {
   TestNode node{{}};
   RawPeer peer{node.get_address(), 1};
@@ -183,6 +201,10 @@ INSTANTIATE_TEST_SUITE_P(
                     InvalidInput{"UnknownType", Lane::control, encode_frame(FrameType{7}, 0U)},
                     InvalidInput{"TruncatedHeartbeat", Lane::control, encode_frame(FrameType::heartbeat, 1U)},
                     InvalidInput{"HeartbeatOnBulk", Lane::bulk, encode_frame(FrameType::heartbeat, Heartbeat{})},
+                    InvalidInput{"TooManyElements", Lane::bulk,
+                                 encode_frame(FrameType::message,
+                                              PeerMessage{ForwardedRequests{
+                                                  0, std::vector<Bytes>(ForwardedRequests::kMaxCount + 1)}})},
                     InvalidInput{"WrongLane", Lane::bulk, encode_frame(FrameType::message, make_control_message(0))}),
     testing::PrintToStringParamName{});
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "test_peers.h"
+
 namespace furrow::network {
 namespace {
 
@@ -13,20 +15,26 @@ int count_admitted_frames(RateLimiter& limiter, std::size_t size_bytes, millisec
   return count;
 }
 
+RateLimiter make_limiter(Lane lane, std::uint32_t min_interval_ms) {
+  Genesis genesis = make_chain().get_genesis();
+  genesis.min_block_interval_ms = min_interval_ms;
+  return RateLimiter{lane, {}, Chain{genesis}};
+}
+
 TEST(RateLimiterTest, AdmitsABurstAndThenARateThatGrowsWithTheBlockRate) {
   for (const auto& [lane, interval_ms, expected_per_s] :
-       {std::tuple{Lane::control, 250, 164}, {Lane::control, 50, 420}, {Lane::bulk, 250, 316}}) {
-    RateLimiter limiter{lane, {}, milliseconds{interval_ms}};
+       {std::tuple{Lane::control, 250, 204}, {Lane::control, 25, 564}, {Lane::bulk, 250, 356}}) {
+    RateLimiter limiter = make_limiter(lane, interval_ms);
     EXPECT_EQ(count_admitted_frames(limiter, 10, {}), 600);
     EXPECT_EQ(count_admitted_frames(limiter, 10, milliseconds{1'001}), expected_per_s);
   }
 }
 
 TEST(RateLimiterTest, LimitsBytesOnTheControlLaneOnly) {
-  RateLimiter control{Lane::control, {}, milliseconds{250}};
+  RateLimiter control = make_limiter(Lane::control, 250);
   EXPECT_EQ(count_admitted_frames(control, kMaxControlMessageBytes, {}), 4);
   EXPECT_EQ(count_admitted_frames(control, kMaxControlMessageBytes, milliseconds{500}), 2);
-  RateLimiter bulk{Lane::bulk, {}, milliseconds{250}};
+  RateLimiter bulk = make_limiter(Lane::bulk, 250);
   EXPECT_EQ(count_admitted_frames(bulk, kMaxBulkMessageBytes, {}), 600);
 }
 

@@ -13,7 +13,7 @@ PublicKey make_public_key(std::uint8_t index) {
 }
 
 Chain make_chain(std::string name) {
-  Genesis genesis{.chain_name = std::move(name)};
+  Genesis genesis{.chain_name = std::move(name), .min_block_interval_ms = 250};
   for (std::uint8_t index = 0; index < 4; ++index) {
     genesis.validators.push_back({fmt::format("validator-{}", index), make_public_key(index)});
   }

@@ -7,26 +7,29 @@
 
 namespace furrow::mempool {
 
-// The mempool of validator 0 of 7, healthy and connected to all peers. The test plays everything else.
+// The mempool of validator 0, healthy and connected to all peers. The test plays everything else.
 class MempoolFixture : public testing::Test {
  protected:
   static constexpr Options kOptions{
       .author_quota_bytes = kMebibyte, .capacity_bytes = 2 * kMebibyte, .relay_threshold_bytes_per_s = 4 * kMebibyte};
 
-  MempoolFixture() {
-    for (PeerIndex peer = 1; peer < 7; ++peer) driver.deliver_message(LinkChanged{peer, true});
+  explicit MempoolFixture(std::size_t validator_count = 7, std::uint32_t min_block_interval_ms = 250)
+      : network{validator_count, [&](Genesis& genesis) {
+                  genesis.min_block_interval_ms = min_block_interval_ms;
+                  genesis.max_block_actions = 100'000;
+                }} {
+    for (PeerIndex peer = 1; peer < validator_count; ++peer) driver.deliver_message(LinkChanged{peer, true});
     driver.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = true});
     driver.deliver_message(SyncStatus{.is_syncing = false});
   }
 
   Batch make_batch(PeerIndex author, std::size_t size_bytes = 100, const Hash& previous_digest = {}) {
-    return Batch{BatchContent{author, previous_digest, driver.now.unix_ms + 10'000 + ++counter, Bytes(size_bytes)}};
+    return Batch{
+        BatchContent{author, previous_digest, driver.now.unix_ms + 10'000 + ++counter, encode(Bytes(size_bytes))}};
   }
   static Block make_block(std::uint64_t height, const std::vector<Batch>& batches) {
     BlockContent content{.height = {height}, .proposer = 1};
-    for (const Batch& batch : batches) {
-      content.batches.push_back({batch.get_digest(), static_cast<std::uint32_t>(batch.get_encoded_size())});
-    }
+    for (const Batch& batch : batches) content.batches.push_back(make_batch_reference(batch));
     return Block{content};
   }
   void receive_message(PeerIndex peer, MempoolPeerMessage message) {
@@ -38,17 +41,30 @@ class MempoolFixture : public testing::Test {
   }
   void commit_block(const Block& block) { driver.deliver_message(BlockCommitted{{.height = block->height}, block}); }
 
-  std::optional<ErrorCode> submit_request(std::size_t size_bytes = 100, bool is_cancel_only = false) {
+  std::optional<ErrorCode> submit_request(std::size_t size_bytes = 100,
+                                          RequestPriority priority = RequestPriority::normal) {
     const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000 + ++counter);
-    driver.deliver_message(SubmitRequests{1, {{{id, Bytes(size_bytes)}, is_cancel_only}}});
+    driver.deliver_message(SubmitRequests{1, {{.request = {id, Bytes(size_bytes)}, .priority = priority}}});
     return driver.take_messages<GatewayInput, RequestsAdmitted>().at(0).refusals.at(0);
   }
+  bool is_held(const Batch& batch) {
+    receive_message(6, BatchRequest{{batch.get_digest()}});
+    return !take_sent<BatchResponse>().empty();
+  }
+  std::size_t count_ready_payloads() { return driver.take_messages<ConsensusInput, PayloadReady>().size(); }
+  // Commits an empty block every second meanwhile.
+  void advance_chain(std::chrono::seconds duration) {
+    for (auto second = duration.count(); second > 0; --second) {
+      driver.advance_time(std::chrono::seconds{1});
+      commit_block(make_block(++counter, {}));
+    }
+  }
   template <typename Message>
-  auto take_sent() {
+  std::vector<ComponentDriver<MempoolInput>::Sent<Message>> take_sent() {
     return driver.take_peer_messages<MempoolPeerMessage, Message>();
   }
 
-  TestNetwork network{7};
+  TestNetwork network;
   ComponentDriver<MempoolInput> driver{network, 0,
                                        [](const ComponentContext& context) { return make_mempool(context, kOptions); }};
   std::uint64_t counter = 0;

@@ -1,4 +1,5 @@
-#include "mempool/capacity_estimator.h"
+#include "mempool/admission.h"
+#include "mempool/batch_sealer.h"
 #include "mempool/submission_queue.h"
 #include "mempool_fixture.h"
 
@@ -38,16 +39,70 @@ TEST_F(OwnBatchesTest, HintsEarlyEnoughForALeaderWhoseScheduleIsAhead) {
   EXPECT_EQ(take_sent<AvailabilityHint>().size(), 1U);
 }
 
-TEST_F(OwnBatchesTest, ResendsUntilListedOrExpired) {
+TEST_F(OwnBatchesTest, OffersDigestsUntilListedOrExpiredAndSendsOnlyWhatIsRequested) {
+  const auto count_offers_after = [&](Duration duration) {
+    EXPECT_EQ(count_batches_after(duration), 0U);
+    return take_sent<BatchOffer>().size();
+  };
   ASSERT_FALSE(submit_request());
   driver.advance_time(250ms);
   const Batch batch = take_sent<BatchMessage>().at(0).message.batch;
-  EXPECT_EQ(count_batches_after(800ms), 1U);
+  driver.deliver_message(LinkChanged{3, true});
+  EXPECT_EQ(take_sent<BatchOffer>().at(0).message.digests.at(0), batch.get_digest());
+  EXPECT_TRUE(is_held(batch));
+  EXPECT_EQ(count_offers_after(800ms), 1U);
   driver.deliver_message(ProposalScheduled{1, driver.now.monotonic, {make_block(1, {batch})}});
-  EXPECT_EQ(count_batches_after(2s), 0U);
+  EXPECT_EQ(count_offers_after(2s), 0U);
   driver.deliver_message(ProposalScheduled{1, driver.now.monotonic});
-  EXPECT_GT(count_batches_after(9s), 0U);
-  EXPECT_EQ(count_batches_after(10s), 0U);
+  EXPECT_GT(count_offers_after(9s), 0U);
+  EXPECT_EQ(count_offers_after(10s), 0U);
+}
+
+TEST_F(OwnBatchesTest, BacklogMakesBatchesLargerInsteadOfMoreNumerous) {
+  for (int count = 0; count < 290; ++count) {
+    ASSERT_FALSE(submit_request());
+    driver.advance_time(10ms);
+  }
+  std::vector<Batch> batches;
+  for (const auto& sent : take_sent<BatchMessage>()) batches.push_back(sent.message.batch);
+  EXPECT_EQ(batches.size(), BatchSealer::kMaxBacklogBatches);
+  driver.deliver_message(ProposalScheduled{1, driver.now.monotonic, {make_block(1, batches)}});
+  EXPECT_EQ(count_batches_after(0ms), 1U);
+}
+
+TEST_F(OwnBatchesTest, RefusesOrdersWhileCertificatesFormButNothingCommits) {
+  const auto submit_after_certificates = [&](int certificate_count) {
+    for (int index = 0; index < certificate_count; ++index) {
+      driver.advance_time(500ms);
+      driver.deliver_message(
+          ConsensusStatus{.certified_height = {++counter}, .is_recovering = false, .has_quorum_links = true});
+    }
+    return submit_request();
+  };
+  EXPECT_FALSE(submit_after_certificates(9));
+  EXPECT_EQ(submit_after_certificates(1), ErrorCode::consensus_stalled);
+  EXPECT_EQ((driver.take_messages<GatewayInput, AdmissionChanged>().back().refusal), ErrorCode::consensus_stalled);
+  commit_block(make_block(1, {}));
+  EXPECT_FALSE(submit_request());
+}
+
+TEST_F(OwnBatchesTest, NearlyFullDiskAdmitsCancelsAndOraclePricesUntilItsReserveIsUsed) {
+  driver.deliver_message(DiskStatus{.is_nearly_full = true});
+  EXPECT_EQ(submit_request(), ErrorCode::disk_full);
+  EXPECT_FALSE(submit_request(100, RequestPriority::cancel));
+  EXPECT_FALSE(submit_request(100, RequestPriority::oracle));
+  driver.deliver_message(DiskStatus{.is_nearly_full = true, .is_reserve_exhausted = true});
+  EXPECT_EQ(submit_request(100, RequestPriority::cancel), ErrorCode::disk_full);
+}
+
+TEST_F(OwnBatchesTest, ReservesRemainWhenOtherAuthorsOverfillTheWindow) {
+  for (int count = 0; count < 60; ++count) ASSERT_FALSE(submit_request(10'000));
+  for (const PeerIndex author : {1, 1, 2, 2, 3}) receive_batch(make_batch(author, 250'000));
+  EXPECT_EQ(submit_request(), ErrorCode::overloaded);
+  std::size_t cancel_count = 0;
+  while (!submit_request(kKibibyte, RequestPriority::cancel)) ++cancel_count;
+  EXPECT_EQ(cancel_count, Admission::kCancelReserveBytes / kKibibyte);
+  EXPECT_FALSE(submit_request(kMaxRequestBytes, RequestPriority::oracle));
 }
 
 TEST_F(OwnBatchesTest, RefusedRequestNeverLeaves) {
@@ -106,14 +161,16 @@ TEST_F(OverdueCertificateTest, RefusesAtOnceWhenTheQueueIsFull) {
   EXPECT_EQ(submit_request(), ErrorCode::consensus_stalled);
 }
 
-TEST_F(OwnBatchesTest, ShedsOrdersBeforeCancelsAndStaysWithinTheQuota) {
+TEST_F(OwnBatchesTest, ShedsOrdersThenCancelsThenOraclePricesAndStaysWithinTheQuota) {
   std::size_t accepted_bytes = 0;
   while (!submit_request(10'000)) accepted_bytes += 10'000;
   EXPECT_EQ(submit_request(), ErrorCode::overloaded);
-  EXPECT_FALSE(submit_request(100, true));
-  while (!submit_request(10'000, true)) accepted_bytes += 10'000;
-  EXPECT_LE(accepted_bytes, kOptions.author_quota_bytes + 10'000);
-  driver.advance_time(12s);
+  EXPECT_FALSE(submit_request(100, RequestPriority::cancel));
+  while (!submit_request(10'000, RequestPriority::cancel)) accepted_bytes += 10'000;
+  EXPECT_FALSE(submit_request(100, RequestPriority::oracle));
+  while (!submit_request(10'000, RequestPriority::oracle)) accepted_bytes += 10'000;
+  EXPECT_LE(accepted_bytes, kOptions.author_quota_bytes);
+  advance_chain(12s);
   EXPECT_FALSE(submit_request());
 }
 
@@ -140,7 +197,7 @@ TEST_F(OwnBatchesTest, ShedsOrdersOnlyWhileExecutionStaysLate) {
   EXPECT_FALSE(submit_after_block(1100ms));
   EXPECT_FALSE(submit_after_block(1100ms));
   EXPECT_EQ(submit_after_block(1100ms), ErrorCode::overloaded);
-  EXPECT_FALSE(submit_request(100, true));
+  EXPECT_FALSE(submit_request(100, RequestPriority::cancel));
   EXPECT_FALSE(submit_after_block(10ms));
 }
 

@@ -1,4 +1,5 @@
 #include "mempool/batch_server.h"
+#include "mempool/payload_selector.h"
 #include "mempool_fixture.h"
 
 namespace furrow::mempool {
@@ -29,11 +30,21 @@ class PeerBatchesTest : public MempoolFixture {
     receive_message(proposer, BatchMessage{batch});
     commit_block(Block{content});
   }
-  bool is_held(const Batch& batch) {
-    receive_message(6, BatchRequest{{batch.get_digest()}});
-    return !take_sent<BatchMessage>().empty();
+  // Returns the bytes of `author` that were listed, if it sends a batch with this outcome every 250 ms.
+  std::size_t count_listed_bytes(PeerIndex author, RequestsSkipped::Outcome outcome, Duration duration) {
+    std::size_t listed_bytes = 0;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 250ms) {
+      driver.advance_time(250ms);
+      std::vector<Batch> batches{receive_batch(make_batch(author, 100'000))};
+      receive_hints(batches);
+      if (select_batches().empty()) batches.clear();
+      const Block block = make_block(++counter, batches);
+      if (!batches.empty()) driver.deliver_message(RequestsSkipped{block->height, {{0, {outcome}}}});
+      commit_block(block);
+      listed_bytes += block->get_payload_bytes();
+    }
+    return listed_bytes;
   }
-  std::size_t count_ready_payloads() { return driver.take_messages<ConsensusInput, PayloadReady>().size(); }
 };
 
 TEST_F(PeerBatchesTest, SelectsOnlyWhatAQuorumHolds) {
@@ -84,7 +95,90 @@ TEST_F(PeerBatchesTest, FloodingAuthorDoesNotCrowdOutOthers) {
   for (int count = 0; count < 20; ++count) batches.push_back(receive_batch(make_batch(1, 10'000)));
   batches.push_back(receive_batch(make_batch(2, 9'000)));
   receive_hints(batches);
-  EXPECT_EQ(select_batches({}, 25'000), list_references({batches.back(), batches.front()}));
+  EXPECT_TRUE(
+      std::ranges::is_permutation(select_batches({}, 25'000), list_references({batches.back(), batches.front()})));
+}
+
+TEST_F(PeerBatchesTest, SizeAndNumberOfBatchesDoNotAffectTheOrderOfAuthors) {
+  std::vector<Batch> batches{receive_batch(make_batch(1, 5'000))};
+  for (int count = 0; count < 10; ++count) batches.push_back(receive_batch(make_batch(2, 10)));
+  receive_hints(batches);
+  int first_count = 0;
+  for (int count = 0; count < 1000; ++count)
+    first_count += select_batches().at(0).digest == batches[0].get_digest() ? 1 : 0;
+  EXPECT_NEAR(first_count, 500, 60);
+}
+
+TEST_F(PeerBatchesTest, FloodOfActionsStaysWithinTheBlockLimitAndDelaysOnlyItsAuthor) {
+  const auto make_dense_batch = [&](PeerIndex author, std::size_t request_count) {
+    exchange::RequestBody body;
+    body.actions.assign(exchange::kMaxActionsPerRequest, exchange::CancelAll{});
+    BatchContent content = *make_batch(author);
+    Writer writer;
+    for (std::size_t index = 0; index < request_count; ++index) write_value(writer, encode(body, Signature{}));
+    content.requests = writer.take_bytes();
+    return receive_batch(Batch{content});
+  };
+  std::vector<Batch> batches{make_dense_batch(2, 1)};
+  while (batches.size() < 10)
+    batches.push_back(make_dense_batch(1, kMaxBatchActions / exchange::kMaxActionsPerRequest));
+  receive_hints(batches);
+  const BlockContent block{.batches = select_batches()};
+  EXPECT_EQ(block.get_action_count(), 3 * kMaxBatchActions + exchange::kMaxActionsPerRequest);
+}
+
+TEST_F(PeerBatchesTest, BacklogDoesNotLengthenTheProposal) {
+  std::vector<Batch> batches;
+  while (batches.size() < 6 * PayloadSelector::kMaxHintedBatchesPerAuthor)
+    batches.push_back(receive_batch(make_batch(static_cast<PeerIndex>(1 + batches.size() % 6))));
+  receive_hints(batches);
+  EXPECT_EQ(select_batches().size(), PayloadSelector::kMinListedBatchLimit);
+  driver.advance_time(5s);
+  EXPECT_TRUE(select_batches().empty()) << "blocks are empty while nothing commits";
+}
+
+TEST_F(PeerBatchesTest, RequestsThatDoNotExecuteAreLimitedToASustainedRate) {
+  using enum RequestsSkipped::Outcome;
+  constexpr double kBudgetBytes = AuthorBudgets::kUnexecutedBurstBytes + 100 * AuthorBudgets::kUnexecutedBytesPerS;
+  EXPECT_NEAR(count_listed_bytes(1, ignored, 100s), kBudgetBytes, 150'000);
+  EXPECT_NEAR(count_listed_bytes(2, invalid, 100s), kBudgetBytes / RequestUsage::kInvalidByteWeight, 150'000);
+  EXPECT_GT(count_listed_bytes(3, executed, 100s), 400U * 100'000);
+}
+
+TEST_F(PeerBatchesTest, LeaderCannotUseUpTheBudgetOfAnotherAuthor) {
+  using enum RequestsSkipped::Outcome;
+  const Batch real_batch = receive_batch(make_batch(2, 200'000));
+  for (int count = 0; count < 30; ++count) {
+    const Batch invented_batch = make_batch(2, 200'000);
+    const Block block = make_block(++counter, {real_batch, real_batch, invented_batch});
+    driver.deliver_message(FetchPayload{block});
+    receive_message(1, BatchResponse{{invented_batch}});
+    driver.deliver_message(RequestsSkipped{block->height, {{0, {ignored}}, {1, {ignored}}, {2, {invalid}}}});
+    commit_block(block);
+  }
+  EXPECT_GT(count_listed_bytes(2, executed, 1s), 4U * 100'000);
+}
+
+TEST_F(PeerBatchesTest, BatchesThatAreNeverListedStopBeingWritten) {
+  const auto count_written_bytes = [&](PeerIndex author) {
+    for (int count = 0; count < 4; ++count) receive_batch(make_batch(author, 250'000));
+    advance_chain(13s);
+    return 250'000 * driver.take_messages<StorageInput, StoreBatch>().size();
+  };
+  std::size_t written_bytes = 0;
+  for (int count = 0; count < 50; ++count) written_bytes += count_written_bytes(1);
+  EXPECT_NEAR(written_bytes, AuthorBudgets::kEarlyWorkBurstBytes + 650 * AuthorBudgets::kEarlyWorkBytesPerS, 350'000);
+  EXPECT_EQ(count_written_bytes(2), 1'000'000U);
+}
+
+TEST_F(PeerBatchesTest, RequestsOnlyTheOfferedBatchesThatItLacks) {
+  const Batch held_batch = receive_batch(make_batch(1));
+  const Batch lost_batch = make_batch(1);
+  receive_message(1, BatchOffer{{held_batch.get_digest(), lost_batch.get_digest()}});
+  EXPECT_EQ(take_sent<BatchRequest>().at(0).message, BatchRequest{{lost_batch.get_digest()}});
+  receive_message(1, BatchResponse{{lost_batch}});
+  receive_hints({lost_batch});
+  EXPECT_EQ(select_batches(), list_references({lost_batch}));
 }
 
 TEST_F(PeerBatchesTest, QuotasDropTheExcessOfTheLargestAuthor) {
@@ -103,37 +197,6 @@ TEST_F(PeerBatchesTest, DropsUnsolicitedForeignAndOversizedBatches) {
   EXPECT_FALSE(is_held(receive_batch(make_batch(1, kMaxBatchBytes))));
 }
 
-TEST_F(PeerBatchesTest, FetchesMissingBatchesAndKeepsThemUntilTheHeightCommits) {
-  const Batch batch = make_batch(2);
-  driver.deliver_message(FetchPayload{make_block(5, {batch})});
-  driver.advance_time(100ms);
-  EXPECT_EQ(take_sent<BatchRequest>().at(1).peers, std::vector<PeerIndex>{1});
-  EXPECT_EQ(count_ready_payloads(), 0U);
-  receive_message(1, BatchMessage{batch});
-  EXPECT_EQ(count_ready_payloads(), 1U);
-  driver.advance_time(1h);
-  EXPECT_TRUE(is_held(batch));
-  commit_block(make_block(9, {}));
-  EXPECT_FALSE(is_held(batch));
-}
-
-TEST_F(PeerBatchesTest, BlockThatMisstatesASizeIsNeverReady) {
-  BlockContent content = *make_block(5, {receive_batch(make_batch(2))});
-  content.batches[0].size_bytes = 1;
-  driver.deliver_message(FetchPayload{Block{content}});
-  EXPECT_EQ(count_ready_payloads(), 0U);
-}
-
-TEST_F(PeerBatchesTest, PinLimitAppliesOnlyToUncertifiedBlocks) {
-  const BatchReference huge{{}, 2 * network.chain.get_genesis().max_uncommitted_bytes};
-  driver.deliver_message(FetchPayload{Block{BlockContent{.height = {1}, .batches = {huge}}}});
-  const Block block = make_block(5, {receive_batch(make_batch(2))});
-  driver.deliver_message(FetchPayload{block, false});
-  EXPECT_EQ(count_ready_payloads(), 0U);
-  driver.deliver_message(FetchPayload{block, true});
-  EXPECT_EQ(count_ready_payloads(), 1U);
-}
-
 TEST_F(PeerBatchesTest, DefersAnAuthorWhoseBatchesKeepNeedingAFetch) {
   for (const PeerIndex proposer : {1, 3, 4}) commit_fetched_batch(2, proposer);
   const std::vector<Batch> batches{receive_batch(make_batch(2, 40'000)), receive_batch(make_batch(2))};
@@ -148,7 +211,9 @@ TEST_F(PeerBatchesTest, DefersAnAuthorWhoseBatchesKeepNeedingAFetch) {
 TEST_F(PeerBatchesTest, ForwardsOnlyWhatTheAuthorSigned) {
   const Batch batch = make_batch(2);
   const Hash digest = hash_batch_relay(network.chain, batch.get_digest());
-  receive_message(2, RelayedBatch{batch, network.sign_digest(3, digest), {4}});
+  receive_message(3, RelayedBatch{batch, network.sign_digest(3, digest)});
+  // After a wrong signature, that relay causes no further check.
+  receive_message(3, RelayedBatch{batch, network.sign_digest(2, digest)});
   EXPECT_FALSE(is_held(batch));
   receive_message(2, RelayedBatch{batch, network.sign_digest(2, digest), {0, 4, 5, 4, 99}});
   const auto forwarded = take_sent<RelayedBatch>();

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "messages/component.h"
+
+namespace furrow::mempool {
+
+// What committed requests earn and cost the validator that sent them.
+struct RequestUsage {
+  // An honest validator sends no invalid request, whereas its clients and its peers can cause duplicates.
+  static constexpr std::size_t kInvalidByteWeight = 16;
+  // The cost of a batch's reference, log record and check, if none of its requests executed.
+  static constexpr std::size_t kUselessBatchBytes = 512;
+
+  void add_bytes(RequestsSkipped::Outcome outcome, std::size_t size_bytes);
+
+  std::size_t executed_bytes = 0;
+  std::size_t unexecuted_bytes = 0;  // Weighted.
+};
+
+// `outcomes` is empty if every entry of `batch` executed. Bytes after the last entry count as invalid.
+[[nodiscard]] RequestUsage measure_usage(const BatchContent& batch, std::span<const RequestsSkipped::Outcome> outcomes);
+
+// Bounds the disk space and the processor time that each author can take without any account paying for it. Both of an
+// author's budgets refill with time, and with the bytes of its requests that execute.
+class AuthorBudgets {
+ public:
+  // For committed requests that do not execute. While it is negative, the author's batches are not kept or listed.
+  static constexpr double kUnexecutedBytesPerS = 32 * kKibibyte;
+  static constexpr double kUnexecutedBurstBytes = 4 * kMebibyte;
+  // For writing, checking and relaying batches before a block lists them.
+  static constexpr double kEarlyWorkBytesPerS = 4 * kKibibyte;
+  static constexpr double kEarlyWorkBurstBytes = 16 * kMebibyte;
+  static constexpr double kCreditPerExecutedByte = 2;
+  static constexpr double kMaxBalanceBytes = 32 * kMebibyte;
+
+  explicit AuthorBudgets(const ComponentContext& context);
+
+  void record_usage(PeerIndex author, RequestUsage usage, MonotonicTime now);
+  // Returns false, and takes nothing, if `author` has less than `size_bytes` left.
+  [[nodiscard]] bool take_early_work(PeerIndex author, std::size_t size_bytes, MonotonicTime now);
+  [[nodiscard]] double get_unexecuted_balance(PeerIndex author, MonotonicTime now) const {
+    return authors_[author].unexecuted.get_balance(now);
+  }
+  [[nodiscard]] bool is_exhausted(PeerIndex author, MonotonicTime now) const {
+    return get_unexecuted_balance(author, now) < 0;
+  }
+
+ private:
+  // A token bucket whose balance can be negative, or above the burst.
+  struct Budget {
+    [[nodiscard]] double get_balance(MonotonicTime now) const;
+    void add_bytes(double size_bytes, MonotonicTime now);
+
+    double bytes_per_s;
+    double burst_bytes;
+    double balance_bytes = burst_bytes;
+    MonotonicTime update_time;
+  };
+
+  struct Author {
+    Budget unexecuted{kUnexecutedBytesPerS, kUnexecutedBurstBytes};
+    Budget early_work{kEarlyWorkBytesPerS, kEarlyWorkBurstBytes};
+  };
+
+  const Chain& chain_;
+  std::vector<Author> authors_;
+  MonotonicTime next_log_time_;
+  Metric& exhaustion_count_;
+};
+
+}  // namespace furrow::mempool
