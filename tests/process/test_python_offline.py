@@ -24,7 +24,7 @@ from localnet import REPOSITORY_DIRECTORY, run_command, run_furrow
 from python_client_support import PACKAGE_DIRECTORY, run_async
 
 VECTORS = json.loads((REPOSITORY_DIRECTORY / "docs/test-vectors.json").read_text())
-GENESIS = genesis.GENESIS_CODEC.parse_json(VECTORS["genesis"]["json"])
+GENESIS = genesis.parse_genesis(VECTORS["genesis"]["json"])
 CHAIN_ID = bytes.fromhex(VECTORS["genesis"]["digest"])
 COMMITTED_FRAME = bytes.fromhex(VECTORS["committed_frame"]["encoded"])
 MARKET = furrow.Market(0, GENESIS.exchange.markets[0])
@@ -38,7 +38,6 @@ def decode_proof(encoded_frame: bytes = COMMITTED_FRAME) -> furrow.EventProof:
 @pytest.mark.parametrize(
     ("name", "hint", "digest_prefix"),
     [
-        ("genesis", furrow.Genesis, digests.GENESIS_DOMAIN),
         ("header", proofs.ExecutionHeader, digests.HEADER_DOMAIN),
         ("vote_data", proofs.VoteData, digests.VOTE_DOMAIN + CHAIN_ID),
         ("event", furrow.Event, None),
@@ -64,7 +63,7 @@ def test_signed_request_matches_vector() -> None:
 
 def format_type(hint: object) -> str:
     """Returns the notation of the record tables."""
-    named = {name: value for module in (actions, events, frames, genesis) for name, value in vars(module).items()}
+    named = {name: value for module in (actions, events, frames) for name, value in vars(module).items()}
     named |= {name.lower(): value for name, value in vars(codec).items() if re.fullmatch(r"(U|I|Bytes)\d+", name)}
     named |= {"string": str}
     names = [name for name, value in named.items() if value == hint and not re.fullmatch(r"(U|I|Bytes)\d+", name)]
@@ -76,9 +75,9 @@ def format_type(hint: object) -> str:
 def test_records_match_the_specification() -> None:
     text = (REPOSITORY_DIRECTORY / "docs/encoding.md").read_text().split("## Records")[1]
     rows = {name: row.strip() for name, row in re.findall(r"^\| (\w+) \|(.*)\|$", text, re.MULTILINE)}
-    modules = (actions, events, frames, genesis, proofs, requests)
+    modules = (actions, events, frames, proofs, requests)
     types = {name: value for module in modules for name, value in vars(module).items() if name in rows}
-    assert {"PlaceOrder", "RejectReason", "ServerFrame", "Genesis", "EventProof"} <= types.keys()
+    assert {"PlaceOrder", "RejectReason", "ServerFrame", "EventProof"} <= types.keys()
     for name, hint in types.items():
         if dataclasses.is_dataclass(hint):
             fields = typing.get_type_hints(hint, include_extras=True).items()
@@ -158,7 +157,7 @@ def test_restructured_proof_is_rejected(tamper: Callable[[furrow.EventProof], ob
 
 
 def test_proof_of_another_chain_is_rejected_unless_verification_is_off() -> None:
-    other_genesis = dataclasses.replace(GENESIS, chain_name="other")
+    other_genesis = genesis.parse_genesis(GENESIS.members | {"chain_name": "other"})
     with pytest.raises(furrow.ProofError, match="signature of validator 0"):
         furrow.ProofVerifier(other_genesis).verify_receipts(decode_proof())
     assert furrow.ProofVerifier(other_genesis, is_enabled=False).verify_receipts(decode_proof())[0].height == 5
@@ -317,6 +316,11 @@ def test_genesis_file_is_checked_against_the_chain_id(tmp_path: Path) -> None:
     genesis_file.write_text(json.dumps(members | {"chain_name": None}))
     with pytest.raises(furrow.InvalidInputError, match="chain_name: expected a string"):
         furrow.load_genesis(genesis_file)
+
+
+def test_version_1_genesis_keeps_its_chain_id() -> None:
+    genesis_file = Path(__file__).with_name("data") / "genesis_version_1.json"
+    assert furrow.load_genesis(genesis_file).chain_id.hex() == json.loads(genesis_file.read_text())["chain_id"]
 
 
 @pytest.mark.parametrize("source", ["git", "wheel"])

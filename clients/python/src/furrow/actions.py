@@ -87,6 +87,23 @@ class UpdateOraclePrices:
     prices: list[OraclePrice]
 
 
+@dataclass(slots=True)
+class CancelAllInMarket:
+    market: U16
+
+
+@dataclass(slots=True)
+class DepositOnce:
+    recipient: Bytes32
+    amount: I64
+    deposit_id: U64
+
+
+@dataclass(slots=True)
+class FundInsurance:
+    amount: I64
+
+
 Action = (
     PlaceOrder
     | CancelOrder
@@ -100,4 +117,7 @@ Action = (
     | AddTradeKey
     | RevokeTradeKey
     | UpdateOraclePrices
+    | CancelAllInMarket
+    | DepositOnce
+    | FundInsurance
 )

@@ -6,7 +6,19 @@ from typing import Literal
 from furrow.actions import Side
 from furrow.codec import I32, I64, U16, U32, U64, Bytes24, Bytes32, Codec
 
-CancelReason = Literal["requested", "replaced", "cancel_all", "expired", "self_trade", "reduce_only", "liquidation"]
+CancelReason = Literal[
+    "requested",
+    "replaced",
+    "cancel_all",
+    "expired",
+    "self_trade",
+    "reduce_only",
+    "liquidation",
+    "insufficient_margin",
+    "price_outside_band",
+    "market_stale",
+    "match_limit",
+]
 FillKind = Literal["trade", "liquidation", "deleverage"]
 RejectReason = Literal[
     "too_many_actions",
@@ -36,6 +48,11 @@ RejectReason = Literal[
     "self_transfer",
     "too_many_prices",
     "position_limit",
+    "market_stale",
+    "price_outside_band",
+    "duplicate_deposit",
+    "withdrawals_suspended",
+    "deposit_below_entry_fee",
 ]
 
 
@@ -198,6 +215,49 @@ class AccountLiquidated:
     insurance_payment: I64
 
 
+@dataclass(slots=True)
+class CancelAllInMarketAccepted:
+    action_index: U16
+    account: AccountStamp
+    market: U16
+    remaining_order_count: U32
+
+
+@dataclass(slots=True)
+class OrderReduced:
+    account: AccountStamp
+    order_id: U64
+    client_order_id: U64
+    market: U16
+    side: Side
+    price: U32
+    cancelled_quantity: U64
+    resting_quantity: U64
+
+
+@dataclass(slots=True)
+class RemainderCancelled:
+    account: AccountStamp
+    order_id: U64
+    client_order_id: U64
+    market: U16
+    cancelled_quantity: U64
+    reason: CancelReason
+
+
+@dataclass(slots=True)
+class EntryFeePaid:
+    account: AccountStamp
+    amount: I64
+
+
+@dataclass(slots=True)
+class InsuranceFunded:
+    action_index: U16
+    account: AccountStamp
+    amount: I64
+
+
 Event = (
     OrderPlaced
     | OrderCancelled
@@ -215,6 +275,11 @@ Event = (
     | MarkPriceUpdated
     | FundingApplied
     | AccountLiquidated
+    | CancelAllInMarketAccepted
+    | OrderReduced
+    | RemainderCancelled
+    | EntryFeePaid
+    | InsuranceFunded
 )
 
 

@@ -1,10 +1,10 @@
 """The genesis file: the only input that the client trusts."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, field, fields
 from os import PathLike
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 from furrow.codec import I32, I64, U8, U32, Bytes32, Codec
 from furrow.digests import GENESIS_DOMAIN, compute_digest
@@ -42,9 +42,6 @@ class ExchangeLimits:
     max_trade_keys_per_account: U32
     max_actions_per_second: U32
     max_matches_per_order: U32
-    max_bulk_cancels_per_block: U32
-    margin_checks_per_block: U32
-    max_liquidation_steps_per_block: U32
 
 
 @dataclass(slots=True)
@@ -60,7 +57,7 @@ class ExchangeConfig:
 
 
 @dataclass(slots=True)
-class Genesis:
+class _ChainConfig:
     format_version: U32
     chain_name: str
     validators: list[GenesisValidator]
@@ -74,29 +71,65 @@ class Genesis:
     exchange: ExchangeConfig
 
 
-GENESIS_FORMAT_VERSION = 1
-GENESIS_CODEC: Codec[Genesis] = Codec(Genesis)
+@dataclass(slots=True)
+class Genesis(_ChainConfig):
+    """The parameters that every format_version has. `members` is the parsed file, with all other parameters."""
+
+    chain_id: bytes
+    members: dict[str, Any] = field(repr=False)
 
 
-def compute_chain_id(genesis: Genesis) -> bytes:
-    return compute_digest(GENESIS_DOMAIN, GENESIS_CODEC.encode_value(genesis))
+@dataclass(slots=True)
+class _ExchangeLimitsV1(ExchangeLimits):
+    max_bulk_cancels_per_block: U32
+    margin_checks_per_block: U32
+    max_liquidation_steps_per_block: U32
+
+
+@dataclass
+class _ExchangeConfigV1(ExchangeConfig):
+    limits: _ExchangeLimitsV1
+
+
+@dataclass
+class _ChainConfigV1(_ChainConfig):
+    exchange: _ExchangeConfigV1
+
+
+_CODECS: dict[int, Codec[_ChainConfig]] = {1: Codec(_ChainConfigV1), 2: Codec(_ChainConfig)}
+
+
+def _compute_chain_id(config: _ChainConfig, members: dict[str, Any]) -> bytes:
+    if config.format_version == 1:
+        return compute_digest(GENESIS_DOMAIN, _CODECS[1].encode_value(config))
+    text = json.dumps(members, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
+    return compute_digest(GENESIS_DOMAIN, bytes([config.format_version]) + text.encode())
 
 
 def get_max_faulty_count(genesis: Genesis) -> int:
     return (len(genesis.validators) - 1) // 3
 
 
+def parse_genesis(document: object, expected_chain_id: str | None = None) -> Genesis:
+    """Converts the output of `json.loads`. Raises ValueError or ProtocolError."""
+    if not isinstance(document, dict):
+        raise ValueError(f"expected a JSON object, got {document!r:.40}")
+    version = document.get("format_version")
+    if type(version) is not int or version not in _CODECS:
+        raise ValueError(f"unsupported format_version {version!r}; this package reads {list(_CODECS)}")
+    config = _CODECS[version].parse_json(document)
+    members = {name: value for name, value in document.items() if name != "chain_id"}
+    chain_id = _compute_chain_id(config, members)
+    for expected in (document.get("chain_id"), expected_chain_id):
+        if expected is not None and str(expected).lower() != chain_id.hex():
+            raise ValueError(f"its content has chain_id {chain_id.hex()}, expected {expected}")
+    parameters = {entry.name: getattr(config, entry.name) for entry in fields(config)}
+    return Genesis(**parameters, chain_id=chain_id, members=members)
+
+
 def load_genesis(path: str | PathLike[str], expected_chain_id: str | None = None) -> Genesis:
     """Reads a genesis file. Pass `expected_chain_id`, in hexadecimal, if the file's source is not trusted."""
     try:
-        members = json.loads(Path(path).read_bytes())
-        genesis = GENESIS_CODEC.parse_json(members)
+        return parse_genesis(json.loads(Path(path).read_bytes()), expected_chain_id)
     except (OSError, ValueError, ProtocolError) as error:
         raise InvalidInputError(f"genesis file {path}: {error}") from None
-    if genesis.format_version != GENESIS_FORMAT_VERSION:
-        raise InvalidInputError(f"genesis file {path}: unsupported format_version {genesis.format_version}")
-    chain_id = compute_chain_id(genesis).hex()
-    for expected in (members.get("chain_id"), expected_chain_id):
-        if expected is not None and str(expected).lower() != chain_id:
-            raise InvalidInputError(f"genesis file {path}: its content has chain_id {chain_id}, expected {expected}")
-    return genesis

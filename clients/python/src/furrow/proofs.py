@@ -10,7 +10,7 @@ from furrow.codec import U16, U32, U64, Bytes32, Bytes64, Codec
 from furrow.digests import HEADER_DOMAIN, VOTE_DOMAIN, compute_digest
 from furrow.errors import ProofError
 from furrow.events import EVENT_CODEC, RECEIPT_CODEC, Event, Receipt
-from furrow.genesis import Genesis, compute_chain_id, get_max_faulty_count
+from furrow.genesis import Genesis, get_max_faulty_count
 
 MAX_CACHED_CERTIFICATES = 256
 
@@ -98,7 +98,7 @@ class ProofVerifier:
     """Verifies proofs against one genesis. With `is_enabled` false, it only decodes them."""
 
     def __init__(self, genesis: Genesis, is_enabled: bool = True) -> None:
-        self.chain_id = compute_chain_id(genesis)
+        self.chain_id = genesis.chain_id
         self.highest_height = 0  # Of all proofs so far.
         self._is_enabled = is_enabled
         self._keys = [VerifyKey(validator.public_key) for validator in genesis.validators]
