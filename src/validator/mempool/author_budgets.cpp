@@ -35,13 +35,16 @@ double AuthorBudgets::Budget::get_balance(MonotonicTime now) const {
 }
 
 void AuthorBudgets::Budget::add_bytes(double size_bytes, MonotonicTime now) {
-  balance_bytes = std::min(get_balance(now) + size_bytes, kMaxBalanceBytes);
+  balance_bytes = std::min(get_balance(now) + size_bytes, std::max(kMaxBalanceBytes, burst_bytes));
   update_time = now;
 }
 
 AuthorBudgets::AuthorBudgets(const ComponentContext& context)
     : chain_{context.chain},
-      authors_(context.chain.get_validator_count()),
+      authors_(
+          context.chain.get_validator_count(),
+          {.leader = {kUnexecutedBytesPerS * static_cast<double>(chain_.get_max_faulty_count() + 1),
+                      kLeaderBurstBytes + kUnexecutedBurstBytes * static_cast<double>(chain_.get_max_faulty_count())}}),
       exhaustion_count_{
           context.metrics.get_counter("mempool_exhausted_budgets_total",
                                       "Times that a validator used up its budget for requests that do not execute.")} {}
@@ -60,6 +63,12 @@ void AuthorBudgets::record_usage(PeerIndex author, RequestUsage usage, Monotonic
   log_message(LogLevel::warning, "{} sent too many requests that did not execute; its batches are ignored for {:.0f} s",
               chain_.get_genesis().validators[author].name,
               -get_unexecuted_balance(author, now) / kUnexecutedBytesPerS);
+}
+
+void AuthorBudgets::record_leader_usage(PeerIndex leader, std::size_t unexecuted_bytes, MonotonicTime now) {
+  const bool was_exhausted = is_leader_exhausted(leader, now);
+  authors_[leader].leader.add_bytes(-static_cast<double>(unexecuted_bytes), now);
+  if (!was_exhausted && is_leader_exhausted(leader, now)) exhaustion_count_.add();
 }
 
 bool AuthorBudgets::take_early_work(PeerIndex author, std::size_t size_bytes, MonotonicTime now) {

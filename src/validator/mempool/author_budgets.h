@@ -20,8 +20,8 @@ struct RequestUsage {
 // `outcomes` is empty if every entry of `batch` executed. Bytes after the last entry count as invalid.
 [[nodiscard]] RequestUsage measure_usage(const BatchContent& batch, std::span<const RequestsSkipped::Outcome> outcomes);
 
-// Bounds the disk space and the processor time that each author can take without any account paying for it. Both of an
-// author's budgets refill with time, and with the bytes of its requests that execute.
+// Bounds the disk space and the processor time that each author can take without any account paying for it. Its
+// budgets refill with time, and the first two also with the bytes of its requests that execute.
 class AuthorBudgets {
  public:
   // For committed requests that do not execute. While it is negative, the author's batches are not kept or listed.
@@ -32,10 +32,17 @@ class AuthorBudgets {
   static constexpr double kEarlyWorkBurstBytes = 16 * kMebibyte;
   static constexpr double kCreditPerExecutedByte = 2;
   static constexpr double kMaxBalanceBytes = 32 * kMebibyte;
+  // A leader answers for the batches in its blocks that did not come from their authors. Faulty authors can put such
+  // batches into an honest leader's blocks, so this budget refills as fast as those of f + 1 authors.
+  static constexpr double kLeaderBurstBytes = 128 * kMebibyte;
 
   explicit AuthorBudgets(const ComponentContext& context);
 
   void record_usage(PeerIndex author, RequestUsage usage, MonotonicTime now);
+  void record_leader_usage(PeerIndex leader, std::size_t unexecuted_bytes, MonotonicTime now);
+  [[nodiscard]] bool is_leader_exhausted(PeerIndex leader, MonotonicTime now) const {
+    return authors_.at(leader).leader.get_balance(now) < 0;
+  }
   // Returns false, and takes nothing, if `author` has less than `size_bytes` left.
   [[nodiscard]] bool take_early_work(PeerIndex author, std::size_t size_bytes, MonotonicTime now);
   [[nodiscard]] double get_unexecuted_balance(PeerIndex author, MonotonicTime now) const {
@@ -58,6 +65,7 @@ class AuthorBudgets {
   };
 
   struct Author {
+    Budget leader;
     Budget unexecuted{kUnexecutedBytesPerS, kUnexecutedBurstBytes};
     Budget early_work{kEarlyWorkBytesPerS, kEarlyWorkBurstBytes};
   };

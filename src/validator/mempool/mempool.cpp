@@ -239,7 +239,7 @@ class Mempool final : public Component<MempoolInput> {
   }
 
   // A faulty leader can invent a batch in any author's name, or list a real one again. So an author is charged only
-  // for a batch that came from it, and only once.
+  // for a batch that came from it, and only once. The leader is charged for the rest.
   void charge_authors(const BlockContent& block, MonotonicTime now) {
     if (skipped_requests_.height != block.height) skipped_requests_ = {};
     auto skipped = skipped_requests_.batches.begin();
@@ -249,12 +249,15 @@ class Mempool final : public Component<MempoolInput> {
       if (skipped != skipped_requests_.batches.end() && skipped->batch_index == index) outcomes = (skipped++)->outcomes;
       const Hash& digest = block.batches[index].digest;
       const Batch* const batch = pool_.find_batch(digest);
-      if (batch == nullptr || pool_.is_committed(digest) || !charged_digests.insert(digest).second) continue;
+      if (batch == nullptr) continue;
       const PeerIndex author = (*batch)->author;
-      if (pool_.is_candidate(digest)) {
-        budgets_.record_usage(author, measure_usage(**batch, outcomes), now);
-      } else if (links_.is_up(author) && !admission_.is_syncing()) {
-        selector_.record_withheld_batch(author, block.proposer, now);
+      const RequestUsage usage = measure_usage(**batch, outcomes);
+      const bool is_repeated = pool_.is_committed(digest) || !charged_digests.insert(digest).second;
+      if (!is_repeated && pool_.is_candidate(digest)) {
+        budgets_.record_usage(author, usage, now);
+      } else if (!admission_.is_syncing()) {
+        budgets_.record_leader_usage(block.proposer, batch->get_encoded_size() - usage.executed_bytes, now);
+        if (!is_repeated && links_.is_up(author)) selector_.record_withheld_batch(author, block.proposer, now);
       }
     }
   }
@@ -274,7 +277,7 @@ class Mempool final : public Component<MempoolInput> {
   BatchServer server_{context_, links_, pool_};
   HintSender hint_sender_{context_, links_, pool_};
   PayloadSelector selector_{context_, links_, pool_, budgets_};
-  PayloadFetcher fetcher_{context_, links_, pool_};
+  PayloadFetcher fetcher_{context_, links_, pool_, budgets_};
   // The batches in the uncommitted blocks that consensus follows.
   DigestSet listed_digests_{0, DigestHasher{context_}};
   RequestsSkipped skipped_requests_;

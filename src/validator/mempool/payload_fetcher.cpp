@@ -24,12 +24,20 @@ constexpr std::size_t kMinAttemptBytes = 64 * kKibibyte;
 constexpr std::size_t kBatchOverheadBytes = 256;
 constexpr std::size_t kMessageOverheadBytes = 8 * kKibibyte;
 
+std::size_t count_missing_bytes(const DigestMap<BatchReference>& missing_batches) {
+  std::size_t total_bytes = 0;
+  for (const auto& [digest, reference] : missing_batches) total_bytes += reference.size_bytes + kBatchOverheadBytes;
+  return total_bytes;
+}
+
 }  // namespace
 
-PayloadFetcher::PayloadFetcher(const ComponentContext& context, const LinkTable& links, BatchPool& pool)
+PayloadFetcher::PayloadFetcher(const ComponentContext& context, const LinkTable& links, BatchPool& pool,
+                               const AuthorBudgets& budgets)
     : context_{context},
       links_{links},
       pool_{pool},
+      budgets_{budgets},
       hasher_{context},
       source_order_(context.chain.get_validator_count()),
       requested_batch_count_{context.metrics.get_counter("mempool_requested_batches_total",
@@ -87,6 +95,12 @@ bool PayloadFetcher::start_fetch(Fetch& fetch, const Block& block, MonotonicTime
     if (is_declared_correctly(*block, declared, *actual)) continue;
     reject_block(block);
     return true;
+  }
+  if (!fetch.is_certified && budgets_.is_leader_exhausted(block->proposer, now) &&
+      count_missing_bytes(progress.missing_batches) > kMaxBatchBytes) {
+    pool_.unpin_block(block);
+    fetch.progress.reset();
+    return false;
   }
   return deliver_if_complete(progress);
 }
@@ -175,9 +189,7 @@ std::size_t PayloadFetcher::choose_fan_out(const Fetch& fetch, std::size_t missi
 
 void PayloadFetcher::request_missing_batches(Fetch& fetch, MonotonicTime now) {
   Progress& progress = *fetch.progress;
-  std::size_t missing_bytes = 0;
-  for (const auto& [digest, reference] : progress.missing_batches)
-    missing_bytes += reference.size_bytes + kBatchOverheadBytes;
+  const std::size_t missing_bytes = count_missing_bytes(progress.missing_batches);
   const std::vector<PeerIndex> sources = list_sources(fetch);
   const std::size_t fan_out = std::min(choose_fan_out(fetch, missing_bytes), sources.size());
   // An honest proposer holds every batch, but its uplink cannot serve much to every voter.

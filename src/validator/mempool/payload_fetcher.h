@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/deadline.h"
+#include "mempool/author_budgets.h"
 #include "mempool/batch_pool.h"
 #include "messages/link_table.h"
 
@@ -14,7 +15,8 @@ class PayloadFetcher {
   // The most bytes of batches that one attempt asks for, unless that would be fewer than two copies of each.
   static constexpr std::size_t kMaxAttemptBytes = 4 * kMebibyte;
 
-  PayloadFetcher(const ComponentContext& context, const LinkTable& links, BatchPool& pool);
+  PayloadFetcher(const ComponentContext& context, const LinkTable& links, BatchPool& pool,
+                 const AuthorBudgets& budgets);
 
   void fetch_payload(const FetchPayload& request, MonotonicTime now);
   // Suspends the fetches of blocks outside `branch`, and resumes the others.
@@ -55,6 +57,7 @@ class PayloadFetcher {
   const ComponentContext& context_;
   const LinkTable& links_;
   BatchPool& pool_;
+  const AuthorBudgets& budgets_;
   DigestHasher hasher_;
   // A secret permutation of the validators, so that faulty ones cannot arrange to be asked one after another.
   std::vector<PeerIndex> source_order_;

@@ -114,6 +114,28 @@ TEST_F(FetchingTest, MisdeclaredBlockIsNeverReadyAndHoldsNoMemory) {
   EXPECT_EQ(count_ready_payloads(), 0U);
 }
 
+TEST_F(FetchingTest, LeaderThatFillsItsBlocksWithUselessBatchesNeedsACertificateForThem) {
+  const auto is_payload_ready = [&](PeerIndex proposer, bool is_certified) {
+    const std::vector<Batch> batches = make_batches(80, 250'000);
+    BlockContent content = *make_block(++counter, batches);
+    content.proposer = proposer;
+    driver.deliver_message(FetchPayload{Block{content}, is_certified});
+    receive_message(2, BatchResponse{batches});
+    if (count_ready_payloads() == 0) return false;
+    RequestsSkipped skipped{content.height};
+    for (std::uint32_t index = 0; index < batches.size(); ++index)
+      skipped.batches.push_back({index, {RequestsSkipped::Outcome::invalid}});
+    driver.deliver_message(skipped);
+    commit_block(Block{content});
+    return true;
+  };
+  std::size_t block_count = 0;
+  while (block_count < 20 && is_payload_ready(1, false)) ++block_count;
+  EXPECT_EQ(block_count, 14U) << "the burst is 260 MiB";
+  EXPECT_TRUE(is_payload_ready(1, true));
+  EXPECT_TRUE(is_payload_ready(3, false));
+}
+
 TEST_F(FetchingTest, PinLimitAppliesOnlyToUncertifiedBlocksAndIgnoresAbandonedFetches) {
   const BatchReference huge{{}, 2 * network.chain.get_genesis().max_uncommitted_bytes};
   driver.deliver_message(FetchPayload{Block{BlockContent{.height = {1}, .batches = {huge}}}});
