@@ -125,6 +125,7 @@ void ConsensusLiar::extend_fork(QuorumCertificate certificate) {
 }
 
 void ConsensusLiar::send_falsified(const Peers& peers, Vote vote) {
+  if (!context_.is_accomplice(vote.data.proposer) && context_.should_lie(Behavior::selective_votes)) return;
   const auto behavior =
       context_.choose_behavior({Behavior::withheld_votes, Behavior::equivocating_votes, Behavior::false_state_hashes});
   if (behavior == Behavior::withheld_votes) return;

@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kFalseSubmissionId = std::numeric_limits<std::uint64_t>::max();
 constexpr std::size_t kMaxRecordedRequestCount = 64;
 constexpr Duration kMaxTrickleDelay = 5s;
+constexpr Duration kSnapshotPiecePeriod = 4s;
+constexpr Duration kSnapshotQueryPeriod = 1s;
 
 // Reports every order and fill one tick higher.
 ResultPages falsify_results(const ResultPages& pages) {
@@ -40,10 +42,8 @@ bool DataLiar::intercept_envelope(Envelope& envelope) {
     if (context_.should_lie(Behavior::false_validity_claims)) {
       context_.outbox.send_to_peers(context_.list_other_validators(), ValidityClaim{{prepared->batch.get_digest()}});
     }
-  } else if (auto* payload = std::get_if<PayloadSelected>(std::get_if<ConsensusInput>(&envelope))) {
-    if (context_.should_lie(Behavior::forged_authors)) add_forged_batches(*payload);
   } else if (const auto* committed = std::get_if<BlockCommitted>(std::get_if<ConsensusInput>(&envelope))) {
-    if (committed->block && context_.should_lie(Behavior::floods)) send_flood(*committed);
+    if (committed->block) observe_commit(*committed);
   }
   return true;
 }
@@ -71,12 +71,20 @@ void DataLiar::submit_false_orders(const Batch& batch) {
   context_.outbox.send<MempoolInput>(SubmitRequests{kFalseSubmissionId, {{{id, std::move(bytes)}}}});
 }
 
-void DataLiar::add_forged_batches(PayloadSelected& payload) {
-  forged_batches_.clear();
-  for (const PeerIndex author : context_.list_other_validators()) {
-    const Batch batch{BatchContent{.author = author, .requests = encode(encode(context_.random.draw_bits()))}};
-    payload.batches.push_back({batch.get_digest(), static_cast<std::uint32_t>(batch.get_encoded_size())});
-    forged_batches_[batch.get_digest()] = batch;
+void DataLiar::observe_commit(const BlockCommitted& committed) {
+  const MonotonicTime now = context_.options.read_clock();
+  if (now >= next_flood_time_ && context_.should_lie(Behavior::floods)) {
+    // The slack keeps one flood per commit at a fixed cadence with jitter.
+    next_flood_time_ = now + context_.chain.get_block_interval() * 4 / 5;
+    send_flood(committed);
+  }
+  if (now >= next_snapshot_query_time_ && context_.should_lie(Behavior::slow_snapshots)) {
+    next_snapshot_query_time_ = now + kSnapshotQueryPeriod;
+    // Asks each server to pin another height, so that no two honest servers offer the same snapshot.
+    for (const PeerIndex peer : context_.list_other_validators()) {
+      const Height height = context_.random.draw_one_of({Height{}, committed.header.height + peer % 4});
+      context_.outbox.send_to_peer(peer, SyncPeerMessage{SnapshotQuery{height}});
+    }
   }
 }
 
@@ -105,9 +113,7 @@ void DataLiar::send_flood(const BlockCommitted& committed) {
   for (const BatchReference& reference : committed.block->batches) batch_request.digests.push_back(reference.digest);
   const auto expiry_ms = committed.header.time_ms + context_.chain.get_genesis().max_request_lifetime_ms;
   for (std::size_t index = 0; index < context_.options.flood_message_count; ++index) {
-    Bytes junk = encode(context_.random.draw_bits());
-    junk.resize(context_.options.flood_batch_bytes);
-    const Batch batch{BatchContent{context_.self, Hash{}, expiry_ms, encode(junk)}};
+    const Batch batch = context_.make_junk_batch(context_.self, context_.options.flood_batch_bytes, expiry_ms);
     context_.outbox.send_to_peers(peers, BatchMessage{batch});
     context_.outbox.send_to_peers(peers, batch_request);
     context_.outbox.send_to_peers(peers, BlockRequest{committed.header.block_id, Height{}});
@@ -126,13 +132,6 @@ void DataLiar::send_message(Peers peers, MempoolPeerMessage message) {
       // It also claims its own withheld batches, and replaces what it holds with what does not exist.
       for (std::uint64_t& prefix : hint->digest_prefixes) prefix += context_.random.draw_below(2);
     }
-  } else if (const auto* request = std::get_if<BatchRequest>(&message); request != nullptr && !peers.empty()) {
-    // The honest mempool gets the forged batches as if by a fetch, and then serves them.
-    for (const Hash& digest : request->digests) {
-      if (!forged_batches_.contains(digest)) continue;
-      context_.outbox.send<MempoolInput>(
-          FromPeer<MempoolPeerMessage>{peers.front(), BatchMessage{forged_batches_[digest]}});
-    }
   } else if (select_lane(message) == Lane::bulk && context_.should_lie(Behavior::withheld_batches)) {
     context_.split_peers(peers);
   }
@@ -140,11 +139,20 @@ void DataLiar::send_message(Peers peers, MempoolPeerMessage message) {
 }
 
 void DataLiar::send_message(Peers peers, SyncPeerMessage message) {
+  auto* const response = std::get_if<SyncResponse>(&message);
+  if (response != nullptr && std::holds_alternative<SnapshotPieceResponse>(response->body) &&
+      context_.should_lie(Behavior::slow_snapshots)) {
+    const MonotonicTime now = context_.options.read_clock();
+    last_snapshot_piece_time_ =
+        std::clamp(last_snapshot_piece_time_ + kSnapshotPiecePeriod, now, now + 2 * kSnapshotPiecePeriod);
+    return context_.schedule_task(last_snapshot_piece_time_ - now,
+                                  [this, peers, message] { context_.outbox.send_to_peers(peers, message); });
+  }
   // Its own requests stay intact, so that it keeps up and has data to falsify.
   if (!std::holds_alternative<SyncRequest>(message) && context_.should_lie(Behavior::false_sync_data)) {
     if (context_.random.draw_chance(15)) return;
     if (context_.random.draw_chance(20)) return context_.send_delayed(peers, std::move(message), kMaxTrickleDelay);
-    if (auto* response = std::get_if<SyncResponse>(&message)) {
+    if (response != nullptr) {
       corrupt_value(response->body, context_.random);
     } else {
       corrupt_value(message, context_.random);

@@ -18,13 +18,15 @@ class DataLiar {
 
  private:
   void submit_false_orders(const Batch& batch);
-  void add_forged_batches(PayloadSelected& payload);
   [[nodiscard]] bool falsify_client_reply(GatewayInput& input);
+  void observe_commit(const BlockCommitted& committed);
   void send_flood(const BlockCommitted& committed);
 
   LiarContext& context_;
   std::deque<Bytes> recorded_requests_;
-  std::map<Hash, Batch> forged_batches_;  // Of the latest proposal.
+  MonotonicTime next_flood_time_;
+  MonotonicTime next_snapshot_query_time_;
+  MonotonicTime last_snapshot_piece_time_;
 };
 
 }  // namespace furrow::liar

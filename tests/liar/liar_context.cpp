@@ -3,15 +3,23 @@
 namespace furrow::liar {
 namespace {
 
-// Further delayed messages are dropped.
-constexpr std::size_t kMaxDelayedMessageCount = 64;
+// Further tasks are dropped.
+constexpr std::size_t kMaxTaskCount = 256;
 
 }  // namespace
+
+bool LiarContext::is_enabled(Behavior behavior) const {
+  return options.is_enabled ? options.is_enabled(behavior) : std::ranges::count(options.behaviors, behavior) > 0;
+}
+
+bool LiarContext::is_accomplice(PeerIndex validator) const {
+  return validator == self || std::ranges::count(options.accomplices, validator, &Accomplice::validator) > 0;
+}
 
 std::optional<Behavior> LiarContext::choose_behavior(std::initializer_list<Behavior> candidates) {
   std::vector<Behavior> enabled;
   std::ranges::copy_if(candidates, std::back_inserter(enabled),
-                       [&](Behavior behavior) { return std::ranges::count(options.behaviors, behavior) > 0; });
+                       [&](Behavior behavior) { return is_enabled(behavior); });
   if (enabled.empty() || !random.draw_chance(options.lie_percent)) return std::nullopt;
   return random.draw_element(enabled);
 }
@@ -33,16 +41,25 @@ Peers LiarContext::split_peers(Peers& peers) {
 }
 
 void LiarContext::send_delayed(Peers peers, PeerMessage message, Duration max_delay) {
-  if (delayed_messages_.size() >= kMaxDelayedMessageCount) return;
-  delayed_messages_.emplace(options.read_clock() + random.draw_duration({}, max_delay),
-                            std::pair{std::move(peers), std::move(message)});
+  schedule_task(random.draw_duration({}, max_delay), [this, peers = std::move(peers), message = std::move(message)] {
+    outbox.send_to_peers(peers, message);
+  });
 }
 
-void LiarContext::send_due_messages() {
-  while (!delayed_messages_.empty() && delayed_messages_.begin()->first <= options.read_clock()) {
-    auto [peers, message] = std::move(delayed_messages_.extract(delayed_messages_.begin()).mapped());
-    outbox.send_to_peers(peers, std::move(message));
-  }
+void LiarContext::schedule_task(Duration delay, std::function<void()> task) {
+  if (tasks_.size() >= kMaxTaskCount) return;
+  tasks_.emplace(options.read_clock() + delay, std::move(task));
+  if (options.start_timer) options.start_timer(delay, [this] { run_due_tasks(); });
+}
+
+void LiarContext::run_due_tasks() {
+  while (!tasks_.empty() && tasks_.begin()->first <= options.read_clock()) tasks_.extract(tasks_.begin()).mapped()();
+}
+
+Batch LiarContext::make_junk_batch(PeerIndex author, std::size_t request_bytes, UnixTimeMs expiry_ms) {
+  Bytes request = encode(random.draw_bits());
+  request.resize(request_bytes);
+  return Batch{BatchContent{author, Hash{}, expiry_ms, encode(request)}};
 }
 
 void LiarContext::sign_message(PeerMessage& message) const {

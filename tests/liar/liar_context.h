@@ -9,21 +9,28 @@ namespace furrow::liar {
 
 using Peers = std::vector<PeerIndex>;
 
-// What all behaviors share: the undecorated outbox, the generator and the delayed messages.
+// What all behaviors share: the undecorated outbox, the generator and the delayed tasks.
 class LiarContext : public ComponentContext {
  public:
   LiarContext(const ComponentContext& context, Options liar_options)
       : ComponentContext{context}, options{std::move(liar_options)}, random{options.seed} {}
 
+  [[nodiscard]] bool is_enabled(Behavior behavior) const;
   // Returns one of the enabled `candidates`, or nothing if this message is to be honest.
   [[nodiscard]] std::optional<Behavior> choose_behavior(std::initializer_list<Behavior> candidates);
   [[nodiscard]] bool should_lie(Behavior behavior) { return choose_behavior({behavior}).has_value(); }
+  // True for this validator too.
+  [[nodiscard]] bool is_accomplice(PeerIndex validator) const;
   [[nodiscard]] Peers list_other_validators() const;
   // Removes a random number of random peers from `peers` and returns them.
   Peers split_peers(Peers& peers);
 
   void send_delayed(Peers peers, PeerMessage message, Duration max_delay);
-  void send_due_messages();
+  void schedule_task(Duration delay, std::function<void()> task);
+  void run_due_tasks();
+
+  // A batch of one malformed request of `request_bytes` bytes, at least 8.
+  [[nodiscard]] Batch make_junk_batch(PeerIndex author, std::size_t request_bytes, UnixTimeMs expiry_ms = 0);
 
   // Replaces the sender's signature, if the message has one.
   void sign_message(PeerMessage& message) const;
@@ -33,9 +40,10 @@ class LiarContext : public ComponentContext {
 
   const Options options;
   sim::Random random;
+  UnixTimeMs committed_time_ms = 0;
 
  private:
-  std::multimap<MonotonicTime, std::pair<Peers, PeerMessage>> delayed_messages_;
+  std::multimap<MonotonicTime, std::function<void()>> tasks_;
 };
 
 }  // namespace furrow::liar

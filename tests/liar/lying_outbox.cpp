@@ -5,6 +5,8 @@
 #include "liar/consensus_liar.h"
 #include "liar/corruption.h"
 #include "liar/data_liar.h"
+#include "liar/payload_liar.h"
+#include "liar/timing_liar.h"
 
 namespace furrow::liar {
 namespace {
@@ -15,20 +17,21 @@ class LyingOutbox final : public Outbox {
 
   void send_envelope(Envelope envelope) override {
     const std::scoped_lock lock{mutex_};
-    context_.send_due_messages();
+    context_.run_due_tasks();
+    if (const auto* committed = std::get_if<BlockCommitted>(std::get_if<ConsensusInput>(&envelope))) {
+      context_.committed_time_ms = committed->header.time_ms;
+    }
+    timing_liar_.observe_envelope(envelope);
     consensus_liar_.intercept_envelope(envelope);
-    if (data_liar_.intercept_envelope(envelope)) context_.outbox.send_envelope(std::move(envelope));
+    if (payload_liar_.intercept_envelope(envelope) && data_liar_.intercept_envelope(envelope)) {
+      context_.outbox.send_envelope(std::move(envelope));
+    }
   }
 
   void send_to_peers(std::span<const PeerIndex> peers, PeerMessage message) override {
     const std::scoped_lock lock{mutex_};
-    context_.send_due_messages();
-    const Peers recipients{peers.begin(), peers.end()};
-    if (context_.should_lie(Behavior::corrupt_messages)) send_corrupted_copy(recipients, message);
-    std::visit(
-        Overloaded{[&](ConsensusPeerMessage& body) { consensus_liar_.send_message(recipients, std::move(body)); },
-                   [&](auto& body) { data_liar_.send_message(recipients, std::move(body)); }},
-        message);
+    context_.run_due_tasks();
+    timing_liar_.send_message({peers.begin(), peers.end()}, std::move(message));
   }
 
   void stop_validator(StopReason reason, Error error) override {
@@ -36,6 +39,14 @@ class LyingOutbox final : public Outbox {
   }
 
  private:
+  void send_falsified(Peers peers, PeerMessage message) {
+    payload_liar_.intercept_peer_message(peers, message);
+    if (context_.should_lie(Behavior::corrupt_messages)) send_corrupted_copy(peers, message);
+    std::visit(Overloaded{[&](ConsensusPeerMessage& body) { consensus_liar_.send_message(peers, std::move(body)); },
+                          [&](auto& body) { data_liar_.send_message(peers, std::move(body)); }},
+               message);
+  }
+
   // The copy is signed again, so that it passes the authenticator unless a certificate was changed.
   void send_corrupted_copy(const Peers& peers, PeerMessage message) {
     corrupt_value(message, context_.random);
@@ -48,6 +59,8 @@ class LyingOutbox final : public Outbox {
   LiarContext context_;
   ConsensusLiar consensus_liar_{context_};
   DataLiar data_liar_{context_};
+  PayloadLiar payload_liar_{context_};
+  TimingLiar timing_liar_{context_, std::bind_front(&LyingOutbox::send_falsified, this)};
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "messages/component.h"
 
@@ -17,13 +18,27 @@ BOOST_DEFINE_ENUM_CLASS(Behavior,
                         // In the mempool.
                         withheld_batches, forged_orders, replayed_orders, false_hints, false_validity_claims,
                         // In any role.
-                        false_sync_data, false_client_replies, corrupt_messages, floods)
+                        false_sync_data, false_client_replies, corrupt_messages, floods, slow_snapshots,
+                        // As leader, with invented batches.
+                        withheld_payloads, unavailable_payloads, understated_sizes, expensive_blocks, censored_batches,
+                        // Around view changes.
+                        withheld_proposals, stretched_terms, late_certificates, false_timeouts, selective_votes)
 
 inline constexpr std::size_t kBehaviorCount =
     boost::mp11::mp_size<boost::describe::describe_enumerators<Behavior>>::value;
 
+// The values of a described enumeration by their names.
+template <typename Enum>
+[[nodiscard]] std::map<std::string, Enum> list_enumerators() {
+  std::map<std::string, Enum> values;
+  boost::mp11::mp_for_each<boost::describe::describe_enumerators<Enum>>(
+      [&](auto enumerator) { values.emplace(enumerator.name, enumerator.value); });
+  return values;
+}
+
 struct Accomplice {
   PeerIndex validator = 0;
+  // If present, it signs a vote for each of this validator's blocks.
   const crypto::Signer* signer = nullptr;
 };
 
@@ -32,13 +47,23 @@ struct Options {
   std::uint64_t seed = 1;
   // How often a message to which a behavior applies is falsified.
   unsigned lie_percent = 100;
-  // With Behavior::floods: the messages of each kind that every peer gets for each commit, and the size of a batch.
+  // With Behavior::floods: the messages of each kind that every peer gets in each block interval.
   std::size_t flood_message_count = 4;
+  // The size of a batch with floods, understated_sizes and expensive_blocks.
   std::size_t flood_batch_bytes = 16 * kKibibyte;
-  // Other lying validators whose keys sign a vote for each of this validator's blocks.
+  // The most batches in a block with withheld_payloads, understated_sizes and expensive_blocks.
+  std::size_t invented_batch_count = 512;
+  // With Behavior::stretched_terms: how long a proposal is held unless an honest validator's timer expires first.
+  std::uint32_t proposal_delay_ms = 200;
+  // The other lying validators, fewer than f. Equal lists make the validators choose the same targets.
   std::vector<Accomplice> accomplices;
-  // A delayed message leaves with the first outbox call after its time.
+  // If set, it replaces `behaviors`, so that one adversary can change the strategy of running validators.
+  std::function<bool(Behavior)> is_enabled;
+  // If set, it is told of each valid request that the validator signs with its own key.
+  std::function<void(const RequestId&)> record_request;
   std::function<MonotonicTime()> read_clock;
+  // Calls `callback` after `delay`. Without it, a delayed message leaves with the first outbox call after its time.
+  std::function<void(Duration delay, std::function<void()> callback)> start_timer;
 };
 
 // Wraps `context.outbox`. The result is thread-safe if that outbox is.

@@ -1,6 +1,6 @@
 // furrow-liar: `furrow node` with a lying outbox. For tests only.
 
-#include <boost/describe/enum_from_string.hpp>
+#include <set>
 
 #include "cli/node_command.h"
 #include "liar/lying_outbox.h"
@@ -9,15 +9,18 @@ int main(int argc, char** argv) {
   using namespace furrow;
   liar::Options options{
       .read_clock = [] { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }};
+  const auto behaviors = liar::list_enumerators<liar::Behavior>();
   std::vector<std::string> names;
-  boost::mp11::mp_for_each<boost::describe::describe_enumerators<liar::Behavior>>(
-      [&](auto enumerator) { names.emplace_back(enumerator.name); });
+  names.reserve(behaviors.size());
+  for (const auto& [name, behavior] : behaviors) names.push_back(name);
+  std::set<PeerIndex> accomplices;
 
   CLI::App app{"A Furrow validator that lies, for tests", "furrow-liar"};
   app.require_subcommand(1);
   CLI::App& command = cli::add_node_command(app, [&](const ComponentContext& context) {
-    for (const std::string& name : names)
-      boost::describe::enum_from_string(name.c_str(), options.behaviors.emplace_back());
+    for (const std::string& name : names) options.behaviors.push_back(behaviors.at(name));
+    accomplices.erase(context.self);
+    for (const PeerIndex validator : accomplices) options.accomplices.push_back({validator});
     options.seed += context.self;
     return liar::make_lying_outbox(context, options);
   });
@@ -28,11 +31,15 @@ int main(int argc, char** argv) {
   command.add_option("--behaviors", names, "Comma-separated; by default all")
       ->delimiter(',')
       ->check(CLI::IsMember(names));
+  command.add_option("--accomplices", accomplices, "Comma-separated indexes of all lying validators")->delimiter(',');
   command.option_defaults()->always_capture_default();
   command.add_option("--seed", options.seed, "Seeds the random choices, together with the validator's index");
   command.add_option("--lie-percent", options.lie_percent, "How often a behavior applies")->check(CLI::Range(1, 100));
-  command.add_option("--flood-message-count", options.flood_message_count, "Of each kind, per peer and commit");
+  command.add_option("--flood-message-count", options.flood_message_count, "Of each kind, per peer and block interval");
   command.add_option("--flood-batch-bytes", options.flood_batch_bytes, "The size of each junk batch")
       ->check(CLI::Range(std::size_t{8}, kMaxBatchBytes));
+  command.add_option("--invented-batch-count", options.invented_batch_count, "The most invented batches in a block")
+      ->check(CLI::Range(std::size_t{1}, kMaxBatchesPerBlock));
+  command.add_option("--proposal-delay-ms", options.proposal_delay_ms, "How long stretched_terms holds a proposal");
   return cli::run_command(app, argc, argv);
 }

@@ -3,7 +3,11 @@ if(FURROW_SANITIZERS STREQUAL thread)
   return()
 endif()
 
-furrow_add_library(sim DEPENDS furrow_liar furrow_validator furrow_consensus furrow_execution)
+furrow_add_library(sim DEPENDS furrow_liar furrow_validator furrow_consensus furrow_execution furrow_network)
+# The sanitizers need their own operator new.
+if(NOT FURROW_SANITIZERS)
+  set_source_files_properties(heap_account.cpp PROPERTIES COMPILE_DEFINITIONS FURROW_COUNT_ALLOCATIONS)
+endif()
 furrow_add_test(sim DEPENDS furrow_sim)
 
 add_executable(furrow-sim main.cpp)

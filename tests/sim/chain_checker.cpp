@@ -73,6 +73,7 @@ void ChainChecker::append_block(const ExecutedBlock& block, std::shared_ptr<cons
   }
   last_header_ = headers_[header.height] = header;
   ++statistics_.committed_blocks;
+  raise_maximum(statistics_.max_block_kib, full_block.block->get_payload_bytes() / kKibibyte);
   statistics_.invalid_signatures += invalid_signature_indexes.size();
   listener_(block);
 }

@@ -35,7 +35,7 @@ EncodedRequest Clients::generate_request(const Host& host, std::size_t action_co
 
 EncodedRequest Clients::sign_unsubmitted_request(std::size_t action_count) {
   EncodedRequest request = generate_request(*hosts_.front(), action_count);
-  ++requests_[request.id].live_count;
+  record_request(request.id);
   return request;
 }
 
@@ -52,7 +52,7 @@ void Clients::submit_entries(Host& host, std::vector<SubmitRequests::Entry> entr
   std::vector<RequestId>& request_ids = unanswered_submissions_[++next_submission_id_];
   for (const SubmitRequests::Entry& entry : entries) {
     request_ids.push_back(entry.request.id);
-    ++requests_[entry.request.id].live_count;
+    record_request(entry.request.id);
   }
   host.get_outbox().send<MempoolInput>(SubmitRequests{next_submission_id_, std::move(entries)});
 }

@@ -16,6 +16,8 @@ class Clients final : public HostObserver {
 
   // Submits to random hosts from now on, once in each `mean_interval` on average.
   void start_load(Duration mean_interval);
+  // Lets a request execute that was not submitted through this class.
+  void record_request(const RequestId& request_id) { ++requests_[request_id].live_count; }
   // Signs a request that may execute, for a test that puts it in a batch itself.
   [[nodiscard]] EncodedRequest sign_unsubmitted_request(std::size_t action_count);
   void submit_entries(Host& host, std::vector<SubmitRequests::Entry> entries);

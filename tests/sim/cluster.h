@@ -1,8 +1,9 @@
 #pragma once
 
 #include "liar/lying_outbox.h"
-#include "sim/clients.h"
-#include "sim/memory_checker.h"
+#include "sim/demotion_checker.h"
+#include "sim/liveness_checker.h"
+#include "sim/resource_checker.h"
 
 namespace furrow::sim {
 
@@ -18,10 +19,12 @@ struct ClusterOptions {
   Duration max_scheduling_delay = 100us;
   Duration sync_latency = 2ms;
   validator::Options validator;
+  LinkOptions links;
+  CostModel costs;
+  std::uint32_t max_block_bytes = kMaxBatchBytes;
+  // The limit of the liveness checks.
+  Duration resume_timeout = 30s;
 };
-
-// The promise: a new block commits within this time after a heal.
-inline constexpr Duration kResumeTimeout = 5s;
 
 // Hosts, their network, their clients and every checker. No process is started.
 class Cluster {
@@ -38,26 +41,27 @@ class Cluster {
   [[nodiscard]] std::vector<Host*> list_honest_hosts() const;
   [[nodiscard]] Clients& get_clients() { return clients_; }
   [[nodiscard]] const SignatureChecker& get_signature_checker() const { return signature_checker_; }
+  [[nodiscard]] DemotionChecker& get_demotion_checker() { return demotion_checker_; }
   [[nodiscard]] Height get_committed_height() const { return chain_checker_.get_committed_height(); }
   [[nodiscard]] Statistics& get_statistics() { return statistics_; }
 
   void add_observer(HostObserver& observer) { environment_.observers.push_back(&observer); }
+  // Makes the validators accomplices. It takes effect when their processes start.
+  void install_liars(const std::map<PeerIndex, liar::Options>& liars);
   void start_processes();
   // Blocks or unblocks both directions between `host` and every other host.
   void set_isolated(HostIndex host, bool is_isolated);
 
-  // Requires that one of `hosts` reports a block above every block that exists now within kResumeTimeout.
+  // Requires that one of `hosts` accepts a new order and reports it committed within the resume timeout.
   void expect_new_commit(const std::vector<Host*>& hosts);
-  // Requires that every honest host catches up, votes, commits an order of its own and serves the whole history.
+  // Requires that every honest host catches up, votes, accepts orders and serves the whole history.
   void expect_convergence();
 
- private:
-  // Time in which a Byzantine validator leads the highest term among `hosts` does not count toward `timeout`.
-  void expect_progress(std::string_view description, const std::vector<Host*>& hosts, Duration timeout,
-                       const std::function<bool()>& condition);
-  void expect_own_order_commits(const std::vector<Host*>& hosts);
-  void install_liar(PeerIndex validator, liar::Options options);
+  // Call after expect_convergence(). Requires that for `duration` every order sent to an honest host commits, that no
+  // gap between their commits exceeds the resume timeout, and that no honest validator is demoted.
+  void expect_stable_service(Duration duration);
 
+ private:
   Simulator& simulator_;
   ClusterOptions options_;
   Statistics statistics_;
@@ -71,7 +75,9 @@ class Cluster {
   SignatureChecker signature_checker_;
   Clients clients_;
   ChainChecker chain_checker_;
-  MemoryChecker memory_checker_{environment_};
+  ResourceChecker resource_checker_{environment_, statistics_};
+  DemotionChecker demotion_checker_{environment_, hosts_, statistics_};
+  LivenessChecker liveness_checker_{simulator_, clients_, statistics_};
 };
 
 }  // namespace furrow::sim

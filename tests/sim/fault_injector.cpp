@@ -28,6 +28,7 @@ FaultInjector::FaultInjector(Cluster& cluster)
                      &FaultInjector::lose_disk,
                      &FaultInjector::lose_disk,
                      &FaultInjector::step_clock};
+  if (cluster.get_options().resume_timeout == kResumeTimeout) enabled_faults_.push_back(&FaultInjector::split_views);
   random_.shuffle_elements(enabled_faults_);
   enabled_faults_.resize(random_.draw_between(2, enabled_faults_.size()));
   if (cluster.get_hosts().size() <= 7 && random_.draw_chance(3))
@@ -76,6 +77,7 @@ void FaultInjector::run_fault_phase(Duration duration) {
 
 std::vector<Host*> FaultInjector::heal_cluster(bool is_partial) {
   simulator_.write_trace("heal");
+  view_splitter_.reset();
   std::vector<Host*> healed_hosts = cluster_.list_honest_hosts();
   random_.shuffle_elements(healed_hosts);
   std::set<HostIndex> excluded_hosts;
@@ -257,8 +259,7 @@ void FaultInjector::fail_disk() {
 }
 
 void FaultInjector::lose_disk() {
-  const ClusterOptions& options = cluster_.get_options();
-  const std::size_t budget = cluster_.get_chain().get_max_faulty_count() - options.liars.size() - options.twins.size();
+  const std::size_t budget = cluster_.list_honest_hosts().size() - cluster_.get_chain().get_quorum_size();
   for (Host* host : draw_hosts()) {
     const HostIndex index = host->get_index();
     if (host->is_byzantine() || (stale_hosts_.size() >= budget && !stale_hosts_.contains(index))) continue;
@@ -284,6 +285,11 @@ void FaultInjector::step_clock() {
   const Duration offset = random_.draw_one_of<Duration>({3s, 30s, 1h}) * random_.draw_one_of({-1, 1});
   simulator_.write_trace("step the clock of host {} by {} s", host.get_index(), offset / 1s);
   host.set_clock_offset(offset);
+}
+
+void FaultInjector::split_views() {
+  simulator_.write_trace("split views");
+  if (!view_splitter_) view_splitter_.emplace(cluster_);
 }
 
 void FaultInjector::submit_burst() {

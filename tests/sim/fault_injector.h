@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "sim/cluster.h"
+#include "sim/view_splitter.h"
 
 namespace furrow::sim {
 
@@ -46,6 +46,7 @@ class FaultInjector final : public HostObserver {
   void lose_disk();
   void step_clock();
   void submit_burst();
+  void split_views();
 
   Cluster& cluster_;
   Simulator& simulator_;
@@ -59,6 +60,7 @@ class FaultInjector final : public HostObserver {
   // By stale host: the PersistSafety sequence whose record ends its staleness.
   std::map<HostIndex, std::uint64_t> recovery_sequences_;
   std::set<std::pair<HostIndex, HostIndex>> twin_blocks_;
+  std::optional<ViewSplitter> view_splitter_;
   MonotonicTime phase_end_time_;
 };
 

@@ -9,6 +9,12 @@ constexpr Duration kRoundTripReportInterval = 1s;
 // More queued messages than this mean that a component produces them without bound.
 constexpr std::size_t kMaxInboxLength = 100'000;
 constexpr std::size_t kGatewayIndex = boost::mp11::mp_find<Envelope, GatewayInput>::value;
+// A smaller cost is added to that of the next messages, which saves an event.
+constexpr Duration kMinChargedCost = 100us;
+
+template <typename Input>
+constexpr bool kIsStorageInput =
+    boost::mp11::mp_contains<std::tuple<StorageInput, HistoryReaderInput, SnapshotWriterInput>, Input>::value;
 
 }  // namespace
 
@@ -24,6 +30,13 @@ template <typename Callable>
 void Host::schedule_in_process(MonotonicTime time, Callable event) {
   simulator_.schedule_at(time, [this, process_number = process_number_, event = std::move(event)]() mutable {
     if (process_number == process_number_) event(*this);
+  });
+}
+
+void Host::start_timer(Duration delay, Simulator::Event callback) {
+  const HeapAccount::Scope scope{nullptr};
+  schedule_in_process(simulator_.get_time() + delay, [callback = std::move(callback)](Host& host) {
+    if (!host.is_paused()) callback();
   });
 }
 
@@ -136,6 +149,7 @@ void Host::replace_disk(const SimulatedDisk::Image& image) {
 
 void Host::send_envelope(Envelope envelope) {
   if (!process_ || process_->is_stopping) return;
+  const HeapAccount::Scope scope{nullptr};
   if (is_in_component_ && disk_.get_caller_time() > simulator_.get_time()) {
     schedule_in_process(disk_.get_caller_time(), [envelope = std::move(envelope)](Host& host) mutable {
       host.deliver_envelope(std::move(envelope));
@@ -147,6 +161,7 @@ void Host::send_envelope(Envelope envelope) {
 
 void Host::send_to_peers(std::span<const PeerIndex> peers, PeerMessage message) {
   if (!process_ || process_->is_stopping) return;
+  const HeapAccount::Scope scope{nullptr};
   if (simulator_.is_verbose()) {
     simulator_.write_trace("host {} -> {}: {}", index_, format_peers(peers), format_peer_message(message));
   }
@@ -165,6 +180,11 @@ void Host::stop_validator(StopReason reason, Error error) {
 
 void Host::receive_message(PeerIndex peer, PeerMessage message) { route_peer_message(*this, peer, std::move(message)); }
 
+void Host::receive_encoded_message(PeerIndex peer, ByteView encoded) {
+  const HeapAccount::Scope scope{&process_->heap_account};
+  NetworkEndpoint::receive_encoded_message(peer, encoded);
+}
+
 void Host::receive_link_change(LinkChanged change) {
   simulator_.write_trace("host {} link to {} is {}", index_, change.peer, change.is_up ? "up" : "down");
   route_link_change(*this, change);
@@ -179,7 +199,10 @@ void Host::deliver_envelope(Envelope envelope) {
   update_view(envelope);
   for (HostObserver* observer : environment_.observers) observer->observe_envelope(*this, envelope);
   if (component_index == kGatewayIndex) return;
-  std::deque<Envelope>& inbox = process_->slots[component_index].inbox;
+  Slot& slot = process_->slots[component_index];
+  // The adversary's machines are arbitrarily fast.
+  if (!is_byzantine_) slot.unpaid_cost += environment_.costs.compute_cost(envelope, environment_.request_weight);
+  std::deque<Envelope>& inbox = slot.inbox;
   inbox.push_back(std::move(envelope));
   if (inbox.size() > kMaxInboxLength) {
     simulator_.report_violation("host {} queued {} messages for component {}", index_, inbox.size(), component_index);
@@ -218,15 +241,17 @@ void Host::schedule_component(std::uint8_t component_index) {
 
 template <typename Input>
 std::optional<MonotonicTime> Host::run_inputs(Component<Input>& component, Slot& slot) {
+  const HeapAccount::Scope scope{kIsStorageInput<Input> ? nullptr : &process_->heap_account};
   const Instant now = read_clock();
   if (!std::exchange(slot.is_started, true)) {
     component.start(now);
     return component.advance(now);
   }
   Random& random = simulator_.get_random();
-  std::size_t count = slot.inbox.size();
+  std::size_t count = slot.paid_count;
   if (count > 1 && random.draw_chance(20)) count = random.draw_between(1, count);
   if (std::is_same_v<Input, BatchCheckerInput>) random.shuffle_elements(slot.inbox);
+  slot.paid_count -= count;
   for (; count > 0 && !process_->is_stopping; --count) {
     Input input = std::get<Input>(std::move(slot.inbox.front()));
     slot.inbox.pop_front();
@@ -240,6 +265,15 @@ void Host::run_component(std::uint8_t component_index) {
   if (process_->is_paused || process_->is_stopping) {
     slot.is_scheduled = false;
     return;
+  }
+  if (slot.paid_count == 0) {
+    slot.paid_count = slot.inbox.size();
+    if (slot.unpaid_cost >= kMinChargedCost) {
+      const auto cost = std::chrono::duration_cast<Duration>(std::exchange(slot.unpaid_cost, {}));
+      slot.busy_until = std::max(slot.busy_until, simulator_.get_time() + cost);
+      return schedule_in_process(slot.busy_until,
+                                 [component_index](Host& host) { host.run_component(component_index); });
+    }
   }
   disk_.set_time(simulator_.get_time());
   is_in_component_ = true;

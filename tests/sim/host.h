@@ -2,6 +2,8 @@
 
 #include <deque>
 
+#include "sim/cost_model.h"
+#include "sim/heap_account.h"
 #include "sim/network.h"
 #include "simulated_disk/simulated_disk.h"
 #include "validator/components.h"
@@ -33,6 +35,8 @@ struct HostEnvironment {
   const crypto::Verifier& verifier;
   validator::Options options;
   Duration max_scheduling_delay;
+  CostModel costs;
+  std::size_t request_weight = 1;
   std::vector<HostObserver*> observers;
 };
 
@@ -67,6 +71,11 @@ class Host final : private Outbox, private NetworkEndpoint {
   [[nodiscard]] const ProcessView& get_view() const { return process_->view; }
   [[nodiscard]] MetricRegistry& get_metrics() { return process_->metrics; }
   [[nodiscard]] Outbox& get_outbox() { return *this; }
+  // What the components other than storage's have allocated, and the messages that the process has decoded. Storage's
+  // allocations cannot be told from the simulated disk's content.
+  [[nodiscard]] std::size_t get_heap_bytes() const { return process_->heap_account.get_live_bytes(); }
+  // Calls `callback` after `delay`, unless the process has ended or is paused.
+  void start_timer(Duration delay, Simulator::Event callback);
 
   // A Byzantine host is exempt from the checks on what it signs and answers.
   [[nodiscard]] bool is_byzantine() const { return is_byzantine_; }
@@ -93,6 +102,8 @@ class Host final : private Outbox, private NetworkEndpoint {
  private:
   struct Slot {
     std::deque<Envelope> inbox;
+    CostModel::Nanoseconds unpaid_cost{};  // Of the messages after the first `paid_count`.
+    std::size_t paid_count = 0;
     bool is_started = false;
     bool is_scheduled = false;
     MonotonicTime busy_until;
@@ -100,6 +111,7 @@ class Host final : private Outbox, private NetworkEndpoint {
     MonotonicTime timer_time = MonotonicTime::max();
   };
   struct Process {
+    HeapAccount heap_account;
     MetricRegistry metrics;
     std::unique_ptr<Outbox> decorated_outbox;
     std::optional<ComponentContext> context;
@@ -115,6 +127,7 @@ class Host final : private Outbox, private NetworkEndpoint {
   void send_to_peers(std::span<const PeerIndex> peers, PeerMessage message) override;
   void stop_validator(StopReason reason, Error error) override;
   void receive_message(PeerIndex peer, PeerMessage message) override;
+  void receive_encoded_message(PeerIndex peer, ByteView encoded) override;
   void receive_link_change(LinkChanged change) override;
 
   // The event is dropped if the process ends first.

@@ -6,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
+#include <boost/describe/enum_to_string.hpp>
 
 #include "common/assert.h"
 #include "common/log.h"
@@ -30,7 +31,7 @@ struct Arguments {
 // In memory that all processes share.
 struct Progress {
   struct Worker {
-    RunOptions current_run;
+    std::uint64_t current_seed;
     Statistics statistics;
   };
   std::atomic<std::uint64_t> started_count;
@@ -48,10 +49,22 @@ void add_statistics(Statistics& total, const Statistics& addition) {
   });
 }
 
+RunOptions make_run_options(const Arguments& arguments, const Progress::Worker& worker) {
+  RunOptions run = arguments.first_run;
+  run.seed = worker.current_seed;
+  return run;
+}
+
 void report_failure(Progress& progress, const RunOptions& run, std::string_view reason) {
   ++progress.failed_count;
-  fmt::print("FAILED: {}\n  replay: furrow-sim --validators {} --first-seed {} --seed-count 1 --verbose\n", reason,
-             get_validator_count(run), run.seed);
+  std::string options;
+  for (const liar::Behavior behavior : run.behaviors) {
+    options +=
+        fmt::format("{}{}", options.empty() ? " --behaviors " : ",", boost::describe::enum_to_string(behavior, ""));
+  }
+  if (!run.ignored_prefix.empty()) options += fmt::format(" --ignore '{}'", run.ignored_prefix);
+  fmt::print("FAILED: {}\n  replay: furrow-sim --scenario {}{} --validators {} --first-seed {} --verbose\n", reason,
+             boost::describe::enum_to_string(run.scenario, ""), options, get_validator_count(run), run.seed);
   std::fflush(stdout);
 }
 
@@ -59,13 +72,13 @@ void run_worker(const Arguments& arguments, Progress& progress, Progress::Worker
   while (progress.failed_count < arguments.max_failure_count) {
     const std::uint64_t index = progress.started_count++;
     if (index >= arguments.seed_count) return;
-    worker.current_run = arguments.first_run;
-    worker.current_run.seed += index;
+    worker.current_seed = arguments.first_run.seed + index;
+    const RunOptions run = make_run_options(arguments, worker);
     alarm(kSeedTimeoutS);
-    const RunResult result = run_seed(worker.current_run);
+    const RunResult result = run_seed(run);
     add_statistics(worker.statistics, result.statistics);
     if (result.violation) {
-      report_failure(progress, worker.current_run, *result.violation);
+      report_failure(progress, run, *result.violation);
     } else if (const std::uint64_t passed_count = ++progress.passed_count; passed_count % 10'000 == 0) {
       fmt::print(stderr, "{} of {} seeds passed\n", passed_count, arguments.seed_count);
     }
@@ -89,7 +102,8 @@ void run_workers(const Arguments& arguments, Progress& progress) {
   for (int status = 0; !workers.empty();) {
     Progress::Worker& worker = *workers.extract(wait(&status)).mapped();
     if (status == 0) continue;
-    report_failure(progress, worker.current_run, fmt::format("the process ended with wait status {}", status));
+    report_failure(progress, make_run_options(arguments, worker),
+                   fmt::format("the process ended with wait status {}", status));
     start_worker(worker);
   }
 }
@@ -122,13 +136,25 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   app.add_option("--validators", arguments.first_run.validator_count, "Cluster size; by default each seed chooses")
       ->check(CLI::Range(kMinValidatorCount, kMaxValidatorCount));
+  std::string scenario = boost::describe::enum_to_string(arguments.first_run.scenario, "");
+  std::vector<std::string> behavior_names;
+  const auto scenarios = liar::list_enumerators<sim::Scenario>();
+  const auto behaviors = liar::list_enumerators<liar::Behavior>();
+  app.add_option("--scenario", scenario, "What each seed runs")->check(CLI::IsMember(scenarios));
+  app.add_option("--behaviors", behavior_names, "The adversary's strategy, comma-separated; by default it chooses")
+      ->delimiter(',')
+      ->check(CLI::IsMember(behaviors));
   app.add_option("--first-seed", arguments.first_run.seed, "The first seed");
   app.add_option("--seed-count", arguments.seed_count, "The number of consecutive seeds")->check(CLI::PositiveNumber);
   app.add_option("--jobs", arguments.job_count, "Worker processes")
       ->check(CLI::Range(std::size_t{1}, sim::kMaxJobCount));
   app.add_option("--max-failures", arguments.max_failure_count, "Start no further seed after this many have failed")
       ->check(CLI::PositiveNumber);
+  app.add_option("--ignore", arguments.first_run.ignored_prefix,
+                 "For diagnosis: ignore violations that start with this text");
   app.add_flag("--verbose", arguments.first_run.is_verbose, "Write every message and fault to standard error");
   CLI11_PARSE(app, argc, argv);
+  arguments.first_run.scenario = scenarios.at(scenario);
+  for (const std::string& name : behavior_names) arguments.first_run.behaviors.push_back(behaviors.at(name));
   return sim::run_seeds(arguments);
 }

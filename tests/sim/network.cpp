@@ -14,27 +14,40 @@ constexpr Duration kMaxBulkLaneDelay = 3ms;
 // TCP, TLS and the exchange of genesis hashes.
 constexpr int kHandshakeRoundTripCount = 3;
 constexpr std::size_t kSiteCount = 5;
+constexpr Duration kMinLatency = 50us;
+constexpr Duration kRateLimitPause = 50ms;
+constexpr std::size_t kPacketBytes = 1448;
+constexpr std::size_t kSocketBufferBytes = 4 * kMebibyte;
+constexpr std::size_t kMaxSharedMessageBytes = 16 * kKibibyte;
+
+bool has_requests(const PeerMessage& message) {
+  return std::holds_alternative<MempoolPeerMessage>(message) && select_lane(message) == Lane::bulk;
+}
 
 }  // namespace
 
-Network::Network(Simulator& simulator, std::vector<PeerIndex> validators, std::size_t validator_count,
-                 Duration max_round_trip)
+Network::Network(Simulator& simulator, const Chain& chain, const std::vector<PeerIndex>& validators,
+                 Duration max_round_trip, LinkOptions options)
     : simulator_{simulator},
-      channels_(validators.size() * validators.size()),
-      links_(channels_.size()),
-      validator_count_{validator_count} {
+      options_{std::move(options)},
+      links_(validators.size() * validators.size()),
+      validator_count_{chain.get_validator_count()} {
+  const auto make_lane = [&](Lane lane) { return LaneState{{lane, limits_, chain.get_block_interval()}}; };
+  channels_.resize(links_.size(), Channel{{make_lane(Lane::control), make_lane(Lane::bulk)}});
   Random& random = simulator_.get_random();
   std::vector<Duration> site_positions{0us, max_round_trip / 2};
   while (site_positions.size() < kSiteCount) site_positions.push_back(random.draw_duration(0us, max_round_trip / 2));
   std::vector<Duration> positions;
   for (const PeerIndex validator : validators) {
-    nodes_.push_back({.validator = validator, .sockets = std::vector<Socket>(validator_count)});
+    nodes_.push_back({.validator = validator, .sockets = std::vector<Socket>(validator_count_)});
     positions.push_back(random.draw_element(site_positions));
   }
+  const auto& sites = options_.site_round_trips;
   for (HostIndex sender = 0; sender < nodes_.size(); ++sender) {
     for (HostIndex receiver = 0; receiver < nodes_.size(); ++receiver) {
-      get_channel(sender, receiver).latency =
-          std::max(Duration{50}, std::chrono::abs(positions[sender] - positions[receiver]));
+      const Duration latency = sites.empty() ? std::chrono::abs(positions[sender] - positions[receiver])
+                                             : sites[sender % sites.size()][receiver % sites.size()] / 2;
+      get_channel(sender, receiver).latency = std::max(kMinLatency, latency);
     }
   }
 }
@@ -59,14 +72,15 @@ void Network::detach_endpoint(HostIndex host, bool is_silent) {
 }
 
 void Network::send_message(HostIndex sender, std::span<const PeerIndex> peers, const PeerMessage& message) {
-  const Bytes encoded = encode(message);
+  Bytes encoded = encode(message);
   simulator_.add_to_trace_hash(compute_fast_hash(encoded));
   const Lane lane = select_lane(message);
   auto decoded = decode<PeerMessage>(encoded);
   if (!decoded || encoded.size() > (lane == Lane::bulk ? kMaxBulkMessageBytes : kMaxControlMessageBytes)) {
     return simulator_.report_violation("host {} sent an invalid message of {} bytes", sender, encoded.size());
   }
-  const auto shared_message = std::make_shared<const PeerMessage>(std::move(*decoded));
+  const std::size_t wire_bytes = encoded.size() * (has_requests(message) ? options_.request_weight : 1);
+  const auto frame = std::make_shared<const Frame>(Frame{std::move(*decoded), lane, std::move(encoded)});
   const Node& node = nodes_[sender];
   for (const PeerIndex peer : peers) {
     if (peer == node.validator || peer >= validator_count_) {
@@ -75,23 +89,42 @@ void Network::send_message(HostIndex sender, std::span<const PeerIndex> peers, c
     const auto [connection, receiver] = node.sockets[peer];
     if (connection == 0 || (filter_ && !filter_(sender, receiver, message))) continue;
     Channel& channel = get_channel(sender, receiver);
-    const Duration max_jitter =
-        channel.latency / 20 + node.extra_delay + (lane == Lane::bulk ? kMaxBulkLaneDelay : 50us);
-    MonotonicTime& arrival_time = channel.last_arrival_times[static_cast<std::size_t>(lane)];
-    arrival_time = std::max(
-        arrival_time, simulator_.get_time() + channel.latency + simulator_.get_random().draw_duration(0us, max_jitter));
-    simulator_.schedule_at(arrival_time, [this, packet = Packet{sender, receiver, connection, shared_message}] {
-      receive_packet(packet);
-    });
+    MonotonicTime& arrival_time = channel.lanes[lane].last_arrival_time;
+    arrival_time = std::max(arrival_time, simulator_.get_time() + transmit_bytes(sender, channel, lane, wire_bytes));
+    simulator_.schedule_at(arrival_time,
+                           [this, packet = Packet{sender, receiver, connection, frame}] { receive_packet(packet); });
   }
+}
+
+Duration Network::transmit_bytes(HostIndex sender, const Channel& channel, Lane lane, std::size_t size_bytes) {
+  Node& node = nodes_[sender];
+  Random& random = simulator_.get_random();
+  const Duration max_jitter = channel.latency / 20 + node.extra_delay +
+                              (lane == Lane::bulk ? kMaxBulkLaneDelay : 50us) +
+                              (channel.latency > options_.jitter ? options_.jitter / 2 : 0us);
+  Duration delay = channel.latency + random.draw_duration(0us, max_jitter);
+  if (options_.bandwidth_bytes_per_s > 0) {
+    MonotonicTime& idle_time = node.uplink_idle_times[lane];
+    idle_time = std::max(idle_time, simulator_.get_time()) +
+                Duration{size_bytes * Duration{1s}.count() / options_.bandwidth_bytes_per_s};
+    delay += idle_time - simulator_.get_time();
+    if (lane == Lane::control)
+      delay += std::clamp(node.uplink_idle_times.bulk - idle_time, 0us, options_.max_queue_delay);
+  }
+  const std::uint64_t losses_per_million = options_.lost_packets_per_million * (1 + size_bytes / kPacketBytes);
+  if (losses_per_million > 0 && random.draw_below(1'000'000) < losses_per_million) {
+    // Later packets trigger a fast retransmission. The last packet waits for a timer.
+    delay +=
+        2 * channel.latency + (random.draw_below(1 + size_bytes / kPacketBytes) == 0 ? kMaxRetransmissionDelay : 0us);
+  }
+  return delay;
 }
 
 RoundTripsMeasured Network::measure_round_trips(HostIndex host) const {
   RoundTripsMeasured measurement;
   for (const Socket& socket : nodes_[host].sockets) {
     const Duration extra_delay = (nodes_[host].extra_delay + nodes_[socket.remote_host].extra_delay) / 2;
-    const Duration latency = channels_[host * nodes_.size() + socket.remote_host].latency;
-    measurement.round_trips.push_back(socket.is_open() ? 2 * latency + extra_delay : 0us);
+    measurement.round_trips.push_back(socket.is_open() ? get_round_trip(host, socket.remote_host) + extra_delay : 0us);
   }
   return measurement;
 }
@@ -129,24 +162,57 @@ Duration Network::draw_heartbeat_timeout() {
 
 void Network::receive_packet(const Packet& packet) {
   Channel& channel = get_channel(packet.sender, packet.receiver);
+  const Lane lane = packet.frame->lane;
+  LaneState& state = channel.lanes[lane];
   if (get_socket(packet.receiver, packet.sender).connection != packet.connection ||
-      channel.lossy_connection == packet.connection) {
+      channel.lossy_connection == packet.connection || (state.held_packets.empty() && deliver_packet(packet))) {
     return;
   }
-  if (can_deliver(packet.sender, packet.receiver) && channel.held_packets.empty()) {
-    nodes_[packet.receiver].endpoint->receive_message(nodes_[packet.sender].validator, *packet.message);
-  } else if (get_link(packet.sender, packet.receiver).connection == packet.connection) {
-    channel.held_packets.push_back(packet);
-  } else {
+  if (get_link(packet.sender, packet.receiver).connection != packet.connection) {
     channel.lossy_connection = packet.connection;
+    return;
   }
+  state.held_packets.push_back(packet);
+  state.held_bytes += packet.frame->encoded.size();
+  const std::size_t queue_bytes =
+      lane == Lane::control ? limits_.max_control_queue_bytes : limits_.max_bulk_queue_bytes;
+  if (state.held_bytes <= queue_bytes + kSocketBufferBytes) return;
+  simulator_.write_trace("the send queue of host {} to host {} overflows", packet.sender, packet.receiver);
+  reset_connection(packet.sender, packet.receiver);
 }
 
-void Network::release_held_packets(HostIndex sender, HostIndex receiver) {
-  if (get_channel(sender, receiver).held_packets.empty()) return;
-  simulator_.schedule_after(simulator_.get_random().draw_duration(0us, kMaxRetransmissionDelay), [=, this] {
-    for (const Packet& packet : std::exchange(get_channel(sender, receiver).held_packets, {})) receive_packet(packet);
-  });
+bool Network::deliver_packet(const Packet& packet) {
+  const auto& [sender, receiver, connection, frame] = packet;
+  if (!can_deliver(sender, receiver)) return false;
+  network::RateLimiter& rate_limiter = get_channel(sender, receiver).lanes[frame->lane].rate_limiter;
+  if (!rate_limiter.admit_frame(frame->encoded.size(), simulator_.get_time())) {
+    simulator_.write_trace("host {} rate-limits the {} lane of host {}", receiver, network::kLaneNames[frame->lane],
+                           sender);
+    schedule_release(sender, receiver, frame->lane, kRateLimitPause);
+    return false;
+  }
+  if (frame->encoded.size() > kMaxSharedMessageBytes) {
+    nodes_[receiver].endpoint->receive_encoded_message(nodes_[sender].validator, frame->encoded);
+  } else {
+    nodes_[receiver].endpoint->receive_message(nodes_[sender].validator, frame->message);
+  }
+  return true;
+}
+
+void Network::schedule_release(HostIndex sender, HostIndex receiver, Lane lane, Duration delay) {
+  LaneState& state = get_channel(sender, receiver).lanes[lane];
+  if (state.is_release_scheduled) return;
+  state.is_release_scheduled = true;
+  simulator_.schedule_after(delay, [=, this] { release_held_packets(sender, receiver, lane); });
+}
+
+void Network::release_held_packets(HostIndex sender, HostIndex receiver, Lane lane) {
+  LaneState& state = get_channel(sender, receiver).lanes[lane];
+  state.is_release_scheduled = false;
+  while (!state.held_packets.empty() && deliver_packet(state.held_packets.front())) {
+    state.held_bytes -= state.held_packets.front().frame->encoded.size();
+    state.held_packets.pop_front();
+  }
 }
 
 void Network::update_links(HostIndex host) {
@@ -159,8 +225,12 @@ void Network::update_link(HostIndex first, HostIndex second) {
   if (link.connection == 0) return dial_host(first, second);
   if (can_deliver(first, second) && can_deliver(second, first)) {
     link.outage_id = 0;
-    release_held_packets(first, second);
-    release_held_packets(second, first);
+    for (const auto& [sender, receiver] : {std::pair{first, second}, std::pair{second, first}}) {
+      for (const Lane lane : network::kLanes) {
+        if (get_channel(sender, receiver).lanes[lane].held_packets.empty()) continue;
+        schedule_release(sender, receiver, lane, simulator_.get_random().draw_duration(0us, kMaxRetransmissionDelay));
+      }
+    }
   } else if (link.outage_id == 0) {
     link.outage_id = ++last_id_;
     simulator_.schedule_after(draw_heartbeat_timeout(), [this, first, second, outage_id = link.outage_id] {
@@ -183,7 +253,7 @@ void Network::dial_host(HostIndex first, HostIndex second) {
     link.connection = ++last_id_;
     for (const auto& [host, remote] : {std::pair{first, second}, std::pair{second, first}}) {
       get_socket(host, remote) = {link.connection, remote};
-      get_channel(host, remote).last_arrival_times = {};
+      for (const Lane lane : network::kLanes) get_channel(host, remote).lanes[lane].last_arrival_time = {};
       nodes_[host].endpoint->receive_link_change({nodes_[remote].validator, true});
     }
   });
@@ -194,7 +264,12 @@ void Network::break_connection(HostIndex first, HostIndex second, Duration first
   const ConnectionId connection = std::exchange(link.connection, 0);
   link.outage_id = 0;
   for (Channel* channel : {&get_channel(first, second), &get_channel(second, first)}) {
-    if (!std::exchange(channel->held_packets, {}).empty()) channel->lossy_connection = connection;
+    for (const Lane lane : network::kLanes) {
+      LaneState& state = channel->lanes[lane];
+      if (!state.held_packets.empty()) channel->lossy_connection = connection;
+      state.held_packets.clear();
+      state.held_bytes = 0;
+    }
   }
   simulator_.schedule_after(first_delay, [=, this] { close_socket(first, second, connection); });
   simulator_.schedule_after(second_delay, [=, this] { close_socket(second, first, connection); });

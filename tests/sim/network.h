@@ -1,6 +1,9 @@
 #pragma once
 
+#include <list>
+
 #include "messages/notifications.h"
+#include "network/rate_limiter.h"
 #include "sim/simulator.h"
 
 namespace furrow::sim {
@@ -12,20 +15,40 @@ class NetworkEndpoint {
  public:
   virtual ~NetworkEndpoint() = default;
   virtual void receive_message(PeerIndex peer, PeerMessage message) = 0;
+  // A large message is decoded by each receiver, so that each owns the memory that it retains.
+  virtual void receive_encoded_message(PeerIndex peer, ByteView encoded) {
+    receive_message(peer, *decode<PeerMessage>(encoded));
+  }
   virtual void receive_link_change(LinkChanged change) = 0;
+};
+
+struct LinkOptions {
+  // The round trips between sites. Host i is at site i modulo their number. If empty, the sites are drawn.
+  std::vector<std::vector<Duration>> site_round_trips;
+  // The most that a round trip between sites is lengthened, in addition to 5% of it.
+  Duration jitter{};
+  // A lost packet delays its lane until the retransmission.
+  std::uint64_t lost_packets_per_million = 0;
+  // Each host's uplink. Zero means no limit.
+  std::uint64_t bandwidth_bytes_per_s = 0;
+  // The depth of the queue that both lanes share: the longest that a control message waits behind bulk messages.
+  Duration max_queue_delay = 10ms;
+  // Each request counts as this many in bandwidth and processing time, which models a load that is too costly to run.
+  std::size_t request_weight = 1;
 };
 
 // Connections between hosts, with the semantics of LinkChanged. While a direction is blocked its messages wait, as they
 // would for TCP retransmission. If the block outlasts the heartbeat timeout, the connection breaks and they are lost.
-// A host has at most one connection per validator, so it talks to one twin at a time.
+// A host has at most one connection per validator, so it talks to one twin at a time. The rate limits and queue
+// limits are those of the production network, with its default options.
 class Network {
  public:
   // Returns false to drop a message without breaking its connection. For scripted scenarios.
   using Filter = std::function<bool(HostIndex sender, HostIndex receiver, const PeerMessage& message)>;
 
   // `validators` gives each host's validator. Round trips are at most `max_round_trip`, before jitter.
-  Network(Simulator& simulator, std::vector<PeerIndex> validators, std::size_t validator_count,
-          Duration max_round_trip);
+  Network(Simulator& simulator, const Chain& chain, const std::vector<PeerIndex>& validators, Duration max_round_trip,
+          LinkOptions options);
 
   void attach_endpoint(HostIndex host, NetworkEndpoint& endpoint);
   // After a silent detach, peers notice only by their heartbeat timeout.
@@ -36,6 +59,9 @@ class Network {
   [[nodiscard]] RoundTripsMeasured measure_round_trips(HostIndex host) const;
   [[nodiscard]] bool is_link_up(HostIndex host, PeerIndex peer) const { return nodes_[host].sockets[peer].is_open(); }
 
+  [[nodiscard]] Duration get_round_trip(HostIndex first, HostIndex second) const {
+    return 2 * channels_[first * nodes_.size() + second].latency;
+  }
   void set_round_trip(HostIndex first, HostIndex second, Duration round_trip);
   void set_blocked(HostIndex sender, HostIndex receiver, bool is_blocked);
   void set_paused(HostIndex host, bool is_paused);
@@ -58,20 +84,32 @@ class Network {
     NetworkEndpoint* endpoint = nullptr;
     bool is_paused = false;
     Duration extra_delay{};
+    network::PerLane<MonotonicTime> uplink_idle_times;
     std::vector<Socket> sockets;  // By validator.
+  };
+  struct Frame {
+    PeerMessage message;
+    Lane lane = Lane::control;
+    Bytes encoded;
   };
   struct Packet {
     HostIndex sender = 0;
     HostIndex receiver = 0;
     ConnectionId connection = 0;
-    std::shared_ptr<const PeerMessage> message;
+    std::shared_ptr<const Frame> frame;
+  };
+  struct LaneState {
+    network::RateLimiter rate_limiter;
+    MonotonicTime last_arrival_time;
+    std::list<Packet> held_packets;  // They wait for the rate limit or for the end of a block.
+    std::size_t held_bytes = 0;
+    bool is_release_scheduled = false;
   };
   // One direction between two hosts.
   struct Channel {
+    network::PerLane<LaneState> lanes;
     Duration latency{};
     bool is_blocked = false;
-    std::array<MonotonicTime, 2> last_arrival_times;  // By lane.
-    std::vector<Packet> held_packets;
     ConnectionId lossy_connection = 0;  // It has lost a message, so it delivers no later one.
   };
   struct Link {
@@ -89,8 +127,13 @@ class Network {
   bool can_connect(HostIndex first, HostIndex second);
   Duration draw_heartbeat_timeout();
 
+  // The time from now until the receiver has a message of `size_bytes` that `sender` sends now.
+  Duration transmit_bytes(HostIndex sender, const Channel& channel, Lane lane, std::size_t size_bytes);
   void receive_packet(const Packet& packet);
-  void release_held_packets(HostIndex sender, HostIndex receiver);
+  // Returns false if the packet must wait.
+  bool deliver_packet(const Packet& packet);
+  void schedule_release(HostIndex sender, HostIndex receiver, Lane lane, Duration delay);
+  void release_held_packets(HostIndex sender, HostIndex receiver, Lane lane);
   void update_links(HostIndex host);
   void update_link(HostIndex first, HostIndex second);
   void dial_host(HostIndex first, HostIndex second);
@@ -98,6 +141,8 @@ class Network {
   void close_socket(HostIndex host, HostIndex remote, ConnectionId connection);
 
   Simulator& simulator_;
+  LinkOptions options_;
+  const network::Options limits_;
   std::vector<Node> nodes_;
   std::vector<Channel> channels_;
   std::vector<Link> links_;

@@ -3,6 +3,7 @@
 #include <boost/describe/enum_to_string.hpp>
 #include <numeric>
 
+#include "sim/adversary.h"
 #include "sim/fault_injector.h"
 
 namespace furrow::sim {
@@ -10,10 +11,13 @@ namespace {
 
 constexpr std::uint64_t kLargestClusterSeedPeriod = 500;
 constexpr std::uint64_t kLargeClusterSeedPeriod = 100;
+constexpr std::uint64_t kGigabitBytes = 125'000'000;
 
 liar::Options draw_liar_options(Random& random) {
-  liar::Options options{
-      .lie_percent = random.draw_one_of({20U, 50U, 100U}), .flood_message_count = 1, .flood_batch_bytes = 256};
+  liar::Options options{.lie_percent = random.draw_one_of({20U, 50U, 100U}),
+                        .flood_message_count = 1,
+                        .flood_batch_bytes = 256,
+                        .invented_batch_count = 16};
   for (std::uint64_t count = random.draw_between(1, 6); count > 0; --count) {
     options.behaviors.push_back(static_cast<liar::Behavior>(random.draw_below(liar::kBehaviorCount)));
     // A claim is false only if there is a forged request to claim.
@@ -73,8 +77,29 @@ ClusterOptions draw_cluster_options(std::size_t validator_count, Random& random)
                          .max_scheduling_delay = random.draw_one_of<Duration>({20us, 200us, 1ms}),
                          .sync_latency = random.draw_one_of<Duration>({200us, 2ms, 10ms}),
                          .validator = draw_validator_options(random)};
-  draw_byzantine_validators(options, random);
+  options.links.bandwidth_bytes_per_s = random.draw_one_of({kGigabitBytes / 10, kGigabitBytes, 10 * kGigabitBytes});
+  if (validator_count > 13) options.links.bandwidth_bytes_per_s = kGigabitBytes;
+  options.costs = random.draw_one_of({kFastMachineCosts, kSlowMachineCosts});
+  options.max_block_bytes =
+      random.draw_one_of<std::uint32_t>({kMaxBatchBytes, kMaxBatchBytes, Genesis{}.max_block_bytes});
   return options;
+}
+
+// Four sites, where three validators share each gigabit uplink. At one submission every 4 ms, the weight makes 20,000
+// requests a second.
+ClusterOptions make_wide_area_options(std::size_t validator_count) {
+  return {.validator_count = validator_count,
+          .links = {.site_round_trips = {{2ms, 70ms, 80ms, 200ms},
+                                         {70ms, 2ms, 150ms, 170ms},
+                                         {80ms, 150ms, 2ms, 215ms},
+                                         {200ms, 170ms, 215ms, 2ms}},
+                    .jitter = 8ms,
+                    .lost_packets_per_million = 500,
+                    .bandwidth_bytes_per_s = kGigabitBytes / 3,
+                    .max_queue_delay = 250ms,
+                    .request_weight = 43},
+          .costs = kFastMachineCosts,
+          .max_block_bytes = Genesis{}.max_block_bytes};
 }
 
 void trace_options(const Simulator& simulator, const ClusterOptions& options) {
@@ -90,10 +115,75 @@ void trace_options(const Simulator& simulator, const ClusterOptions& options) {
   }
 }
 
+Adversary::Strategy get_behavior_pair(std::uint64_t seed) {
+  std::size_t first = 0;
+  std::size_t second = seed % kBehaviorPairCount;
+  while (second > first) second -= ++first;
+  return {static_cast<liar::Behavior>(first), static_cast<liar::Behavior>(second)};
+}
+
+// Starts the cluster. `prepare_phase` is called before each fault phase.
+void run_fault_phases(Cluster& cluster, FaultInjector& injector, std::size_t phase_count,
+                      const std::function<void()>& prepare_phase) {
+  Simulator& simulator = cluster.get_simulator();
+  Random& random = simulator.get_random();
+  cluster.start_processes();
+  cluster.get_clients().start_load(random.draw_one_of<Duration>({50ms, 150ms, 400ms}));
+  const Duration block_interval = cluster.get_chain().get_block_interval();
+  for (; phase_count > 0 && !simulator.get_violation(); --phase_count) {
+    prepare_phase();
+    simulator.run_for(random.draw_duration(0us, 10 * block_interval));
+    injector.run_fault_phase(random.draw_duration(100ms, 1s + 16 * block_interval));
+    cluster.expect_new_commit(injector.heal_cluster(random.draw_chance(40)));
+  }
+  injector.heal_cluster(false);
+  cluster.expect_convergence();
+}
+
+void run_faults(Cluster& cluster, const RunOptions& options) {
+  Random& random = cluster.get_simulator().get_random();
+  FaultInjector injector{cluster};
+  run_fault_phases(cluster, injector, random.draw_between(1, 3), [] {});
+  if (options.scenario != Scenario::basic) cluster.expect_stable_service(500ms);
+}
+
+void run_adversary(Cluster& cluster, const RunOptions& options) {
+  Random& random = cluster.get_simulator().get_random();
+  Adversary adversary{cluster};
+  FaultInjector injector{cluster};
+  const Adversary::Strategy fixed_strategy =
+      options.scenario == Scenario::behavior_pairs ? get_behavior_pair(options.seed) : options.behaviors;
+  const auto change_strategy = [&] {
+    adversary.set_strategy(fixed_strategy.empty() ? adversary.draw_strategy() : fixed_strategy);
+  };
+  run_fault_phases(cluster, injector, random.draw_one_of({0, 0, 1, 2}), change_strategy);
+  change_strategy();
+  cluster.expect_stable_service(3s + 24 * cluster.get_chain().get_block_interval());
+}
+
+// Every third validator starts to lie once the chain runs.
+void run_wide_area(Cluster& cluster, const RunOptions& options) {
+  using enum liar::Behavior;
+  std::vector<PeerIndex> validators;
+  while (validators.size() < cluster.get_chain().get_max_faulty_count())
+    validators.push_back(3 * validators.size() + 2);
+  Adversary adversary{cluster, validators, {.flood_batch_bytes = 256}};
+  cluster.start_processes();
+  cluster.expect_convergence();
+  cluster.get_clients().start_load(4ms);
+  cluster.get_simulator().run_for(1s);
+  adversary.set_strategy(options.behaviors.empty()
+                             ? Adversary::Strategy{withheld_votes, withheld_certificates, partial_proposals}
+                             : options.behaviors);
+  cluster.expect_stable_service(20s);
+}
+
 }  // namespace
 
 std::size_t get_validator_count(const RunOptions& options) {
   if (options.validator_count) return *options.validator_count;
+  if (options.scenario == Scenario::wide_area) return 100;
+  if (options.scenario == Scenario::behavior_pairs) return 7;
   if (options.seed % kLargestClusterSeedPeriod == 0) return 100;
   Random random{~options.seed};
   if (options.seed % kLargeClusterSeedPeriod == 0) return random.draw_between(14, 49);
@@ -103,19 +193,27 @@ std::size_t get_validator_count(const RunOptions& options) {
 RunResult run_seed(const RunOptions& options) {
   Simulator simulator{options.seed, options.is_verbose};
   Random& random = simulator.get_random();
-  Cluster cluster{simulator, draw_cluster_options(get_validator_count(options), random)};
-  trace_options(simulator, cluster.get_options());
-  FaultInjector injector{cluster};
-  cluster.start_processes();
-  cluster.get_clients().start_load(random.draw_one_of<Duration>({50ms, 150ms, 400ms}));
-  const Duration block_interval = cluster.get_chain().get_block_interval();
-  for (std::uint64_t count = random.draw_between(1, 3); count > 0 && !simulator.get_violation(); --count) {
-    simulator.run_for(random.draw_duration(0us, 10 * block_interval));
-    injector.run_fault_phase(random.draw_duration(100ms, 1s + 16 * block_interval));
-    cluster.expect_new_commit(injector.heal_cluster(random.draw_chance(40)));
+  simulator.ignore_violations(options.ignored_prefix);
+  Scenario scenario = options.scenario;
+  if (scenario == Scenario::mixed) scenario = random.draw_chance(60) ? Scenario::faults : Scenario::adversary;
+  if (scenario == Scenario::basic) scenario = Scenario::faults;
+  const std::size_t validator_count = get_validator_count(options);
+  ClusterOptions cluster_options = scenario == Scenario::wide_area ? make_wide_area_options(validator_count)
+                                                                   : draw_cluster_options(validator_count, random);
+  if (scenario == Scenario::faults) draw_byzantine_validators(cluster_options, random);
+  if (options.scenario != Scenario::basic) cluster_options.resume_timeout = kResumeTimeout;
+  for (auto& [validator, liar_options] : cluster_options.liars) {
+    if (options.scenario == Scenario::basic) std::erase(liar_options.behaviors, liar::Behavior::unavailable_payloads);
   }
-  injector.heal_cluster(false);
-  cluster.expect_convergence();
+  trace_options(simulator, cluster_options);
+  Cluster cluster{simulator, std::move(cluster_options)};
+  if (scenario == Scenario::faults) {
+    run_faults(cluster, options);
+  } else if (scenario == Scenario::wide_area) {
+    run_wide_area(cluster, options);
+  } else {
+    run_adversary(cluster, options);
+  }
 
   Statistics& statistics = cluster.get_statistics();
   statistics.events = simulator.get_event_count();

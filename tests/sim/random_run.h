@@ -3,15 +3,27 @@
 #include <optional>
 #include <string>
 
+#include "liar/lying_outbox.h"
 #include "sim/statistics.h"
 
 namespace furrow::sim {
+
+// docs/simulator.md describes them.
+BOOST_DEFINE_ENUM_CLASS(Scenario, basic, mixed, faults, adversary, behavior_pairs, wide_area)
+
+// With Scenario::behavior_pairs, this many consecutive seeds try each behavior alone and with each other one.
+inline constexpr std::size_t kBehaviorPairCount = liar::kBehaviorCount * (liar::kBehaviorCount + 1) / 2;
 
 struct RunOptions {
   std::uint64_t seed = 0;
   // Without it, the seed chooses: 100 validators for one seed in 500, and mostly small clusters otherwise.
   std::optional<std::size_t> validator_count;
   bool is_verbose = false;
+  Scenario scenario = Scenario::basic;
+  // If not empty, the only strategy of the adversary.
+  std::vector<liar::Behavior> behaviors;
+  // See Simulator::ignore_violations.
+  std::string ignored_prefix;
 };
 
 struct RunResult {
@@ -22,7 +34,7 @@ struct RunResult {
 
 [[nodiscard]] std::size_t get_validator_count(const RunOptions& options);
 
-// Runs one cluster through fault phases and heals. The result is a function of the seed and the validator count.
+// Runs one cluster through its scenario. The result is a function of the options other than `is_verbose`.
 [[nodiscard]] RunResult run_seed(const RunOptions& options);
 
 }  // namespace furrow::sim

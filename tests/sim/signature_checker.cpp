@@ -70,6 +70,7 @@ void SignatureChecker::check_proposal(Host& host, const Proposal& proposal) {
   if (entry->second != proposal.block.get_digest()) {
     simulator_.report_violation("double proposal: host {} proposed two blocks at height {}", host.get_index(), height);
   }
+  compare_vote_with_proposal(host, height);
   const auto is_durable_reservation = [&](const SafetyRecord& record) {
     return record.last_proposed_height >= height && host.get_disk().contains_durably(encode(record));
   };
@@ -84,6 +85,7 @@ void SignatureChecker::check_vote(Host& host, const VoteData& data, const Signat
     simulator_.report_violation("double vote: host {} signed two votes at height {}", host.get_index(), data.height);
   }
   if (!is_new) return;
+  compare_vote_with_proposal(host, data.height);
   const FullBlock* voted_block = find_block(data.block_id);
   if (voted_block == nullptr || !host.get_disk().contains_durably(signature.get_view())) {
     return simulator_.report_violation("signature before fsync: vote of host {} at height {}", host.get_index(),
@@ -111,6 +113,16 @@ void SignatureChecker::check_vote(Host& host, const VoteData& data, const Signat
     simulator_.report_violation("commit rule: the vote of host {} at height {} commits height {}", host.get_index(),
                                 data.height, data.committed_header->height);
   }
+}
+
+void SignatureChecker::compare_vote_with_proposal(Host& host, Height height) {
+  const HostRecord& record = records_[host.get_index()];
+  const auto proposal = record.proposals.find(height);
+  const auto vote = record.votes.find(height);
+  if (proposal == record.proposals.end() || vote == record.votes.end() || proposal->second == vote->second.block_id)
+    return;
+  simulator_.report_violation("two blocks at one height: host {} proposed one and voted for another at height {}",
+                              host.get_index(), height);
 }
 
 void SignatureChecker::check_voting_rules(Host& host, const Block& block) {

@@ -45,6 +45,7 @@ class SignatureChecker final : public HostObserver {
 
   void check_proposal(Host& host, const Proposal& proposal);
   void check_vote(Host& host, const VoteData& data, const Signature& signature);
+  void compare_vote_with_proposal(Host& host, Height height);
   void check_voting_rules(Host& host, const Block& block);
   void check_timeout(Host& host, const Timeout& timeout);
   void check_certificate(Host& host, const QuorumCertificate& certificate);

@@ -38,9 +38,12 @@ class Simulator {
   void report_violation(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     if (violation_) return;
     std::string message = fmt::format(format, std::forward<Arguments>(arguments)...);
+    if (!ignored_prefix_.empty() && message.starts_with(ignored_prefix_)) return;
     write_trace("VIOLATION: {}", message);
     violation_ = std::move(message);
   }
+  // For diagnosis: the run continues past the violations whose message starts with `prefix`.
+  void ignore_violations(std::string prefix) { ignored_prefix_ = std::move(prefix); }
   [[nodiscard]] const std::optional<std::string>& get_violation() const { return violation_; }
 
   [[nodiscard]] bool is_verbose() const { return is_verbose_; }
@@ -75,6 +78,7 @@ class Simulator {
   std::uint64_t next_sequence_ = 0;
   std::uint64_t event_count_ = 0;
   std::size_t trace_hash_ = 0;
+  std::string ignored_prefix_;
   std::optional<std::string> violation_;
 };
 

@@ -1,0 +1,152 @@
+#include "liar/payload_liar.h"
+
+#include <ranges>
+
+namespace furrow::liar {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A receiver keeps an expired batch only if the block that lists it has arrived first.
+constexpr Duration kBatchSendDelay = 10ms;
+constexpr std::size_t kSmallBatchBytes = 8;
+constexpr std::size_t kBatchHeaderBytes = 64;
+
+BatchReference make_batch_reference(const Batch& batch) {
+  return {batch.get_digest(), static_cast<std::uint32_t>(batch.get_encoded_size())};
+}
+
+}  // namespace
+
+PayloadLiar::PayloadLiar(LiarContext& context) : context_{context} {
+  const Peers peers = context.list_other_validators();
+  for (const PeerIndex peer : std::views::reverse(peers)) {
+    if (!context.is_accomplice(peer) && excluded_validators_.size() < context.chain.get_max_faulty_count()) {
+      excluded_validators_.push_back(peer);
+    }
+  }
+}
+
+bool PayloadLiar::intercept_envelope(Envelope& envelope) {
+  if (auto* payload = std::get_if<PayloadSelected>(std::get_if<ConsensusInput>(&envelope))) falsify_payload(*payload);
+  const auto* fetch = std::get_if<FetchPayload>(std::get_if<MempoolInput>(&envelope));
+  if (fetch == nullptr) return true;
+  // The honest mempool gets the invented batches as if by a fetch, and then serves them.
+  context_.outbox.send_envelope(envelope);
+  const PeerIndex sender = context_.self == 0 ? 1 : 0;
+  for (const BatchReference& reference : fetch->block->batches) {
+    const auto entry = invented_batches_.find(reference.digest);
+    if (entry == invented_batches_.end()) continue;
+    context_.outbox.send<MempoolInput>(FromPeer<MempoolPeerMessage>{sender, BatchMessage{entry->second}});
+  }
+  return false;
+}
+
+void PayloadLiar::falsify_payload(PayloadSelected& payload) {
+  invented_batches_.clear();
+  const Height next_term_height = context_.chain.get_first_height(context_.chain.get_term(payload.height) + 1);
+  if (payload.height + 1 == next_term_height && context_.should_lie(Behavior::withheld_payloads)) {
+    withheld_height_ = payload.height;
+    payload.batches.clear();
+    while (payload.batches.size() < context_.options.invented_batch_count) {
+      add_batch(payload, context_.make_junk_batch(context_.self, kSmallBatchBytes));
+    }
+  } else if (payload.height + 2 >= next_term_height && context_.should_lie(Behavior::expensive_blocks)) {
+    // The results of these blocks are due in the next leader's term.
+    add_expensive_batches(payload);
+  } else if (context_.should_lie(Behavior::censored_batches)) {
+    payload.batches.clear();
+    add_batch(payload, context_.make_junk_batch(context_.self, kSmallBatchBytes));
+  } else if (context_.should_lie(Behavior::forged_authors)) {
+    for (const PeerIndex author : context_.list_other_validators()) {
+      add_batch(payload, context_.make_junk_batch(author, kSmallBatchBytes));
+    }
+  }
+}
+
+void PayloadLiar::add_batch(PayloadSelected& payload, const Batch& batch) {
+  payload.batches.push_back(make_batch_reference(batch));
+  invented_batches_[batch.get_digest()] = batch;
+}
+
+// CancelAll has the shortest encoding, and the validator's key has no account.
+void PayloadLiar::add_expensive_batches(PayloadSelected& payload) {
+  const Genesis& genesis = context_.chain.get_genesis();
+  exchange::RequestBody body{.signer = context_.signer.get_public_key(),
+                             .expiry_ms = context_.committed_time_ms + genesis.max_request_lifetime_ms};
+  body.actions.assign(exchange::kMaxActionsPerRequest, exchange::CancelAll{});
+  const std::size_t target_bytes =
+      std::min(context_.options.flood_batch_bytes, kMaxBatchBytes - kMaxRequestBytes - kBatchHeaderBytes);
+  payload.batches.clear();
+  for (std::size_t block_bytes = 0; payload.batches.size() < context_.options.invented_batch_count;) {
+    Writer requests;
+    while (requests.size() < target_bytes) {
+      body.nonce = context_.random.draw_bits();
+      const EncodedRequest request = sign_request(context_.chain.get_id(), body, context_.signer);
+      if (context_.options.record_request) context_.options.record_request(request.id);
+      write_value(requests, request.bytes);
+    }
+    const Batch batch{BatchContent{.author = context_.self, .requests = requests.take_bytes()}};
+    block_bytes += batch.get_encoded_size();
+    if (block_bytes > genesis.max_block_bytes) return;
+    add_batch(payload, batch);
+  }
+}
+
+void PayloadLiar::intercept_peer_message(Peers& peers, const PeerMessage& message) {
+  if (const auto* proposal = std::get_if<Proposal>(std::get_if<ConsensusPeerMessage>(&message))) {
+    if (proposal->block->proposer == context_.self) intercept_proposal(peers, *proposal);
+  } else if (const auto* answer = std::get_if<BatchMessage>(std::get_if<MempoolPeerMessage>(&message))) {
+    const bool is_invented = answer->batch->expiry_ms == 0 && context_.is_accomplice(answer->batch->author);
+    if (is_invented && context_.is_enabled(Behavior::withheld_payloads)) remove_excluded_validators(peers);
+  }
+}
+
+void PayloadLiar::intercept_proposal(Peers& peers, const Proposal& proposal) {
+  if (const auto behavior = context_.choose_behavior({Behavior::unavailable_payloads, Behavior::understated_sizes})) {
+    send_unusable_sibling(remove_excluded_validators(peers), proposal, *behavior);
+  }
+  if (proposal.block->height == withheld_height_) remove_excluded_validators(peers);
+  std::vector<Batch> batches;
+  for (const BatchReference& reference : proposal.block->batches) {
+    const auto entry = invented_batches_.find(reference.digest);
+    if (entry != invented_batches_.end() && entry->second->author == context_.self) batches.push_back(entry->second);
+  }
+  send_batches(peers, std::move(batches));
+}
+
+void PayloadLiar::send_unusable_sibling(const Peers& peers, const Proposal& proposal, Behavior behavior) {
+  if (peers.empty()) return;
+  BlockContent block = *proposal.block;
+  block.batches.clear();
+  std::vector<Batch> batches;
+  if (behavior == Behavior::unavailable_payloads) {
+    while (block.batches.size() < kMaxBatchesPerBlock) {
+      block.batches.push_back({crypto::compute_sha256(encode(context_.random.draw_bits())), kBatchHeaderBytes});
+    }
+  } else {
+    while (block.batches.size() < context_.options.invented_batch_count) {
+      batches.push_back(context_.make_junk_batch(context_.self, context_.options.flood_batch_bytes));
+      block.batches.push_back({batches.back().get_digest(), 1});
+    }
+  }
+  context_.outbox.send_to_peers(peers, context_.sign_proposal(std::move(block), proposal.certificates));
+  send_batches(peers, std::move(batches));
+}
+
+void PayloadLiar::send_batches(const Peers& peers, std::vector<Batch> batches) {
+  if (batches.empty()) return;
+  context_.schedule_task(kBatchSendDelay, [this, peers, batches = std::move(batches)] {
+    for (const Batch& batch : batches) context_.outbox.send_to_peers(peers, BatchMessage{batch});
+  });
+}
+
+Peers PayloadLiar::remove_excluded_validators(Peers& peers) const {
+  Peers removed;
+  for (const PeerIndex validator : excluded_validators_) {
+    if (std::erase(peers, validator) > 0) removed.push_back(validator);
+  }
+  return removed;
+}
+
+}  // namespace furrow::liar

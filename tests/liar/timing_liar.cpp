@@ -1,0 +1,90 @@
+#include "liar/timing_liar.h"
+
+namespace furrow::liar {
+
+const Certificates* find_certificates(const PeerMessage& message) {
+  const auto* body = std::get_if<ConsensusPeerMessage>(&message);
+  if (const auto* proposal = std::get_if<Proposal>(body)) return &proposal->certificates;
+  if (const auto* timeout = std::get_if<Timeout>(body)) return &timeout->certificates;
+  return std::get_if<Certificates>(body);
+}
+
+void TimingLiar::observe_envelope(const Envelope& envelope) {
+  if (const auto* status = std::get_if<ConsensusStatus>(std::get_if<GatewayInput>(&envelope))) leader_ = status->leader;
+  const auto* received = std::get_if<FromPeer<ConsensusPeerMessage>>(std::get_if<ConsensusInput>(&envelope));
+  if (received == nullptr) return;
+  if (const auto* proposal = std::get_if<Proposal>(&received->message)) observe_proposal(*proposal);
+  if (const auto* timeout = std::get_if<Timeout>(&received->message)) observe_timeout(received->peer, *timeout);
+}
+
+void TimingLiar::send_message(Peers peers, PeerMessage message) {
+  const auto* proposal = std::get_if<Proposal>(std::get_if<ConsensusPeerMessage>(&message));
+  const bool is_own_proposal = proposal != nullptr && proposal->block->proposer == context_.self;
+  if (is_own_proposal && own_term_ != context_.chain.get_term(proposal->block->height)) {
+    start_own_term(proposal->block->height);
+  }
+  const Certificates* certificates = find_certificates(message);
+  if (certificates != nullptr && late_certificate_ &&
+      certificates->highest_qc.data.height == late_certificate_->height) {
+    late_certificate_->certificate = certificates->highest_qc;
+    return;
+  }
+  if (proposal != nullptr && context_.should_lie(Behavior::withheld_proposals)) return;
+  if (!is_own_proposal || !context_.should_lie(Behavior::stretched_terms)) {
+    return send_message_(std::move(peers), std::move(message));
+  }
+  held_height_ = proposal->block->height;
+  held_proposals_.emplace_back(std::move(peers), std::move(message));
+  context_.schedule_task(std::chrono::milliseconds{context_.options.proposal_delay_ms}, [this, height = held_height_] {
+    if (height == held_height_) release_proposal();
+  });
+}
+
+void TimingLiar::start_own_term(Height first_height) {
+  own_term_ = context_.chain.get_term(first_height);
+  if (!context_.should_lie(Behavior::late_certificates)) return;
+  // The first QC of a term can change the demotions, and the last one commits the successor's parent.
+  const Height last_height = context_.chain.get_first_height(*own_term_ + 1) - 1;
+  const bool is_first = context_.random.draw_chance(25);
+  late_certificate_ = {.height = is_first ? first_height : last_height, .is_revealed_after_proposal = is_first};
+}
+
+void TimingLiar::observe_proposal(const Proposal& proposal) {
+  if (late_certificate_ && proposal.block->height > late_certificate_->height) reveal_certificate();
+  const Term term = context_.chain.get_term(proposal.block->height);
+  if (context_.is_accomplice(proposal.block->proposer) || false_timeout_term_ >= term ||
+      !context_.should_lie(Behavior::false_timeouts)) {
+    return;
+  }
+  false_timeout_term_ = term;
+  Timeout timeout{term, proposal.certificates};
+  context_.sign_timeout(timeout);
+  Peers peers = context_.list_other_validators();
+  std::erase_if(peers, [&](PeerIndex peer) { return context_.is_accomplice(peer); });
+  context_.outbox.send_to_peers(peers, std::move(timeout));
+}
+
+void TimingLiar::observe_timeout(PeerIndex signer, const Timeout& timeout) {
+  if (!context_.is_accomplice(signer) && timeout.term == context_.chain.get_term(held_height_)) release_proposal();
+  if (!late_certificate_ || late_certificate_->is_revealed_after_proposal ||
+      timeout.term != context_.chain.get_term(late_certificate_->height)) {
+    return;
+  }
+  late_certificate_->timeout_signers.insert(signer);
+  if (late_certificate_->timeout_signers.size() >= context_.chain.get_quorum_size()) reveal_certificate();
+}
+
+void TimingLiar::reveal_certificate() {
+  if (late_certificate_->certificate) {
+    Peers peers = context_.list_other_validators();
+    if (!late_certificate_->is_revealed_after_proposal) std::erase(peers, leader_);
+    context_.outbox.send_to_peers(peers, Certificates{*late_certificate_->certificate});
+  }
+  late_certificate_.reset();
+}
+
+void TimingLiar::release_proposal() {
+  for (auto& [peers, message] : std::exchange(held_proposals_, {})) send_message_(std::move(peers), std::move(message));
+}
+
+}  // namespace furrow::liar

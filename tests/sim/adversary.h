@@ -1,0 +1,31 @@
+#pragma once
+
+#include "sim/cluster.h"
+
+namespace furrow::sim {
+
+// Controls f validators at once. It holds all their keys, reads the leader schedule, and makes them all follow one
+// strategy at 100%, which it can change while they run. Until it has a strategy they are honest.
+class Adversary {
+ public:
+  using Strategy = std::vector<liar::Behavior>;
+
+  // Call these before the processes start.
+  Adversary(Cluster& cluster, std::vector<PeerIndex> validators, liar::Options options = {});
+  // Chooses the validators and the options from the seed.
+  explicit Adversary(Cluster& cluster);
+  Adversary(const Adversary&) = delete;
+  Adversary& operator=(const Adversary&) = delete;
+
+  [[nodiscard]] const std::vector<PeerIndex>& get_validators() const { return validators_; }
+  void set_strategy(Strategy strategy);
+  // Combines behaviors as leader, as voter and in other roles.
+  [[nodiscard]] Strategy draw_strategy();
+
+ private:
+  Simulator& simulator_;
+  std::vector<PeerIndex> validators_;
+  Strategy strategy_;
+};
+
+}  // namespace furrow::sim

@@ -1,0 +1,57 @@
+#include "sim/cost_model.h"
+
+#include "execution/jobs.h"
+#include "sim/host.h"
+
+namespace furrow::sim {
+namespace {
+
+constexpr std::size_t kBatchCheckerThreadCount = 4;
+
+// The certificates inside a timeout are usually in the authenticator's cache.
+std::size_t count_signatures(const ConsensusPeerMessage& message) {
+  if (const auto* proposal = std::get_if<Proposal>(&message)) {
+    return 1 + proposal->certificates.highest_qc.signatures.size();
+  }
+  return std::holds_alternative<Vote>(message) || std::holds_alternative<Timeout>(message) ? 1 : 0;
+}
+
+std::size_t count_signatures(const BatchCheckJob& job) {
+  std::size_t signature_count = 0;
+  for (const BatchCheckJob::Item& item : job.items) {
+    if (item.needs_signature_check) for_each_request(*item.batch, [&](ByteView) { ++signature_count; });
+  }
+  return signature_count;
+}
+
+std::size_t count_actions(const FullBlock& full_block) {
+  std::size_t action_count = 0;
+  for (const Batch& batch : full_block.batches) {
+    for_each_request(*batch, [&](ByteView bytes) {
+      if (const auto request = decode<SignedRequest>(bytes)) action_count += request->body.actions.size();
+    });
+  }
+  return action_count;
+}
+
+}  // namespace
+
+CostModel::Nanoseconds CostModel::compute_cost(const Envelope& envelope, std::size_t request_weight) const {
+  if (message_cost == Nanoseconds{}) return {};
+  if (const auto* received = find_message<AuthenticatorInput, FromPeer<ConsensusPeerMessage>>(envelope)) {
+    return message_cost + signature_cost * count_signatures(received->message);
+  }
+  Nanoseconds request_cost{};
+  if (const auto* job = find_message<BatchCheckerInput, std::shared_ptr<BatchCheckJob>>(envelope)) {
+    request_cost = signature_cost * count_signatures(**job) / kBatchCheckerThreadCount;
+  } else if (const auto* execution = find_message<ExecutionInput, ExecuteBlock>(envelope)) {
+    request_cost = action_cost * count_actions(execution->full_block);
+  } else if (const auto* committed = find_message<ExecutionInput, ApplyCommittedBlocks>(envelope)) {
+    for (const CommittedBlock& block : committed->blocks) request_cost += action_cost * count_actions(block.full_block);
+  } else if (const auto* stored = find_message<StorageInput, StoreBlock>(envelope)) {
+    request_cost = written_byte_cost * stored->full_block.block->get_payload_bytes();
+  }
+  return message_cost + request_cost * request_weight;
+}
+
+}  // namespace furrow::sim

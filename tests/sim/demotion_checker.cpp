@@ -1,0 +1,34 @@
+#include "sim/demotion_checker.h"
+
+namespace furrow::sim {
+
+void DemotionChecker::observe_envelope(Host& /*host*/, const Envelope& envelope) {
+  const auto* committed = find_message<ConsensusInput, BlockCommitted>(envelope);
+  if (committed == nullptr || !committed->certificate || committed->certificate->data.height <= latest_.height) return;
+  const VoteData& data = committed->certificate->data;
+  for (const Demotion& demotion : data.demotions) {
+    if (std::ranges::count(latest_.demotions, demotion) > 0) continue;
+    environment_.simulator.write_trace("validator {} is demoted at height {}", demotion.validator, data.height);
+    if (hosts_[demotion.validator]->is_byzantine()) {
+      ++statistics_.byzantine_demotions;
+    } else if (is_checking()) {
+      environment_.simulator.report_violation("demotion: honest validator {} was demoted between heights {} and {}",
+                                              demotion.validator, latest_.height, data.height);
+    }
+  }
+  latest_ = data;
+}
+
+void DemotionChecker::start_checking() {
+  Height height;
+  for (const auto& host : hosts_) {
+    if (host->is_running()) height = std::max(height, host->get_view().consensus.current_height);
+  }
+  first_height_ = environment_.chain.get_first_height(environment_.chain.get_term(height) + 1);
+}
+
+bool DemotionChecker::is_demoted(PeerIndex validator) const {
+  return std::ranges::count(latest_.demotions, validator, &Demotion::validator) > 0;
+}
+
+}  // namespace furrow::sim

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "sim/chain_checker.h"
+
+namespace furrow::sim {
+
+// Checks that no honest validator is demoted for a term in which it was running, connected and up to date.
+class DemotionChecker final : public HostObserver {
+ public:
+  DemotionChecker(HostEnvironment& environment, const Hosts& hosts, Statistics& statistics)
+      : environment_{environment}, hosts_{hosts}, statistics_{statistics} {}
+
+  void observe_envelope(Host& host, const Envelope& envelope) override;
+
+  // Call once every honest validator votes. The check covers the terms that begin later.
+  void start_checking();
+  void stop_checking() { first_height_.reset(); }
+  // Whether a certificate has settled the demotions for all terms before the checked ones.
+  [[nodiscard]] bool is_checking() const { return first_height_ && latest_.height >= *first_height_; }
+  // According to the highest certificate that has committed a block.
+  [[nodiscard]] bool is_demoted(PeerIndex validator) const;
+
+ private:
+  HostEnvironment& environment_;
+  const Hosts& hosts_;
+  Statistics& statistics_;
+  std::optional<Height> first_height_;
+  VoteData latest_;
+};
+
+}  // namespace furrow::sim
