@@ -5,7 +5,7 @@
 
 namespace furrow::liar {
 
-// Changes one random field of `value`, at any depth. The result can still be encoded and decoded.
+// Changes one random field of `value`, at any depth. The result can be encoded, and decoded unless a version changed.
 template <typename T>
 void corrupt_value(T& value, sim::Random& random) {
   if constexpr (std::is_same_v<T, bool>) {

@@ -157,6 +157,7 @@ void DataLiar::send_message(Peers peers, SyncPeerMessage message) {
     } else {
       corrupt_value(message, context_.random);
     }
+    if (!decode<SyncPeerMessage>(encode(message))) return;
   }
   context_.outbox.send_to_peers(peers, std::move(message));
 }

@@ -50,6 +50,7 @@ class LyingOutbox final : public Outbox {
   // The copy is signed again, so that it passes the authenticator unless a certificate was changed.
   void send_corrupted_copy(const Peers& peers, PeerMessage message) {
     corrupt_value(message, context_.random);
+    if (!decode<PeerMessage>(encode(message))) return;
     context_.sign_message(message);
     context_.outbox.send_to_peers(peers, std::move(message));
   }

@@ -12,10 +12,6 @@ constexpr Duration kBatchSendDelay = 10ms;
 constexpr std::size_t kSmallBatchBytes = 8;
 constexpr std::size_t kBatchHeaderBytes = 64;
 
-BatchReference make_batch_reference(const Batch& batch) {
-  return {batch.get_digest(), static_cast<std::uint32_t>(batch.get_encoded_size())};
-}
-
 }  // namespace
 
 PayloadLiar::PayloadLiar(LiarContext& context) : context_{context} {
@@ -75,20 +71,23 @@ void PayloadLiar::add_expensive_batches(PayloadSelected& payload) {
   exchange::RequestBody body{.signer = context_.signer.get_public_key(),
                              .expiry_ms = context_.committed_time_ms + genesis.max_request_lifetime_ms};
   body.actions.assign(exchange::kMaxActionsPerRequest, exchange::CancelAll{});
-  const std::size_t target_bytes =
-      std::min(context_.options.flood_batch_bytes, kMaxBatchBytes - kMaxRequestBytes - kBatchHeaderBytes);
   payload.batches.clear();
-  for (std::size_t block_bytes = 0; payload.batches.size() < context_.options.invented_batch_count;) {
+  std::size_t block_bytes = 0;
+  std::size_t block_action_count = 0;
+  while (payload.batches.size() < context_.options.invented_batch_count) {
     Writer requests;
-    while (requests.size() < target_bytes) {
+    std::size_t action_count = 0;
+    while (requests.size() < context_.options.flood_batch_bytes && action_count < kMaxBatchActions) {
       body.nonce = context_.random.draw_bits();
       const EncodedRequest request = sign_request(context_.chain.get_id(), body, context_.signer);
       if (context_.options.record_request) context_.options.record_request(request.id);
       write_value(requests, request.bytes);
+      action_count += body.actions.size();
     }
     const Batch batch{BatchContent{.author = context_.self, .requests = requests.take_bytes()}};
     block_bytes += batch.get_encoded_size();
-    if (block_bytes > genesis.max_block_bytes) return;
+    block_action_count += action_count;
+    if (block_bytes > genesis.max_block_bytes || block_action_count > genesis.max_block_actions) return;
     add_batch(payload, batch);
   }
 }
@@ -122,12 +121,12 @@ void PayloadLiar::send_unusable_sibling(const Peers& peers, const Proposal& prop
   std::vector<Batch> batches;
   if (behavior == Behavior::unavailable_payloads) {
     while (block.batches.size() < kMaxBatchesPerBlock) {
-      block.batches.push_back({crypto::compute_sha256(encode(context_.random.draw_bits())), kBatchHeaderBytes});
+      block.batches.push_back({crypto::compute_sha256(encode(context_.random.draw_bits())), kBatchHeaderBytes, 1});
     }
   } else {
     while (block.batches.size() < context_.options.invented_batch_count) {
       batches.push_back(context_.make_junk_batch(context_.self, context_.options.flood_batch_bytes));
-      block.batches.push_back({batches.back().get_digest(), 1});
+      block.batches.push_back({batches.back().get_digest(), 1, 1});
     }
   }
   context_.outbox.send_to_peers(peers, context_.sign_proposal(std::move(block), proposal.certificates));

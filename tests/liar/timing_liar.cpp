@@ -15,6 +15,9 @@ void TimingLiar::observe_envelope(const Envelope& envelope) {
   if (received == nullptr) return;
   if (const auto* proposal = std::get_if<Proposal>(&received->message)) observe_proposal(*proposal);
   if (const auto* timeout = std::get_if<Timeout>(&received->message)) observe_timeout(received->peer, *timeout);
+  const auto* suspicion = std::get_if<Suspicion>(&received->message);
+  if (suspicion != nullptr && suspicion->height == held_height_ && !context_.is_accomplice(received->peer))
+    release_proposal();
 }
 
 void TimingLiar::send_message(Peers peers, PeerMessage message) {
@@ -51,16 +54,17 @@ void TimingLiar::start_own_term(Height first_height) {
 
 void TimingLiar::observe_proposal(const Proposal& proposal) {
   if (late_certificate_ && proposal.block->height > late_certificate_->height) reveal_certificate();
+  if (context_.is_accomplice(proposal.block->proposer) || !context_.should_lie(Behavior::false_timeouts)) return;
+  // Accomplices are left out, because their honest consensus components would count these messages.
+  Peers peers = context_.list_other_validators();
+  std::erase_if(peers, [&](PeerIndex peer) { return context_.is_accomplice(peer); });
+  const Height next_height = proposal.block->height + 1;
   const Term term = context_.chain.get_term(proposal.block->height);
-  if (context_.is_accomplice(proposal.block->proposer) || false_timeout_term_ >= term ||
-      !context_.should_lie(Behavior::false_timeouts)) {
-    return;
-  }
+  if (context_.chain.get_term(next_height) > term) context_.outbox.send_to_peers(peers, Suspicion{next_height});
+  if (false_timeout_term_ >= term) return;
   false_timeout_term_ = term;
   Timeout timeout{term, proposal.certificates};
   context_.sign_timeout(timeout);
-  Peers peers = context_.list_other_validators();
-  std::erase_if(peers, [&](PeerIndex peer) { return context_.is_accomplice(peer); });
   context_.outbox.send_to_peers(peers, std::move(timeout));
 }
 

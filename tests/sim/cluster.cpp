@@ -21,6 +21,7 @@ Genesis make_genesis(const ClusterOptions& options, const std::vector<FakeSigner
   Genesis genesis{.chain_name = fmt::format("sim-{}", random.draw_bits()),
                   .commit_rule = options.commit_rule,
                   .block_interval_ms = options.block_interval_ms,
+                  .min_block_interval_ms = options.min_block_interval_ms.value_or(options.block_interval_ms),
                   .term_length = options.term_length,
                   .max_request_lifetime_ms = 15'000,
                   .max_block_bytes = options.max_block_bytes,

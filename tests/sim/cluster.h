@@ -14,6 +14,8 @@ struct ClusterOptions {
   std::map<PeerIndex, liar::Options> liars;
   CommitRule commit_rule = CommitRule::three_chain;
   std::uint32_t block_interval_ms = 250;
+  // Without it, the cadence is fixed.
+  std::optional<std::uint32_t> min_block_interval_ms;
   std::uint32_t term_length = 4;
   Duration max_round_trip = 500us;
   Duration max_scheduling_delay = 100us;

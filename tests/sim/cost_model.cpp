@@ -24,16 +24,6 @@ std::size_t count_signatures(const BatchCheckJob& job) {
   return signature_count;
 }
 
-std::size_t count_actions(const FullBlock& full_block) {
-  std::size_t action_count = 0;
-  for (const Batch& batch : full_block.batches) {
-    for_each_request(*batch, [&](ByteView bytes) {
-      if (const auto request = decode<SignedRequest>(bytes)) action_count += request->body.actions.size();
-    });
-  }
-  return action_count;
-}
-
 }  // namespace
 
 CostModel::Nanoseconds CostModel::compute_cost(const Envelope& envelope, std::size_t request_weight) const {
@@ -45,9 +35,11 @@ CostModel::Nanoseconds CostModel::compute_cost(const Envelope& envelope, std::si
   if (const auto* job = find_message<BatchCheckerInput, std::shared_ptr<BatchCheckJob>>(envelope)) {
     request_cost = signature_cost * count_signatures(**job) / kBatchCheckerThreadCount;
   } else if (const auto* execution = find_message<ExecutionInput, ExecuteBlock>(envelope)) {
-    request_cost = action_cost * count_actions(execution->full_block);
+    request_cost = action_cost * execution->full_block.block->get_action_count();
   } else if (const auto* committed = find_message<ExecutionInput, ApplyCommittedBlocks>(envelope)) {
-    for (const CommittedBlock& block : committed->blocks) request_cost += action_cost * count_actions(block.full_block);
+    for (const CommittedBlock& block : committed->blocks) {
+      request_cost += action_cost * block.full_block.block->get_action_count();
+    }
   } else if (const auto* stored = find_message<StorageInput, StoreBlock>(envelope)) {
     request_cost = written_byte_cost * stored->full_block.block->get_payload_bytes();
   }

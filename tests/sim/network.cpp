@@ -123,7 +123,8 @@ Duration Network::transmit_bytes(HostIndex sender, const Channel& channel, Lane 
 RoundTripsMeasured Network::measure_round_trips(HostIndex host) const {
   RoundTripsMeasured measurement;
   for (const Socket& socket : nodes_[host].sockets) {
-    const Duration extra_delay = (nodes_[host].extra_delay + nodes_[socket.remote_host].extra_delay) / 2;
+    const Node& remote = nodes_[socket.remote_host];
+    const Duration extra_delay = (nodes_[host].extra_delay + remote.extra_delay) / 2 + remote.heartbeat_delay;
     measurement.round_trips.push_back(socket.is_open() ? get_round_trip(host, socket.remote_host) + extra_delay : 0us);
   }
   return measurement;

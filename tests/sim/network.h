@@ -67,6 +67,8 @@ class Network {
   void set_paused(HostIndex host, bool is_paused);
   // Each message from `host` takes up to `delay` longer.
   void set_extra_delay(HostIndex host, Duration delay) { nodes_[host].extra_delay = delay; }
+  // Peers measure a round trip to `host` that is longer by `delay`, as if it answered heartbeats late.
+  void set_heartbeat_delay(HostIndex host, Duration delay) { nodes_[host].heartbeat_delay = delay; }
   // Breaks the connection, if there is one, as a TCP reset does.
   void reset_connection(HostIndex first, HostIndex second);
   void set_filter(Filter filter) { filter_ = std::move(filter); }
@@ -84,6 +86,7 @@ class Network {
     NetworkEndpoint* endpoint = nullptr;
     bool is_paused = false;
     Duration extra_delay{};
+    Duration heartbeat_delay{};
     network::PerLane<MonotonicTime> uplink_idle_times;
     std::vector<Socket> sockets;  // By validator.
   };

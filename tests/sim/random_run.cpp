@@ -79,6 +79,7 @@ ClusterOptions draw_cluster_options(std::size_t validator_count, Random& random)
                          .validator = draw_validator_options(random)};
   options.links.bandwidth_bytes_per_s = random.draw_one_of({kGigabitBytes / 10, kGigabitBytes, 10 * kGigabitBytes});
   if (validator_count > 13) options.links.bandwidth_bytes_per_s = kGigabitBytes;
+  if (random.draw_chance(50)) options.min_block_interval_ms = random.draw_one_of({kDefaultMinBlockIntervalMs, 20U});
   options.costs = random.draw_one_of({kFastMachineCosts, kSlowMachineCosts});
   options.max_block_bytes =
       random.draw_one_of<std::uint32_t>({kMaxBatchBytes, kMaxBatchBytes, Genesis{}.max_block_bytes});
@@ -87,8 +88,10 @@ ClusterOptions draw_cluster_options(std::size_t validator_count, Random& random)
 
 // Four sites, where three validators share each gigabit uplink. At one submission every 4 ms, the weight makes 20,000
 // requests a second.
-ClusterOptions make_wide_area_options(std::size_t validator_count) {
+ClusterOptions make_wide_area_options(std::size_t validator_count, bool is_responsive) {
   return {.validator_count = validator_count,
+          .min_block_interval_ms = is_responsive ? kDefaultMinBlockIntervalMs : Genesis{}.block_interval_ms,
+          .term_length = Genesis{}.term_length,
           .links = {.site_round_trips = {{2ms, 70ms, 80ms, 200ms},
                                          {70ms, 2ms, 150ms, 170ms},
                                          {80ms, 150ms, 2ms, 215ms},
@@ -104,9 +107,11 @@ ClusterOptions make_wide_area_options(std::size_t validator_count) {
 
 void trace_options(const Simulator& simulator, const ClusterOptions& options) {
   simulator.write_trace(
-      "validators={} commit_rule={} block_interval_ms={} term_length={} max_round_trip_us={} twins={}",
+      "validators={} commit_rule={} block_interval_ms={} min_block_interval_ms={} term_length={} max_round_trip_us={} "
+      "twins={}",
       options.validator_count, boost::describe::enum_to_string(options.commit_rule, ""), options.block_interval_ms,
-      options.term_length, options.max_round_trip.count(), fmt::join(options.twins, ","));
+      options.min_block_interval_ms.value_or(options.block_interval_ms), options.term_length,
+      options.max_round_trip.count(), fmt::join(options.twins, ","));
   for (const auto& [validator, liar_options] : options.liars) {
     for (const liar::Behavior behavior : liar_options.behaviors) {
       simulator.write_trace("liar {}: {} at {}%", validator, boost::describe::enum_to_string(behavior, ""),
@@ -198,8 +203,9 @@ RunResult run_seed(const RunOptions& options) {
   if (scenario == Scenario::mixed) scenario = random.draw_chance(60) ? Scenario::faults : Scenario::adversary;
   if (scenario == Scenario::basic) scenario = Scenario::faults;
   const std::size_t validator_count = get_validator_count(options);
-  ClusterOptions cluster_options = scenario == Scenario::wide_area ? make_wide_area_options(validator_count)
-                                                                   : draw_cluster_options(validator_count, random);
+  ClusterOptions cluster_options = scenario == Scenario::wide_area
+                                       ? make_wide_area_options(validator_count, options.seed % 2 == 1)
+                                       : draw_cluster_options(validator_count, random);
   if (scenario == Scenario::faults) draw_byzantine_validators(cluster_options, random);
   if (options.scenario != Scenario::basic) cluster_options.resume_timeout = kResumeTimeout;
   for (auto& [validator, liar_options] : cluster_options.liars) {
