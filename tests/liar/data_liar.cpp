@@ -132,7 +132,8 @@ void DataLiar::send_message(Peers peers, MempoolPeerMessage message) {
       // It also claims its own withheld batches, and replaces what it holds with what does not exist.
       for (std::uint64_t& prefix : hint->digest_prefixes) prefix += context_.random.draw_below(2);
     }
-  } else if (select_lane(message) == Lane::bulk && context_.should_lie(Behavior::withheld_batches)) {
+  } else if (select_lane(message) == Lane::bulk && !std::holds_alternative<BatchRequest>(message) &&
+             context_.should_lie(Behavior::withheld_batches)) {
     context_.split_peers(peers);
   }
   context_.outbox.send_to_peers(peers, std::move(message));

@@ -95,9 +95,13 @@ void PayloadLiar::add_expensive_batches(PayloadSelected& payload) {
 void PayloadLiar::intercept_peer_message(Peers& peers, const PeerMessage& message) {
   if (const auto* proposal = std::get_if<Proposal>(std::get_if<ConsensusPeerMessage>(&message))) {
     if (proposal->block->proposer == context_.self) intercept_proposal(peers, *proposal);
-  } else if (const auto* answer = std::get_if<BatchMessage>(std::get_if<MempoolPeerMessage>(&message))) {
-    const bool is_invented = answer->batch->expiry_ms == 0 && context_.is_accomplice(answer->batch->author);
-    if (is_invented && context_.is_enabled(Behavior::withheld_payloads)) remove_excluded_validators(peers);
+  } else if (const auto* response = std::get_if<BatchResponse>(std::get_if<MempoolPeerMessage>(&message))) {
+    const auto is_invented = [&](const Batch& batch) {
+      return batch->expiry_ms == 0 && context_.is_accomplice(batch->author);
+    };
+    if (context_.is_enabled(Behavior::withheld_payloads) && std::ranges::any_of(response->batches, is_invented)) {
+      remove_excluded_validators(peers);
+    }
   }
 }
 

@@ -20,8 +20,21 @@ constexpr std::size_t kPacketBytes = 1448;
 constexpr std::size_t kSocketBufferBytes = 4 * kMebibyte;
 constexpr std::size_t kMaxSharedMessageBytes = 16 * kKibibyte;
 
-bool has_requests(const PeerMessage& message) {
-  return std::holds_alternative<MempoolPeerMessage>(message) && select_lane(message) == Lane::bulk;
+// The bytes of requests in the batches inside `value`. Invented batches have no expiry and do not count.
+template <typename T>
+std::size_t count_request_bytes(const T& value) {
+  std::size_t total_bytes = 0;
+  const auto add_bytes = [&](const auto& part) { total_bytes += count_request_bytes(part); };
+  if constexpr (std::is_same_v<T, Batch>) {
+    if (value->expiry_ms != 0) total_bytes = value->requests.size();
+  } else if constexpr (requires { value.valueless_by_exception(); }) {
+    std::visit(add_bytes, value);
+  } else if constexpr (requires { std::span<const Batch>{value}; }) {
+    std::ranges::for_each(value, add_bytes);
+  } else if constexpr (Record<T>) {
+    for_each_member(value, [&](const char*, const auto& member) { add_bytes(member); });
+  }
+  return total_bytes;
 }
 
 }  // namespace
@@ -32,7 +45,7 @@ Network::Network(Simulator& simulator, const Chain& chain, const std::vector<Pee
       options_{std::move(options)},
       links_(validators.size() * validators.size()),
       validator_count_{chain.get_validator_count()} {
-  const auto make_lane = [&](Lane lane) { return LaneState{{lane, limits_, chain.get_block_interval()}}; };
+  const auto make_lane = [&](Lane lane) { return LaneState{{lane, limits_, chain}}; };
   channels_.resize(links_.size(), Channel{{make_lane(Lane::control), make_lane(Lane::bulk)}});
   Random& random = simulator_.get_random();
   std::vector<Duration> site_positions{0us, max_round_trip / 2};
@@ -79,7 +92,7 @@ void Network::send_message(HostIndex sender, std::span<const PeerIndex> peers, c
   if (!decoded || encoded.size() > (lane == Lane::bulk ? kMaxBulkMessageBytes : kMaxControlMessageBytes)) {
     return simulator_.report_violation("host {} sent an invalid message of {} bytes", sender, encoded.size());
   }
-  const std::size_t wire_bytes = encoded.size() * (has_requests(message) ? options_.request_weight : 1);
+  const std::size_t wire_bytes = encoded.size() + count_request_bytes(message) * (options_.request_weight - 1);
   const auto frame = std::make_shared<const Frame>(Frame{std::move(*decoded), lane, std::move(encoded)});
   const Node& node = nodes_[sender];
   for (const PeerIndex peer : peers) {
