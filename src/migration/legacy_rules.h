@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "exchange/state_records.h"
+#include "exchange_api/events.h"
+#include "protocol/block.h"
+#include "protocol/request.h"
+#include "state/store.h"
+
+// The rules of earlier releases. They execute the blocks that those releases certified, and hand their state to the
+// current rules as logical records. docs/upgrading.md describes the mechanism.
+namespace furrow::migration {
+
+// A request that must not execute again. The expiry in `id` may be any time in the same bucket of the request log.
+struct ExecutedRequest {
+  RequestId id;
+  Height height;
+};
+
+struct ExportedState {
+  exchange::StateRecords exchange;
+  std::vector<ExecutedRequest> executed_requests;
+};
+
+// All mutable state is in the tables of one store, whose layers the caller opens, seals, discards and promotes. Only
+// the methods that take a view may be called on another thread than the store's, or after the store is destroyed.
+class LegacyRules {
+ public:
+  using ReceiptConsumer = std::function<void(const std::optional<RequestId>&, std::span<const exchange::Event>)>;
+
+  virtual ~LegacyRules() = default;
+
+  // Fills the derived tables of a store that holds only a restored snapshot, or nothing. Requires an open layer.
+  virtual void rebuild_indexes() = 0;
+  // Requires an open layer. Removes from `invalid_signature_indexes` the requests that these rules cannot decode.
+  virtual void execute_block(const FullBlock& full_block, std::vector<std::uint32_t>& invalid_signature_indexes,
+                             const ReceiptConsumer& add_receipt) = 0;
+  // Describes the store's newest layer.
+  [[nodiscard]] virtual ExportedState export_state() const = 0;
+
+  [[nodiscard]] virtual std::shared_ptr<const exchange::ExchangeReader> create_reader(state::View view) const = 0;
+  [[nodiscard]] virtual std::optional<Height> find_request_height(const state::View& view,
+                                                                  const RequestId& request_id) const = 0;
+};
+
+// Adds the tables of the rules of `version` to `store`. `version` is at least chain.get_initial_rules_version() and
+// below kRulesVersion. `hash_seed` is a local secret that does not affect results.
+[[nodiscard]] std::shared_ptr<LegacyRules> make_legacy_rules(RulesVersion version, const Chain& chain,
+                                                             state::Store& store, std::uint64_t hash_seed);
+
+}  // namespace furrow::migration
