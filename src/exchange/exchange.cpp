@@ -28,6 +28,10 @@ class RequestExecutor {
       return;
     }
     authorize_signer(known_account);
+    const ExchangeConfig& config = block_.state.config;
+    const bool is_system_signer =
+        request_.signer == config.bridge_key || std::ranges::count(config.oracle_keys, request_.signer) != 0;
+    if (signer_rejection_ && !is_system_signer) return;
     for (const Action& action : request_.actions) {
       std::visit([&](const auto& alternative) { execute_alternative(alternative, is_cancel(action)); }, action);
       ++context_.index;
@@ -104,16 +108,40 @@ void Exchange::begin_block(Height height, UnixTimeMs time_ms, std::vector<Event>
 }
 
 void Exchange::execute_requests(std::span<const RequestBody* const> requests, std::vector<Event>& events,
-                                std::vector<std::uint32_t>& event_end_offsets) {
+                                std::vector<std::uint32_t>& event_end_offsets, std::size_t max_event_count) {
   BlockContext block{*state_, events};
   while (!requests.empty()) {
     const auto accounts = prefetch_requests(*state_, requests);
     for (std::size_t index = 0; index < accounts.size(); ++index) {
-      RequestExecutor{block, *requests[index]}.execute_actions(accounts[index]);
+      if (events.size() < max_event_count) RequestExecutor{block, *requests[index]}.execute_actions(accounts[index]);
       event_end_offsets.push_back(static_cast<std::uint32_t>(events.size()));
     }
     requests = requests.subspan(accounts.size());
   }
+}
+
+void Exchange::apply_oracle_prices(std::vector<Event>& events) {
+  state_->markets.update_mark_prices(state_->globals.get(0).time_ms, events);
+}
+
+void Exchange::apply_liquidations(std::vector<Event>& events) {
+  BlockContext block{*state_, events};
+  run_liquidations(block);
+}
+
+bool Exchange::is_trade_key(const PublicKey& owner, const PublicKey& signer) const {
+  const std::optional<AccountId> id = state_->accounts.find_by_trade_key(kNewestLayer, signer);
+  return id && state_->accounts.get_owner_key(kNewestLayer, *id) == owner;
+}
+
+bool Exchange::replaces_taking_order(const RequestBody& request) const {
+  const std::optional<AccountId> id = state_->accounts.find_by_owner_key(kNewestLayer, get_account_key(request));
+  return id && std::ranges::any_of(request.actions, [&](const Action& action) {
+           const auto* replacement = std::get_if<ReplaceOrder>(&action);
+           if (replacement == nullptr) return false;
+           const Slot slot = state_->orders.find_by_client_id(kNewestLayer, *id, replacement->client_order_id);
+           return slot != kNoSlot && state_->orders.get_order(kNewestLayer, slot).is_post_only == 0;
+         });
 }
 
 void Exchange::end_block(std::vector<Event>& events) {

@@ -61,6 +61,8 @@ class Markets {
   // Ignores a price unless it is newer than the oracle's last one for that market.
   void record_oracle_price(std::size_t oracle_index, const OraclePrice& price, UnixTimeMs publish_time_ms);
 
+  void import_market(MarketId id, const Market& market) { markets_.mutate(id.value) = market; }
+
   void prefetch_markets(const PrefetchBatch<MarketId>& ids) const;
 
   // The two steps at the end of each block.

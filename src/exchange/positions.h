@@ -70,6 +70,8 @@ class Positions {
   // Also settles the position's funding.
   [[nodiscard]] PositionChange apply_trade(const Trade& trade, const LotValues& values);
 
+  void import_position(const Position& position) { store_position(kNoSlot, {.new_position = position}); }
+
   void prefetch_trades(const PrefetchBatch<Trade>& trades) const;
 
   void rebuild_indexes();

@@ -133,6 +133,11 @@ struct RequestBody {
          std::holds_alternative<CancelAll>(action) || std::holds_alternative<ScheduleCancelAll>(action);
 }
 
+// The bridge or an oracle signs it, without an account.
+[[nodiscard]] inline bool is_system_action(const Action& action) {
+  return std::holds_alternative<Deposit>(action) || std::holds_alternative<UpdateOraclePrices>(action);
+}
+
 [[nodiscard]] inline bool is_cancel_only(const RequestBody& request) {
   return std::ranges::all_of(request.actions, is_cancel);
 }

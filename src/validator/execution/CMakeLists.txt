@@ -1,2 +1,2 @@
-furrow_add_library(execution DEPENDS furrow_messages furrow_exchange furrow_state)
+furrow_add_library(execution DEPENDS furrow_messages furrow_exchange furrow_migration furrow_state)
 furrow_optimize_library(execution)

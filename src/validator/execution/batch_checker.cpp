@@ -4,6 +4,8 @@
 namespace furrow::execution {
 namespace {
 
+bool is_replacement(const exchange::Action& action) { return std::holds_alternative<exchange::ReplaceOrder>(action); }
+
 class BatchChecker final : public Component<BatchCheckerInput> {
  public:
   explicit BatchChecker(const ComponentContext& context)
@@ -37,23 +39,19 @@ class BatchChecker final : public Component<BatchCheckerInput> {
     CheckedBatch& output = *item.output;
     for_each_request(*item.batch, [&](ByteView encoded) {
       const std::uint32_t entry_index = output.entry_count++;
-      if (!decode_request(encoded)) return;
+      if (check_request_form(encoded, request_).has_value()) return;
+      const exchange::RequestBody& body = request_.body;
       output.requests.push_back(
-          {.entry_index = entry_index,
+          {.account_key = exchange::get_account_key(body),
+           .entry_index = entry_index,
            .body_offset = static_cast<std::uint32_t>(encoded.data() - item.batch->requests.data()),
-           .action_count = static_cast<std::uint32_t>(request_.body.actions.size())});
+           .action_count = static_cast<std::uint16_t>(body.actions.size()),
+           .phase = classify_request(context_.chain.get_genesis().exchange, body),
+           .has_replacement = std::ranges::any_of(body.actions, is_replacement),
+           .is_signed_by_owner = exchange::get_account_key(body) == body.signer});
       bodies_.push_back(encoded.first(encoded.size() - Signature::size()));
-      requests_.push_back({request_.body.signer, request_.signature, request_.body.expiry_ms, entry_index, &item});
+      requests_.push_back({body.signer, request_.signature, body.expiry_ms, entry_index, &item});
     });
-  }
-
-  // Returns whether `encoded` is a well-formed request, and if so leaves it in request_.
-  bool decode_request(ByteView encoded) {
-    if (encoded.size() > kMaxRequestBytes) return false;
-    Reader reader{encoded};
-    read_value(reader, request_);
-    return !reader.has_failed() && reader.get_remaining_size() == 0 && !request_.body.actions.empty() &&
-           request_.body.actions.size() <= exchange::kMaxActionsPerRequest;
   }
 
   void set_request_ids(const BatchCheckJob& job) {

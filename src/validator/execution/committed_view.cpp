@@ -27,17 +27,17 @@ class PinnedSnapshot final : public Snapshot {
 class CommittedView final : public CommittedState {
  public:
   CommittedView(const ExecutionHeader& header, state::SnapshotManifest manifest, state::View view,
-                std::shared_ptr<const exchange::ExchangeReader> exchange, RequestFinder finder)
+                std::shared_ptr<const exchange::ExchangeReader> exchange, RequestLookup find_request)
       : header_{header},
         manifest_{std::move(manifest)},
         view_{std::move(view)},
         exchange_{std::move(exchange)},
-        finder_{std::move(finder)} {}
+        find_request_{std::move(find_request)} {}
 
   [[nodiscard]] const ExecutionHeader& get_header() const override { return header_; }
   [[nodiscard]] const exchange::ExchangeReader& get_exchange() const override { return *exchange_; }
   [[nodiscard]] std::optional<Height> find_request_height(const RequestId& request_id) const override {
-    return finder_.find_request_height(view_, request_id);
+    return find_request_(view_, request_id);
   }
   [[nodiscard]] std::shared_ptr<const Snapshot> create_snapshot() const override {
     return std::make_shared<const PinnedSnapshot>(manifest_, view_.get_hashed_pin());
@@ -48,15 +48,15 @@ class CommittedView final : public CommittedState {
   state::SnapshotManifest manifest_;
   state::View view_;
   std::shared_ptr<const exchange::ExchangeReader> exchange_;
-  RequestFinder finder_;
+  RequestLookup find_request_;
 };
 
 }  // namespace
 
 SharedState make_committed_state(const ExecutionHeader& header, state::SnapshotManifest manifest, state::View view,
-                                 std::shared_ptr<const exchange::ExchangeReader> exchange, RequestFinder finder) {
+                                 std::shared_ptr<const exchange::ExchangeReader> exchange, RequestLookup find_request) {
   return std::make_shared<const CommittedView>(header, std::move(manifest), std::move(view), std::move(exchange),
-                                               std::move(finder));
+                                               std::move(find_request));
 }
 
 }  // namespace furrow::execution

@@ -12,8 +12,8 @@ class Executor final : public Component<ExecutionInput> {
       : context_{context}, checks_{context, options}, chain_{context, options, checks_} {}
 
   void start(Instant /*now*/) override {
-    auto state = create_empty_state();
-    const ExecutionHeader header{.block_id = context_.chain.get_id(), .state_hash = state->initialize_state()};
+    InitialState state = initialize_state(context_.chain, std::make_unique<HashedStore>(), context_.random_seed);
+    const ExecutionHeader header{.block_id = context_.chain.get_id(), .state_hash = state.state_hash};
     chain_.reset_state(std::move(state), header, nullptr);
   }
 
@@ -40,17 +40,13 @@ class Executor final : public Component<ExecutionInput> {
   }
 
  private:
-  [[nodiscard]] std::unique_ptr<ChainState> create_empty_state() const {
-    return std::make_unique<ChainState>(context_.chain.get_genesis(), context_.random_seed);
-  }
-
   void begin_restore(const BeginSnapshotRestore& message) {
     restorer_.reset();
     const ExecutionHeader& header = *message.certificate->data.committed_header;
     SnapshotManifestChecked answer{header.height};
     if (auto manifest = state::verify_manifest(message.manifest, header.state_hash)) {
       answer.chunk_count = static_cast<std::uint32_t>(manifest->chunks.size());
-      restorer_.emplace(create_empty_state(), message.certificate, std::move(*manifest));
+      restorer_.emplace(message.certificate, std::move(*manifest));
     } else {
       log_message(LogLevel::warning, "snapshot at height {}: {}", header.height, manifest.error().message);
     }
@@ -71,13 +67,13 @@ class Executor final : public Component<ExecutionInput> {
 
   void finish_restore() {
     const auto certificate = restorer_->get_certificate();
-    auto state = restorer_->take_state();
+    InitialState state = initialize_state(context_.chain, restorer_->take_store(), context_.random_seed);
     restorer_.reset();
     const ExecutionHeader& header = *certificate->data.committed_header;
-    if (const Hash state_hash = state->initialize_state(); state_hash != header.state_hash) {
+    if (state.state_hash != header.state_hash) {
       return context_.outbox.stop_validator(
           StopReason::state_divergence, make_error("the restored state at height {} has state_hash={}; certified {}",
-                                                   header.height, state_hash, header.state_hash));
+                                                   header.height, state.state_hash, header.state_hash));
     }
     chain_.reset_state(std::move(state), header, certificate);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "execution/phase.h"
 #include "messages/execution.h"
 #include "protocol/results.h"
 #include "state/state_hasher.h"
@@ -12,9 +13,13 @@ namespace execution {
 struct CheckedBatch {
   struct Request {
     RequestId id;
+    PublicKey account_key;
     std::uint32_t entry_index = 0;  // Counts malformed entries too.
     std::uint32_t body_offset = 0;  // In BatchContent::requests.
-    std::uint32_t action_count = 0;
+    std::uint16_t action_count = 0;
+    Phase phase{};  // See classify_request().
+    bool has_replacement : 1 = false;
+    bool is_signed_by_owner : 1 = false;
   };
 
   // The well-formed requests. Decoded actions are up to 50 times larger than encoded ones, so they are not kept.

@@ -6,6 +6,9 @@ namespace furrow::execution {
 namespace {
 
 constexpr std::size_t kMaxRetiredIndexCount = 2;
+// The reserves are these fractions of the log's capacity.
+constexpr std::uint64_t kCancelReserveDivisor = 8;
+constexpr std::uint64_t kSystemReserveDivisor = 64;
 
 RequestLog::DigestPrefix get_digest_prefix(const RequestId& request_id) {
   RequestLog::DigestPrefix digest_prefix;
@@ -94,26 +97,38 @@ void ReplayFilter::prefetch_request(const RequestId& request_id) {
   }
 }
 
-bool ReplayFilter::admit_request(const RequestId& request_id) {
-  UncommittedBlock& block = blocks_.back();
-  const UnixTimeMs expiry_ms = get_expiry_ms(request_id);
-  if (expiry_ms < block.time_ms || expiry_ms - block.time_ms > max_lifetime_ms_) return false;
+std::optional<Phase> ReplayFilter::find_last_admitted_phase(std::size_t request_count) const {
+  const std::uint64_t free_count = finder_.log_.count_free_entries();
+  const std::uint64_t capacity = finder_.log_.get_entry_capacity();
+  if (free_count >= request_count + (capacity / kCancelReserveDivisor)) return Phase::taking;
+  if (free_count >= request_count + (capacity / kSystemReserveDivisor)) return Phase::cancel;
+  if (free_count >= request_count) return Phase::system;
+  return std::nullopt;
+}
 
-  RequestLog& log = finder_.log_;
-  const RequestLog::BucketNumber bucket = log.get_bucket_number(expiry_ms);
+bool ReplayFilter::has_executed(const RequestId& request_id) {
+  const RequestLog& log = finder_.log_;
+  const PositionIndex* const index = find_index(log.get_bucket_number(get_expiry_ms(request_id)));
   const RequestLog::DigestPrefix digest_prefix = get_digest_prefix(request_id);
-  const std::uint32_t fingerprint = finder_.compute_fingerprint(digest_prefix);
-  PositionIndex& index = get_or_add_index(bucket);
   const auto is_match = [&](std::uint32_t candidate) {
     return log.get_entry(candidate).digest_prefix == digest_prefix;
   };
-  if (index.find_position(fingerprint, is_match) != 0) return false;
+  return index != nullptr && index->find_position(finder_.compute_fingerprint(digest_prefix), is_match) != 0;
+}
 
-  const std::uint32_t position = log.append_entry(bucket, {digest_prefix, block.height});
-  if (position == 0) return false;
-  index.insert_element({fingerprint, position});
-  block.insertions.push_back({bucket, {fingerprint, position}});
-  return true;
+void ReplayFilter::record_request(const RequestId& request_id) {
+  UncommittedBlock& block = blocks_.back();
+  const RequestLog::BucketNumber bucket = finder_.log_.get_bucket_number(get_expiry_ms(request_id));
+  const RequestLog::DigestPrefix digest_prefix = get_digest_prefix(request_id);
+  const PositionIndex::Element element{finder_.compute_fingerprint(digest_prefix),
+                                       finder_.log_.append_entry(bucket, {digest_prefix, block.height})};
+  get_or_add_index(bucket).insert_element(element);
+  block.insertions.push_back({bucket, element});
+}
+
+void ReplayFilter::import_request(const RequestId& request_id, Height height) {
+  RequestLog& log = finder_.log_;
+  log.append_entry(log.get_bucket_number(get_expiry_ms(request_id)), {get_digest_prefix(request_id), height});
 }
 
 void ReplayFilter::rebuild_indexes() {

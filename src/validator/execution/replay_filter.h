@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <deque>
 
+#include "execution/phase.h"
 #include "execution/position_index.h"
 #include "execution/request_log.h"
 
@@ -40,11 +41,22 @@ class ReplayFilter {
   void discard_block();
   void promote_block();
 
-  void prefetch_request(const RequestId& request_id);
-  // Returns whether the request executes in the current block, and if so records it. A full log admits nothing.
-  [[nodiscard]] bool admit_request(const RequestId& request_id);
+  // Returns the last phase whose requests may execute in a block of `request_count` requests, or nothing if the log
+  // cannot hold them. The end of the log is reserved for cancels, and the end of that for oracle prices and deposits.
+  [[nodiscard]] std::optional<Phase> find_last_admitted_phase(std::size_t request_count) const;
+  // Returns whether the open block's time is within the request's lifetime.
+  [[nodiscard]] bool is_current(const RequestId& request_id) const {
+    return is_within_lifetime(get_expiry_ms(request_id), blocks_.back().time_ms, max_lifetime_ms_);
+  }
 
-  // For a store that holds only a restored snapshot.
+  // These take a request that is current and of an admitted phase.
+  void prefetch_request(const RequestId& request_id);
+  [[nodiscard]] bool has_executed(const RequestId& request_id);
+  void record_request(const RequestId& request_id);
+
+  // Adds a request that executed under earlier rules. Call rebuild_indexes() after the last one.
+  void import_request(const RequestId& request_id, Height height);
+  // For a store that holds only a restored snapshot or imported requests.
   void rebuild_indexes();
   [[nodiscard]] const RequestFinder& get_finder() const { return finder_; }
 

@@ -4,7 +4,8 @@
 
 namespace furrow::execution {
 
-// An interval of one lifetime overlaps at most kBucketCount buckets of this width.
+// An interval of one lifetime overlaps at most kBucketCount buckets of this width. A converted state knows only each
+// request's bucket, so the width is the same in every rules version.
 RequestLog::RequestLog(state::Store& store, std::uint32_t max_lifetime_ms, std::uint32_t page_capacity)
     : bucket_width_ms_{(max_lifetime_ms / (kBucketCount - 1)) + 1},
       allocator_{store, 1},
@@ -22,10 +23,17 @@ void RequestLog::drop_expired_buckets(UnixTimeMs time_ms) {
   }
 }
 
+// Page 0 is unused, and each bucket can leave one more page almost empty.
+std::uint64_t RequestLog::count_free_entries() const {
+  std::uint64_t unavailable_page_count = 1 + kBucketCount;
+  for (std::uint32_t index = 0; index < kBucketCount; ++index) unavailable_page_count += buckets_.get(index).page_count;
+  return (pages_.get_capacity() - std::min(unavailable_page_count, pages_.get_capacity())) * kEntriesPerPage;
+}
+
 std::uint32_t RequestLog::allocate_page() {
   Allocator& allocator = allocator_.mutate(0);
   const std::uint32_t page = allocator.first_free_page;
-  if (page == 0) return allocator.last_used_page + 1 < pages_.get_capacity() ? ++allocator.last_used_page : 0;
+  if (page == 0) return ++allocator.last_used_page;
   allocator.first_free_page = static_cast<std::uint32_t>(pages_.get(page).next_page);
   pages_.prefetch_for_write(allocator.first_free_page);
   return page;
@@ -37,9 +45,8 @@ std::uint32_t RequestLog::append_entry(BucketNumber bucket_number, const Entry& 
                 bucket_number, bucket.number);
   if (bucket.newest_page == 0 || pages_.get(bucket.newest_page).entry_count == kEntriesPerPage) {
     const std::uint32_t new_page = allocate_page();
-    if (new_page == 0) return 0;
     pages_.mutate(new_page) = {.next_page = bucket.newest_page};
-    bucket = {bucket_number, new_page, bucket.newest_page == 0 ? new_page : bucket.oldest_page};
+    bucket = {bucket_number, new_page, bucket.newest_page == 0 ? new_page : bucket.oldest_page, bucket.page_count + 1};
   }
   Page& page = pages_.mutate(bucket.newest_page);
   page.entries[page.entry_count] = entry;

@@ -30,9 +30,12 @@ class RequestLog {
   [[nodiscard]] BucketNumber get_bucket_number(UnixTimeMs expiry_ms) const { return expiry_ms / bucket_width_ms_; }
 
   void drop_expired_buckets(UnixTimeMs time_ms);
-  // Returns the entry's position, or 0 if the log is full. `bucket` must be within one lifetime of the time that was
-  // last passed to drop_expired_buckets().
-  [[nodiscard]] std::uint32_t append_entry(BucketNumber bucket, const Entry& entry);
+  // A lower bound on the number of entries that can still be appended, to any buckets.
+  [[nodiscard]] std::uint64_t count_free_entries() const;
+  [[nodiscard]] std::uint64_t get_entry_capacity() const { return pages_.get_capacity() * kEntriesPerPage; }
+  // Returns the entry's position, which is never 0. The log must have a free entry, and `bucket` must be within one
+  // lifetime of the time that was last passed to drop_expired_buckets().
+  std::uint32_t append_entry(BucketNumber bucket, const Entry& entry);
   // The buckets that have entries.
   [[nodiscard]] std::vector<BucketNumber> list_buckets() const;
   void for_each_entry(BucketNumber bucket,
@@ -59,6 +62,7 @@ class RequestLog {
     BucketNumber number;
     std::uint32_t newest_page;
     std::uint32_t oldest_page;
+    std::uint64_t page_count;
   };
   struct Allocator {
     std::uint32_t first_free_page;

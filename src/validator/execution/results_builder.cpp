@@ -19,9 +19,14 @@ void ResultsBuilder::add_receipt(const std::optional<RequestId>& request_id, std
 ResultPages ResultsBuilder::take_pages() {
   if (get_open_page_size() > 0) page_end_offsets_.push_back(static_cast<std::uint32_t>(pages_.size()));
   const ByteView bytes = pages_.get_view();
-  ResultPages pages{{bytes.begin(), bytes.end()}, std::exchange(page_end_offsets_, {})};
-  pages_.clear();
+  ResultPages pages{{bytes.begin(), bytes.end()}, page_end_offsets_};
+  clear_pages();
   return pages;
+}
+
+void ResultsBuilder::clear_pages() {
+  pages_.clear();
+  page_end_offsets_.clear();
 }
 
 }  // namespace furrow::execution

@@ -12,6 +12,7 @@ class ResultsBuilder {
   void add_receipt(const std::optional<RequestId>& request_id, std::span<const exchange::Event> events);
   // Returns the pages of the receipts added since the last call.
   [[nodiscard]] ResultPages take_pages();
+  void clear_pages();
 
  private:
   [[nodiscard]] std::size_t get_open_page_size() const;

@@ -39,14 +39,14 @@ ShadowChain::ShadowChain(const ComponentContext& context, const Options& options
       execution_durations_{context.metrics.get_histogram(
           "block_execution_seconds", "Time from a block's arrival at execution to its execution header.")} {}
 
-void ShadowChain::reset_state(std::unique_ptr<ChainState> state, const ExecutionHeader& header,
+void ShadowChain::reset_state(InitialState state, const ExecutionHeader& header,
                               std::shared_ptr<const QuorumCertificate> certificate) {
   truncate_chain(0);
   unstored_blocks_.clear();
-  state_ = std::move(state);
+  state_ = std::move(state.machine);
   committed_header_ = header;
   context_.outbox.send<StorageInput>(
-      StoreRestoredState{certificate, state_->create_view(header, state_->get_initial_manifest())});
+      StoreRestoredState{certificate, state_->create_view(header, std::move(state.manifest))});
   announce_commit(context_.outbox, {.header = header, .certificate = std::move(certificate)});
   update_gauges();
 }
@@ -76,7 +76,7 @@ ShadowChain::ShadowBlock* ShadowChain::append_block(FullBlock full_block, std::s
   truncate_chain(parent_depth);
   backlog_bytes_ += get_accounted_bytes(full_block.block);
   auto checks = checks_.check_block(full_block, needs_signature_check);
-  return &blocks_.emplace_back(ShadowBlock{{std::move(full_block)}, std::move(checks), now});
+  return &blocks_.emplace_back(ShadowBlock{{std::move(full_block), std::move(checks)}, now});
 }
 
 void ShadowChain::execute_block(FullBlock full_block, MonotonicTime now) {
@@ -151,18 +151,18 @@ void ShadowChain::apply_blocks(ApplyCommittedBlocks message, MonotonicTime now) 
 }
 
 bool ShadowChain::ShadowBlock::take_ready_checks() {
-  while (input.checks.size() < checks.size() && checks[input.checks.size()]->is_ready) {
-    const CheckedBatch& check = *input.checks.emplace_back(checks[input.checks.size()]);
+  while (ready_check_count < input.checks.size() && input.checks[ready_check_count]->is_ready) {
+    const CheckedBatch& check = *input.checks[ready_check_count++];
     if (has_certified_signature_list) continue;
     for (const std::uint32_t index : check.invalid_signature_indexes) {
       input.invalid_signature_indexes.push_back(ready_entry_count + index);
     }
     ready_entry_count += check.entry_count;
   }
-  return input.checks.size() == checks.size();
+  return ready_check_count == input.checks.size();
 }
 
-// A block's first batches execute while its last ones are still being checked.
+// A block begins while its batches are being checked. Its requests wait for the last check, which affects their order.
 bool ShadowChain::execute_step() {
   if (executed_count_ == blocks_.size()) return false;
   ShadowBlock& shadow = blocks_[executed_count_];
@@ -171,26 +171,26 @@ bool ShadowChain::execute_step() {
     state_->begin_block(*shadow.get_block());
     is_block_open_ = true;
   }
-  const bool has_all_checks = shadow.take_ready_checks();
+  if (!shadow.take_ready_checks()) return false;
   if (!state_->execute_step(shadow.input, options_.actions_per_step)) return true;
-  if (!has_all_checks) return false;
 
-  shadow.hashing_job = state_->end_block();
-  shadow.checks.clear();
+  shadow.output = state_->end_block(shadow.input);
   shadow.input.checks.clear();
   is_block_open_ = false;
   ++executed_count_;
   ++hashing_job_count_;
   const Block& block = shadow.get_block();
-  context_.outbox.send<GatewayInput>(ShadowExecuted{block->height, block.get_digest(), shadow.hashing_job->pages});
-  context_.outbox.send<HasherInput>(shadow.hashing_job);
+  context_.outbox.send<GatewayInput>(
+      ShadowExecuted{block->height, block.get_digest(), shadow.output.hashing_job->pages});
+  context_.outbox.send<HasherInput>(shadow.output.hashing_job);
   update_gauges();
   return executed_count_ < blocks_.size();
 }
 
 void ShadowChain::finish_hashing(const std::shared_ptr<HashingJob>& job, MonotonicTime now) {
   --hashing_job_count_;
-  const auto shadow = std::ranges::find(blocks_, job, &ShadowBlock::hashing_job);
+  const auto shadow =
+      std::ranges::find_if(blocks_, [&](const ShadowBlock& block) { return block.output.hashing_job == job; });
   if (shadow == blocks_.end()) return;
   const Block& block = shadow->get_block();
   shadow->header = ExecutionHeader{
@@ -200,7 +200,7 @@ void ShadowChain::finish_hashing(const std::shared_ptr<HashingJob>& job, Monoton
       .state_hash = job->state_hash,
       .results_root = job->results->tree.get_root(),
       .result_page_count = static_cast<std::uint32_t>(job->results->pages.get_page_count()),
-      .invalid_signatures_hash = hash_invalid_signatures(shadow->input.invalid_signature_indexes),
+      .invalid_signatures_hash = hash_invalid_signatures(shadow->output.invalid_signature_indexes),
       .previous_header_hash = hash_header(shadow == blocks_.begin() ? committed_header_ : *std::prev(shadow)->header)};
   execution_durations_.record_duration(now - shadow->arrival_time);
   if (shadow->is_header_requested) context_.outbox.send<ConsensusInput>(BlockExecuted{*shadow->header});
@@ -237,12 +237,15 @@ void ShadowChain::promote_oldest_block() {
   committed_header_ = *shadow.header;
 
   unstored_blocks_.push_back(
-      {{std::move(shadow.input.full_block), committed_header_, std::move(shadow.input.invalid_signature_indexes)},
-       shadow.hashing_job->results});
+      {{std::move(shadow.input.full_block), committed_header_, std::move(shadow.output.invalid_signature_indexes)},
+       shadow.output.hashing_job->results});
   if (shadow.certificate) {
     context_.outbox.send<StorageInput>(
         StoreCommit{std::exchange(unstored_blocks_, {}), shadow.certificate,
-                    state_->create_view(committed_header_, std::move(shadow.hashing_job->manifest))});
+                    state_->create_view(committed_header_, std::move(shadow.output.hashing_job->manifest))});
+  }
+  if (!shadow.output.skipped_requests.empty()) {
+    context_.outbox.send<MempoolInput>(RequestsSkipped{block->height, std::move(shadow.output.skipped_requests)});
   }
   announce_commit(context_.outbox, {committed_header_, block, shadow.certificate});
 }
@@ -251,7 +254,7 @@ void ShadowChain::update_gauges() {
   committed_height_gauge_.set(static_cast<std::int64_t>(committed_header_.height.value));
   shadow_count_gauge_.set(static_cast<std::int64_t>(executed_count_));
   backlog_bytes_gauge_.set(static_cast<std::int64_t>(backlog_bytes_));
-  state_bytes_gauge_.set(static_cast<std::int64_t>(state_->get_store().get_used_bytes()));
+  state_bytes_gauge_.set(static_cast<std::int64_t>(state_->get_used_bytes()));
 }
 
 }  // namespace furrow::execution

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "execution/chain_state.h"
 #include "execution/check_scheduler.h"
+#include "execution/state_machine.h"
 
 namespace furrow::execution {
 
@@ -13,8 +13,8 @@ class ShadowChain {
  public:
   ShadowChain(const ComponentContext& context, const Options& options, CheckScheduler& checks);
 
-  // Replaces the committed state, discards every block, and announces `header`. `state` has been initialized.
-  void reset_state(std::unique_ptr<ChainState> state, const ExecutionHeader& header,
+  // Replaces the committed state, discards every block, and announces `header`.
+  void reset_state(InitialState state, const ExecutionHeader& header,
                    std::shared_ptr<const QuorumCertificate> certificate);
 
   // messages/execution.h specifies these.
@@ -32,18 +32,18 @@ class ShadowChain {
  private:
   struct ShadowBlock {
     BlockInput input;
-    std::vector<std::shared_ptr<const CheckedBatch>> checks;  // One for each batch, ready or not.
     MonotonicTime arrival_time;
-    std::uint32_t ready_entry_count = 0;  // In input.checks.
+    std::size_t ready_check_count = 0;    // A prefix of input.checks.
+    std::uint32_t ready_entry_count = 0;  // In that prefix.
     bool has_certified_signature_list = false;
     bool is_header_requested = false;
-    std::shared_ptr<HashingJob> hashing_job;
+    BlockOutput output;
     std::optional<ExecutionHeader> header;  // Computed here.
     std::optional<ExecutionHeader> certified_header;
     std::shared_ptr<const QuorumCertificate> certificate;
 
     [[nodiscard]] const Block& get_block() const { return input.full_block.block; }
-    // Extends `input` up to the first check that is not ready. Returns whether it then has all.
+    // Adds the invalid signatures of the checks that have become ready to `input`. Returns whether all are ready.
     [[nodiscard]] bool take_ready_checks();
   };
 
@@ -69,7 +69,7 @@ class ShadowChain {
   Metric& dropped_blocks_;
   DurationHistogram& execution_durations_;
 
-  std::unique_ptr<ChainState> state_;
+  std::unique_ptr<StateMachine> state_;
   ExecutionHeader committed_header_;
   std::vector<ExecutedBlock> unstored_blocks_;  // Committed, and waiting for the block that has the certificate.
 

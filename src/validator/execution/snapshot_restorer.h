@@ -1,17 +1,15 @@
 #pragma once
 
-#include "execution/chain_state.h"
+#include "execution/state_machine.h"
 
 namespace furrow::execution {
 
-// Builds a ChainState from the untrusted pieces of a snapshot.
+// Fills a store from the untrusted pieces of a snapshot.
 class SnapshotRestorer {
  public:
   // `manifest` has been verified against the header that `certificate` commits.
-  SnapshotRestorer(std::unique_ptr<ChainState> empty_state, std::shared_ptr<const QuorumCertificate> certificate,
-                   state::SnapshotManifest manifest)
-      : state_{std::move(empty_state)},
-        certificate_{std::move(certificate)},
+  SnapshotRestorer(std::shared_ptr<const QuorumCertificate> certificate, state::SnapshotManifest manifest)
+      : certificate_{std::move(certificate)},
         manifest_{std::move(manifest)},
         is_restored_(manifest_.chunks.size()),
         missing_chunk_count_{manifest_.chunks.size()} {}
@@ -20,7 +18,7 @@ class SnapshotRestorer {
   [[nodiscard]] Result<void> restore_chunk(std::uint32_t index, ByteView encoded_chunk) {
     if (index >= is_restored_.size()) return make_error("index={} exceeds chunk_count={}", index, is_restored_.size());
     if (is_restored_[index]) return {};
-    FURROW_RETURN_IF_ERROR(state_->restore_chunk(manifest_.chunks[index], encoded_chunk));
+    FURROW_RETURN_IF_ERROR(state::restore_chunk(store_->store, manifest_.chunks[index], encoded_chunk));
     is_restored_[index] = true;
     --missing_chunk_count_;
     return {};
@@ -29,10 +27,10 @@ class SnapshotRestorer {
   [[nodiscard]] bool is_complete() const { return missing_chunk_count_ == 0; }
   [[nodiscard]] const std::shared_ptr<const QuorumCertificate>& get_certificate() const { return certificate_; }
   [[nodiscard]] Height get_height() const { return certificate_->get_committed_height(); }
-  [[nodiscard]] std::unique_ptr<ChainState> take_state() { return std::move(state_); }
+  [[nodiscard]] std::unique_ptr<HashedStore> take_store() { return std::move(store_); }
 
  private:
-  std::unique_ptr<ChainState> state_;
+  std::unique_ptr<HashedStore> store_ = std::make_unique<HashedStore>();
   std::shared_ptr<const QuorumCertificate> certificate_;
   state::SnapshotManifest manifest_;
   std::vector<bool> is_restored_;

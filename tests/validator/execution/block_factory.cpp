@@ -9,7 +9,9 @@ constexpr workload::AccountIndex kBridgeAccount = UINT32_MAX;
 constexpr workload::AccountIndex kOracleAccount = UINT32_MAX - 1;
 
 Genesis make_genesis(const BlockFactory::Options& options) {
-  Genesis genesis{.chain_name = "execution-test", .block_interval_ms = options.block_interval_ms};
+  Genesis genesis{.chain_name = "execution-test",
+                  .block_interval_ms = options.block_interval_ms,
+                  .max_block_actions = options.max_block_actions};
   for (workload::AccountIndex index = 0; index < kMinValidatorCount; ++index) {
     genesis.validators.push_back({fmt::format("validator-{}", index), BlockFactory::get_account_key(index)});
   }
@@ -38,8 +40,8 @@ PublicKey BlockFactory::get_account_key(workload::AccountIndex account) {
 }
 
 EncodedRequest BlockFactory::make_request(const PublicKey& signer, std::vector<exchange::Action> actions,
-                                          UnixTimeMs expiry_ms) {
-  Bytes bytes = encode(SignedRequest{{signer, std::nullopt, next_nonce_++, expiry_ms, std::move(actions)}, {{1}}});
+                                          UnixTimeMs expiry_ms, const std::optional<PublicKey>& owner) {
+  Bytes bytes = encode(SignedRequest{{signer, owner, next_nonce_++, expiry_ms, std::move(actions)}, {{1}}});
   return {make_request_id(compute_request_digest(chain_.get_id(), bytes), expiry_ms), std::move(bytes)};
 }
 
@@ -95,9 +97,7 @@ FullBlock BlockFactory::make_block_of_batches(const Block& parent, std::vector<B
                        .time_ms = get_child_time(parent),
                        .parent_height = parent_height,
                        .parent_id = parent ? parent.get_digest() : chain_.get_id()};
-  for (const Batch& batch : batches) {
-    content.batches.push_back({batch.get_digest(), static_cast<std::uint32_t>(batch.get_encoded_size())});
-  }
+  for (const Batch& batch : batches) content.batches.push_back(make_batch_reference(batch));
   return {Block{std::move(content)}, std::move(batches)};
 }
 

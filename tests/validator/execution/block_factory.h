@@ -16,6 +16,7 @@ class BlockFactory {
     std::size_t market_count = 4;
     std::size_t actions_per_request = 3;
     std::uint32_t block_interval_ms = 250;
+    std::uint32_t max_block_actions = Genesis{}.max_block_actions;
   };
 
   explicit BlockFactory(const Options& options);
@@ -28,7 +29,7 @@ class BlockFactory {
   // About `action_count` actions and an oracle update, sent during the interval before `time_ms`.
   [[nodiscard]] std::vector<EncodedRequest> generate_flow(UnixTimeMs time_ms, std::size_t action_count);
   [[nodiscard]] EncodedRequest make_request(const PublicKey& signer, std::vector<exchange::Action> actions,
-                                            UnixTimeMs expiry_ms);
+                                            UnixTimeMs expiry_ms, const std::optional<PublicKey>& owner = std::nullopt);
 
   // A default-constructed `parent` is the genesis block.
   [[nodiscard]] UnixTimeMs get_child_time(const Block& parent) const;

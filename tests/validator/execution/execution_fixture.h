@@ -12,7 +12,8 @@ class ExecutionFixture : public testing::Test {
  protected:
   static constexpr std::size_t kActionsPerBlock = 150;
 
-  explicit ExecutionFixture(const Options& options = {}) : validator_{factory_.get_chain(), verifier_, options} {
+  explicit ExecutionFixture(const Options& options = {}, const BlockFactory::Options& factory_options = {})
+      : factory_{factory_options}, validator_{factory_.get_chain(), verifier_, options} {
     commit_child(factory_.make_block({}, factory_.generate_setup(factory_.get_child_time({}))));
   }
 
@@ -22,6 +23,13 @@ class ExecutionFixture : public testing::Test {
     tip_ = full_block.block;
     return header;
   }
+
+  // Returns the ids of the executed requests, in execution order.
+  std::vector<RequestId> commit_requests(const std::vector<EncodedRequest>& requests) {
+    commit_child(factory_.make_block(tip_, requests));
+    return list_executed_requests(validator_);
+  }
+  [[nodiscard]] UnixTimeMs get_next_time() const { return factory_.get_child_time(tip_); }
 
   void commit_flow(std::size_t block_count) {
     for (; block_count > 0; --block_count) commit_child(factory_.generate_flow_block(tip_, kActionsPerBlock));
@@ -56,7 +64,7 @@ class ExecutionFixture : public testing::Test {
   }
 
   StubVerifier verifier_;
-  BlockFactory factory_{{}};
+  BlockFactory factory_;
   Harness validator_;
   Block tip_;
 };

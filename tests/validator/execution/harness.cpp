@@ -91,4 +91,16 @@ void Harness::send_to_peers(std::span<const PeerIndex> peers, PeerMessage /*mess
 
 void Harness::stop_validator(StopReason /*reason*/, Error error) { stop_error = std::move(error); }
 
+std::vector<RequestId> list_executed_requests(const Harness& harness) {
+  std::vector<RequestId> request_ids;
+  const auto pages = harness.list_messages<GatewayInput, ShadowExecuted>().back().pages;
+  for (std::size_t index = 0; index < pages->get_page_count(); ++index) {
+    const bool is_well_formed = for_each_encoded<Receipt>(pages->get_page(index), [&](const Receipt& receipt) {
+      if (receipt.request_id) request_ids.push_back(*receipt.request_id);
+    });
+    FURROW_ASSERT(is_well_formed, "result page {} is malformed", index);
+  }
+  return request_ids;
+}
+
 }  // namespace furrow::execution

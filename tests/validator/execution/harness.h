@@ -81,4 +81,7 @@ class Harness final : public Outbox {
   SharedState state_;
 };
 
+// The ids in the receipts of the block that executed last.
+[[nodiscard]] std::vector<RequestId> list_executed_requests(const Harness& harness);
+
 }  // namespace furrow::execution

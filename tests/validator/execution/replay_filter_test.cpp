@@ -23,6 +23,11 @@ struct FilterState {
     store.open_layer();
     filter.begin_block(height, time_ms);
   }
+  bool admit_request(const RequestId& id) {
+    const bool is_admitted = filter.is_current(id) && !filter.has_executed(id);
+    if (is_admitted) filter.record_request(id);
+    return is_admitted;
+  }
   void commit_block() {
     store.seal_layer();
     store.promote_layer();
@@ -51,7 +56,7 @@ TEST(ReplayFilterTest, MatchesASetAcrossDiscardsAndTimeJumps) {
       const RequestId id = make_id(random() % 3, expiry_ms);
       const bool is_expected = expiry_ms >= block_time_ms && expiry_ms <= block_time_ms + kLifetimeMs &&
                                !committed.contains(id) && admitted.emplace(id, height).second;
-      ASSERT_EQ(state.filter.admit_request(id), is_expected) << height.value;
+      ASSERT_EQ(state.admit_request(id), is_expected) << height.value;
     }
     if (random() % 3 == 0) {
       state.discard_block();
@@ -74,7 +79,7 @@ TEST(ReplayFilterTest, FindsEveryRequestOfALargeBucket) {
   FilterState state{RequestLog::kDefaultPageCapacity};
   state.begin_block(Height{1}, 100);
   for (std::uint64_t nonce = 0; nonce < 2 * kRequestCount; ++nonce) {
-    ASSERT_EQ(state.filter.admit_request(make_id(nonce % kRequestCount, 200)), nonce < kRequestCount) << nonce;
+    ASSERT_EQ(state.admit_request(make_id(nonce % kRequestCount, 200)), nonce < kRequestCount) << nonce;
   }
 }
 
@@ -87,7 +92,7 @@ TEST(ReplayFilterTest, OldFinderIsUnaffectedWhenExpiredIndexesAreRecycled) {
   for (Height height{1}; height < Height{200}; height = height + 1) {
     state.begin_block(height, 10 * height.value);
     for (std::uint64_t nonce = 0; nonce < 100; ++nonce) {
-      ASSERT_EQ(state.filter.admit_request(make_block_request(height, nonce % 50)), nonce < 50);
+      ASSERT_EQ(state.admit_request(make_block_request(height, nonce % 50)), nonce < 50);
     }
     state.commit_block();
     if (height == Height{100}) old_reader.emplace(state.filter.get_finder(), state.store.create_view());
@@ -97,15 +102,23 @@ TEST(ReplayFilterTest, OldFinderIsUnaffectedWhenExpiredIndexesAreRecycled) {
   }
 }
 
-TEST(ReplayFilterTest, FullLogAdmitsNothingUntilABucketExpires) {
-  FilterState state{3};
-  state.begin_block(Height{1}, 100);
-  for (std::uint64_t nonce = 0; nonce < 20; ++nonce) ASSERT_TRUE(state.filter.admit_request(make_id(nonce, 200)));
-  EXPECT_FALSE(state.filter.admit_request(make_id(20, 200)));
-  EXPECT_FALSE(state.filter.admit_request(make_id(0, 900)));
-  state.commit_block();
-  state.begin_block(Height{2}, 300);
-  EXPECT_TRUE(state.filter.admit_request(make_id(0, 900)));
+TEST(ReplayFilterTest, ReservesTheEndOfTheLogForCancelsAndThenForOraclePrices) {
+  constexpr std::size_t kRequestsPerBlock = 50;
+  FilterState state{1'000};
+  std::vector<std::optional<Phase>> phases;
+  std::uint64_t nonce = 0;
+  for (Height height{1}; phases.empty() || phases.back(); height = height + 1) {
+    state.begin_block(height, 100);
+    const std::optional<Phase> phase = state.filter.find_last_admitted_phase(kRequestsPerBlock);
+    if (phases.empty() || phases.back() != phase) phases.push_back(phase);
+    for (std::size_t count = 0; phase && count < kRequestsPerBlock; ++count, ++nonce) {
+      ASSERT_TRUE(state.admit_request(make_id(nonce, 100 + (nonce % kLifetimeMs))));
+    }
+    state.commit_block();
+  }
+  EXPECT_EQ(phases, (std::vector<std::optional<Phase>>{Phase::taking, Phase::cancel, Phase::system, std::nullopt}));
+  state.begin_block(Height{1'000}, 100 + (kLifetimeMs / 2));
+  EXPECT_EQ(state.filter.find_last_admitted_phase(kRequestsPerBlock), Phase::taking);
 }
 
 }  // namespace

@@ -8,26 +8,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-// The ids in the receipts of the block that executed last.
-std::vector<RequestId> list_executed_requests(const Harness& harness) {
-  std::vector<RequestId> request_ids;
-  const auto pages = harness.list_messages<GatewayInput, ShadowExecuted>().back().pages;
-  for (std::size_t index = 0; index < pages->get_page_count(); ++index) {
-    EXPECT_TRUE(for_each_encoded<Receipt>(pages->get_page(index), [&](const Receipt& receipt) {
-      if (receipt.request_id) request_ids.push_back(*receipt.request_id);
-    }));
-  }
-  return request_ids;
-}
-
-class RequestTest : public ExecutionFixture {
- protected:
-  std::vector<RequestId> commit_requests(const std::vector<EncodedRequest>& requests) {
-    commit_child(factory_.make_block(tip_, requests));
-    return list_executed_requests(validator_);
-  }
-  [[nodiscard]] UnixTimeMs get_next_time() const { return factory_.get_child_time(tip_); }
-};
+class RequestTest : public ExecutionFixture {};
 
 TEST_F(RequestTest, ExecutesARequestOnceAndReportsItsHeight) {
   const EncodedRequest request = make_cancel_all(get_next_time() + 5'000);
@@ -86,6 +67,51 @@ TEST_F(RequestTest, SkipsMalformedAndForgedRequestsAndListsTheForgedOnes) {
   EXPECT_EQ(peer.get_state()->get_header(), header);
 }
 
+TEST_F(RequestTest, SenderWithoutAnAccountLeavesNoReceiptAndNoTraceInTheState) {
+  const PublicKey stranger{{9}};
+  const std::vector requests{
+      factory_.make_request(stranger, {exchange::CancelAll{}}, get_next_time()),
+      factory_.make_request(stranger, {exchange::CancelAll{}}, get_next_time(), BlockFactory::get_account_key(1))};
+  const ExecutionHeader empty_header = validator_.execute_block(factory_.make_block(tip_, {}));
+  const ExecutionHeader header = commit_child(factory_.make_block(tip_, requests));
+  EXPECT_EQ(header.state_hash, empty_header.state_hash);
+  EXPECT_EQ(header.results_root, empty_header.results_root);
+}
+
+TEST_F(RequestTest, TellsTheMempoolWhichEntriesDidNotExecute) {
+  using enum RequestsSkipped::Outcome;
+  const EncodedRequest request = make_cancel_all(get_next_time());
+  EncodedRequest forged = make_cancel_all(get_next_time());
+  forged.bytes[forged.bytes.size() - Signature::size()] = 0;
+  const std::vector entries{
+      request, EncodedRequest{},   make_cancel_all(get_next_time()),
+      forged,  make_cancel_all(0), factory_.make_request(PublicKey{{9}}, {exchange::CancelAll{}}, get_next_time())};
+  commit_child(factory_.make_block_of_batches(tip_, {make_batch(std::vector{request}), make_batch(entries)}));
+  const auto reports = validator_.list_messages<MempoolInput, RequestsSkipped>();
+  ASSERT_EQ(reports.size(), 1);
+  EXPECT_EQ(reports[0].height, tip_->height);
+  ASSERT_EQ(reports[0].batches.size(), 1);
+  EXPECT_EQ(reports[0].batches[0].batch_index, 1);
+  EXPECT_THAT(reports[0].batches[0].outcomes, ElementsAre(ignored, invalid, executed, invalid, ignored, ignored));
+}
+
+class EventLimitTest : public ExecutionFixture {
+ protected:
+  static constexpr std::size_t kMaxEventCount = 400;
+  EventLimitTest() : ExecutionFixture{{}, {.max_block_actions = kMaxEventCount / 4}} {}
+};
+
+TEST_F(EventLimitTest, RequestsPastTheLimitExecuteWhenALaterBlockListsThem) {
+  constexpr std::size_t kExcessCount = 50;
+  std::vector<EncodedRequest> requests;
+  for (workload::AccountIndex index = 0; index < kMaxEventCount + kExcessCount; ++index) {
+    requests.push_back(factory_.make_request(BlockFactory::get_account_key(index % 50), {exchange::ScheduleCancelAll{}},
+                                             get_next_time() + 5'000));
+  }
+  EXPECT_EQ(commit_requests(requests).size(), kMaxEventCount);
+  EXPECT_EQ(commit_requests(requests).size(), kExcessCount);
+}
+
 TEST_F(RequestTest, SpreadsTheEventsOfAMassExpiryOverSmallPages) {
   std::vector<exchange::Action> orders;
   orders.reserve(200);
@@ -112,7 +138,6 @@ TEST_F(RequestTest, ChecksEd25519SignaturesOverTheChainId) {
   Harness peer{factory_.get_chain(), *verifier};
   EXPECT_EQ(peer.execute_block(factory_.make_block({}, requests)).invalid_signatures_hash,
             hash_invalid_signatures({0}));
-  EXPECT_THAT(list_executed_requests(peer), ElementsAre(requests[1].id));
 }
 
 TEST_F(RequestTest, ChecksAPreparedBatchOnceBeforeItsBlockAndEvictsItOnCommit) {

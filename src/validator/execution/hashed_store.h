@@ -1,0 +1,41 @@
+#pragma once
+
+#include "execution/jobs.h"
+
+namespace furrow::execution {
+
+// The first page of the hashed state. `rules_version` is 0 before the first block and under kFirstRulesVersion.
+struct StateVersion {
+  std::uint64_t reserved;  // kFirstRulesVersion stores another record in these bytes.
+  std::uint64_t rules_version;
+};
+
+// A store and the hasher of its layers. It starts empty, with its first layer open for a snapshot or a conversion.
+struct HashedStore {
+  HashedStore() { store.open_layer(); }
+
+  // Returns the hash of the first layer, which becomes the committed state.
+  Hash commit_first_layer() {
+    const Hash state_hash = hasher->apply_delta(store.seal_layer());
+    store.promote_layer();
+    return state_hash;
+  }
+
+  [[nodiscard]] std::shared_ptr<HashingJob> seal_block_layer(ResultPages pages) {
+    return std::make_shared<HashingJob>(
+        HashingJob{hasher, store.seal_layer(), std::make_shared<const ResultPages>(std::move(pages))});
+  }
+
+  // Works before the store has tables, whose layout depends on the result.
+  [[nodiscard]] RulesVersion read_rules_version(const Chain& chain) {
+    const state::PageMap& pages = store.get_page_map();
+    StateVersion version{};
+    std::memcpy(&version, pages.get_page_data(pages.get_entries()[0] & ~state::PageMap::kWritableFlag), sizeof version);
+    return std::max(static_cast<RulesVersion>(version.rules_version), chain.get_initial_rules_version());
+  }
+
+  state::Store store;
+  std::shared_ptr<state::StateHasher> hasher = std::make_shared<state::StateHasher>();
+};
+
+}  // namespace furrow::execution

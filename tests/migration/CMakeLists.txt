@@ -1,0 +1,2 @@
+furrow_add_test(migration DEPENDS furrow_execution_harness furrow_config furrow_temporary_directory)
+target_sources(migration_test PRIVATE random_history.cpp)

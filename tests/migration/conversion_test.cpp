@@ -1,0 +1,202 @@
+#include <gmock/gmock.h>
+
+#include "exchange/exchange.h"
+#include "migration/legacy_rules.h"
+#include "migration/v1_genesis.h"
+#include "random_history.h"
+#include "state/snapshot.h"
+
+namespace furrow::migration {
+namespace {
+
+using execution::Harness;
+
+Chain make_upgraded_chain(RandomHistory& history) { return v1::upgrade_chain(history.draw_genesis<v1::Genesis>()); }
+
+// The expected digest is the output of print_version1_digest.
+TEST(Version1RulesTest, GiveTheHeadersOfTheReleasedExecutor) {
+  EXPECT_EQ(fmt::format("{}", digest_histories(100, make_upgraded_chain)),
+            "5a64017a4200b9a955e6b84e4d6c07ff006694dae9dedabc955e9916a1616400");
+}
+
+// Run it with --gtest_also_run_disabled_tests after any change to src/migration.
+TEST(Version1RulesTest, DISABLED_GiveTheHeadersOfTheReleasedExecutorOnManySeeds) {
+  EXPECT_EQ(fmt::format("{}", digest_histories(3'000, make_upgraded_chain)),
+            "bdb92ee0afc863ad54cbe612ce10d529381604cfd346cc1c358acd84776d5245");
+}
+
+FullBlock set_current_version(FullBlock full_block) {
+  BlockContent content = *full_block.block;
+  content.rules_version = kRulesVersion;
+  std::ranges::transform(full_block.batches, content.batches.begin(), make_batch_reference);
+  return {Block{std::move(content)}, std::move(full_block.batches)};
+}
+
+// The rules decide the margins, so only the other members of an account are compared.
+void expect_equal_accounts(const exchange::ExchangeReader& actual, const exchange::ExchangeReader& expected,
+                           exchange::AccountId id) {
+  const auto list_members = [](const exchange::AccountInfo& account) {
+    return std::tuple{account.owner,
+                      account.collateral,
+                      account.equity,
+                      account.positions,
+                      account.trade_keys,
+                      account.last_sequence,
+                      account.last_fill_height,
+                      account.open_order_count,
+                      account.cancel_all_deadline_ms};
+  };
+  const exchange::AccountInfo account = *expected.find_account(id);
+  ASSERT_EQ(actual.find_account_id(account.owner), id);
+  EXPECT_EQ(list_members(*actual.find_account(id)), list_members(account));
+  EXPECT_EQ(actual.list_open_orders(id, {}, 2), expected.list_open_orders(id, {}, 2));
+  for (const exchange::OrderInfo& order : expected.list_open_orders(id, {}, SIZE_MAX).orders) {
+    for (const exchange::ExchangeReader* reader : {&actual, &expected}) {
+      EXPECT_EQ(reader->find_order(order.order_id), order);
+      EXPECT_EQ(reader->find_client_order(id, order.client_order_id), order);
+    }
+  }
+}
+
+void expect_equal_exchanges(const exchange::ExchangeReader& actual, const exchange::ExchangeReader& expected) {
+  const auto list_totals = [](const exchange::ExchangeTotals& totals) {
+    return std::tuple{totals.account_count, totals.resting_order_count, totals.last_order_id,  totals.last_trade_id,
+                      totals.net_deposits,  totals.insurance_fund,      totals.funding_balance};
+  };
+  const auto list_market = [](const exchange::MarketInfo& market) {
+    return std::tuple{market.mark_price, market.funding_rate_ppm, market.funding_index, market.open_interest};
+  };
+  ASSERT_EQ(list_totals(actual.get_totals()), list_totals(expected.get_totals()));
+  for (const exchange::MarketInfo& market : expected.list_markets()) {
+    EXPECT_EQ(list_market(actual.list_markets()[market.market.value]), list_market(market));
+    EXPECT_EQ(actual.find_book(market.market, 5), expected.find_book(market.market, 5));
+  }
+  for (exchange::AccountId id; id.value < expected.get_totals().account_count; ++id.value)
+    expect_equal_accounts(actual, expected, id);
+}
+
+// A validator that has committed the version 1 history of one seed.
+class ConversionTest : public testing::TestWithParam<int> {
+ protected:
+  ConversionTest() { history_.commit_blocks(validator_); }
+
+  // Returns a validator with other hash seeds that has restored a snapshot of validator_.
+  std::unique_ptr<Harness> restore_peer() {
+    auto peer = std::make_unique<Harness>(chain_, verifier_, execution::Options{}, 2);
+    const auto snapshot = validator_.get_state()->create_snapshot();
+    peer->process_message(BeginSnapshotRestore{execution::make_certificate(get_tip()), snapshot->read_manifest()});
+    for (std::uint32_t index = 0; index < snapshot->get_chunk_count(); ++index) {
+      peer->process_message(RestoreSnapshotChunk{get_tip().height, index, snapshot->read_chunk(index)});
+    }
+    EXPECT_EQ(peer->get_state()->get_header(), get_tip());
+    return peer;
+  }
+
+  void commit_on_both(Harness& peer, const FullBlock& block) {
+    const ExecutionHeader header = validator_.execute_block(block);
+    ASSERT_EQ(peer.execute_block(block), header);
+    validator_.commit_block(header);
+    peer.commit_block(header);
+  }
+
+  [[nodiscard]] ExecutionHeader get_tip() const { return validator_.get_state()->get_header(); }
+  FullBlock draw_current_block(const ExecutionHeader& parent) {
+    return set_current_version(history_.draw_block(parent));
+  }
+  [[nodiscard]] FullBlock make_child(RulesVersion version, const std::vector<Batch>& batches) const {
+    BlockContent content{get_tip().height + 1, get_tip().time_ms + 1, 0, get_tip().height, get_tip().block_id};
+    content.rules_version = version;
+    std::ranges::transform(batches, std::back_inserter(content.batches), make_batch_reference);
+    return {Block{std::move(content)}, batches};
+  }
+
+  RandomHistory history_{static_cast<std::uint64_t>(GetParam())};
+  const Chain chain_ = make_upgraded_chain(history_);
+  const execution::StubVerifier verifier_;
+  Harness validator_{chain_, verifier_};
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ConversionTest, testing::Range(0, 8));
+
+TEST_P(ConversionTest, KeepsEveryAccountPositionAndOrder) {
+  state::Store old_store;
+  old_store.open_layer();
+  const auto snapshot = validator_.get_state()->create_snapshot();
+  const auto manifest = *decode<state::SnapshotManifest>(snapshot->read_manifest());
+  for (std::uint32_t index = 0; index < manifest.chunks.size(); ++index) {
+    ASSERT_TRUE(state::restore_chunk(old_store, manifest.chunks[index], snapshot->read_chunk(index)));
+  }
+  const auto rules = make_legacy_rules(kFirstRulesVersion, chain_, old_store, 3);
+  rules->rebuild_indexes();
+
+  state::Store store;
+  exchange::Exchange converted{chain_.get_genesis().exchange, store, 4};
+  store.open_layer();
+  converted.import_records(rules->export_state().exchange);
+  store.seal_layer();
+  store.promote_layer();
+  expect_equal_exchanges(*converted.create_reader(store.create_view()), validator_.get_state()->get_exchange());
+}
+
+TEST_P(ConversionTest, SnapshotOfEitherVersionLeadsToTheSameHeaders) {
+  auto peer = restore_peer();
+  for (int count = 0; count < 20; ++count) commit_on_both(*peer, history_.draw_block(get_tip()));
+  commit_on_both(*peer, draw_current_block(get_tip()));
+  peer = restore_peer();
+  for (int count = 0; count < 40; ++count) commit_on_both(*peer, draw_current_block(get_tip()));
+}
+
+TEST_P(ConversionTest, DiscardedConversionLeavesNoTrace) {
+  const auto peer = restore_peer();
+  const SharedState old_state = validator_.get_state();
+  const exchange::ExchangeTotals old_totals = old_state->get_exchange().get_totals();
+  const FullBlock kept_block = history_.draw_block(get_tip());
+  validator_.execute_block(draw_current_block(get_tip()));
+  const ExecutionHeader kept_header = validator_.execute_block(kept_block);
+  ExecutionHeader header = validator_.execute_block(history_.draw_block(kept_header));
+  for (int count = 0; count < 2; ++count) header = validator_.execute_block(draw_current_block(header));
+  validator_.execute_block(draw_current_block(kept_header));
+
+  const FullBlock first_block = draw_current_block(kept_header);
+  header = validator_.execute_block(first_block);
+  commit_on_both(*peer, kept_block);
+  expect_equal_exchanges(validator_.get_state()->get_exchange(), peer->get_state()->get_exchange());
+  commit_on_both(*peer, first_block);
+  EXPECT_EQ(get_tip(), header);
+  EXPECT_EQ(old_state->get_exchange().get_totals(), old_totals);
+}
+
+TEST_P(ConversionTest, RequestOfAVersion1BlockDoesNotExecuteAgain) {
+  FullBlock block;
+  std::vector<RequestId> request_ids;
+  while (request_ids.size() < 10) {
+    block = history_.draw_block(get_tip());
+    validator_.commit_block(validator_.execute_block(block));
+    request_ids = list_executed_requests(validator_);
+  }
+  std::erase_if(request_ids, [&](const RequestId& id) { return get_expiry_ms(id) == get_tip().time_ms; });
+  const SharedState old_state = validator_.get_state();
+  validator_.commit_block(validator_.execute_block(make_child(kRulesVersion, block.batches)));
+  for (const RequestId& id : request_ids) {
+    EXPECT_THAT(list_executed_requests(validator_), testing::Not(testing::Contains(id)));
+    EXPECT_EQ(old_state->find_request_height(id), block.block->height);
+    EXPECT_EQ(validator_.get_state()->find_request_height(id), block.block->height);
+  }
+}
+
+TEST_P(ConversionTest, ActionOfALaterVersionIsMalformedInAVersion1Block) {
+  constexpr std::size_t kVersion1ActionCount = 12;
+  Writer entries;
+  boost::mp11::mp_for_each<exchange::Action>([&](const exchange::Action& action) {
+    const exchange::RequestBody body{
+        .signer = RandomHistory::make_key(0), .expiry_ms = get_tip().time_ms + 1, .actions = {action}};
+    write_value(entries, encode(body, Signature{}));
+  });
+  std::vector<std::uint32_t> expected_indexes(kVersion1ActionCount);
+  std::iota(expected_indexes.begin(), expected_indexes.end(), 0);
+  const FullBlock block = make_child(kFirstRulesVersion, {Batch{BatchContent{.requests = entries.take_bytes()}}});
+  EXPECT_EQ(validator_.execute_block(block).invalid_signatures_hash, hash_invalid_signatures(expected_indexes));
+}
+
+}  // namespace
+}  // namespace furrow::migration

@@ -1,0 +1,137 @@
+#include "random_history.h"
+
+namespace furrow::migration {
+namespace {
+
+using namespace exchange;
+
+// The release of version 1 has no such member.
+template <typename Content>
+Block make_version1_block(Content content) {
+  if constexpr (requires { content.rules_version; }) content.rules_version = 1;
+  return Block{std::move(content)};
+}
+
+}  // namespace
+
+Amount RandomHistory::draw_amount() {
+  if (draw_chance(4)) return draw_one_of<Amount>({0, -5, INT64_MAX});
+  return static_cast<Amount>(1 + draw_below(is_extreme_ ? 1ULL << 59U : 250'000));
+}
+
+UnixTimeMs RandomHistory::draw_time() {
+  if (draw_chance(6)) return draw_one_of<UnixTimeMs>({0, time_ms_ - 1, 1ULL << 47U, UINT64_MAX});
+  return time_ms_ + (100 * draw_below((kLifetimeMs / 100) + 2));
+}
+
+PlaceOrder RandomHistory::draw_order() {
+  PlaceOrder order{.market = {static_cast<std::uint16_t>(draw_below(kMarketCount))},
+                   .side = draw_one_of({Side::buy, Side::sell})};
+  const std::uint64_t permille = (order.side == Side::buy ? 950 : 980) + (5 * draw_below(15));
+  order.price = {static_cast<std::uint32_t>(prices_[order.market.value] * permille / 1'000)};
+  order.quantity = {is_extreme_ ? kMaxOrderQuantity.value >> draw_below(24) : 1 + draw_below(draw_one_of({20U, 800U}))};
+  order.client_order_id = {draw_below(60) - 30};
+  if (draw_chance(50)) order.time_in_force = static_cast<TimeInForce>(1 + draw_below(3));
+  order.is_reduce_only = draw_chance(15);
+  if (draw_chance(20)) order.good_till_ms = draw_time();
+  if (draw_chance(2)) order.price = draw_one_of<Price>({{0}, {1}, kMaxPrice, kMaxPrice + 1});
+  if (draw_chance(1)) order.quantity = draw_one_of<Quantity>({{0}, kMaxOrderQuantity + 1});
+  if (draw_chance(1)) order.market = {kMarketCount};
+  return order;
+}
+
+Action RandomHistory::draw_action() {
+  const PlaceOrder order = draw_order();
+  if (draw_chance(65)) return order;
+  if (draw_chance(50)) return ReplaceOrder{order.client_order_id, order.price, order.quantity};
+  if (draw_chance(35)) return CancelOrder{order.client_order_id};
+  if (draw_chance(35)) return CancelOrderById{last_order_id_ - draw_below(15)};
+  const PublicKey recipient = make_key(draw_below(kKeyCount));
+  const PublicKey trade_key = make_key(kKeyCount + draw_below(kKeyCount));
+  return draw_one_of<Action>({CancelAll{}, ScheduleCancelAll{draw_time()}, Withdraw{draw_amount()},
+                              Transfer{recipient, draw_amount()}, AddTradeKey{trade_key}, AddTradeKey{recipient},
+                              RevokeTradeKey{trade_key}, Deposit{recipient, 1}, UpdateOraclePrices{}});
+}
+
+RequestBody RandomHistory::draw_trader_request() {
+  RequestBody body{.signer = make_key(draw_below(kKeyCount))};
+  if (draw_chance(entries_.size() < 40 ? 80 : 4))
+    return {.signer = make_key(kBridgeNumber), .actions = {Deposit{body.signer, draw_amount()}}};
+  if (draw_chance(15)) {
+    body.owner = body.signer;
+    body.signer = make_key(draw_below(2ULL * kKeyCount));
+  }
+  for (std::uint64_t count = draw_below(500) == 0 ? 256 + draw_below(2) : draw_below(7); count > 0; --count) {
+    body.actions.push_back(draw_action());
+  }
+  return body;
+}
+
+RequestBody RandomHistory::draw_oracle_request(std::uint64_t key_number) {
+  UpdateOraclePrices update{draw_chance(10) ? draw_time() - 2'000 : time_ms_};
+  for (std::uint16_t market = 0; market < kMarketCount; ++market) {
+    if (draw_chance(85))
+      update.prices.push_back({{market}, {prices_[market] - static_cast<std::uint32_t>(draw_below(3))}});
+  }
+  if (draw_chance(4)) update.prices.push_back(draw_one_of<OraclePrice>({{{kMarketCount}, {1}}, {{0}, {0}}}));
+  return {.signer = make_key(key_number), .actions = {update}};
+}
+
+// Sometimes returns a repeated, a forged or a truncated entry.
+Bytes RandomHistory::draw_entry(RequestBody body) {
+  constexpr std::size_t kRepeatWindow = 100;
+  if (entries_.size() > kRepeatWindow && draw_chance(4))
+    return entries_[entries_.size() - 1 - draw_below(kRepeatWindow)];
+  body.expiry_ms = draw_time();
+  Bytes& entry = entries_.emplace_back(encode(body, draw_chance(2) ? Signature{} : Signature{{1}}));
+  if (draw_chance(1)) entry.pop_back();
+  return entry;
+}
+
+FullBlock RandomHistory::draw_block(const ExecutionHeader& parent) {
+  time_ms_ += draw_chance(3) ? 4'000 : 100 * (1 + draw_below(3));
+  for (std::uint32_t& price : prices_) {
+    const std::uint64_t range = draw_chance(5) ? 300 : 20;
+    price = static_cast<std::uint32_t>(std::clamp<std::uint64_t>(
+        ((price * (1'000 - range + draw_below((2 * range) + 1))) + 500) / 1'000, 20, kMaxPrice.value));
+    if (is_extreme_ && draw_chance(4)) price = draw_one_of({20U, 3'000U, kMaxPrice.value});
+  }
+  std::array<Writer, 2> requests;
+  for (std::uint64_t count = draw_below(40); count > 0; --count)
+    write_value(requests[count % 2], draw_entry(draw_trader_request()));
+  for (const std::uint64_t oracle : {1, 2, 3}) {
+    if (draw_chance(60)) write_value(requests[oracle % 2], draw_entry(draw_oracle_request(kBridgeNumber + oracle)));
+  }
+  BlockContent content{parent.height + 1 + draw_below(2), time_ms_, 0, parent.height, parent.block_id};
+  std::vector<Batch> batches;
+  for (Writer& writer : requests) {
+    const Batch& batch = batches.emplace_back(BatchContent{.requests = writer.take_bytes()});
+    content.batches.push_back({batch.get_digest(), static_cast<std::uint32_t>(batch.get_encoded_size())});
+  }
+  return {make_version1_block(std::move(content)), std::move(batches)};
+}
+
+void RandomHistory::commit_blocks(execution::Harness& validator) {
+  for (std::size_t count = 0; count < kBlockCount; ++count) {
+    const ExecutionHeader parent = validator.get_state()->get_header();
+    if (draw_chance(20)) validator.execute_block(draw_block(parent));
+    validator.sent.clear();
+    validator.commit_block(validator.execute_block(draw_block(parent)));
+    last_order_id_ = validator.get_state()->get_exchange().get_totals().last_order_id;
+  }
+}
+
+Hash digest_histories(std::uint64_t seed_count, Chain (*make_chain)(RandomHistory&)) {
+  Hash digest;
+  for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+    RandomHistory history{seed};
+    const Chain chain = make_chain(history);
+    const execution::StubVerifier verifier;
+    execution::Harness validator{chain, verifier};
+    history.commit_blocks(validator);
+    digest = crypto::compute_sha256(encode(digest, validator.get_state()->get_header()));
+  }
+  return digest;
+}
+
+}  // namespace furrow::migration
