@@ -6,7 +6,9 @@ from pathlib import Path
 
 import pytest
 
+import furrow
 from localnet import Localnet
+from python_client_support import create_funded_keys, list_endpoints
 
 
 @pytest.fixture
@@ -34,3 +36,20 @@ def shared_localnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Localn
     """Four validators for the tests of one module, which must inject no fault."""
     with Localnet(tmp_path_factory.mktemp("localnet")) as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="module")
+def unused_keys(shared_localnet: Localnet) -> list[furrow.Key]:
+    return create_funded_keys(shared_localnet, 64)
+
+
+@pytest.fixture
+def key(unused_keys: list[furrow.Key]) -> furrow.Key:
+    """The key of a funded account of `shared_localnet` that no other test uses."""
+    return unused_keys.pop()
+
+
+@pytest.fixture
+def client(shared_localnet: Localnet, key: furrow.Key) -> Iterator[furrow.BlockingClient]:
+    with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key) as client:
+        yield client

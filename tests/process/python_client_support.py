@@ -20,7 +20,8 @@ PACKAGE_DIRECTORY = REPOSITORY_DIRECTORY / "clients/python"
 EXAMPLE_ENVIRONMENT = {**os.environ, "PYTHONPATH": str(PACKAGE_DIRECTORY / "src")}
 
 T = TypeVar("T")
-FrameFilter = Callable[[frames.ServerFrame], frames.ServerFrame | None]
+FrameFilter = Callable[[frames.ServerFrame], frames.ServerFrame | list[frames.ServerFrame] | None]
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 
 def run_async(coroutine: Coroutine[Any, Any, T]) -> T:
@@ -57,40 +58,93 @@ async def collect_events(stream: AsyncGenerator[furrow.StreamUpdate, None], coun
     return events
 
 
+async def wait_for_condition(is_met: Callable[[], object]) -> None:
+    while not is_met():
+        await asyncio.sleep(0.01)
+
+
 @asynccontextmanager
-async def start_proxy(upstream: str, filter_frame: FrameFilter) -> AsyncIterator[str]:
-    """Serves a lying validator on a free loopback port, and yields its URL.
-
-    Client frames and queries pass unchanged. `filter_frame` replaces each server frame, or drops it by returning None.
-    """
-
-    async def forward_client_frames(socket: web.WebSocketResponse, send: Callable[[bytes], Awaitable[None]]) -> None:
-        async for message in socket:
-            await send(message.data)
-
-    async def handle_socket(request: web.Request) -> web.WebSocketResponse:
-        socket = web.WebSocketResponse(protocols=[SUBPROTOCOL])
-        await socket.prepare(request)
-        async with session.ws_connect(upstream + "/v1/ws", protocols=[SUBPROTOCOL]) as source:
-            forwarder = asyncio.create_task(forward_client_frames(socket, source.send_bytes))
-            with suppress(ConnectionError):
-                async for message in source:
-                    if frame := filter_frame(frames.SERVER_FRAME_CODEC.decode_value(message.data)):
-                        await socket.send_bytes(frames.SERVER_FRAME_CODEC.encode_value(frame))
-            forwarder.cancel()
-        return socket
-
-    async def handle_query(request: web.Request) -> web.Response:
-        async with session.get(upstream + request.path_qs) as response:
-            return web.json_response(await response.json(), status=response.status)
-
+async def start_server(handle_socket: Handler, handle_query: Handler) -> AsyncIterator[str]:
+    """Serves on a free loopback port, and yields the URL."""
     application = web.Application()
     application.add_routes([web.get("/v1/ws", handle_socket), web.get("/{path:.*}", handle_query)])
     runner = web.AppRunner(application)
     await runner.setup()
-    async with aiohttp.ClientSession() as session:
-        await web.TCPSite(runner, "127.0.0.1", 0, shutdown_timeout=0.01).start()
-        try:
-            yield f"http://127.0.0.1:{runner.addresses[0][1]}"
-        finally:
-            await runner.cleanup()
+    await web.TCPSite(runner, "127.0.0.1", 0, shutdown_timeout=0.01).start()
+    try:
+        yield f"http://127.0.0.1:{runner.addresses[0][1]}"
+    finally:
+        await runner.cleanup()
+
+
+class Proxy:
+    """Makes a validator faulty. `filter_frame` replaces each server frame by any number of frames."""
+
+    def __init__(self, filter_frame: FrameFilter = lambda frame: frame) -> None:
+        self.filter_frame = filter_frame
+        self.url = ""
+        self.open_socket_count = 0
+
+    async def forward_client_frame(
+        self, frame: frames.ClientFrame, upstream: aiohttp.ClientWebSocketResponse, socket: web.WebSocketResponse
+    ) -> None:
+        await upstream.send_bytes(frames.CLIENT_FRAME_CODEC.encode_value(frame))
+
+    async def forward_server_frame(self, frame: frames.ServerFrame, socket: web.WebSocketResponse) -> None:
+        output = self.filter_frame(frame) or []
+        for entry in output if isinstance(output, list) else [output]:
+            await socket.send_bytes(frames.SERVER_FRAME_CODEC.encode_value(entry))
+
+    async def handle_socket(self, request: web.Request) -> web.StreamResponse:
+        async def forward_server_frames() -> None:
+            with suppress(ConnectionError):
+                async for message in upstream:
+                    await self.forward_server_frame(frames.SERVER_FRAME_CODEC.decode_value(message.data), socket)
+
+        socket = web.WebSocketResponse(protocols=[SUBPROTOCOL])
+        await socket.prepare(request)
+        async with self._session.ws_connect(self._upstream_url + "/v1/ws", protocols=[SUBPROTOCOL]) as upstream:
+            forwarder = asyncio.create_task(forward_server_frames())
+            self.open_socket_count += 1
+            try:
+                async for message in socket:
+                    frame = frames.CLIENT_FRAME_CODEC.decode_value(message.data)
+                    await self.forward_client_frame(frame, upstream, socket)
+            finally:
+                self.open_socket_count -= 1
+                forwarder.cancel()
+        return socket
+
+    async def handle_query(self, request: web.Request) -> web.StreamResponse:
+        async with self._session.get(self._upstream_url + request.path_qs) as response:
+            return web.json_response(await response.json(), status=response.status)
+
+    @asynccontextmanager
+    async def serve_upstream(self, upstream_url: str) -> AsyncIterator[None]:
+        self._upstream_url = upstream_url
+        async with (
+            aiohttp.ClientSession() as self._session,
+            start_server(self.handle_socket, self.handle_query) as self.url,
+        ):
+            yield
+
+
+def run_behind_proxy(
+    localnet: Localnet,
+    key: furrow.Key,
+    proxy: Proxy | FrameFilter,
+    use_client: Callable[[furrow.Client], Awaitable[T]],
+    honest_endpoint_count: int = 3,
+    **settings: Any,
+) -> T:
+    """Returns the result of `use_client` for a client whose first endpoint is `proxy`."""
+    server = proxy if isinstance(proxy, Proxy) else Proxy(proxy)
+
+    async def run_client() -> T:
+        first, *others = list_endpoints(localnet)
+        async with server.serve_upstream(first):
+            endpoints = [server.url, *others[:honest_endpoint_count]]
+            async with furrow.Client(endpoints, localnet.genesis_file, key, furrow.Settings(**settings)) as client:
+                return await use_client(client)
+
+    return run_async(run_client())

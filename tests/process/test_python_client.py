@@ -14,50 +14,19 @@ import pytest
 
 import furrow
 from furrow import frames
-from localnet import TIMEOUT_S, Localnet, run_furrow, wait_until
+from localnet import TIMEOUT_S, Localnet
 from python_client_support import (
     EXAMPLE_ENVIRONMENT,
     FrameFilter,
     collect_events,
-    create_funded_keys,
     list_endpoints,
     make_example_command,
     run_async,
-    start_proxy,
+    run_behind_proxy,
 )
 
 # Each test trades in its own market, so that no test matches another's orders.
 ACTIONS_MARKET, THREADS_MARKET, RESUME_MARKET, LIES_MARKET, HISTORY_MARKET, ORACLE_MARKET, TRADES_MARKET = range(1, 8)
-
-
-@pytest.fixture(scope="module")
-def unused_keys(shared_localnet: Localnet) -> list[furrow.Key]:
-    return create_funded_keys(shared_localnet, 64)
-
-
-@pytest.fixture
-def key(unused_keys: list[furrow.Key]) -> furrow.Key:
-    return unused_keys.pop()
-
-
-@pytest.fixture
-def client(shared_localnet: Localnet, key: furrow.Key):
-    with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key) as client:
-        yield client
-
-
-def run_behind_proxy(localnet: Localnet, key: furrow.Key, filter_frame: FrameFilter, use_client, **settings):
-    """Returns the result of `use_client` for a client whose first endpoint lies."""
-
-    async def run():
-        first, *others = list_endpoints(localnet)
-        async with (
-            start_proxy(first, filter_frame) as liar,
-            furrow.Client([liar, *others], localnet.genesis_file, key, furrow.Settings(**settings)) as client,
-        ):
-            return await use_client(client)
-
-    return run_async(run())
 
 
 def list_types(events: list[furrow.Event]) -> list[str]:
@@ -106,15 +75,6 @@ def test_market_argument_accepts_symbol_and_index(client: furrow.BlockingClient)
 def test_key_path_is_rejected_as_key(shared_localnet: Localnet) -> None:
     with pytest.raises(furrow.InvalidInputError, match="key must be a Key"):
         furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, "trader.key")
-
-
-def test_genesis_of_another_chain_is_logged(
-    shared_localnet: Localnet, key: furrow.Key, tmp_path: Path, caplog: pytest.LogCaptureFixture
-) -> None:
-    run_furrow("genesis", "--directory", tmp_path, "--hosts", "a.invalid")
-    with furrow.BlockingClient(list_endpoints(shared_localnet), tmp_path / "genesis.json", key) as client:
-        client.submit_request(client.sign_actions(furrow.CancelAll()))
-        wait_until(lambda: "its chain_id may differ" in caplog.text, "the chain mismatch is logged")
 
 
 def test_trade_key_trades_but_cannot_withdraw(client: furrow.BlockingClient, key: furrow.Key) -> None:
@@ -285,9 +245,7 @@ def test_pending_result_of_another_block_is_retracted(shared_localnet: Localnet,
             await client.execute_actions(furrow.Withdraw(5), on_update=updates.append)
         return [update for update in updates if isinstance(update, furrow.PendingEvents | furrow.Retraction)]
 
-    *_, pending, retraction = run_behind_proxy(
-        shared_localnet, key, change_block_id, withdraw, failover_timeout_s=TIMEOUT_S
-    )
+    *_, pending, retraction = run_behind_proxy(shared_localnet, key, change_block_id, withdraw, honest_endpoint_count=0)
     assert [(event.amount, event.account.sequence) for event in pending.events] == [(5, 0)]
     assert retraction == furrow.Retraction(bytes(32))
 

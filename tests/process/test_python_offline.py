@@ -16,8 +16,9 @@ from pathlib import Path
 import pytest
 
 import furrow
-from furrow import actions, codec, digests, events, frames, genesis, proofs, requests, streams
+from furrow import actions, codec, digests, events, frames, genesis, proofs, requests
 from furrow.codec import Codec
+from furrow.endpoints import EndpointRanking
 from furrow.poll import Poll
 from furrow.transport import Transport
 from localnet import REPOSITORY_DIRECTORY, run_command, run_furrow
@@ -27,6 +28,7 @@ VECTORS = json.loads((REPOSITORY_DIRECTORY / "docs/test-vectors.json").read_text
 GENESIS = genesis.parse_genesis(VECTORS["genesis"]["json"])
 CHAIN_ID = bytes.fromhex(VECTORS["genesis"]["digest"])
 COMMITTED_FRAME = bytes.fromhex(VECTORS["committed_frame"]["encoded"])
+OTHER_CHAIN_REQUEST = furrow.sign_request(furrow.generate_key(), bytes(32), [furrow.CancelAll()], 1, 1)
 MARKET = furrow.Market(0, GENESIS.exchange.markets[0])
 
 
@@ -80,7 +82,7 @@ def test_records_match_the_specification() -> None:
     assert {"PlaceOrder", "RejectReason", "ServerFrame", "EventProof"} <= types.keys()
     for name, hint in types.items():
         if dataclasses.is_dataclass(hint):
-            fields = typing.get_type_hints(hint, include_extras=True).items()
+            fields = codec.list_encoded_fields(hint)
             assert ", ".join(f"`{field}` {format_type(value)}" for field, value in fields) == rows[name], name
         else:
             expected = [entry.split()[-1].strip("`") for entry in rows[name].split(", ")]
@@ -170,27 +172,9 @@ def test_certificate_cache_evicts_at_its_limit(monkeypatch: pytest.MonkeyPatch) 
     assert not verifier._verified_signatures
 
 
-def test_pending_stream_blocks_are_retracted_and_limited() -> None:
-    transport = Transport(["http://127.0.0.1"], furrow.Settings(), max_faulty_count=1)  # Never connects.
-    subscription = streams.TradeSubscription(transport, furrow.ProofVerifier(GENESIS), None, None, include_pending=True)
-
-    async def add_pending_blocks(heights: range) -> None:
-        for height in heights:
-            block_id = height.to_bytes(32, "big")
-            await subscription.handle_frame(
-                frames.PendingStreamFrame(frames.TradeStream(None), height, block_id, [], [])
-            )
-
-    run_async(add_pending_blocks(range(streams.MAX_PENDING_BLOCKS)))
-    assert run_async(subscription.handle_frame(frames.RetractedFrame(bytes(32)))) == furrow.Retraction(bytes(32))
-    run_async(add_pending_blocks(range(1)))
-    with pytest.raises(furrow.ProtocolError, match="more than 1024 blocks"):
-        run_async(add_pending_blocks(range(5000, 5001)))
-
-
 def make_poll(fetch_answer: Callable[[str], typing.Awaitable[int | None]], agreement_count: int) -> Poll[int]:
     endpoints = [str(index) for index in range(100)]  # Never connects.
-    return Poll(Transport(endpoints, furrow.Settings(), max_faulty_count=33), fetch_answer, agreement_count)
+    return Poll(Transport(endpoints, furrow.Settings(max_faulty_endpoints=33), GENESIS), fetch_answer, agreement_count)
 
 
 @pytest.mark.parametrize(("answer", "agreement_count", "expected_count"), [(7, 1, 1), (7, 34, 34), (None, 1, 34)])
@@ -199,11 +183,11 @@ def test_poll_asks_the_missing_endpoints_concurrently(answer: int, agreement_cou
 
     async def fetch_answer(endpoint: str) -> int | None:
         asked_endpoints.append(endpoint)
-        if endpoint != "90":
+        if endpoint != "0":
             await barrier.wait()
         return answer
 
-    assert run_async(make_poll(fetch_answer, agreement_count).find_agreement("90")) == ("90", answer)
+    assert run_async(make_poll(fetch_answer, agreement_count).find_agreement()) == answer
     assert len(set(asked_endpoints)) == len(asked_endpoints) == expected_count
 
 
@@ -215,7 +199,7 @@ def test_poll_outvotes_33_faulty_endpoints(false_answer: object) -> None:
             raise answer
         return answer
 
-    assert run_async(make_poll(fetch_answer, 34).find_agreement("0")) == ("33", 7)
+    assert run_async(make_poll(fetch_answer, 34).find_agreement()) == 7
 
 
 def test_endless_pages_of_open_orders_are_an_error(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -234,6 +218,9 @@ def test_endless_pages_of_open_orders_are_an_error(monkeypatch: pytest.MonkeyPat
         (lambda client: client.execute_actions(furrow.CancelAll(), key="trader.key"), "key must be a Key"),
         (lambda client: next(client.stream_trades(cursor=400)), "cursor must be a Cursor"),
         (lambda client: next(client.stream_trades(cursor=furrow.Cursor(0))), "heights start at 1"),
+        (lambda client: client.submit_request(OTHER_CHAIN_REQUEST), "was not signed for chain_id"),
+        (lambda client: furrow.generate_key().as_trade_key("00" * 32), "owner must be a public key"),
+        (lambda client: furrow.Client("http://127.0.0.1:99999", GENESIS), "is not of the form"),
         (lambda client: client.fetch_order_by_id(-1), "order_id must be an integer"),
     ],
 )
@@ -243,6 +230,30 @@ def test_invalid_argument_is_named(call: Callable[[furrow.BlockingClient], objec
         pytest.raises(furrow.InvalidInputError, match=message),
     ):
         call(client)
+
+
+def test_faster_endpoint_is_promoted_unless_it_has_just_failed() -> None:
+    ranking = EndpointRanking(["slow", "similar", "failed", "fast"])
+    for endpoint, round_trip_s in [("slow", 0.2)] * 3 + [("similar", 0.15), ("failed", 0.01), ("fast", 0.05)]:
+        ranking.record_round_trip(endpoint, round_trip_s)
+    ranking.demote_endpoint("failed")
+    for endpoint, expected in [("similar", "slow"), ("failed", "slow"), ("fast", "fast")]:
+        ranking.promote_if_faster(endpoint)
+        assert ranking.choose_endpoint() == expected
+
+
+def test_market_rounds_to_its_tick_and_lot() -> None:
+    assert MARKET.symbol == "M0-PERP"
+    with decimal.localcontext(prec=2):
+        assert [str(MARKET.round_price("999.506", side)) for side in ("buy", "sell", None)] == [
+            "999.50",
+            *["999.51"] * 2,
+        ]
+        assert str(MARKET.round_price(0.29, "buy")) == "0.29"
+        assert str(MARKET.round_quantity(1 / 3)) == "0.3333"
+    for value in ("ten", float("nan"), "1e999999999", None):
+        with pytest.raises(furrow.InvalidInputError, match="is not a decimal number"):
+            MARKET.round_price(value)
 
 
 def test_decimals_convert_exactly_in_any_context() -> None:
@@ -298,6 +309,9 @@ def test_key_files_are_compatible_and_private(tmp_path: Path) -> None:
     members = json.loads((tmp_path / "second.key").read_text())
     assert members == json.loads((tmp_path / "first.key").read_text())
     assert (tmp_path / "second.key").stat().st_mode & 0o777 == 0o600
+    (tmp_path / "first.key").chmod(0o644)
+    with pytest.raises(furrow.InvalidInputError, match="mode 0644 .* chmod 600"):
+        furrow.load_key(tmp_path / "first.key")
     with pytest.raises(FileExistsError):
         furrow.generate_key().save_file(tmp_path / "second.key")
     (tmp_path / "second.key").write_text(json.dumps(members | {"public_key": "00" * 32}))

@@ -21,18 +21,20 @@ from furrow.actions import (
     UpdateOraclePrices,
     Withdraw,
 )
-from furrow.blocking import BlockingClient
+from furrow.blocking import BlockingClient, BlockingStream
 from furrow.book import Book
 from furrow.client import Client
 from furrow.errors import (
     ActionRejectedError,
     ClientClosedError,
+    ConfigurationError,
     FurrowError,
     InvalidInputError,
     OutcomeUnknownError,
     ProofError,
     ProtocolError,
     RequestExpiredError,
+    RequestRefusedError,
     StreamError,
     UnavailableError,
 )
@@ -73,8 +75,9 @@ from furrow.keys import Key, generate_key, load_key
 from furrow.proofs import EventProof, ProofVerifier
 from furrow.queries import Account, BlockFills, BookSnapshot, MarketState, Order, Position, ValidatorStatus
 from furrow.requests import Accepted, PendingEvents, Refused, Request, RequestUpdate, Result, Retraction, sign_request
+from furrow.settings import Settings
+from furrow.stream_reader import Stream
 from furrow.streams import CommittedEvents, Cursor, StreamUpdate, make_account_cursor
-from furrow.transport import Settings
 from furrow.units import Market, Scale
 
 __all__ = [
@@ -88,6 +91,7 @@ __all__ = [
     "AddTradeKey",
     "BlockFills",
     "BlockingClient",
+    "BlockingStream",
     "Book",
     "BookLevel",
     "BookSnapshot",
@@ -103,6 +107,7 @@ __all__ = [
     "Client",
     "ClientClosedError",
     "CommittedEvents",
+    "ConfigurationError",
     "Cursor",
     "Deposit",
     "DepositOnce",
@@ -145,6 +150,7 @@ __all__ = [
     "ReplaceOrder",
     "Request",
     "RequestExpiredError",
+    "RequestRefusedError",
     "RequestUpdate",
     "Result",
     "Retraction",
@@ -153,6 +159,7 @@ __all__ = [
     "ScheduleCancelAll",
     "Settings",
     "Side",
+    "Stream",
     "StreamError",
     "StreamUpdate",
     "TimeInForce",

@@ -9,15 +9,52 @@ from typing import Any, ParamSpec, Self, TypeVar
 
 from furrow.actions import Action
 from furrow.client import Client
-from furrow.errors import ClientClosedError, check_type
+from furrow.errors import ClientClosedError
 from furrow.genesis import Genesis
 from furrow.keys import Key
-from furrow.requests import Request, Result
-from furrow.submitter import UpdateCallback, Waiter
-from furrow.transport import Settings
+from furrow.requests import Request, Result, check_request
+from furrow.settings import Settings
+from furrow.stream_reader import Stream
+from furrow.submission import UpdateCallback, Waiter
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+
+class BlockingStream(Generator[T, None, None]):
+    """A `Stream` as a generator."""
+
+    def __init__(self, stream: Stream[T], run_call: Callable[[Coroutine[Any, Any, T | None]], T | None]) -> None:
+        self._stream = stream
+        self._run_call = run_call
+        self._is_closed = False
+
+    @property
+    def age_s(self) -> float:
+        return self._stream.age_s
+
+    @property
+    def endpoint(self) -> str | None:
+        return self._stream.endpoint
+
+    def read_update(self, timeout_s: float | None = None) -> T:
+        """Raises TimeoutError after `timeout_s`, and the stream stays open."""
+
+        async def receive_update() -> T | None:
+            async with asyncio.timeout(timeout_s):
+                return await anext(self._stream, None)
+
+        if self._is_closed or (update := self._run_call(receive_update())) is None:
+            raise StopIteration
+        return update
+
+    def send(self, _value: None) -> T:
+        return self.read_update()
+
+    def throw(self, error: Any, value: Any = None, _traceback: Any = None) -> T:
+        self._is_closed = True
+        self._stream.schedule_close()
+        raise error if value is None else value
 
 
 class BlockingClient:
@@ -43,7 +80,7 @@ class BlockingClient:
         self.fetch_open_orders = self._wrap_query(client.fetch_open_orders)
         self.fetch_order = self._wrap_query(client.fetch_order)
         self.fetch_order_by_id = self._wrap_query(client.fetch_order_by_id)
-        self.iterate_fills = self._wrap_stream(client.iterate_fills)
+        self.iterate_fills = self._wrap_history(client.iterate_fills)
         self.stream_account = self._wrap_stream(client.stream_account)
         self.stream_trades = self._wrap_stream(client.stream_trades)
         self.stream_book = self._wrap_stream(client.stream_book)
@@ -74,7 +111,7 @@ class BlockingClient:
 
     def submit_request(self, request: Request, on_update: UpdateCallback | None = None) -> Future[Result]:
         """See `Client.submit_request`. The future cannot be cancelled."""
-        check_type("request", request, Request, "sign_actions")
+        check_request(request, self.chain_id)
         future: Future[Result] = Future()
         future.set_running_or_notify_cancel()
         self._capacity.acquire()
@@ -117,18 +154,26 @@ class BlockingClient:
 
         return run_query
 
-    def _wrap_stream(self, open_stream: Callable[P, AsyncGenerator[T, None]]) -> Callable[P, Generator[T, None, None]]:
-        def iterate_stream(*arguments: P.args, **options: P.kwargs) -> Generator[T, None, None]:
-            # The event loop closes `stream` when this generator releases it.
-            stream = open_stream(*arguments, **options)
+    def _wrap_stream(self, open_stream: Callable[P, Stream[T]]) -> Callable[P, BlockingStream[T]]:
+        def open_blocking_stream(*arguments: P.args, **options: P.kwargs) -> BlockingStream[T]:
+            return BlockingStream(open_stream(*arguments, **options), self._run_call)
 
-            async def receive_update() -> T | None:
-                return await anext(stream, None)
+        return open_blocking_stream
 
-            while (update := self._run_call(receive_update())) is not None:
-                yield update
+    def _wrap_history(
+        self, read_history: Callable[P, AsyncGenerator[T, None]]
+    ) -> Callable[P, Generator[T, None, None]]:
+        def iterate_history(*arguments: P.args, **options: P.kwargs) -> Generator[T, None, None]:
+            # The event loop closes `blocks` when this generator releases it.
+            blocks = read_history(*arguments, **options)
 
-        return iterate_stream
+            async def receive_block() -> T | None:
+                return await anext(blocks, None)
+
+            while (block := self._run_call(receive_block())) is not None:
+                yield block
+
+        return iterate_history
 
     async def _shut_down(self) -> None:
         await self._client.close()

@@ -10,15 +10,22 @@ from typing import Self
 from furrow import queries
 from furrow.actions import Action
 from furrow.book import Book, BookSubscription
+from furrow.endpoints import parse_endpoints
 from furrow.errors import ClientClosedError, InvalidInputError, check_type
-from furrow.genesis import Genesis, get_max_faulty_count, load_genesis
+from furrow.genesis import Genesis, load_genesis
 from furrow.keys import KEY_BYTES, Key
+from furrow.monitor import ChainMonitor
 from furrow.proofs import ProofVerifier
 from furrow.queries import Account, BlockFills, BookSnapshot, MarketState, Order, QueryRunner, ValidatorStatus
-from furrow.requests import Request, Result, sign_request
+from furrow.requests import Request, Result, check_request, sign_request
+from furrow.settings import Settings
+from furrow.stream_connection import StreamConnectionPool
+from furrow.stream_reader import Stream
 from furrow.streams import AccountSubscription, Cursor, StreamUpdate, TradeSubscription
-from furrow.submitter import Submitter, UpdateCallback, Waiter
-from furrow.transport import Settings, Transport, parse_endpoints
+from furrow.submission import UpdateCallback, Waiter
+from furrow.submitter import Submitter
+from furrow.subscription import StreamContext
+from furrow.transport import Transport
 from furrow.units import MAX_AMOUNT, Market, Scale
 
 MAX_BOOK_DEPTH = 10_000
@@ -53,9 +60,12 @@ class Client:
             entry.symbol: Market(index, entry) for index, entry in enumerate(self.genesis.exchange.markets)
         }
         self._verifier = ProofVerifier(self.genesis, self.settings.verify_proofs)
-        self._transport = Transport(parse_endpoints(endpoints), self.settings, get_max_faulty_count(self.genesis))
+        self._transport = Transport(parse_endpoints(endpoints), self.settings, self.genesis)
+        self._monitor = ChainMonitor(self._transport, self._verifier)
+        pool = StreamConnectionPool(self._transport)
+        self._streams = StreamContext(self._transport, self._verifier, self._monitor, pool)
         # Shared with BlockingClient; not part of the documented interface.
-        self.submitter = Submitter(self._transport, self._verifier)
+        self.submitter = Submitter(self._transport, self._verifier, self._monitor)
         self._queries = QueryRunner(self._transport, self._verifier)
         self._capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
         self.chain_id = self._verifier.chain_id
@@ -70,6 +80,8 @@ class Client:
         """Ends each undecided request with OutcomeUnknownError."""
         self._transport.is_closed = True
         await self.submitter.close()
+        await self._streams.close()
+        await self._monitor.close()
         await self._transport.close()
 
     def get_market(self, symbol_or_index: str | int) -> Market:
@@ -96,7 +108,7 @@ class Client:
         The future ends with a verified Result, RequestExpiredError or OutcomeUnknownError. Cancelling it does not stop
         the request. `on_update` receives the unverified progress, including pending events and their retractions.
         """
-        check_type("request", request, Request, "sign_actions")
+        check_request(request, self.chain_id)
         await self._capacity.acquire()
         if self._transport.is_closed:
             self._capacity.release()
@@ -150,23 +162,21 @@ class Client:
 
     def stream_account(
         self, cursor: Cursor | None = None, *, account_key: bytes | None = None, include_pending: bool = False
-    ) -> AsyncGenerator[StreamUpdate, None]:
+    ) -> Stream[StreamUpdate]:
         """Yields each event of the account once, from `cursor` or else from the account's first event."""
         key = self._resolve_account_key(account_key)
-        return AccountSubscription(
-            self._transport, self._verifier, self._queries, key, cursor or Cursor(), include_pending
-        ).iterate_updates()
+        return Stream(AccountSubscription(self._streams, self._queries, key, cursor or Cursor(), include_pending))
 
     def stream_trades(
         self, market: Market | str | int | None = None, cursor: Cursor | None = None, *, include_pending: bool = False
-    ) -> AsyncGenerator[StreamUpdate, None]:
+    ) -> Stream[StreamUpdate]:
         """Yields the fills of `market`, or of all markets, from `cursor` or else from the committed height."""
         index = None if market is None else self._resolve_market_index(market)
-        return TradeSubscription(self._transport, self._verifier, index, cursor, include_pending).iterate_updates()
+        return Stream(TradeSubscription(self._streams, index, cursor, include_pending))
 
-    def stream_book(self, market: Market | str | int) -> AsyncGenerator[Book, None]:
-        """Yields the whole book, as of now and then after each change or idle interval. Treat it as read-only."""
-        return BookSubscription(self._transport, self._resolve_market_index(market)).iterate_updates()
+    def stream_book(self, market: Market | str | int) -> Stream[Book]:
+        """Yields the latest whole book, as of now and then after changes or an idle interval. Treat it as read-only."""
+        return Stream(BookSubscription(self._streams, self._resolve_market_index(market)))
 
     def _get_key(self) -> Key:
         if self.key is None:

@@ -22,6 +22,9 @@ Bytes24 = Annotated[bytes, 24]
 Bytes32 = Annotated[bytes, 32]
 Bytes64 = Annotated[bytes, 64]
 
+# A decoded element takes up to 50 times its encoding, so a limit on the bytes alone does not bound the memory.
+MAX_LIST_LENGTH = 1 << 18
+
 T = TypeVar("T")
 
 
@@ -141,6 +144,8 @@ def _make_list_format(element: _Format) -> _Format:
 
     def read(data: bytes, offset: int) -> tuple[Any, int]:
         count, offset = _read_varint(data, offset)
+        if count > MAX_LIST_LENGTH:
+            raise ValueError(f"a list has {count} elements; the limit is {MAX_LIST_LENGTH}")
         values = []
         for _ in range(count):
             value, offset = element.read(data, offset)
@@ -182,8 +187,14 @@ def _make_variant_format(alternatives: tuple[type, ...]) -> _Format:
     )
 
 
+def list_encoded_fields(record_type: type) -> list[tuple[str, Any]]:
+    """Returns the name and the annotation of each parameter of the record's constructor."""
+    hints = get_type_hints(record_type, include_extras=True)
+    return [(field.name, hints[field.name]) for field in dataclasses.fields(record_type) if field.init]
+
+
 def _make_record_format(record_type: type) -> _Format:
-    fields = [(name, _make_format(hint)) for name, hint in get_type_hints(record_type, include_extras=True).items()]
+    fields = [(name, _make_format(hint)) for name, hint in list_encoded_fields(record_type)]
 
     def write(output: bytearray, record: Any) -> None:
         for name, field in fields:
@@ -245,9 +256,12 @@ class Codec(Generic[T]):
 
     def decode_values(self, data: bytes) -> list[T]:
         """Decodes a concatenation of values."""
-        values, offset, read = [], 0, self._format.read
+        values: list[T] = []
+        offset, read = 0, self._format.read
         try:
             while offset < len(data):
+                if len(values) == MAX_LIST_LENGTH:
+                    raise ValueError(f"more than {MAX_LIST_LENGTH} values")
                 value, offset = read(data, offset)
                 values.append(value)
         except IndexError:

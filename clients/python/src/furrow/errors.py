@@ -9,6 +9,10 @@ class InvalidInputError(FurrowError, ValueError):
     """An argument or a file is invalid. Nothing was sent."""
 
 
+class ConfigurationError(InvalidInputError):
+    """The endpoints serve another chain than the genesis describes, or do not serve the client API."""
+
+
 class ClientClosedError(FurrowError):
     """The client was closed before this call sent a request, or before its query or stream was answered."""
 
@@ -32,17 +36,30 @@ class OutcomeUnknownError(FurrowError):
     """Not a failure: the request may have executed. Submit the same `Request` again to learn its outcome."""
 
 
+class RequestRefusedError(OutcomeUnknownError):
+    """Validators refused the request with `code`, and a resend cannot help.
+
+    It is not final: a validator that holds a copy, such as a faulty one, can still propose it until its expiry.
+    """
+
+    def __init__(self, message: str, code: str) -> None:
+        super().__init__(message)
+        self.code = code
+
+
 class ActionRejectedError(FurrowError):
     """Final: the request committed, and the exchange rejected an action."""
 
-    def __init__(self, action_index: int, reason: str) -> None:
-        super().__init__(f"the action at index {action_index} was rejected: {reason}")
+    def __init__(self, action_index: int, reason: str, client_order_id: int | None = None) -> None:
+        order = "" if client_order_id is None else f" (client_order_id {client_order_id})"
+        super().__init__(f"the action at index {action_index} was rejected: {reason}{order}")
+        self.client_order_id = client_order_id
         self.action_index = action_index
         self.reason = reason
 
 
 class UnavailableError(FurrowError):
-    """No validator answered a query within `query_timeout_s`."""
+    """No validator answered a query within `query_timeout_s`, or none has the history that it needs."""
 
 
 class StreamError(FurrowError):

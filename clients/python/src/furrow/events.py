@@ -1,6 +1,6 @@
 """The events of a receipt or a stream. docs/exchange.md specifies when each is emitted."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 from furrow.actions import Side
@@ -134,6 +134,8 @@ class ActionRejected:
     action_index: U16
     account: AccountStamp | None
     reason: RejectReason
+    # Not part of the encoding. A Result takes it from its request; in a stream it is None.
+    client_order_id: int | None = field(default=None, init=False, compare=False)
 
 
 @dataclass(slots=True)

@@ -29,17 +29,17 @@ ErrorCode = Literal[
 ]
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class AccountStream:
     key: Bytes32
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class BookStream:
     market: U16
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class TradeStream:
     market: U16 | None
 

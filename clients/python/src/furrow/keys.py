@@ -2,6 +2,7 @@
 
 import json
 import os
+import stat
 from pathlib import Path
 
 from nacl.bindings import crypto_sign, crypto_sign_seed_keypair
@@ -19,6 +20,8 @@ class Key:
     def __init__(self, seed: bytes, owner: bytes | None = None) -> None:
         if len(seed) != KEY_BYTES:
             raise InvalidInputError(f"a private key has {KEY_BYTES} bytes, got {len(seed)}")
+        if owner is not None and (not isinstance(owner, bytes) or len(owner) != KEY_BYTES):
+            raise InvalidInputError(f"owner must be a public key of {KEY_BYTES} bytes, got {owner!r}")
         self.public_key, self._secret = crypto_sign_seed_keypair(seed)
         self.owner = owner
 
@@ -49,9 +52,13 @@ def generate_key() -> Key:
 
 
 def load_key(path: str | os.PathLike[str]) -> Key:
-    """Reads a file of `furrow keygen` or `Key.save_file`."""
+    """Reads a file of `furrow keygen` or `Key.save_file`, which only its owner may access."""
     try:
         members = json.loads(Path(path).read_bytes())
+        mode = stat.S_IMODE(Path(path).stat().st_mode)
+        # Windows reports no owner-only modes.
+        if os.name == "posix" and mode & (stat.S_IRWXG | stat.S_IRWXO):
+            raise ValueError(f"mode {mode:04o} gives other users access to the private key; run chmod 600 {path}")
         if members["format_version"] != KEY_FILE_FORMAT_VERSION:
             raise ValueError(f"unsupported format_version {members['format_version']!r}")
         key = Key(bytes.fromhex(members["private_key"]))

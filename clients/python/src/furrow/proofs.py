@@ -1,5 +1,6 @@
 """Verifies that result pages belong to a committed block."""
 
+import bisect
 from dataclasses import dataclass
 from hashlib import sha256
 
@@ -13,6 +14,7 @@ from furrow.events import EVENT_CODEC, RECEIPT_CODEC, Event, Receipt
 from furrow.genesis import Genesis, get_max_faulty_count
 
 MAX_CACHED_CERTIFICATES = 256
+MAX_CACHED_BLOCK_TIMES = 1024
 
 
 @dataclass(slots=True)
@@ -99,27 +101,46 @@ class ProofVerifier:
 
     def __init__(self, genesis: Genesis, is_enabled: bool = True) -> None:
         self.chain_id = genesis.chain_id
-        self.highest_height = 0  # Of all proofs so far.
+        # Of all proofs so far.
+        self.highest_height = 0
+        self.highest_time_ms = 0
+        self._block_times: list[tuple[int, int]] = []  # The highest proven heights, ascending, each with its time_ms.
         self._is_enabled = is_enabled
         self._keys = [VerifyKey(validator.public_key) for validator in genesis.validators]
         self._quorum = len(self._keys) - get_max_faulty_count(genesis)
         self._verified_signatures: dict[bytes, list[ValidatorSignature]] = {}  # By vote digest, oldest first.
 
-    def verify_receipts(self, proof: EventProof) -> tuple[ExecutionHeader, list[Receipt]]:
-        """Returns the proven header and the receipts of the proven pages, or raises ProofError."""
-        header = proof.finality.certificate.data.committed_header
+    def find_time_ms(self, height: int) -> int:
+        """Returns the time of the highest recently proven block at or below `height`, or 0."""
+        index = bisect.bisect_left(self._block_times, (height + 1, 0))
+        return self._block_times[index - 1][1] if index else 0
+
+    def verify_finality(self, proof: FinalityProof) -> ExecutionHeader:
+        """Returns the proven header, or raises ProofError."""
+        header = proof.certificate.data.committed_header
         if header is None:
             raise ProofError("the certificate has no committed_header")
-        for ancestor in reversed(proof.finality.headers):
+        for ancestor in reversed(proof.headers):
             if compute_digest(HEADER_DOMAIN, HEADER_CODEC.encode_value(ancestor)) != header.previous_header_hash:
                 raise ProofError(f"the header of height {ancestor.height} does not precede height {header.height}")
             header = ancestor
         if self._is_enabled:
-            self._verify_certificate(proof.finality.certificate)
+            self._verify_certificate(proof.certificate)
+        if self.find_time_ms(header.height) != header.time_ms or header.height > self.highest_height:
+            bisect.insort(self._block_times, (header.height, header.time_ms))
+            del self._block_times[:-MAX_CACHED_BLOCK_TIMES]
+            self.highest_height, self.highest_time_ms = self._block_times[-1]
+        return header
+
+    def verify_receipts(self, proof: EventProof) -> tuple[ExecutionHeader, list[Receipt]]:
+        """Returns the proven header and the receipts of the proven pages, or raises ProofError."""
+        header = self.verify_finality(proof.finality)
+        if self._is_enabled:
             for page in proof.pages:
                 verify_page(header, page)
-        self.highest_height = max(self.highest_height, header.height)
-        return header, [receipt for page in proof.pages for receipt in RECEIPT_CODEC.decode_values(page.page)]
+        # The order and the repetition of pages are not proven.
+        pages = sorted({page.page_index: page.page for page in proof.pages}.items())
+        return header, [receipt for _, page in pages for receipt in RECEIPT_CODEC.decode_values(page)]
 
     def verify_events(self, proof: EventProof) -> tuple[ExecutionHeader, list[Event]]:
         """Returns the proven header and the events of the proven pages, or raises ProofError."""

@@ -8,12 +8,12 @@ from typing import Any, TypeVar
 
 from furrow.actions import Side
 from furrow.codec import I32, I64, U16, U32, U64, Bytes32, Codec
-from furrow.errors import ProofError, ProtocolError, UnavailableError
+from furrow.errors import ProofError, UnavailableError
 from furrow.events import Fill, get_sequence
 from furrow.frames import BookLevel, ErrorCode
-from furrow.poll import Poll
+from furrow.poll import Poll, StaleAnswerError
 from furrow.proofs import EventProof, ProofVerifier
-from furrow.transport import Transport
+from furrow.transport import MAX_MESSAGE_BYTES, MAX_STATE_RESPONSE_BYTES, Transport
 
 T = TypeVar("T")
 PAGE_LIMIT = 1000
@@ -136,7 +136,6 @@ class QueryRunner:
     def __init__(self, transport: Transport, verifier: ProofVerifier) -> None:
         self._transport = transport
         self._verifier = verifier
-        self._endpoint = transport.endpoints[0]
 
     async def find_value(self, path: str, parse: Callable[[Any], T], agreement_count: int = 1) -> T | None:
         """Returns the first value that `agreement_count` endpoints give, or None if enough report `not_found`."""
@@ -149,11 +148,10 @@ class QueryRunner:
         poll = Poll(self._transport, fetch_answer, agreement_count)
         try:
             async with asyncio.timeout(self._transport.settings.query_timeout_s):
-                self._endpoint, answer = await poll.find_agreement(self._endpoint)
+                return await poll.find_agreement()
         except TimeoutError:
             message = f"no answer to {path} within query_timeout_s; the last errors were {poll.errors}"
             raise UnavailableError(message) from None
-        return answer
 
     async def fetch_value(self, path: str, parse: Callable[[Any], T]) -> T:
         value = await self.find_value(path, parse)
@@ -180,7 +178,7 @@ class QueryRunner:
             if page.next_cursor is None:
                 return orders
             cursor = page.next_cursor
-        raise UnavailableError(f"the open orders from {self._endpoint} exceed {max_page_count} pages")
+        raise UnavailableError(f"the open orders exceed {max_page_count} pages")
 
     async def iterate_fills(self, key: bytes) -> AsyncGenerator[BlockFills, None]:
         account_id = await self.find_account_id(key)
@@ -209,20 +207,21 @@ class QueryRunner:
         return blocks, next_height or 0
 
     async def _fetch_current_json(self, endpoint: str, path: str, min_height: int) -> Any:
-        body = await self._transport.fetch_json(endpoint, path)
+        max_bytes = MAX_MESSAGE_BYTES if "proofs=true" in path else MAX_STATE_RESPONSE_BYTES
+        body = await self._transport.fetch_json(endpoint, path, max_bytes)
         if body is None:
             # `not_found` has no height, so the query is repeated after a check of the validator's height.
             await self._check_validator_height(endpoint, min_height)
-            body = await self._transport.fetch_json(endpoint, path)
+            body = await self._transport.fetch_json(endpoint, path, max_bytes)
         if body is not None:
             _check_height(body.get("height", body.get("committed_height")), min_height)
         return body
 
     async def _check_validator_height(self, endpoint: str, min_height: int) -> None:
-        status = STATUS_CODEC.parse_json(await self._transport.fetch_json(endpoint, "/v1/status"))
+        status = STATUS_CODEC.parse_json(await self._transport.fetch_status(endpoint))
         _check_height(status.committed_height, min_height)
 
 
 def _check_height(json_height: object, min_height: int) -> None:
     if _HEIGHT_CODEC.parse_json(json_height) < min_height:
-        raise ProtocolError(f"the validator is at height {json_height}, below the verified height {min_height}")
+        raise StaleAnswerError(f"the validator is at height {json_height}, below the verified height {min_height}")

@@ -3,13 +3,13 @@
 from dataclasses import dataclass, field
 from functools import cached_property
 
-from furrow.actions import Action
+from furrow.actions import Action, CancelOrder, Deposit, DepositOnce, PlaceOrder, ReplaceOrder
 from furrow.codec import U64, Bytes32, Codec
 from furrow.digests import REQUEST_DOMAIN, compute_digest
 from furrow.errors import ActionRejectedError, InvalidInputError, check_type
 from furrow.events import EVENT_CODEC, ActionRejected, Event
 from furrow.frames import ErrorCode
-from furrow.keys import Key
+from furrow.keys import KEY_BYTES, SIGNATURE_BYTES, Key
 from furrow.proofs import EventProof
 
 MAX_ACTIONS = 256
@@ -40,6 +40,35 @@ class Request:
     def expiry_ms(self) -> int:
         return int.from_bytes(self.request_id[_DIGEST_PREFIX_BYTES:], "big")
 
+    @property
+    def account_key(self) -> bytes:
+        """The `owner` of the request, or else its `signer`."""
+        offset = KEY_BYTES + 1 if self.encoded[KEY_BYTES] else 0
+        return self.encoded[offset : offset + KEY_BYTES]
+
+    @property
+    def actions(self) -> list[Action]:
+        return REQUEST_BODY_CODEC.decode_value(self.encoded[:-SIGNATURE_BYTES]).actions
+
+
+def check_request(request: Request, chain_id: bytes) -> None:
+    """Validators would answer a request of another chain under another id, which no caller waits for."""
+    check_type("request", request, Request, "sign_actions")
+    digest = compute_digest(REQUEST_DOMAIN, chain_id + request.encoded[:-SIGNATURE_BYTES])
+    if not request.request_id.startswith(digest[:_DIGEST_PREFIX_BYTES]):
+        raise InvalidInputError(f"request {request.request_id.hex()} was not signed for chain_id {chain_id.hex()}")
+
+
+def list_client_order_ids(request: Request) -> set[int] | None:
+    """Returns the orders that `request` names, or None if it can affect anything else. A deposit affects none."""
+    order_ids = set()
+    for action in request.actions:
+        if isinstance(action, PlaceOrder | CancelOrder | ReplaceOrder):
+            order_ids.add(action.client_order_id)
+        elif not isinstance(action, Deposit | DepositOnce):
+            return None
+    return order_ids
+
 
 def sign_request(key: Key, chain_id: bytes, actions: list[Action], expiry_ms: int, nonce: int) -> Request:
     """Signs without a connection."""
@@ -63,16 +92,22 @@ class Result:
     time_ms: int
     encoded_events: bytes = field(repr=False)
     proof: EventProof = field(repr=False)
+    request: Request = field(repr=False)
 
     @cached_property
     def events(self) -> list[Event]:
-        return EVENT_CODEC.decode_values(self.encoded_events)
+        events = EVENT_CODEC.decode_values(self.encoded_events)
+        if rejections := [event for event in events if isinstance(event, ActionRejected)]:
+            actions = dict(enumerate(self.request.actions))
+            for rejection in rejections:
+                rejection.client_order_id = getattr(actions.get(rejection.action_index), "client_order_id", None)
+        return events
 
     def raise_for_rejection(self) -> "Result":
         """Raises ActionRejectedError for the first rejected action. The other actions have executed regardless."""
         for event in self.events:
             if isinstance(event, ActionRejected):
-                raise ActionRejectedError(event.action_index, event.reason)
+                raise ActionRejectedError(event.action_index, event.reason, event.client_order_id)
         return self
 
 

@@ -2,21 +2,31 @@
 
 import asyncio
 import itertools
+import random
 from abc import abstractmethod
-from collections.abc import AsyncGenerator
-from contextlib import aclosing, suppress
+from contextlib import suppress
 from dataclasses import dataclass, replace
 
 from furrow import frames
-from furrow.errors import FurrowError, InvalidInputError, ProofError, ProtocolError, UnavailableError, check_type
+from furrow.errors import (
+    FurrowError,
+    InvalidInputError,
+    ProofError,
+    ProtocolError,
+    StreamError,
+    UnavailableError,
+    check_type,
+)
 from furrow.events import Event, Fill, get_sequence
-from furrow.proofs import ProofVerifier
+from furrow.monitor import MAX_LAG_S
 from furrow.queries import ACCOUNT_CODEC, Account, QueryRunner
 from furrow.requests import PendingEvents, Retraction
-from furrow.subscription import CursorError, Subscription, check_frame_range
-from furrow.transport import ENDPOINT_ERRORS, Transport
+from furrow.stream_reader import compute_age_s
+from furrow.subscription import MAX_FRAME_INTERVAL_S, CursorError, ResubscribeError, StreamContext, Subscription
+from furrow.transport import ENDPOINT_ERRORS, RETRY_DELAY_S
 
 MAX_PENDING_BLOCKS = 1024
+MAX_HEIGHT = (1 << 63) - 1
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,12 +54,16 @@ def make_account_cursor(account: Account) -> Cursor:
 
 @dataclass(slots=True)
 class CommittedEvents:
-    """Verified events of the block at `height`. Without events, it only advances `cursor`, and has no proof."""
+    """Verified events of the block at `height`. Without events, it only advances `cursor`."""
 
     height: int
     time_ms: int
     events: list[Event]
     cursor: Cursor
+
+    @property
+    def age_s(self) -> float:
+        return compute_age_s(self.time_ms)
 
 
 StreamUpdate = CommittedEvents | PendingEvents | Retraction
@@ -57,73 +71,86 @@ StreamUpdate = CommittedEvents | PendingEvents | Retraction
 
 class _EventSubscription(Subscription[StreamUpdate]):
     def __init__(
-        self,
-        transport: Transport,
-        verifier: ProofVerifier,
-        stream: frames.Stream,
-        cursor: Cursor | None,
-        include_pending: bool,
+        self, context: StreamContext, stream: frames.Stream, cursor: Cursor | None, include_pending: bool
     ) -> None:
         if cursor is not None:
             check_type("cursor", cursor, Cursor, "an earlier update")
-        super().__init__(transport)
-        self._verifier = verifier
+        super().__init__(context)
         self._stream = stream
-        self._cursor = cursor
+        self._has_start_height = cursor is not None
+        self._cursor = cursor or Cursor()
         self._include_pending = include_pending
         self._pending_heights: dict[bytes, int] = {}  # By block id.
         # Set by a detected omission, and cleared by the next event. Until then, no claim of an empty range is kept.
         self._is_rewinding = False
 
     @abstractmethod
-    async def select_events(self, events: list[Event]) -> list[tuple[int, Event]]:
+    def select_events(self, events: list[Event]) -> list[tuple[int, Event]]:
         """Returns the events of this stream, each with its sequence number."""
 
     @abstractmethod
     def is_gap(self, last_sequence: int, sequence: int) -> bool: ...
 
-    def make_subscribe_frame(self) -> frames.SubscribeFrame:
-        if self._cursor is not None and self._is_rewinding:
+    async def make_subscribe_frame(self) -> frames.SubscribeFrame:
+        if not self._has_start_height:
+            while not await self._context.monitor.refresh_head():
+                self._transport.check_configuration()
+                await asyncio.sleep(RETRY_DELAY_S)
+            start_height = self._verifier.highest_height + 1
+            self._cursor, self._has_start_height = Cursor(start_height, start_height), True
+        if self._is_rewinding or await self._is_beyond_chain(self._cursor.next_height):
+            if await self._is_beyond_chain(self._cursor.rewind_height):
+                raise StreamError(f"{self._cursor} is beyond the chain's height {self._verifier.highest_height}")
             self._cursor = replace(self._cursor, next_height=self._cursor.rewind_height)
-        from_height = None if self._cursor is None else self._cursor.next_height
-        return frames.SubscribeFrame(self._stream, from_height, self._include_pending, send_proofs=True)
+        return frames.SubscribeFrame(self._stream, self._cursor.next_height, self._include_pending, send_proofs=True)
 
-    def handle_disconnect(self) -> list[StreamUpdate]:
+    async def _is_beyond_chain(self, height: int) -> bool:
+        """A validator waits for a height that it has not reached, so this is asked once a subscription has failed."""
+        if height > MAX_HEIGHT:
+            return True
+        if self._failure_count == 0 or height <= self._verifier.highest_height + 1:
+            return False
+        await asyncio.sleep(MAX_LAG_S)
+        await self._context.monitor.refresh_head()
+        is_head_recent = compute_age_s(self._verifier.highest_time_ms) < MAX_FRAME_INTERVAL_S
+        return is_head_recent and height > self._verifier.highest_height + 1
+
+    def handle_disconnect(self) -> None:
         block_ids, self._pending_heights = self._pending_heights, {}
-        return [Retraction(block_id) for block_id in block_ids]
+        for block_id in block_ids:
+            self.add_update(Retraction(block_id), len(block_id))
 
-    async def handle_frame(self, frame: frames.ServerFrame) -> StreamUpdate | None:
+    def handle_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
         match frame:
-            case frames.SubscribedFrame() if frame.from_height > 0:
-                self._cursor = self._cursor or Cursor(frame.from_height, frame.from_height)
-                return None
-            case frames.StreamFrame() if self._cursor is not None:
-                update = await self._verify_frame(frame, self._cursor)
+            case frames.StreamFrame():
+                update = self._verify_frame(frame)
                 self._cursor = update.cursor
                 pending = self._pending_heights.items()
-                self._pending_heights = {block_id: height for block_id, height in pending if height > frame.height}
-                return update
-            case frames.PendingStreamFrame() if self._include_pending:
+                self._pending_heights = {block_id: height for block_id, height in pending if height > update.height}
+                self.add_update(update, size_bytes)
+            case frames.PendingStreamFrame():
+                if not self._include_pending:
+                    raise ProtocolError("pending content was not requested")
                 if len(self._pending_heights) >= MAX_PENDING_BLOCKS:
                     raise ProtocolError(f"more than {MAX_PENDING_BLOCKS} blocks are pending")
                 self._pending_heights[frame.block_id] = frame.height
-                return PendingEvents(frame.height, frame.block_id, frame.events)
-            case frames.RetractedFrame():
-                return None if self._pending_heights.pop(frame.block_id, None) is None else Retraction(frame.block_id)
-        raise ProtocolError(f"unexpected {type(frame).__name__} in an event stream")
+                self.add_update(PendingEvents(frame.height, frame.block_id, frame.events), size_bytes)
+            case frames.RetractedFrame() if frame.block_id in self._pending_heights:
+                del self._pending_heights[frame.block_id]
+                self.add_update(Retraction(frame.block_id), size_bytes)
 
-    async def _verify_frame(self, frame: frames.StreamFrame, cursor: Cursor) -> CommittedEvents:
-        check_frame_range(frame, cursor.next_height)
-        cursor = replace(cursor, next_height=frame.height + 1)
+    def _verify_frame(self, frame: frames.StreamFrame) -> CommittedEvents:
         if frame.proof is None:
             if frame.events:
                 raise ProofError(f"the events of height {frame.height} have no proof")
-            return CommittedEvents(frame.height, frame.time_ms, [], cursor)
+            height = max(min(frame.height, self._verifier.highest_height), self._cursor.next_height - 1)
+            cursor = replace(self._cursor, next_height=height + 1)
+            return CommittedEvents(height, self._verifier.find_time_ms(height), [], cursor)
         header, proven_events = self._verifier.verify_events(frame.proof)
         if header.height != frame.height:
             raise ProofError(f"the frame of height {frame.height} has a proof of height {header.height}")
-        events, last_sequence = [], cursor.last_sequence
-        for sequence, event in await self.select_events(proven_events):
+        events, last_sequence = [], self._cursor.last_sequence
+        for sequence, event in self.select_events(proven_events):
             if sequence <= last_sequence:
                 continue
             if self.is_gap(last_sequence, sequence):
@@ -133,10 +160,11 @@ class _EventSubscription(Subscription[StreamUpdate]):
                 raise error_type(f"an event was omitted: sequence number {sequence} follows {last_sequence}")
             events.append(event)
             last_sequence = sequence
+        rewind_height = header.height if events else self._cursor.rewind_height
         if events:
-            cursor = Cursor(header.height + 1, header.height, last_sequence)
             self._is_rewinding = False
             self.record_progress()
+        cursor = Cursor(header.height + 1, rewind_height, last_sequence)
         return CommittedEvents(header.height, header.time_ms, events, cursor)
 
 
@@ -144,21 +172,12 @@ class TradeSubscription(_EventSubscription):
     """Trade ids count the fills of all markets, so only the stream of all markets shows an omission."""
 
     def __init__(
-        self,
-        transport: Transport,
-        verifier: ProofVerifier,
-        market: int | None,
-        cursor: Cursor | None,
-        include_pending: bool,
+        self, context: StreamContext, market: int | None, cursor: Cursor | None, include_pending: bool
     ) -> None:
-        super().__init__(transport, verifier, frames.TradeStream(market), cursor, include_pending)
+        super().__init__(context, frames.TradeStream(market), cursor, include_pending)
         self._market = market
 
-    def make_subscribe_frame(self) -> frames.SubscribeFrame:
-        self._is_rewinding |= self.is_stalled()
-        return super().make_subscribe_frame()
-
-    async def select_events(self, events: list[Event]) -> list[tuple[int, Event]]:
+    def select_events(self, events: list[Event]) -> list[tuple[int, Event]]:
         fills = (event for event in events if isinstance(event, Fill))
         return [(fill.trade_id, fill) for fill in fills if self._market in (None, fill.market)]
 
@@ -170,71 +189,69 @@ class AccountSubscription(_EventSubscription):
     """Also audits the stream against the other endpoints, because no gap shows an omission of the latest events."""
 
     def __init__(
-        self,
-        transport: Transport,
-        verifier: ProofVerifier,
-        queries: QueryRunner,
-        key: bytes,
-        cursor: Cursor,
-        include_pending: bool,
+        self, context: StreamContext, queries: QueryRunner, key: bytes, cursor: Cursor, include_pending: bool
     ) -> None:
-        super().__init__(transport, verifier, frames.AccountStream(key), cursor, include_pending)
+        super().__init__(context, frames.AccountStream(key), cursor, include_pending)
         self._queries = queries
         self._key = key
         self._path = f"/v1/accounts/{key.hex()}"
         self._account_id: int | None = None
-        self._audit_error: ProtocolError | None = None
+        # The endpoint that has sent events before the account's id was established.
+        self._claiming_endpoint: str | None = None
 
-    async def iterate_updates(self) -> AsyncGenerator[StreamUpdate, None]:
+    async def run_subscription(self) -> None:
         auditor = asyncio.create_task(self._run_audits())
         try:
-            async with aclosing(super().iterate_updates()) as updates:
-                async for update in updates:
-                    yield update
+            await super().run_subscription()
         finally:
             auditor.cancel()
+            await asyncio.gather(auditor, return_exceptions=True)
 
-    async def handle_frame(self, frame: frames.ServerFrame) -> StreamUpdate | None:
-        error, self._audit_error = self._audit_error, None
-        if error is not None and not isinstance(frame, frames.SubscribedFrame):
-            raise error
-        return await super().handle_frame(frame)
-
-    async def select_events(self, events: list[Event]) -> list[tuple[int, Event]]:
+    async def make_subscribe_frame(self) -> frames.SubscribeFrame:
         if self._account_id is None:
             with suppress(UnavailableError):
                 self._account_id = await self._queries.find_account_id(self._key)
+        if self._account_id is None and self._claiming_endpoint is not None:
+            error = ProtocolError(f"the validators do not confirm an account for key {self._key.hex()}")
+            self._transport.record_failure(self._claiming_endpoint, error)
+            await asyncio.sleep(RETRY_DELAY_S)
+        self._claiming_endpoint = None
+        return await super().make_subscribe_frame()
+
+    def select_events(self, events: list[Event]) -> list[tuple[int, Event]]:
         if self._account_id is None:
-            raise ProtocolError(f"the validators do not confirm an account for key {self._key.hex()}")
+            self._claiming_endpoint = self.endpoint
+            raise ResubscribeError
         return [(sequence, event) for event in events if (sequence := get_sequence(event, self._account_id))]
 
     def is_gap(self, last_sequence: int, sequence: int) -> bool:
         return sequence != last_sequence + 1
 
     async def _run_audits(self) -> None:
-        """Gives the stream `audit_interval_s` to reach the state that each endpoint in turn reports."""
-        previous_lag: int | None = None
-        for endpoint in itertools.cycle(self._transport.endpoints):
-            if self._transport.is_closed:
-                return
-            account, previous = None, self._cursor
+        """Gives the stream `audit_interval_s` to reach the state that each other endpoint in turn reports."""
+        endpoints = self._transport.endpoints
+        for endpoint in itertools.cycle(random.sample(endpoints, len(endpoints))):
+            if endpoint == self.endpoint and len(endpoints) > 1:
+                continue
+            account = None
             with suppress(*ENDPOINT_ERRORS):
                 account = ACCOUNT_CODEC.parse_json(await self._transport.fetch_json(endpoint, self._path))
             await asyncio.sleep(self._transport.settings.audit_interval_s)
-            cursor = self._cursor
-            if account is None or cursor is None or previous is None:
-                continue
-            if not previous.last_sequence == cursor.last_sequence < account.last_sequence:
-                previous_lag = None
-                continue
-            lag = account.height + 1 - cursor.next_height
-            is_catching_up = lag > 0 and (previous_lag is None or lag < previous_lag)
-            previous_lag = lag
-            if not is_catching_up and await self._confirm_later_event(cursor.last_sequence):
-                self._is_rewinding |= lag <= 0
-                self._audit_error = ProtocolError(
-                    f"the stream is at sequence number {cursor.last_sequence}, {endpoint} at {account.last_sequence}"
-                )
+            if account is not None and account.height <= self._verifier.highest_height:
+                await self._check_sequence(account.last_sequence, self._verifier.highest_height)
+
+    async def _check_sequence(self, expected_sequence: int, height: int) -> None:
+        """Rewinds on another endpoint if the stream passes `height` below `expected_sequence`."""
+        while self._cursor.next_height <= height and self._cursor.last_sequence < expected_sequence:
+            await asyncio.sleep(RETRY_DELAY_S)  # The subscription leaves an endpoint that stays behind.
+        last_sequence = self._cursor.last_sequence
+        if last_sequence >= expected_sequence or not await self._confirm_later_event(last_sequence):
+            return
+        await asyncio.sleep(RETRY_DELAY_S)  # The confirmed event can be one that has only just committed.
+        if self._cursor.last_sequence == last_sequence and self._channel is not None:
+            self._is_rewinding = True
+            message = f"the stream is at sequence number {last_sequence}, the account at {expected_sequence}"
+            self._channel.end_channel(ProtocolError(message))
 
     async def _confirm_later_event(self, last_sequence: int) -> bool:
         """Keeps one faulty endpoint from forcing a rewind. Without any agreement, a rewind is the safe choice."""

@@ -1,260 +1,370 @@
-"""Sends each request to one validator after another until its outcome is certain.
-
-A refusal is never an outcome: a faulty validator can refuse a request and still propose it, and an earlier copy may
-have been accepted. A request ends with a verified proof, with `expired` from enough validators, or as unknown.
-"""
+"""Sends each account's requests to one validator after another, until their outcomes are established."""
 
 import asyncio
-import concurrent.futures
-import itertools
-import threading
 import time
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Iterator
 
 from furrow import frames
-from furrow.errors import FurrowError, OutcomeUnknownError, ProofError, ProtocolError, RequestExpiredError
+from furrow.account_queue import AccountQueue
+from furrow.endpoints import LatencyEstimator
+from furrow.errors import (
+    ConfigurationError,
+    FurrowError,
+    OutcomeUnknownError,
+    ProofError,
+    ProtocolError,
+    RequestExpiredError,
+)
 from furrow.events import EVENT_CODEC, RECEIPT_CODEC
+from furrow.monitor import ChainMonitor
 from furrow.proofs import EventProof, ProofVerifier
-from furrow.requests import Accepted, PendingEvents, Refused, Request, RequestUpdate, Result, Retraction
-from furrow.transport import ENDPOINT_ERRORS, RETRY_DELAY_S, FrameSocket, Transport, logger
+from furrow.request_connection import RequestConnection
+from furrow.requests import Accepted, PendingEvents, Refused, Request, Result
+from furrow.submission import PERMANENT_REFUSALS, Submission, UpdateCallback, Waiter
+from furrow.transport import RETRY_DELAY_S, Transport
 
-# With requests of at most 16 KiB, a frame stays below the validator's limit of 1 MiB.
-MAX_REQUESTS_PER_FRAME = 60
+TIMER_INTERVAL_S = 0.02
+MIN_RESULT_TIMEOUT_S = 0.2
+# A commit takes at most this many block intervals while the leaders are correct.
+COMMIT_INTERVAL_COUNT = 4
+# A deposit or a trade key that is still being committed gets at least this long to reach the validators.
+MIN_ACCOUNT_GRACE_S = 1.0
+# A queue waits before its next attempt each time that this many endpoints have declined it.
+MAX_IMMEDIATE_RETRY_COUNT = 4
 MAX_RETRY_DELAY_S = 1.0
-
-UpdateCallback = Callable[[RequestUpdate], None]
-ResultFuture = asyncio.Future[Result] | concurrent.futures.Future[Result]
-
-
-@dataclass(slots=True)
-class Waiter:
-    """`capacity` is released when the request ends, even if the caller has cancelled `future`."""
-
-    future: ResultFuture
-    capacity: asyncio.Semaphore | threading.Semaphore
-
-
-@dataclass(slots=True)
-class _Submission:
-    """An undecided request. `endpoint` is that of its latest attempt, and `timer` starts the next attempt."""
-
-    request: Request
-    deadline: float  # In the event loop's time.
-    endpoint: str
-    waiters: list[Waiter] = field(default_factory=list)
-    callbacks: list[UpdateCallback] = field(default_factory=list)
-    timer: asyncio.TimerHandle | None = None
-    is_waiting_for_retry: bool = False
-    failure_count: int = 0
-    last_refusal: Refused | None = None
-    expired_endpoints: frozenset[str] = frozenset()
-    pending_block_id: bytes | None = None
-
-
-@dataclass(slots=True)
-class _Connection:
-    """`unsent` is a subset of the undecided requests, so `max_in_flight_requests` bounds it."""
-
-    task: asyncio.Task[None]
-    unsent: dict[bytes, _Submission] = field(default_factory=dict)
-    has_unsent: asyncio.Event = field(default_factory=asyncio.Event)
+MAX_REFUSAL_MESSAGE_LENGTH = 500
 
 
 class Submitter:
-    def __init__(self, transport: Transport, verifier: ProofVerifier) -> None:
-        self._primary_endpoint = transport.endpoints[0]
+    def __init__(self, transport: Transport, verifier: ProofVerifier, monitor: ChainMonitor) -> None:
         self._transport = transport
+        self._ranking = transport.ranking
         self._settings = transport.settings
+        self._block_interval_s = transport.genesis.block_interval_ms / 1000
         self._verifier = verifier
-        self._submissions: dict[bytes, _Submission] = {}
-        self._connections: dict[str, _Connection] = {}
+        self._monitor = monitor
+        self._commit_latency = LatencyEstimator()
+        # Each submission is in the queue of its account until its lifetime ends, and in `_watched` afterwards.
+        self._submissions: dict[bytes, Submission] = {}
+        self._queues: dict[bytes, AccountQueue] = {}
+        self._watched: dict[bytes, Submission] = {}
+        self._connections: dict[str, RequestConnection] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._last_connection_failure = ""
 
     def track_request(self, request: Request, on_update: UpdateCallback | None, waiter: Waiter) -> None:
         """Starts to send `request`, unless it is already in flight. The caller limits the number of waiters."""
-        submission = self._submissions.get(request.request_id)
-        if submission is None:
-            timeout_s = max(0.0, request.expiry_ms / 1000 - time.time()) + self._settings.outcome_timeout_s
-            submission = _Submission(request, asyncio.get_running_loop().time() + timeout_s, self._primary_endpoint)
-            self._submissions[request.request_id] = submission
-            self._start_attempt(submission)
+        submission = self._submissions.get(request.request_id) or self._add_submission(request)
         if on_update is not None:
             submission.callbacks.append(on_update)
         submission.waiters.append(waiter)
 
     async def close(self) -> None:
         for submission in list(self._submissions.values()):
-            self._fail_submission(submission, OutcomeUnknownError, "the client was closed before the outcome")
+            self._end_as_unknown(submission, "the client was closed before the outcome")
+        if self._timer is not None:
+            self._timer.cancel()
         tasks = [connection.task for connection in self._connections.values()]
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    def _start_attempt(self, submission: _Submission) -> None:
-        connection = self._connections.get(submission.endpoint)
-        if connection is None:
-            connection = _Connection(asyncio.create_task(self._run_connection(submission.endpoint)))
-            self._connections[submission.endpoint] = connection
-        connection.unsent[submission.request.request_id] = submission
-        connection.has_unsent.set()
-        submission.is_waiting_for_retry = False
-        submission.timer = asyncio.get_running_loop().call_later(
-            self._settings.failover_timeout_s, self._retry_submission, submission, submission.endpoint
-        )
+    def _add_submission(self, request: Request) -> Submission:
+        now = time.monotonic()
+        submission = Submission(request, now, now + self._settings.outcome_timeout_s)
+        submission.deadline += max(0.0, submission.get_remaining_lifetime_s())
+        self._submissions[request.request_id] = submission
+        if (queue := self._queues.get(request.account_key)) is None:
+            queue = self._queues[request.account_key] = AccountQueue(endpoint=self._ranking.endpoints[0])
+        queue.submissions[request.request_id] = submission
+        submission.send_time = now
+        if queue.endpoint is not None and not queue.declined:
+            queue.unanswered_ids.add(request.request_id)
+            self._open_connection(queue.endpoint).send_request(submission)
+        if self._timer is None:
+            self._schedule_timer(was_delayed=False)
+        return submission
 
-    def _end_attempt(self, submission: _Submission) -> None:
-        if submission.timer is not None:
-            submission.timer.cancel()
-        if connection := self._connections.get(submission.endpoint):
-            connection.unsent.pop(submission.request.request_id, None)
-        self._retract_pending_result(submission)
+    def _open_connection(self, endpoint: str) -> RequestConnection:
+        if (connection := self._connections.get(endpoint)) is None:
+            connection = RequestConnection(self._transport, endpoint, self._handle_frame, self._handle_failure)
+            self._connections[endpoint] = connection
+        return connection
 
-    def _retry_submission(self, submission: _Submission, failed_endpoint: str, retry_after_s: float = 0.0) -> None:
-        """Moves `submission` to another endpoint, unless it has already left `failed_endpoint`."""
-        if submission.endpoint != failed_endpoint or submission.is_waiting_for_retry:
-            return
-        loop = asyncio.get_running_loop()
-        if loop.time() >= submission.deadline:
-            required_count = self._transport.confirmation_count
-            reason = f"no proof, and {len(submission.expired_endpoints)} of {required_count} required `expired` reports"
-            self._fail_submission(submission, OutcomeUnknownError, reason)
-            return
-        self._end_attempt(submission)
-        if self._primary_endpoint == failed_endpoint:
-            self._primary_endpoint = self._transport.get_next_endpoint(failed_endpoint)
-        for _ in self._transport.endpoints:
-            submission.endpoint = self._transport.get_next_endpoint(submission.endpoint)
-            if submission.endpoint not in submission.expired_endpoints:
-                break
-        submission.failure_count += 1
-        if submission.failure_count % len(self._transport.endpoints):
-            self._start_attempt(submission)
-        else:
-            submission.is_waiting_for_retry = True
-            delay_s = min(max(retry_after_s, RETRY_DELAY_S), MAX_RETRY_DELAY_S)
-            submission.timer = loop.call_later(delay_s, self._start_attempt, submission)
+    def _remove_from_queue(self, submission: Submission) -> None:
+        request = submission.request
+        for connection in self._connections.values():
+            connection.withdraw_request(request.request_id)
+        if self._watched.pop(request.request_id, None) is None:
+            queue = self._queues[request.account_key]
+            queue.remove_submission(request.request_id)
+            if not queue.submissions:
+                del self._queues[request.account_key]
 
-    def _remove_submission(self, submission: _Submission) -> list[ResultFuture]:
-        """Returns the futures that the caller has not cancelled."""
-        self._end_attempt(submission)
+    def _end_submission(self, submission: Submission, outcome: Result | FurrowError) -> None:
+        self._remove_from_queue(submission)
         del self._submissions[submission.request.request_id]
-        for waiter in submission.waiters:
-            waiter.capacity.release()
-        return [waiter.future for waiter in submission.waiters if not waiter.future.done()]
+        submission.set_outcome(outcome)
 
-    def _fail_submission(self, submission: _Submission, error_type: type[FurrowError], reason: str) -> None:
-        if refusal := submission.last_refusal:
-            reason += f"; the last refusal was {refusal.code} from {refusal.endpoint}: {refusal.message}"
-        for future in self._remove_submission(submission):
-            future.set_exception(error_type(f"request {submission.request.request_id.hex()}: {reason}"))
+    def _end_as_unknown(self, submission: Submission, reason: str) -> None:
+        self._end_submission(submission, OutcomeUnknownError(submission.describe_failure(reason)))
 
-    def _send_update(self, submission: _Submission, update: RequestUpdate) -> None:
-        # Scheduled, so that an exception in a callback cannot end the connection.
-        for callback in submission.callbacks:
-            asyncio.get_running_loop().call_soon(callback, update)
+    def _find_queue(self, submission: Submission, endpoint: str) -> AccountQueue | None:
+        """Returns the queue of `submission` if its current attempt is at `endpoint`."""
+        queue = self._queues.get(submission.request.account_key)
+        is_current = queue and queue.endpoint == endpoint and submission.request.request_id in queue.submissions
+        return queue if is_current else None
 
-    def _retract_pending_result(self, submission: _Submission) -> None:
-        if submission.pending_block_id is not None:
-            self._send_update(submission, Retraction(submission.pending_block_id))
-            submission.pending_block_id = None
+    def _move_queue(self, queue: AccountQueue) -> None:
+        """Ends the current attempt. The next starts at once, unless many have failed."""
+        for submission, refusal in queue.list_overtaken_submissions():
+            reason = "it was refused and a later request was accepted, so a resend would execute out of order"
+            self._end_submission(submission, submission.make_refusal_error(refusal, reason))
+        connection = self._connections.get(queue.endpoint or "")
+        for request_id, submission in queue.submissions.items():
+            submission.retract_pending_result()
+            if connection is not None:
+                connection.withdraw_request(request_id)
+        queue.failure_count += 1
+        retry_period = len(self._ranking.endpoints)
+        if queue.declined:
+            retry_period = min(retry_period, MAX_IMMEDIATE_RETRY_COUNT)
+        queue.retry_time = time.monotonic() + min(max(queue.retry_after_s, RETRY_DELAY_S), MAX_RETRY_DELAY_S)
+        queue.end_attempt()
+        if queue.failure_count % retry_period:
+            self._start_attempt(queue)
 
-    async def _run_connection(self, endpoint: str) -> None:
+    def _start_attempt(self, queue: AccountQueue) -> None:
+        now = time.monotonic()
+        for submission in list(queue.submissions.values()):
+            if now >= submission.deadline or (submission.has_left_client and self._is_near_expiry(submission)):
+                self._start_watching(submission)
+        if not queue.submissions:
+            return
+        if len(queue.excluded_endpoints) == len(self._ranking.endpoints):
+            queue.excluded_endpoints.clear()
+        queue.endpoint = self._ranking.choose_endpoint(queue.excluded_endpoints)
+        queue.unanswered_ids = set(queue.submissions)
+        connection = self._open_connection(queue.endpoint)
+        for submission in queue.submissions.values():
+            submission.send_time = now
+            connection.send_request(submission)
+        # The oldest request has no predecessor, so the confirmations of its failure can be collected concurrently.
+        oldest = queue.get_oldest_submission()
+        if len(reporters := oldest.refusing_endpoints | oldest.expired_endpoints) > 1:
+            for endpoint in self._list_other_endpoints(reporters)[: self._transport.confirmation_count]:
+                self._open_connection(endpoint).send_request(oldest)
+
+    def _list_other_endpoints(self, excluded: frozenset[str]) -> list[str]:
+        return [endpoint for endpoint in self._ranking.endpoints if endpoint not in excluded]
+
+    def _is_near_expiry(self, submission: Submission) -> bool:
+        """Validators refuse a request that has less than one block interval left."""
+        return submission.get_remaining_lifetime_s() < self._block_interval_s
+
+    def _start_watching(self, submission: Submission) -> None:
+        self._remove_from_queue(submission)
+        self._watched[submission.request.request_id] = submission
+        self._watch_submission(submission, time.monotonic())
+
+    def _watch_submission(self, submission: Submission, now: float) -> None:
+        """Asks for the missing `expired` reports, and asks twice as many endpoints in each further round."""
+        report_count, required_count = len(submission.expired_endpoints), self._transport.confirmation_count
+        if now >= submission.deadline:
+            reason = f"no proof, and {report_count} of {required_count} required `expired` reports"
+            self._end_as_unknown(submission, reason + self._last_connection_failure)
+            return
+        endpoint_count = (required_count - report_count) << submission.watch_round_count
+        for endpoint in self._list_other_endpoints(submission.expired_endpoints)[:endpoint_count]:
+            self._open_connection(endpoint).watch_request(submission)
+        submission.send_time = now
+        submission.watch_round_count += 1
+
+    def _schedule_timer(self, was_delayed: bool) -> None:
+        self._monitor.keep_running()
+        due_time = time.monotonic() + TIMER_INTERVAL_S
+        self._timer = asyncio.get_running_loop().call_later(TIMER_INTERVAL_S, self._handle_timer, due_time, was_delayed)
+
+    def _handle_timer(self, due_time: float, was_delayed: bool) -> None:
+        now, self._timer = time.monotonic(), None
+        # After the event loop was blocked, the answers that arrived meanwhile are read before any timeout is judged.
+        is_delayed = now > due_time + TIMER_INTERVAL_S and not was_delayed
+        if not is_delayed:
+            self._check_timeouts(now)
+        if self._submissions:
+            self._schedule_timer(is_delayed)
+
+    def _check_timeouts(self, now: float) -> None:
+        for endpoint in {queue.endpoint for queue in self._queues.values() if queue.endpoint is not None}:
+            self._connections[endpoint].add_waiting_time(TIMER_INTERVAL_S)
+        result_timeout_s = self._get_result_timeout_s()
+        for queue in list(self._queues.values()):
+            self._check_queue(queue, now, result_timeout_s)
+        for submission in list(self._watched.values()):
+            if now >= min(submission.deadline, submission.send_time + MAX_RETRY_DELAY_S * submission.watch_round_count):
+                self._watch_submission(submission, now)
+
+    def _get_result_timeout_s(self) -> float:
+        bound_s = self._commit_latency.get_upper_bound_s(2 * COMMIT_INTERVAL_COUNT * self._block_interval_s)
+        return max(MIN_RESULT_TIMEOUT_S, bound_s)
+
+    def _check_queue(self, queue: AccountQueue, now: float, result_timeout_s: float) -> None:
+        if queue.endpoint is None:
+            if now >= queue.retry_time:
+                self._start_attempt(queue)
+            return
+        age_s = now - queue.get_oldest_submission().send_time
+        is_overdue = age_s > min(queue.backoff_factor * result_timeout_s, self._settings.failover_timeout_s)
+        if is_overdue or self._connections[queue.endpoint].is_unresponsive(queue.backoff_factor):
+            self._ranking.demote_endpoint(queue.endpoint)
+            queue.double_timeouts()
+            self._move_queue(queue)
+        elif queue.is_declined() or (not queue.excluded_endpoints and queue.endpoint != self._ranking.endpoints[0]):
+            self._move_queue(queue)
+
+    def _handle_failure(self, endpoint: str, error: Exception) -> None:
+        del self._connections[endpoint]
+        self._last_connection_failure = f"; the last connection failure was {error!r} at {endpoint}"
         try:
-            async with self._transport.open_socket(endpoint) as socket:
-                writer = asyncio.create_task(self._write_requests(self._connections[endpoint], socket))
-                try:
-                    while True:
-                        self._handle_frame(endpoint, await socket.receive_frame())
-                finally:
-                    writer.cancel()
-                    await asyncio.gather(writer, return_exceptions=True)
-        except ENDPOINT_ERRORS as error:
-            log = logger.warning if isinstance(error, ProtocolError) else logger.info
-            log("%s: the connection for requests failed: %r", endpoint, error)
-        finally:
-            del self._connections[endpoint]
-        for submission in list(self._submissions.values()):
-            self._retry_submission(submission, endpoint)
+            self._transport.check_configuration()
+        except ConfigurationError as cause:
+            for submission in list(self._submissions.values()):
+                if submission.has_left_client:
+                    self._end_as_unknown(submission, str(cause))
+                else:
+                    self._end_submission(submission, ConfigurationError(str(cause)))
+        for queue in [queue for queue in self._queues.values() if queue.endpoint == endpoint]:
+            self._move_queue(queue)
 
-    async def _write_requests(self, connection: _Connection, socket: FrameSocket) -> None:
-        while True:
-            await connection.has_unsent.wait()
-            connection.has_unsent.clear()
-            while connection.unsent:
-                request_ids = list(itertools.islice(connection.unsent, MAX_REQUESTS_PER_FRAME))
-                batch = [connection.unsent.pop(request_id) for request_id in request_ids]
-                has_callbacks = any(submission.callbacks for submission in batch)
-                await socket.send_frame(frames.SubmitFrame([entry.request.encoded for entry in batch], has_callbacks))
-
-    def _find_submissions(self, request_ids: list[bytes]) -> Iterator[_Submission]:
+    def _find_submissions(self, request_ids: list[bytes]) -> Iterator[Submission]:
         return filter(None, map(self._submissions.get, request_ids))
 
     def _handle_frame(self, endpoint: str, frame: frames.ServerFrame) -> None:
         match frame:
             case frames.CommittedFrame():
-                self._handle_committed(frame)
+                self._handle_committed(endpoint, frame)
             case frames.AcceptedFrame():
                 for submission in self._find_submissions(frame.request_ids):
-                    self._send_update(submission, Accepted(endpoint))
+                    self._handle_accepted(endpoint, submission)
             case frames.PendingFrame():
                 self._handle_pending(endpoint, frame)
             case frames.RetractedFrame():
                 for submission in self._submissions.values():
-                    if (submission.endpoint, submission.pending_block_id) == (endpoint, frame.block_id):
-                        self._retract_pending_result(submission)
+                    if submission.pending_block_id == frame.block_id and self._find_queue(submission, endpoint):
+                        submission.retract_pending_result()
+            case frames.RefusedFrame() if not frame.request_ids:
+                raise ProtocolError(f"the validator refused a frame with {frame.code}: {frame.message:.200}")
             case frames.RefusedFrame():
-                self._handle_refused(endpoint, frame)
+                refusal = Refused(endpoint, frame.code, frame.message[:MAX_REFUSAL_MESSAGE_LENGTH])
+                for submission in self._find_submissions(frame.request_ids):
+                    self._handle_refused(submission, refusal, frame.retry_after_ms / 1000)
             case frames.ExpiredFrame():
-                self._handle_expired(endpoint, frame)
+                for submission in self._find_submissions(frame.request_ids):
+                    self._handle_expired(endpoint, submission)
             case frames.UnknownFrame():
                 for submission in self._find_submissions(frame.request_ids):
-                    self._retry_submission(submission, endpoint)
+                    self._handle_declined(endpoint, submission, None)
             case _:
                 raise ProtocolError(f"unexpected {type(frame).__name__} on a connection without subscriptions")
 
-    def _handle_committed(self, frame: frames.CommittedFrame) -> None:
+    def _handle_committed(self, endpoint: str, frame: frames.CommittedFrame) -> None:
         proof = EventProof(frame.finality, frame.pages)
         header, receipts = self._verifier.verify_receipts(proof)
+        now = earliest_start_time = time.monotonic()
         for receipt in receipts:
             if receipt.request_id is None or (submission := self._submissions.get(receipt.request_id)) is None:
                 continue
             if submission.pending_block_id == header.block_id:
                 submission.pending_block_id = None
-            result = Result(receipt.request_id, header.height, header.time_ms, receipt.encoded_events, proof)
-            for future in self._remove_submission(submission):
-                future.set_result(result)
+            if queue := self._find_queue(submission, endpoint):
+                # A request that had executed before it was sent is answered at once, without `accepted`.
+                if receipt.request_id in queue.accepted_ids:
+                    earliest_start_time = min(earliest_start_time, submission.start_time)
+                if queue.failure_count and not queue.declined:
+                    self._record_recovery(queue)
+            request = submission.request
+            result = Result(request.request_id, header.height, header.time_ms, receipt.encoded_events, proof, request)
+            self._end_submission(submission, result)
         for submission in self._find_submissions(frame.request_ids):
             raise ProofError(f"the proof has no receipt for request {submission.request.request_id.hex()}")
+        if earliest_start_time < now:
+            # The limit keeps one outage from lengthening the timeouts of the requests after it.
+            self._commit_latency.add_sample(min(now - earliest_start_time, self._get_result_timeout_s()))
+            if self._monitor.is_late(header.height):
+                self._ranking.demote_endpoint(endpoint)
+
+    def _record_recovery(self, queue: AccountQueue) -> None:
+        """A commit shows that the endpoints that declined the queue were at fault, not the account."""
+        for endpoint in queue.excluded_endpoints:
+            self._ranking.demote_endpoint(endpoint)
+        queue.excluded_endpoints.clear()
+        queue.failure_count, queue.backoff_factor = 0, 1
 
     def _handle_pending(self, endpoint: str, frame: frames.PendingFrame) -> None:
         for receipt in RECEIPT_CODEC.decode_values(frame.receipts):
             submission = self._submissions.get(receipt.request_id or b"")
-            if submission is not None and submission.callbacks and submission.endpoint == endpoint:
+            if submission is not None and submission.callbacks and self._find_queue(submission, endpoint):
                 events = EVENT_CODEC.decode_values(receipt.encoded_events)
-                self._retract_pending_result(submission)
+                submission.retract_pending_result()
                 submission.pending_block_id = frame.block_id
-                self._send_update(submission, PendingEvents(frame.height, frame.block_id, events))
+                submission.send_update(PendingEvents(frame.height, frame.block_id, events))
 
-    def _handle_refused(self, endpoint: str, frame: frames.RefusedFrame) -> None:
-        if not frame.request_ids:
-            raise ProtocolError(f"the validator refused a frame with {frame.code}: {frame.message}")
-        if frame.code == "invalid_signature" and self._submissions.keys().isdisjoint(frame.request_ids):
-            # A request id depends on the chain id, so a validator of another chain computes a different one.
-            logger.warning("%s: invalid_signature for an unknown request id; its chain_id may differ", endpoint)
-        refusal = Refused(endpoint, frame.code, frame.message)
-        for submission in self._find_submissions(frame.request_ids):
-            # Every refused request gets expiry_too_soon in the end, which would hide the cause.
-            if submission.last_refusal is None or frame.code != "expiry_too_soon":
-                submission.last_refusal = refusal
-            if frame.retry_after_ms == 0 and submission.failure_count == len(self._transport.endpoints):
-                logger.warning("%s: retrying until expiry after %s: %s", endpoint, frame.code, frame.message)
-            self._send_update(submission, refusal)
-            self._retry_submission(submission, endpoint, frame.retry_after_ms / 1000)
+    def _handle_accepted(self, endpoint: str, submission: Submission) -> None:
+        queue, request_id = self._find_queue(submission, endpoint), submission.request.request_id
+        if queue is not None and request_id in queue.unanswered_ids:
+            queue.accepted_ids.add(request_id)
+            submission.send_update(Accepted(endpoint))
+            self._record_answer(queue, request_id)
 
-    def _handle_expired(self, endpoint: str, frame: frames.ExpiredFrame) -> None:
-        for submission in self._find_submissions(frame.request_ids):
-            submission.expired_endpoints |= {endpoint}
-            if len(submission.expired_endpoints) >= self._transport.confirmation_count:
-                self._fail_submission(submission, RequestExpiredError, "it expired without executing")
-            else:
-                self._retry_submission(submission, endpoint)
+    def _handle_refused(self, submission: Submission, refusal: Refused, retry_after_s: float) -> None:
+        # Every refused request gets expiry_too_soon in the end, which would hide the cause.
+        is_aged_out = refusal.code == "expiry_too_soon" and (
+            time.monotonic() - submission.start_time > submission.get_remaining_lifetime_s()
+        )
+        if submission.last_refusal is None or not is_aged_out:
+            submission.last_refusal = refusal
+        if queue := self._find_queue(submission, refusal.endpoint):
+            queue.retry_after_s = retry_after_s
+            if submission.request.request_id not in queue.declined:
+                submission.send_update(refusal)
+        if not is_aged_out and self._is_permanent_refusal(submission, refusal):
+            submission.refusing_endpoints |= {refusal.endpoint}
+            if (count := len(submission.refusing_endpoints)) >= self._transport.agreement_count:
+                reason = f"{count} endpoints refused it ({PERMANENT_REFUSALS[refusal.code]})"
+                self._end_submission(submission, submission.make_refusal_error(refusal, reason))
+                return
+        self._handle_declined(refusal.endpoint, submission, refusal)
+
+    def _is_permanent_refusal(self, submission: Submission, refusal: Refused) -> bool:
+        if refusal.code == "unknown_account":
+            grace_s = max(MIN_ACCOUNT_GRACE_S, COMMIT_INTERVAL_COUNT * self._block_interval_s)
+            return time.monotonic() >= submission.start_time + grace_s
+        # The expiry is a final outcome, so it is worth a short wait.
+        return refusal.code in PERMANENT_REFUSALS and not self._is_near_expiry(submission)
+
+    def _handle_expired(self, endpoint: str, submission: Submission) -> None:
+        submission.expired_endpoints |= {endpoint}
+        if len(submission.expired_endpoints) < self._transport.confirmation_count:
+            self._handle_declined(endpoint, submission, None)
+            return
+        reason = "it expired without executing"
+        if (lifetime_s := submission.get_remaining_lifetime_s()) > self._transport.genesis.max_clock_skew_ms / 1000:
+            reason += f"; this machine's clock is at least {lifetime_s:.0f} s behind the chain's"
+        self._end_submission(submission, RequestExpiredError(submission.describe_failure(reason)))
+
+    def _handle_declined(self, endpoint: str, submission: Submission, refusal: Refused | None) -> None:
+        queue, request_id = self._find_queue(submission, endpoint), submission.request.request_id
+        if queue is None:
+            return
+        if self._is_near_expiry(submission):
+            self._start_watching(submission)
+        else:
+            queue.accepted_ids.discard(request_id)
+            queue.declined[request_id] = refusal
+            queue.excluded_endpoints.add(endpoint)
+        self._record_answer(queue, request_id)
+
+    def _record_answer(self, queue: AccountQueue, request_id: bytes) -> None:
+        queue.unanswered_ids.discard(request_id)
+        if queue.is_declined():
+            self._move_queue(queue)

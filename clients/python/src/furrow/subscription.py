@@ -1,16 +1,28 @@
-"""Keeps one stream subscribed, on one validator after another."""
+"""Keeps one stream subscribed on a validator that is current, and buffers its updates for the reader."""
 
 import asyncio
+import errno
 from abc import ABC, abstractmethod
-from collections.abc import AsyncGenerator
-from typing import Generic, TypeVar
+from collections import deque
+from dataclasses import dataclass, field
+from typing import Any, Generic, TypeVar
 
 from furrow import frames
-from furrow.errors import ProtocolError, StreamError
-from furrow.transport import ENDPOINT_ERRORS, RETRY_DELAY_S, Transport, logger
+from furrow.errors import ClientClosedError, ProtocolError, StreamError
+from furrow.monitor import PROBE_INTERVAL_S, ChainMonitor
+from furrow.proofs import ProofVerifier
+from furrow.stream_connection import Channel, StreamConnectionPool
+from furrow.transport import RETRY_DELAY_S, HistoryUnavailableError, Transport
 
-# An idle stream gets a frame about this often.
-HEARTBEAT_INTERVAL_S = 2.0
+# An idle stream gets a frame about every 2 s of block time. The rest is a margin.
+MAX_FRAME_INTERVAL_S = 3.5
+# A stream that is behind must cover this many heights for each new height of the chain.
+MIN_CATCH_UP_RATIO = 1.5
+# The number of consecutive checks that a stream may be behind, and its limit as it doubles after each move.
+MIN_LATE_CHECK_COUNT = 2
+MAX_LATE_CHECK_COUNT = 32
+# A stream unsubscribes while the frames of its unread updates exceed this, and resumes once they are read.
+MAX_UNREAD_BYTES = 4 << 20
 
 T = TypeVar("T")
 
@@ -19,72 +31,186 @@ class CursorError(ProtocolError):
     """The validator cannot continue from the cursor, and a retry would fail in the same way."""
 
 
+class ResubscribeError(ProtocolError):
+    """The subscription must start again, through no fault of its endpoint."""
+
+
+@dataclass(slots=True)
+class StreamContext:
+    """What the streams of one client share."""
+
+    transport: Transport
+    verifier: ProofVerifier
+    monitor: ChainMonitor
+    pool: StreamConnectionPool
+    subscriptions: dict["Subscription[Any]", asyncio.Task[None]] = field(default_factory=dict)
+
+    async def close(self) -> None:
+        tasks = list(self.subscriptions.values())
+        for subscription in list(self.subscriptions):
+            subscription.end_subscription(ClientClosedError())
+        await asyncio.gather(*tasks, return_exceptions=True)
+        await self.pool.close()
+
+
 class Subscription(ABC, Generic[T]):
-    """Subclasses hold the cursor, and turn frames into updates of type T."""
+    """Runs in its own task from the first read. Subclasses hold the position, and turn frames into updates."""
 
-    def __init__(self, transport: Transport) -> None:
-        self._transport = transport
-        self._endpoint = transport.endpoints[0]
-        self._cursor_errors: dict[str, CursorError] = {}
+    def __init__(self, context: StreamContext) -> None:
+        self.endpoint: str | None = None
+        self._context = context
+        self._transport = context.transport
+        self._verifier = context.verifier
+        self._channel: Channel | None = None
+        self._next_height: int | None = None  # Of the channel's next frame, by its validator's claim.
+        self._cursor_errors: dict[str, Exception] = {}
         self._failure_count = 0
-        self._failure_count_since_update = 0
+        self._late_check_limit = MIN_LATE_CHECK_COUNT
+        self._updates: deque[tuple[T, int]] = deque()
+        self._unread_bytes = 0
+        self._is_readable = asyncio.Event()
+        self._is_drained = asyncio.Event()
+        self._end_cause: Exception | None = None
 
     @abstractmethod
-    def make_subscribe_frame(self) -> frames.SubscribeFrame: ...
+    async def make_subscribe_frame(self) -> frames.SubscribeFrame:
+        """Called before each subscription."""
 
     @abstractmethod
-    async def handle_frame(self, frame: frames.ServerFrame) -> T | None:
-        """Raises ProtocolError to continue on the next endpoint."""
+    def handle_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
+        """Gets one `subscribed`, then contiguous `stream` frames. Raises ProtocolError to use another endpoint."""
 
-    def handle_disconnect(self) -> list[T]:
-        return []
+    @abstractmethod
+    def handle_disconnect(self) -> None:
+        """Drops whatever rests on the last validator's claims."""
 
-    def is_stalled(self) -> bool:
-        """True if no endpoint serves the cursor, as after a faulty validator has claimed a height in the future."""
-        return self._failure_count_since_update > len(self._transport.endpoints)
+    def add_update(self, update: T, size_bytes: int) -> None:
+        self._updates.append((update, size_bytes))
+        self._unread_bytes += size_bytes
+        self._is_readable.set()
+        if self._unread_bytes > MAX_UNREAD_BYTES and self._channel is not None:
+            self._is_drained.clear()
+            self._channel.end_channel(ResubscribeError())
 
     def record_progress(self) -> None:
         self._cursor_errors.clear()
         self._failure_count = 0
 
-    async def iterate_updates(self) -> AsyncGenerator[T, None]:
-        while True:
-            try:
-                async with self._transport.open_socket(self._endpoint) as socket:
-                    await socket.send_frame(self.make_subscribe_frame())
-                    while True:
-                        async with asyncio.timeout(HEARTBEAT_INTERVAL_S + self._transport.settings.failover_timeout_s):
-                            frame = await socket.receive_frame()
-                        _check_not_ended(frame)
-                        if (update := await self.handle_frame(frame)) is not None:
-                            self._failure_count_since_update = 0
-                            yield update
-            except ENDPOINT_ERRORS as error:
-                for update in self.handle_disconnect():
-                    yield update
-                await self._handle_failure(error)
+    async def read_update(self) -> T:
+        """A cancelled call loses nothing."""
+        if self._end_cause is None and self not in self._context.subscriptions:
+            if self._transport.is_closed:
+                raise ClientClosedError
+            task = self._context.subscriptions[self] = asyncio.create_task(self.run_subscription())
+            task.add_done_callback(self._handle_task_end)
+        while not self._updates:
+            if self._end_cause is not None:
+                raise self._end_cause
+            self._is_readable.clear()
+            await self._is_readable.wait()
+        update, size_bytes = self._updates.popleft()
+        self._unread_bytes -= size_bytes
+        if not self._updates:
+            self._is_drained.set()
+        return update
 
-    async def _handle_failure(self, error: Exception) -> None:
-        log = logger.warning if isinstance(error, ProtocolError) else logger.info
-        log("%s: the stream failed: %r", self._endpoint, error)
-        if isinstance(error, CursorError):
-            self._cursor_errors[self._endpoint] = error
-        self._endpoint = self._transport.get_next_endpoint(self._endpoint)
+    def end_subscription(self, cause: Exception) -> None:
+        """Discards the unread updates. Every further read raises `cause`."""
+        self._updates.clear()
+        self._end_cause = cause
+        self._is_readable.set()
+        if self._channel is not None:
+            self._channel.end_channel(cause)
+        if task := self._context.subscriptions.get(self):
+            task.cancel()
+
+    async def run_subscription(self) -> None:
+        while True:
+            if self._unread_bytes > MAX_UNREAD_BYTES:
+                await self._is_drained.wait()
+            self._context.monitor.keep_running()
+            channel = Channel(await self.make_subscribe_frame(), self._check_frame)
+            self.endpoint = self._transport.ranking.choose_endpoint(self._cursor_errors)
+            self._channel, self._next_height = channel, None
+            connection = self._context.pool.open_channel(self.endpoint, channel)
+            try:
+                await self._check_progress(channel)
+            finally:
+                connection.remove_channel(channel)
+            self.handle_disconnect()
+            await self._handle_failure(self.endpoint, channel.end_cause.result())
+
+    def _handle_task_end(self, task: asyncio.Task[None]) -> None:
+        del self._context.subscriptions[self]
+        error = None if task.cancelled() else task.exception()
+        self._end_cause = self._end_cause or (error if isinstance(error, Exception) else ClientClosedError())
+        self._is_readable.set()
+
+    def _check_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
+        if isinstance(frame, frames.StreamFrame):
+            if frame.from_height != self._next_height or frame.height < frame.from_height:
+                heights = f"{frame.from_height} to {frame.height}"
+                raise ProtocolError(f"expected a frame from height {self._next_height}, got {heights}")
+            self._next_height = frame.height + 1
+        elif isinstance(frame, frames.SubscribedFrame):
+            assert self._channel is not None
+            is_requested = frame.from_height > 0 and self._channel.request.from_height in (None, frame.from_height)
+            if self._next_height is not None or not is_requested:
+                raise ProtocolError(f"unexpected `subscribed` from height {frame.from_height}")
+            self._next_height = frame.from_height
+        self.handle_frame(frame, size_bytes)
+
+    async def _check_progress(self, channel: Channel) -> None:
+        """Returns when `channel` has ended, and ends it if its height departs from the chain's proven height."""
+        height, proven_height = 0, self._verifier.highest_height
+        recent_heights = deque([0] * round(MAX_FRAME_INTERVAL_S / PROBE_INTERVAL_S))
+        idle_s, idle_start_time_ms, late_count = 0.0, 0, 0
+        while not (await asyncio.wait([channel.end_cause], timeout=PROBE_INTERVAL_S))[0]:
+            self._context.monitor.keep_running()
+            progress = (self._next_height or 1) - 1 - height
+            chain_progress = self._verifier.highest_height - proven_height
+            height += progress
+            recent_heights.append(height)
+            if progress > 0 or idle_start_time_ms == 0:
+                idle_s, idle_start_time_ms = 0.0, self._verifier.highest_time_ms
+                proven_height += chain_progress
+            else:
+                idle_s += PROBE_INTERVAL_S
+            if progress > 0:
+                late_count = self._count_late_checks(late_count, height, progress < MIN_CATCH_UP_RATIO * chain_progress)
+            elif late_count > 0:
+                late_count += 1
+            # A halted chain sends no frames on any validator.
+            chain_idle_s = (self._verifier.highest_time_ms - idle_start_time_ms) / 1000 if height else idle_s
+            if min(idle_s, chain_idle_s) >= MAX_FRAME_INTERVAL_S:
+                channel.end_channel(TimeoutError(f"the stream has stayed at height {height} for {idle_s} s"))
+            elif recent_heights.popleft() > self._verifier.highest_height:
+                channel.end_channel(TimeoutError(f"no validator proves the stream's height {height}"))
+            elif late_count >= self._late_check_limit and len(self._transport.endpoints) > 1:
+                # If this process is the slow side, every endpoint looks late.
+                self._late_check_limit = min(2 * self._late_check_limit, MAX_LATE_CHECK_COUNT)
+                channel.end_channel(TimeoutError(f"the stream is at height {height}, the chain at {proven_height}"))
+
+    def _count_late_checks(self, late_count: int, height: int, is_slow: bool) -> int:
+        if self._context.monitor.is_late(height):
+            return late_count + 1 if is_slow else 0
+        self._late_check_limit = max(MIN_LATE_CHECK_COUNT, self._late_check_limit - 1)
+        self._context.pool.backoff_factor = 1.0
+        return 0
+
+    async def _handle_failure(self, endpoint: str, error: Exception) -> None:
+        if isinstance(error, ResubscribeError):
+            return
+        self._transport.check_configuration()
+        if isinstance(error, OSError) and error.errno in (errno.EMFILE, errno.ENFILE):
+            raise StreamError(f"cannot open a connection: {error}")
+        if isinstance(error, CursorError | HistoryUnavailableError):
+            self._cursor_errors[endpoint] = error
+        # Of the streams that shared a connection, only the first reports its failure.
+        if not isinstance(error, HistoryUnavailableError) and endpoint != self._transport.ranking.endpoints[-1]:
+            self._transport.record_failure(endpoint, error)
         self._failure_count += 1
-        self._failure_count_since_update += 1
-        endpoint_count = len(self._transport.endpoints)
-        if self._failure_count % endpoint_count == 0:
-            if len(self._cursor_errors) >= min(self._transport.confirmation_count, endpoint_count):
+        if self._failure_count % len(self._transport.endpoints) == 0:
+            if len(self._cursor_errors) >= self._transport.agreement_count:
                 raise StreamError(f"no validator can continue the stream: {self._cursor_errors}")
             await asyncio.sleep(RETRY_DELAY_S)
-
-
-def _check_not_ended(frame: frames.ServerFrame) -> None:
-    if isinstance(frame, frames.UnsubscribedFrame | frames.RefusedFrame):
-        error_type = CursorError if frame.code in ("history_unavailable", "not_found") else ConnectionError
-        raise error_type(f"the validator ended the stream with {frame.code}: {frame.message}")
-
-
-def check_frame_range(frame: frames.StreamFrame, next_height: int | None) -> None:
-    if frame.from_height != next_height or frame.height < frame.from_height:
-        raise ProtocolError(f"expected a frame from height {next_height}, got {frame.from_height} to {frame.height}")

@@ -1,135 +1,174 @@
-"""The client's settings, and the HTTP and WebSocket connections to its endpoints."""
+"""HTTP requests and WebSocket handshakes. No response can redirect them, and each has a size limit."""
 
 import asyncio
+import json
 import logging
-from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager
-from dataclasses import dataclass
+import time
+from http import HTTPStatus
 from typing import Any
-from urllib.parse import urlsplit
 
 import aiohttp
 
-from furrow.errors import ClientClosedError, InvalidInputError, ProtocolError
-from furrow.frames import CLIENT_FRAME_CODEC, SERVER_FRAME_CODEC, ClientFrame, ServerFrame
+from furrow.endpoints import EndpointRanking
+from furrow.errors import ClientClosedError, ConfigurationError, ProtocolError
+from furrow.genesis import Genesis, get_max_faulty_count
+from furrow.settings import Settings
 
 SUBPROTOCOL = "furrow.binary.v1"
-MAX_MESSAGE_BYTES = 256 << 20
-# Failover waits for the closing handshake, which a failed validator never completes.
-CLOSE_TIMEOUT_S = 0.05
+# Of a WebSocket message or a page of history. It is the most that a validator queues for one connection.
+MAX_MESSAGE_BYTES = 32 << 20
+MAX_STATE_RESPONSE_BYTES = 4 << 20
+# A parsed JSON value takes up to 25 times its text, so the values are limited as well as the bytes.
+MIN_BYTES_PER_JSON_VALUE = 16
 # The delay after every endpoint has failed once.
 RETRY_DELAY_S = 0.25
+# The assumed upper bound of a round trip until one is measured.
+DEFAULT_ROUND_TRIP_S = 0.25
+MIN_RESPONSE_TIMEOUT_S = 0.15
 # The failures of one endpoint. OSError includes TimeoutError.
 ENDPOINT_ERRORS = (aiohttp.ClientError, OSError, ProtocolError)
 
 logger = logging.getLogger("furrow")
 
 
-@dataclass(frozen=True, kw_only=True)
-class Settings:
-    """docs/python-client.md describes each setting."""
-
-    verify_proofs: bool = True
-    max_faulty_endpoints: int | None = None
-    request_lifetime_s: float = 20.0
-    failover_timeout_s: float = 3.0
-    outcome_timeout_s: float = 30.0
-    query_timeout_s: float = 30.0
-    audit_interval_s: float = 2.0
-    max_in_flight_requests: int = 10_000
-
-    def __post_init__(self) -> None:
-        for name, value in vars(self).items():
-            if (name.endswith("_s") or name == "max_in_flight_requests") and not value > 0:
-                raise InvalidInputError(f"{name} must be positive, got {value}")
-        if (self.max_faulty_endpoints or 0) < 0:
-            raise InvalidInputError(f"max_faulty_endpoints must not be negative, got {self.max_faulty_endpoints}")
+class NotAnApiError(ProtocolError):
+    """The endpoint answers, but not with the client API."""
 
 
-def parse_endpoints(endpoints: str | Sequence[str]) -> list[str]:
-    """Returns the distinct URLs of a sequence, or of a string in which commas separate them."""
-    urls = [url.strip().rstrip("/") for url in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)]
-    if not urls:
-        raise InvalidInputError("endpoints is empty")
-    for url in urls:
-        parts = urlsplit(url)
-        if parts.scheme not in ("http", "https") or not parts.hostname:
-            raise InvalidInputError(f"endpoint {url!r} is not of the form http://host:port or https://host:port")
-    return list(dict.fromkeys(urls))
+class WrongChainError(ProtocolError):
+    """The endpoint reports another chain id than the genesis."""
 
 
-class FrameSocket:
-    """A WebSocket that carries binary frames."""
+class HistoryUnavailableError(ProtocolError):
+    """The endpoint lacks the blocks that the answer needs."""
 
-    def __init__(self, socket: aiohttp.ClientWebSocketResponse) -> None:
-        self._socket = socket
 
-    async def send_frame(self, frame: ClientFrame) -> None:
-        await self._socket.send_bytes(CLIENT_FRAME_CODEC.encode_value(frame))
+async def _reject_redirect(_session: object, _context: object, parameters: aiohttp.TraceRequestRedirectParams) -> None:
+    parameters.response.close()
+    raise NotAnApiError(f"it redirects to {parameters.response.headers.get('Location')!r:.200}")
 
-    async def receive_frame(self) -> ServerFrame:
-        message = await self._socket.receive()
-        if message.type != aiohttp.WSMsgType.BINARY:
-            raise ConnectionError(f"the WebSocket ended with a message of type {message.type.name}")
-        return SERVER_FRAME_CODEC.decode_value(message.data)
+
+async def _read_body(response: aiohttp.ClientResponse, max_bytes: int) -> bytearray:
+    body = bytearray()
+    async for chunk in response.content.iter_any():
+        body += chunk
+        if max(len(body), response.content_length or 0) > max_bytes:
+            raise ProtocolError(f"the response to {response.url.path} exceeds {max_bytes} bytes")
+    if sum(map(body.count, b",[{")) > max_bytes // MIN_BYTES_PER_JSON_VALUE:
+        raise ProtocolError(f"the response to {response.url.path} has too many JSON values")
+    return body
 
 
 class Transport:
     """Connects to `endpoints`. It belongs to the event loop of its first use."""
 
-    def __init__(self, endpoints: list[str], settings: Settings, max_faulty_count: int) -> None:
+    def __init__(self, endpoints: list[str], settings: Settings, genesis: Genesis) -> None:
         self.endpoints = endpoints
+        self.ranking = EndpointRanking(endpoints)
         self.settings = settings
-        if settings.max_faulty_endpoints is not None:
-            max_faulty_count = settings.max_faulty_endpoints
+        self.genesis = genesis
+        max_faulty_count = settings.max_faulty_endpoints
         # This many endpoints include a correct one, so an unprovable statement needs this many.
-        self.confirmation_count = max_faulty_count + 1
+        self.confirmation_count = 1 + (get_max_faulty_count(genesis) if max_faulty_count is None else max_faulty_count)
+        # For a statement that makes nothing final, all endpoints suffice if there are fewer.
+        self.agreement_count = min(self.confirmation_count, len(endpoints))
         self.is_closed = False
         self._session: aiohttp.ClientSession | None = None
+        self._checked_endpoints: set[str] = set()
+        self._configuration_errors: dict[str, Exception] = {}
 
-    def get_next_endpoint(self, endpoint: str) -> str:
-        return self.endpoints[(self.endpoints.index(endpoint) + 1) % len(self.endpoints)]
+    def get_response_timeout_s(self, endpoint: str, round_trip_count: int) -> float:
+        """Returns the time after which an exchange of `round_trip_count` round trips is overdue."""
+        timeout_s = round_trip_count * self.ranking.get_round_trip_bound_s(endpoint, DEFAULT_ROUND_TRIP_S)
+        return min(MIN_RESPONSE_TIMEOUT_S + timeout_s, self.settings.failover_timeout_s)
 
-    async def fetch_json(self, endpoint: str, path: str) -> Any:
+    def record_failure(self, endpoint: str, error: Exception) -> None:
+        log = logger.warning if isinstance(error, ProtocolError) else logger.info
+        log("%s failed: %r", endpoint, error)
+        self.ranking.demote_endpoint(endpoint)
+        self._checked_endpoints.discard(endpoint)
+        self._configuration_errors.pop(endpoint, None)
+        if isinstance(error, NotAnApiError | WrongChainError | aiohttp.ClientSSLError):
+            self._configuration_errors[endpoint] = error
+
+    def check_configuration(self) -> None:
+        """Raises ConfigurationError if no retry can reach this chain through the endpoints."""
+        errors = self._configuration_errors
+        wrong_chain_count = sum(isinstance(error, WrongChainError) for error in errors.values())
+        has_wrong_genesis = wrong_chain_count >= self.confirmation_count and not self._checked_endpoints
+        if has_wrong_genesis or len(errors) == len(self.endpoints):
+            endpoint, error = next(reversed(errors.items()))
+            raise ConfigurationError(f"{len(errors)} endpoints cannot serve this client; {endpoint}: {error}")
+
+    async def fetch_status(self, endpoint: str) -> dict[str, Any]:
+        """Also measures the round trip and checks the chain id."""
+        start_time = time.monotonic()
+        status: dict[str, Any] | None = await self._fetch_object(endpoint, "/v1/status", MAX_STATE_RESPONSE_BYTES)
+        if status is None or "chain_id" not in status:
+            raise NotAnApiError("it has no /v1/status; expected the URL of a node's client API")
+        if status["chain_id"] != (chain_id := self.genesis.chain_id.hex()):
+            raise WrongChainError(f"it reports chain_id {status['chain_id']!s:.64}, but the genesis has {chain_id}")
+        self.ranking.record_round_trip(endpoint, time.monotonic() - start_time)
+        self._checked_endpoints.add(endpoint)
+        self._configuration_errors.pop(endpoint, None)
+        return status
+
+    async def fetch_json(self, endpoint: str, path: str, max_bytes: int = MAX_STATE_RESPONSE_BYTES) -> Any:
         """Returns None for `not_found`, and raises one of ENDPOINT_ERRORS for any other failure."""
-        async with (
-            asyncio.timeout(self.settings.failover_timeout_s),
-            self._get_session().get(endpoint + path, allow_redirects=False) as response,
-        ):
-            try:
-                body = await response.json()
-            except (ValueError, RecursionError) as error:
-                raise ProtocolError(f"the response to {path} is not JSON: {error}") from None
-        if response.status == 404:
-            return None
-        if response.status != 200 or not isinstance(body, dict):
-            raise ProtocolError(f"HTTP status {response.status} for {path}: {body!r:.200}")
-        return body
+        if endpoint not in self._checked_endpoints:
+            await self.fetch_status(endpoint)
+        return await self._fetch_object(endpoint, path, max_bytes)
 
-    @asynccontextmanager
-    async def open_socket(self, endpoint: str) -> AsyncIterator[FrameSocket]:
+    async def open_socket(self, endpoint: str) -> aiohttp.ClientWebSocketResponse:
+        """The caller answers pings."""
         async with asyncio.timeout(self.settings.failover_timeout_s):
-            socket = await self._get_session().ws_connect(
-                endpoint + "/v1/ws", protocols=[SUBPROTOCOL], max_msg_size=MAX_MESSAGE_BYTES
-            )
-        try:
-            yield FrameSocket(socket)
-        finally:
+            if endpoint not in self._checked_endpoints:
+                await self.fetch_status(endpoint)
             try:
-                async with asyncio.timeout(CLOSE_TIMEOUT_S):
-                    await socket.close()
-            except TimeoutError:
-                logger.debug("%s: timeout while closing the WebSocket", endpoint)
+                return await self._get_session().ws_connect(
+                    endpoint + "/v1/ws", protocols=[SUBPROTOCOL], max_msg_size=MAX_MESSAGE_BYTES, autoping=False
+                )
+            except aiohttp.WSServerHandshakeError as error:
+                if error.status >= HTTPStatus.TOO_MANY_REQUESTS:
+                    raise
+                raise NotAnApiError(f"it answers the WebSocket handshake with HTTP status {error.status}") from None
 
     async def close(self) -> None:
         self.is_closed = True
         if self._session is not None:
             await self._session.close()
 
+    async def _fetch_object(self, endpoint: str, path: str, max_bytes: int) -> Any:
+        async with (
+            asyncio.timeout(self.settings.failover_timeout_s),
+            self._get_session().get(endpoint + path) as response,
+        ):
+            body = await _read_body(response, max_bytes)
+        if response.status == HTTPStatus.NOT_FOUND:
+            return None
+        if response.status != HTTPStatus.OK:
+            error_type = HistoryUnavailableError if response.status == HTTPStatus.GONE else ConnectionError
+            raise error_type(f"HTTP status {response.status} for {path}: {body[:200].decode(errors='replace')}")
+        try:
+            value = json.loads(body)
+        except (ValueError, RecursionError):
+            value = None
+        if not isinstance(value, dict):
+            raise NotAnApiError(f"the response to {path} is not a JSON object: {bytes(body[:40])!r}")
+        return value
+
     def _get_session(self) -> aiohttp.ClientSession:
         if self.is_closed:
             raise ClientClosedError
         if self._session is None:
-            # Each stream holds a connection, so a limit on connections would block further streams and queries.
-            self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+            # ws_connect has no allow_redirects parameter, but this signal precedes every redirect.
+            tracing = aiohttp.TraceConfig()
+            tracing.on_request_redirect.append(_reject_redirect)
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(limit=0),
+                headers={"Accept-Encoding": "identity"},
+                auto_decompress=False,
+                cookie_jar=aiohttp.DummyCookieJar(),
+                trace_configs=[tracing],
+            )
         return self._session

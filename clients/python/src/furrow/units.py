@@ -1,9 +1,10 @@
 """Exact conversion between decimals and the chain's integers."""
 
 import secrets
-from decimal import Decimal, InvalidOperation
+from decimal import ROUND_CEILING, ROUND_FLOOR, ROUND_HALF_EVEN, Context, Decimal, InvalidOperation
+from typing import Literal
 
-from furrow.actions import OraclePrice, PlaceOrder, ReplaceOrder, Side, TimeInForce
+from furrow.actions import CancelAllInMarket, OraclePrice, PlaceOrder, ReplaceOrder, Side, TimeInForce
 from furrow.errors import InvalidInputError
 from furrow.genesis import MarketConfig
 
@@ -12,10 +13,14 @@ MAX_LOTS = (1 << 48) - 1
 MAX_AMOUNT = (1 << 63) - 1
 
 Number = Decimal | str | int
+Rounding = Literal["down", "up", "nearest"]
+
+_ROUNDING_MODES = {"down": ROUND_FLOOR, "up": ROUND_CEILING, "nearest": ROUND_HALF_EVEN}
+_MAX_DIGIT_COUNT = len(str(MAX_AMOUNT))
 
 
 class Scale:
-    """A unit of 10^-`decimals`. No conversion rounds, or depends on the `decimal` module's context."""
+    """A unit of 10^-`decimals`. Only `round_to_step` rounds, and nothing depends on the `decimal` module's context."""
 
     def __init__(self, name: str, decimals: int, max_units: int) -> None:
         self._name = name
@@ -26,6 +31,18 @@ class Scale:
 
     def to_decimal(self, units: int) -> Decimal:
         return Decimal(f"{units}e-{self._decimals}")
+
+    def round_to_step(self, value: Number | float, rounding: Rounding = "nearest") -> Decimal:
+        """Returns a multiple of `step`. A float counts as its shortest decimal form, so 0.29 rounds down to 0.29."""
+        if rounding not in _ROUNDING_MODES:
+            raise InvalidInputError(f"rounding must be one of {list(_ROUNDING_MODES)}, got {rounding!r}")
+        context = Context(prec=_MAX_DIGIT_COUNT, rounding=_ROUNDING_MODES[rounding], traps=[])
+        rounded = Decimal(str(value), context).quantize(self.step, context=context)
+        if not rounded.is_finite():
+            raise InvalidInputError(
+                f"{self._name} {value!r} is not a decimal number of at most {_MAX_DIGIT_COUNT} digits"
+            )
+        return rounded
 
     def to_units(self, value: Number) -> int:
         """Raises InvalidInputError unless `value` is a multiple of `step` from `step` to `maximum`."""
@@ -50,9 +67,27 @@ class Market:
 
     def __init__(self, index: int, config: MarketConfig) -> None:
         self.index = index
+        self.symbol = config.symbol
         self.config = config
         self.price = Scale(f"{config.symbol} price", config.price_decimals, MAX_TICKS)
         self.quantity = Scale(f"{config.symbol} quantity", config.quantity_decimals, MAX_LOTS)
+
+    def __repr__(self) -> str:
+        return f"Market(index={self.index}, symbol={self.symbol!r})"
+
+    def round_price(self, price: Number | float, side: Side | None = None) -> Decimal:
+        """Rounds to a tick: down for a buy, up for a sell, and to the nearest without a `side`."""
+        roundings: dict[Side | None, Rounding] = {"buy": "down", "sell": "up", None: "nearest"}
+        if side not in roundings:
+            raise InvalidInputError(f"side must be 'buy' or 'sell', got {side!r}")
+        return self.price.round_to_step(price, roundings[side])
+
+    def round_quantity(self, quantity: Number | float) -> Decimal:
+        """Rounds down to a lot."""
+        return self.quantity.round_to_step(quantity, "down")
+
+    def make_cancel_all(self) -> CancelAllInMarket:
+        return CancelAllInMarket(self.index)
 
     def make_order(
         self,

@@ -1,0 +1,74 @@
+"""The undecided requests of one account, which move between validators together.
+
+A validator gets a request only behind all of the account's earlier undecided requests, and executes them in that order.
+A request executes at most once. So however the copies of several validators interleave, including those that a paused
+validator releases later, each request first executes after its predecessors.
+
+A refusal breaks such a sequence. The queue then sends nothing until the validator has answered every request, which
+shows whether a later request has overtaken the refused one.
+"""
+
+from collections import OrderedDict
+from dataclasses import dataclass, field
+
+from furrow.requests import Refused, list_client_order_ids
+from furrow.submission import Submission
+
+# The timeouts double with each consecutive timeout, up to this factor.
+MAX_BACKOFF_FACTOR = 64
+
+
+@dataclass(slots=True)
+class AccountQueue:
+    # By request id, in the order of submission.
+    submissions: OrderedDict[bytes, Submission] = field(default_factory=OrderedDict)
+    endpoint: str | None = None  # None until `retry_time`.
+    retry_time: float = 0.0
+    retry_after_s: float = 0.0
+    backoff_factor: int = 1
+    failure_count: int = 0
+    # The endpoints that have declined a request since the last commit.
+    excluded_endpoints: set[str] = field(default_factory=set)
+    # The state of the attempt at `endpoint`. `declined` has None for `expired` and `unknown`.
+    unanswered_ids: set[bytes] = field(default_factory=set)
+    accepted_ids: set[bytes] = field(default_factory=set)
+    declined: dict[bytes, Refused | None] = field(default_factory=dict)
+
+    def get_oldest_submission(self) -> Submission:
+        return next(iter(self.submissions.values()))
+
+    def is_declined(self) -> bool:
+        """True once `endpoint` has declined a request and answered all others."""
+        return bool(self.declined) and not self.unanswered_ids
+
+    def remove_submission(self, request_id: bytes) -> None:
+        del self.submissions[request_id]
+        self.unanswered_ids.discard(request_id)
+        self.accepted_ids.discard(request_id)
+
+    def double_timeouts(self) -> None:
+        self.backoff_factor = min(2 * self.backoff_factor, MAX_BACKOFF_FACTOR)
+
+    def end_attempt(self) -> None:
+        self.endpoint, self.retry_after_s = None, 0.0
+        self.unanswered_ids, self.accepted_ids, self.declined = set(), set(), {}
+
+    def list_overtaken_submissions(self) -> list[tuple[Submission, Refused]]:
+        """Returns the refused requests whose effect can depend on a later request that the validator has accepted."""
+        if not self.declined or not self.accepted_ids:
+            return []
+        overtaken, is_overtaken = [], False
+        later_order_ids: set[int] | None = set()
+        for request_id, submission in reversed(self.submissions.items()):
+            if request_id in self.accepted_ids:
+                is_overtaken = True
+                order_ids = list_client_order_ids(submission.request)
+                if order_ids is None or later_order_ids is None:
+                    later_order_ids = None
+                else:
+                    later_order_ids |= order_ids
+            elif is_overtaken and (refusal := self.declined.get(request_id)):
+                order_ids = list_client_order_ids(submission.request)
+                if order_ids is None or later_order_ids is None or order_ids & later_order_ids:
+                    overtaken.append((submission, refusal))
+        return overtaken

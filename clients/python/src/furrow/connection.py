@@ -1,0 +1,129 @@
+"""One WebSocket connection, which ends when its validator fails, lies or stops answering pings."""
+
+import asyncio
+from abc import ABC, abstractmethod
+from contextlib import suppress
+from socket import SHUT_RDWR
+
+import aiohttp
+
+from furrow import frames
+from furrow.errors import ClientClosedError, ProtocolError
+from furrow.transport import ENDPOINT_ERRORS, Transport
+
+# A failed validator never completes the closing handshake.
+CLOSE_TIMEOUT_S = 0.05
+KEEPALIVE_INTERVAL_S = 0.25
+
+
+class Connection(ABC):
+    """Connects when it is constructed. Subclasses supply the frames to send and handle those that arrive.
+
+    The reader never waits for the writer or for a consumer, so aiohttp queues at most one read of the socket.
+    """
+
+    def __init__(self, transport: Transport, endpoint: str) -> None:
+        self.endpoint = endpoint
+        self.is_open = False
+        self.received_count = 0  # Of messages, pongs included.
+        self._transport = transport
+        self._has_output = asyncio.Event()
+        self._is_ping_due = False
+        self._unanswered_ping: bytes | None = None
+        self.task = asyncio.create_task(self._run_connection())
+
+    @abstractmethod
+    def take_frame(self) -> frames.ClientFrame | None:
+        """Returns the next frame to send. It is called after `wake_writer`, until it returns None."""
+
+    @abstractmethod
+    def handle_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
+        """Raises ProtocolError to end the connection."""
+
+    @abstractmethod
+    def handle_failure(self, error: Exception) -> None:
+        """Called once, unless `task` is cancelled first."""
+
+    def get_keepalive_timeout_s(self) -> float:
+        return self._transport.settings.failover_timeout_s
+
+    def wake_writer(self) -> None:
+        self._has_output.set()
+
+    def send_ping(self) -> None:
+        self._is_ping_due = True
+        self.wake_writer()
+
+    async def _run_connection(self) -> None:
+        socket, tasks = None, []
+        try:
+            socket = await self._transport.open_socket(self.endpoint)
+            self.is_open = True
+            self.received_count += 1
+            loops = (self._read_messages(socket), self._write_messages(socket), self._check_liveness())
+            tasks = [asyncio.create_task(loop) for loop in loops]
+            finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            finished_tasks.pop().result()
+        except ENDPOINT_ERRORS as error:
+            self._transport.record_failure(self.endpoint, error)
+            self.handle_failure(error)
+        except ClientClosedError:
+            pass
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+            if socket is not None:
+                await _close_socket(socket)
+
+    async def _read_messages(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        decode_frame = frames.SERVER_FRAME_CODEC.decode_value
+        while True:
+            kind, data, _ = await socket.receive()
+            if kind is aiohttp.WSMsgType.BINARY:
+                self.received_count += 1
+                self.handle_frame(decode_frame(data), len(data))
+            elif kind is aiohttp.WSMsgType.PONG:
+                self.received_count += 1
+            elif kind is aiohttp.WSMsgType.PING:
+                self._unanswered_ping = data
+                self.wake_writer()
+            elif isinstance(data, aiohttp.WebSocketError):
+                raise ProtocolError(f"invalid WebSocket message: {data}")
+            else:
+                raise ConnectionError(f"the WebSocket ended with a message of type {kind.name}")
+
+    async def _write_messages(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        while True:
+            await self._has_output.wait()
+            self._has_output.clear()
+            while (frame := self.take_frame()) is not None:
+                await socket.send_bytes(frames.CLIENT_FRAME_CODEC.encode_value(frame))
+            if self._is_ping_due:
+                self._is_ping_due = False
+                await socket.ping()
+            if (payload := self._unanswered_ping) is not None:
+                self._unanswered_ping = None
+                await socket.pong(payload)
+
+    async def _check_liveness(self) -> None:
+        # Counts intervals instead of reading the clock, so that a blocked event loop does not look like a silent peer.
+        silence_s = 0.0
+        while silence_s <= KEEPALIVE_INTERVAL_S + self.get_keepalive_timeout_s():
+            previous_count = self.received_count
+            await asyncio.sleep(KEEPALIVE_INTERVAL_S)
+            silence_s = silence_s + KEEPALIVE_INTERVAL_S if self.received_count == previous_count else 0.0
+            if silence_s == KEEPALIVE_INTERVAL_S:
+                self.send_ping()
+        raise TimeoutError(f"no message and no pong for {silence_s} s")
+
+
+async def _close_socket(socket: aiohttp.ClientWebSocketResponse) -> None:
+    stream_socket = socket.get_extra_info("socket")
+    with suppress(TimeoutError):
+        async with asyncio.timeout(CLOSE_TIMEOUT_S):
+            await socket.close()
+    # asyncio keeps a closed transport until its output is written, which is forever if the peer does not read.
+    if stream_socket is not None:
+        with suppress(OSError):
+            stream_socket.shutdown(SHUT_RDWR)

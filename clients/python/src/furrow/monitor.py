@@ -1,0 +1,100 @@
+"""Follows the chain's height through all endpoints, so that none can hide that it is behind."""
+
+import asyncio
+import itertools
+import random
+import time
+from collections import deque
+from contextlib import suppress
+
+from furrow.codec import Codec
+from furrow.errors import ClientClosedError
+from furrow.proofs import FinalityProof, ProofVerifier
+from furrow.queries import STATUS_CODEC
+from furrow.transport import ENDPOINT_ERRORS, Transport
+
+PROBE_INTERVAL_S = 0.5
+# The first endpoint's round trip is measured once per this many probes.
+FIRST_ENDPOINT_PROBE_PERIOD = 2
+# The probes stop this long after the last request or stream.
+IDLE_TIMEOUT_S = 10.0
+# An endpoint whose committed block is within this block time of the proven one needs no further proof, and is current.
+HEAD_TOLERANCE_MS = 250
+# A block is late if it arrives this long after a higher block was proven.
+MAX_LAG_S = 1.0
+
+_FINALITY_CODEC: Codec[FinalityProof] = Codec(FinalityProof)
+
+
+class ChainMonitor:
+    """Probes one endpoint per interval, in random order. Only a proof raises the known height."""
+
+    def __init__(self, transport: Transport, verifier: ProofVerifier) -> None:
+        self._transport = transport
+        self._verifier = verifier
+        self._task: asyncio.Task[None] | None = None
+        self._probes: dict[str, asyncio.Task[bool]] = {}
+        self._last_use_time = 0.0
+        # The proven height at each of the latest intervals. The oldest entry is at least MAX_LAG_S old.
+        self._past_heights = deque([0] * (1 + round(MAX_LAG_S / PROBE_INTERVAL_S)))
+
+    def keep_running(self) -> None:
+        self._last_use_time = time.monotonic()
+        if self._task is None:
+            self._task = asyncio.create_task(self._run_probes())
+
+    def is_late(self, height: int) -> bool:
+        return height < self._past_heights[0]
+
+    async def refresh_head(self) -> bool:
+        """Raises the proven height to that of a correct endpoint, if one answers. Returns whether any answered."""
+        required_count = self._transport.agreement_count
+        probes = {
+            self._start_probe(endpoint, 0) for endpoint in self._transport.ranking.endpoints[: 2 * required_count]
+        }
+        answer_count = 0
+        while probes and answer_count < required_count:
+            finished_probes, probes = await asyncio.wait(probes, return_when=asyncio.FIRST_COMPLETED)
+            answer_count += sum(probe.result() for probe in finished_probes)
+        return answer_count > 0
+
+    async def close(self) -> None:
+        tasks = [task for task in (self._task, *self._probes.values()) if task is not None]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _run_probes(self) -> None:
+        endpoints = self._transport.endpoints
+        for index, endpoint in enumerate(itertools.cycle(random.sample(endpoints, len(endpoints)))):
+            if time.monotonic() > self._last_use_time + IDLE_TIMEOUT_S:
+                break
+            self._past_heights.popleft()
+            self._past_heights.append(self._verifier.highest_height)
+            self._start_probe(endpoint, HEAD_TOLERANCE_MS)
+            if index % FIRST_ENDPOINT_PROBE_PERIOD == 0:
+                self._start_probe(self._transport.ranking.choose_endpoint([endpoint]), HEAD_TOLERANCE_MS)
+            await asyncio.sleep(PROBE_INTERVAL_S)
+        self._task = None
+
+    def _start_probe(self, endpoint: str, tolerance_ms: int) -> asyncio.Task[bool]:
+        if endpoint not in self._probes or self._probes[endpoint].done():
+            self._probes[endpoint] = asyncio.create_task(self._probe_endpoint(endpoint, tolerance_ms))
+        return self._probes[endpoint]
+
+    async def _probe_endpoint(self, endpoint: str, tolerance_ms: int) -> bool:
+        with suppress(ClientClosedError):
+            try:
+                status = STATUS_CODEC.parse_json(await self._transport.fetch_status(endpoint))
+                lead_ms = status.committed_time_ms - self._verifier.highest_time_ms
+                if lead_ms > tolerance_ms:
+                    body = await self._transport.fetch_json(endpoint, f"/v1/blocks/{status.committed_height}/finality")
+                    if status.committed_height > self._verifier.highest_height:
+                        self._verifier.verify_finality(_FINALITY_CODEC.parse_json(body))
+                is_proven = status.committed_time_ms <= self._verifier.highest_time_ms + tolerance_ms
+                if status.accepting_orders and is_proven and lead_ms >= -HEAD_TOLERANCE_MS:
+                    self._transport.ranking.promote_if_faster(endpoint)
+                return True
+            except ENDPOINT_ERRORS as error:
+                self._transport.record_failure(endpoint, error)
+        return False

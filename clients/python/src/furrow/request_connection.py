@@ -1,0 +1,81 @@
+"""The connection that carries requests and their results."""
+
+import itertools
+from collections.abc import Callable
+
+from furrow import frames
+from furrow.connection import Connection
+from furrow.submission import Submission
+from furrow.transport import Transport
+
+# With requests of at most 16 KiB, a frame stays below the validator's limit of 1 MiB.
+MAX_REQUESTS_PER_FRAME = 60
+# While requests wait, a connection is pinged after this much silence.
+PING_DELAY_S = 0.05
+# TCP, TLS, the status query and the WebSocket handshake.
+CONNECT_ROUND_TRIP_COUNT = 4
+
+
+def _take_batch(submissions: dict[bytes, Submission]) -> list[Submission]:
+    return [submissions.pop(request_id) for request_id in list(itertools.islice(submissions, MAX_REQUESTS_PER_FRAME))]
+
+
+class RequestConnection(Connection):
+    """Its queues hold only undecided requests, so `max_in_flight_requests` bounds them."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        endpoint: str,
+        on_frame: Callable[[str, frames.ServerFrame], None],
+        on_failure: Callable[[str, Exception], None],
+    ) -> None:
+        super().__init__(transport, endpoint)
+        self._on_frame = on_frame
+        self._on_failure = on_failure
+        self._unsent_requests: dict[bytes, Submission] = {}
+        self._unsent_watches: dict[bytes, Submission] = {}
+        self._silence_s = 0.0
+        self._previous_received_count = 0
+
+    def send_request(self, submission: Submission) -> None:
+        self._unsent_requests[submission.request.request_id] = submission
+        self.wake_writer()
+
+    def watch_request(self, submission: Submission) -> None:
+        self._unsent_watches[submission.request.request_id] = submission
+        self.wake_writer()
+
+    def withdraw_request(self, request_id: bytes) -> None:
+        self._unsent_requests.pop(request_id, None)
+        self._unsent_watches.pop(request_id, None)
+
+    def add_waiting_time(self, elapsed_s: float) -> None:
+        """Pings the validator if it has been silent for PING_DELAY_S of waiting time."""
+        if self.received_count != self._previous_received_count:
+            self._previous_received_count, self._silence_s = self.received_count, 0.0
+        if self._silence_s < PING_DELAY_S <= self._silence_s + elapsed_s:
+            self.send_ping()
+        self._silence_s += elapsed_s
+
+    def is_unresponsive(self, backoff_factor: int) -> bool:
+        round_trip_count = 1 if self.is_open else CONNECT_ROUND_TRIP_COUNT
+        return self._silence_s > backoff_factor * self._transport.get_response_timeout_s(
+            self.endpoint, round_trip_count
+        )
+
+    def take_frame(self) -> frames.ClientFrame | None:
+        if batch := _take_batch(self._unsent_requests):
+            for submission in batch:
+                submission.has_left_client = True
+            has_callbacks = any(submission.callbacks for submission in batch)
+            return frames.SubmitFrame([submission.request.encoded for submission in batch], has_callbacks)
+        if batch := _take_batch(self._unsent_watches):
+            return frames.WatchFrame([submission.request.request_id for submission in batch])
+        return None
+
+    def handle_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
+        self._on_frame(self.endpoint, frame)
+
+    def handle_failure(self, error: Exception) -> None:
+        self._on_failure(self.endpoint, error)

@@ -1,0 +1,142 @@
+"""The connections that streams share."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from furrow import frames
+from furrow.connection import Connection
+from furrow.errors import ProtocolError, StreamError
+from furrow.transport import HistoryUnavailableError, Transport
+
+# The validators' default limit.
+MAX_SUBSCRIPTIONS_PER_CONNECTION = 1024
+# A connection carries one subscription per stream, so each further reader of the same stream needs another.
+MAX_STREAM_CONNECTIONS = 64
+MIN_KEEPALIVE_TIMEOUT_S = 0.5
+
+
+@dataclass(slots=True)
+class Channel:
+    """One subscription on one connection. `on_frame` raises ProtocolError to end it."""
+
+    request: frames.SubscribeFrame
+    on_frame: Callable[[frames.ServerFrame, int], None]
+    end_cause: asyncio.Future[Exception] = field(default_factory=asyncio.Future)
+
+    def end_channel(self, cause: Exception) -> None:
+        if not self.end_cause.done():
+            self.end_cause.set_result(cause)
+
+    def deliver_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
+        if not self.end_cause.done():
+            try:
+                self.on_frame(frame, size_bytes)
+            except ProtocolError as error:
+                self.end_channel(error)
+
+
+class StreamConnection(Connection):
+    def __init__(self, pool: "StreamConnectionPool", transport: Transport, endpoint: str) -> None:
+        super().__init__(transport, endpoint)
+        self._pool = pool
+        self._channels: dict[frames.Stream, Channel] = {}
+        # Frames of these streams are dropped until the validator confirms the end of their subscription.
+        self._closing_streams: set[frames.Stream] = set()
+        self._unsent_frames: deque[frames.ClientFrame] = deque()
+
+    def can_add_stream(self, stream: frames.Stream) -> bool:
+        is_in_use = stream in self._channels or stream in self._closing_streams
+        return not is_in_use and len(self._channels) + len(self._closing_streams) < MAX_SUBSCRIPTIONS_PER_CONNECTION
+
+    def add_channel(self, channel: Channel) -> None:
+        self._channels[channel.request.stream] = channel
+        self._unsent_frames.append(channel.request)
+        self.wake_writer()
+
+    def remove_channel(self, channel: Channel) -> None:
+        stream = channel.request.stream
+        if self._channels.get(stream) is channel:
+            del self._channels[stream]
+            self._closing_streams.add(stream)
+            self._unsent_frames.append(frames.UnsubscribeFrame(stream))
+            self.wake_writer()
+        if not self._channels:
+            self._pool.close_connection(self)
+
+    def take_frame(self) -> frames.ClientFrame | None:
+        return self._unsent_frames.popleft() if self._unsent_frames else None
+
+    def get_keepalive_timeout_s(self) -> float:
+        # A pong can wait behind a large frame on a slow link, so each timeout doubles the next one.
+        timeout_s = max(MIN_KEEPALIVE_TIMEOUT_S, self._transport.get_response_timeout_s(self.endpoint, 1))
+        return min(timeout_s * self._pool.backoff_factor, 2 * super().get_keepalive_timeout_s())
+
+    def handle_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
+        match frame:
+            case frames.StreamFrame() | frames.SubscribedFrame() | frames.PendingStreamFrame():
+                if channel := self._channels.get(frame.stream):
+                    channel.deliver_frame(frame, size_bytes)
+                elif frame.stream not in self._closing_streams:
+                    raise ProtocolError(f"a frame for {frame.stream}, which is not subscribed")
+            case frames.UnsubscribedFrame():
+                self._handle_unsubscribed(frame)
+            case frames.RetractedFrame():
+                for channel in self._channels.values():
+                    if channel.request.send_pending_results:
+                        channel.deliver_frame(frame, size_bytes)
+            case frames.RefusedFrame():
+                raise ConnectionError(f"the validator refused a frame with {frame.code}: {frame.message:.200}")
+            case _:
+                raise ProtocolError(f"unexpected {type(frame).__name__} on a connection without requests")
+
+    def handle_failure(self, error: Exception) -> None:
+        self._pool.remove_connection(self, error)
+        for channel in self._channels.values():
+            channel.end_channel(error)
+
+    def _handle_unsubscribed(self, frame: frames.UnsubscribedFrame) -> None:
+        if channel := self._channels.pop(frame.stream, None):
+            error_type = HistoryUnavailableError if frame.code == "history_unavailable" else ConnectionError
+            channel.end_channel(error_type(f"the validator ended the stream with {frame.code}: {frame.message:.200}"))
+        elif frame.code in (None, "not_found"):  # Any other code has crossed the `unsubscribe`, whose answer follows.
+            self._closing_streams.discard(frame.stream)
+
+
+class StreamConnectionPool:
+    def __init__(self, transport: Transport) -> None:
+        self.backoff_factor = 1.0
+        self._transport = transport
+        self._connections: list[StreamConnection] = []
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def open_channel(self, endpoint: str, channel: Channel) -> StreamConnection:
+        stream = channel.request.stream
+        candidates = [connection for connection in self._connections if connection.endpoint == endpoint]
+        connection = next((candidate for candidate in candidates if candidate.can_add_stream(stream)), None)
+        if connection is None:
+            if len(candidates) >= MAX_STREAM_CONNECTIONS:
+                raise StreamError(f"{stream} is already open {len(candidates)} times; share one stream between readers")
+            connection = StreamConnection(self, self._transport, endpoint)
+            self._connections.append(connection)
+            self._tasks.add(connection.task)
+            connection.task.add_done_callback(self._tasks.discard)
+        connection.add_channel(channel)
+        return connection
+
+    def remove_connection(self, connection: StreamConnection, error: Exception) -> None:
+        if connection in self._connections:
+            self._connections.remove(connection)
+        if isinstance(error, TimeoutError) and connection.is_open:
+            self.backoff_factor *= 2
+
+    def close_connection(self, connection: StreamConnection) -> None:
+        if connection in self._connections:
+            self._connections.remove(connection)
+            connection.task.cancel()
+
+    async def close(self) -> None:
+        for connection in list(self._connections):
+            self.close_connection(connection)
+        await asyncio.gather(*self._tasks, return_exceptions=True)

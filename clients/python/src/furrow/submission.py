@@ -1,0 +1,87 @@
+"""One undecided request, and what the validators' answers establish about it.
+
+A proof establishes a commit. Any other answer is a claim, which counts once enough endpoints make it. Even a confirmed
+refusal is not final, because a faulty validator can refuse a request and still propose it.
+"""
+
+import asyncio
+import concurrent.futures
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from furrow.errors import FurrowError, RequestRefusedError
+from furrow.requests import Refused, Request, RequestUpdate, Result, Retraction
+
+UpdateCallback = Callable[[RequestUpdate], None]
+ResultFuture = asyncio.Future[Result] | concurrent.futures.Future[Result]
+
+# The refusals that a retry cannot cure, with their usual cause.
+PERMANENT_REFUSALS = {
+    "malformed": "the request was not built by sign_actions",
+    "too_large": "split the actions into several requests",
+    "invalid_signature": "the request was changed after it was signed",
+    "expiry_too_soon": "check request_lifetime_s and this machine's clock",
+    "expiry_too_late": "check expiry_ms and this machine's clock",
+    "unknown_account": "deposit collateral first; a trade key needs AddTradeKey, and signs as key.as_trade_key(owner)",
+}
+
+
+@dataclass(slots=True)
+class Waiter:
+    """`capacity` is released when the request ends, even if the caller has cancelled `future`."""
+
+    future: ResultFuture
+    capacity: asyncio.Semaphore | threading.Semaphore
+
+
+@dataclass(slots=True)
+class Submission:
+    """Times are those of `time.monotonic`."""
+
+    request: Request
+    start_time: float
+    deadline: float
+    waiters: list[Waiter] = field(default_factory=list)
+    callbacks: list[UpdateCallback] = field(default_factory=list)
+    send_time: float = 0.0
+    has_left_client: bool = False
+    watch_round_count: int = 0
+    last_refusal: Refused | None = None
+    refusing_endpoints: frozenset[str] = frozenset()  # With a permanent refusal.
+    expired_endpoints: frozenset[str] = frozenset()
+    pending_block_id: bytes | None = None
+
+    def get_remaining_lifetime_s(self) -> float:
+        return self.request.expiry_ms / 1000 - time.time()
+
+    def send_update(self, update: RequestUpdate) -> None:
+        # Scheduled, so that an exception in a callback cannot end the connection.
+        for callback in self.callbacks:
+            asyncio.get_running_loop().call_soon(callback, update)
+
+    def retract_pending_result(self) -> None:
+        if self.pending_block_id is not None:
+            self.send_update(Retraction(self.pending_block_id))
+            self.pending_block_id = None
+
+    def describe_failure(self, reason: str) -> str:
+        if refusal := self.last_refusal:
+            reason += f"; the last refusal was {refusal.code} from {refusal.endpoint}: {refusal.message}"
+        return f"request {self.request.request_id.hex()}: {reason}"
+
+    def make_refusal_error(self, refusal: Refused, reason: str) -> RequestRefusedError:
+        self.last_refusal = refusal
+        return RequestRefusedError(self.describe_failure(reason), refusal.code)
+
+    def set_outcome(self, outcome: Result | FurrowError) -> None:
+        self.retract_pending_result()
+        for waiter in self.waiters:
+            waiter.capacity.release()
+            if waiter.future.done():
+                continue
+            if isinstance(outcome, Result):
+                waiter.future.set_result(outcome)
+            else:
+                waiter.future.set_exception(outcome)
