@@ -6,6 +6,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "common/cpu_quota.h"
+
 namespace furrow {
 namespace {
 
@@ -40,7 +42,8 @@ void configure_current_thread(const std::string& name, ThreadPriority priority) 
 std::uint32_t count_available_cores() {
   cpu_set_t cores;
   // The call fails only on a machine with more cores than cpu_set_t holds.
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+  const std::uint32_t count = sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+  return std::min(count, read_cpu_quota("/proc/self/cgroup", "/sys/fs/cgroup").value_or(count));
 }
 
 }  // namespace furrow
