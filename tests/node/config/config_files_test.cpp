@@ -7,6 +7,7 @@
 #include "config/key_file.h"
 #include "config/peers_file.h"
 #include "config/text_file.h"
+#include "crypto/ed25519.h"
 #include "temporary_directory/temporary_directory.h"
 
 namespace furrow::config {
@@ -25,11 +26,15 @@ void replace_in_file(const fs::path& path, const std::string& old_text, const st
   std::ofstream{path} << text;
 }
 
+PublicKey make_public_key(std::uint8_t seed) {
+  return crypto::Ed25519Signer{crypto::PrivateKey{{seed}}}.get_public_key();
+}
+
 class ConfigFilesTest : public testing::Test {
  protected:
   void SetUp() override {
     for (std::uint8_t index = 0; index < 4; ++index) {
-      peers_.validators.push_back({fmt::format("operator-{}", index), PublicKey{{index}}, "127.0.0.1:1"});
+      peers_.validators.push_back({fmt::format("operator-{}", index), make_public_key(index), "127.0.0.1:1"});
     }
   }
 
@@ -38,9 +43,16 @@ class ConfigFilesTest : public testing::Test {
   TemporaryDirectory directory_;
   fs::path key_file_ = directory_.get_path() / "keys" / "test.key";
   fs::path genesis_file_ = directory_.get_path() / "genesis.json";
-  Genesis genesis_{.exchange = exchange::make_default_config(2, PublicKey{{9}}, {})};
+  Genesis genesis_{.exchange = exchange::make_default_config(2, make_public_key(9), {})};
   PeersFile peers_;
 };
+
+TEST_F(ConfigFilesTest, KeyThatCannotSignIsRefusedByName) {
+  genesis_.exchange.oracle_keys = {PublicKey{{2}}};
+  EXPECT_THAT(write_chain().error().message, testing::HasSubstr("of an oracle is not a valid Ed25519 key"));
+  peers_.validators[2].public_key = {};
+  EXPECT_THAT(write_chain().error().message, testing::HasSubstr("of validator \"operator-2\" is not a valid"));
+}
 
 TEST_F(ConfigFilesTest, KeyFileIsPrivateAndNeverOverwritten) {
   const crypto::PrivateKey private_key = *create_key_file(key_file_);
