@@ -160,6 +160,8 @@ Result<NodeIdentity> read_node_identity(const NodeConfig& config) {
 Result<std::optional<NodeFailure>> run_node(const NodeConfig& config, const NodeIdentity& identity,
                                             const OutboxDecorator& decorate_outbox) {
   StopSignals stop_signals;
+  // A closed terminal or a log rotation script sends it, and there is nothing to reload.
+  static_cast<void>(std::signal(SIGHUP, SIG_IGN));
   set_log_level(config.log_level);
   const crypto::Ed25519Signer signer{identity.private_key};
   const auto verifier = make_verifier(config.verifier, identity.chain);

@@ -6,6 +6,7 @@
 #include <boost/describe/enum_to_string.hpp>
 
 #include "config/text_file.h"
+#include "node/released_settings.h"
 #include "node/settings.h"
 
 namespace furrow::node {
@@ -89,6 +90,10 @@ std::pair<std::string_view, std::string_view> split_key(std::string_view key) {
 
 Result<void> read_setting(const std::vector<Setting>& settings, std::string_view key, const toml::node& node) {
   const auto setting = std::ranges::find(settings, key, &Setting::key);
+  if (setting == settings.end() && std::ranges::count(kVersion1SettingKeys, key) > 0) {
+    log_message(LogLevel::warning, "ignoring {}: this version has no such setting", key);
+    return {};
+  }
   if (setting == settings.end()) {
     const auto similar = std::ranges::find(settings, split_key(key).second,
                                            [](const Setting& candidate) { return split_key(candidate.key).second; });

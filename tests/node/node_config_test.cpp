@@ -5,6 +5,7 @@
 #include <fstream>
 #include <regex>
 
+#include "node/released_settings.h"
 #include "temporary_directory/temporary_directory.h"
 
 namespace furrow::node {
@@ -78,6 +79,12 @@ TEST_F(NodeConfigTest, ErrorsNameTheFileLineKeyAndValue) {
   };
   for (const auto& [text, expected] : cases) {
     EXPECT_THAT(get_error_message(text), testing::StartsWith(path_.string() + ": " + expected));
+  }
+}
+
+TEST_F(NodeConfigTest, NoKeyOfVersion1IsUnknown) {
+  for (const std::string_view key : kVersion1SettingKeys) {
+    EXPECT_THAT(get_error_message(fmt::format("{} = 1", key)), testing::Not(HasSubstr("unknown key")));
   }
 }
 
