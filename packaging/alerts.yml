@@ -115,9 +115,15 @@ groups:
         annotations:
           summary: "The 99th percentile of fsync time exceeds 100 ms."
       - alert: FurrowDiskFilling
-        expr: predict_linear(furrow_storage_free_bytes[1h], 86400) < 0
+        expr: predict_linear(furrow_storage_free_bytes[6h], 7 * 86400) < 0
         for: 30m
         labels: {severity: warning}
+        annotations:
+          summary: "The disk will be full within 7 days at the present rate."
+      - alert: FurrowDiskFillingFast
+        expr: predict_linear(furrow_storage_free_bytes[1h], 86400) < 0
+        for: 30m
+        labels: {severity: critical}
         annotations:
           summary: "The disk will be full within a day at the present rate."
       - alert: FurrowDiskNearlyFull

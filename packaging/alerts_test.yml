@@ -31,7 +31,7 @@ tests:
       - {series: 'furrow_chain_validators', values: 100x60}
       - {series: 'furrow_peer_link_closures_total', values: 0+1x60}
       - {series: 'furrow_follower_usable_upstreams', values: 2x60}
-      - {series: 'furrow_storage_free_bytes', values: 900000000000-100000000x60}
+      - {series: 'furrow_storage_free_bytes', values: 1900000000000-100000000x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 55m
@@ -87,4 +87,14 @@ tests:
           - {labels: '{alertname="FurrowUpstreamsDegraded"}', value: 1}
           - {labels: '{alertname="FurrowFsyncSlow"}', value: 1}
           - {labels: '{alertname="FurrowDiskFilling"}', value: 1}
+          - {labels: '{alertname="FurrowDiskFillingFast"}', value: 1}
           - {labels: '{alertname="FurrowDiskNearlyFull"}', value: 1}
+  - name: six days of disk space
+    interval: 1m
+    input_series:
+      - {series: 'furrow_storage_free_bytes', values: 900000000000-100000000x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 55m
+        exp_samples:
+          - {labels: '{alertname="FurrowDiskFilling"}', value: 1}

@@ -14,6 +14,7 @@ struct InspectArguments {
   std::uint64_t first_height = 1;
   std::uint64_t last_height = inspect::kAllHeights.last.value;
   std::optional<std::uint64_t> state_height;
+  std::optional<std::uint64_t> first_required_height;
   bool omits_requests = false;
   bool replays_blocks = false;
 
@@ -38,7 +39,9 @@ void print_line(const json::Value& value) { fmt::print("{}\n", json::format_comp
 
 void run_verify(const Inspection& inspection) {
   const auto& [arguments, chain, directory] = inspection;
-  inspect::VerificationReport report = inspect::verify_directory(chain, directory);
+  std::optional<Height> first_required_height;
+  if (arguments.first_required_height) first_required_height = Height{*arguments.first_required_height};
+  inspect::VerificationReport report = inspect::verify_directory(chain, directory, first_required_height);
   if (arguments.replays_blocks) {
     storage::RecoveredDirectory source = directory;
     const bool starts_at_genesis = report.block_ranges.size() == 1 && report.block_ranges.front().after == Height{};
@@ -50,7 +53,8 @@ void run_verify(const Inspection& inspection) {
   }
   fmt::print("{}", json::format_indented(json::to_json(report)));
   if (!report.is_valid) {
-    fail_command(ExitCode::verification_failure, make_error("{} is damaged", arguments.data_directory.string()));
+    fail_command(ExitCode::verification_failure, make_error("{} is damaged or incomplete: {}",
+                                                            arguments.data_directory.string(), report.errors.front()));
   }
 }
 
@@ -116,8 +120,11 @@ void add_inspect_command(CLI::App& app) {
     command->add_option("--to", arguments->last_height, "The last height")->default_str("the last stored");
     return command;
   };
-  add_command("verify", "Check all checksums, digests and certificates, and print a report", run_verify)
-      ->add_flag("--replay", arguments->replays_blocks, "Also execute the blocks and compare the results");
+  CLI::App* const verify =
+      add_command("verify", "Check all checksums, digests and certificates, and print a report", run_verify);
+  verify->add_flag("--replay", arguments->replays_blocks, "Also execute the blocks and compare the results");
+  verify->add_option("--from", arguments->first_required_height,
+                     "Also require the history to reach back to this height: 1 for a node that never prunes");
   add_heights(add_command("blocks", "Print the committed blocks, then the uncommitted ones, as JSON lines", run_blocks))
       ->add_flag("--no-requests", arguments->omits_requests, "Leave out the batches and their requests");
   add_heights(add_command("results", "Print each committed block's receipts as JSON lines", run_results));

@@ -16,7 +16,7 @@ def test_empty_disk_restores_a_snapshot_from_peers_that_have_pruned(start_localn
     settings = ("storage.retention_age_s=1", "storage.segment_bytes=20000", "storage.snapshot_interval_blocks=10")
     localnet = start_localnet(*(argument for setting in settings for argument in ("--set", setting)))
     load = BackgroundLoad(localnet)
-    first_segments = [validator.data_directory / "0000000001.log" for validator in localnet.validators]
+    first_segments = [validator.data_directory / "0000000002.results" for validator in localnet.validators]
     wait_until(lambda: not any(segment.exists() for segment in first_segments), "every validator has pruned")
     observer, _, _, restarted = localnet.validators
     observer.wait_until_ready(observer.get_committed_height() + BLOCK_COUNT_BEYOND_CONSENSUS_CACHE)

@@ -7,15 +7,17 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+from .archive import decode_archived_blocks, decode_archived_proof, decode_archived_statements
 from .codec import InvalidDataError, Record, decode, require
 from .native import compute_xxh3
 from .proofs import BATCH_DOMAIN, Chain, compute_digest, hash_block, hash_header
 from .summary import Promise, Summary, shorten_digest
 
-DISK_FORMAT_VERSION = 1
+DISK_FORMAT_VERSIONS = (1, 2)
 FILE_HEADER = struct.Struct("<8sI32sQQ")
 FRAME = struct.Struct("<IBBQI")
 BATCH_TYPE, BLOCK_TYPE, SAFETY_TYPE, EQUIVOCATION_TYPE, COMMIT_TYPE = range(5)
+ARCHIVED_BLOCKS_TYPE, ARCHIVED_COMMIT_TYPE, ARCHIVED_STATEMENTS_TYPE = range(10, 13)
 # Where a frame may start: a payload size from 1 to 2^28 - 1, a record type and a flag.
 FRAME_CANDIDATE = re.compile(rb"(?!\x00{4})...[\x00-\x0f][\x00-\x0f][\x00\x01]", re.DOTALL)
 
@@ -24,7 +26,7 @@ def _read_salt(path: Path, content: mmap.mmap, chain: Chain) -> int | None:
     for offset in (0, FILE_HEADER.size):
         _, version, chain_id, salt, checksum = FILE_HEADER.unpack_from(content, offset)
         if checksum == compute_xxh3(content[offset : offset + FILE_HEADER.size - 8], 0):
-            require(version == DISK_FORMAT_VERSION, f"{path} has format {version}, expected {DISK_FORMAT_VERSION}")
+            require(version in DISK_FORMAT_VERSIONS, f"{path} has format {version}, expected {DISK_FORMAT_VERSIONS}")
             require(chain_id == chain.chain_id, f"{path} belongs to chain {chain_id.hex()}")
             return int(salt)
     return None
@@ -77,6 +79,17 @@ class _DiskScan:
             self.add_statement(evidence["validator"], evidence["second"])
         elif record_type == COMMIT_TYPE:
             self.add_commit(decode("CommitRecord", payload))
+        elif record_type == ARCHIVED_BLOCKS_TYPE:
+            for block in decode_archived_blocks(payload):
+                self.add_block(block)
+                self.batch_digests.update(reference["digest"] for reference in block["batches"])
+        elif record_type == ARCHIVED_COMMIT_TYPE:
+            proof = decode_archived_proof(payload)
+            certificate = proof["certificate"]
+            self.add_headers([*proof["headers"], certificate["data"]["committed_header"]], certificate)
+        elif record_type == ARCHIVED_STATEMENTS_TYPE:
+            for statement in decode_archived_statements(payload):
+                self.add_own_statement(statement)
 
     def add_block(self, block: Record) -> bytes:
         block_id = hash_block(block)
@@ -96,26 +109,32 @@ class _DiskScan:
         else:
             self.summary.add_proposal(statement["height"], statement["block_id"], validator)
 
+    def add_own_statement(self, statement: Record) -> None:
+        self.add_statement(self.validator, statement)
+        if statement["type"] == "Vote":
+            self.voted_heights.add(statement["data"]["height"])
+            self.add_commit_link(statement["data"])
+
     def add_safety_record(self, record: Record) -> None:
-        if statement := record["statement"]:
-            self.add_statement(self.validator, statement)
-            if statement["type"] == "Vote":
-                self.voted_heights.add(statement["data"]["height"])
-                self.add_commit_link(statement["data"])
+        if record["statement"]:
+            self.add_own_statement(record["statement"])
         for certificate in (record["highest_qc"], record["commit_qc"]):
             if certificate and certificate["data"]["height"] > 0:
                 self.chain.verify_certificate(certificate)
                 self.summary.add_certificate(self.chain, certificate)
 
+    def add_headers(self, headers: list[Record], certificate: Record) -> None:
+        self.chain.verify_finality({"headers": headers[:-1], "certificate": certificate})
+        require(headers[-1] == certificate["data"]["committed_header"], "the last header is not certified")
+        self.summary.add_certificate(self.chain, certificate)
+        self.add_commit_link(certificate["data"])
+        self.committed_headers.update((header["height"], shorten_digest(hash_header(header))) for header in headers)
+
     def add_commit(self, record: Record) -> None:
-        headers = [entry["header"] for entry in record["blocks"]]
-        self.chain.verify_finality({"headers": headers[:-1], "certificate": record["certificate"]})
-        require(headers[-1] == record["certificate"]["data"]["committed_header"], "the last header is not certified")
-        self.summary.add_certificate(self.chain, record["certificate"])
-        self.add_commit_link(record["certificate"]["data"])
-        for entry, header in zip(record["blocks"], headers, strict=True):
-            require(self.add_block(entry["stored"]["block"]) == header["block_id"], "a block differs from its header")
-            self.committed_headers.add((header["height"], shorten_digest(hash_header(header))))
+        self.add_headers([entry["header"] for entry in record["blocks"]], record["certificate"])
+        for entry in record["blocks"]:
+            block_id = self.add_block(entry["stored"]["block"])
+            require(block_id == entry["header"]["block_id"], "a block differs from its header")
 
     def find_ancestor(self, block_id: bytes, depth: int) -> bytes | None:
         """Returns None if the disk lacks a block on the path, as it may after sync or damage."""
@@ -139,7 +158,7 @@ def summarize_disk(chain: Chain, label: str, validator: int, data_directory: Pat
     require(data_directory.is_dir(), f"{data_directory} is not a directory")
     start_s = time.time()
     scan = _DiskScan(chain, validator)
-    for path in sorted([*data_directory.glob("*.log"), *data_directory.glob("*.backfill")]):
+    for path in sorted(path for path in data_directory.iterdir() if path.suffix in (".log", ".backfill", ".archive")):
         for record_type, payload in read_records(path, chain):
             try:
                 scan.add_record(record_type, payload)

@@ -1,4 +1,4 @@
-"""Bindings to the system's libsodium and libxxhash."""
+"""Bindings to the system's libsodium, libxxhash and libzstd."""
 
 import ctypes
 
@@ -14,6 +14,10 @@ _xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
 _xxh3.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
 _xxh3.restype = ctypes.c_uint64
 
+_decompress = ctypes.CDLL("libzstd.so.1").ZSTD_decompress
+_decompress.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_char_p, ctypes.c_size_t]
+_decompress.restype = ctypes.c_size_t
+
 
 def verify_signature(public_key: bytes, message: bytes, signature: bytes) -> bool:
     if len(public_key) != PUBLIC_KEY_BYTES or len(signature) != SIGNATURE_BYTES:
@@ -23,3 +27,10 @@ def verify_signature(public_key: bytes, message: bytes, signature: bytes) -> boo
 
 def compute_xxh3(data: bytes, seed: int) -> int:
     return int(_xxh3(data, len(data), seed % 2**64))
+
+
+def decompress_zstd(frame: bytes, max_bytes: int) -> bytes:
+    """Returns no bytes if `frame` is malformed or holds more than `max_bytes`."""
+    output = ctypes.create_string_buffer(max_bytes)
+    size = _decompress(output, max_bytes, frame, len(frame))
+    return ctypes.string_at(output, size) if size <= max_bytes else b""

@@ -1,6 +1,7 @@
 #include "inspect/export.h"
 
 #include "inspect/replay.h"
+#include "storage/statements.h"
 
 namespace furrow::inspect {
 namespace {
@@ -94,23 +95,9 @@ void export_results(const storage::RecoveredDirectory& directory, HeightRange he
 
 Result<void> export_statements(const storage::RecoveredDirectory& directory, HeightRange heights,
                                const LineWriter& write_line) {
-  storage::Catalog& catalog = directory.history->get_catalog();
-  std::optional<SignedStatement> previous_statement;  // A checkpoint repeats the last record.
-  for (const storage::SegmentDescription& segment : catalog.list_segments()) {
-    if (segment.id.stream != storage::Stream::log) continue;
-    const auto reader = catalog.open_segment(segment.id.number);
-    const auto scan = reader ? reader->scan_records() : reader.error();
-    if (!scan) return scan.error();
-    for (const auto& [type, location] : scan->records) {
-      if (type != storage::kRecordType<SafetyRecord>) continue;
-      const auto record = reader->read_record<SafetyRecord>(location);
-      if (!record) return record.error();
-      if (!record->statement || record->statement == previous_statement) continue;
-      previous_statement = record->statement;
-      if (heights.contains(get_statement_height(*record->statement))) write_line(to_json(*record->statement));
-    }
-  }
-  return {};
+  return storage::for_each_statement(directory.history->get_catalog(), [&](const SignedStatement& statement) {
+    if (heights.contains(get_statement_height(statement))) write_line(to_json(statement));
+  });
 }
 
 void export_equivocations(const storage::RecoveredDirectory& directory, const LineWriter& write_line) {

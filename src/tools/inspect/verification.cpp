@@ -13,22 +13,47 @@ class DirectoryVerifier {
   DirectoryVerifier(const Chain& chain, const storage::RecoveredDirectory& directory)
       : chain_{chain}, directory_{directory} {}
 
-  VerificationReport verify_files() {
+  VerificationReport verify_files(std::optional<Height> first_required_height) {
     const std::vector<HeightRange> indexed_ranges = catalog_.get_ranges(EntryKind::commit);
     for (const storage::SegmentDescription& segment : catalog_.list_segments()) verify_segment(segment);
     verify_snapshot();
     for_each_commit(history_, kAllHeights, [this](const auto& blocks, const QuorumCertificate& certificate) {
       verify_commit(blocks, certificate);
     });
-    const bool is_complete = report_.block_ranges == indexed_ranges && report_.results_ranges == indexed_ranges &&
-                             indexed_ranges.size() <= 1 &&
-                             (indexed_ranges.empty() || indexed_ranges.front().after <= get_snapshot_height());
-    report_.is_valid = report_.errors.empty() && (report_.damage.empty() || is_complete);
+    // A start needs every block above the snapshot, and what was indexed before damage was found has not been pruned.
+    Height required_after = get_snapshot_height();
+    if (!report_.damage.empty() && !indexed_ranges.empty()) {
+      required_after = std::min(required_after, indexed_ranges.front().after);
+    }
+    if (first_required_height) required_after = std::min(required_after, std::max(*first_required_height, {1}) - 1);
+    check_completeness("blocks", report_.block_ranges, {required_after, find_last_height()});
+    // A start recomputes the results above the snapshot.
+    check_completeness("results", catalog_.get_ranges(EntryKind::results),
+                       {first_required_height ? required_after : get_snapshot_height(), get_snapshot_height()});
+    report_.is_valid = report_.errors.empty();
     return std::move(report_);
   }
 
  private:
   [[nodiscard]] Height get_snapshot_height() const { return report_.snapshot_height.value_or(Height{}); }
+
+  // Results are written after their commit, so they show that the newest log segment is missing.
+  [[nodiscard]] Height find_last_height() const {
+    const Height commit_height = catalog_.get_last_commit_height();
+    const std::vector<HeightRange> results_ranges = catalog_.get_ranges(EntryKind::results);
+    const Height results_height = results_ranges.empty() ? Height{} : results_ranges.back().last;
+    const Height height = std::max({commit_height, results_height, get_snapshot_height()});
+    const auto derived_commit = directory_.checkpoint.derive_commit(commit_height);
+    return derived_commit && derived_commit->certificate.get_committed_height() == height ? commit_height : height;
+  }
+
+  // `required` extends down to the first of `ranges`, because pruning leaves no gaps.
+  void check_completeness(std::string_view subject, const std::vector<HeightRange>& ranges, HeightRange required) {
+    if (!ranges.empty()) required.after = std::min(required.after, ranges.front().after);
+    for (const HeightRange& gap : storage::subtract_height_ranges({required}, ranges)) {
+      report_.errors.push_back(fmt::format("the {} of heights {} to {} are missing", subject, gap.after + 1, gap.last));
+    }
+  }
 
   template <typename T>
   bool check_result(const Result<T>& result) {
@@ -87,8 +112,9 @@ class DirectoryVerifier {
 
 }  // namespace
 
-VerificationReport verify_directory(const Chain& chain, const storage::RecoveredDirectory& directory) {
-  return DirectoryVerifier{chain, directory}.verify_files();
+VerificationReport verify_directory(const Chain& chain, const storage::RecoveredDirectory& directory,
+                                    std::optional<Height> first_required_height) {
+  return DirectoryVerifier{chain, directory}.verify_files(first_required_height);
 }
 
 }  // namespace furrow::inspect

@@ -12,8 +12,8 @@ struct FileDamage {
 };
 
 struct VerificationReport {
-  // False if there are errors, or damage together with missing heights. Damage alone has been repaired or has hit
-  // records that are no longer needed.
+  // False if there are errors, which include missing heights. Damage alone has been repaired or has hit records that
+  // are no longer needed.
   bool is_valid = false;
   std::uint64_t segment_count = 0;
   std::uint64_t size_bytes = 0;
@@ -30,7 +30,9 @@ struct VerificationReport {
                 results_ranges, torn_tails, damage, errors)
 };
 
-// Checks every checksum, digest, header link, certificate and results root, and restores the snapshot.
-[[nodiscard]] VerificationReport verify_directory(const Chain& chain, const storage::RecoveredDirectory& directory);
+// Checks every checksum, digest, header link, certificate and results root, restores the snapshot, and checks that no
+// height is missing. Pruning removes the oldest heights, so those are required only from `first_required_height` on.
+[[nodiscard]] VerificationReport verify_directory(const Chain& chain, const storage::RecoveredDirectory& directory,
+                                                  std::optional<Height> first_required_height = {});
 
 }  // namespace furrow::inspect

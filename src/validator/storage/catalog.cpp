@@ -100,11 +100,25 @@ std::optional<LocatedEntry> Catalog::find_entry(EntryKind kind, Height height) {
       load_index(id);
       continue;
     }
+    if (drop_orphaned_commits(segment)) continue;
     for (const IndexEntry& entry : boost::adaptors::reverse(*segment.entries)) {
       if (entry.kind == kind && entry.heights.contains(height)) return LocatedEntry{segment.id.number, entry};
     }
     replace_entries(segment, *segment.entries);  // The summary disagrees with the entries.
   }
+}
+
+bool Catalog::drop_orphaned_commits(Segment& segment) {
+  const SegmentSummary& summary = segment.summary;
+  if (summary.last_referring_height == Height{} || segments_.contains(summary.first_referred_segment)) return false;
+  std::vector<IndexEntry> entries = std::move(*segment.entries);
+  Height orphaned_height;
+  for (const IndexEntry& entry : entries) {
+    if (!segments_.contains(entry.first_segment)) orphaned_height = std::max(orphaned_height, entry.heights.last);
+  }
+  std::erase_if(entries, [&](const IndexEntry& entry) { return entry.heights.last <= orphaned_height; });
+  replace_entries(segment, std::move(entries));
+  return true;
 }
 
 // Reads are mostly recent or sequential, so the open segments are tried first and then the newest.
@@ -144,6 +158,7 @@ void Catalog::load_index(SegmentId id) {
     found->second.entries = std::move(*entries);
     retain_open_segment(id.number);
   } else {
+    found->second.has_modified_entries = true;
     replace_entries(found->second, std::move(scanned_entries));
   }
 }
@@ -176,6 +191,7 @@ void Catalog::discard_entry(const LocatedEntry& located, const Error& cause) {
   }
   std::vector<IndexEntry> entries = *found->second.entries;
   std::erase(entries, located.entry);
+  found->second.has_modified_entries = true;
   replace_entries(found->second, std::move(entries));
 }
 
@@ -235,9 +251,9 @@ std::vector<SegmentDescription> Catalog::list_segments() const {
 void Catalog::replace_entries(Segment& segment, std::vector<IndexEntry> entries) {
   segment.summary.commit_ranges.clear();
   segment.summary.results_ranges.clear();
+  segment.summary.last_referring_height = {};
   for (const IndexEntry& entry : entries) segment.summary.add_entry(entry, segment.id.number);
   segment.entries = std::move(entries);
-  segment.has_modified_entries = true;
   rebuild_ranges();
 }
 

@@ -24,11 +24,14 @@ struct SegmentDescription {
   SegmentId id;
   SegmentSummary summary;
   bool is_sealed = false;
+  // After a failed read, the entries in memory differ from the index file, so they are never evicted.
+  bool has_modified_entries = false;
 };
 
 struct LocatedEntry {
   SegmentNumber segment = 0;
   IndexEntry entry;
+  bool operator==(const LocatedEntry&) const = default;
 };
 
 // Knows which segment holds which heights. Ranges may overlap and have gaps. Only a summary of each sealed segment
@@ -64,7 +67,7 @@ class Catalog {
   // The highest height that was pruned since the start.
   [[nodiscard]] Height get_pruned_height() const;
   [[nodiscard]] std::uint64_t get_total_bytes() const;
-  // Interpolates the log and backfill bytes that hold `heights`.
+  // Interpolates the bytes of blocks and batches that hold `heights`.
   [[nodiscard]] std::uint64_t estimate_log_bytes(HeightRange heights) const;
   [[nodiscard]] std::vector<SegmentDescription> list_segments() const;
 
@@ -72,14 +75,14 @@ class Catalog {
   struct Segment : SegmentDescription {
     std::optional<RecordReader> reader;
     std::optional<std::vector<IndexEntry>> entries;
-    // `entries` differs from the index file, so it is never evicted.
-    bool has_modified_entries = false;
   };
 
   [[nodiscard]] Result<std::vector<IndexEntry>> read_index(SegmentId id);
   void load_index(SegmentId id);
   // These require the mutex. For the first, some segment must hold `height`.
   [[nodiscard]] Segment& find_segment(EntryKind kind, Height height);
+  // Forgets the commits up to the last one with a batch in a pruned or compacted segment. Returns false if there is none.
+  [[nodiscard]] bool drop_orphaned_commits(Segment& segment);
   void replace_entries(Segment& segment, std::vector<IndexEntry> entries);
   void retain_open_segment(SegmentNumber segment);
   void add_ranges(const SegmentSummary& summary);

@@ -16,6 +16,30 @@ void Checkpoint::remove_blocks_up_to(Height committed_height) {
   std::erase_if(uncommitted_blocks, [&](const auto& entry) { return entry.second.block->height <= committed_height; });
 }
 
+std::optional<SegmentNumber> Checkpoint::find_first_segment() const {
+  std::optional<SegmentNumber> first;
+  for (const auto& [block_id, record] : uncommitted_blocks) {
+    for (const BatchLocation& location : record.batch_locations) {
+      if (!first || location.segment < *first) first = location.segment;
+    }
+  }
+  return first;
+}
+
+std::optional<CommitRecord> Checkpoint::derive_commit(Height committed_height) const {
+  if (!safety) return std::nullopt;
+  const Certificates& certificates = safety->certificates;
+  const QuorumCertificate& certificate = certificates.commit_qc ? *certificates.commit_qc : certificates.highest_qc;
+  const std::optional<ExecutionHeader>& header = certificate.data.committed_header;
+  const auto stored = header ? uncommitted_blocks.find(header->block_id) : uncommitted_blocks.end();
+  if (stored == uncommitted_blocks.end() || stored->second.block->parent_height != committed_height ||
+      header->invalid_signatures_hash != hash_invalid_signatures({})) {
+    return std::nullopt;
+  }
+  CommitRecord commit{{{stored->second, *header}}, certificate};
+  return commit.is_well_formed() ? std::optional{std::move(commit)} : std::nullopt;
+}
+
 std::vector<FullBlock> Checkpoint::read_blocks_above(const History& history, Height committed_height) {
   remove_blocks_up_to(committed_height);
   std::vector<FullBlock> blocks;

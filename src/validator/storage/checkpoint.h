@@ -18,6 +18,11 @@ struct Checkpoint {
   // Returns false for a duplicate or beyond the limit.
   bool add_equivocation(const Equivocation& equivocation);
   void remove_blocks_up_to(Height committed_height);
+  // The lowest segment that holds a batch of an uncommitted block.
+  [[nodiscard]] std::optional<SegmentNumber> find_first_segment() const;
+  // The commit that follows from these records alone: the safety record's certificate commits a stored child of
+  // `committed_height`, in which no signature is invalid.
+  [[nodiscard]] std::optional<CommitRecord> derive_commit(Height committed_height) const;
   // Returns the blocks above `committed_height` in ascending order, and removes the others and the unreadable ones.
   [[nodiscard]] std::vector<FullBlock> read_blocks_above(const History& history, Height committed_height);
 };

@@ -14,7 +14,7 @@ std::string format_index_name(SegmentId id) { return format_segment_name(id).app
 std::optional<SegmentId> parse_segment_name(std::string_view name) {
   SegmentNumber number = 0;
   std::from_chars(name.data(), name.data() + name.size(), number);
-  for (const Stream stream : {Stream::log, Stream::results, Stream::backfill}) {
+  for (const Stream stream : {Stream::log, Stream::results, Stream::backfill, Stream::archive}) {
     if (format_segment_name({stream, number}) == name) return SegmentId{stream, number};
   }
   return std::nullopt;

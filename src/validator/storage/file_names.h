@@ -5,8 +5,8 @@
 namespace furrow::storage {
 
 // log: everything that a vote or commit waits for. results: recomputable, fsynced in the background.
-// backfill: commits, batches and results that were downloaded out of order.
-BOOST_DEFINE_ENUM_CLASS(Stream, log, results, backfill)
+// backfill: commits, batches and results that were downloaded out of order. archive: a compacted log segment.
+BOOST_DEFINE_ENUM_CLASS(Stream, log, results, backfill, archive)
 
 struct SegmentId {
   Stream stream{};

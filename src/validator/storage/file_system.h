@@ -23,10 +23,11 @@ class File {
   [[nodiscard]] virtual Result<void> append(std::span<const ByteView> buffers) = 0;
   [[nodiscard]] virtual Result<void> truncate(std::uint64_t size) = 0;
   // Makes the content and size durable, but not the name. Until then, a power loss may keep any part of the appended
-  // bytes and replace the others with zeros.
+  // bytes and replace the others with zeros. After an error those bytes may stay readable from the page cache, although
+  // no later call writes them.
   [[nodiscard]] virtual Result<void> sync_data() = 0;
 
-  // Hints without an effect on content or durability.
+  // These have no effect on durable content. A `size` of 0 extends to the end of the file.
   virtual void start_write_back(std::uint64_t /*offset*/, std::uint64_t /*size*/) {}
   virtual void evict_from_page_cache(std::uint64_t /*offset*/, std::uint64_t /*size*/) {}
 };

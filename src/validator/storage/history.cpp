@@ -1,22 +1,49 @@
 #include "storage/history.h"
 
+#include "storage/archive_codec.h"
+
 namespace furrow::storage {
 namespace {
 
 FinalityProof make_finality_proof(const StoredCommit& commit, Height height) {
-  FinalityProof proof{.certificate = commit.record.certificate};
-  for (const CommittedBlockRecord& block : commit.get_blocks_from(height)) proof.headers.push_back(block.header);
-  proof.headers.pop_back();
-  return proof;
+  const auto headers = commit.get_headers_from(height);
+  return {{headers.begin(), headers.end() - 1}, commit.certificate};
+}
+
+StoredCommit make_stored_commit(const LocatedEntry& located, CommitRecord record) {
+  StoredCommit commit{.located = located, .certificate = std::move(record.certificate)};
+  for (const CommittedBlockRecord& block : record.blocks) {
+    commit.headers.push_back(block.header);
+    commit.payload_bytes += block.stored.block->get_payload_bytes();
+  }
+  commit.blocks = std::move(record.blocks);
+  return commit;
+}
+
+StoredCommit make_stored_commit(const LocatedEntry& located, ArchivedCommit record) {
+  auto& [headers, certificate] = record.proof;
+  headers.push_back(*certificate.data.committed_header);
+  return {located, std::move(headers), std::move(certificate), record.payload_bytes, record.blocks};
+}
+
+template <typename Commit>
+Result<StoredCommit> read_stored_commit(const RecordReader& reader, const LocatedEntry& located) {
+  auto record = reader.read_record<Commit>(located.entry.location);
+  if (!record) return record.error();
+  if (!record->is_well_formed() ||
+      make_index_entry(*record, located.segment, located.entry.location) != located.entry) {
+    return make_error("the commit at offset {} of {} differs from its index entry", located.entry.location.offset,
+                      reader.get_name());
+  }
+  return make_stored_commit(located, std::move(*record));
 }
 
 Error describe_skipped_height(Height height) { return make_error("height {} was skipped and has no block", height); }
 
 }  // namespace
 
-std::span<const CommittedBlockRecord> StoredCommit::get_blocks_from(Height height) const {
-  const auto get_height = [](const CommittedBlockRecord& block) { return block.header.height; };
-  return {std::ranges::lower_bound(record.blocks, height, {}, get_height), record.blocks.end()};
+std::size_t StoredCommit::find_block_index(Height height) const {
+  return std::ranges::lower_bound(headers, height, {}, &ExecutionHeader::height) - headers.begin();
 }
 
 template <typename T, typename Read>
@@ -33,14 +60,30 @@ Result<T> History::read_first_intact_copy(EntryKind kind, Height height, Read&& 
 Result<StoredCommit> History::read_commit_record(const LocatedEntry& located) const {
   const auto reader = catalog_->open_segment(located.segment);
   if (!reader) return reader.error();
-  auto record = reader->read_record<CommitRecord>(located.entry.location);
-  if (!record) return record.error();
-  if (!record->is_well_formed() ||
-      make_index_entry(*record, located.segment, located.entry.location) != located.entry) {
-    return make_error("the commit at offset {} of {} differs from its index entry", located.entry.location.offset,
-                      reader->get_name());
+  const auto frame = reader->read_frame(located.entry.location.offset);
+  if (!frame) return frame.error();
+  return frame->type == kRecordType<ArchivedCommit> ? read_stored_commit<ArchivedCommit>(*reader, located)
+                                                    : read_stored_commit<CommitRecord>(*reader, located);
+}
+
+Result<History::SharedBlocks> History::read_archived_blocks(const StoredCommit& commit) const {
+  std::unique_lock lock{mutex_};
+  for (const auto& [located, blocks] : cached_runs_) {
+    if (located == commit.located) return blocks;
   }
-  return StoredCommit{located, std::move(*record)};
+  lock.unlock();
+  const auto reader = catalog_->open_segment(commit.located.segment);
+  const auto record =
+      reader ? reader->read_record<ArchivedBlocks>(std::get<RecordLocation>(commit.blocks)) : reader.error();
+  auto blocks = record ? decompress_blocks(*record, commit.headers) : record.error();
+  if (!blocks) {
+    catalog_->discard_entry(commit.located, blocks.error());
+    return blocks.error();
+  }
+  auto shared_blocks = std::make_shared<const std::vector<CommittedBlock>>(std::move(*blocks));
+  lock.lock();
+  cached_runs_.push_back({commit.located, shared_blocks});
+  return shared_blocks;
 }
 
 Result<StoredCommit> History::read_commit(Height height) const {
@@ -58,9 +101,12 @@ std::optional<StoredCommit> History::read_last_commit() const {
 Result<std::vector<Batch>> History::read_batches(const BlockRecord& block, std::size_t first_index,
                                                  std::size_t count) const {
   std::vector<Batch> batches;
+  Result<RecordReader> reader = Error{};
   for (std::size_t index = first_index; index < first_index + count; ++index) {
     const BatchLocation& location = block.batch_locations[index];
-    const auto reader = catalog_->open_segment(location.segment);
+    if (!reader || location.segment != block.batch_locations[index - 1].segment) {
+      reader = catalog_->open_segment(location.segment);
+    }
     if (!reader) return reader.error();
     auto batch = reader->read_record<Batch>(location.record);
     if (!batch) return batch.error();
@@ -73,28 +119,52 @@ Result<std::vector<Batch>> History::read_batches(const BlockRecord& block, std::
   return batches;
 }
 
-Result<std::vector<Batch>> History::read_commit_batches(const StoredCommit& commit, const BlockRecord& block,
-                                                        std::size_t first_index, std::size_t count) const {
-  auto batches = read_batches(block, first_index, count);
-  if (!batches) catalog_->discard_entry(commit.located, batches.error());
-  return batches;
+Result<BlockSummary> History::read_summary(const StoredCommit& commit, Height height) const {
+  const std::size_t index = commit.find_block_index(height);
+  if (const auto* records = std::get_if<std::vector<CommittedBlockRecord>>(&commit.blocks)) {
+    return BlockSummary{(*records)[index].stored.block, (*records)[index].invalid_signature_indexes};
+  }
+  const auto blocks = read_archived_blocks(commit);
+  if (!blocks) return blocks.error();
+  return BlockSummary{(**blocks)[index].full_block.block, (**blocks)[index].invalid_signature_indexes};
+}
+
+Result<std::vector<Batch>> History::read_batch_span(const StoredCommit& commit, BatchSpan span) const {
+  const std::size_t index = commit.find_block_index(span.height);
+  if (const auto* records = std::get_if<std::vector<CommittedBlockRecord>>(&commit.blocks)) {
+    auto batches = read_batches((*records)[index].stored, span.first_index, span.count);
+    if (!batches) catalog_->discard_entry(commit.located, batches.error());
+    return batches;
+  }
+  const auto blocks = read_archived_blocks(commit);
+  if (!blocks) return blocks.error();
+  const auto batches = std::span{(**blocks)[index].full_block.batches}.subspan(span.first_index, span.count);
+  return std::vector<Batch>{batches.begin(), batches.end()};
+}
+
+Result<CommittedBlock> History::read_committed_block(const StoredCommit& commit, const ExecutionHeader& header) const {
+  auto summary = read_summary(commit, header.height);
+  if (!summary) return summary.error();
+  auto batches =
+      read_batch_span(commit, {header.height, 0, static_cast<std::uint32_t>(summary->block->batches.size())});
+  if (!batches) return batches.error();
+  return CommittedBlock{{summary->block, std::move(*batches)}, header, std::move(summary->invalid_signature_indexes)};
 }
 
 Result<std::pair<std::vector<CommittedBlock>, QuorumCertificate>> History::read_blocks_after(
     Height after_height) const {
-  using Blocks = std::pair<std::vector<CommittedBlock>, QuorumCertificate>;
-  const auto read = [&](const LocatedEntry& located) -> Result<Blocks> {
-    auto commit = read_commit_record(located);
+  while (true) {  // A failed read discards that copy.
+    auto commit = read_commit(after_height + 1);
     if (!commit) return commit.error();
+    const auto headers = commit->get_headers_from(after_height + 1);
     std::vector<CommittedBlock> blocks;
-    for (const auto& [stored, header, invalid_signature_indexes] : commit->get_blocks_from(after_height + 1)) {
-      auto batches = read_batches(stored, 0, stored.batch_locations.size());
-      if (!batches) return batches.error();
-      blocks.push_back({{stored.block, std::move(*batches)}, header, invalid_signature_indexes});
+    for (const ExecutionHeader& header : headers) {
+      auto block = read_committed_block(*commit, header);
+      if (!block) break;
+      blocks.push_back(std::move(*block));
     }
-    return Blocks{std::move(blocks), std::move(commit->record.certificate)};
-  };
-  return read_first_intact_copy<Blocks>(EntryKind::commit, after_height + 1, read);
+    if (blocks.size() == headers.size()) return std::pair{std::move(blocks), std::move(commit->certificate)};
+  }
 }
 
 void History::add_base_header(const ExecutionHeader& header) {
@@ -112,25 +182,24 @@ Result<ExecutionHeader> History::read_header(Height height) const {
   if (const auto header = find_base_header(height)) return *header;
   const auto commit = read_commit(height);
   if (!commit) return commit.error();
-  const CommittedBlockRecord& block = commit->get_blocks_from(height).front();
-  return block.header.height == height ? block.header : read_header(block.stored.block->parent_height);
+  const auto above = std::ranges::upper_bound(commit->headers, height, {}, &ExecutionHeader::height);
+  return above == commit->headers.begin() ? read_header(commit->located.entry.heights.after) : *std::prev(above);
 }
 
 Result<FullBlock> History::read_block(Height height) const {
   while (true) {
     const auto commit = read_commit(height);
     if (!commit) return commit.error();
-    const BlockRecord& stored = commit->get_blocks_from(height).front().stored;
-    if (stored.block->height != height) return describe_skipped_height(height);
-    auto batches = read_commit_batches(*commit, stored, 0, stored.batch_locations.size());
-    if (batches) return FullBlock{stored.block, std::move(*batches)};
+    const ExecutionHeader& header = commit->get_headers_from(height).front();
+    if (header.height != height) return describe_skipped_height(height);
+    if (auto block = read_committed_block(*commit, header)) return std::move(block->full_block);
   }
 }
 
 Result<FinalityProof> History::read_finality(Height height) const {
   const auto commit = read_commit(height);
   if (!commit) return commit.error();
-  if (commit->get_blocks_from(height).front().header.height != height) return describe_skipped_height(height);
+  if (commit->get_headers_from(height).front().height != height) return describe_skipped_height(height);
   return make_finality_proof(*commit, height);
 }
 
@@ -138,7 +207,7 @@ Result<ProvenResults> History::read_results(Height height) const {
   height = std::max(height, Height{1});
   const auto commit = read_commit(height);
   if (!commit) return commit.error();
-  const ExecutionHeader& header = commit->get_blocks_from(height).front().header;
+  const ExecutionHeader& header = commit->get_headers_from(height).front();
   const auto read = [&](const LocatedEntry& located) -> Result<ProvenResults> {
     const auto reader = catalog_->open_segment(located.segment);
     if (!reader) return reader.error();

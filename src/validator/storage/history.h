@@ -5,12 +5,22 @@
 
 namespace furrow::storage {
 
+// A CommitRecord or an ArchivedCommit: consecutive blocks, the last of which `certificate` commits.
 struct StoredCommit {
   LocatedEntry located;
-  CommitRecord record;
+  std::vector<ExecutionHeader> headers;
+  QuorumCertificate certificate;
+  std::uint64_t payload_bytes = 0;
+  // One record for each header, or the location of the ArchivedBlocks.
+  std::variant<std::vector<CommittedBlockRecord>, RecordLocation> blocks;
 
-  // The first block at or above `height`, which must not exceed the commit's last height.
-  [[nodiscard]] std::span<const CommittedBlockRecord> get_blocks_from(Height height) const;
+  // Reading any of an archived commit's blocks reads all of them.
+  [[nodiscard]] bool is_archived() const { return std::holds_alternative<RecordLocation>(blocks); }
+  // The index of the first block at or above `height`, which must not exceed the commit's last height.
+  [[nodiscard]] std::size_t find_block_index(Height height) const;
+  [[nodiscard]] std::span<const ExecutionHeader> get_headers_from(Height height) const {
+    return std::span{headers}.subspan(find_block_index(height));
+  }
 };
 
 // Reads committed blocks by height. Every read verifies checksums and digests. A copy that fails is discarded from the
@@ -35,15 +45,24 @@ class History final : public CommittedHistory {
   // The blocks above `after_height` of the commit that contains the next height, and its certificate.
   [[nodiscard]] Result<std::pair<std::vector<CommittedBlock>, QuorumCertificate>> read_blocks_after(
       Height after_height) const;
-  // `block` is a block of `commit`, which is discarded on failure.
-  [[nodiscard]] Result<std::vector<Batch>> read_commit_batches(const StoredCommit& commit, const BlockRecord& block,
-                                                               std::size_t first_index, std::size_t count) const;
+  // These two read from the first block of `commit` at or above a height, and discard the commit on failure.
+  [[nodiscard]] Result<BlockSummary> read_summary(const StoredCommit& commit, Height height) const;
+  // `span` must lie within the block.
+  [[nodiscard]] Result<std::vector<Batch>> read_batch_span(const StoredCommit& commit, BatchSpan span) const;
   [[nodiscard]] Result<std::vector<Batch>> read_batches(const BlockRecord& block, std::size_t first_index,
                                                         std::size_t count) const;
 
   [[nodiscard]] Catalog& get_catalog() const { return *catalog_; }
 
  private:
+  using SharedBlocks = std::shared_ptr<const std::vector<CommittedBlock>>;
+  // Each holds at most kMaxArchivedRunBytes of batches.
+  static constexpr std::size_t kMaxCachedRuns = 4;
+
+  // These two discard `commit` on failure.
+  [[nodiscard]] Result<SharedBlocks> read_archived_blocks(const StoredCommit& commit) const;
+  [[nodiscard]] Result<CommittedBlock> read_committed_block(const StoredCommit& commit,
+                                                            const ExecutionHeader& header) const;
   template <typename T, typename Read>
   Result<T> read_first_intact_copy(EntryKind kind, Height height, Read&& read) const;
   [[nodiscard]] Result<StoredCommit> read_commit_record(const LocatedEntry& located) const;
@@ -53,6 +72,7 @@ class History final : public CommittedHistory {
   mutable std::mutex mutex_;
   std::optional<ExecutionHeader> genesis_header_;
   std::optional<ExecutionHeader> restored_header_;
+  mutable boost::circular_buffer<std::pair<LocatedEntry, SharedBlocks>> cached_runs_{kMaxCachedRuns};
 };
 
 }  // namespace furrow::storage

@@ -6,13 +6,12 @@ namespace {
 constexpr std::uint64_t kGapCostBytes = 128 * kKibibyte;
 
 // Upper bounds on encoded sizes.
-constexpr std::size_t kHeaderBytes = 192;
-constexpr std::size_t kBatchReferenceBytes = 36;
+constexpr std::size_t kSummaryOverheadBytes = 8;
 constexpr std::size_t kSignatureIndexBytes = 4;
 
-std::size_t estimate_summary_bytes(const CommittedBlockRecord& block) {
-  return kHeaderBytes + block.stored.block->batches.size() * kBatchReferenceBytes +
-         block.invalid_signature_indexes.size() * kSignatureIndexBytes;
+std::size_t estimate_summary_bytes(const BlockSummary& summary) {
+  return kSummaryOverheadBytes + summary.block.get_encoded_size() +
+         summary.invalid_signature_indexes.size() * kSignatureIndexBytes;
 }
 
 }  // namespace
@@ -24,12 +23,13 @@ HistoryServed HistoryServer::serve_request(const ServeHistory& input) {
   return {input.peer, {input.request.request_id, std::move(body)}, read_bytes_};
 }
 
-const StoredCommit* HistoryServer::read_commit(Height height) {
+const StoredCommit* HistoryServer::read_commit(Height height, ReadScope scope) {
   if (cached_commit_ && cached_commit_->located.entry.heights.contains(height)) return &*cached_commit_;
   if (read_bytes_ >= kMaxReadBytes) return nullptr;
   auto commit = history_.read_commit(height);
   if (!commit) return nullptr;
   read_bytes_ += commit->located.entry.location.size;
+  if (commit->is_archived() && scope == ReadScope::blocks) read_bytes_ += commit->payload_bytes;
   return &cached_commit_.emplace(std::move(*commit));
 }
 
@@ -47,32 +47,31 @@ SyncResponseBody HistoryServer::make_response(const GapRequest& request, const S
 SyncResponseBody HistoryServer::make_response(const HeadersRequest& request, const ServeHistory& input) {
   HeadersResponse response;
   std::size_t header_count = 0;
+  std::size_t response_bytes = 0;
   std::size_t open_proof_bytes = 0;
-  bool is_proof_open = false;
-  for (Height height = request.heights.after; height < request.heights.last && read_bytes_ < input.max_bytes;) {
-    const StoredCommit* commit = read_commit(height + 1);
+  for (Height height = request.heights.after; height < request.heights.last && response_bytes < input.max_bytes;) {
+    const StoredCommit* commit = read_commit(height + 1, ReadScope::headers);
     if (commit == nullptr) break;
-    const auto blocks = commit->get_blocks_from(height + 1);
-    header_count += blocks.size();
+    const auto headers = commit->get_headers_from(height + 1);
+    header_count += headers.size();
     if (header_count > kMaxHeadersPerResponse) break;
-    std::size_t payload_bytes = 0;
-    for (const CommittedBlockRecord& block : blocks) payload_bytes += block.stored.block->get_payload_bytes();
 
     // Merging never takes a proof past the targets, so proofs do not grow as they pass from peer to peer.
-    if (is_proof_open && response.proofs.back().headers.size() + blocks.size() < kProofTargetBlocks &&
-        open_proof_bytes + payload_bytes <= kProofTargetBytes) {
+    if (!response.proofs.empty() && response.proofs.back().headers.size() + headers.size() < kProofTargetBlocks &&
+        open_proof_bytes + commit->payload_bytes <= kProofTargetBytes) {
       FinalityProof& open_proof = response.proofs.back();
       open_proof.headers.push_back(*open_proof.certificate.data.committed_header);
-      open_proof_bytes += payload_bytes;
+      open_proof_bytes += commit->payload_bytes;
     } else {
       response.proofs.emplace_back();
-      open_proof_bytes = payload_bytes;
-      is_proof_open = true;
+      response_bytes += std::span{commit->certificate.signatures}.size_bytes();
+      open_proof_bytes = commit->payload_bytes;
     }
     FinalityProof& proof = response.proofs.back();
-    for (const CommittedBlockRecord& block : blocks.first(blocks.size() - 1)) proof.headers.push_back(block.header);
-    proof.certificate = commit->record.certificate;
-    height = blocks.back().header.height;
+    proof.headers.insert(proof.headers.end(), headers.begin(), headers.end() - 1);
+    proof.certificate = commit->certificate;
+    response_bytes += headers.size_bytes();
+    height = headers.back().height;
   }
   if (response.proofs.empty()) return UnavailableResponse{};
   return response;
@@ -82,13 +81,14 @@ SyncResponseBody HistoryServer::make_response(const SummariesRequest& request, c
   SummariesResponse response;
   std::size_t response_bytes = 0;
   for (Height height = request.heights.after; height < request.heights.last;) {
-    const StoredCommit* commit = read_commit(height + 1);
+    const StoredCommit* commit = read_commit(height + 1, ReadScope::blocks);
     if (commit == nullptr) break;
-    const CommittedBlockRecord& block = commit->get_blocks_from(height + 1).front();
-    response_bytes += estimate_summary_bytes(block);
+    auto summary = history_.read_summary(*commit, height + 1);
+    if (!summary) break;
+    response_bytes += estimate_summary_bytes(*summary);
     if (!response.summaries.empty() && response_bytes > input.max_bytes) break;
-    response.summaries.push_back({block.stored.block, block.invalid_signature_indexes});
-    height = block.header.height;
+    response.summaries.push_back(std::move(*summary));
+    height = commit->get_headers_from(height + 1).front().height;
   }
   if (response.summaries.empty()) return UnavailableResponse{};
   return response;
@@ -98,18 +98,22 @@ SyncResponseBody HistoryServer::make_response(const BatchesRequest& request, con
   BatchesResponse response;
   std::uint64_t response_bytes = 0;
   for (const BatchSpan& span : request.spans) {
-    const StoredCommit* commit = read_commit(span.height);
+    const StoredCommit* commit = read_commit(span.height, ReadScope::blocks);
     if (commit == nullptr) return UnavailableResponse{};
-    const BlockRecord& stored = commit->get_blocks_from(span.height).front().stored;
+    const auto summary = history_.read_summary(*commit, span.height);
     const std::size_t end_index = std::size_t{span.first_index} + span.count;
-    if (stored.block->height != span.height || end_index > stored.batch_locations.size()) return UnavailableResponse{};
-    for (std::size_t index = span.first_index; index < end_index; ++index) {
-      response_bytes += stored.block->batches[index].size_bytes;
+    if (!summary || summary->block->height != span.height || end_index > summary->block->batches.size()) {
+      return UnavailableResponse{};
     }
+    std::uint64_t span_bytes = 0;
+    for (const BatchReference& reference : std::span{summary->block->batches}.subspan(span.first_index, span.count)) {
+      span_bytes += reference.size_bytes;
+    }
+    response_bytes += span_bytes;
     if (response_bytes > kMaxSyncResponseBytes) return UnavailableResponse{};
-    const auto batches = history_.read_commit_batches(*commit, stored, span.first_index, span.count);
+    read_bytes_ = commit->is_archived() ? std::max(read_bytes_, response_bytes) : read_bytes_ + span_bytes;
+    const auto batches = history_.read_batch_span(*commit, span);
     if (!batches) return UnavailableResponse{};
-    for (const Batch& batch : *batches) read_bytes_ += batch.get_encoded_size();
     response.batches.insert(response.batches.end(), batches->begin(), batches->end());
   }
   return response;

@@ -20,6 +20,8 @@ class HistoryServer {
   [[nodiscard]] HistoryServed serve_request(const ServeHistory& input);
 
  private:
+  enum class ReadScope : std::uint8_t { headers, blocks };
+
   [[nodiscard]] SyncResponseBody make_response(const GapRequest& request, const ServeHistory& input);
   [[nodiscard]] SyncResponseBody make_response(const HeadersRequest& request, const ServeHistory& input);
   [[nodiscard]] SyncResponseBody make_response(const SummariesRequest& request, const ServeHistory& input);
@@ -30,7 +32,7 @@ class HistoryServer {
     return UnavailableResponse{};
   }
   // Returns null if the commit is unavailable. The pointer is valid until the next call.
-  [[nodiscard]] const StoredCommit* read_commit(Height height);
+  [[nodiscard]] const StoredCommit* read_commit(Height height, ReadScope scope);
 
   const History& history_;
   std::uint64_t read_bytes_ = 0;

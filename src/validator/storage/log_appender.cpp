@@ -11,7 +11,23 @@ Result<void> LogAppender::start_segment() {
   if (checkpoint_.safety) segment_->append_record(*checkpoint_.safety);
   for (const auto& [block_id, record] : checkpoint_.uncommitted_blocks) segment_->append_record(record);
   for (const Equivocation& equivocation : checkpoint_.equivocations) segment_->append_record(equivocation);
-  return segment_->sync_and_publish();
+  return sync_records();
+}
+
+Result<void> LogAppender::restore_derived_commit(const History& history) {
+  const auto commit = checkpoint_.derive_commit(catalog_.get_last_commit_height());
+  if (!commit) return {};
+  const BlockRecord& block = commit->blocks.front().stored;
+  if (history.read_batches(block, 0, block.batch_locations.size())) segment_->append_commit(*commit);
+  checkpoint_.uncommitted_blocks.erase(block.block.get_digest());
+  return sync_records();
+}
+
+Result<void> LogAppender::sync_records() {
+  FURROW_RETURN_IF_ERROR(segment_->sync_and_publish());
+  const auto commit = checkpoint_.derive_commit(catalog_.get_last_commit_height());
+  derivable_height_ = commit ? std::optional{commit->certificate.get_committed_height()} : std::nullopt;
+  return {};
 }
 
 BatchLocation LogAppender::append_batch(const Batch& batch) {
@@ -45,18 +61,19 @@ bool LogAppender::append_commit(const StoreCommit& commit) {
   const HeightRange heights = get_heights(commit.blocks);
   const bool is_new = !catalog_.contains_range(EntryKind::commit, heights);
   if (is_new) {
-    segment_->append_commit(commit.blocks, *commit.certificate, std::bind_front(&LogAppender::locate_block, this));
+    CommitRecord record{.certificate = *commit.certificate};
+    for (const auto& [committed, results] : commit.blocks) {
+      record.blocks.push_back(
+          {locate_block(committed.full_block), committed.header, committed.invalid_signature_indexes});
+    }
+    segment_->append_commit(record);
   }
   checkpoint_.remove_blocks_up_to(heights.last);
-  return is_new;
+  return is_new && (commit.blocks.size() > 1 || heights.last != derivable_height_);
 }
 
 SegmentNumber LogAppender::find_first_live_segment() const {
-  SegmentNumber first = previous_segment_number_;
-  for (const auto& [block_id, record] : checkpoint_.uncommitted_blocks) {
-    for (const BatchLocation& location : record.batch_locations) first = std::min(first, location.segment);
-  }
-  return first;
+  return std::min(previous_segment_number_, checkpoint_.find_first_segment().value_or(previous_segment_number_));
 }
 
 BlockRecord LogAppender::locate_block(const FullBlock& full_block) {

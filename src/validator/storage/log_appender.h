@@ -18,18 +18,23 @@ class LogAppender {
 
   // Starts a segment with a durable checkpoint. Required before any append; the previous segment must be synced.
   [[nodiscard]] Result<void> start_segment();
+  // At a start: writes the record of a commit that may have been reported before its record was durable.
+  [[nodiscard]] Result<void> restore_derived_commit(const History& history);
+  // Makes everything that was appended durable and readable.
+  [[nodiscard]] Result<void> sync_records();
 
   BatchLocation append_batch(const Batch& batch);
   void append_block(const FullBlock& full_block);
   void append_safety(SafetyRecord record);
   // Returns false if the evidence is not new.
   bool append_equivocation(const Equivocation& equivocation);
-  // Returns false if the log already holds these heights.
+  // Returns whether the commit needs sync_records() to survive a power loss. It does not if the log already holds these
+  // heights, or if restore_derived_commit() would write it again.
   bool append_commit(const StoreCommit& commit);
   void remove_blocks_up_to(Height committed_height) { checkpoint_.remove_blocks_up_to(committed_height); }
 
   [[nodiscard]] SegmentWriter& get_segment() { return *segment_; }
-  [[nodiscard]] const Checkpoint& get_checkpoint() const { return checkpoint_; }
+  [[nodiscard]] Checkpoint& get_checkpoint() { return checkpoint_; }
   // The lowest segment that a future record can refer to.
   [[nodiscard]] SegmentNumber find_first_live_segment() const;
 
@@ -43,6 +48,8 @@ class LogAppender {
   Checkpoint checkpoint_;
   std::optional<SegmentWriter> segment_;
   SegmentNumber previous_segment_number_ = 0;
+  // The height of the commit that Checkpoint::derive_commit() finds in the durable records.
+  std::optional<Height> derivable_height_;
   BatchLocations recent_batches_;
   BatchLocations older_batches_;
 };

@@ -2,7 +2,7 @@
 
 #include <numbers>
 
-#include "common/log.h"
+#include "storage/disk_space.h"
 #include "storage/log_appender.h"
 #include "storage/snapshot_schedule.h"
 
@@ -10,12 +10,14 @@ namespace furrow::storage {
 namespace {
 
 constexpr Duration kMaintenanceInterval = std::chrono::seconds{1};
+// A proposal causes a commit and a vote at nearly the same time. A commit that comes first waits this long to share the
+// vote's fsync, which would otherwise queue behind its own.
+constexpr Duration kMaxVoteWait = std::chrono::milliseconds{1};
 
 struct LogMetrics {
   MetricRegistry& registry;
   Metric& sync_count = registry.get_counter("storage_fsyncs_total", "Group commits of the log.");
-  Metric& disk_bytes = registry.get_gauge("storage_history_bytes", "Size of all log, results and backfill segments.");
-  Metric& free_bytes = registry.get_gauge("storage_free_bytes", "Free space in the data directory's file system.");
+  Metric& disk_bytes = registry.get_gauge("storage_history_bytes", "Size of all segments.");
   Metric& snapshot_height = registry.get_gauge("storage_snapshot_height", "Height of the stored snapshot.");
 };
 
@@ -29,7 +31,7 @@ StartupMessages read_startup_messages(const RecoveredDirectory& recovered, Check
   StartupMessages messages;
   StorageOpened& opened = messages.opened;
   if (auto commit = recovered.history->read_last_commit()) {
-    opened.certificate = std::make_shared<const QuorumCertificate>(std::move(commit->record.certificate));
+    opened.certificate = std::make_shared<const QuorumCertificate>(std::move(commit->certificate));
   }
   if (recovered.snapshot) {
     const SnapshotHeader& header = recovered.snapshot->get_header();
@@ -45,21 +47,22 @@ StartupMessages read_startup_messages(const RecoveredDirectory& recovered, Check
 
 class LogWriter final : public Component<StorageInput> {
  public:
-  LogWriter(const ComponentContext& context, const Options& options, std::shared_ptr<History> history,
-            Checkpoint checkpoint, StartupMessages startup)
+  LogWriter(const ComponentContext& context, const Options& options, const RecoveredDirectory& recovered)
       : outbox_{context.outbox},
         options_{options},
         metrics_{context.metrics},
-        history_{std::move(history)},
-        startup_{std::move(startup)},
-        log_{catalog_, std::move(checkpoint)},
-        schedule_{options, compute_phase(context), get_height(startup_.opened.snapshot)} {}
+        history_{recovered.history},
+        log_{catalog_, recovered.checkpoint},
+        schedule_{options, compute_phase(context), get_height(recovered.snapshot)},
+        disk_space_{context, options, *catalog_.get_directory().file_system} {}
 
-  Result<void> start_segments() {
+  Result<void> start_segments(const RecoveredDirectory& recovered) {
     for (const SegmentDescription& segment : catalog_.list_segments()) {
       if (!segment.is_sealed) recovered_segments_.push_back(segment.id.number);
     }
     FURROW_RETURN_IF_ERROR(log_.start_segment());
+    FURROW_RETURN_IF_ERROR(log_.restore_derived_commit(*history_));
+    startup_ = read_startup_messages(recovered, log_.get_checkpoint());
     return start_results_segment();
   }
 
@@ -87,6 +90,7 @@ class LogWriter final : public Component<StorageInput> {
   std::optional<MonotonicTime> advance(Instant now) override {
     if (has_stopped_) return std::nullopt;
     now_ = now.monotonic;
+    if (needs_sync_ && !unanswered_sequence_ && now_ < vote_deadline_) return vote_deadline_;
     if (const auto advanced = run_group_commit(); !advanced) {
       has_stopped_ = true;
       outbox_.stop_validator(StopReason::storage_failure, advanced.error());
@@ -103,11 +107,23 @@ class LogWriter final : public Component<StorageInput> {
     return std::fmod(context.self * std::numbers::phi, 1);
   }
 
-  static Height get_height(const std::optional<BeginSnapshotRestore>& snapshot) {
-    return snapshot ? snapshot->certificate->get_committed_height() : Height{};
+  static Height get_height(const std::optional<SnapshotFileReader>& snapshot) {
+    return snapshot ? snapshot->get_header().certificate.get_committed_height() : Height{};
   }
 
-  void handle_input(const StoreBatch& input) { log_.append_batch(input.batch); }
+  // Whether this validator votes on the branch of `commit`, and has not yet recorded its certificate with a vote.
+  bool is_vote_expected(const StoreCommit& commit) {
+    const Checkpoint& checkpoint = log_.get_checkpoint();
+    return checkpoint.uncommitted_blocks.contains(commit.blocks.back().committed.header.block_id) &&
+           checkpoint.safety &&
+           checkpoint.safety->certificates.highest_qc.data.height < commit.certificate->data.height;
+  }
+
+  // The reserve of a nearly full disk is not spent on batches that no block may ever list.
+  void handle_input(const StoreBatch& input) {
+    if (!disk_space_.is_nearly_full()) log_.append_batch(input.batch);
+  }
+
   void handle_input(const StoreBlock& input) { log_.append_block(input.full_block); }
   void handle_input(DiscardStoredSnapshot /*input*/) { schedule_.discard_snapshot(); }
   void handle_input(const SnapshotFinished& input) { schedule_.finish_snapshot(input, now_); }
@@ -121,6 +137,7 @@ class LogWriter final : public Component<StorageInput> {
   }
 
   void handle_input(StoreCommit input) {
+    if (!needs_sync_ && is_vote_expected(input)) vote_deadline_ = now_ + kMaxVoteWait;
     needs_sync_ |= log_.append_commit(input);
     unforwarded_messages_.emplace_back(std::move(input));
   }
@@ -133,19 +150,20 @@ class LogWriter final : public Component<StorageInput> {
 
   // The order of the steps is that of their urgency: the vote, the commit, and then what nothing waits for.
   Result<void> run_group_commit() {
-    const bool is_synced = std::exchange(needs_sync_, false);
-    if (is_synced) {
-      FURROW_RETURN_IF_ERROR(log_.get_segment().sync_and_publish());
-      metrics_.sync_count.add();
-    }
-    if (const auto sequence = std::exchange(unanswered_sequence_, {})) {
-      outbox_.send<ConsensusInput>(SafetyPersisted{*sequence});
-    }
+    const bool is_synced = needs_sync_;
+    FURROW_RETURN_IF_ERROR(is_synced ? log_.sync_records() : log_.get_segment().flush_and_publish());
+    if (is_synced) metrics_.sync_count.add();
+    if (unanswered_sequence_) outbox_.send<ConsensusInput>(SafetyPersisted{*unanswered_sequence_});
+    needs_sync_ = false;
+    unanswered_sequence_.reset();
+    vote_deadline_ = now_;
     for (GatewayMessage& message : std::exchange(unforwarded_messages_, {})) {
       FURROW_RETURN_IF_ERROR(std::visit([this](auto& input) { return forward_message(std::move(input)); }, message));
     }
-    FURROW_RETURN_IF_ERROR(log_.get_segment().flush());
-    if (is_synced) FURROW_RETURN_IF_ERROR(replace_full_segments());
+    if (is_synced) {
+      FURROW_RETURN_IF_ERROR(log_.get_segment().flush());  // Evicts old pages.
+      FURROW_RETURN_IF_ERROR(replace_full_segments());
+    }
     if (latest_commit_.certificate && schedule_.try_start_snapshot(latest_commit_.state->get_header().height, now_)) {
       outbox_.send<SnapshotWriterInput>(WriteSnapshot{latest_commit_.certificate, latest_commit_.state});
     }
@@ -204,30 +222,13 @@ class LogWriter final : public Component<StorageInput> {
 
   Result<void> run_maintenance() {
     next_maintenance_time_ = now_ + kMaintenanceInterval;
-    if ((options_.retention_age_s != 0 || options_.retention_bytes != 0) && latest_commit_.certificate) {
+    if (latest_commit_.certificate) {
       outbox_.send<SnapshotWriterInput>(PruneHistory{
           schedule_.get_snapshot_height(), latest_commit_.state->get_header().time_ms, log_.find_first_live_segment()});
     }
     metrics_.disk_bytes.set(static_cast<std::int64_t>(catalog_.get_total_bytes()));
     metrics_.snapshot_height.set(static_cast<std::int64_t>(schedule_.get_snapshot_height().value));
-    return check_free_space();
-  }
-
-  Result<void> check_free_space() {
-    const auto free_bytes = catalog_.get_directory().file_system->get_free_bytes();
-    if (!free_bytes) return free_bytes.error();
-    metrics_.free_bytes.set(static_cast<std::int64_t>(*free_bytes));
-    if (*free_bytes < options_.min_free_bytes) {
-      return make_error("the disk is full: {} bytes are free, min_free_bytes is {}", *free_bytes,
-                        options_.min_free_bytes);
-    }
-    const bool is_nearly_full = *free_bytes < options_.nearly_full_free_bytes;
-    if (std::exchange(is_nearly_full_, is_nearly_full) != is_nearly_full) {
-      log_message(LogLevel::warning, "{} bytes are free, nearly_full_free_bytes is {}: new orders are {}", *free_bytes,
-                  options_.nearly_full_free_bytes, is_nearly_full ? "refused" : "accepted");
-      outbox_.send<MempoolInput>(DiskStatus{is_nearly_full});
-    }
-    return {};
+    return disk_space_.update_status();
   }
 
   Outbox& outbox_;
@@ -240,15 +241,16 @@ class LogWriter final : public Component<StorageInput> {
   LogAppender log_;
   std::optional<SegmentWriter> results_;
   SnapshotSchedule schedule_;
+  DiskSpaceMonitor disk_space_;
 
   MonotonicTime now_;
   MonotonicTime next_maintenance_time_ = MonotonicTime::min();
+  MonotonicTime vote_deadline_ = MonotonicTime::min();
   std::optional<std::uint64_t> unanswered_sequence_;
   std::vector<GatewayMessage> unforwarded_messages_;
   CommitStored latest_commit_;
   Height next_progress_height_;
   bool needs_sync_ = false;
-  bool is_nearly_full_ = false;
   bool has_stopped_ = false;
 };
 
@@ -257,11 +259,8 @@ class LogWriter final : public Component<StorageInput> {
 Result<std::unique_ptr<Component<StorageInput>>> make_log_writer(const ComponentContext& context,
                                                                  const Options& options,
                                                                  const RecoveredDirectory& recovered) {
-  Checkpoint checkpoint = recovered.checkpoint;
-  StartupMessages startup = read_startup_messages(recovered, checkpoint);
-  auto writer =
-      std::make_unique<LogWriter>(context, options, recovered.history, std::move(checkpoint), std::move(startup));
-  FURROW_RETURN_IF_ERROR(writer->start_segments());
+  auto writer = std::make_unique<LogWriter>(context, options, recovered);
+  FURROW_RETURN_IF_ERROR(writer->start_segments(recovered));
   return std::unique_ptr<Component<StorageInput>>{std::move(writer)};
 }
 

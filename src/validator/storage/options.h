@@ -16,6 +16,10 @@ struct Options {
   std::uint64_t snapshot_interval_blocks = 100'000;
   std::uint64_t snapshot_write_bytes_per_s = 32 * kMebibyte;
 
+  // A sealed log segment is compacted if more than this share of it is not committed batches. 100 turns it off.
+  std::uint64_t min_compaction_gain_percent = 10;
+  std::uint64_t compaction_bytes_per_s = 64 * kMebibyte;
+
   // After a start, the history is read once at this rate to detect damage.
   std::uint64_t scrub_bytes_per_s = 2 * kMebibyte;
 
@@ -23,7 +27,8 @@ struct Options {
   std::uint64_t retention_age_s = 0;
   std::uint64_t retention_bytes = 0;
 
-  // With less free space than the first value, new orders are refused; with less than the second, the validator stops.
+  // With less free space than the first value, only cancels and oracle prices are accepted; with less than the
+  // second, the validator stops.
   std::uint64_t nearly_full_free_bytes = 1024 * kMebibyte;
   std::uint64_t min_free_bytes = 64 * kMebibyte;
 };

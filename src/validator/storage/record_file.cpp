@@ -116,9 +116,8 @@ Result<std::optional<RecordReader>> RecordReader::open(FileSystem& file_system, 
   FURROW_RETURN_IF_ERROR((*file)->read_at(0, bytes));
   for (const FileHeader& header : std::bit_cast<std::array<FileHeader, 2>>(bytes)) {
     if (header.magic != kMagic || header.checksum.value() != compute_checksum(header)) continue;
-    if (header.format_version.value() != kDiskFormatVersion) {
-      return make_error("{} has disk format version {}, expected {}", name, header.format_version.value(),
-                        kDiskFormatVersion);
+    if (const std::uint32_t version = header.format_version.value(); version == 0 || version > kDiskFormatVersion) {
+      return make_error("{} has disk format version {}, expected 1 to {}", name, version, kDiskFormatVersion);
     }
     if (header.chain_id != chain_id.bytes) {
       return make_error("{} belongs to chain {}, but the genesis file has chain id {}", name, Hash{header.chain_id},
@@ -159,12 +158,12 @@ Result<FileScan> RecordReader::scan_records() const {
   return scan;
 }
 
-Result<RecordLocation> RecordReader::locate_record(std::uint64_t offset) const {
+Result<ScannedRecord> RecordReader::read_frame(std::uint64_t offset) const {
   std::array<std::uint8_t, kFrameBytes> bytes{};
   FURROW_RETURN_IF_ERROR(file_->read_at(offset, bytes));
   const auto frame = parse_frame(bytes, salt_, offset);
   if (!frame) return describe_damage(offset);
-  return RecordLocation{offset, frame->payload_size.value()};
+  return ScannedRecord{frame->type, {offset, frame->payload_size.value()}};
 }
 
 Result<Bytes> RecordReader::read_framed_payload(std::uint8_t type, RecordLocation location) const {

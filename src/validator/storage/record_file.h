@@ -52,11 +52,14 @@ class RecordReader {
   // Reads the record at `offset` and advances `offset` past it.
   template <typename T>
   [[nodiscard]] Result<T> read_next_record(std::uint64_t& offset) const {
-    const auto location = locate_record(offset);
-    if (!location) return location.error();
-    offset = get_end_offset(*location);
-    return read_record<T>(*location);
+    const auto frame = read_frame(offset);
+    if (!frame) return frame.error();
+    offset = get_end_offset(frame->location);
+    return read_record<T>(frame->location);
   }
+
+  // The type and size of the record at `offset`, whose payload is not verified.
+  [[nodiscard]] Result<ScannedRecord> read_frame(std::uint64_t offset) const;
 
   // Decodes the start of a record that scan_records() has verified.
   template <typename Prefix>
@@ -81,7 +84,6 @@ class RecordReader {
   RecordReader(std::shared_ptr<File> file, std::string name, std::uint64_t salt)
       : file_{std::move(file)}, name_{std::move(name)}, salt_{salt} {}
 
-  [[nodiscard]] Result<RecordLocation> locate_record(std::uint64_t offset) const;
   [[nodiscard]] Result<Bytes> read_framed_payload(std::uint8_t type, RecordLocation location) const;
   [[nodiscard]] Error describe_damage(std::uint64_t offset) const;
 

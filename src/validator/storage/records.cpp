@@ -18,6 +18,15 @@ bool CommitRecord::is_well_formed() const {
   return true;
 }
 
+bool ArchivedCommit::is_well_formed() const {
+  Height previous_height = parent_height;
+  for (const ExecutionHeader& header : proof.headers) {
+    if (header.height <= previous_height) return false;
+    previous_height = header.height;
+  }
+  return proof.certificate.get_committed_height() > previous_height;
+}
+
 void SegmentSummary::add_entry(const IndexEntry& entry, SegmentNumber segment) {
   add_height_range(entry.kind == EntryKind::commit ? commit_ranges : results_ranges, entry.heights);
   last_height = std::max(last_height, entry.heights.last);
@@ -39,6 +48,11 @@ IndexEntry make_index_entry(const CommitRecord& commit, SegmentNumber segment, R
   return {EntryKind::commit, heights, last_header.time_ms, location, segment};
 }
 
+IndexEntry make_index_entry(const ArchivedCommit& commit, SegmentNumber segment, RecordLocation location) {
+  const ExecutionHeader& last_header = *commit.proof.certificate.data.committed_header;
+  return {EntryKind::commit, {commit.parent_height, last_header.height}, last_header.time_ms, location, segment};
+}
+
 IndexEntry make_index_entry(const ResultsRecordPrefix& results, SegmentNumber segment, RecordLocation location) {
   return {EntryKind::results, results.heights, results.time_ms, location, segment};
 }
@@ -49,6 +63,19 @@ void add_height_range(std::vector<HeightRange>& ranges, HeightRange range) {
   const auto end = std::ranges::upper_bound(begin, ranges.end(), range.last, {}, &HeightRange::after);
   if (begin != end) range = {std::min(range.after, begin->after), std::max(range.last, std::prev(end)->last)};
   ranges.insert(ranges.erase(begin, end), range);
+}
+
+std::vector<HeightRange> subtract_height_ranges(const std::vector<HeightRange>& ranges,
+                                                const std::vector<HeightRange>& removed_ranges) {
+  std::vector<HeightRange> difference;
+  for (HeightRange range : ranges) {
+    for (const HeightRange& removed : removed_ranges) {
+      add_height_range(difference, {range.after, std::min(range.last, removed.after)});
+      range.after = std::max(range.after, removed.last);
+    }
+    add_height_range(difference, range);
+  }
+  return difference;
 }
 
 std::optional<HeightRange> find_height_range(const std::vector<HeightRange>& ranges, Height height) {

@@ -6,8 +6,9 @@
 // The records in a data directory. docs/storage.md specifies them.
 namespace furrow::storage {
 
-// Raise it with any change to the framing or to a record's encoding.
-inline constexpr std::uint32_t kDiskFormatVersion = 1;
+// Raise it with any change to the framing or to a record's encoding. Every record of version 1 is valid in version 2,
+// which adds versioned blocks and the archived records.
+inline constexpr std::uint32_t kDiskFormatVersion = 2;
 
 // Segments of all streams share one ascending sequence of numbers.
 using SegmentNumber = std::uint64_t;
@@ -46,6 +47,38 @@ struct CommitRecord {
   FURROW_RECORD(CommitRecord, blocks, certificate)
 
   [[nodiscard]] bool is_well_formed() const;
+};
+
+// A committed block without what can be recomputed. The digests in `block` are zero, and each previous_digest is XORed
+// with the digest of its author's preceding batch in the same ArchivedBlocks, if there is one.
+struct ArchivedBlock {
+  BlockContent block;
+  std::vector<BatchContent> batches;
+  std::vector<std::uint32_t> invalid_signature_indexes;
+  FURROW_RECORD(ArchivedBlock, block, batches, invalid_signature_indexes)
+};
+
+struct ArchivedBlocks {
+  Bytes zstd_frame;  // Of an encoded std::vector<ArchivedBlock>.
+  FURROW_RECORD(ArchivedBlocks, zstd_frame)
+};
+
+// The compact form of a CommitRecord and its batches. `proof` has the header of every block.
+struct ArchivedCommit {
+  Height parent_height;
+  FinalityProof proof;
+  std::uint64_t payload_bytes = 0;
+  RecordLocation blocks;  // An ArchivedBlocks record in the same segment.
+  FURROW_RECORD(ArchivedCommit, parent_height, proof, payload_bytes, blocks)
+
+  [[nodiscard]] bool is_well_formed() const;
+};
+
+// The statements of the safety records in a log segment that has been compacted.
+struct ArchivedStatements {
+  SegmentNumber log_segment = 0;
+  std::vector<SignedStatement> statements;
+  FURROW_RECORD(ArchivedStatements, log_segment, statements)
 };
 
 // The results of the block at heights.last, whose parent is at heights.after. The encoded ResultPages follow.
@@ -114,7 +147,8 @@ struct SnapshotChunk {
 
 // A frame's type byte is the index of its record in this list.
 using RecordTypes = boost::mp11::mp_list<Batch, BlockRecord, SafetyRecord, Equivocation, CommitRecord, ResultsRecord,
-                                         SegmentSummary, SegmentIndex, SnapshotHeader, SnapshotChunk>;
+                                         SegmentSummary, SegmentIndex, SnapshotHeader, SnapshotChunk, ArchivedBlocks,
+                                         ArchivedCommit, ArchivedStatements>;
 
 template <typename T>
   requires boost::mp11::mp_contains<RecordTypes, T>::value
@@ -122,11 +156,14 @@ inline constexpr auto kRecordType = static_cast<std::uint8_t>(boost::mp11::mp_fi
 
 // `commit` must be well-formed.
 [[nodiscard]] IndexEntry make_index_entry(const CommitRecord& commit, SegmentNumber segment, RecordLocation location);
+[[nodiscard]] IndexEntry make_index_entry(const ArchivedCommit& commit, SegmentNumber segment, RecordLocation location);
 [[nodiscard]] IndexEntry make_index_entry(const ResultsRecordPrefix& results, SegmentNumber segment,
                                           RecordLocation location);
 
 // Adds `range` to `ranges`, which ascend and neither overlap nor touch.
 void add_height_range(std::vector<HeightRange>& ranges, HeightRange range);
+[[nodiscard]] std::vector<HeightRange> subtract_height_ranges(const std::vector<HeightRange>& ranges,
+                                                              const std::vector<HeightRange>& removed_ranges);
 [[nodiscard]] std::optional<HeightRange> find_height_range(const std::vector<HeightRange>& ranges, Height height);
 
 }  // namespace furrow::storage

@@ -28,6 +28,10 @@ class Recovery {
     for (const SegmentId id : ids) {
       if (id.number == last_log_segment || !load_summary(id)) FURROW_RETURN_IF_ERROR(recover_segment(id));
     }
+    // The first commits after a gap may have had batches in it. A lookup makes the catalog drop them.
+    for (const HeightRange& range : catalog_->get_ranges(EntryKind::commit)) {
+      static_cast<void>(catalog_->find_entry(EntryKind::commit, range.after + 1));
+    }
     if (mode_ == RecoveryMode::repair) FURROW_RETURN_IF_ERROR(directory_.file_system->sync_directory());
     return std::move(recovered_);
   }
@@ -75,6 +79,7 @@ class Recovery {
 
   Result<void> recover_segment(SegmentId id) {
     const std::string name = format_segment_name(id);
+    if (mode_ == RecoveryMode::repair) FURROW_RETURN_IF_ERROR(sync_and_evict(name));
     const auto opened = RecordReader::open(*directory_.file_system, name, directory_.chain_id);
     if (!opened) return opened.error();
     FURROW_RETURN_IF_ERROR(remove_file(format_index_name(id)));
@@ -88,19 +93,28 @@ class Recovery {
     for (const ByteRange& range : scan->file.damaged_ranges) {
       log_message(LogLevel::warning, "bytes {} to {} of {} are damaged", range.begin, range.end, name);
     }
-    if (mode_ == RecoveryMode::repair) FURROW_RETURN_IF_ERROR(cut_and_sync(reader, scan->file));
+    if (mode_ == RecoveryMode::repair) FURROW_RETURN_IF_ERROR(cut_torn_tail(reader, scan->file));
     catalog_->add_unsealed_segment(id, reader);
     catalog_->add_entries(id.number, scan->entries, scan->file.intact_size);
     load_checkpoint(reader, scan->file);
     return {};
   }
 
-  static Result<void> cut_and_sync(const RecordReader& reader, const FileScan& scan) {
-    if (scan.intact_size < scan.file_size) {
-      log_message(LogLevel::info, "cutting a torn tail of {} bytes from {}", scan.file_size - scan.intact_size,
-                  reader.get_name());
-      FURROW_RETURN_IF_ERROR(reader.get_file().truncate(scan.intact_size));
-    }
+  // When a write-back fails, Linux marks the pages clean and reports the error once. They stay readable, but no later
+  // fsync writes them. So the scan must read what the device holds.
+  Result<void> sync_and_evict(const std::string& name) {
+    const auto file = directory_.file_system->open_file(name);
+    if (!file) return file.error();
+    FURROW_RETURN_IF_ERROR((*file)->sync_data());
+    (*file)->evict_from_page_cache(0, 0);
+    return {};
+  }
+
+  static Result<void> cut_torn_tail(const RecordReader& reader, const FileScan& scan) {
+    if (scan.intact_size == scan.file_size) return {};
+    log_message(LogLevel::info, "cutting a torn tail of {} bytes from {}", scan.file_size - scan.intact_size,
+                reader.get_name());
+    FURROW_RETURN_IF_ERROR(reader.get_file().truncate(scan.intact_size));
     return reader.get_file().sync_data();
   }
 

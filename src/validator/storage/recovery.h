@@ -16,7 +16,7 @@ struct RecoveredDirectory {
 enum class RecoveryMode : std::uint8_t { repair, read_only };
 
 // Reads the index summaries and scans the unsealed segments. RecoveryMode::repair also cuts torn tails, removes useless
-// files, and fsyncs what it scanned, which a killed process may have left in the page cache.
+// files, and trusts nothing that an earlier process left in the page cache.
 [[nodiscard]] Result<RecoveredDirectory> recover_directory(const DataDirectory& directory, RecoveryMode mode);
 
 }  // namespace furrow::storage

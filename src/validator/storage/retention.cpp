@@ -46,9 +46,17 @@ HeightRange find_highest_gap(const std::vector<HeightRange>& ranges, Height last
   return gap;
 }
 
+bool is_readable(SnapshotFileReader snapshot) {
+  while (!snapshot.is_finished()) {
+    if (!snapshot.read_next_chunk()) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Result<void> prune_history(Catalog& catalog, const Options& options, const PruneHistory& request) {
+  if (options.retention_age_s == 0 && options.retention_bytes == 0) return {};
   const std::vector<SegmentDescription> segments = catalog.list_segments();
   std::uint64_t total_bytes = catalog.get_total_bytes();
   for (const auto& [segment, needed_height] : list_candidates(segments, request)) {
@@ -59,6 +67,21 @@ Result<void> prune_history(Catalog& catalog, const Options& options, const Prune
     total_bytes -= segment->summary.size_bytes;
   }
   return {};
+}
+
+Result<void> prune_full_disk(const RecoveredDirectory& recovered, const Options& options) {
+  Catalog& catalog = recovered.history->get_catalog();
+  const auto free_bytes = catalog.get_directory().file_system->get_free_bytes();
+  if (!free_bytes) return free_bytes.error();
+  if (*free_bytes >= std::max(options.nearly_full_free_bytes, options.min_free_bytes)) return {};
+  if (!recovered.snapshot || !is_readable(*recovered.snapshot)) return {};
+  const ExecutionHeader& header = *recovered.snapshot->get_header().certificate.data.committed_header;
+  const auto last_commit = recovered.history->read_last_commit();
+  const SegmentNumber first_live_segment =
+      recovered.checkpoint.find_first_segment().value_or(std::numeric_limits<SegmentNumber>::max());
+  return prune_history(
+      catalog, options,
+      {header.height, (last_commit ? last_commit->headers.back() : header).time_ms, first_live_segment});
 }
 
 std::optional<HeightRange> find_missing_history(const History& history, const Options& options,
@@ -78,7 +101,7 @@ std::optional<HeightRange> find_missing_history(const History& history, const Op
   }
   if (options.retention_age_s != 0 && gap.last < committed_header.height) {
     const auto commit = history.read_commit(gap.last + 1);
-    if (commit && is_too_old(options, commit->record.blocks.front().header.time_ms, committed_header.time_ms)) {
+    if (commit && is_too_old(options, commit->headers.front().time_ms, committed_header.time_ms)) {
       return std::nullopt;
     }
   }

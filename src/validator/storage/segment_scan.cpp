@@ -3,13 +3,15 @@
 namespace furrow::storage {
 namespace {
 
+bool is_damaged(RecordLocation location, const FileScan& scan) {
+  const auto range = std::ranges::upper_bound(scan.damaged_ranges, location.offset, {}, &ByteRange::end);
+  return range != scan.damaged_ranges.end() && range->begin < get_end_offset(location);
+}
+
 bool has_damaged_batch(const CommitRecord& commit, SegmentNumber segment, const FileScan& scan) {
-  if (scan.damaged_ranges.empty()) return false;
   for (const CommittedBlockRecord& block : commit.blocks) {
     for (const BatchLocation& batch : block.stored.batch_locations) {
-      const auto range = std::ranges::upper_bound(scan.damaged_ranges, batch.record.offset, {}, &ByteRange::end);
-      const bool overlaps = range != scan.damaged_ranges.end() && range->begin < get_end_offset(batch.record);
-      if (batch.segment == segment && overlaps) return true;
+      if (batch.segment == segment && is_damaged(batch.record, scan)) return true;
     }
   }
   return false;
@@ -25,6 +27,10 @@ Result<SegmentScan> scan_segment(const RecordReader& reader, SegmentNumber segme
     if (type == kRecordType<CommitRecord>) {
       const auto commit = reader.read_record<CommitRecord>(location);
       if (!commit || !commit->is_well_formed() || has_damaged_batch(*commit, segment, scan.file)) continue;
+      scan.entries.push_back(make_index_entry(*commit, segment, location));
+    } else if (type == kRecordType<ArchivedCommit>) {
+      const auto commit = reader.read_record<ArchivedCommit>(location);
+      if (!commit || !commit->is_well_formed() || is_damaged(commit->blocks, scan.file)) continue;
       scan.entries.push_back(make_index_entry(*commit, segment, location));
     } else if (type == kRecordType<ResultsRecord>) {
       const auto prefix = reader.read_scanned_prefix<ResultsRecordPrefix>(location);

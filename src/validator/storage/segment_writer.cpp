@@ -1,5 +1,8 @@
 #include "storage/segment_writer.h"
 
+#include "common/assert.h"
+#include "storage/archive_codec.h"
+
 namespace furrow::storage {
 
 Result<SegmentWriter> SegmentWriter::create(Catalog& catalog, Stream stream) {
@@ -11,13 +14,32 @@ Result<SegmentWriter> SegmentWriter::create(Catalog& catalog, Stream stream) {
   return SegmentWriter{catalog, id.number, std::move(*records)};
 }
 
-void SegmentWriter::append_commit(std::span<const ExecutedBlock> blocks, const QuorumCertificate& certificate,
-                                  const BlockLocator& locate_block) {
-  CommitRecord commit{.certificate = certificate};
-  for (const auto& [committed, results] : blocks) {
-    commit.blocks.push_back(
-        {locate_block(committed.full_block), committed.header, committed.invalid_signature_indexes});
+void SegmentWriter::append_commit(const CommitRecord& commit) {
+  FURROW_ASSERT(commit.is_well_formed(), "committed_height={}", commit.certificate.get_committed_height());
+  unpublished_entries_.push_back(make_index_entry(commit, number_, records_.append_record(commit)));
+}
+
+void SegmentWriter::append_self_contained_commit(std::span<const CommittedBlock> blocks,
+                                                 const QuorumCertificate& certificate) {
+  FURROW_ASSERT(!blocks.empty() && certificate.data.committed_header == blocks.back().header,
+                "block_count={} committed_height={}", blocks.size(), certificate.get_committed_height());
+  if (estimate_run_bytes(blocks) > kMaxArchivedRunBytes) {
+    CommitRecord commit{.certificate = certificate};
+    for (const auto& [full_block, header, invalid_signature_indexes] : blocks) {
+      BlockRecord stored{full_block.block};
+      for (const Batch& batch : full_block.batches) stored.batch_locations.push_back(append_batch(batch));
+      commit.blocks.push_back({std::move(stored), header, invalid_signature_indexes});
+    }
+    return append_commit(commit);
   }
+  ArchivedCommit commit{.parent_height = blocks.front().full_block.block->parent_height,
+                        .proof = {.certificate = certificate},
+                        .blocks = records_.append_record(compress_blocks(blocks))};
+  for (const CommittedBlock& block : blocks) {
+    commit.proof.headers.push_back(block.header);
+    commit.payload_bytes += block.full_block.block->get_payload_bytes();
+  }
+  commit.proof.headers.pop_back();
   unpublished_entries_.push_back(make_index_entry(commit, number_, records_.append_record(commit)));
 }
 

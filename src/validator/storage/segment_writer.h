@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "messages/storage.h"
 #include "storage/catalog.h"
 
@@ -12,8 +10,6 @@ class SegmentWriter {
  public:
   // A segment is full at this many entries, which bounds the size of its index.
   static constexpr std::size_t kMaxEntryCount = 8192;
-  // Returns the stored form of a block, appending the batches that are not yet written.
-  using BlockLocator = std::function<BlockRecord(const FullBlock&)>;
 
   // The new file's name is durable on return.
   [[nodiscard]] static Result<SegmentWriter> create(Catalog& catalog, Stream stream);
@@ -23,8 +19,10 @@ class SegmentWriter {
     records_.append_record(record);
   }
   [[nodiscard]] BatchLocation append_batch(const Batch& batch) { return {number_, records_.append_record(batch)}; }
-  void append_commit(std::span<const ExecutedBlock> blocks, const QuorumCertificate& certificate,
-                     const BlockLocator& locate_block);
+  // The batches of `commit` have been appended to this segment or an earlier one.
+  void append_commit(const CommitRecord& commit);
+  // Also appends the batches: compressed together if they are small, and one by one otherwise.
+  void append_self_contained_commit(std::span<const CommittedBlock> blocks, const QuorumCertificate& certificate);
   void append_results(const ExecutedBlock& block);
 
   // Publishes nothing.

@@ -2,6 +2,8 @@
 
 #include "common/byte_pacer.h"
 #include "common/log.h"
+#include "storage/disk_space.h"
+#include "storage/log_compactor.h"
 #include "storage/retention.h"
 #include "storage/segment_writer.h"
 
@@ -17,7 +19,9 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
       : outbox_{context.outbox},
         options_{options},
         history_{std::move(history)},
-        snapshot_pacer_{options.snapshot_write_bytes_per_s} {}
+        snapshot_pacer_{options.snapshot_write_bytes_per_s},
+        compactor_{*history_, options, context.metrics},
+        compaction_pacer_{options.compaction_bytes_per_s} {}
 
   void handle_message(SnapshotWriterInput message, Instant now) override {
     if (has_stopped_) return;
@@ -29,9 +33,15 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
     now_ = now.monotonic;
     if (!has_stopped_ && backfill_) stop_on_failure(advance_backfill());
     if (!has_stopped_ && snapshot_ && now_ >= snapshot_pacer_.get_ready_time()) stop_on_failure(advance_snapshot());
+    if (!has_stopped_ && compactor_.has_work() && now_ >= compaction_pacer_.get_ready_time()) {
+      stop_on_failure(advance_compaction());
+    }
     if (has_stopped_) return std::nullopt;
-    if (snapshot_) return std::max(now_, snapshot_pacer_.get_ready_time());
-    return backfill_ ? std::optional{backfill_seal_time_} : std::nullopt;
+    const MonotonicTime never = MonotonicTime::max();
+    const MonotonicTime time = std::min({snapshot_ ? snapshot_pacer_.get_ready_time() : never,
+                                         compactor_.has_work() ? compaction_pacer_.get_ready_time() : never,
+                                         backfill_ ? backfill_seal_time_ : never});
+    return time == never ? std::nullopt : std::optional{std::max(time, now_)};
   }
 
  private:
@@ -49,7 +59,11 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
   }
 
   Result<void> handle_input(SealSegment input) { return catalog_.seal_segment(input.segment_number); }
-  Result<void> handle_input(const PruneHistory& input) { return prune_history(catalog_, options_, input); }
+
+  Result<void> handle_input(const PruneHistory& input) {
+    compactor_.allow_segments_below(input.first_live_segment);
+    return prune_history(catalog_, options_, input);
+  }
 
   Result<void> handle_input(const WriteSnapshot& input) {
     auto file = catalog_.get_directory().create_writer(kUnfinishedSnapshotFileName);
@@ -67,11 +81,9 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
       backfill_ = std::move(*segment);
     }
     if (!catalog_.contains_range(EntryKind::commit, get_heights(input.blocks))) {
-      backfill_->append_commit(input.blocks, *input.certificate, [this](const FullBlock& full_block) {
-        BlockRecord record{full_block.block};
-        for (const Batch& batch : full_block.batches) record.batch_locations.push_back(backfill_->append_batch(batch));
-        return record;
-      });
+      std::vector<CommittedBlock> blocks;
+      std::ranges::transform(input.blocks, std::back_inserter(blocks), &ExecutedBlock::committed);
+      backfill_->append_self_contained_commit(blocks, *input.certificate);
     }
     for (const ExecutedBlock& block : input.blocks) {
       if (!catalog_.contains_range(EntryKind::results, get_heights({&block, 1}))) backfill_->append_results(block);
@@ -88,20 +100,25 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
     return catalog_.seal_segment(std::exchange(backfill_, {})->get_number());
   }
 
+  Result<void> advance_compaction() {
+    const auto read_bytes = compactor_.run_step();
+    if (!read_bytes) return read_bytes.error();
+    compaction_pacer_.charge_bytes(*read_bytes, now_);
+    return {};
+  }
+
   // Writes one chunk and starts its write-back, so that dirty pages never accumulate in front of the log's fsync.
   Result<void> advance_snapshot() {
     if (snapshot_->next_chunk_index == snapshot_->content->get_chunk_count()) return finish_snapshot();
-    const auto free_bytes = file_system_.get_free_bytes();
-    if (!free_bytes) return free_bytes.error();
     const SnapshotChunk chunk{snapshot_->content->read_chunk(snapshot_->next_chunk_index++)};
-    if (*free_bytes / 2 < options_.min_free_bytes + chunk.bytes.size()) return abandon_snapshot(*free_bytes);
+    if (!has_space_for(file_system_, options_, 2 * chunk.bytes.size())) return abandon_snapshot();
     snapshot_->file.append_record(chunk);
     snapshot_pacer_.charge_bytes(chunk.bytes.size(), now_);
     return snapshot_->file.flush();
   }
 
-  Result<void> abandon_snapshot(std::uint64_t free_bytes) {
-    log_message(LogLevel::warning, "abandoning a snapshot: only {} bytes are free", free_bytes);
+  Result<void> abandon_snapshot() {
+    log_message(LogLevel::warning, "abandoning the snapshot of height {}: the disk is nearly full", snapshot_->height);
     snapshot_.reset();
     outbox_.send<StorageInput>(SnapshotFinished{});
     return file_system_.remove_file(kUnfinishedSnapshotFileName);
@@ -131,6 +148,9 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
 
   std::optional<UnfinishedSnapshot> snapshot_;
   BytePacer snapshot_pacer_;
+
+  LogCompactor compactor_;
+  BytePacer compaction_pacer_;
 
   std::optional<SegmentWriter> backfill_;
   std::size_t unanswered_backfill_count_ = 0;

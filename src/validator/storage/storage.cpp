@@ -2,6 +2,7 @@
 
 #include "storage/history_reader.h"
 #include "storage/log_writer.h"
+#include "storage/retention.h"
 #include "storage/snapshot_writer.h"
 
 namespace furrow::storage {
@@ -12,6 +13,7 @@ Result<StorageComponents> open_storage(const ComponentContext& context, std::sha
   const DataDirectory directory{std::move(file_system), context.chain.get_id(), context.random_seed};
   const auto recovered = recover_directory(directory, RecoveryMode::repair);
   if (!recovered) return recovered.error();
+  FURROW_RETURN_IF_ERROR(prune_full_disk(*recovered, options));
   auto log_writer = make_log_writer(context, options, *recovered);
   if (!log_writer) return log_writer.error();
   return StorageComponents{std::move(*log_writer), make_history_reader(context, options, *recovered),

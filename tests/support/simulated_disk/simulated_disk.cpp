@@ -16,6 +16,11 @@ bool contains_bytes(ByteView content, ByteView bytes) {
   }
 }
 
+void fill_with_zeros(Bytes& content, std::size_t begin, std::size_t end) {
+  end = std::min(end, content.size());
+  if (begin < end) std::fill(content.begin() + begin, content.begin() + end, 0);
+}
+
 }  // namespace
 
 class SimulatedDisk::OpenFile final : public storage::File {
@@ -59,15 +64,33 @@ class SimulatedDisk::OpenFile final : public storage::File {
       }
       inode->written.resize(size);
     });
-    if (issued) inode_->visible.resize(size);
-    return issued;
+    if (!issued) return issued;
+    inode_->visible.resize(size);
+    inode_->clean_size = std::min(inode_->clean_size, size);
+    for (auto& [begin, end] : inode_->unwritten_ranges) end = std::min(end, size);
+    return {};
   }
 
   Result<void> sync_data() override {
-    return disk_.issue_operation(generation_, true, [inode = inode_] {
+    auto issued = disk_.issue_operation(generation_, true, [inode = inode_] {
       inode->synced_size = inode->written.size();
       inode->content_before_truncation.reset();
     });
+    if (generation_ != disk_.generation_) return issued;
+    const std::pair dirty_range{inode_->clean_size, inode_->visible.size()};
+    inode_->clean_size = inode_->visible.size();
+    if (issued) return issued;
+    inode_->unwritten_ranges.push_back(dirty_range);
+    disk_.queue_operation(false, [inode = inode_, dirty_range] {
+      fill_with_zeros(inode->written, dirty_range.first, dirty_range.second);
+    });
+    return issued;
+  }
+
+  void evict_from_page_cache(std::uint64_t offset, std::uint64_t size) override {
+    for (const auto& [begin, end] : inode_->unwritten_ranges) {
+      fill_with_zeros(inode_->visible, std::max(begin, offset), size == 0 ? end : std::min(end, offset + size));
+    }
   }
 
  private:
@@ -203,10 +226,14 @@ Result<void> SimulatedDisk::issue_operation(std::uint64_t generation, bool is_sy
   if (generation != generation_) return make_error("the process that opened the simulated disk has ended");
   if (operation_count_ >= first_failing_operation_) return make_error("I/O error on the simulated disk");
   ++operation_count_;
+  queue_operation(is_sync, std::move(complete));
+  return {};
+}
+
+void SimulatedDisk::queue_operation(bool is_sync, std::function<void()> complete) {
   if (!operations_.empty()) caller_time_ = std::max(caller_time_, operations_.back().completion_time);
   caller_time_ += is_sync ? random_.draw_duration((sync_latency_ + Duration{1}) / 2, sync_latency_) : Duration{1};
   operations_.push_back({caller_time_, std::move(complete)});
-  return {};
 }
 
 Result<void> SimulatedDisk::change_directory(std::uint64_t generation, const DirectoryChange& change) {
@@ -232,7 +259,7 @@ void SimulatedDisk::drop_unsynced_data(Inode& inode) {
   if (random_.draw_chance(50)) return;
   for (std::size_t begin = inode.synced_size; begin < content.size();) {
     const std::size_t end = std::min(content.size(), (begin / kSectorSize + 1) * kSectorSize);
-    if (random_.draw_chance(50)) std::fill(content.begin() + begin, content.begin() + end, 0);
+    if (random_.draw_chance(50)) fill_with_zeros(content, begin, end);
     begin = end;
   }
 }

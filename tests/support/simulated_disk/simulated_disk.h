@@ -36,6 +36,8 @@ class SimulatedDisk {
   [[nodiscard]] std::uint64_t get_operation_count() const { return operation_count_; }
 
   // Modifying operations fail once get_operation_count() has reached `count`, until the next crash or power loss.
+  // As on Linux, the bytes of a failed File::sync_data() never reach the device, which holds zeros there, but they stay
+  // readable until they are evicted from the page cache.
   void fail_operations_from(std::uint64_t count) { first_failing_operation_ = count; }
   // An append that would exceed the capacity writes a prefix and fails.
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
@@ -63,6 +65,10 @@ class SimulatedDisk {
     std::size_t synced_size = 0;
     // The synced content, if a truncation that cut into it has not been synced.
     std::optional<Bytes> content_before_truncation;
+    // The bytes of `visible` from this offset on are dirty in the page cache.
+    std::size_t clean_size = visible.size();
+    // The begin and end offsets of clean bytes that only the page cache holds.
+    std::vector<std::pair<std::size_t, std::size_t>> unwritten_ranges;
   };
   using Directory = std::map<std::string, std::shared_ptr<Inode>>;
   using DirectoryChange = std::function<void(Directory&)>;
@@ -74,6 +80,7 @@ class SimulatedDisk {
 
   [[nodiscard]] Result<void> issue_operation(std::uint64_t generation, bool is_sync, std::function<void()> complete);
   [[nodiscard]] Result<void> change_directory(std::uint64_t generation, const DirectoryChange& change);
+  void queue_operation(bool is_sync, std::function<void()> complete);
   void complete_operations(MonotonicTime time);
   void drop_unsynced_data(Inode& inode);
 

@@ -49,6 +49,24 @@ TEST_F(InspectTest, DamagedBatchIsInvalid) {
   EXPECT_THAT(report.block_ranges, ElementsAre(HeightRange{{0}, {1}}, HeightRange{{2}, chain.get_height()}));
 }
 
+TEST_F(InspectTest, CopyThatLacksAnySegmentIsInvalid) {
+  const auto complete_image = image;
+  const RecoveredDirectory complete_directory = open_image();
+  const Height snapshot_height = complete_directory.snapshot->get_header().certificate.get_committed_height();
+  for (const SegmentDescription& segment : complete_directory.history->get_catalog().list_segments()) {
+    const bool is_log = segment.id.stream == Stream::log;
+    const auto& ranges = segment.summary.get_ranges(is_log ? EntryKind::commit : EntryKind::results);
+    if (ranges.empty() || (!is_log && ranges.front().after >= snapshot_height)) continue;
+    image = complete_image;
+    image.erase(format_segment_name(segment.id));
+    const bool may_be_pruned = ranges.front().after == Height{};
+    EXPECT_EQ(inspect::verify_directory(chain.network.chain, open_image()).is_valid, may_be_pruned)
+        << format_segment_name(segment.id);
+    EXPECT_THAT(inspect::verify_directory(chain.network.chain, open_image(), Height{1}).errors,
+                ElementsAre(::testing::HasSubstr("are missing")));
+  }
+}
+
 TEST_F(InspectTest, DamagedSnapshotIsInvalid) {
   image.at("snapshot").back() ^= 1U;
   const auto report = inspect::verify_directory(chain.network.chain, open_image());

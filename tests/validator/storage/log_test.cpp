@@ -173,17 +173,21 @@ TEST_F(LogTest, FailedFsyncStopsTheValidatorWithoutAnAnswer) {
   EXPECT_THAT((node->list_messages<ConsensusInput, SafetyPersisted>()), IsEmpty());
 }
 
-TEST_F(LogTest, LowFreeSpaceRefusesOrdersAndThenStopsTheValidator) {
+TEST_F(LogTest, LowFreeSpaceRefusesOrdersThenCancelsAndThenStopsTheValidator) {
   restart_node();
-  for (const std::uint64_t capacity :
-       {options.storage.nearly_full_free_bytes, 2 * options.storage.nearly_full_free_bytes}) {
+  const std::uint64_t threshold_bytes = options.storage.nearly_full_free_bytes;
+  for (const auto& [capacity, is_nearly_full, is_reserve_exhausted] : {std::tuple{threshold_bytes, true, false},
+                                                                       {threshold_bytes / 2, true, true},
+                                                                       {2 * threshold_bytes, false, false}}) {
     disk.set_capacity(capacity);
     node->run_for(2s);
+    const DiskStatus status = node->list_messages<MempoolInput, DiskStatus>().back();
+    EXPECT_EQ(status.is_nearly_full, is_nearly_full);
+    EXPECT_EQ(status.is_reserve_exhausted, is_reserve_exhausted);
+    const Batch batch{BatchContent{.expiry_ms = capacity}};
+    node->process_message<StorageInput>(StoreBatch{batch});
+    EXPECT_EQ(count_copies(encode(batch)), is_nearly_full ? 0U : 1U);
   }
-  const auto statuses = node->list_messages<MempoolInput, DiskStatus>();
-  ASSERT_THAT(statuses, SizeIs(2));
-  EXPECT_TRUE(statuses[0].is_nearly_full);
-  EXPECT_FALSE(statuses[1].is_nearly_full);
   disk.set_capacity(options.storage.min_free_bytes);
   node->run_for(2s);
   ASSERT_TRUE(node->stop_error);

@@ -4,6 +4,7 @@
 namespace furrow::storage {
 namespace {
 
+using namespace std::chrono_literals;
 using ::testing::Contains;
 using ::testing::SizeIs;
 
@@ -66,6 +67,7 @@ TEST_F(RecoveryTest, PowerLossAtEveryOperationKeepsWhatWasAcknowledged) {
         node->process_message<StorageInput>(commit);
       }
     }
+    node->run_for(1ms);
     ASSERT_EQ(find_difference(chain.list_blocks()), "");
   }
 }
@@ -85,6 +87,24 @@ TEST_F(RecoveryTest, PowerLossAtEveryOperationOfAStartLosesNothing) {
     restart_node();
     expect_voted_blocks_present();
     EXPECT_EQ(get_loaded_safety().record->last_voted_height, Height{2});
+  }
+}
+
+TEST_F(RecoveryTest, BytesOfAFailedFsyncDoNotCountAsDurableAfterARestart) {
+  chain.append_commits(3, {});
+  for (std::uint64_t operation_count = 0; operation_count < 20; ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    restart_from_image({});
+    disk.fail_operations_from(disk.get_operation_count() + operation_count);
+    store_commits(chain.commits);
+    restart_node();  // The page cache survives.
+    for (const ExecutedBlock& block : chain.list_blocks()) vote_for_block(block.committed.full_block);
+    const Height stored_height = get_stored_height();
+    disk.lose_power();
+    restart_node();
+    EXPECT_EQ(get_loaded_safety().record->last_voted_height, chain.get_height());
+    EXPECT_EQ(get_stored_height(), stored_height);
+    expect_voted_blocks_present();
   }
 }
 
@@ -108,8 +128,10 @@ TEST_F(RecoveryTest, CommitAfterAHoleInTheUnsyncedTailIsCut) {
   restart_node();
   for (const ExecutedBlock& block : chain.list_blocks()) vote_for_block(block.committed.full_block);
   node->process_message<StorageInput>(chain.commits[0]);
+  node->run_for(1ms);
   node->send<StorageInput>(chain.commits[1]);
   node->process_message<StorageInput>(chain.commits[2]);
+  node->run_for(1ms);
   auto image = disk.copy_image();
   flip_bit_within(image, encode(*chain.commits[1].certificate));
   restart_from_image(image);

@@ -87,6 +87,42 @@ TEST_F(RetentionTest, SnapshotThatWouldFillTheDiskIsAbandoned) {
   EXPECT_THAT(list_file_names(disk.copy_image(), ".tmp"), IsEmpty());
 }
 
+TEST_F(RetentionTest, ByteLimitAlsoBoundsACompactedHistory) {
+  options.storage.retention_bytes = 40'000;
+  options.storage.min_compaction_gain_percent = 10;
+  restart_node();
+  store_commits(chain.commits);
+  node->run_for(3s);
+  EXPECT_LE(node->metrics.get_gauge("storage_history_bytes", "").get(), 40'000);
+  EXPECT_EQ(find_difference(list_last_blocks(15)), "");
+}
+
+TEST_F(RetentionTest, RestartWithALimitPrunesADiskWithoutAFreeByte) {
+  options.storage.min_free_bytes = 10'000;
+  restart_node();
+  store_commits(chain.commits);
+  disk.set_capacity(disk.get_used_bytes());
+  node->run_for(2s);
+  ASSERT_TRUE(node->stop_error);
+  options.storage.retention_bytes = 40'000;
+  restart_node();
+  chain.append_commits(5, {});
+  store_commits(std::span{chain.commits}.last(5));
+  ASSERT_FALSE(node->stop_error) << node->stop_error->message;
+  EXPECT_EQ(find_difference(list_last_blocks(15)), "");
+}
+
+TEST_F(RetentionTest, FullDiskWithADamagedSnapshotIsNotPruned) {
+  restart_node();
+  store_commits(chain.commits);
+  auto image = disk.copy_image();
+  image.at("snapshot").back() ^= 1U;
+  options.storage.retention_bytes = 1;
+  disk.set_capacity(options.storage.nearly_full_free_bytes);
+  restart_from_image(image);
+  EXPECT_EQ(find_difference(chain.list_blocks()), "");
+}
+
 TEST(SnapshotScheduleTest, ByteLimitIsCheckedOncePerPeriodAtThePhase) {
   SnapshotSchedule schedule{{.snapshot_interval_bytes = 300, .snapshot_period_s = 20}, 0.25, {}};
   std::vector<std::uint64_t> start_times_s;

@@ -9,6 +9,11 @@ namespace furrow::storage {
 // Plays consensus and execution towards one validator's storage.
 class StorageFixture : public ::testing::Test {
  protected:
+  // Most tests find records by their bytes, so compaction is off.
+  explicit StorageFixture(std::size_t validator_count = 4) : chain{validator_count} {
+    options.storage.min_compaction_gain_percent = 100;
+  }
+
   // Starts a new process on the disk as it is.
   void restart_node() {
     node.reset();
@@ -22,15 +27,14 @@ class StorageFixture : public ::testing::Test {
     restart_node();
   }
 
-  [[nodiscard]] static SafetyRecord make_safety_record(const Block& block) {
-    return {.last_voted_height = block->height, .statement = Vote{{block->height, block.get_digest()}}};
-  }
-
-  void vote_for_block(const FullBlock& full_block) {
+  void vote_for_block(const FullBlock& full_block, const QuorumCertificate& highest_qc = {}) {
+    const Block& block = full_block.block;
+    const SafetyRecord record{.last_voted_height = block->height,
+                              .certificates = {highest_qc},
+                              .statement = Vote{{block->height, block.get_digest()}}};
     for (const Batch& batch : full_block.batches) node->process_message<StorageInput>(StoreBatch{batch});
     node->send<StorageInput>(StoreBlock{full_block});
-    node->process_message<StorageInput>(
-        PersistSafety{full_block.block->height.value, make_safety_record(full_block.block)});
+    node->process_message<StorageInput>(PersistSafety{block->height.value, record});
   }
 
   // Each commit's blocks are voted for before the previous commit is stored, as in the pipeline.

@@ -1,0 +1,52 @@
+#include "storage/disk_space.h"
+
+#include <numeric>
+
+#include "common/log.h"
+
+namespace furrow::storage {
+namespace {
+
+std::string_view describe_status(DiskStatus status) {
+  if (status.is_reserve_exhausted) return "all requests are refused";
+  return status.is_nearly_full ? "only cancels and oracle prices are accepted" : "all requests are accepted";
+}
+
+}  // namespace
+
+bool has_space_for(const FileSystem& file_system, const Options& options, std::uint64_t byte_count) {
+  const auto free_bytes = file_system.get_free_bytes();
+  return free_bytes && *free_bytes >= 2 * options.min_free_bytes + byte_count;
+}
+
+DiskSpaceMonitor::DiskSpaceMonitor(const ComponentContext& context, const Options& options,
+                                   const FileSystem& file_system)
+    : outbox_{context.outbox},
+      options_{options},
+      file_system_{file_system},
+      free_bytes_{context.metrics.get_gauge("storage_free_bytes", "Free space in the data directory's file system.")} {}
+
+Result<void> DiskSpaceMonitor::update_status() {
+  const auto free_bytes = file_system_.get_free_bytes();
+  if (!free_bytes) return free_bytes.error();
+  free_bytes_.set(static_cast<std::int64_t>(*free_bytes));
+  if (*free_bytes < options_.min_free_bytes) {
+    return make_error(
+        "the disk is full: {} bytes are free, min_free_bytes is {}; enlarge it, or set or lower "
+        "storage.retention_bytes, and restart",
+        *free_bytes, options_.min_free_bytes);
+  }
+  const DiskStatus status{
+      .is_nearly_full = *free_bytes < options_.nearly_full_free_bytes,
+      .is_reserve_exhausted = *free_bytes < std::midpoint(options_.min_free_bytes, options_.nearly_full_free_bytes)};
+  if (status.is_nearly_full == status_.is_nearly_full && status.is_reserve_exhausted == status_.is_reserve_exhausted) {
+    return {};
+  }
+  status_ = status;
+  log_message(LogLevel::warning, "{} bytes are free, nearly_full_free_bytes is {}: {}", *free_bytes,
+              options_.nearly_full_free_bytes, describe_status(status));
+  outbox_.send<MempoolInput>(status);
+  return {};
+}
+
+}  // namespace furrow::storage

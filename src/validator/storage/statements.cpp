@@ -1,0 +1,71 @@
+#include "storage/statements.h"
+
+namespace furrow::storage {
+namespace {
+
+// Where the statements of one log segment are: in the segment itself, or in one record of an archive segment.
+struct StatementSource {
+  SegmentNumber segment = 0;
+  std::optional<RecordLocation> archived_record;
+};
+
+// The result is indexed by the number of the log segment.
+Result<std::map<SegmentNumber, StatementSource>> list_sources(Catalog& catalog) {
+  std::map<SegmentNumber, StatementSource> sources;
+  for (const SegmentDescription& segment : catalog.list_segments()) {
+    const SegmentNumber number = segment.id.number;
+    if (segment.id.stream == Stream::log) sources[number] = {number};
+    if (segment.id.stream != Stream::archive) continue;
+    const auto reader = catalog.open_segment(number);
+    const auto scan = reader ? reader->scan_records() : reader.error();
+    if (!scan) return scan.error();
+    const auto record = std::ranges::find(scan->records, kRecordType<ArchivedStatements>, &ScannedRecord::type);
+    if (record == scan->records.end()) continue;
+    const auto archived = reader->read_record<ArchivedStatements>(record->location);
+    if (!archived) return archived.error();
+    sources[archived->log_segment] = {number, record->location};
+  }
+  return sources;
+}
+
+Result<std::vector<SignedStatement>> read_statements(Catalog& catalog, const StatementSource& source) {
+  const auto reader = catalog.open_segment(source.segment);
+  if (!reader) return reader.error();
+  if (!source.archived_record) {
+    const auto scan = reader->scan_records();
+    return scan ? read_logged_statements(*reader, *scan) : scan.error();
+  }
+  auto archived = reader->read_record<ArchivedStatements>(*source.archived_record);
+  if (!archived) return archived.error();
+  return std::move(archived->statements);
+}
+
+}  // namespace
+
+Result<std::vector<SignedStatement>> read_logged_statements(const RecordReader& reader, const FileScan& scan) {
+  std::vector<SignedStatement> statements;
+  for (const auto& [type, location] : scan.records) {
+    if (type != kRecordType<SafetyRecord>) continue;
+    auto record = reader.read_record<SafetyRecord>(location);
+    if (!record) return record.error();
+    if (record->statement) statements.push_back(std::move(*record->statement));
+  }
+  return statements;
+}
+
+Result<void> for_each_statement(Catalog& catalog, const std::function<void(const SignedStatement&)>& visit) {
+  const auto sources = list_sources(catalog);
+  if (!sources) return sources.error();
+  std::optional<SignedStatement> previous_statement;  // A checkpoint repeats the last safety record.
+  for (const auto& [log_segment, source] : *sources) {
+    const auto statements = read_statements(catalog, source);
+    if (!statements) return statements.error();
+    for (const SignedStatement& statement : *statements) {
+      if (statement != previous_statement) visit(statement);
+      previous_statement = statement;
+    }
+  }
+  return {};
+}
+
+}  // namespace furrow::storage

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <functional>
+
+#include "storage/catalog.h"
+
+// Reads the votes and proposals that this validator signed, which are kept for audits.
+namespace furrow::storage {
+
+// The statements in the safety records that `scan` found in the log segment `reader`, in signing order.
+[[nodiscard]] Result<std::vector<SignedStatement>> read_logged_statements(const RecordReader& reader,
+                                                                          const FileScan& scan);
+
+// Visits each statement of the log and archive segments once, in signing order.
+[[nodiscard]] Result<void> for_each_statement(Catalog& catalog,
+                                              const std::function<void(const SignedStatement&)>& visit);
+
+}  // namespace furrow::storage

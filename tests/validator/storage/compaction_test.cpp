@@ -1,0 +1,169 @@
+#include "inspect/verification.h"
+#include "storage/log_compactor.h"
+#include "storage/statements.h"
+#include "storage_fixture.h"
+
+namespace furrow::storage {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::Not;
+using ::testing::SizeIs;
+
+class CompactionTest : public StorageFixture {
+ protected:
+  explicit CompactionTest(std::size_t validator_count = 4) : StorageFixture{validator_count} {
+    options.storage.min_compaction_gain_percent = Options{}.min_compaction_gain_percent;
+    options.storage.segment_bytes = 10'000;
+  }
+
+  void store_and_compact(std::span<const StoreCommit> commits) {
+    store_commits(commits);
+    node->run_for(2s);
+  }
+
+  [[nodiscard]] std::size_t count_file_bytes(std::string_view suffix) const {
+    const auto image = disk.copy_image();
+    std::size_t byte_count = 0;
+    for (const std::string& name : list_file_names(image, suffix)) byte_count += image.at(name).size();
+    return byte_count;
+  }
+
+  RecoveredDirectory open_read_only() {
+    return *recover_directory({disk.open_file_system(), chain.network.chain.get_id()}, RecoveryMode::read_only);
+  }
+
+  std::vector<Height> list_voted_heights() {
+    std::vector<Height> heights;
+    const auto add_height = [&](const SignedStatement& vote) { heights.push_back(std::get<Vote>(vote).data.height); };
+    EXPECT_TRUE(for_each_statement(open_read_only().history->get_catalog(), add_height));
+    return heights;
+  }
+
+  [[nodiscard]] std::vector<Height> list_block_heights(Height last_height) const {
+    std::vector<Height> heights;
+    for (const ExecutedBlock& block : chain.list_blocks()) {
+      if (block.committed.header.height <= last_height) heights.push_back(block.committed.header.height);
+    }
+    return heights;
+  }
+};
+
+TEST_F(CompactionTest, EveryBlockResultProofAndVoteIsKept) {
+  chain.append_varied_commits(40);
+  restart_node();
+  store_and_compact(chain.commits);
+  EXPECT_THAT(list_file_names(disk.copy_image(), ".log"), SizeIs(2));
+  for (int restart = 0; restart < 2; ++restart, disk.lose_power(), restart_node()) {
+    for (const StoreCommit& commit : chain.commits) node->process_message<StorageInput>(commit);
+    EXPECT_EQ(find_difference(chain.list_blocks()), "");
+    EXPECT_EQ(list_voted_heights(), list_block_heights(chain.get_height()));
+    EXPECT_THAT(inspect::verify_directory(chain.network.chain, open_read_only(), Height{1}).errors, IsEmpty());
+    for (Height height{1}; height <= chain.get_height(); height = height + 1) {
+      EXPECT_EQ(node->get_history()->read_header(height)->height, list_block_heights(height).back());
+    }
+  }
+}
+
+TEST_F(CompactionTest, PowerLossAtEveryOperationLosesNoBlockOrVote) {
+  options.storage.segment_bytes = 2500;
+  chain.append_varied_commits(10);
+  bool is_complete = false;
+  for (std::uint64_t operation_count = 0; !is_complete; ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    restart_from_image({});
+    disk.fail_operations_from(disk.get_operation_count() + operation_count);
+    store_and_compact(chain.commits);
+    is_complete = !node->stop_error;
+    const auto commits = node->list_messages<GatewayInput, StoreCommit>();
+    disk.lose_power();
+    restart_node();
+    for (const StoreCommit& commit : commits) {
+      for (const auto& [committed, results] : commit.blocks) {
+        ASSERT_TRUE(node->get_history()->read_block(committed.header.height));
+      }
+      node->process_message<StorageInput>(commit);
+    }
+    node->run_for(2s);  // The compaction resumes.
+    for (const StoreCommit& commit : commits) ASSERT_EQ(find_difference(commit.blocks), "");
+    const Height voted_height = get_loaded_safety().record.value_or(SafetyRecord{}).last_voted_height;
+    ASSERT_EQ(list_voted_heights(), list_block_heights(voted_height));
+  }
+  EXPECT_THAT(list_file_names(disk.copy_image(), ".archive"), Not(IsEmpty()));
+}
+
+TEST_F(CompactionTest, UnlistedBatchesAreDroppedAndLargeBlocksAreKept) {
+  constexpr std::size_t kUnlistedBytes = 250'000;
+  chain.append_commit({.batch_count = 6, .padding_bytes = 200'000});
+  chain.append_commits(20, {});
+  restart_node();
+  node->send<StorageInput>(StoreBatch{Batch{BatchContent{.requests = Bytes(kUnlistedBytes)}}});
+  store_and_compact(chain.commits);
+  EXPECT_LT(disk.get_used_bytes(), 6 * 200'000 + kUnlistedBytes);
+  EXPECT_EQ(find_difference(chain.list_blocks()), "");
+}
+
+TEST_F(CompactionTest, SegmentsOfLargeBlocksAreNotRewritten) {
+  options.storage.segment_bytes = 1'500'000;
+  chain.append_commits(60, {.padding_bytes = 50'000});
+  restart_node();
+  store_and_compact(chain.commits);
+  EXPECT_GT(list_file_names(disk.copy_image(), ".log").size(), 3U);
+  EXPECT_THAT(list_file_names(disk.copy_image(), ".archive"), IsEmpty());
+}
+
+TEST_F(CompactionTest, FullDiskPostponesTheCompaction) {
+  chain.append_commits(30, {});
+  restart_node();
+  disk.set_capacity(2 * options.storage.min_free_bytes);
+  store_and_compact(chain.commits);
+  EXPECT_EQ(count_file_bytes(".archive"), 0U);
+  disk.set_capacity(3 * options.storage.min_free_bytes);
+  node->run_for(2s);
+  EXPECT_GT(count_file_bytes(".archive"), 0U);
+}
+
+TEST_F(CompactionTest, DamagedArchiveIsNeverServedAndCountsAsMissing) {
+  chain.append_commits(30, {});
+  restart_node();
+  store_and_compact(chain.commits);
+  auto image = disk.copy_image();
+  image.at(list_file_names(image, ".archive").front()).at(kFirstRecordOffset + kFrameBytes + 100) ^= 1U;
+  restart_from_image(image);
+  EXPECT_FALSE(node->get_history()->read_block({1}));
+  EXPECT_TRUE(node->get_history()->read_block({20}));
+  node->process_message<HistoryReaderInput>(FindMissingHistory{chain.list_blocks().back().committed.header});
+  EXPECT_EQ((node->list_messages<SyncInput, MissingHistoryFound>().back().heights.value().after), Height{0});
+  EXPECT_FALSE(inspect::verify_directory(chain.network.chain, open_read_only()).is_valid);
+}
+
+class LargeCertificateTest : public CompactionTest {
+ protected:
+  LargeCertificateTest() : CompactionTest{100} {}
+};
+
+TEST_F(LargeCertificateTest, ArchivedRoundTakesAFractionOfOneCertificate) {
+  options.storage.segment_bytes = 650'000;
+  chain.append_commits(150, {.batch_count = 0});
+  restart_node();
+  for (const StoreCommit& commit : chain.commits) {
+    vote_for_block(commit.blocks[0].committed.full_block, *commit.certificate);
+    node->process_message<StorageInput>(commit);
+  }
+  node->run_for(2s);
+  const auto segments = open_read_only().history->get_catalog().list_segments();
+  ASSERT_EQ(segments.back().id.stream, Stream::archive);
+  EXPECT_LT(count_file_bytes(".archive") / segments.back().summary.last_height.value, 600U);
+  EXPECT_THAT(node->get_history()->read_finality({1})->headers, SizeIs(LogCompactor::kRunTargetBlocks - 1));
+  EXPECT_EQ(find_difference(chain.list_blocks()), "");
+}
+
+TEST(HeightRangeTest, SubtractionKeepsWhatIsOutsideTheRemovedRanges) {
+  EXPECT_THAT(subtract_height_ranges({{{2}, {10}}, {{12}, {20}}}, {{{0}, {3}}, {{5}, {6}}, {{9}, {14}}}),
+              ElementsAre(HeightRange{{3}, {5}}, HeightRange{{6}, {9}}, HeightRange{{14}, {20}}));
+}
+
+}  // namespace
+}  // namespace furrow::storage
