@@ -50,12 +50,10 @@ def test_follower_serves_orders_and_full_history_while_validators_prune_and_fail
     assert "committed" in network.place_order(key_file)
     assert standby.fetch_metrics()[SUBMITTED_SERIES] >= 1
 
-    first_segments = [node.data_directory / "0000000001.log" for node in localnet.list_running_validators()]
-    wait_until(lambda: not any(path.exists() for path in first_segments), "every validator has pruned")
     heights = [
         height for height in range(1, order_height + 1) if follower.fetch_json(f"/v1/blocks/{height}")["block_id"]
     ]
-    assert standby.try_fetch_json(f"/v1/blocks/{heights[0]}/requests") is None
+    wait_until(lambda: standby.try_fetch_json(f"/v1/blocks/{heights[0]}/requests") is None, "the upstream has pruned")
     assert any(follower.fetch_json(f"/v1/blocks/{height}/results")["receipts"] for height in heights)
 
     standby.kill_process()

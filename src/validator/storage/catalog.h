@@ -81,7 +81,8 @@ class Catalog {
   void load_index(SegmentId id);
   // These require the mutex. For the first, some segment must hold `height`.
   [[nodiscard]] Segment& find_segment(EntryKind kind, Height height);
-  // Forgets the commits up to the last one with a batch in a pruned or compacted segment. Returns false if there is none.
+  // Forgets the commits up to the last one with a batch in a pruned or compacted segment. Returns false if there is
+  // none.
   [[nodiscard]] bool drop_orphaned_commits(Segment& segment);
   void replace_entries(Segment& segment, std::vector<IndexEntry> entries);
   void retain_open_segment(SegmentNumber segment);

@@ -84,7 +84,8 @@ Result<void> LogCompactor::start_next_job() {
   return {};
 }
 
-bool LogCompactor::is_worth_compacting(const SegmentDescription& segment, const std::vector<HeightRange>& dependent_heights) {
+bool LogCompactor::is_worth_compacting(const SegmentDescription& segment,
+                                       const std::vector<HeightRange>& dependent_heights) {
   // Smaller segments, which restarts leave, would gain too little.
   constexpr std::uint64_t kMinSizeDivisor = 64;
   const std::uint64_t size_bytes = segment.summary.size_bytes;

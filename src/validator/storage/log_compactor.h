@@ -38,7 +38,8 @@ class LogCompactor {
   };
 
   [[nodiscard]] Result<void> start_next_job();
-  [[nodiscard]] bool is_worth_compacting(const SegmentDescription& segment, const std::vector<HeightRange>& dependent_heights);
+  [[nodiscard]] bool is_worth_compacting(const SegmentDescription& segment,
+                                         const std::vector<HeightRange>& dependent_heights);
   // An error means that the source is unreadable.
   [[nodiscard]] Result<void> copy_next_run();
   [[nodiscard]] Result<void> copy_statements();

@@ -95,13 +95,16 @@ std::optional<HeightRange> find_missing_history(const History& history, const Op
 
   const auto free_bytes = catalog.get_directory().file_system->get_free_bytes();
   if (!free_bytes || *free_bytes / 2 < options.nearly_full_free_bytes) return std::nullopt;
-  if (options.retention_bytes != 0 &&
-      catalog.estimate_log_bytes({gap.last, committed_header.height}) >= options.retention_bytes) {
-    return std::nullopt;
-  }
+  // Pruning removes whole segments, so it leaves the history somewhat short of either limit.
+  constexpr std::uint64_t kAgeMarginMs = 1000;
+  const std::uint64_t margin_bytes = std::min(2 * options.segment_bytes, options.retention_bytes / 2);
+  const std::uint64_t newer_bytes = gap.after == catalog.get_pruned_height()
+                                        ? catalog.get_total_bytes() + margin_bytes
+                                        : catalog.estimate_log_bytes({gap.last, committed_header.height});
+  if (options.retention_bytes != 0 && newer_bytes >= options.retention_bytes) return std::nullopt;
   if (options.retention_age_s != 0 && gap.last < committed_header.height) {
     const auto commit = history.read_commit(gap.last + 1);
-    if (commit && is_too_old(options, commit->headers.front().time_ms, committed_header.time_ms)) {
+    if (commit && is_too_old(options, commit->headers.front().time_ms, committed_header.time_ms + kAgeMarginMs)) {
       return std::nullopt;
     }
   }
