@@ -30,6 +30,7 @@ PublicKey make_key(std::uint64_t number) {
 ExchangeConfig make_config() {
   ExchangeConfig config = make_default_config(kMarketCount, make_key(kAccountCount), {make_key(kAccountCount + 1)});
   config.limits.max_orders_per_account = kMaxLimit;
+  config.is_initial_price_tradable = true;
   config.funding_interval_ms = 5'000;
   return config;
 }
@@ -167,19 +168,21 @@ void liquidate_after_price_drop(benchmark::State& state) {
   constexpr std::uint32_t kLeveragedCount = kAccountCount / 100;
   constexpr double kMaxBlockCount = 100;
   constexpr Price kPrice = Price{100'000};
+  constexpr Quantity kLots{1'000};
+  constexpr Amount kLeveragedCollateral = kPrice.value * kLots.value / 9;
   LoadedExchange exchange{{kAccountCount, kOrderCount}, 1};
   exchange.set_price_ratio(1);
   for (std::uint32_t account = 1; account < kAccountCount; ++account) {
     // The first half includes the makers, whose orders need margin.
     const bool is_leveraged = account >= kAccountCount / 2 && account % (kAccountCount / 2 / kLeveragedCount) == 0;
-    const PlaceOrder bid{{static_cast<std::uint16_t>(account % kMarketCount)}, Side::buy, kPrice, {10}, {UINT64_MAX}};
+    const PlaceOrder bid{{static_cast<std::uint16_t>(account % kMarketCount)}, Side::buy, kPrice, kLots, {UINT64_MAX}};
     PlaceOrder ask = bid;
     ask.side = Side::sell;
     exchange.add_setup_request(make_key(0), {ask});
     exchange.add_setup_request(make_key(account), {bid});
     if (is_leveraged) {
       exchange.add_setup_request(
-          make_key(account), {Withdraw{exchange.get_population().get_deposit_amount(account) - kPrice.value * 10 / 9}});
+          make_key(account), {Withdraw{exchange.get_population().get_deposit_amount(account) - kLeveragedCollateral}});
     }
   }
   for (int count = 0; count < 8; ++count) exchange.execute_block();

@@ -3,21 +3,39 @@
 namespace furrow::exchange {
 namespace {
 
-// Returns nothing if `key` has no account and max_accounts is reached.
-std::optional<AccountHandle> find_or_add_account(BlockContext& block, const PublicKey& key) {
-  Accounts& accounts = block.state.accounts;
-  if (const auto id = accounts.find_by_owner_key(kNewestLayer, key)) return accounts.mutate_account(*id);
-  if (accounts.get_count(kNewestLayer) >= block.limits.max_accounts) return std::nullopt;
-  return accounts.mutate_account(accounts.add_account(key));
+// Deposits create accounts, and owners add trade keys, without a fee in the first quarter of each table.
+Amount get_table_entry_fee(const BlockContext& block, std::uint64_t entry_count) {
+  return 4 * entry_count >= block.limits.max_accounts ? block.state.amounts.entry_fee : 0;
 }
 
-Rejection check_debit(BlockContext& block, AccountHandle account, Amount amount) {
+bool is_account_table_full(const BlockContext& block) {
+  return block.state.accounts.get_count(kNewestLayer) >= block.limits.max_accounts;
+}
+
+// `id` is the account of `key`, or nothing to create one.
+AccountHandle credit_account(BlockContext& block, const PublicKey& key, std::optional<AccountId> id, Amount amount) {
+  State& state = block.state;
+  const AccountHandle account = state.accounts.mutate_account(id ? *id : state.accounts.add_account(key));
+  if (!id) state.allowances.initialize_account(*account.record, block.globals.time_ms);
+  // The amount earns no allowance for the time before it arrived.
+  state.allowances.refill_account(*account.record, block.globals.time_ms);
+  account->collateral += amount;
+  return account;
+}
+
+bool can_debit(BlockContext& block, const Account& account, Int128 amount) {
+  Portfolios& portfolios = block.state.portfolios;
+  const Int128 entry_count =
+      std::max<std::int64_t>(account.order_count, account.recorded_cancel_count - kFreeRecordedCancelCount);
+  return amount <= account.collateral &&
+         portfolios.has_free_equity(account, MarginLevel::initial, amount + account.order_margin) &&
+         portfolios.has_free_equity(account, MarginLevel::none,
+                                    amount + (entry_count * block.state.amounts.equity_per_order));
+}
+
+Rejection check_debit(BlockContext& block, AccountHandle account, Amount amount, Amount fee = 0) {
   if (amount <= 0) return RejectReason::invalid_amount;
-  const Int128 required = Int128{account->order_margin} + amount;
-  if (amount > account->collateral ||
-      !block.state.portfolios.has_free_equity(*account.record, MarginLevel::initial, required)) {
-    return RejectReason::insufficient_margin;
-  }
+  if (!can_debit(block, *account.record, Int128{amount} + fee)) return RejectReason::insufficient_margin;
   return std::nullopt;
 }
 
@@ -26,10 +44,21 @@ void debit_account(BlockContext& block, AccountHandle account, Amount amount) {
   block.state.portfolios.request_margin_check(*account.record);
 }
 
+void pay_entry_fee(BlockContext& block, AccountHandle account, Amount fee) {
+  if (fee == 0) return;
+  debit_account(block, account, fee);
+  block.globals.insurance_fund_change += fee;
+  block.events.emplace_back(EntryFeePaid{account.allocate_stamp(), fee});
+}
+
 }  // namespace
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const Withdraw& action) {
   if (const Rejection rejection = check_debit(block, context.account, action.amount)) return rejection;
+  // Between new mark prices and their liquidation pass, the deficit is unknown.
+  const bool is_pass_due =
+      block.globals.block_step == BlockStep::mark_prices && block.globals.needs_liquidation_pass != 0;
+  if (is_pass_due || block.state.get_uncovered_deficit(block.globals) != 0) return RejectReason::withdrawals_suspended;
   debit_account(block, context.account, action.amount);
   block.globals.net_deposits -= action.amount;
   block.events.emplace_back(Withdrawn{context.index, context.account.allocate_stamp(), action.amount});
@@ -38,35 +67,47 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const Transfer& action) {
   const AccountHandle account = context.account;
-  if (action.recipient == block.state.accounts.get_owner_key(kNewestLayer, account.id))
-    return RejectReason::self_transfer;
-  if (const Rejection rejection = check_debit(block, account, action.amount)) return rejection;
-  const std::optional<AccountHandle> recipient = find_or_add_account(block, action.recipient);
-  if (!recipient) return RejectReason::account_limit;
+  const std::optional<AccountId> recipient_id = block.state.accounts.find_by_owner_key(kNewestLayer, action.recipient);
+  if (recipient_id == account.id) return RejectReason::self_transfer;
+  const Amount fee = recipient_id ? 0 : block.state.amounts.entry_fee;
+  if (const Rejection rejection = check_debit(block, account, action.amount, fee)) return rejection;
+  if (!recipient_id && is_account_table_full(block)) return RejectReason::account_limit;
+  pay_entry_fee(block, account, fee);
   debit_account(block, account, action.amount);
-  recipient->record->collateral += action.amount;
+  const AccountHandle recipient = credit_account(block, action.recipient, recipient_id, action.amount);
   block.events.emplace_back(
-      Transferred{context.index, account.allocate_stamp(), recipient->allocate_stamp(), action.amount});
+      Transferred{context.index, account.allocate_stamp(), recipient.allocate_stamp(), action.amount});
+  return std::nullopt;
+}
+
+Rejection execute_action(BlockContext& block, const ActionContext& context, const FundInsurance& action) {
+  if (const Rejection rejection = check_debit(block, context.account, action.amount)) return rejection;
+  debit_account(block, context.account, action.amount);
+  block.globals.insurance_fund_change += action.amount;
+  block.events.emplace_back(InsuranceFunded{context.index, context.account.allocate_stamp(), action.amount});
   return std::nullopt;
 }
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const AddTradeKey& action) {
   Accounts& accounts = block.state.accounts;
-  if (accounts.find_by_trade_key(kNewestLayer, action.trade_key)) return RejectReason::duplicate_trade_key;
-  if (context.account->trade_key_count >= block.limits.max_trade_keys_per_account ||
+  const AccountHandle account = context.account;
+  if (accounts.has_trade_key(kNewestLayer, account.id, action.trade_key)) return RejectReason::duplicate_trade_key;
+  if (account->trade_key_count >= block.limits.max_trade_keys_per_account ||
       accounts.get_trade_key_count() >= block.limits.max_accounts) {
     return RejectReason::trade_key_limit;
   }
-  accounts.add_trade_key(context.account, action.trade_key);
-  block.events.emplace_back(TradeKeyChanged{context.index, context.account.allocate_stamp(), action.trade_key, true});
+  const Amount fee = get_table_entry_fee(block, accounts.get_trade_key_count());
+  if (fee != 0 && !can_debit(block, *account.record, fee)) return RejectReason::insufficient_margin;
+  pay_entry_fee(block, account, fee);
+  accounts.add_trade_key(account, action.trade_key);
+  block.events.emplace_back(TradeKeyChanged{context.index, account.allocate_stamp(), action.trade_key, true});
   return std::nullopt;
 }
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const RevokeTradeKey& action) {
   Accounts& accounts = block.state.accounts;
-  if (accounts.find_by_trade_key(kNewestLayer, action.trade_key) != context.account.id) {
+  if (!accounts.has_trade_key(kNewestLayer, context.account.id, action.trade_key))
     return RejectReason::unknown_trade_key;
-  }
   accounts.remove_trade_key(context.account, action.trade_key);
   block.events.emplace_back(TradeKeyChanged{context.index, context.account.allocate_stamp(), action.trade_key, false});
   return std::nullopt;
@@ -74,18 +115,31 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
 
 Rejection execute_system_action(BlockContext& block, const PublicKey& signer, ActionIndex index,
                                 const Deposit& action) {
-  const ExchangeConfig& config = block.state.config;
-  if (signer != config.bridge_key) return RejectReason::unauthorized;
+  State& state = block.state;
+  if (signer != state.config.bridge_key) return RejectReason::unauthorized;
   if (action.amount <= 0 ||
-      block.globals.net_deposits + config.initial_insurance_fund + action.amount > kMaxNetDeposits) {
+      block.globals.net_deposits + state.config.initial_insurance_fund + action.amount > kMaxNetDeposits) {
     return RejectReason::invalid_amount;
   }
-  const std::optional<AccountHandle> account = find_or_add_account(block, action.recipient);
-  if (!account) return RejectReason::account_limit;
-  account->record->collateral += action.amount;
+  const std::optional<AccountId> id = state.accounts.find_by_owner_key(kNewestLayer, action.recipient);
+  if (!id && action.amount < state.amounts.entry_fee) return RejectReason::deposit_below_entry_fee;
+  if (!id && is_account_table_full(block)) return RejectReason::account_limit;
+  const Amount fee = id ? 0 : get_table_entry_fee(block, state.accounts.get_count(kNewestLayer));
+  const AccountHandle account = credit_account(block, action.recipient, id, action.amount);
   block.globals.net_deposits += action.amount;
-  block.events.emplace_back(Deposited{index, account->allocate_stamp(), action.amount});
+  pay_entry_fee(block, account, fee);
+  state.allowances.credit_deposit(*account.record, action.amount);
+  block.events.emplace_back(Deposited{index, account.allocate_stamp(), action.amount});
   return std::nullopt;
+}
+
+Rejection execute_system_action(BlockContext& block, const PublicKey& signer, ActionIndex index,
+                                const DepositOnce& action) {
+  if (signer != block.state.config.bridge_key) return RejectReason::unauthorized;
+  if (block.state.deposit_ids.is_duplicate(action.deposit_id)) return RejectReason::duplicate_deposit;
+  const Rejection rejection = execute_system_action(block, signer, index, Deposit{action.recipient, action.amount});
+  if (!rejection) block.state.deposit_ids.add_id(action.deposit_id);
+  return rejection;
 }
 
 Rejection execute_system_action(BlockContext& block, const PublicKey& signer, ActionIndex index,

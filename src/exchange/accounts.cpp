@@ -1,5 +1,7 @@
 #include "exchange/accounts.h"
 
+#include "common/assert.h"
+
 namespace furrow::exchange {
 namespace {
 
@@ -40,14 +42,15 @@ std::vector<PublicKey> Accounts::list_trade_keys(const state::View& view, Accoun
 
 void Accounts::add_trade_key(AccountHandle account, const PublicKey& key) {
   const Slot slot = trade_keys_.add_record({key, account.id, 1});
-  trade_key_index_.insert_slot(slot, [&](Slot other) { return hasher_.hash_key(trade_keys_.get(other).key); });
+  trade_key_index_.insert_slot(slot, [&](Slot other) { return hash_trade_key(trade_keys_.get(other)); });
   trade_keys_by_account_.insert_entry(get_account_tree(account.id), {account.id.value, slot, slot});
   ++account->trade_key_count;
 }
 
 void Accounts::remove_trade_key(AccountHandle account, const PublicKey& key) {
-  const Slot slot = find_trade_key_slot(kNewestLayer, key);
-  trade_key_index_.erase_slot(hasher_.hash_key(key), slot);
+  const Slot slot = find_trade_key_slot(kNewestLayer, {key, account.id, 1});
+  FURROW_ASSERT(slot != kNoSlot, "account={} has no trade key={}", account.id.value, key);
+  trade_key_index_.erase_slot(hash_trade_key(trade_keys_.get(slot)), slot);
   trade_keys_by_account_.erase_entry(get_account_tree(account.id), {account.id.value, slot});
   trade_keys_.release_slot(slot);
   --account->trade_key_count;
@@ -70,8 +73,9 @@ void Accounts::set_unfinished_cancel_all(AccountHandle account, bool is_unfinish
   }
 }
 
-std::optional<AccountId> Accounts::find_unfinished_cancel_all() const {
-  const auto entry = cancel_all_queues_.find_first_entry(kUnfinishedQueue);
+std::optional<AccountId> Accounts::find_unfinished_cancel_all(AccountId first_id) const {
+  auto entry = cancel_all_queues_.find_first_entry(kUnfinishedQueue, make_queue_entry(0, first_id));
+  if (!entry) entry = cancel_all_queues_.find_first_entry(kUnfinishedQueue);
   if (!entry) return std::nullopt;
   return AccountId{entry->get_slot()};
 }
@@ -97,7 +101,7 @@ void Accounts::rebuild_indexes() {
     }
   }
   trade_key_index_.load_slots(trade_keys_.get_used_count(), [&](const auto& add) {
-    trade_keys_.visit_records([&](Slot slot, const TradeKey& record) { add(hasher_.hash_key(record.key), slot); });
+    trade_keys_.visit_records([&](Slot slot, const TradeKey& record) { add(hash_trade_key(record), slot); });
   });
   trade_keys_by_account_.load_entries([&](const auto& add) {
     trade_keys_.visit_records([&](Slot slot, const TradeKey& record) {

@@ -17,8 +17,8 @@ struct Account {
   UnixTimeMs cancel_all_deadline_ms;
   std::uint32_t order_count;
   std::uint32_t recorded_cancel_count;
-  std::uint32_t rate_window;  // Block time in seconds, modulo 2^32.
-  std::uint32_t rate_usage;
+  std::uint32_t allowance_period;  // Of the last refill, modulo 2^32.
+  std::int32_t allowance_points;
   Slot portfolio;  // kNoSlot until the first fill.
   std::uint32_t trade_key_count : 31;
   std::uint32_t has_unfinished_cancel_all : 1;
@@ -75,10 +75,8 @@ class Accounts {
   }
 
   template <typename Source>
-  [[nodiscard]] std::optional<AccountId> find_by_trade_key(const Source& source, const PublicKey& key) const {
-    const Slot slot = find_trade_key_slot(source, key);
-    if (slot == kNoSlot) return std::nullopt;
-    return source.get(trade_keys_, slot).account;
+  [[nodiscard]] bool has_trade_key(const Source& source, AccountId id, const PublicKey& key) const {
+    return find_trade_key_slot(source, {key, id, 1}) != kNoSlot;
   }
   [[nodiscard]] std::vector<PublicKey> list_trade_keys(const state::View& view, AccountId id) const;
   [[nodiscard]] std::uint32_t get_trade_key_count() const { return trade_keys_.get_used_count(); }
@@ -87,8 +85,8 @@ class Accounts {
 
   void set_cancel_all_deadline(AccountHandle account, UnixTimeMs deadline_ms);
   void set_unfinished_cancel_all(AccountHandle account, bool is_unfinished);
-  // Returns the lowest account with an unfinished cancel-all.
-  [[nodiscard]] std::optional<AccountId> find_unfinished_cancel_all() const;
+  // Returns the next account with an unfinished cancel-all, in cyclic order from `first_id`.
+  [[nodiscard]] std::optional<AccountId> find_unfinished_cancel_all(AccountId first_id) const;
   // Returns the account with the earliest deadline, if that is at or before `time_ms`.
   [[nodiscard]] std::optional<AccountId> find_due_cancel_all(UnixTimeMs time_ms) const;
 
@@ -111,12 +109,17 @@ class Accounts {
     std::uint32_t is_active;
 
     [[nodiscard]] bool is_used() const { return is_active != 0; }
+    bool operator==(const TradeKey&) const = default;
   };
 
+  // Includes the account, because any number of accounts can register one key.
+  [[nodiscard]] std::uint32_t hash_trade_key(const TradeKey& record) const {
+    return hasher_.hash_key(record.key) ^ hasher_.hash_sequence_number(record.account.value);
+  }
   template <typename Source>
-  [[nodiscard]] Slot find_trade_key_slot(const Source& source, const PublicKey& key) const {
-    return trade_key_index_.find_slot(source, hasher_.hash_key(key),
-                                      [&](Slot slot) { return source.get(trade_keys_, slot).key == key; });
+  [[nodiscard]] Slot find_trade_key_slot(const Source& source, const TradeKey& record) const {
+    return trade_key_index_.find_slot(source, hash_trade_key(record),
+                                      [&](Slot slot) { return source.get(trade_keys_, slot) == record; });
   }
 
   SeededHasher hasher_;

@@ -18,6 +18,12 @@ inline constexpr std::int64_t kMaxFundingIndex = 1LL << 61U;
 // The latest time that an order, a recorded cancel or a scheduled cancel-all can name.
 inline constexpr UnixTimeMs kMaxTimeMs = 1ULL << 47U;
 
+// Budgets and allowances are renewed once per period of block time, whatever the block rate is.
+inline constexpr std::int64_t kPeriodMs = 250;
+inline constexpr std::int64_t kPeriodsPerSecond = 1'000 / kPeriodMs;
+
+[[nodiscard]] constexpr std::uint64_t get_period(UnixTimeMs time_ms) { return time_ms / kPeriodMs; }
+
 // Rounds towards positive infinity. `divisor` is positive.
 template <typename Integer>
 [[nodiscard]] constexpr Integer divide_rounding_up(Integer dividend, std::type_identity_t<Integer> divisor) {
@@ -34,6 +40,10 @@ template <typename Integer>
   }
   return divide_rounding_up(product, kPartsPerMillion);
 }
+
+// Returns total * weight / total_weight, rounded down, even if the product exceeds 128 bits. No argument is negative,
+// and weight <= total_weight.
+[[nodiscard]] Int128 compute_share(Int128 total, Int128 weight, Int128 total_weight);
 
 [[nodiscard]] constexpr std::uint64_t get_magnitude(std::int64_t value) {
   return static_cast<std::uint64_t>(value < 0 ? -value : value);
@@ -56,5 +66,10 @@ template <typename Integer>
 
 // Returns the change of a position per lot traded on `side`.
 [[nodiscard]] constexpr std::int64_t get_sign(Side side) { return side == Side::buy ? 1 : -1; }
+
+// Returns whether `price` is higher than `other_price` for a buyer, or lower for a seller.
+[[nodiscard]] constexpr bool is_more_aggressive(Side side, Price price, Price other_price) {
+  return get_sign(side) * (std::int64_t{price.value} - other_price.value) > 0;
+}
 
 }  // namespace furrow::exchange

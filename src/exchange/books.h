@@ -50,7 +50,8 @@ class Books {
     return levels_.get(best_levels_.get(get_side_index(market, side)));
   }
 
-  // Returns the order after `order` in its level, or kNoSlot.
+  // Each returns a neighbor of `order` in its level, or kNoSlot.
+  [[nodiscard]] Slot get_previous_order(Slot order) const { return links_.get(order).previous_order; }
   [[nodiscard]] Slot get_next_order(Slot order) const { return links_.get(order).next_order; }
 
   // Calls visit(order slot) in price-time priority until it returns false.
@@ -61,6 +62,14 @@ class Books {
       while (order != kNoSlot && visit(order)) order = links_.get(order).next_order;
       return order == kNoSlot;
     });
+  }
+
+  // Calls visit(level) from `first_level` towards worse prices until it returns false.
+  template <typename Visitor>
+  void visit_levels(const LevelKey& first_level, Visitor&& visit) const {
+    const Forest::Search search = make_search(first_level);
+    levels_by_price_.visit_entries(kNewestLayer, search.tree, search.key,
+                                   [&](TreeEntry entry) { return visit(levels_.get(entry.get_slot())); });
   }
 
   [[nodiscard]] std::vector<BookLevel> list_levels(const state::View& view, MarketId market, Side side,

@@ -6,10 +6,17 @@
 namespace furrow::exchange {
 namespace {
 
+// The orders that an unfinished cancel-all removes before the next account's turn.
+constexpr std::uint32_t kCancelsPerTurn = 128;
+
 Rejection record_cancel(BlockContext& block, const ActionContext& context, ClientOrderId id) {
   const AccountHandle account = context.account;
   RecordedCancels& records = block.state.recorded_cancels;
-  if (account->recorded_cancel_count >= block.limits.max_orders_per_account) return RejectReason::account_order_limit;
+  const Int128 backed_count = account->recorded_cancel_count + 1 - kFreeRecordedCancelCount;
+  if (account->recorded_cancel_count >= block.limits.max_orders_per_account ||
+      backed_count * block.state.amounts.equity_per_order > std::max<Int128>(account->collateral, 0)) {
+    return RejectReason::account_order_limit;
+  }
   if (records.get_count() >= block.limits.max_orders) return RejectReason::exchange_order_limit;
   const UnixTimeMs expiry_ms = records.add_record(account, id, std::min(context.request_expiry_ms, kMaxTimeMs),
                                                   ++block.globals.recorded_cancel_number);
@@ -17,21 +24,37 @@ Rejection record_cancel(BlockContext& block, const ActionContext& context, Clien
   return std::nullopt;
 }
 
-// Cancels orders for one unit of the block's budget each. list_orders(max_count) returns the next ones.
+// Cancels up to `max_count` orders and returns their number. list_orders(count) returns the next `count` or fewer.
 template <typename Lister>
-void cancel_in_bulk(BlockContext& block, CancelReason reason, const Lister& list_orders) {
-  State& state = block.state;
-  for (std::uint64_t& budget = block.globals.bulk_cancel_budget; budget != 0;) {
-    const std::size_t max_count = std::min(budget, kPrefetchActionCount);
-    const PrefetchBatch<Slot> slots = list_orders(max_count);
-    budget -= slots.size();
-    if (slots.size() > 1) prefetch_cancels(state, slots);
-    for (const Slot slot : slots) {
-      const AccountId id = state.orders.get_order(kNewestLayer, slot).account;
-      cancel_order(block, state.accounts.mutate_account(id), slot, reason);
-    }
-    if (slots.size() < max_count) return;
+std::uint32_t cancel_in_bulk(BlockContext& block, CancelReason reason, std::uint32_t max_count,
+                             const Lister& list_orders) {
+  std::uint32_t cancelled_count = 0;
+  while (cancelled_count < max_count) {
+    const std::size_t batch_size = std::min<std::size_t>(max_count - cancelled_count, kPrefetchActionCount);
+    const PrefetchBatch<Slot> slots = list_orders(batch_size);
+    if (slots.size() > 1) prefetch_cancels(block.state, slots);
+    for (const Slot slot : slots) cancel_order(block, slot, reason);
+    cancelled_count += slots.size();
+    if (slots.size() < batch_size) break;
   }
+  return cancelled_count;
+}
+
+// Cancels up to `max_count` of the account's orders and returns their number. Any others can no longer fill.
+std::uint32_t continue_cancel_all(BlockContext& block, AccountHandle account, CancelReason reason,
+                                  std::uint32_t max_count) {
+  const auto list_orders = [&](std::size_t count) {
+    PrefetchBatch<Slot> slots;
+    block.state.orders.visit_account_orders(kNewestLayer, account.id, {}, [&](Slot slot) {
+      slots.push_back(slot);
+      return slots.size() < count;
+    });
+    return slots;
+  };
+  const std::uint32_t cancelled_count =
+      cancel_in_bulk(block, reason, std::min(max_count, account->order_count), list_orders);
+  block.state.accounts.set_unfinished_cancel_all(account, account->order_count != 0);
+  return cancelled_count;
 }
 
 }  // namespace
@@ -39,22 +62,21 @@ void cancel_in_bulk(BlockContext& block, CancelReason reason, const Lister& list
 Rejection execute_action(BlockContext& block, const ActionContext& context, const CancelOrder& action) {
   const Slot slot = block.state.orders.find_by_client_id(kNewestLayer, context.account.id, action.client_order_id);
   if (slot == kNoSlot) return record_cancel(block, context, action.client_order_id);
-  cancel_order(block, context.account, slot, CancelReason::requested, context.index);
+  cancel_order(block, slot, CancelReason::requested, context.index);
   return std::nullopt;
 }
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const CancelOrderById& action) {
-  const Orders& orders = block.state.orders;
-  const Slot slot = orders.find_by_id(kNewestLayer, action.order_id);
-  if (slot == kNoSlot || orders.get_order(kNewestLayer, slot).account != context.account.id) {
-    return RejectReason::unknown_order;
-  }
-  cancel_order(block, context.account, slot, CancelReason::requested, context.index);
+  const Slot slot = block.state.orders.find_own_order(kNewestLayer, context.account.id, action.order_id);
+  if (slot == kNoSlot) return RejectReason::unknown_order;
+  cancel_order(block, slot, CancelReason::requested, context.index);
   return std::nullopt;
 }
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const CancelAll& /*action*/) {
   const AccountHandle account = context.account;
+  if (account->cancel_all_deadline_ms <= block.globals.time_ms)
+    block.state.accounts.set_cancel_all_deadline(account, 0);
   cancel_all_orders(block, account, CancelReason::cancel_all);
   block.events.emplace_back(CancelAllAccepted{context.index, account.allocate_stamp(), account->order_count});
   return std::nullopt;
@@ -71,36 +93,54 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   return std::nullopt;
 }
 
-void cancel_all_orders(BlockContext& block, AccountHandle account, CancelReason reason) {
-  cancel_in_bulk(block, reason, [&](std::size_t max_count) {
-    PrefetchBatch<Slot> slots;
-    if (account->order_count == 0) return slots;
-    block.state.orders.visit_account_orders(kNewestLayer, account.id, {}, [&](Slot slot) {
-      slots.push_back(slot);
-      return slots.size() < max_count;
-    });
-    return slots;
+Rejection execute_action(BlockContext& block, const ActionContext& context, const CancelAllInMarket& action) {
+  const AccountHandle account = context.account;
+  if (action.market >= block.state.config.get_end_market()) return RejectReason::unknown_market;
+  // One request could otherwise scan all of the account's orders 256 times, whatever its allowance is.
+  if (account->allowance_points <= block.state.allowances.get_reserve_floor(*account.record))
+    return RejectReason::rate_limited;
+  Allowances::charge_scan(*account.record, account->order_count);
+  const std::vector<Slot> slots = block.state.orders.list_market_orders(account.id, action.market);
+  std::span remaining_slots{slots};
+  cancel_in_bulk(block, CancelReason::cancel_all, get_max_step_count(block.limits), [&](std::size_t count) {
+    const auto batch = remaining_slots.first(std::min(count, remaining_slots.size()));
+    remaining_slots = remaining_slots.subspan(batch.size());
+    return PrefetchBatch<Slot>(batch.begin(), batch.end());
   });
-  block.state.accounts.set_unfinished_cancel_all(account, account->order_count != 0);
+  block.events.emplace_back(CancelAllInMarketAccepted{context.index, account.allocate_stamp(), action.market,
+                                                      static_cast<std::uint32_t>(remaining_slots.size())});
+  return std::nullopt;
+}
+
+void cancel_all_orders(BlockContext& block, AccountHandle account, CancelReason reason) {
+  const std::uint32_t free_count = block.limits.max_matches_per_order;
+  std::uint32_t& budget = block.globals.bulk_cancel_budget;
+  const std::uint32_t cancelled_count = continue_cancel_all(block, account, reason, free_count + budget);
+  budget -= cancelled_count - std::min(cancelled_count, free_count);
 }
 
 void run_timed_cancels(BlockContext& block) {
   State& state = block.state;
   const UnixTimeMs time_ms = block.globals.time_ms;
-  std::uint64_t& budget = block.globals.bulk_cancel_budget;
-  budget = block.limits.max_bulk_cancels_per_block;
-  while (budget != 0) {
-    const std::optional<AccountId> unfinished = state.accounts.find_unfinished_cancel_all();
-    const std::optional<AccountId> id = unfinished ? unfinished : state.accounts.find_due_cancel_all(time_ms);
+  std::uint32_t& budget = block.globals.bulk_cancel_budget;
+  for (; budget != 0; --budget) {
+    const std::optional<AccountId> id = state.accounts.find_due_cancel_all(time_ms);
     if (!id) break;
     const AccountHandle account = state.accounts.mutate_account(*id);
-    if (!unfinished) state.accounts.set_cancel_all_deadline(account, 0);
-    if (account->order_count == 0) --budget;
-    cancel_all_orders(block, account, CancelReason::cancel_all);
+    state.accounts.set_cancel_all_deadline(account, 0);
+    state.accounts.set_unfinished_cancel_all(account, true);
   }
-  cancel_in_bulk(block, CancelReason::expired,
-                 [&](std::size_t max_count) { return state.orders.list_expired_orders(time_ms, max_count); });
-  state.recorded_cancels.remove_expired_records(state.accounts, time_ms, block.limits.max_bulk_cancels_per_block);
+  while (budget != 0) {
+    const std::optional<AccountId> id = state.accounts.find_unfinished_cancel_all(block.globals.cancel_all_cursor);
+    if (!id) break;
+    block.globals.cancel_all_cursor = *id + 1;
+    const std::uint32_t cancelled_count = continue_cancel_all(
+        block, state.accounts.mutate_account(*id), CancelReason::cancel_all, std::min(budget, kCancelsPerTurn));
+    budget -= std::max(cancelled_count, 1U);
+  }
+  budget -= cancel_in_bulk(block, CancelReason::expired, budget,
+                           [&](std::size_t count) { return state.orders.list_expired_orders(time_ms, count); });
+  state.recorded_cancels.remove_expired_records(state.accounts, time_ms, block.globals.record_removal_budget);
 }
 
 }  // namespace furrow::exchange

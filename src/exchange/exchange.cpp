@@ -1,98 +1,23 @@
 #include "exchange/exchange.h"
 
-#include "exchange/account_actions.h"
+#include "common/assert.h"
 #include "exchange/cancel_actions.h"
 #include "exchange/liquidation.h"
-#include "exchange/order_actions.h"
 #include "exchange/prefetcher.h"
 #include "exchange/reader.h"
+#include "exchange/request_executor.h"
 
 namespace furrow::exchange {
 namespace {
 
-constexpr UnixTimeMs kRateWindowMs = 1000;
-
-template <typename T, typename... Alternatives>
-concept OneOf = (std::same_as<T, Alternatives> || ...);
-
-// Authorizes and executes the actions of one request.
-class RequestExecutor {
- public:
-  RequestExecutor(BlockContext& block, const RequestBody& request)
-      : block_{block}, request_{request}, context_{.request_expiry_ms = request.expiry_ms} {}
-
-  // `known_account` is the account of the request's key, or nothing if it has to be looked up.
-  void execute_actions(std::optional<AccountId> known_account) {
-    if (request_.actions.size() > kMaxActionsPerRequest) {
-      block_.events.emplace_back(ActionRejected{0, std::nullopt, RejectReason::too_many_actions});
-      return;
-    }
-    authorize_signer(known_account);
-    const ExchangeConfig& config = block_.state.config;
-    const bool is_system_signer =
-        request_.signer == config.bridge_key || std::ranges::count(config.oracle_keys, request_.signer) != 0;
-    if (signer_rejection_ && !is_system_signer) return;
-    for (const Action& action : request_.actions) {
-      std::visit([&](const auto& alternative) { execute_alternative(alternative, is_cancel(action)); }, action);
-      ++context_.index;
-    }
-  }
-
- private:
-  void authorize_signer(std::optional<AccountId> id) {
-    Accounts& accounts = block_.state.accounts;
-    is_owner_ = !request_.owner || *request_.owner == request_.signer;
-    if (!id) id = accounts.find_by_owner_key(kNewestLayer, get_account_key(request_));
-    if (!id) {
-      signer_rejection_ = RejectReason::unknown_account;
-    } else if (!is_owner_ && accounts.find_by_trade_key(kNewestLayer, request_.signer) != id) {
-      signer_rejection_ = RejectReason::unauthorized;
-    } else {
-      context_.account = accounts.mutate_account(*id);
-    }
-  }
-
-  // Returns false if the account has reached its limit for this second of block time.
-  bool consume_rate_limit() {
-    Account& account = *context_.account.record;
-    const auto window = static_cast<std::uint32_t>(block_.globals.time_ms / kRateWindowMs);
-    if (std::exchange(account.rate_window, window) != window) account.rate_usage = 0;
-    if (account.rate_usage >= block_.limits.max_actions_per_second) return false;
-    ++account.rate_usage;
-    return true;
-  }
-
-  template <OneOf<Deposit, UpdateOraclePrices> T>
-  void execute_alternative(const T& action, bool /*is_rate_exempt*/) {
-    if (const Rejection rejection = execute_system_action(block_, request_.signer, context_.index, action)) {
-      block_.events.emplace_back(ActionRejected{context_.index, std::nullopt, *rejection});
-    }
-  }
-
-  template <typename T>
-  void execute_alternative(const T& action, bool is_rate_exempt) {
-    if (signer_rejection_) {
-      block_.events.emplace_back(ActionRejected{context_.index, std::nullopt, *signer_rejection_});
-      return;
-    }
-    Rejection rejection;
-    if (OneOf<T, Withdraw, Transfer, AddTradeKey, RevokeTradeKey> && !is_owner_) {
-      rejection = RejectReason::unauthorized;
-    } else if (!is_rate_exempt && !std::same_as<T, RevokeTradeKey> && !consume_rate_limit()) {
-      rejection = RejectReason::rate_limited;
-    } else {
-      rejection = execute_action(block_, context_, action);
-    }
-    if (rejection)
-      block_.events.emplace_back(ActionRejected{context_.index, context_.account.allocate_stamp(), *rejection});
-  }
-
-  BlockContext& block_;
-  const RequestBody& request_;
-  ActionContext context_;
-  bool is_owner_ = false;
-  Rejection signer_rejection_;
-};
+void start_period(BlockContext& block) {
+  Globals& globals = block.globals;
+  globals.next_period = get_period(globals.time_ms) + 1;
+  globals.bulk_cancel_budget = divide_rounding_up(block.limits.max_bulk_cancels_per_second, kPeriodsPerSecond);
+  globals.record_removal_budget = globals.bulk_cancel_budget;
+  globals.liquidation_budget = divide_rounding_up(block.limits.max_liquidation_steps_per_second, kPeriodsPerSecond);
+  globals.needs_liquidation_pass = 1;
+}
 
 }  // namespace
 
@@ -101,37 +26,63 @@ Exchange::Exchange(const ExchangeConfig& config, state::Store& store, std::uint6
 
 void Exchange::begin_block(Height height, UnixTimeMs time_ms, std::vector<Event>& events) {
   BlockContext block{*state_, events};
-  block.globals.height = height;
-  block.globals.time_ms = time_ms;
-  block.globals.match_step_count = 0;
+  Globals& globals = block.globals;
+  FURROW_ASSERT(height > globals.height, "height={} follows height={}", height.value, globals.height.value);
+  globals.elapsed_ms = globals.height.value == 0 ? 0 : time_ms - std::min(time_ms, globals.time_ms);
+  globals.previous_block_order_id = globals.last_order_id;
+  globals.height = height;
+  globals.time_ms = time_ms;
+  globals.block_step = BlockStep::timed_cancels;
+  if (get_period(time_ms) >= globals.next_period) start_period(block);
   run_timed_cancels(block);
 }
 
 void Exchange::execute_requests(std::span<const RequestBody* const> requests, std::vector<Event>& events,
                                 std::vector<std::uint32_t>& event_end_offsets, std::size_t max_event_count) {
   BlockContext block{*state_, events};
-  while (!requests.empty()) {
+  while (!requests.empty() && events.size() < max_event_count) {
     const auto accounts = prefetch_requests(*state_, requests);
     for (std::size_t index = 0; index < accounts.size(); ++index) {
-      if (events.size() < max_event_count) RequestExecutor{block, *requests[index]}.execute_actions(accounts[index]);
+      if (events.size() < max_event_count) execute_request(block, *requests[index], accounts[index]);
       event_end_offsets.push_back(static_cast<std::uint32_t>(events.size()));
     }
     requests = requests.subspan(accounts.size());
   }
+  event_end_offsets.insert(event_end_offsets.end(), requests.size(), static_cast<std::uint32_t>(events.size()));
 }
 
 void Exchange::apply_oracle_prices(std::vector<Event>& events) {
-  state_->markets.update_mark_prices(state_->globals.get(0).time_ms, events);
+  Globals& globals = state_->globals.mutate(0);
+  if (globals.block_step >= BlockStep::mark_prices) return;
+  globals.block_step = BlockStep::mark_prices;
+  const std::size_t old_event_count = events.size();
+  state_->markets.update_mark_prices(globals.time_ms, events);
+  if (events.size() != old_event_count) globals.needs_liquidation_pass = 1;
 }
 
 void Exchange::apply_liquidations(std::vector<Event>& events) {
+  apply_oracle_prices(events);
   BlockContext block{*state_, events};
-  run_liquidations(block);
+  Globals& globals = block.globals;
+  if (globals.block_step >= BlockStep::liquidations) return;
+  globals.block_step = BlockStep::liquidations;
+  // An account in the backlog may be unable to pay funding.
+  if (globals.has_liquidation_backlog == 0 && state_->markets.apply_due_funding(globals.time_ms, events)) {
+    globals.needs_liquidation_pass = 1;
+  }
+  if (globals.needs_liquidation_pass != 0) run_liquidations(block);
+  globals.needs_liquidation_pass = 0;
+}
+
+void Exchange::end_block(std::vector<Event>& events) {
+  apply_liquidations(events);
+  const Globals& globals = state_->globals.get(0);
+  state_->markets.sample_premiums(state_->orders, globals.previous_block_order_id, globals.elapsed_ms);
 }
 
 bool Exchange::is_trade_key(const PublicKey& owner, const PublicKey& signer) const {
-  const std::optional<AccountId> id = state_->accounts.find_by_trade_key(kNewestLayer, signer);
-  return id && state_->accounts.get_owner_key(kNewestLayer, *id) == owner;
+  const std::optional<AccountId> id = state_->accounts.find_by_owner_key(kNewestLayer, owner);
+  return id && state_->accounts.has_trade_key(kNewestLayer, *id, signer);
 }
 
 bool Exchange::replaces_taking_order(const RequestBody& request) const {
@@ -144,18 +95,12 @@ bool Exchange::replaces_taking_order(const RequestBody& request) const {
          });
 }
 
-void Exchange::end_block(std::vector<Event>& events) {
-  BlockContext block{*state_, events};
-  state_->markets.update_mark_prices(block.globals.time_ms, events);
-  state_->markets.update_funding(state_->orders.get_books(), block.globals.time_ms, events);
-  run_liquidations(block);
-}
-
 void Exchange::rebuild_indexes() {
   state_->accounts.rebuild_indexes();
   state_->orders.rebuild_indexes();
   state_->recorded_cancels.rebuild_indexes();
   state_->positions.rebuild_indexes();
+  state_->deposit_ids.rebuild_index();
 }
 
 std::shared_ptr<const ExchangeReader> Exchange::create_reader(state::View view) const {

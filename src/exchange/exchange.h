@@ -18,8 +18,8 @@ struct State;
 // The rules of docs/exchange.md. All mutable state is in the store's tables, so discarding a layer is a complete
 // rollback. Results depend only on `config` and on the blocks executed. No request can make a method fail.
 //
-// Use it on the store's thread. A block is begin_block(), any number of execute_requests() and end_block(), all within
-// one open layer; each appends to `events`.
+// Use it on the store's thread. A block is begin_block(), apply_oracle_prices(), apply_liquidations() and end_block(),
+// with any number of execute_requests() between them, all within one open layer; each appends to `events`.
 class Exchange {
  public:
   // Adds tables to `store` and writes nothing. `config` has passed validate_config(). `hash_seed` is a local secret
@@ -30,23 +30,26 @@ class Exchange {
   void begin_block(Height height, UnixTimeMs time_ms, std::vector<Event>& events);
   // Executes `requests` in order, and appends events.size() to `event_end_offsets` after each one. The caller has
   // checked signatures, expiry and duplicates. Memory is prefetched across requests, so pass 128 or more actions at a
-  // time. A request is dropped, with no event and no effect, if its signer may not act or if `events` already has
-  // `max_event_count` elements.
+  // time. A request without events was skipped and changed nothing. That includes each request that starts when
+  // `events` has `max_event_count` elements or more.
   void execute_requests(std::span<const RequestBody* const> requests, std::vector<Event>& events,
                         std::vector<std::uint32_t>& event_end_offsets, std::size_t max_event_count = SIZE_MAX);
-  // Sets the mark prices from the oracle reports so far.
+  // Sets the mark prices. Call it after the oracles' requests.
   void apply_oracle_prices(std::vector<Event>& events);
-  // Liquidates at the current mark prices. end_block() does so too.
+  // Applies funding and liquidates. Call it before the first request that can fill an order or withdraw.
   void apply_liquidations(std::vector<Event>& events);
+  // Each of the two steps above runs once per block: this runs those that have not.
   void end_block(std::vector<Event>& events);
 
-  // Questions about the newest layer, which decide the order of a block's requests.
+  // These two read the newest layer, for the order of a block's requests.
   [[nodiscard]] bool is_trade_key(const PublicKey& owner, const PublicKey& signer) const;
   // Returns whether a ReplaceOrder of `request` names an open order that is not post-only.
   [[nodiscard]] bool replaces_taking_order(const RequestBody& request) const;
 
-  // Fills an empty store, indexes included. Requires an open layer.
+  // Fills an exchange that has no state yet, derived tables included. Requires an open layer. The records fit in the
+  // tables that ExchangeLimits defines, but may hold bad debt and need not meet any other rule.
   void import_records(const StateRecords& records);
+
   // Fills the derived tables of a store that holds only a restored snapshot. Requires an open layer.
   void rebuild_indexes();
 

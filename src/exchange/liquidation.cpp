@@ -1,135 +1,156 @@
 #include "exchange/liquidation.h"
 
+#include "common/assert.h"
 #include "exchange/cancel_actions.h"
+#include "exchange/deleveraging.h"
 #include "exchange/matching.h"
 
 namespace furrow::exchange {
 namespace {
 
-// Keeps deficit * mark price within 128 bits.
-constexpr Int128 kMaxDeficit = Int128{1} << 96U;
-
 // The liquidation of one account.
 class Liquidation {
  public:
-  Liquidation(BlockContext& block, AccountId id, std::int64_t& step_budget)
-      : block_{block}, state_{block.state}, account_{state_.accounts.mutate_account(id)}, step_budget_{step_budget} {}
+  Liquidation(BlockContext& block, Deleverager& deleverager, AccountId id)
+      : block_{block}, state_{block.state}, deleverager_{deleverager}, account_{state_.accounts.mutate_account(id)} {}
 
   void liquidate_account() {
-    const std::size_t old_event_count = block_.events.size();
-    const Amount equity = saturate_amount(get_equity());
-    const Amount maintenance_margin = saturate_amount(get_maintenance_margin());
-    --step_budget_;
+    const AccountRisk risk = compute_risk();
+    if (risk.equity >= risk.maintenance_margin) return;
+    const std::size_t first_event_index = block_.events.size();
     cancel_all_orders(block_, account_, CancelReason::liquidation);
-    close_positions();
-    const Amount insurance_payment = saturate_amount(pay_insurance());
-    if (block_.events.size() != old_event_count || insurance_payment != 0) {
-      block_.events.emplace_back(
-          AccountLiquidated{account_.allocate_stamp(), equity, maintenance_margin, insurance_payment});
+    const std::size_t first_step_index = block_.events.size();
+    list_closings();
+    Int128 insurance_payment = 0;
+    if (risk.equity >= 0) {
+      restore_margin();
+    } else {
+      close_all_positions(-risk.equity);
+      insurance_payment = -account_->collateral;
+      account_->collateral = 0;
+      block_.globals.insurance_fund_change -= insurance_payment;
     }
+    if (block_.events.size() != first_event_index || risk.equity < 0) {
+      block_.events.emplace_back(AccountLiquidated{account_.allocate_stamp(), saturate_amount(risk.equity),
+                                                   saturate_amount(risk.maintenance_margin),
+                                                   saturate_amount(insurance_payment)});
+    }
+    // An attempt without effect is free, so accounts that wait for liquidity cannot delay the others.
+    block_.globals.liquidation_budget -= static_cast<std::int64_t>(block_.events.size() - first_step_index);
   }
 
  private:
-  [[nodiscard]] Int128 get_equity() const {
-    return account_->collateral + state_.portfolios.get_exact_valuation(*account_.record).profit;
-  }
-  [[nodiscard]] Int128 get_maintenance_margin() const {
-    return state_.portfolios.get_exact_valuation(*account_.record).maintenance_margin;
-  }
-  // What the account and the insurance fund together can lose; negative if they already cannot cover the loss.
-  [[nodiscard]] Int128 get_loss_capacity() const { return get_equity() + state_.get_insurance_fund(block_.globals); }
-  [[nodiscard]] Int128 get_exposure(const Position& position) const {
-    return Int128{get_magnitude(position.size)} *
-           state_.markets.get_mark_price(kNewestLayer, position.get_market()).value;
-  }
+  // One position, with its values at the start of the liquidation.
+  struct Closing {
+    Taker taker;
+    LotValues values;
+    Int128 maintenance_margin;
+    Int128 recent_loss;  // Since the reference price.
+  };
 
-  void close_positions() {
-    std::vector<Position> positions;
-    Int128 remaining_exposure = 0;
+  [[nodiscard]] AccountRisk compute_risk() const { return state_.portfolios.compute_risk(*account_.record); }
+
+  void list_closings() {
     state_.positions.visit_positions(kNewestLayer, account_.id, [&](const Position& position) {
-      if (state_.markets.get_market(kNewestLayer, position.get_market()).is_fresh == 0) return;
-      positions.push_back(position);
-      remaining_exposure += get_exposure(position);
+      const Taker taker{.account = account_,
+                        .market = position.get_market(),
+                        .side = get_opposite_side(position.get_side()),
+                        .remaining_quantity = Quantity{get_magnitude(position.size)},
+                        .kind = FillKind::liquidation};
+      const LotValues values = state_.markets.get_lot_values(kNewestLayer, taker.market);
+      const Int128 lots = taker.remaining_quantity.value;
+      closings_.push_back({taker, values, lots * values.maintenance_margin,
+                           lots * state_.markets.get_recent_gain(taker.market, taker.side)});
     });
-    for (const Position& position : positions) {
-      const std::size_t old_event_count = block_.events.size();
-      remaining_exposure -= get_exposure(position);
-      close_position(position, remaining_exposure);
-      step_budget_ -= std::max<std::int64_t>(block_.events.size() - old_event_count, 1);
-      if (step_budget_ <= 0 || get_equity() >= get_maintenance_margin()) return;
+    std::ranges::stable_sort(closings_, std::greater{}, &Closing::maintenance_margin);
+  }
+
+  [[nodiscard]] std::int32_t get_liquidation_fee_ppm(const Closing& closing) const {
+    return state_.config.markets[closing.taker.market.value].liquidation_fee_ppm;
+  }
+
+  void close_on_book(Closing& closing, Int128 slippage, std::int32_t fee_ppm) {
+    const std::size_t first_event_index = block_.events.size();
+    Taker& taker = closing.taker;
+    taker.limit_price = clamp_price(closing.values.mark_price + (get_sign(taker.side) * slippage));
+    taker.fee_ppm = fee_ppm;
+    match_taker(block_, taker);
+    review_parties(block_, taker, first_event_index);
+  }
+
+  // For an account whose equity is not negative. It pays for its own liquidation.
+  void restore_margin() {
+    for (Closing& closing : closings_) {
+      const AccountRisk risk = compute_risk();
+      if (risk.equity >= risk.maintenance_margin) return;
+      if (closing.values.is_stale) continue;
+      const Int128 slippage = compute_share(risk.equity, closing.values.maintenance_margin, risk.maintenance_margin);
+      close_on_book(closing, slippage, get_liquidation_fee_ppm(closing));
+    }
+    // Below half of the maintenance margin, one funding payment could make the equity negative.
+    for (const Closing& closing : closings_) {
+      const AccountRisk risk = compute_risk();
+      FURROW_ASSERT(risk.equity >= 0, "liquidation left account={} with equity={}", account_.id.value, risk.equity);
+      if (2 * risk.equity >= risk.maintenance_margin) return;
+      deleverager_.close_position(closing.taker, 0);
     }
   }
 
-  // `later_exposure` is that of the positions that will be closed after this one.
-  void close_position(const Position& position, Int128 later_exposure) {
-    const LotValues values = state_.markets.get_lot_values(kNewestLayer, position.get_market());
-    Taker taker{.account = account_,
-                .market = position.get_market(),
-                .side = get_opposite_side(position.get_side()),
-                .remaining_quantity = Quantity{get_magnitude(position.size)},
-                .kind = FillKind::liquidation};
-    if (const Int128 loss_capacity = get_loss_capacity(); loss_capacity >= 0) {
-      const Int128 slippage =
-          std::min<Int128>(values.maintenance_margin, loss_capacity / taker.remaining_quantity.value);
-      taker.limit_price = clamp_price(values.mark_price + (get_sign(taker.side) * slippage));
-      match_taker(block_, taker);
+  // For a bankrupt account. Each market gets a share of `deficit` in proportion to the loss that it caused.
+  void close_all_positions(Int128 deficit) {
+    Int128 total_loss = 0;
+    for (const Closing& closing : closings_) total_loss += closing.recent_loss;
+    const Int128 fund = state_.get_insurance_fund(block_.globals);
+    Int128 available_fund = std::max<Int128>(fund, 0);
+    Int128 spare_fund = std::max<Int128>(fund - deficit, 0);
+    for (Closing& closing : closings_) {
+      const Int128 share = compute_deficit_share(deficit, closing.recent_loss, total_loss);
+      const Int128 charge = std::max<Int128>(share - available_fund, 0);
+      available_fund -= share - charge;
+      if (charge == 0 && !closing.values.is_stale) {
+        const std::uint64_t lots = closing.taker.remaining_quantity.value;
+        const Int128 slippage =
+            std::min(apply_rate(closing.values.mark_price, get_liquidation_fee_ppm(closing)), spare_fund / lots);
+        close_on_book(closing, slippage, 0);
+        spare_fund -= slippage * (lots - closing.taker.remaining_quantity.value);
+      }
+      deleverager_.close_position(closing.taker, charge);
     }
-    if (taker.remaining_quantity.value == 0 || get_equity() >= 0) return;
-
-    // Each remaining position absorbs the deficit in proportion to its exposure.
-    const Int128 deficit = std::clamp<Int128>(-get_loss_capacity(), 0, kMaxDeficit);
-    const Int128 exposure = later_exposure + (Int128{taker.remaining_quantity.value} * values.mark_price);
-    const Int128 deficit_per_lot = divide_rounding_up(deficit * values.mark_price, exposure);
-    deleverage_counterparties(taker, clamp_price(values.mark_price - (get_sign(taker.side) * deficit_per_lot)));
+    FURROW_ASSERT(compute_risk().maintenance_margin == 0, "bankrupt account={} still has positions", account_.id.value);
   }
 
-  void deleverage_counterparties(Taker& taker, Price price) {
-    taker.kind = FillKind::deleverage;
-    for (std::uint32_t count = 0; count < block_.limits.max_matches_per_order && taker.remaining_quantity.value != 0;
-         ++count) {
-      const Position& counterparty = state_.positions.get_first_ranked_position(taker.market, taker.side);
-      const Quantity quantity = std::min(taker.remaining_quantity, Quantity{get_magnitude(counterparty.size)});
-      settle_fill(block_, taker, {.account = {counterparty.account}}, price, quantity);
-    }
-  }
-
-  [[nodiscard]] Int128 pay_insurance() {
-    if (state_.portfolios.get_portfolio(kNewestLayer, account_->portfolio).position_count != 0) return 0;
-    const Int128 payment = std::clamp<Int128>(-account_->collateral, 0, state_.get_insurance_fund(block_.globals));
-    account_->collateral += payment;
-    block_.globals.insurance_fund_change -= payment;
-    return payment;
+  // Rounds up, so that the shares cover the deficit.
+  [[nodiscard]] static Int128 compute_deficit_share(Int128 deficit, Int128 loss, Int128 total_loss) {
+    return loss == 0 ? 0 : std::min(loss, deficit - compute_share(deficit, total_loss - loss, total_loss));
   }
 
   BlockContext& block_;
   State& state_;
+  Deleverager& deleverager_;
   AccountHandle account_;
-  std::int64_t& step_budget_;
+  std::vector<Closing> closings_;
 };
 
 }  // namespace
 
 void run_liquidations(BlockContext& block) {
-  Portfolios& portfolios = block.state.portfolios;
-  const std::uint32_t portfolio_count = portfolios.get_count();
-  auto cursor = static_cast<std::uint32_t>(block.globals.margin_check_cursor);
-  std::uint32_t check_budget = std::min(block.limits.margin_checks_per_block, portfolio_count);
-  std::int64_t step_budget = block.limits.max_liquidation_steps_per_block;
-  Slot end_slot = kNoSlot;  // Of the prefetched range.
-  while (check_budget != 0 && step_budget > 0) {
-    if (cursor == 0 || cursor + 1 >= end_slot) {
-      end_slot = portfolios.prefetch_margin_checks(block.state.accounts, cursor + 1,
-                                                   std::min(cursor + check_budget, portfolio_count) + 1);
-    }
-    const Slot slot = portfolios.find_undercollateralized(block.state.accounts, cursor + 1, end_slot);
-    const Slot last_checked_slot = std::min(slot, end_slot - 1);
-    check_budget -= last_checked_slot - cursor;
-    cursor = last_checked_slot % portfolio_count;
-    if (slot != end_slot) {
-      Liquidation{block, portfolios.get_portfolio(kNewestLayer, slot).account, step_budget}.liquidate_account();
+  State& state = block.state;
+  std::vector<Shortfall> shortfalls = state.portfolios.list_shortfalls(state.accounts);
+  std::ranges::sort(shortfalls, {}, [](const Shortfall& shortfall) {
+    return std::pair{-shortfall.amount_per_position, shortfall.account};
+  });
+  Deleverager deleverager{block};
+  block.globals.pending_deficit = 0;
+  block.globals.has_liquidation_backlog = 0;
+  for (const Shortfall& shortfall : shortfalls) {
+    if (block.globals.liquidation_budget > 0) {
+      Liquidation{block, deleverager, shortfall.account}.liquidate_account();
+    } else {
+      block.globals.pending_deficit += std::max<Int128>(-shortfall.equity, 0);
+      block.globals.has_liquidation_backlog = 1;
     }
   }
-  block.globals.margin_check_cursor = cursor;
+  if (block.globals.has_liquidation_backlog == 0) state.markets.update_reference_prices();
 }
 
 }  // namespace furrow::exchange

@@ -4,8 +4,8 @@
 
 namespace furrow::exchange {
 
-// Runs at the end of each block. Checks the next margin_checks_per_block portfolios in a cycle, and liquidates those
-// below their maintenance margin until max_liquidation_steps_per_block is spent.
+// One liquidation pass: finds every account below its maintenance margin and liquidates them, largest risk first, while
+// the liquidation budget lasts. Records the deficit of those that remain.
 void run_liquidations(BlockContext& block);
 
 }  // namespace furrow::exchange

@@ -1,21 +1,66 @@
 #include "exchange/markets.h"
 
-#include <boost/container/static_vector.hpp>
+#include "common/assert.h"
 
 namespace furrow::exchange {
+namespace {
 
-Markets::Markets(state::Store& store, const ExchangeConfig& config)
+constexpr std::int64_t kOracleTolerancePpm = 20'000;
+
+bool is_within_tolerance(std::uint64_t reported_price, std::int64_t price) {
+  return std::abs(static_cast<std::int64_t>(reported_price) - price) <= apply_rate(price, kOracleTolerancePpm);
+}
+
+}  // namespace
+
+Markets::Markets(state::Store& store, const ExchangeConfig& config, const ResourceAmounts& amounts)
     : config_{&config},
+      min_position_margin_{amounts.min_position_margin},
+      is_initial_price_tradable_{config.is_initial_price_tradable || config.oracle_keys.empty()},
       markets_{store, config.markets.size()},
       reports_{store, config.markets.size() * kMaxOracleCount},
+      price_statuses_{store, config.markets.size()},
+      price_schedule_{store, 1},
+      premium_sums_{store, config.markets.size()},
       funding_clock_{store, 1},
-      drift_{store, 1} {}
+      drift_{store, 1} {
+  for (const MarketConfig& market : config.markets)
+    impact_notionals_.push_back(convert_micros(config, market.impact_notional_micros));
+}
+
+void Markets::import_markets(const StateRecords& records) {
+  FURROW_ASSERT(records.markets.size() == config_->markets.size(), "{} records for {} markets", records.markets.size(),
+                config_->markets.size());
+  const auto weight_ms = static_cast<std::int64_t>(records.time_ms % config_->funding_interval_ms);
+  if (records.height.value != 0)
+    funding_clock_.mutate(0) = {(records.time_ms / config_->funding_interval_ms) + 1, weight_ms};
+  for (MarketId id{0}; id < config_->get_end_market(); ++id.value) {
+    const MarketRecord& record = records.markets[id.value];
+    markets_.mutate(id.value) = {
+        record.funding_index, 0, record.oracle_price, record.oracle_price, record.funding_rate_ppm, record.is_fresh};
+    premium_sums_.mutate(id.value) = weight_ms * clamp_funding_rate(id, record.mean_premium_ppm);
+    for (std::size_t index = 0; index < record.reports.size(); ++index) {
+      reports_.mutate(get_report_index(id, index)) = {record.reports[index].publish_time_ms,
+                                                      record.reports[index].price.value};
+    }
+    if (record.is_fresh) {
+      price_statuses_.mutate(id.value).valid_until_ms =
+          compute_majority_end_ms(list_current_reports(id, records.time_ms));
+    }
+  }
+}
+
+std::int64_t Markets::get_recent_gain(MarketId id, Side side) const {
+  const std::int64_t reference_price = get_price_or_initial(id, markets_.get(id.value).reference_price).value;
+  return std::max<std::int64_t>(get_sign(side) * (get_mark_price(kNewestLayer, id).value - reference_price), 0);
+}
 
 void Markets::record_oracle_price(std::size_t oracle_index, const OraclePrice& price, UnixTimeMs publish_time_ms) {
   const std::size_t index = get_report_index(price.market, oracle_index);
-  if (publish_time_ms > reports_.get(index).publish_time_ms) {
-    reports_.mutate(index) = {publish_time_ms, price.price.value};
-  }
+  if (publish_time_ms <= reports_.get(index).publish_time_ms) return;
+  reports_.mutate(index) = {publish_time_ms, price.price.value};
+  price_statuses_.mutate(price.market.value).has_new_report = 1;
+  price_schedule_.mutate(0).next_update_ms = 0;
 }
 
 void Markets::prefetch_markets(const PrefetchBatch<MarketId>& ids) const {
@@ -23,18 +68,46 @@ void Markets::prefetch_markets(const PrefetchBatch<MarketId>& ids) const {
   prefetch_reads(markets_, ids, &MarketId::value);
 }
 
-// Returns nothing unless a majority of the oracles have a fresh price.
-std::optional<Price> Markets::compute_median_price(MarketId id, UnixTimeMs time_ms) const {
-  boost::container::static_vector<std::uint64_t, kMaxOracleCount> prices;
+Markets::OracleReports Markets::list_current_reports(MarketId id, UnixTimeMs time_ms) const {
+  OracleReports reports;
   for (std::size_t oracle_index = 0; oracle_index < config_->oracle_keys.size(); ++oracle_index) {
     const OracleReport& report = reports_.get(get_report_index(id, oracle_index));
-    if (report.price != 0 && report.publish_time_ms + config_->max_oracle_age_ms >= time_ms) {
-      prices.push_back(report.price);
-    }
+    if (report.price != 0 && report.publish_time_ms + config_->max_oracle_age_ms >= time_ms) reports.push_back(report);
   }
-  if (2 * prices.size() <= config_->oracle_keys.size()) return std::nullopt;
-  std::sort(prices.begin(), prices.end());
-  return Price{static_cast<std::uint32_t>((prices[(prices.size() - 1) / 2] + prices[prices.size() / 2]) / 2)};
+  return reports;
+}
+
+UnixTimeMs Markets::compute_majority_end_ms(OracleReports reports) const {
+  const std::size_t majority = get_majority_count();
+  if (reports.size() < majority) return 0;
+  std::ranges::sort(std::span{reports.data(), reports.size()}, std::greater{}, &OracleReport::publish_time_ms);
+  return reports[majority - 1].publish_time_ms + config_->max_oracle_age_ms;
+}
+
+// Returns the median, and records its validity, if a majority of all oracles agree with it. Otherwise it ends the
+// validity of a mark price that a majority contradicts.
+std::optional<Price> Markets::evaluate_reports(MarketId id, UnixTimeMs time_ms) {
+  PriceStatus& status = price_statuses_.mutate(id.value);
+  status.has_new_report = 0;
+  OracleReports reports = list_current_reports(id, time_ms);
+  if (reports.empty()) return std::nullopt;
+  std::ranges::sort(std::span{reports.data(), reports.size()}, {}, &OracleReport::price);
+  const auto median =
+      static_cast<std::int64_t>((reports[(reports.size() - 1) / 2].price + reports[reports.size() / 2].price) / 2);
+  OracleReports agreeing_reports;
+  for (const OracleReport& report : reports) {
+    if (is_within_tolerance(report.price, median)) agreeing_reports.push_back(report);
+  }
+  if (agreeing_reports.size() >= get_majority_count()) {
+    status.valid_until_ms = compute_majority_end_ms(agreeing_reports);
+    return Price{static_cast<std::uint32_t>(median)};
+  }
+  const auto contradicts_mark = [&](const OracleReport& report) {
+    return !is_within_tolerance(report.price, get_mark_price(kNewestLayer, id).value);
+  };
+  if (std::cmp_greater_equal(std::ranges::count_if(reports, contradicts_mark), get_majority_count()))
+    status.valid_until_ms = 0;
+  return std::nullopt;
 }
 
 Drift Markets::compute_drift(MarketId id, const LotValues& old_values) const {
@@ -49,60 +122,36 @@ Drift Markets::compute_drift(MarketId id, const LotValues& old_values) const {
 }
 
 void Markets::update_mark_prices(UnixTimeMs time_ms, std::vector<Event>& events) {
+  if (time_ms < price_schedule_.get(0).next_update_ms) return;
+  PriceSchedule& schedule = price_schedule_.mutate(0);
+  schedule.next_update_ms = UINT64_MAX;
   Drift drift = 0;
   for (MarketId id{0}; id < config_->get_end_market(); ++id.value) {
-    const std::optional<Price> median = compute_median_price(id, time_ms);
     const Price old_price = get_mark_price(kNewestLayer, id);
-    const Price price = median.value_or(old_price);
-    if (price == old_price && median.has_value() == (markets_.get(id.value).is_fresh != 0)) continue;
+    const bool has_new_report = price_statuses_.get(id.value).has_new_report != 0;
+    const Price price = has_new_report ? evaluate_reports(id, time_ms).value_or(old_price) : old_price;
+    const UnixTimeMs valid_until_ms = price_statuses_.get(id.value).valid_until_ms;
+    const bool is_fresh = valid_until_ms != 0 && time_ms <= valid_until_ms;
+    if (is_fresh) schedule.next_update_ms = std::min(schedule.next_update_ms, valid_until_ms + 1);
+    if (price == old_price && is_fresh == (markets_.get(id.value).is_fresh != 0)) continue;
     const LotValues old_values = get_lot_values(kNewestLayer, id);
     Market& market = markets_.mutate(id.value);
     market.oracle_price = price;
-    market.is_fresh = median ? 1 : 0;
+    market.is_fresh = is_fresh ? 1 : 0;
+    schedule.has_outdated_reference_price = 1;
     drift = std::max(drift, compute_drift(id, old_values));
-    events.emplace_back(MarkPriceUpdated{id, price, !median});
+    events.emplace_back(MarkPriceUpdated{id, price, !is_fresh});
   }
   if (drift != 0) drift_.mutate(0) += drift;
 }
 
-std::int64_t Markets::compute_premium_ppm(const Books& books, MarketId id) const {
-  const std::int64_t mark_price = get_mark_price(kNewestLayer, id).value;
-  const std::int64_t bid = books.get_best_level(id, Side::buy).price.value;
-  const std::int64_t ask = books.get_best_level(id, Side::sell).price.value;
-  const std::int64_t book_price = std::clamp(mark_price, bid, ask != 0 ? ask : INT64_MAX);
-  const std::int64_t max_rate_ppm = config_->markets[id.value].max_funding_rate_ppm;
-  return std::clamp((book_price - mark_price) * kPartsPerMillion / mark_price, -max_rate_ppm, max_rate_ppm);
-}
-
-void Markets::update_funding(const Books& books, UnixTimeMs time_ms, std::vector<Event>& events) {
-  for (MarketId id{0}; id < config_->get_end_market(); ++id.value) {
-    if (markets_.get(id.value).is_fresh == 0) continue;
-    const std::int64_t premium_ppm = compute_premium_ppm(books, id);
-    if (premium_ppm != 0) markets_.mutate(id.value).premium_sum_ppm += premium_ppm;
+void Markets::update_reference_prices() {
+  if (price_schedule_.get(0).has_outdated_reference_price == 0) return;
+  price_schedule_.mutate(0).has_outdated_reference_price = 0;
+  for (std::size_t index = 0; index < config_->markets.size(); ++index) {
+    const Price price = markets_.get(index).oracle_price;
+    if (markets_.get(index).reference_price != price) markets_.mutate(index).reference_price = price;
   }
-  FundingClock& clock = funding_clock_.mutate(0);
-  const std::uint64_t interval_number = time_ms / config_->funding_interval_ms;
-  const bool is_first_block = clock.sample_count == 0 && clock.interval_number == 0;
-  ++clock.sample_count;
-  if (std::exchange(clock.interval_number, interval_number) < interval_number && !is_first_block) {
-    apply_funding(std::exchange(clock.sample_count, 0), events);
-  }
-}
-
-void Markets::apply_funding(std::int64_t sample_count, std::vector<Event>& events) {
-  Drift drift = 0;
-  for (MarketId id{0}; id < config_->get_end_market(); ++id.value) {
-    const LotValues old_values = get_lot_values(kNewestLayer, id);
-    Market& market = markets_.mutate(id.value);
-    const auto rate_ppm = static_cast<std::int32_t>(std::exchange(market.premium_sum_ppm, 0) / sample_count);
-    market.funding_rate_ppm = market.is_fresh != 0 ? rate_ppm : 0;
-    if (market.is_fresh == 0) continue;
-    market.funding_index =
-        std::clamp(market.funding_index + (rate_ppm * old_values.mark_price), -kMaxFundingIndex, kMaxFundingIndex);
-    drift = std::max(drift, compute_drift(id, old_values));
-    events.emplace_back(FundingApplied{id, rate_ppm, market.funding_index});
-  }
-  drift_.mutate(0) += drift;
 }
 
 }  // namespace furrow::exchange

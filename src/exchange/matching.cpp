@@ -1,39 +1,137 @@
 #include "exchange/matching.h"
 
+#include <map>
+
+#include "exchange/fill_check.h"
+
 namespace furrow::exchange {
 namespace {
 
-// After this many times max_matches_per_order steps in a block, each further order gets one step.
-constexpr std::uint64_t kFullMatchesPerBlock = 256;
+// The accounts that trade in one market, as they are in the newest layer.
+class CurrentParties {
+ public:
+  CurrentParties(State& state, MarketId market)
+      : state_{state}, market_{market}, values_{state.markets.get_lot_values(kNewestLayer, market)} {}
 
-std::uint32_t get_match_limit(const BlockContext& block, const Taker& taker) {
-  const std::uint32_t limit = block.limits.max_matches_per_order;
-  return taker.kind != FillKind::trade || block.globals.match_step_count < kFullMatchesPerBlock * limit ? limit : 1;
-}
-
-// Returns why `order` cannot trade with `taker` whatever its account's position is.
-std::optional<CancelReason> find_cancel_reason(const BlockContext& block, const Order& order, const Taker& taker) {
-  const UnixTimeMs time_ms = block.globals.time_ms;
-  if (block.state.accounts.get_account(kNewestLayer, order.account).is_cancelling_all(time_ms)) {
-    return CancelReason::cancel_all;
+  [[nodiscard]] const LotValues& get_values() const { return values_; }
+  [[nodiscard]] SignedQuantity get_size(AccountId id) const { return state_.positions.get_size(id, market_); }
+  [[nodiscard]] PartyRisk compute_risk(AccountId id) const {
+    return {state_.portfolios.compute_risk(state_.accounts.get_account(kNewestLayer, id)), get_size(id)};
   }
+
+  [[nodiscard]] std::optional<CancelReason> check_fill(AccountId id, const FillTerms& terms) const {
+    // Most accounts could afford the fill as a new position, which needs neither their size nor an exact valuation.
+    const Int128 max_cost = std::max<Int128>(terms.loss, 0) +
+                            values_.compute_initial_margin(static_cast<SignedQuantity>(terms.quantity.value));
+    const Account& account = state_.accounts.get_account(kNewestLayer, id);
+    if (!values_.is_stale && state_.portfolios.has_free_equity(account, MarginLevel::initial, max_cost))
+      return std::nullopt;
+    return compute_risk(id).check_fill(terms, values_);
+  }
+
+ private:
+  State& state_;
+  MarketId market_;
+  LotValues values_;
+};
+
+// The same accounts after fills that are not applied to the state.
+class PredictedParties {
+ public:
+  PredictedParties(State& state, MarketId market) : current_{state, market} {}
+
+  [[nodiscard]] const LotValues& get_values() const { return current_.get_values(); }
+  [[nodiscard]] SignedQuantity get_size(AccountId id) const { return compute_risk(id).size; }
+  [[nodiscard]] std::optional<CancelReason> check_fill(AccountId id, const FillTerms& terms) const {
+    return compute_risk(id).check_fill(terms, get_values());
+  }
+  void apply_fill(AccountId id, const FillTerms& terms) {
+    changed_risks_.insert_or_assign(id, compute_risk(id).compute_risk_after(terms, get_values()));
+  }
+
+ private:
+  [[nodiscard]] PartyRisk compute_risk(AccountId id) const {
+    const auto entry = changed_risks_.find(id);
+    return entry != changed_risks_.end() ? entry->second : current_.compute_risk(id);
+  }
+
+  CurrentParties current_;
+  std::map<AccountId, PartyRisk> changed_risks_;
+};
+
+// Returns why no taker can fill `order`.
+template <typename Parties>
+std::optional<CancelReason> find_unfillable_reason(const BlockContext& block, const Parties& parties,
+                                                   const Order& order) {
+  const State& state = block.state;
+  const UnixTimeMs time_ms = block.globals.time_ms;
+  const Side side = order.get_side();
+  if (state.accounts.get_account(kNewestLayer, order.account).is_cancelling_all(time_ms))
+    return CancelReason::cancel_all;
   if (order.is_expired(time_ms)) return CancelReason::expired;
-  if (order.account == taker.account.id) return CancelReason::self_trade;
+  if (state.markets.clamp_to_band(order.get_market(), side, order.price) != order.price)
+    return CancelReason::price_outside_band;
+  if (order.is_reduce_only != 0 && compute_reducible_quantity(parties.get_size(order.account), side).value == 0) {
+    return CancelReason::reduce_only;
+  }
   return std::nullopt;
 }
 
-void match_order(BlockContext& block, Taker& taker, Slot slot) {
+// What happens when a taker meets a resting order: a fill, unless one of the two reasons is present.
+struct MatchStep {
+  std::optional<CancelReason> maker_reason;  // The resting order is cancelled.
+  std::optional<CancelReason> taker_reason;  // Matching stops.
+  FillTerms maker;
+  FillTerms taker;
+};
+
+// Decides and counts the steps of one taker.
+class StepPlanner {
+ public:
+  StepPlanner(const BlockContext& block, const Taker& taker) : block_{block}, taker_{taker} {}
+
+  [[nodiscard]] std::uint32_t get_step_count() const { return step_count_; }
+  [[nodiscard]] bool can_continue() const {
+    return taker_.remaining_quantity.value != 0 && step_count_ < get_max_step_count(block_.limits) &&
+           match_count_ < block_.limits.max_matches_per_order;
+  }
+
+  template <typename Parties>
+  [[nodiscard]] MatchStep plan_step(const Parties& parties, const Order& order) {
+    ++step_count_;
+    if (const auto reason = find_unfillable_reason(block_, parties, order)) return {.maker_reason = reason};
+    if (order.account == taker_.account.id) return {.maker_reason = CancelReason::self_trade};
+    Quantity quantity = std::min(taker_.remaining_quantity, order.get_resting_quantity());
+    if (order.is_reduce_only != 0) {
+      quantity = std::min(quantity, compute_reducible_quantity(parties.get_size(order.account), order.get_side()));
+    }
+    const FillFees fees = compute_fees(block_.state, taker_, order.price, quantity);
+    const Int128 taker_loss =
+        Int128{quantity.value} * (get_sign(taker_.side) * (order.price.value - parties.get_values().mark_price));
+    MatchStep step{.maker = {order.get_side(), quantity, fees.maker_fee - taker_loss},
+                   .taker = {taker_.side, quantity, fees.taker_fee + taker_loss}};
+    step.maker_reason = parties.check_fill(order.account, step.maker);
+    if (step.maker_reason) return step;
+    if (taker_.kind == FillKind::trade) step.taker_reason = parties.check_fill(taker_.account.id, step.taker);
+    if (Int128{quantity.value} * order.price.value >= block_.state.amounts.dust_notional) ++match_count_;
+    return step;
+  }
+
+ private:
+  const BlockContext& block_;
+  const Taker& taker_;
+  std::uint32_t step_count_ = 0;
+  std::uint32_t match_count_ = 0;
+};
+
+Slot get_first_maker(const State& state, MarketId market, Side taker_side) {
+  return state.orders.get_books().get_best_level(market, get_opposite_side(taker_side)).first_order;
+}
+
+void fill_order(BlockContext& block, Taker& taker, Slot slot, Quantity quantity) {
   Orders& orders = block.state.orders;
   const Order order = orders.get_order(kNewestLayer, slot);
   const AccountHandle maker = block.state.accounts.mutate_account(order.account);
-  if (const auto reason = find_cancel_reason(block, order, taker)) return cancel_order(block, maker, slot, *reason);
-
-  Quantity quantity = std::min(taker.remaining_quantity, order.get_resting_quantity());
-  if (order.is_reduce_only != 0) {
-    quantity =
-        std::min(quantity, block.state.positions.get_reducible_quantity(maker.id, taker.market, order.get_side()));
-    if (quantity.value == 0) return cancel_order(block, maker, slot, CancelReason::reduce_only);
-  }
   const Quantity remaining_quantity = order.get_resting_quantity() - quantity.value;
   if (remaining_quantity.value == 0) {
     orders.remove_order(maker, slot);
@@ -43,81 +141,56 @@ void match_order(BlockContext& block, Taker& taker, Slot slot) {
   settle_fill(block, taker, {{maker.id}, order.id, order.client_order_id, remaining_quantity}, order.price, quantity);
 }
 
-// Applies `fill` to one of its two parties, and returns the change of that party's long lots.
-SignedQuantity settle_party(BlockContext& block, const Fill& fill, FillParty& party, Side side, std::int32_t fee_ppm) {
-  State& state = block.state;
-  const AccountHandle account = state.accounts.mutate_account(party.account.id);
-  const LotValues values = state.markets.get_lot_values(kNewestLayer, fill.market);
-  const SignedQuantity size_change = get_sign(side) * static_cast<SignedQuantity>(fill.quantity.value);
-  const PositionChange change = state.positions.apply_trade({account.id, fill.market, size_change, fill.price}, values);
-  const Int128 fee = apply_rate(Int128{fill.quantity.value} * fill.price.value, fee_ppm);
-  account->collateral += change.realized_profit - fee - change.funding_payment;
-  block.globals.insurance_fund_change += fee;
-  block.globals.funding_balance += change.funding_payment;
-
-  party.account = account.allocate_stamp();
-  party.position = change.new_position.size;
-  party.fee = saturate_amount(fee);
-  party.realized_profit = saturate_amount(change.realized_profit);
-  party.funding_payment = saturate_amount(change.funding_payment);
-  party.previous_fill_height = state.portfolios.record_fill(account, change, values, block.globals.height);
-  return std::max<SignedQuantity>(change.new_position.size, 0) - std::max<SignedQuantity>(change.old_position.size, 0);
-}
-
 }  // namespace
 
-void match_taker(BlockContext& block, Taker& taker) {
-  const Books& books = block.state.orders.get_books();
-  for (std::uint32_t step_budget = get_match_limit(block, taker); step_budget != 0; --step_budget) {
-    if (taker.remaining_quantity.value == 0 || !is_crossing(books, taker.market, taker.side, taker.limit_price)) return;
-    ++block.globals.match_step_count;
-    match_order(block, taker, books.get_best_level(taker.market, get_opposite_side(taker.side)).first_order);
-  }
-}
-
-// Reduce-only orders are not counted, because what they can fill depends on the fills before them.
-FillEstimate estimate_fill(const BlockContext& block, const Taker& taker) {
+std::optional<CancelReason> match_taker(BlockContext& block, Taker& taker) {
   const Orders& orders = block.state.orders;
-  const std::uint32_t match_limit = get_match_limit(block, taker);
-  FillEstimate estimate;
-  std::uint64_t available_lots = 0;
+  const CurrentParties parties{block.state, taker.market};
+  StepPlanner planner{block, taker};
+  while (planner.can_continue() && is_crossing(orders.get_books(), taker.market, taker.side, taker.limit_price)) {
+    const Slot slot = get_first_maker(block.state, taker.market, taker.side);
+    const MatchStep step = planner.plan_step(parties, orders.get_order(kNewestLayer, slot));
+    if (step.taker_reason) return step.taker_reason;
+    if (step.maker_reason) {
+      cancel_order(block, slot, *step.maker_reason);
+    } else {
+      fill_order(block, taker, slot, step.taker.quantity);
+    }
+  }
+  return std::nullopt;
+}
+
+MatchPrediction predict_match(BlockContext& block, Taker taker) {
+  const Orders& orders = block.state.orders;
+  PredictedParties parties{block.state, taker.market};
+  StepPlanner planner{block, taker};
   orders.get_books().visit_orders(taker.market, get_opposite_side(taker.side), [&](Slot slot) {
-    const Order& order = orders.get_order(kNewestLayer, slot);
-    if (taker.side == Side::buy ? order.price > taker.limit_price : order.price < taker.limit_price) return false;
-    if (order.is_reduce_only == 0 && !find_cancel_reason(block, order, taker)) available_lots += order.resting_lots;
-    estimate.is_complete = available_lots >= taker.remaining_quantity.value;
-    return ++estimate.visited_order_count < match_limit && !estimate.is_complete;
+    // A reduce-only order that outlasts its position takes a second step.
+    for (Order order = orders.get_order(kNewestLayer, slot); order.resting_lots != 0;) {
+      if (!planner.can_continue() || is_more_aggressive(taker.side, order.price, taker.limit_price)) return false;
+      const MatchStep step = planner.plan_step(parties, order);
+      if (step.maker_reason || step.taker_reason) return !step.taker_reason;
+      parties.apply_fill(order.account, step.maker);
+      parties.apply_fill(taker.account.id, step.taker);
+      order.resting_lots -= step.maker.quantity.value;
+      taker.remaining_quantity.value -= step.taker.quantity.value;
+    }
+    return true;
   });
-  return estimate;
+  return {taker.remaining_quantity.value == 0, planner.get_step_count()};
 }
 
-void settle_fill(BlockContext& block, Taker& taker, const FillParty& maker, Price price, Quantity quantity) {
-  const MarketConfig& market = block.state.config.markets[taker.market.value];
-  const bool has_fees = taker.kind != FillKind::deleverage;
-  const std::int32_t taker_fee_ppm = taker.kind == FillKind::trade ? market.taker_fee_ppm : market.liquidation_fee_ppm;
-  taker.remaining_quantity.value -= quantity.value;
-  Fill fill{.trade_id = TradeId{++block.globals.last_trade_id.value},
-            .kind = taker.kind,
-            .market = taker.market,
-            .taker_side = taker.side,
-            .price = price,
-            .quantity = quantity,
-            .maker = maker,
-            .taker = {{taker.account.id}, taker.order_id, taker.client_order_id, taker.remaining_quantity}};
-  SignedQuantity open_interest_change =
-      settle_party(block, fill, fill.maker, get_opposite_side(taker.side), has_fees ? market.maker_fee_ppm : 0);
-  open_interest_change += settle_party(block, fill, fill.taker, taker.side, has_fees ? taker_fee_ppm : 0);
-  block.state.markets.add_open_interest(taker.market, open_interest_change);
-  block.events.emplace_back(fill);
-}
-
-void cancel_order(BlockContext& block, AccountHandle account, Slot slot, CancelReason reason,
-                  std::optional<ActionIndex> action_index) {
-  const Order& order = block.state.orders.get_order(kNewestLayer, slot);
-  block.events.emplace_back(OrderCancelled{action_index, account.allocate_stamp(), order.id, order.client_order_id,
-                                           order.get_market(), order.get_side(), order.price,
-                                           order.get_resting_quantity(), reason});
-  block.state.orders.remove_order(account, slot);
+void cancel_unfillable_orders(BlockContext& block, MarketId market, Side side, Price price) {
+  const Orders& orders = block.state.orders;
+  const CurrentParties parties{block.state, market};
+  for (std::uint32_t step_count = 0;
+       step_count < get_max_step_count(block.limits) && is_crossing(orders.get_books(), market, side, price);
+       ++step_count) {
+    const Slot slot = get_first_maker(block.state, market, side);
+    const auto reason = find_unfillable_reason(block, parties, orders.get_order(kNewestLayer, slot));
+    if (!reason) return;
+    cancel_order(block, slot, *reason);
+  }
 }
 
 }  // namespace furrow::exchange

@@ -1,44 +1,34 @@
 #pragma once
 
-// Price-time matching and the settlement of fills.
+// Price-time matching.
 
-#include "exchange/state.h"
+#include "exchange/settlement.h"
 
 namespace furrow::exchange {
-
-// The aggressive side of a match. Matching decreases remaining_quantity.
-struct Taker {
-  AccountHandle account;
-  OrderId order_id;
-  ClientOrderId client_order_id;
-  MarketId market;
-  Side side{};
-  Price limit_price;
-  Quantity remaining_quantity;
-  FillKind kind = FillKind::trade;
-};
 
 // Returns whether an order on `side` at `price` would meet a resting order.
 [[nodiscard]] inline bool is_crossing(const Books& books, MarketId market, Side side, Price price) {
   const Price best_price = books.get_best_level(market, get_opposite_side(side)).price;
-  return best_price.value != 0 && (side == Side::buy ? best_price <= price : best_price >= price);
+  return best_price.value != 0 && !is_more_aggressive(side, best_price, price);
 }
 
-// Fills or cancels crossing orders, at most max_matches_per_order of them, or one if the block has had too many.
-void match_taker(BlockContext& block, Taker& taker);
+// The most resting orders that one action visits.
+[[nodiscard]] inline std::uint32_t get_max_step_count(const ExchangeLimits& limits) {
+  constexpr std::uint32_t kStepsPerMatch = 16;
+  return kStepsPerMatch * limits.max_matches_per_order;
+}
 
-struct FillEstimate {
-  bool is_complete = false;  // If true, match_taker() would fill the taker completely.
-  std::uint32_t visited_order_count = 0;
+// Fills or cancels crossing orders. Returns the reason if it stopped because the taker failed a fill check.
+std::optional<CancelReason> match_taker(BlockContext& block, Taker& taker);
+
+struct MatchPrediction {
+  bool is_complete = false;
+  std::uint32_t step_count = 0;
 };
-[[nodiscard]] FillEstimate estimate_fill(const BlockContext& block, const Taker& taker);
+// Returns exactly what match_taker() would do, and changes only cached valuations.
+[[nodiscard]] MatchPrediction predict_match(BlockContext& block, Taker taker);
 
-// Trades `quantity` lots between `taker` and the account that `maker` names, and emits the Fill. `maker` holds the
-// maker's order ids and remaining quantity. The book is not changed.
-void settle_fill(BlockContext& block, Taker& taker, const FillParty& maker, Price price, Quantity quantity);
-
-// Removes a resting order of `account` and emits OrderCancelled.
-void cancel_order(BlockContext& block, AccountHandle account, Slot slot, CancelReason reason,
-                  std::optional<ActionIndex> action_index = std::nullopt);
+// Cancels the best opposite orders while they are unfillable and an order on `side` at `price` would cross them.
+void cancel_unfillable_orders(BlockContext& block, MarketId market, Side side, Price price);
 
 }  // namespace furrow::exchange

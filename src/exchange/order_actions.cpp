@@ -15,6 +15,146 @@ bool can_rest(TimeInForce time_in_force) {
   return time_in_force == TimeInForce::good_till_cancel || time_in_force == TimeInForce::post_only;
 }
 
+// A new order or a replacement, from its admission until it rests or ends.
+class IncomingOrder {
+ public:
+  // Updates the id, the quantities and margin_per_lot of `order`.
+  IncomingOrder(BlockContext& block, AccountHandle account, Order& order, bool can_rest)
+      : block_{block},
+        state_{block.state},
+        account_{account},
+        order_{order},
+        market_{order.get_market()},
+        side_{order.get_side()},
+        effective_price_{state_.markets.clamp_to_band(market_, side_, order.price)},
+        can_rest_{can_rest} {}
+
+  // `replaced_slot` is kNoSlot for a new order, and `released_margin` is that of the replaced order.
+  [[nodiscard]] Rejection admit_order(Slot replaced_slot, Int128 released_margin) {
+    const bool is_reduce_only = order_.is_reduce_only != 0;
+    const bool is_post_only = order_.is_post_only != 0;
+    if (const Rejection rejection = is_reduce_only ? limit_to_position(replaced_slot) : check_exposure_limits())
+      return rejection;
+    if (can_rest_ && is_beyond_band() && (is_post_only || !is_crossing_at(effective_price_)))
+      return RejectReason::price_outside_band;
+    if (!is_reduce_only) {
+      // The price of an order that cannot rest is only a bound. Each of its fills is checked at its own price.
+      const Price price = can_rest_ ? effective_price_ : state_.markets.get_mark_price(kNewestLayer, market_);
+      order_.margin_per_lot = compute_margin_per_lot(state_, order_, price);
+      const Int128 order_margin = account_->order_margin - released_margin + order_.get_margin();
+      if (order_margin > INT64_MAX ||
+          !state_.portfolios.has_free_equity(*account_.record, MarginLevel::initial, order_margin)) {
+        return RejectReason::insufficient_margin;
+      }
+    }
+    if (is_post_only && is_crossing_at(order_.price)) {
+      cancel_unfillable_orders(block_, market_, side_, order_.price);
+      if (is_crossing_at(order_.price)) return RejectReason::post_only_would_cross;
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] Taker make_taker() const {
+    return {
+        account_, order_.id,        order_.client_order_id,        market_,
+        side_,    effective_price_, order_.get_resting_quantity(), state_.config.markets[market_.value].taker_fee_ppm};
+  }
+
+  // Assigns the order id, matches, and adds the remainder to the book if it may rest.
+  void submit_order() {
+    order_.id = OrderId{++block_.globals.last_order_id.value};
+    if (!is_crossing_at(effective_price_)) return place_remainder(check_band());
+    const std::size_t first_event_index = block_.events.size();
+    Taker taker = make_taker();
+    std::optional<CancelReason> reason = match_taker(block_, taker);
+    order_.filled_lots += order_.resting_lots - taker.remaining_quantity.value;
+    order_.resting_lots = taker.remaining_quantity.value;
+    if (order_.resting_lots != 0) {
+      if (!reason) reason = is_crossing_at(effective_price_) ? CancelReason::match_limit : check_band();
+      place_remainder(reason);
+    }
+    review_parties(block_, taker, first_event_index);
+  }
+
+ private:
+  // Bounds the work of limiting them to the position after each fill.
+  static constexpr std::size_t kMaxReduceOnlyOrdersPerPosition = 32;
+
+  [[nodiscard]] bool is_crossing_at(Price price) const {
+    return is_crossing(state_.orders.get_books(), market_, side_, price);
+  }
+  [[nodiscard]] bool is_beyond_band() const { return effective_price_ != order_.price; }
+
+  [[nodiscard]] Rejection limit_to_position(Slot replaced_slot) {
+    Int128 available_lots = state_.positions.get_reducible_quantity(account_.id, market_, side_).value;
+    std::vector<Slot> slots;
+    if (can_rest_) slots = state_.orders.list_reduce_only_orders(account_.id, market_);
+    std::erase(slots, replaced_slot);
+    for (const Slot slot : slots) available_lots -= state_.orders.get_order(kNewestLayer, slot).resting_lots;
+    if (available_lots <= 0) return RejectReason::reduce_only_would_increase;
+    if (slots.size() >= kMaxReduceOnlyOrdersPerPosition) return RejectReason::account_order_limit;
+    order_.resting_lots = std::min(order_.get_resting_quantity().value, static_cast<std::uint64_t>(available_lots));
+    return std::nullopt;
+  }
+
+  [[nodiscard]] Rejection check_exposure_limits() const {
+    const Market& market = state_.markets.get_market(kNewestLayer, market_);
+    if (state_.markets.is_stale(market)) return RejectReason::market_stale;
+    if (market.open_interest + order_.resting_lots > kMaxOpenInterest) return RejectReason::open_interest_limit;
+    if (state_.positions.get_count() >= block_.limits.max_positions &&
+        state_.positions.get_size(account_.id, market_) == 0) {
+      return RejectReason::position_limit;
+    }
+    return std::nullopt;
+  }
+
+  // Returns a reason if the band keeps the remainder from filling or resting.
+  [[nodiscard]] std::optional<CancelReason> check_band() const {
+    if (is_beyond_band() && (can_rest_ || is_crossing_at(order_.price))) return CancelReason::price_outside_band;
+    return std::nullopt;
+  }
+
+  void place_remainder(std::optional<CancelReason> cancel_reason) {
+    if (can_rest_ && !cancel_reason) return state_.orders.add_order(account_, order_);
+    if (cancel_reason) {
+      block_.events.emplace_back(RemainderCancelled{account_.allocate_stamp(), order_.id, order_.client_order_id,
+                                                    market_, order_.get_resting_quantity(), *cancel_reason});
+    }
+    order_.resting_lots = 0;
+  }
+
+  BlockContext& block_;
+  State& state_;
+  AccountHandle account_;
+  Order& order_;
+  MarketId market_;
+  Side side_;
+  Price effective_price_;
+  bool can_rest_;
+};
+
+Rejection check_new_order(BlockContext& block, AccountHandle account, const PlaceOrder& action) {
+  State& state = block.state;
+  const UnixTimeMs time_ms = block.globals.time_ms;
+  if (action.market.value >= state.config.markets.size()) return RejectReason::unknown_market;
+  if (const Rejection rejection = check_price_and_quantity(action.price, action.quantity)) return rejection;
+  if (!is_valid_deadline(action.good_till_ms, time_ms)) return RejectReason::invalid_time;
+  if (account->is_cancelling_all(time_ms)) return RejectReason::cancel_all_in_progress;
+  if (state.orders.find_by_client_id(kNewestLayer, account.id, action.client_order_id) != kNoSlot) {
+    return RejectReason::duplicate_client_order_id;
+  }
+  if (state.recorded_cancels.has_record(account, action.client_order_id)) return RejectReason::already_cancelled;
+  if (!can_rest(action.time_in_force)) return std::nullopt;
+  if (account->order_count >= block.limits.max_orders_per_account) return RejectReason::account_order_limit;
+  if (state.orders.get_count(kNewestLayer) >= block.limits.max_orders) return RejectReason::exchange_order_limit;
+  const Int128 min_equity = Int128{account->order_count + 1} * state.amounts.equity_per_order;
+  if (!state.portfolios.has_free_equity(*account.record, MarginLevel::none, min_equity))
+    return RejectReason::insufficient_margin;
+  return std::nullopt;
+}
+
+}  // namespace
+
 Order make_order(AccountId account, const PlaceOrder& action) {
   return {.client_order_id = action.client_order_id,
           .resting_lots = action.quantity.value,
@@ -28,110 +168,30 @@ Order make_order(AccountId account, const PlaceOrder& action) {
           .account = account};
 }
 
-Taker make_taker(AccountHandle account, const Order& order) {
-  return {account,          order.id,    order.client_order_id,       order.get_market(),
-          order.get_side(), order.price, order.get_resting_quantity()};
-}
-
-// The margin and taker fee of the position that the order can open, plus its loss against the mark price.
-std::uint32_t compute_margin_per_lot(const State& state, const Order& order) {
+std::uint32_t compute_margin_per_lot(const State& state, const Order& order, Price price) {
+  if (order.is_reduce_only != 0) return 0;
   const MarketConfig& market = state.config.markets[order.market_index];
   const std::int64_t mark_price = state.markets.get_mark_price(kNewestLayer, order.get_market()).value;
-  const std::int64_t price = order.price.value;
-  const std::int64_t loss = std::max<std::int64_t>(get_sign(order.get_side()) * (price - mark_price), 0);
-  const std::int64_t rate_ppm = order.is_reduce_only != 0 ? 0 : market.initial_margin_ppm + market.taker_fee_ppm;
-  return static_cast<std::uint32_t>(loss +
-                                    divide_rounding_up(std::max(price, mark_price) * rate_ppm, kPartsPerMillion));
+  const std::int64_t loss = std::max<std::int64_t>(get_sign(order.get_side()) * (price.value - mark_price), 0);
+  const std::int64_t rate_ppm = market.initial_margin_ppm + market.taker_fee_ppm;
+  return static_cast<std::uint32_t>(
+      loss + divide_rounding_up(std::max<std::int64_t>(price.value, mark_price) * rate_ppm, kPartsPerMillion));
 }
-
-Rejection check_exposure_limits(const BlockContext& block, const Order& order) {
-  const State& state = block.state;
-  if (state.markets.get_market(kNewestLayer, order.get_market()).open_interest + order.resting_lots >
-      kMaxOpenInterest) {
-    return RejectReason::open_interest_limit;
-  }
-  if (state.positions.get_count() >= block.limits.max_positions &&
-      state.positions.get_size(order.account, order.get_market()) == 0) {
-    return RejectReason::position_limit;
-  }
-  return std::nullopt;
-}
-
-// The checks that a new order and a replacement share. Limits a reduce-only order to the position, and sets
-// margin_per_lot. `released_margin` is that of the replaced order.
-Rejection admit_order(BlockContext& block, AccountHandle account, Order& order, Int128 released_margin) {
-  State& state = block.state;
-  const bool is_reduce_only = order.is_reduce_only != 0;
-  if (is_reduce_only) {
-    const Quantity reducible = state.positions.get_reducible_quantity(account.id, order.get_market(), order.get_side());
-    if (reducible.value == 0) return RejectReason::reduce_only_would_increase;
-    order.resting_lots = std::min(order.get_resting_quantity(), reducible).value;
-  } else if (const Rejection rejection = check_exposure_limits(block, order)) {
-    return rejection;
-  }
-  if (order.is_post_only != 0 &&
-      is_crossing(state.orders.get_books(), order.get_market(), order.get_side(), order.price)) {
-    return RejectReason::post_only_would_cross;
-  }
-  order.margin_per_lot = compute_margin_per_lot(state, order);
-  if (order.margin_per_lot == 0) return std::nullopt;
-  const Int128 order_margin = account->order_margin - released_margin + order.get_margin();
-  const MarginLevel level = is_reduce_only ? MarginLevel::none : MarginLevel::initial;
-  if (order_margin > INT64_MAX || !state.portfolios.has_free_equity(*account.record, level, order_margin)) {
-    return RejectReason::insufficient_margin;
-  }
-  return std::nullopt;
-}
-
-// Assigns the order id, matches, and adds the remainder to the book if allowed. Updates the quantities of `order`.
-void submit_order(BlockContext& block, AccountHandle account, Order& order, bool may_rest) {
-  const Books& books = block.state.orders.get_books();
-  order.id = OrderId{++block.globals.last_order_id.value};
-  if (is_crossing(books, order.get_market(), order.get_side(), order.price)) {
-    Taker taker = make_taker(account, order);
-    match_taker(block, taker);
-    order.filled_lots += order.resting_lots - taker.remaining_quantity.value;
-    order.resting_lots = taker.remaining_quantity.value;
-    may_rest = may_rest && !is_crossing(books, taker.market, taker.side, order.price);
-  }
-  if (!may_rest) order.resting_lots = 0;
-  if (order.resting_lots != 0) block.state.orders.add_order(account, order);
-}
-
-Rejection check_new_order(const BlockContext& block, AccountHandle account, const PlaceOrder& action) {
-  const State& state = block.state;
-  const UnixTimeMs time_ms = block.globals.time_ms;
-  if (action.market.value >= state.config.markets.size()) return RejectReason::unknown_market;
-  if (const Rejection rejection = check_price_and_quantity(action.price, action.quantity)) return rejection;
-  if (!is_valid_deadline(action.good_till_ms, time_ms)) return RejectReason::invalid_time;
-  if (account->is_cancelling_all(time_ms)) return RejectReason::cancel_all_in_progress;
-  if (state.orders.find_by_client_id(kNewestLayer, account.id, action.client_order_id) != kNoSlot) {
-    return RejectReason::duplicate_client_order_id;
-  }
-  if (state.recorded_cancels.has_record(account, action.client_order_id)) return RejectReason::already_cancelled;
-  if (!can_rest(action.time_in_force)) return std::nullopt;
-  if (account->order_count >= block.limits.max_orders_per_account) return RejectReason::account_order_limit;
-  if (state.orders.get_count(kNewestLayer) >= block.limits.max_orders) return RejectReason::exchange_order_limit;
-  return std::nullopt;
-}
-
-}  // namespace
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const PlaceOrder& action) {
   const AccountHandle account = context.account;
   if (const Rejection rejection = check_new_order(block, account, action)) return rejection;
   Order order = make_order(account.id, action);
-  if (const Rejection rejection = admit_order(block, account, order, 0)) return rejection;
+  IncomingOrder incoming{block, account, order, can_rest(action.time_in_force)};
+  if (const Rejection rejection = incoming.admit_order(kNoSlot, 0)) return rejection;
   if (action.time_in_force == TimeInForce::fill_or_kill) {
-    const FillEstimate estimate = estimate_fill(block, make_taker(account, order));
-    if (!estimate.is_complete) {
-      // The search removed no order, so it could otherwise be repeated at no cost.
-      block.globals.match_step_count += estimate.visited_order_count;
-      account->rate_usage += estimate.visited_order_count;
+    const MatchPrediction prediction = predict_match(block, incoming.make_taker());
+    if (!prediction.is_complete) {
+      Allowances::charge_scan(*account.record, prediction.step_count);
       return RejectReason::fill_or_kill_unfilled;
     }
   }
-  submit_order(block, account, order, can_rest(action.time_in_force));
+  incoming.submit_order();
   block.events.emplace_back(OrderPlaced{context.index, account.allocate_stamp(), order.id, action.client_order_id,
                                         action.market, action.side, action.price, Quantity{order.filled_lots},
                                         order.get_resting_quantity()});
@@ -147,7 +207,7 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   const Order old_order = orders.get_order(kNewestLayer, slot);
   if (slot == kNoSlot || old_order.is_expired(block.globals.time_ms)) return RejectReason::unknown_order;
   if (action.quantity.value <= old_order.filled_lots) {
-    cancel_order(block, account, slot, CancelReason::replaced, context.index);
+    cancel_order(block, slot, CancelReason::replaced, context.index);
     return std::nullopt;
   }
 
@@ -157,9 +217,10 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   if (order.price == old_order.price && order.resting_lots <= old_order.resting_lots) {
     orders.reduce_order(account, slot, old_order.get_resting_quantity() - order.resting_lots, false);
   } else {
-    if (const Rejection rejection = admit_order(block, account, order, old_order.get_margin())) return rejection;
+    IncomingOrder incoming{block, account, order, true};
+    if (const Rejection rejection = incoming.admit_order(slot, old_order.get_margin())) return rejection;
     orders.remove_order(account, slot);
-    submit_order(block, account, order, true);
+    incoming.submit_order();
   }
   block.events.emplace_back(OrderReplaced{context.index, account.allocate_stamp(), order.id, order.client_order_id,
                                           order.get_market(), order.get_side(), order.price,

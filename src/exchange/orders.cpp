@@ -1,5 +1,7 @@
 #include "exchange/orders.h"
 
+#include "common/assert.h"
+
 namespace furrow::exchange {
 namespace {
 
@@ -8,6 +10,14 @@ constexpr std::uint32_t kFreeSlotHintCount = 1U << 16U;
 
 TreeEntry make_client_id_entry(const Order& order, Slot slot) {
   return {order.account.value, order.client_order_id.value, slot};
+}
+
+// Orders by account, by market, then by the low bits of the order id.
+constexpr unsigned kOrderIdBitCount = 52;
+static_assert(kMaxMarketCount <= 1ULL << (64 - kOrderIdBitCount));
+TreeEntry make_reduce_only_entry(const Order& order, Slot slot) {
+  const std::uint64_t id_bits = order.id.value & ((1ULL << kOrderIdBitCount) - 1);
+  return {order.account.value, (std::uint64_t{order.market_index} << kOrderIdBitCount) | id_bits, slot};
 }
 
 }  // namespace
@@ -19,13 +29,18 @@ Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHa
       id_index_{store, config.limits.max_orders},
       books_{store, config, id_index_.get_links()},
       client_id_index_{store, count_account_trees(config.limits.max_accounts), config.limits.max_orders},
+      reduce_only_index_{store, count_account_trees(config.limits.max_accounts), config.limits.max_orders},
       expiries_{store, orders_, config.limits.max_orders} {}
 
 void Orders::add_order(AccountHandle account, const Order& order) {
+  FURROW_ASSERT(order.is_used() && order.resting_lots != 0, "order_id={} has no price or no quantity", order.id.value);
   const Slot slot = orders_.add_record(order);
   books_.append_order(slot, order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
   id_index_.insert_slot(slot, [&](Slot other) { return hash_order(other); });
   client_id_index_.insert_entry(get_account_tree(order.account), make_client_id_entry(order, slot));
+  if (order.is_reduce_only != 0) {
+    reduce_only_index_.insert_entry(get_account_tree(order.account), make_reduce_only_entry(order, slot));
+  }
   expiries_.add_order(slot, order);
   ++account->order_count;
   account->order_margin += static_cast<Amount>(order.get_margin());
@@ -33,6 +48,8 @@ void Orders::add_order(AccountHandle account, const Order& order) {
 
 void Orders::reduce_order(AccountHandle account, Slot slot, Quantity reduction, bool is_fill) {
   Order& order = orders_.mutate(slot);
+  FURROW_ASSERT(reduction < order.get_resting_quantity(), "reduction={} resting_quantity={}", reduction.value,
+                order.get_resting_quantity().value);
   order.resting_lots -= reduction.value;
   if (is_fill) order.filled_lots += reduction.value;
   account->order_margin -= static_cast<Amount>(reduction.value * order.margin_per_lot);
@@ -41,14 +58,48 @@ void Orders::reduce_order(AccountHandle account, Slot slot, Quantity reduction, 
 
 void Orders::remove_order(AccountHandle account, Slot slot) {
   const Order& order = orders_.get(slot);
+  FURROW_ASSERT(order.is_used() && order.account == account.id, "slot={} has no order of account={}", slot,
+                account.id.value);
   --account->order_count;
   account->order_margin -= static_cast<Amount>(order.get_margin());
   books_.remove_order(slot, order.get_market(), order.get_side(), order.get_resting_quantity());
   id_index_.erase_slot(hash_order(slot), slot);
   client_id_index_.erase_entry(get_account_tree(order.account), make_client_id_entry(order, slot));
+  if (order.is_reduce_only != 0) {
+    reduce_only_index_.erase_entry(get_account_tree(order.account), make_reduce_only_entry(order, slot));
+  }
   expiries_.remove_order(slot, order);
   free_slot_hints_.mutate(orders_.get_free_count() % kFreeSlotHintCount) = slot;
   orders_.release_slot(slot);
+}
+
+std::vector<Slot> Orders::list_reduce_only_orders(AccountId account, MarketId market) const {
+  std::vector<Slot> slots;
+  const TreeEntry first_key = make_reduce_only_entry({.market_index = market.value, .account = account}, kNoSlot);
+  reduce_only_index_.visit_entries(kNewestLayer, get_account_tree(account), first_key, [&](TreeEntry entry) {
+    if (entry.get_group() != account.value || entry.get_rank() >> kOrderIdBitCount != market.value) return false;
+    slots.push_back(entry.get_slot());
+    return true;
+  });
+  return slots;
+}
+
+std::vector<Slot> Orders::list_market_orders(AccountId account, MarketId market) const {
+  std::vector<Slot> slots;
+  PrefetchBatch<Slot> batch;
+  const auto filter_batch = [&] {
+    prefetch_reads(orders_, batch);
+    for (const Slot slot : batch) {
+      if (orders_.get(slot).get_market() == market) slots.push_back(slot);
+    }
+    batch.clear();
+  };
+  client_id_index_.visit_group(kNewestLayer, get_account_tree(account), account.value, [&](Slot slot) {
+    batch.push_back(slot);
+    if (batch.size() == kPrefetchActionCount) filter_batch();
+  });
+  filter_batch();
+  return slots;
 }
 
 void Orders::rebuild_indexes() {
@@ -58,6 +109,11 @@ void Orders::rebuild_indexes() {
   client_id_index_.load_entries([&](const auto& add) {
     orders_.visit_records([&](Slot slot, const Order& order) {
       add(get_account_tree(order.account), make_client_id_entry(order, slot));
+    });
+  });
+  reduce_only_index_.load_entries([&](const auto& add) {
+    orders_.visit_records([&](Slot slot, const Order& order) {
+      if (order.is_reduce_only != 0) add(get_account_tree(order.account), make_reduce_only_entry(order, slot));
     });
   });
   expiries_.rebuild_index();

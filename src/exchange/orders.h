@@ -37,6 +37,15 @@ class Orders {
   [[nodiscard]] Slot find_by_client_id(const Source& source, AccountId account, ClientOrderId id) const {
     return client_id_index_.find_slot(source, get_account_tree(account), {account.value, id.value});
   }
+  template <typename Source>
+  [[nodiscard]] Slot find_own_order(const Source& source, AccountId account, OrderId id) const {
+    const Slot slot = find_by_id(source, id);
+    return source.get(orders_, slot).account == account ? slot : kNoSlot;
+  }
+  // By order id.
+  [[nodiscard]] std::vector<Slot> list_reduce_only_orders(AccountId account, MarketId market) const;
+  // By client order id. Visits all of the account's orders.
+  [[nodiscard]] std::vector<Slot> list_market_orders(AccountId account, MarketId market) const;
   [[nodiscard]] PrefetchBatch<Slot> list_expired_orders(UnixTimeMs time_ms, std::size_t max_count) {
     return expiries_.list_expired_orders(time_ms, max_count);
   }
@@ -76,6 +85,7 @@ class Orders {
   HashIndex<OrderLinks> id_index_;
   Books books_;
   Forest client_id_index_;
+  Forest reduce_only_index_;
   OrderExpiries expiries_;
 };
 

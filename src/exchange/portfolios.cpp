@@ -24,12 +24,18 @@ Portfolios::Portfolios(state::Store& store, const ExchangeLimits& limits, const 
       safe_drift_limits_{store, limits.max_accounts + 1},
       group_drift_limits_{store, (limits.max_accounts / kGroupSize) + 1} {}
 
-Height Portfolios::record_fill(AccountHandle account, const PositionChange& change, const LotValues& values,
-                               Height height) {
-  if (account->portfolio == kNoSlot) {
-    account->portfolio = portfolios_.add_record({.account = account.id});
-    valuations_.mutate(account->portfolio) = {.drift = markets_->get_drift(), .is_valid = 1};
-  }
+void Portfolios::add_portfolio(AccountHandle account) {
+  account->portfolio = portfolios_.add_record({.account = account.id});
+  valuations_.mutate(account->portfolio) = {.drift = markets_->get_drift(), .is_valid = 1};
+}
+
+void Portfolios::import_portfolio(AccountHandle account, Height last_fill_height, Height previous_fill_height) {
+  add_portfolio(account);
+  portfolios_.mutate(account->portfolio) = {last_fill_height, previous_fill_height, account.id};
+}
+
+void Portfolios::record_change(AccountHandle account, const PositionChange& change, const LotValues& values) {
+  if (account->portfolio == kNoSlot) add_portfolio(account);
   request_margin_check(*account.record);
 
   const std::uint64_t old_lots = get_magnitude(change.old_position.size);
@@ -38,9 +44,13 @@ Height Portfolios::record_fill(AccountHandle account, const PositionChange& chan
   cached.valuation.add_position(change.old_position, values, -1);
   cached.valuation.add_position(change.new_position, values);
   if (lots > old_lots) cached.add_exposure(Int128{lots - old_lots} * values.mark_price);
+  portfolios_.mutate(account->portfolio).position_count += (lots != 0 ? 1 : 0) - (old_lots != 0 ? 1 : 0);
+}
 
+Height Portfolios::record_fill(AccountHandle account, const PositionChange& change, const LotValues& values,
+                               Height height) {
+  record_change(account, change, values);
   Portfolio& portfolio = portfolios_.mutate(account->portfolio);
-  portfolio.position_count += (lots != 0 ? 1 : 0) - (old_lots != 0 ? 1 : 0);
   if (portfolio.last_fill_height != height) {
     portfolio.previous_fill_height = std::exchange(portfolio.last_fill_height, height);
   }
@@ -61,8 +71,10 @@ const Portfolios::CachedValuation& Portfolios::refresh_valuation(Slot slot) {
   return cached;
 }
 
-Valuation Portfolios::get_exact_valuation(const Account& account) {
-  return account.portfolio == kNoSlot ? Valuation{} : refresh_valuation(account.portfolio).valuation;
+AccountRisk Portfolios::compute_risk(const Account& account) {
+  if (account.portfolio == kNoSlot) return {account.collateral};
+  const Valuation& valuation = refresh_valuation(account.portfolio).valuation;
+  return {account.collateral + valuation.profit, valuation.initial_margin, valuation.maintenance_margin};
 }
 
 // Returns a lower bound on collateral + profit - margin that is negative only if the exact value is.
@@ -90,52 +102,64 @@ Drift Portfolios::compute_safe_drift_limit(Slot slot, Int128 surplus) const {
   return std::min(drift + covered_drift, last_bounded_drift) + 1;
 }
 
-bool Portfolios::has_maintenance_margin(const Accounts& accounts, Slot slot) {
-  const Account& account = accounts.get_account(kNewestLayer, portfolios_.get(slot).account);
+void Portfolios::check_margin(const Accounts& accounts, Slot slot, std::vector<Shortfall>& shortfalls) {
+  const Portfolio& portfolio = portfolios_.get(slot);
+  const Account& account = accounts.get_account(kNewestLayer, portfolio.account);
   const Int128 surplus = compute_surplus(slot, MarginLevel::maintenance, account.collateral);
-  if (surplus >= 0) safe_drift_limits_.mutate(slot) = compute_safe_drift_limit(slot, surplus);
-  return surplus >= 0;
+  if (surplus >= 0) {
+    safe_drift_limits_.mutate(slot) = compute_safe_drift_limit(slot, surplus);
+  } else {
+    shortfalls.push_back(
+        {-surplus / std::max(portfolio.position_count, 1U), compute_risk(account).equity, portfolio.account});
+  }
 }
 
-Slot Portfolios::find_undercollateralized(const Accounts& accounts, Slot first_slot, Slot end_slot) {
+// Checks the slots of `groups` that are not known to be safe, and updates the limits of the groups.
+void Portfolios::check_groups(const Accounts& accounts, const PrefetchBatch<Slot>& groups,
+                              std::vector<Shortfall>& shortfalls) {
   const Drift drift = markets_->get_drift();
-  for (Slot group = first_slot / kGroupSize; group * kGroupSize < end_slot; ++group) {
-    if (drift < group_drift_limits_.get(group)) continue;
-    const Slot begin = std::max(first_slot, group * kGroupSize);
-    const Slot end = std::min(end_slot, (group + 1) * kGroupSize);
-    Drift group_limit = UINT64_MAX;
-    for (Slot slot = begin; slot < end; ++slot) {
-      if (drift >= safe_drift_limits_.get(slot) && !has_maintenance_margin(accounts, slot)) return slot;
-      group_limit = std::min(group_limit, safe_drift_limits_.get(slot));
+  const Slot end_slot = portfolios_.get_used_count() + 1;
+  const auto visit_slots = [&](Slot group, const auto& visit) {
+    for (Slot slot = std::max(group * kGroupSize, 1U); slot < std::min(end_slot, (group + 1) * kGroupSize); ++slot) {
+      visit(slot, safe_drift_limits_.get(slot));
     }
-    if (end - begin == kGroupSize) group_drift_limits_.mutate(group) = group_limit;
-  }
-  return end_slot;
-}
-
-Slot Portfolios::prefetch_margin_checks(const Accounts& accounts, Slot first_slot, Slot end_slot) const {
-  const Drift drift = markets_->get_drift();
-  PrefetchBatch<Slot> groups;
-  Slot end_group = first_slot / kGroupSize;
-  for (; end_group * kGroupSize < end_slot && groups.size() < kMaxPrefetchBatchSize / kGroupSize; ++end_group) {
-    if (drift < group_drift_limits_.get(end_group)) continue;
-    groups.push_back(end_group);
-    for (Slot offset = 0; offset < kGroupSize; offset += decltype(safe_drift_limits_)::kRecordsPerUnit) {
-      safe_drift_limits_.prefetch_for_write((end_group * kGroupSize) + offset);
-    }
-  }
+  };
   PrefetchBatch<Slot> slots;
   for (const Slot group : groups) {
-    for (Slot slot = group * kGroupSize; slot < std::min(end_slot, (group + 1) * kGroupSize); ++slot) {
-      if (drift >= safe_drift_limits_.get(slot)) slots.push_back(slot);
-    }
+    visit_slots(group, [&](Slot slot, Drift limit) {
+      if (drift >= limit) slots.push_back(slot);
+    });
   }
   prefetch_reads(portfolios_, slots);
   prefetch_reads(valuations_, slots);
   PrefetchBatch<AccountId> ids;
   for (const Slot slot : slots) ids.push_back(portfolios_.get(slot).account);
   accounts.prefetch_accounts_for_read(ids);
-  return std::min(end_slot, end_group * kGroupSize);
+  for (const Slot slot : slots) check_margin(accounts, slot, shortfalls);
+  for (const Slot group : groups) {
+    Drift group_limit = UINT64_MAX;
+    visit_slots(group, [&](Slot /*slot*/, Drift limit) { group_limit = std::min(group_limit, limit); });
+    // An incomplete group keeps the limit 0 for the portfolios that join it.
+    if ((group + 1) * kGroupSize <= end_slot) group_drift_limits_.mutate(group) = group_limit;
+  }
+}
+
+std::vector<Shortfall> Portfolios::list_shortfalls(const Accounts& accounts) {
+  const Drift drift = markets_->get_drift();
+  const Slot last_group = portfolios_.get_used_count() / kGroupSize;
+  std::vector<Shortfall> shortfalls;
+  for (Slot group = 0; group <= last_group;) {
+    PrefetchBatch<Slot> groups;
+    for (; group <= last_group && groups.size() < kMaxPrefetchBatchSize / kGroupSize; ++group) {
+      if (drift < group_drift_limits_.get(group)) continue;
+      groups.push_back(group);
+      for (Slot offset = 0; offset < kGroupSize; offset += decltype(safe_drift_limits_)::kRecordsPerUnit) {
+        safe_drift_limits_.prefetch_for_write((group * kGroupSize) + offset);
+      }
+    }
+    check_groups(accounts, groups, shortfalls);
+  }
+  return shortfalls;
 }
 
 void Portfolios::prefetch_valuations(const Accounts& accounts, const PrefetchBatch<AccountId>& ids) const {

@@ -11,11 +11,23 @@ struct Valuation {
   Int128 maintenance_margin = 0;
 
   void add_position(const Position& position, const LotValues& values, int sign = 1) {
-    const Int128 signed_lots = Int128{get_magnitude(position.size)} * sign;
     profit += sign * (position.compute_unrealized_profit(values) - position.compute_unsettled_funding(values));
-    initial_margin += signed_lots * values.initial_margin;
-    maintenance_margin += signed_lots * values.maintenance_margin;
+    initial_margin += sign * values.compute_initial_margin(position.size);
+    maintenance_margin += sign * values.compute_maintenance_margin(position.size);
   }
+};
+
+struct AccountRisk {
+  Int128 equity = 0;
+  Int128 initial_margin = 0;
+  Int128 maintenance_margin = 0;
+};
+
+// An account whose equity is below its maintenance margin.
+struct Shortfall {
+  Int128 amount_per_position = 0;
+  Int128 equity = 0;
+  AccountId account;
 };
 
 // The part of an account that exists from its first fill.
@@ -39,14 +51,14 @@ class Portfolios {
   // `markets` and `positions` outlive this object.
   Portfolios(state::Store& store, const ExchangeLimits& limits, const Markets& markets, const Positions& positions);
 
-  // Portfolios have the slots from 1 to this count, in order of their first fill.
-  [[nodiscard]] std::uint32_t get_count() const { return portfolios_.get_used_count(); }
   template <typename Source>
   [[nodiscard]] decltype(auto) get_portfolio(const Source& source, Slot slot) const {
     return source.get(portfolios_, slot);
   }
 
-  // Returns the account's previous_fill_height.
+  void import_portfolio(AccountHandle account, Height last_fill_height, Height previous_fill_height);
+  void record_change(AccountHandle account, const PositionChange& change, const LotValues& values);
+  // Records the change, and returns the account's previous_fill_height.
   Height record_fill(AccountHandle account, const PositionChange& change, const LotValues& values, Height height);
   // Call this whenever an account's collateral decreases without a fill.
   void request_margin_check(const Account& account) {
@@ -55,20 +67,16 @@ class Portfolios {
     group_drift_limits_.mutate(account.portfolio / kGroupSize) = 0;
   }
 
-  [[nodiscard]] Valuation get_exact_valuation(const Account& account);
+  [[nodiscard]] AccountRisk compute_risk(const Account& account);
   // Returns whether the account's equity minus its positions' margin at `level` is at least `required`.
   [[nodiscard]] bool has_free_equity(const Account& account, MarginLevel level, Int128 required) {
     if (account.portfolio == kNoSlot) return account.collateral >= required;
     return compute_surplus(account.portfolio, level, account.collateral - required) >= 0;
   }
 
-  // Returns the first slot in [first_slot, end_slot) whose account has less equity than maintenance margin, or
-  // end_slot.
-  [[nodiscard]] Slot find_undercollateralized(const Accounts& accounts, Slot first_slot, Slot end_slot);
+  // Returns every account whose equity is below its maintenance margin.
+  [[nodiscard]] std::vector<Shortfall> list_shortfalls(const Accounts& accounts);
 
-  // Prefetches for the first few accounts that find_undercollateralized() has to check. Returns the end of their range,
-  // which is above `first_slot`.
-  [[nodiscard]] Slot prefetch_margin_checks(const Accounts& accounts, Slot first_slot, Slot end_slot) const;
   // Before a margin question, and before a fill.
   void prefetch_valuations(const Accounts& accounts, const PrefetchBatch<AccountId>& ids) const;
   void prefetch_portfolios(const Accounts& accounts, const PrefetchBatch<AccountId>& ids) const;
@@ -88,9 +96,11 @@ class Portfolios {
     }
   };
 
+  void add_portfolio(AccountHandle account);
   [[nodiscard]] const CachedValuation& refresh_valuation(Slot slot);
   [[nodiscard]] Int128 compute_surplus(Slot slot, MarginLevel level, Int128 collateral);
-  [[nodiscard]] bool has_maintenance_margin(const Accounts& accounts, Slot slot);
+  void check_margin(const Accounts& accounts, Slot slot, std::vector<Shortfall>& shortfalls);
+  void check_groups(const Accounts& accounts, const PrefetchBatch<Slot>& groups, std::vector<Shortfall>& shortfalls);
   [[nodiscard]] Drift compute_safe_drift_limit(Slot slot, Int128 surplus) const;
 
   const Markets* markets_;

@@ -10,14 +10,11 @@ TreeEntry make_account_entry(const Position& position, Slot slot) {
   return {position.account.value, position.market_index, slot};
 }
 
-TreeIndex get_ranking_tree(const Position& position) {
+TreeIndex get_market_tree(const Position& position) {
   return get_side_index(position.get_market(), position.get_side());
 }
 
-TreeEntry make_ranking_entry(const Position& position, Slot slot) {
-  const std::uint64_t rank = position.size > 0 ? position.entry_price : kMaxPrice.value - position.entry_price;
-  return {static_cast<std::uint32_t>(rank), position.account.value, slot};
-}
+TreeEntry make_market_entry(const Position& position, Slot slot) { return {0, position.account.value, slot}; }
 
 // Returns cost * closed_lots / |size|, rounded down, without forming the product.
 Int128 compute_closed_cost(const Position& position, std::uint64_t closed_lots) {
@@ -44,9 +41,9 @@ PositionChange compute_change(const Position& old_position, const Trade& trade, 
   return {old_position, position, realized_profit, old_position.compute_unsettled_funding(values)};
 }
 
-bool has_new_rank(const PositionChange& change) {
-  return change.old_position.entry_price != change.new_position.entry_price ||
-         change.old_position.get_side() != change.new_position.get_side();
+// Returns whether the position opens, closes or reverses.
+bool has_new_side(const PositionChange& change) {
+  return Int128{change.old_position.size} * change.new_position.size <= 0;
 }
 
 }  // namespace
@@ -54,10 +51,15 @@ bool has_new_rank(const PositionChange& change) {
 Positions::Positions(state::Store& store, const ExchangeConfig& config)
     : positions_{store, get_position_capacity(config.limits)},
       account_index_{store, count_account_trees(config.limits.max_accounts), get_position_capacity(config.limits)},
-      ranking_{store, static_cast<std::uint32_t>(2 * config.markets.size()), get_position_capacity(config.limits)} {}
+      market_index_{store, static_cast<std::uint32_t>(2 * config.markets.size()),
+                    get_position_capacity(config.limits)} {}
 
-const Position& Positions::get_first_ranked_position(MarketId market, Side side) const {
-  return positions_.get(ranking_.find_first_entry(get_side_index(market, side)).value().get_slot());
+PositionChange Positions::import_position(const PositionRecord& record) {
+  const auto entry_price = static_cast<std::uint64_t>(record.cost / get_magnitude(record.size));
+  const PositionChange change{.new_position = {record.cost, record.size, record.funding_index, record.account,
+                                               record.market.value, entry_price}};
+  store_position(kNoSlot, change);
+  return change;
 }
 
 PositionChange Positions::apply_trade(const Trade& trade, const LotValues& values) {
@@ -70,13 +72,13 @@ PositionChange Positions::apply_trade(const Trade& trade, const LotValues& value
 void Positions::store_position(Slot slot, const PositionChange& change) {
   const Position& old_position = change.old_position;
   const Position& position = change.new_position;
-  const bool is_rank_changed = has_new_rank(change);
+  const bool is_side_changed = has_new_side(change);
   if (slot == kNoSlot) {
     slot = positions_.allocate_slot();
     positions_.prefetch_next_allocation();
     account_index_.insert_entry(get_account_tree(position.account), make_account_entry(position, slot));
-  } else if (is_rank_changed) {
-    ranking_.erase_entry(get_ranking_tree(old_position), make_ranking_entry(old_position, slot));
+  } else if (is_side_changed) {
+    market_index_.erase_entry(get_market_tree(old_position), make_market_entry(old_position, slot));
   }
   if (position.size == 0) {
     account_index_.erase_entry(get_account_tree(position.account), make_account_entry(position, slot));
@@ -84,7 +86,7 @@ void Positions::store_position(Slot slot, const PositionChange& change) {
     return;
   }
   positions_.mutate(slot) = position;
-  if (is_rank_changed) ranking_.insert_entry(get_ranking_tree(position), make_ranking_entry(position, slot));
+  if (is_side_changed) market_index_.insert_entry(get_market_tree(position), make_market_entry(position, slot));
 }
 
 void Positions::rebuild_indexes() {
@@ -93,9 +95,9 @@ void Positions::rebuild_indexes() {
       add(get_account_tree(position.account), make_account_entry(position, slot));
     });
   });
-  ranking_.load_entries([&](const auto& add) {
+  market_index_.load_entries([&](const auto& add) {
     positions_.visit_records([&](Slot slot, const Position& position) {
-      add(get_ranking_tree(position), make_ranking_entry(position, slot));
+      add(get_market_tree(position), make_market_entry(position, slot));
     });
   });
 }
@@ -106,16 +108,16 @@ void Positions::prefetch_trades(const PrefetchBatch<Trade>& trades) const {
     searches.push_back({{trade.account.value, trade.market.value}, get_account_tree(trade.account)});
   account_index_.prefetch_searches(searches);
   prefetch_writes(positions_, searches, &Forest::Search::slot);
-  PrefetchBatch<Forest::Search> rank_searches;
+  PrefetchBatch<Forest::Search> market_searches;
   for (std::size_t index = 0; index < trades.size(); ++index) {
     const PositionChange change = compute_change(positions_.get(searches[index].slot), trades[index], {});
-    if (!has_new_rank(change)) continue;
+    if (!has_new_side(change)) continue;
     for (const Position& position : {change.old_position, change.new_position}) {
       if (position.size != 0)
-        rank_searches.push_back({make_ranking_entry(position, kNoSlot), get_ranking_tree(position)});
+        market_searches.push_back({make_market_entry(position, kNoSlot), get_market_tree(position)});
     }
   }
-  ranking_.prefetch_searches(rank_searches);
+  market_index_.prefetch_searches(market_searches);
 }
 
 }  // namespace furrow::exchange

@@ -26,6 +26,11 @@ struct Position {
   }
 };
 
+// Returns how many lots a position of `size` can trade on `side` before it is 0.
+[[nodiscard]] constexpr Quantity compute_reducible_quantity(SignedQuantity size, Side side) {
+  return Quantity{static_cast<std::uint64_t>(std::max<SignedQuantity>(-get_sign(side) * size, 0))};
+}
+
 // One party's side of a fill.
 struct Trade {
   AccountId account;
@@ -42,7 +47,7 @@ struct PositionChange {
   Int128 funding_payment;
 };
 
-// The open positions, indexed by account and by deleveraging rank.
+// The open positions, indexed by account and by market.
 class Positions {
  public:
   Positions(state::Store& store, const ExchangeConfig& config);
@@ -52,10 +57,8 @@ class Positions {
   [[nodiscard]] SignedQuantity get_size(AccountId account, MarketId market) const {
     return positions_.get(find_slot(account, market)).size;
   }
-  // Returns how many lots the account can trade on `side` before its position is 0.
   [[nodiscard]] Quantity get_reducible_quantity(AccountId account, MarketId market, Side side) const {
-    return Quantity{
-        static_cast<std::uint64_t>(std::max<SignedQuantity>(-get_sign(side) * get_size(account, market), 0))};
+    return compute_reducible_quantity(get_size(account, market), side);
   }
 
   // Calls visit(position) by market.
@@ -64,13 +67,18 @@ class Positions {
     account_index_.visit_group(source, get_account_tree(account), account.value,
                                [&](Slot slot) { visit(source.get(positions_, slot)); });
   }
-  // Returns the position on `side` with the most profitable entry price, then the lowest account. One exists.
-  [[nodiscard]] const Position& get_first_ranked_position(MarketId market, Side side) const;
+  // Calls visit(position) by account.
+  template <typename Visitor>
+  void visit_market_positions(MarketId market, Side side, Visitor&& visit) const {
+    market_index_.visit_group(kNewestLayer, get_side_index(market, side), 0,
+                              [&](Slot slot) { visit(positions_.get(slot)); });
+  }
 
   // Also settles the position's funding.
   [[nodiscard]] PositionChange apply_trade(const Trade& trade, const LotValues& values);
 
-  void import_position(const Position& position) { store_position(kNoSlot, {.new_position = position}); }
+  // The account has no position in that market yet.
+  [[nodiscard]] PositionChange import_position(const PositionRecord& record);
 
   void prefetch_trades(const PrefetchBatch<Trade>& trades) const;
 
@@ -84,7 +92,7 @@ class Positions {
 
   HashedPool<Position> positions_;
   Forest account_index_;
-  Forest ranking_;  // One tree per side index.
+  Forest market_index_;  // One tree per side index.
 };
 
 }  // namespace furrow::exchange

@@ -6,7 +6,7 @@ namespace furrow::exchange {
 namespace {
 
 constexpr std::size_t kMaxActionCount = kPrefetchActionCount + kMaxActionsPerRequest;
-// A predicted fill adds at most four elements to a batch: the old and new ranks of its two parties.
+// A predicted fill adds at most four elements to a batch: the old and new position sides of its two parties.
 static_assert(4 * kMaxActionCount <= kMaxPrefetchBatchSize);
 // New orders reuse the slots of cancelled ones. This many may come before the batch's cancels.
 constexpr std::size_t kFreeSlotMargin = 12;

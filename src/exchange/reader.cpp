@@ -1,15 +1,28 @@
 #include "exchange/reader.h"
 
+#include "exchange/request_rules.h"
+
 namespace furrow::exchange {
 namespace {
 
 class ViewReader final : public ExchangeReader {
  public:
-  ViewReader(std::shared_ptr<const State> state, state::View view) : state_{std::move(state)}, view_{std::move(view)} {}
+  ViewReader(std::shared_ptr<const State> state, state::View view)
+      : state_{std::move(state)}, view_{std::move(view)}, time_ms_{view_.get(state_->globals, 0).time_ms} {}
+
+  [[nodiscard]] RequestAdmission check_request(const RequestBody& request, UnixTimeMs time_ms,
+                                               std::uint32_t pending_cost) const override {
+    if (request.actions.size() > kMaxActionsPerRequest) return {RejectReason::too_many_actions};
+    if (is_system_request(state_->config, request)) return {};
+    const std::optional<AccountId> id = find_account_id(get_account_key(request));
+    if (!id) return {RejectReason::unknown_account};
+    if (!is_authorized(*state_, view_, *id, request)) return {RejectReason::unauthorized};
+    const std::uint32_t wait_ms = compute_allowance_wait_ms(*id, request, time_ms, pending_cost);
+    return {wait_ms == 0 ? Rejection{} : RejectReason::rate_limited, id, wait_ms};
+  }
 
   [[nodiscard]] std::optional<AccountId> find_account_id(const PublicKey& key) const override {
-    const std::optional<AccountId> id = state_->accounts.find_by_owner_key(view_, key);
-    return id ? id : state_->accounts.find_by_trade_key(view_, key);
+    return state_->accounts.find_by_owner_key(view_, key);
   }
 
   [[nodiscard]] std::optional<AccountInfo> find_account(AccountId id) const override {
@@ -74,8 +87,8 @@ class ViewReader final : public ExchangeReader {
     std::vector<MarketInfo> markets;
     for (MarketId id{0}; id < state_->config.get_end_market(); ++id.value) {
       const Market& market = state_->markets.get_market(view_, id);
-      markets.push_back({id, state_->markets.get_mark_price(view_, id), market.is_fresh == 0, market.funding_rate_ppm,
-                         market.funding_index, Quantity{market.open_interest}});
+      markets.push_back({id, state_->markets.get_mark_price(view_, id), state_->markets.is_stale(market),
+                         market.funding_rate_ppm, market.funding_index, Quantity{market.open_interest}});
     }
     return markets;
   }
@@ -87,11 +100,32 @@ class ViewReader final : public ExchangeReader {
             .last_order_id = globals.last_order_id,
             .last_trade_id = globals.last_trade_id,
             .net_deposits = saturate_amount(globals.net_deposits),
-            .insurance_fund = saturate_amount(state_->get_insurance_fund(globals)),
-            .funding_balance = saturate_amount(globals.funding_balance)};
+            .insurance_fund = saturate_amount(std::max<Int128>(state_->get_insurance_fund(globals), 0)),
+            .funding_balance = saturate_amount(globals.funding_balance),
+            .uncovered_deficit = saturate_amount(state_->get_uncovered_deficit(globals))};
   }
 
  private:
+  // Returns 0 if the allowance suffices for `request` now.
+  [[nodiscard]] std::uint32_t compute_allowance_wait_ms(AccountId id, const RequestBody& request, UnixTimeMs time_ms,
+                                                        std::uint32_t pending_cost) const {
+    const Allowances& allowances = state_->allowances;
+    Account account = state_->accounts.get_account(view_, id);
+    allowances.refill_account(account, std::max(time_ms, time_ms_));
+    Allowances::charge_actions(account, pending_cost);
+    const auto first_limited_action = std::ranges::find_if_not(request.actions, can_use_reserve);
+    const std::int64_t min_points =
+        first_limited_action == request.actions.end()
+            ? allowances.get_reserve_floor(account)
+            : (first_limited_action - request.actions.begin()) * Allowances::kPointsPerAction;
+    if (account.allowance_points > min_points) return 0;
+    // Pending requests may release the same resources, so only a few can rely on this exemption at a time.
+    if (pending_cost <= kMaxActionsPerRequest && releases_resources(*state_, view_, id, request)) return 0;
+    // Once the pending requests are decided, the exemption may apply.
+    const std::uint32_t wait_ms = allowances.compute_wait_ms(account, min_points);
+    return pending_cost != 0 && min_points < 0 ? std::min<std::uint32_t>(wait_ms, kPeriodMs) : wait_ms;
+  }
+
   [[nodiscard]] bool has_account(AccountId id) const { return id.value < state_->accounts.get_count(view_); }
 
   [[nodiscard]] std::optional<OrderInfo> describe_order(Slot slot) const {
@@ -112,6 +146,7 @@ class ViewReader final : public ExchangeReader {
 
   std::shared_ptr<const State> state_;
   state::View view_;
+  UnixTimeMs time_ms_;
 };
 
 }  // namespace

@@ -32,8 +32,8 @@ void RecordedCancels::remove_record(AccountHandle account, Slot slot) {
   --account->recorded_cancel_count;
 }
 
-void RecordedCancels::remove_expired_records(Accounts& accounts, UnixTimeMs time_ms, std::uint32_t max_count) {
-  for (; max_count > 0; --max_count) {
+void RecordedCancels::remove_expired_records(Accounts& accounts, UnixTimeMs time_ms, std::uint32_t& budget) {
+  for (; budget > 0; --budget) {
     const auto entry = expiry_queue_.find_first_entry(0);
     if (!entry) return;
     const Record& record = records_.get(entry->get_slot());

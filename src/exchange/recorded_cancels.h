@@ -4,6 +4,9 @@
 
 namespace furrow::exchange {
 
+// An account can have this many recorded cancels without capital.
+inline constexpr std::int64_t kFreeRecordedCancelCount = 16;
+
 // Cancels that found no open order. Each rejects orders with its client order id until it expires.
 class RecordedCancels {
  public:
@@ -16,8 +19,8 @@ class RecordedCancels {
   // Replaces the account's record for `id`, if it has one, and returns the later of the two expiry times. `number` is
   // the highest so far, and orders records with equal expiry times.
   UnixTimeMs add_record(AccountHandle account, ClientOrderId id, UnixTimeMs expiry_ms, std::uint64_t number);
-  // Removes up to `max_count` records that expired before `time_ms`, earliest first.
-  void remove_expired_records(Accounts& accounts, UnixTimeMs time_ms, std::uint32_t max_count);
+  // Removes records that expired before `time_ms`, earliest first, for one unit of `budget` each.
+  void remove_expired_records(Accounts& accounts, UnixTimeMs time_ms, std::uint32_t& budget);
 
   void prefetch_lookups(const Accounts& accounts, const PrefetchBatch<ClientOrderKey>& keys) const;
 

@@ -6,6 +6,10 @@
 namespace furrow::migration::v1 {
 namespace {
 
+// Of the default block interval, for which the default budgets were sized.
+constexpr std::uint32_t kNominalBlocksPerSecond = 4;
+constexpr std::string_view kLocalnetChainName = "furrow-test";
+
 // What a parameter that has its version 1 default becomes.
 enum class Defaults : std::uint8_t { keep_old, use_current };
 
@@ -30,10 +34,21 @@ void copy_parameters(const Old& old_value, New& new_value, Defaults defaults) {
   }
 }
 
+std::uint32_t convert_block_budget(std::uint32_t budget_per_block) {
+  return std::min(kNominalBlocksPerSecond * std::min(budget_per_block, exchange::kMaxLimit), exchange::kMaxLimit);
+}
+
 furrow::Genesis convert_genesis(const Genesis& genesis, Defaults defaults) {
   furrow::Genesis converted;
   copy_parameters(genesis, converted, defaults);
   converted.format_version = furrow::kGenesisFormatVersion;
+  const ExchangeLimits& old_limits = genesis.exchange.limits;
+  exchange::ExchangeLimits& limits = converted.exchange.limits;
+  // Version 1 did not count cancels.
+  limits.max_actions_per_second = 2 * std::min(old_limits.max_actions_per_second, exchange::kMaxLimit / 2);
+  limits.max_bulk_cancels_per_second = convert_block_budget(old_limits.max_bulk_cancels_per_block);
+  limits.max_liquidation_steps_per_second = convert_block_budget(old_limits.max_liquidation_steps_per_block);
+  converted.exchange.is_initial_price_tradable = genesis.chain_name == kLocalnetChainName;
   return converted;
 }
 
@@ -47,8 +62,12 @@ Chain upgrade_chain(const Genesis& genesis) {
 }
 
 bool has_same_options(const Genesis& genesis, const Chain& new_chain) {
-  return Chain{convert_genesis(genesis, Defaults::use_current)}.get_id() == new_chain.get_id() ||
-         Chain{convert_genesis(genesis, Defaults::keep_old)}.get_id() == new_chain.get_id();
+  return std::ranges::any_of(std::array{Defaults::use_current, Defaults::keep_old}, [&](Defaults defaults) {
+    furrow::Genesis converted = convert_genesis(genesis, defaults);
+    // The command sets it, and not an option.
+    converted.exchange.is_initial_price_tradable = new_chain.get_genesis().exchange.is_initial_price_tradable;
+    return Chain{std::move(converted)}.get_id() == new_chain.get_id();
+  });
 }
 
 }  // namespace furrow::migration::v1

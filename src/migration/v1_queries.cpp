@@ -35,9 +35,23 @@ class ViewReader final : public exchange::ExchangeReader {
   ViewReader(std::shared_ptr<const Tables> tables, state::View view)
       : tables_{std::move(tables)}, view_{std::move(view)} {}
 
+  // The request will execute under the current rules, and every account has an allowance after the conversion.
+  [[nodiscard]] exchange::RequestAdmission check_request(const exchange::RequestBody& request, UnixTimeMs /*time_ms*/,
+                                                         std::uint32_t /*pending_cost*/) const override {
+    const ExchangeConfig& config = tables_->config;
+    const PublicKey& signer = request.signer;
+    const bool is_system_key = signer == config.bridge_key || std::ranges::count(config.oracle_keys, signer) != 0;
+    if (is_system_key && std::ranges::all_of(request.actions, exchange::is_system_action)) return {};
+    const std::optional<AccountId> id = find_account_id(get_account_key(request));
+    if (!id) return {.refusal = exchange::RejectReason::unknown_account};
+    if (get_account_key(request) != signer && tables_->find_trade_key_account(view_, signer) != id) {
+      return {.refusal = exchange::RejectReason::unauthorized};
+    }
+    return {.account = id};
+  }
+
   [[nodiscard]] std::optional<AccountId> find_account_id(const PublicKey& key) const override {
-    if (const auto id = tables_->find_owner(view_, key)) return id;
-    return tables_->find_trade_key_account(view_, key);
+    return tables_->find_owner(view_, key);
   }
 
   [[nodiscard]] std::optional<AccountInfo> find_account(AccountId id) const override {

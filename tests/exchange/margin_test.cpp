@@ -20,12 +20,12 @@ class MarginTest : public ExchangeTest {
 };
 
 TEST_F(MarginTest, OrderNeedsInitialMarginAndTakerFeeAndItsLossAgainstMark) {
-  start_chain({1'010, 1'009, 3'209});
+  start_chain({1'010, 1'009, 2'109});
   add_request(0, {make_order(1, Side::buy, 1'000, 10)});  // 10 * ceil(100.4)
   EXPECT_THAT(list_rejections(execute_block()), IsEmpty());
   add_request(0, {Withdraw{1}});
   add_request(1, {make_order(1, Side::buy, 1'000, 10)});
-  add_request(2, {make_order(1, Side::buy, 1'200, 10)});  // 10 * (ceil(120.48) + 200)
+  add_request(2, {make_order(1, Side::buy, 1'100, 10)});  // 10 * (ceil(110.44) + 100)
   EXPECT_THAT(list_rejections(execute_block()),
               testing::AllOf(testing::SizeIs(3), testing::Each(RejectReason::insufficient_margin)));
 }
@@ -55,11 +55,12 @@ TEST_F(MarginTest, MarkPriceIsMedianOfMajorityAndFreezesWhenStale) {
 }
 
 TEST_F(MarginTest, LongsPayFundingWhileBookIsAboveMark) {
-  config_.funding_interval_ms = 750;
+  config_.funding_interval_ms = 1'250;
+  config_.markets[0].impact_notional_micros = 1'000;
   open_leveraged_position();
   add_request(2, {make_order(1, Side::buy, 1'002, 1)});
-  set_mark_price(1'000);
-  // Two of the interval's four blocks have a premium of 2,000 ppm.
+  for (int count = 0; count < 3; ++count) execute_block();
+  // The bid counts from the block after its own, so half of the interval's weight has a premium of 2,000 ppm.
   EXPECT_THAT(select_events<FundingApplied>(execute_block()), ElementsAre(FundingApplied{{0}, 1'000, 1'000'000}));
   EXPECT_EQ(get_account(1).positions.at(0).unsettled_funding, 1'000);
   EXPECT_EQ(get_account(0).positions.at(0).unsettled_funding, -1'000);
@@ -77,8 +78,8 @@ TEST_F(MarginTest, LiquidatesThroughBookOnlyBelowMaintenanceMargin) {
 TEST_F(MarginTest, InsuranceFundCoversLossBeyondEquity) {
   config_.initial_insurance_fund = 1'000'000;
   open_leveraged_position();
-  add_request(2, {make_order(1, Side::buy, 800, 1'000)});
-  EXPECT_EQ(select_events<AccountLiquidated>(set_mark_price(800)).at(0).insurance_payment, 90'000 + 4'000);
+  execute_request(2, {make_order(1, Side::buy, 800, 1'000)});
+  EXPECT_EQ(select_events<AccountLiquidated>(set_mark_price(800)).at(0).insurance_payment, 90'000);
   EXPECT_EQ(get_account(1).collateral, 0);
   EXPECT_EQ(get_totals().insurance_fund, 1'000'500 + 80 - 90'000);
 }
@@ -86,7 +87,7 @@ TEST_F(MarginTest, InsuranceFundCoversLossBeyondEquity) {
 TEST_F(MarginTest, DeleveragesWhenInsuranceFundRunsOut) {
   config_.initial_insurance_fund = 29'500;
   open_leveraged_position();
-  add_request(2, {make_order(1, Side::buy, 800, 1'000)});
+  execute_request(2, {make_order(1, Side::buy, 800, 1'000)});
   const Fill fill = select_events<Fill>(set_mark_price(800)).at(0);
   EXPECT_EQ(fill.kind, FillKind::deleverage);
   EXPECT_EQ(fill.price.value, 800 + 60);  // The fund covers 30,000 of a deficit of 90,000.
@@ -103,7 +104,7 @@ TEST_F(MarginTest, PriceDropOf20PercentLiquidates10000AccountsInThreeBlocks) {
   for (std::uint32_t account = 10; account <= kAccountCount; account += 10) deposits[account] = 1'100;
   start_chain(deposits);
   add_request(
-      0, {make_order(1, Side::sell, 1'000, 10 * kAccountCount), make_order(2, Side::buy, 790, 10 * kAccountCount)});
+      0, {make_order(1, Side::sell, 1'000, 10 * kAccountCount), make_order(2, Side::buy, 797, 10 * kAccountCount)});
   for (std::uint32_t account = 1; account <= kAccountCount; ++account)
     add_request(account, {make_order(1, Side::buy, 1'000, 10)});
   ASSERT_THAT(list_rejections(execute_block()), IsEmpty());
@@ -121,7 +122,7 @@ TEST_F(MarginTest, AccountThatWasFoundSafeIsCheckedAgainAfterWithdrawal) {
   for (std::uint32_t account = 1; account < kAccountCount; ++account)
     add_request(account, {make_order(1, Side::buy, 1'000, 10)});
   set_mark_price(1'000);
-  add_request(50, {Withdraw{998'900}});
+  execute_request(50, {Withdraw{998'900}});
   EXPECT_EQ(select_events<AccountLiquidated>(set_mark_price(850)).at(0).account.id, AccountId{50});
 }
 

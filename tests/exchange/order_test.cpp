@@ -65,29 +65,18 @@ TEST_F(OrderTest, FillOrKillChangesNothingUnlessItFillsCompletely) {
 }
 
 TEST_F(OrderTest, TimedCancelAllStopsEveryFillAfterOutageEvenBeyondBlockBudget) {
-  config_.limits.max_bulk_cancels_per_block = 2;
-  config_.limits.max_matches_per_order = 3;
+  config_.limits.max_bulk_cancels_per_second = 8;
+  config_.limits.max_matches_per_order = 1;
   SetUp();
-  for (std::uint64_t id = 1; id <= 8; ++id) add_request(0, {make_order(id, Side::sell, 1'000, 5)});
+  for (std::uint64_t id = 1; id <= 20; ++id) add_request(0, {make_order(id, Side::sell, 1'000, 5)});
   execute_request(0, {ScheduleCancelAll{block_.time_ms + 5'000}});
   block_.time_ms += 30'000;
   EXPECT_THAT(buy_lots(100), IsEmpty());
-  EXPECT_EQ(get_account(0).open_order_count, 8 - 2 - 3);
+  EXPECT_EQ(get_account(0).open_order_count, 20 - 1 - 16);
   EXPECT_THAT(list_rejections(execute_request(0, {make_order(9, Side::sell, 1'000, 5)})),
               ElementsAre(RejectReason::cancel_all_in_progress));
   EXPECT_THAT(list_rejections(execute_request(0, {make_order(9, Side::sell, 1'000, 5)})), IsEmpty());
   EXPECT_EQ(get_account(0).open_order_count, 1);
-}
-
-TEST_F(OrderTest, OrdersMatchOnceEachAfterBlockHasSpentItsMatchSteps) {
-  config_.limits.max_matches_per_order = 3;
-  SetUp();
-  for (std::uint64_t id = 1; id <= 800; ++id) add_request(0, {make_order(id, Side::sell, 1'000, 1)});
-  add_request(1, std::vector<Action>(200, make_order(1, Side::buy, 1'000, 4)));
-  add_request(1, std::vector<Action>(56, make_order(1, Side::buy, 1'000, 4, TimeInForce::fill_or_kill)));
-  EXPECT_THAT(buy_lots(4), SizeIs((200 * 3) + 1));
-  EXPECT_EQ(get_account(1).open_order_count, 0);
-  EXPECT_THAT(buy_lots(4), SizeIs(3));
 }
 
 TEST_F(OrderTest, TradeKeyTradesButCannotWithdrawAndStopsWhenRevoked) {
@@ -99,7 +88,7 @@ TEST_F(OrderTest, TradeKeyTradesButCannotWithdrawAndStopsWhenRevoked) {
   execute_request(0, {RevokeTradeKey{trade_key}});
   const AccountSequence sequence = get_account(0).last_sequence;
   block_.requests.push_back(request);
-  EXPECT_THAT(list_rejections(execute_block()), ElementsAre(RejectReason::unauthorized, RejectReason::unauthorized));
+  EXPECT_THAT(execute_block(), IsEmpty());
   EXPECT_EQ(get_account(0).last_sequence, sequence);
 }
 

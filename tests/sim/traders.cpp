@@ -27,7 +27,14 @@ ExchangeConfig Traders::make_exchange_config() const {
   config.limits.max_accounts = 16;
   config.limits.max_orders = 64;
   config.limits.max_orders_per_account = 16;
-  config.limits.max_bulk_cancels_per_block = 4;
+  config.limits.max_bulk_cancels_per_second = 16;
+  config.limits.max_deposit_ids = 16;
+  config.resource_prices = {.entry_fee_micros = 10,
+                            .equity_per_order_micros = 10,
+                            .min_position_margin_micros = 10,
+                            .collateral_per_action_rate_micros = 0,
+                            .dust_notional_micros = 2'000};
+  config.is_initial_price_tradable = true;
   return config;
 }
 

@@ -60,7 +60,7 @@ struct ScheduleCancelAll {
   FURROW_RECORD(ScheduleCancelAll, deadline_ms)
 };
 
-// Signed by the bridge key. Creates the recipient's account if it has none.
+// A DepositOnce without an id: each request that holds it is credited.
 struct Deposit {
   static constexpr std::string_view kName = "deposit";
   PublicKey recipient;
@@ -100,7 +100,7 @@ struct OraclePrice {
   FURROW_RECORD(OraclePrice, market, price)
 };
 
-// Signed by an oracle key. Mark prices change at the end of the block.
+// Signed by an oracle key. Mark prices change before the block's orders execute.
 struct UpdateOraclePrices {
   static constexpr std::string_view kName = "update_oracle_prices";
   UnixTimeMs publish_time_ms = 0;
@@ -108,8 +108,32 @@ struct UpdateOraclePrices {
   FURROW_RECORD(UpdateOraclePrices, publish_time_ms, prices)
 };
 
+// Cancels the account's orders in one market.
+struct CancelAllInMarket {
+  static constexpr std::string_view kName = "cancel_all_in_market";
+  MarketId market;
+  FURROW_RECORD(CancelAllInMarket, market)
+};
+
+// Signed by the bridge key. Creates the recipient's account if it has none. Each deposit_id is credited at most once.
+struct DepositOnce {
+  static constexpr std::string_view kName = "deposit_once";
+  PublicKey recipient;
+  Amount amount = 0;
+  std::uint64_t deposit_id = 0;
+  FURROW_RECORD(DepositOnce, recipient, amount, deposit_id)
+};
+
+// Signed by the owner key. Gives collateral to the insurance fund, for example to cover a deficit.
+struct FundInsurance {
+  static constexpr std::string_view kName = "fund_insurance";
+  Amount amount = 0;
+  FURROW_RECORD(FundInsurance, amount)
+};
+
 using Action = std::variant<PlaceOrder, CancelOrder, ReplaceOrder, CancelOrderById, CancelAll, ScheduleCancelAll,
-                            Deposit, Withdraw, Transfer, AddTradeKey, RevokeTradeKey, UpdateOraclePrices>;
+                            Deposit, Withdraw, Transfer, AddTradeKey, RevokeTradeKey, UpdateOraclePrices,
+                            CancelAllInMarket, DepositOnce, FundInsurance>;
 
 inline constexpr std::size_t kMaxActionsPerRequest = 256;
 
@@ -130,16 +154,30 @@ struct RequestBody {
 
 [[nodiscard]] inline bool is_cancel(const Action& action) {
   return std::holds_alternative<CancelOrder>(action) || std::holds_alternative<CancelOrderById>(action) ||
-         std::holds_alternative<CancelAll>(action) || std::holds_alternative<ScheduleCancelAll>(action);
-}
-
-// The bridge or an oracle signs it, without an account.
-[[nodiscard]] inline bool is_system_action(const Action& action) {
-  return std::holds_alternative<Deposit>(action) || std::holds_alternative<UpdateOraclePrices>(action);
+         std::holds_alternative<CancelAll>(action) || std::holds_alternative<ScheduleCancelAll>(action) ||
+         std::holds_alternative<CancelAllInMarket>(action);
 }
 
 [[nodiscard]] inline bool is_cancel_only(const RequestBody& request) {
   return std::ranges::all_of(request.actions, is_cancel);
+}
+
+// Returns whether `action` is one of the bridge or of an oracle.
+[[nodiscard]] inline bool is_system_action(const Action& action) {
+  return std::holds_alternative<UpdateOraclePrices>(action) || std::holds_alternative<Deposit>(action) ||
+         std::holds_alternative<DepositOnce>(action);
+}
+
+// Returns how many actions of its account's allowance `action` uses before it executes.
+[[nodiscard]] inline std::size_t get_action_cost(const Action& action) {
+  const auto* update = std::get_if<UpdateOraclePrices>(&action);
+  return 1 + (update != nullptr ? update->prices.size() : 0);
+}
+
+[[nodiscard]] inline std::size_t get_request_cost(const RequestBody& request) {
+  std::size_t cost = 0;
+  for (const Action& action : request.actions) cost += get_action_cost(action);
+  return cost;
 }
 
 }  // namespace furrow::exchange

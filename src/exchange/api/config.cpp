@@ -7,7 +7,7 @@ namespace {
 
 struct RangeCheck {
   std::string_view name;
-  std::int64_t value;
+  __int128_t value;
   std::int64_t minimum;
   std::int64_t maximum;
 };
@@ -36,7 +36,9 @@ std::optional<Error> validate_market(const MarketConfig& market, std::size_t ind
        {"taker_fee_ppm", market.taker_fee_ppm, 0, kMaxRatePpm},
        {"liquidation_fee_ppm", market.liquidation_fee_ppm, market.taker_fee_ppm, kMaxRatePpm},
        {"maker_fee_ppm", market.maker_fee_ppm, -std::int64_t{market.taker_fee_ppm}, market.taker_fee_ppm},
-       {"max_funding_rate_ppm", market.max_funding_rate_ppm, 0, kMaxRatePpm}});
+       {"max_funding_rate_ppm", market.max_funding_rate_ppm, 0, kMaxRatePpm},
+       {"price_band_ppm", market.price_band_ppm, 1, kPartsPerMillion},
+       {"impact_notional_micros", market.impact_notional_micros, 1, kMaxMicros}});
 }
 
 std::optional<Error> validate_limits(const ExchangeLimits& limits) {
@@ -47,7 +49,21 @@ std::optional<Error> validate_limits(const ExchangeLimits& limits) {
   return error;
 }
 
+std::optional<Error> validate_resource_prices(const ResourcePrices& prices) {
+  std::optional<Error> error;
+  for_each_member(prices, [&](const char* name, Micros value) {
+    if (!error) error = check_ranges("resource_prices.", {{name, value, 0, kMaxMicros}});
+  });
+  return error;
+}
+
 }  // namespace
+
+Amount convert_micros(const ExchangeConfig& config, Micros micros) {
+  __int128_t scaled = micros;
+  for (int digit = 0; digit < config.collateral_decimals; ++digit) scaled *= 10;
+  return static_cast<Amount>(std::min<__int128_t>((scaled + kPartsPerMillion - 1) / kPartsPerMillion, kMaxNetDeposits));
+}
 
 std::optional<Error> validate_config(const ExchangeConfig& config) {
   constexpr std::int64_t kMaxDecimals = 18;
@@ -68,6 +84,7 @@ std::optional<Error> validate_config(const ExchangeConfig& config) {
   for (const PublicKey& key : config.oracle_keys) {
     if (!oracle_keys.insert(key).second) return make_error("oracle key={} is repeated", key);
   }
+  if (auto error = validate_resource_prices(config.resource_prices)) return error;
   return validate_limits(config.limits);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 // What execution reports. Each action ends with exactly one outcome event, which carries its action_index; the events
-// between two outcomes are effects of the later action. Events at the start and end of a block have no action.
+// between two outcomes are effects of the later action. The exchange's own steps emit events without an action.
 
 #include <optional>
 #include <string_view>
@@ -18,10 +18,12 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(RejectReason, std::uint8_t, too_many_actions, unkn
                               post_only_would_cross, fill_or_kill_unfilled, reduce_only_would_increase,
                               insufficient_margin, account_order_limit, exchange_order_limit, open_interest_limit,
                               account_limit, trade_key_limit, duplicate_trade_key, unknown_trade_key, self_transfer,
-                              too_many_prices, position_limit)
+                              too_many_prices, position_limit, market_stale, price_outside_band, duplicate_deposit,
+                              withdrawals_suspended, deposit_below_entry_fee)
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(CancelReason, std::uint8_t, requested, replaced, cancel_all, expired, self_trade,
-                              reduce_only, liquidation)
+                              reduce_only, liquidation, insufficient_margin, price_outside_band, market_stale,
+                              match_limit)
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(FillKind, std::uint8_t, trade, liquidation, deleverage)
 
@@ -212,13 +214,67 @@ struct AccountLiquidated {
   AccountStamp account;
   Amount equity = 0;
   Amount maintenance_margin = 0;
-  Amount insurance_payment = 0;  // Added to the account's collateral.
+  Amount insurance_payment = 0;  // Added to the account's collateral; negative if the fund received a surplus.
   FURROW_RECORD(AccountLiquidated, account, equity, maintenance_margin, insurance_payment)
+};
+
+// The outcome of CancelAllInMarket. The remaining orders stay open: repeat the action to cancel them.
+struct CancelAllInMarketAccepted {
+  static constexpr std::string_view kName = "cancel_all_in_market_accepted";
+  ActionIndex action_index = 0;
+  AccountStamp account;
+  MarketId market;
+  std::uint32_t remaining_order_count = 0;
+  FURROW_RECORD(CancelAllInMarketAccepted, action_index, account, market, remaining_order_count)
+};
+
+// A resting reduce-only order shrank with its position. It keeps its priority.
+struct OrderReduced {
+  static constexpr std::string_view kName = "order_reduced";
+  AccountStamp account;
+  OrderId order_id;
+  ClientOrderId client_order_id;
+  MarketId market;
+  Side side{};
+  Price price;
+  Quantity cancelled_quantity;
+  Quantity resting_quantity;  // Afterwards; never 0.
+  FURROW_RECORD(OrderReduced, account, order_id, client_order_id, market, side, price, cancelled_quantity,
+                resting_quantity)
+};
+
+// A rule other than its price and time in force ended an incoming order. Precedes its OrderPlaced or OrderReplaced.
+struct RemainderCancelled {
+  static constexpr std::string_view kName = "remainder_cancelled";
+  AccountStamp account;
+  OrderId order_id;
+  ClientOrderId client_order_id;
+  MarketId market;
+  Quantity cancelled_quantity;
+  CancelReason reason{};
+  FURROW_RECORD(RemainderCancelled, account, order_id, client_order_id, market, cancelled_quantity, reason)
+};
+
+// The account paid the insurance fund for a new account or trade key. Precedes the action's outcome.
+struct EntryFeePaid {
+  static constexpr std::string_view kName = "entry_fee_paid";
+  AccountStamp account;
+  Amount amount = 0;
+  FURROW_RECORD(EntryFeePaid, account, amount)
+};
+
+struct InsuranceFunded {
+  static constexpr std::string_view kName = "insurance_funded";
+  ActionIndex action_index = 0;
+  AccountStamp account;
+  Amount amount = 0;
+  FURROW_RECORD(InsuranceFunded, action_index, account, amount)
 };
 
 using Event = std::variant<OrderPlaced, OrderCancelled, OrderReplaced, Fill, ActionRejected, CancelRecorded,
                            CancelAllAccepted, CancelAllScheduled, Deposited, Withdrawn, Transferred, TradeKeyChanged,
-                           OraclePricesAccepted, MarkPriceUpdated, FundingApplied, AccountLiquidated>;
+                           OraclePricesAccepted, MarkPriceUpdated, FundingApplied, AccountLiquidated,
+                           CancelAllInMarketAccepted, OrderReduced, RemainderCancelled, EntryFeePaid, InsuranceFunded>;
 
 // Calls visit(stamp) for each AccountStamp of `event`, which is an Event or a const Event.
 template <typename AnyEvent, typename Visitor>
@@ -254,6 +310,8 @@ void for_each_book_change(const Event& event, Visitor&& visit) {
     report_change(placed->market, placed->side, placed->price, placed->resting_quantity, 1);
   } else if (const auto* cancelled = std::get_if<OrderCancelled>(&event)) {
     report_change(cancelled->market, cancelled->side, cancelled->price, cancelled->cancelled_quantity, -1);
+  } else if (const auto* reduced = std::get_if<OrderReduced>(&event)) {
+    report_change(reduced->market, reduced->side, reduced->price, reduced->cancelled_quantity, -1);
   } else if (const auto* replaced = std::get_if<OrderReplaced>(&event)) {
     report_change(replaced->market, replaced->side, replaced->old_price, replaced->old_resting_quantity, -1);
     report_change(replaced->market, replaced->side, replaced->price, replaced->resting_quantity, 1);

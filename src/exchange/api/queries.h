@@ -4,7 +4,8 @@
 #include <vector>
 
 #include "common/bytes.h"
-#include "exchange_api/types.h"
+#include "exchange_api/actions.h"
+#include "exchange_api/events.h"
 
 namespace furrow::exchange {
 
@@ -88,9 +89,19 @@ struct ExchangeTotals {
   TradeId last_trade_id;
   Amount net_deposits = 0;
   Amount insurance_fund = 0;
-  Amount funding_balance = 0;  // Funding that payers have settled minus funding that receivers have settled.
+  Amount funding_balance = 0;    // Funding that payers have settled minus funding that receivers have settled.
+  Amount uncovered_deficit = 0;  // Losses beyond the insurance fund. Withdrawals are suspended unless it is 0.
   FURROW_RECORD(ExchangeTotals, account_count, resting_order_count, last_order_id, last_trade_id, net_deposits,
-                insurance_fund, funding_balance)
+                insurance_fund, funding_balance, uncovered_deficit)
+};
+
+// Whether a validator should accept a request from a client.
+struct RequestAdmission {
+  // too_many_actions, unknown_account, unauthorized or rate_limited. Absent if the request should be accepted.
+  std::optional<RejectReason> refusal;
+  // The account whose allowance pays. Absent if the signer may not act for it, and for the bridge and the oracles.
+  std::optional<AccountId> account;
+  std::uint32_t retry_after_ms = 0;  // For rate_limited.
 };
 
 // Reads the state at one height. Thread-safe. The work of a call is proportional to the size of its result.
@@ -98,7 +109,15 @@ class ExchangeReader {
  public:
   virtual ~ExchangeReader() = default;
 
-  // Looks `key` up as an owner key, then as a trade key.
+  // Applies the rules of authorization and allowance as of `time_ms`. `pending_cost` is the sum of get_request_cost()
+  // over the account's requests that the caller has accepted and that this state does not include yet.
+  // The default is for a state without allowances or trade keys.
+  [[nodiscard]] virtual RequestAdmission check_request(const RequestBody& request, UnixTimeMs /*time_ms*/,
+                                                       std::uint32_t /*pending_cost*/) const {
+    const std::optional<AccountId> id = find_account_id(get_account_key(request));
+    return id ? RequestAdmission{.account = id} : RequestAdmission{RejectReason::unknown_account};
+  }
+  // Looks `key` up as an owner key. A trade key identifies no account, because any account can register it.
   [[nodiscard]] virtual std::optional<AccountId> find_account_id(const PublicKey& key) const = 0;
   [[nodiscard]] virtual std::optional<AccountInfo> find_account(AccountId account) const = 0;
   // Returns at most `limit` open orders whose client_order_id is `cursor` or above.

@@ -18,6 +18,7 @@ Genesis make_genesis(const BlockFactory::Options& options) {
   genesis.exchange = exchange::make_default_config(options.market_count, BlockFactory::get_account_key(kBridgeAccount),
                                                    {BlockFactory::get_account_key(kOracleAccount)});
   genesis.exchange.limits.max_orders_per_account = genesis.exchange.limits.max_orders;
+  genesis.exchange.is_initial_price_tradable = true;
   return genesis;
 }
 

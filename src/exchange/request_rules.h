@@ -1,0 +1,63 @@
+#pragma once
+
+// Which requests execute. Execution applies these rules to the newest layer, and a gateway to a committed view.
+
+#include <boost/container/static_vector.hpp>
+
+#include "exchange/state.h"
+
+namespace furrow::exchange {
+
+// Returns whether each action is a deposit by the bridge or a price update by an oracle.
+[[nodiscard]] inline bool is_system_request(const ExchangeConfig& config, const RequestBody& request) {
+  return std::ranges::all_of(request.actions, [&](const Action& action) {
+    if (!is_system_action(action)) return false;
+    if (!std::holds_alternative<UpdateOraclePrices>(action)) return request.signer == config.bridge_key;
+    return std::ranges::find(config.oracle_keys, request.signer) != config.oracle_keys.end();
+  });
+}
+
+[[nodiscard]] inline bool is_signed_by_owner(const RequestBody& request) {
+  return !request.owner || *request.owner == request.signer;
+}
+
+template <typename Source>
+[[nodiscard]] bool is_authorized(const State& state, const Source& source, AccountId id, const RequestBody& request) {
+  return is_signed_by_owner(request) || state.accounts.has_trade_key(source, id, request.signer);
+}
+
+// Returns whether `action` only reduces risk, and so executes even when the allowance is not positive.
+[[nodiscard]] inline bool can_use_reserve(const Action& action) {
+  if (const auto* order = std::get_if<PlaceOrder>(&action)) {
+    return order->is_reduce_only && order->time_in_force == TimeInForce::immediate_or_cancel;
+  }
+  return is_cancel(action) || std::holds_alternative<RevokeTradeKey>(action);
+}
+
+// Returns whether at least half of the actions remove an order or a trade key. Adding those took allowance, so the
+// request needs none. It has at most kMaxActionsPerRequest actions.
+template <typename Source>
+[[nodiscard]] bool releases_resources(const State& state, const Source& source, AccountId id,
+                                      const RequestBody& request) {
+  boost::container::static_vector<Slot, kMaxActionsPerRequest> slots;
+  bool cancels_all = false;
+  bool revokes_key = false;
+  for (const Action& action : request.actions) {
+    Slot slot = kNoSlot;
+    if (const auto* cancel = std::get_if<CancelOrder>(&action)) {
+      slot = state.orders.find_by_client_id(source, id, cancel->client_order_id);
+    } else if (const auto* cancel_by_id = std::get_if<CancelOrderById>(&action)) {
+      slot = state.orders.find_own_order(source, id, cancel_by_id->order_id);
+    } else if (const auto* revocation = std::get_if<RevokeTradeKey>(&action)) {
+      revokes_key |= is_signed_by_owner(request) && state.accounts.has_trade_key(source, id, revocation->trade_key);
+    } else if (std::holds_alternative<CancelAll>(action)) {
+      cancels_all = state.accounts.get_account(source, id).order_count != 0;
+    } else if (!is_cancel(action)) {
+      return false;
+    }
+    if (slot != kNoSlot && std::find(slots.begin(), slots.end(), slot) == slots.end()) slots.push_back(slot);
+  }
+  return request.actions.size() <= 2 * (slots.size() + std::size_t{cancels_all} + std::size_t{revokes_key});
+}
+
+}  // namespace furrow::exchange

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "exchange_api/config.h"
+
+namespace furrow::exchange {
+
+// ResourcePrices in units of collateral.
+struct ResourceAmounts {
+  explicit ResourceAmounts(const ExchangeConfig& config)
+      : entry_fee{convert_micros(config, config.resource_prices.entry_fee_micros)},
+        equity_per_order{convert_micros(config, config.resource_prices.equity_per_order_micros)},
+        min_position_margin{convert_micros(config, config.resource_prices.min_position_margin_micros)},
+        collateral_per_action_rate{convert_micros(config, config.resource_prices.collateral_per_action_rate_micros)},
+        dust_notional{convert_micros(config, config.resource_prices.dust_notional_micros)} {}
+
+  Amount entry_fee;
+  Amount equity_per_order;
+  Amount min_position_margin;
+  Amount collateral_per_action_rate;
+  Amount dust_notional;
+};
+
+}  // namespace furrow::exchange

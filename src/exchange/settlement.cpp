@@ -1,0 +1,114 @@
+#include "exchange/settlement.h"
+
+#include "common/assert.h"
+
+namespace furrow::exchange {
+namespace {
+
+// Applies `fill` to one of its two parties, and returns the change of that party's long lots.
+SignedQuantity settle_party(BlockContext& block, const Fill& fill, FillParty& party, Side side, Int128 fee) {
+  State& state = block.state;
+  const AccountHandle account = state.accounts.mutate_account(party.account.id);
+  const LotValues values = state.markets.get_lot_values(kNewestLayer, fill.market);
+  const SignedQuantity size_change = get_sign(side) * static_cast<SignedQuantity>(fill.quantity.value);
+  const PositionChange change = state.positions.apply_trade({account.id, fill.market, size_change, fill.price}, values);
+  account->collateral += change.realized_profit - fee - change.funding_payment;
+  block.globals.insurance_fund_change += fee;
+  block.globals.funding_balance += change.funding_payment;
+
+  party.account = account.allocate_stamp();
+  party.position = change.new_position.size;
+  party.fee = saturate_amount(fee);
+  party.realized_profit = saturate_amount(change.realized_profit);
+  party.funding_payment = saturate_amount(change.funding_payment);
+  party.previous_fill_height = state.portfolios.record_fill(account, change, values, block.globals.height);
+  return std::max<SignedQuantity>(change.new_position.size, 0) - std::max<SignedQuantity>(change.old_position.size, 0);
+}
+
+void limit_reduce_only_orders(BlockContext& block, AccountHandle account, MarketId market) {
+  Orders& orders = block.state.orders;
+  std::uint64_t kept_lots = 0;
+  for (const Slot slot : orders.list_reduce_only_orders(account.id, market)) {
+    const Order order = orders.get_order(kNewestLayer, slot);
+    const Quantity reducible = block.state.positions.get_reducible_quantity(account.id, market, order.get_side());
+    const Quantity kept = std::min(order.get_resting_quantity(), reducible - std::min(reducible.value, kept_lots));
+    const Quantity excess = order.get_resting_quantity() - kept.value;
+    kept_lots += kept.value;
+    if (kept.value == 0) {
+      cancel_order(block, slot, CancelReason::reduce_only);
+    } else if (excess.value != 0) {
+      orders.reduce_order(account, slot, excess, false);
+      block.events.emplace_back(OrderReduced{account.allocate_stamp(), order.id, order.client_order_id, market,
+                                             order.get_side(), order.price, excess, kept});
+    }
+  }
+}
+
+void review_account(BlockContext& block, AccountHandle account, MarketId market) {
+  if (account->order_count == 0) return;
+  limit_reduce_only_orders(block, account, market);
+  // Without this, an account could fill the order table and then trade its equity away to another account.
+  const Int128 min_equity = (Int128{account->order_count} * block.state.amounts.equity_per_order + 1) / 2;
+  if (account->order_count != 0 &&
+      !block.state.portfolios.has_free_equity(*account.record, MarginLevel::none, min_equity)) {
+    block.state.accounts.set_unfinished_cancel_all(account, true);
+  }
+}
+
+}  // namespace
+
+FillFees compute_fees(const State& state, const Taker& taker, Price price, Quantity quantity) {
+  if (taker.kind == FillKind::deleverage) return {};
+  const Int128 notional = Int128{quantity.value} * price.value;
+  const FillFees fees{apply_rate(notional, state.config.markets[taker.market.value].maker_fee_ppm),
+                      apply_rate(notional, taker.fee_ppm)};
+  if (taker.kind == FillKind::trade) return fees;
+  // The limit price is what the liquidated account can afford, so its fee comes out of the price improvement. That fee
+  // may be too small to pay for a rebate.
+  const std::int64_t improvement = get_sign(taker.side) * (std::int64_t{taker.limit_price.value} - price.value);
+  return {std::max<Int128>(fees.maker_fee, 0), std::min(fees.taker_fee, Int128{quantity.value} * improvement)};
+}
+
+void settle_fill(BlockContext& block, Taker& taker, const FillParty& maker, Price price, Quantity quantity) {
+  const auto [maker_fee, taker_fee] = compute_fees(block.state, taker, price, quantity);
+  FURROW_ASSERT(quantity.value != 0 && quantity <= taker.remaining_quantity && maker.account.id != taker.account.id,
+                "quantity={} remaining_quantity={} maker={} taker={}", quantity.value, taker.remaining_quantity.value,
+                maker.account.id.value, taker.account.id.value);
+  FURROW_ASSERT(maker_fee + taker_fee >= 0, "maker_fee={} taker_fee={}", maker_fee, taker_fee);
+  taker.remaining_quantity.value -= quantity.value;
+  Fill fill{.trade_id = TradeId{++block.globals.last_trade_id.value},
+            .kind = taker.kind,
+            .market = taker.market,
+            .taker_side = taker.side,
+            .price = price,
+            .quantity = quantity,
+            .maker = maker,
+            .taker = {{taker.account.id}, taker.order_id, taker.client_order_id, taker.remaining_quantity}};
+  SignedQuantity open_interest_change = settle_party(block, fill, fill.maker, get_opposite_side(taker.side), maker_fee);
+  open_interest_change += settle_party(block, fill, fill.taker, taker.side, taker_fee);
+  block.state.markets.add_open_interest(taker.market, open_interest_change);
+  block.events.emplace_back(fill);
+}
+
+void review_parties(BlockContext& block, const Taker& taker, std::size_t first_event_index) {
+  bool has_fills = false;
+  // A review appends events, so this cannot use iterators.
+  for (std::size_t index = first_event_index; index < block.events.size(); ++index) {
+    if (const auto* fill = std::get_if<Fill>(&block.events[index])) {
+      has_fills = true;
+      review_account(block, block.state.accounts.mutate_account(fill->maker.account.id), taker.market);
+    }
+  }
+  if (has_fills) review_account(block, taker.account, taker.market);
+}
+
+void cancel_order(BlockContext& block, Slot slot, CancelReason reason, std::optional<ActionIndex> action_index) {
+  const Order& order = block.state.orders.get_order(kNewestLayer, slot);
+  const AccountHandle account = block.state.accounts.mutate_account(order.account);
+  block.events.emplace_back(OrderCancelled{action_index, account.allocate_stamp(), order.id, order.client_order_id,
+                                           order.get_market(), order.get_side(), order.price,
+                                           order.get_resting_quantity(), reason});
+  block.state.orders.remove_order(account, slot);
+}
+
+}  // namespace furrow::exchange

@@ -1,0 +1,122 @@
+#include "exchange_fixture.h"
+
+namespace furrow::exchange {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class LiquidationTest : public DefaultRulesTest {
+ protected:
+  std::vector<RejectReason> withdraw_one_dollar(std::uint32_t account) {
+    return list_rejections(execute_request(account, {Withdraw{kDollar}}));
+  }
+};
+
+TEST_F(LiquidationTest, FundIsDebitedOnceEvenIfBankruptAccountsHavePositionsInStaleMarket) {
+  config_.initial_insurance_fund = 12'000 * kDollar;
+  start_with_dollars({1'000'000, 10'100, 10'100});
+  add_oracle_prices({kMarkPrice, kMarkPrice}, 1);
+  for (const std::uint32_t account : {1, 2}) {
+    execute_trade(account, 0);
+    execute_trade(account, 0, 200, 1);
+  }
+  const Amount fund = get_totals().insurance_fund;
+  block_.time_ms += config_.max_oracle_age_ms;
+  const auto liquidations = select_events<AccountLiquidated>(set_mark_price(80'000));
+  ASSERT_THAT(liquidations, SizeIs(2));
+  EXPECT_EQ(liquidations[0].insurance_payment, -liquidations[0].equity);
+  EXPECT_EQ(get_totals().insurance_fund, fund - liquidations[0].insurance_payment - liquidations[1].insurance_payment);
+  EXPECT_LT(get_totals().insurance_fund, kDollar);
+  EXPECT_THAT(get_account(2).positions, IsEmpty());
+  EXPECT_EQ(get_account(2).equity, 0);
+  EXPECT_THAT(withdraw_one_dollar(0), IsEmpty());
+}
+
+TEST_F(LiquidationTest, DeficitIsChargedOnlyToMarketThatCausedIt) {
+  start_with_dollars({20'200, 11'000, 11'000, 11'000});
+  execute_trade(0, 1, kLots, 0);
+  execute_trade(0, 2, kLots, 1);
+  execute_request(3, {set_market(1, make_order(1, Side::buy, kMarkPrice, kLots))});
+  const AccountInfo other_short = get_account(2);
+  const auto fills = select_events<Fill>(set_mark_price(50'000));
+  ASSERT_THAT(fills, SizeIs(2));
+  EXPECT_EQ(std::tuple(fills[0].market.value, fills[0].kind, fills[0].price.value),
+            std::tuple(1, FillKind::liquidation, kMarkPrice));
+  // The deficit is $29,820, of which the fund has $100.
+  EXPECT_EQ(std::tuple(fills[1].market.value, fills[1].kind, fills[1].price.value),
+            std::tuple(0, FillKind::deleverage, 79'720));
+  EXPECT_EQ(get_account(2), other_short);
+  EXPECT_EQ(get_totals().uncovered_deficit, 0);
+}
+
+TEST_F(LiquidationTest, CounterpartyWithHighestReturnTimesLeverageIsDeleveragedFirst) {
+  start_with_dollars({100'000, 100'000, 10'100, 10'100});
+  execute_trade(0, 1);
+  execute_trade(2, 3);
+  EXPECT_EQ(select_events<Fill>(set_mark_price(130'000)).at(0).maker.account.id, AccountId{2});
+  EXPECT_EQ(get_account(0).equity, 129'990 * kDollar);
+}
+
+TEST_F(LiquidationTest, CounterpartyStaysSolventAndWithdrawalsWaitUntilDeficitIsCovered) {
+  start_with_dollars({10'100, 20'200, 100'000});
+  execute_trade(0, 1, kLots, 0);
+  execute_trade(1, 2, kLots, 1);
+  add_oracle_prices({50'000, 50'000}, 1);
+  add_request(2, {Withdraw{kDollar}});
+  EXPECT_THAT(list_rejections(set_mark_price(50'000)), ElementsAre(RejectReason::withdrawals_suspended));
+  EXPECT_GE(get_account(1).equity, 0);
+  add_request(2, {FundInsurance{get_totals().uncovered_deficit}});
+  EXPECT_THAT(withdraw_one_dollar(2), IsEmpty());
+}
+
+TEST_F(LiquidationTest, WithdrawalsWaitForBankruptAccountsInBacklogAndBudgetCountsTime) {
+  config_.limits.max_liquidation_steps_per_second = 4;
+  start_with_dollars({1'000'000, 10'100, 10'100});
+  execute_trade(1, 0);
+  execute_trade(2, 0);
+  block_interval_ms_ = 125;
+  EXPECT_THAT(select_events<AccountLiquidated>(set_mark_price(80'000)), SizeIs(1));
+  EXPECT_THAT(withdraw_one_dollar(0), ElementsAre(RejectReason::withdrawals_suspended));
+  EXPECT_THAT(withdraw_one_dollar(0), IsEmpty());
+}
+
+TEST_F(LiquidationTest, SolventAccountCostsFundNothingAndIsDeleveragedBelowHalfOfItsMargin) {
+  config_.initial_insurance_fund = 50'000 * kDollar;
+  start_with_dollars({1'000'000, 10'100});
+  execute_trade(1, 0);
+  execute_request(0, {make_order(1, Side::buy, 89'000, kLots)});  // Below the bankruptcy price of 89,910.
+  const Amount fund = get_totals().insurance_fund;
+  EXPECT_THAT(select_events<Fill>(set_mark_price(93'000)), IsEmpty());
+  const Fill fill = select_events<Fill>(set_mark_price(92'000)).at(0);
+  EXPECT_EQ(std::tuple(fill.kind, fill.price.value), std::tuple(FillKind::deleverage, 92'000));
+  EXPECT_EQ(get_totals().insurance_fund, fund);
+}
+
+TEST_F(LiquidationTest, LargestRiskGoesBeforeManySmallAccounts) {
+  constexpr std::uint32_t kLargeAccount = 50;
+  config_.limits.max_liquidation_steps_per_second = 40;
+  std::vector<Amount> deposits(kLargeAccount + 1, 3);
+  deposits[0] = 1'000'000;
+  deposits[kLargeAccount] = 10'100;
+  start_with_dollars(deposits);
+  for (std::uint32_t account = 1; account < kLargeAccount; ++account) execute_trade(account, 0, 200, 1);
+  execute_trade(kLargeAccount, 0);
+  execute_request(0, {make_order(1, Side::buy, 94'000, kLots)});
+  add_oracle_prices({50'000, 50'000}, 1);
+  EXPECT_EQ(select_events<AccountLiquidated>(set_mark_price(94'000)).at(0).account.id.value, kLargeAccount);
+}
+
+TEST_F(LiquidationTest, AccountThatWaitsForLiquidityUsesNoBudget) {
+  config_.limits.max_liquidation_steps_per_second = 1;
+  start_with_dollars({1'000'000, 101'000, 10'100});
+  execute_trade(1, 0, 10 * kLots, 1);
+  execute_trade(2, 0);
+  execute_request(0, {make_order(1, Side::buy, 94'000, kLots)});
+  add_oracle_prices({94'000, 94'000}, 1);
+  EXPECT_EQ(select_events<AccountLiquidated>(set_mark_price(94'000)).at(0).account.id.value, 2);
+}
+
+}  // namespace
+}  // namespace furrow::exchange

@@ -1,0 +1,67 @@
+#include "exchange_fixture.h"
+
+namespace furrow::exchange {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class PriceRulesTest : public DefaultRulesTest {
+ protected:
+  // Account 0 quotes $100,000 at 0.6% on each side of the mark price.
+  void SetUp() override {
+    config_.funding_interval_ms = 10'000;
+    start_with_dollars({1'000'000, 1'000'000});
+    execute_request(0, {make_order(1, Side::buy, 99'400, kLots), make_order(2, Side::sell, 100'600, kLots)});
+  }
+
+  // Returns the next funding rate of market 0. Account 1 sends `actions` in each block until then.
+  std::int32_t run_until_funding(const std::vector<Action>& actions = {}) {
+    while (true) {
+      const auto applied = select_events<FundingApplied>(execute_request(1, actions));
+      if (!applied.empty()) return applied[0].rate_ppm;
+    }
+  }
+
+  std::vector<MarkPriceUpdated> publish_prices(const std::vector<std::uint32_t>& prices) {
+    add_oracle_prices(prices);
+    return select_events<MarkPriceUpdated>(execute_block());
+  }
+};
+
+TEST_F(PriceRulesTest, OneOracleCannotSetMarkPriceWhileAnotherIsDown) {
+  EXPECT_THAT(publish_prices({kMarkPrice, kMarkPrice}), SizeIs(1));
+  EXPECT_THAT(publish_prices({100 * kMarkPrice, kMarkPrice}), IsEmpty());
+  block_.time_ms += config_.max_oracle_age_ms;
+  EXPECT_THAT(publish_prices({100 * kMarkPrice, kMarkPrice}), ElementsAre(MarkPriceUpdated{{0}, {kMarkPrice}, true}));
+}
+
+TEST_F(PriceRulesTest, MarkPriceThatMajorityContradictsIsStaleAtOnce) {
+  set_mark_price(kMarkPrice);
+  EXPECT_THAT(publish_prices({90'000, 80'000, 70'000}), ElementsAre(MarkPriceUpdated{{0}, {kMarkPrice}, true}));
+  EXPECT_THAT(publish_prices({70'100}), ElementsAre(MarkPriceUpdated{{0}, {70'100}, false}));
+}
+
+TEST_F(PriceRulesTest, BidBelowImpactNotionalSetsNoFunding) {
+  add_request(1, {make_order(1, Side::buy, 100'500, 99'000)});
+  EXPECT_EQ(run_until_funding(), 0);
+}
+
+TEST_F(PriceRulesTest, BidThatNeverRestsForWholeBlockSetsNoFunding) {
+  EXPECT_EQ(run_until_funding({CancelAll{}, make_order(1, Side::buy, 100'500, kLots)}), 0);
+}
+
+TEST_F(PriceRulesTest, PremiumIsWeightedByTimeAndNotByBlocks) {
+  run_until_funding();
+  block_interval_ms_ = 10;
+  execute_request(1, {make_order(1, Side::buy, 100'400, kLots)});
+  for (int count = 0; count < 100; ++count) execute_block();
+  block_interval_ms_ = 240;
+  execute_request(1, {CancelAll{}});
+  block_interval_ms_ = 250;
+  EXPECT_EQ(run_until_funding(), 400);  // 4,000 ppm for 1 s of 10 s.
+}
+
+}  // namespace
+}  // namespace furrow::exchange
