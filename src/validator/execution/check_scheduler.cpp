@@ -87,7 +87,7 @@ void CheckScheduler::send_open_job() {
 void CheckScheduler::finish_job(const BatchCheckJob& job) {
   checking_bytes_ -= job.size_bytes;
   checking_bytes_gauge_.set(static_cast<std::int64_t>(checking_bytes_));
-  BatchesChecked report;
+  BatchesChecked report{.size_bytes = job.size_bytes, .queued_bytes = checking_bytes_};
   for (const BatchCheckJob::Item& item : job.items) {
     item.output->is_ready = true;
     if (item.is_live) report.request_count += item.output->requests.size();

@@ -15,8 +15,9 @@ std::string format_header(const ExecutionHeader& header) {
 }
 
 void announce_commit(Outbox& outbox, const BlockCommitted& message) {
-  outbox.send<ConsensusInput>(message);
+  // The mempool comes first. It would take a branch from consensus without this block as a sign that it was abandoned.
   outbox.send<MempoolInput>(message);
+  outbox.send<ConsensusInput>(message);
   outbox.send<SyncInput>(message);
 }
 

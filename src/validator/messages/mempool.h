@@ -70,6 +70,8 @@ struct BatchesChecked {
   // The batches in which this validator itself found every signature valid.
   std::vector<Hash> valid_digests;
   std::size_t request_count = 0;  // In all the batches, trusted ones included.
+  std::size_t size_bytes = 0;
+  std::size_t queued_bytes = 0;  // What the checkers have yet to finish.
 };
 
 // From execution, just before the BlockCommitted of a block in which some entry of a batch did not execute.
