@@ -1,9 +1,8 @@
-#include "cli/cluster_options.h"
+#include "cli/account_options.h"
 #include "cli/request_display.h"
 #include "client/decimal.h"
 #include "client/market_lookup.h"
 #include "common/clock.h"
-#include "config/key_file.h"
 
 namespace furrow::cli {
 namespace {
@@ -11,7 +10,7 @@ namespace {
 struct OrderArguments {
   load::ClusterOptions cluster;
   bool print_json = false;
-  std::string key_file;
+  AccountOptions account;
   std::string market = "0";
   std::string side;
   std::string price;
@@ -21,6 +20,7 @@ struct OrderArguments {
   std::optional<std::uint64_t> client_order_id;
   std::string amount;
   std::string recipient;
+  std::string trade_key;
 };
 
 template <typename T>
@@ -34,9 +34,11 @@ T parse_option(std::string_view name, const std::string& text) {
   return unwrap_option(name, json::from_json<T>(json::Value(text)));
 }
 
-crypto::Ed25519Signer read_signer(const OrderArguments& arguments) {
-  return crypto::Ed25519Signer{
-      unwrap_or_fail(config::read_key_file(arguments.key_file), ExitCode::configuration_error)};
+void submit_for_account(load::Cluster& cluster, const OrderArguments& arguments, const exchange::Action& action) {
+  const crypto::Ed25519Signer signer = read_signer(arguments.account);
+  std::optional<PublicKey> owner = parse_owner(arguments.account);
+  if (owner == signer.get_public_key()) owner.reset();
+  submit_and_display(cluster, signer, {action}, arguments.print_json, owner);
 }
 
 void place_order(const OrderArguments& arguments) {
@@ -52,14 +54,20 @@ void place_order(const OrderArguments& arguments) {
   order.client_order_id = {arguments.client_order_id.value_or(read_unix_time_ms())};
   order.time_in_force = parse_option<exchange::TimeInForce>("--time-in-force", arguments.time_in_force);
   order.is_reduce_only = arguments.is_reduce_only;
-  submit_and_display(cluster, read_signer(arguments), {order}, arguments.print_json);
+  submit_for_account(cluster, arguments, order);
 }
 
 void cancel_order(const OrderArguments& arguments) {
   load::Cluster cluster = read_running_cluster(arguments.cluster);
   exchange::Action action = exchange::CancelAll{};
   if (arguments.client_order_id) action = exchange::CancelOrder{{*arguments.client_order_id}};
-  submit_and_display(cluster, read_signer(arguments), {action}, arguments.print_json);
+  submit_for_account(cluster, arguments, action);
+}
+
+template <typename Action>
+void change_trade_key(const OrderArguments& arguments) {
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
+  submit_for_account(cluster, arguments, Action{parse_public_key("--trade-key", arguments.trade_key)});
 }
 
 void deposit_collateral(const OrderArguments& arguments) {
@@ -69,8 +77,8 @@ void deposit_collateral(const OrderArguments& arguments) {
   }
   const std::uint8_t decimals = cluster.get_chain().get_genesis().exchange.collateral_decimals;
   const exchange::Deposit deposit{
-      arguments.key_file.empty() ? parse_public_key("--recipient", arguments.recipient)
-                                 : read_signer(arguments).get_public_key(),
+      arguments.account.key_file.empty() ? parse_public_key("--recipient", arguments.recipient)
+                                         : read_signer(arguments.account).get_public_key(),
       static_cast<exchange::Amount>(
           unwrap_option("--amount", client::parse_decimal(arguments.amount, decimals, exchange::kMaxNetDeposits)))};
   submit_and_display(cluster, *cluster.bridge_signer, {deposit}, arguments.print_json);
@@ -92,7 +100,7 @@ void add_order_command(CLI::App& app) {
   order.require_subcommand(1);
 
   CLI::App& place = add_action(order, "place", "Place a limit order", arguments, place_order);
-  place.add_option("--key", arguments->key_file, "The trader's key file")->required();
+  add_account_options(place, arguments->account, true);
   place.add_option("--market", arguments->market, "A market's symbol or index");
   place.add_option("--side", arguments->side, "buy or sell")->required();
   place.add_option("--price", arguments->price, "A decimal price, such as 999.50")->required();
@@ -103,7 +111,7 @@ void add_order_command(CLI::App& app) {
   place.add_option("--id", arguments->client_order_id, "The client order id; by default the Unix time in milliseconds");
 
   CLI::App& cancel = add_action(order, "cancel", "Cancel one order or all", arguments, cancel_order);
-  cancel.add_option("--key", arguments->key_file, "The trader's key file")->required();
+  add_account_options(cancel, arguments->account, true);
   CLI::App& target = *cancel.add_option_group("Orders")->require_option(1);
   target.add_option("--id", arguments->client_order_id, "The client order id");
   target.add_flag("--all")->description("Every open order");
@@ -112,8 +120,17 @@ void add_order_command(CLI::App& app) {
       add_action(order, "deposit", "Fund an account under the bridge key", arguments, deposit_collateral);
   deposit.add_option("--amount", arguments->amount, "A decimal amount of collateral")->required();
   CLI::App& recipient = *deposit.add_option_group("Recipient")->require_option(1);
-  recipient.add_option("--key", arguments->key_file, "The trader's key file");
+  recipient.add_option("--key", arguments->account.key_file, "The trader's key file");
   recipient.add_option("--recipient", arguments->recipient, "The trader's public key in hexadecimal");
+
+  for (CLI::App* command :
+       {&add_action(order, "add-trade-key", "Let another key trade for the account, but not withdraw", arguments,
+                    change_trade_key<exchange::AddTradeKey>),
+        &add_action(order, "revoke-trade-key", "End a trade key's access", arguments,
+                    change_trade_key<exchange::RevokeTradeKey>)}) {
+    command->add_option("--key", arguments->account.key_file, "The key file of the account's owner")->required();
+    command->add_option("--trade-key", arguments->trade_key, "The trade key's public key in hexadecimal")->required();
+  }
 }
 
 }  // namespace furrow::cli

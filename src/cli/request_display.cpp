@@ -1,9 +1,9 @@
 #include "cli/request_display.h"
 
 #include "cli/command.h"
+#include "cli/exchange_format.h"
 #include "client/blocking_client.h"
-#include "client/decimal.h"
-#include "client/http_client.h"
+#include "client/state_query.h"
 #include "common/clock.h"
 #include "common/log.h"
 
@@ -18,7 +18,7 @@ constexpr Duration kRequestLifetime = 10s;
 class RequestDisplay {
  public:
   RequestDisplay(const Chain& chain, bool print_json, const RequestId& request_id)
-      : chain_{chain}, config_{chain.get_genesis().exchange}, print_json_{print_json}, request_id_{request_id} {}
+      : chain_{chain}, format_{chain.get_genesis().exchange}, print_json_{print_json}, request_id_{request_id} {}
 
   void print_accepted() const { print_status("pending", fmt::format("request {} accepted", request_id_), {}, {}); }
 
@@ -53,44 +53,36 @@ class RequestDisplay {
     std::fflush(stdout);
   }
 
-  // A pending event is unverified, so its market may not exist.
-  [[nodiscard]] exchange::MarketConfig get_market(exchange::MarketId market) const {
-    return market.value < config_.markets.size() ? config_.markets[market.value] : exchange::MarketConfig{"?"};
-  }
-
-  [[nodiscard]] std::string format_quantity(exchange::MarketId market, exchange::Quantity quantity) const {
-    return client::format_decimal(quantity.value, get_market(market).quantity_decimals);
-  }
-
-  [[nodiscard]] std::string format_order(exchange::MarketId market, exchange::Side side, exchange::Quantity quantity,
-                                         exchange::Price price) const {
-    return fmt::format("{} {} {} at {}", enum_to_string(side, ""), format_quantity(market, quantity),
-                       get_market(market).symbol,
-                       client::format_decimal(price.value, get_market(market).price_decimals));
-  }
-
   [[nodiscard]] std::string describe_event(const exchange::OrderPlaced& event) const {
     return fmt::format("order {} placed: filled {}, resting {}", event.client_order_id,
-                       format_quantity(event.market, event.filled_quantity),
-                       format_quantity(event.market, event.resting_quantity));
+                       format_.format_quantity(event.market, event.filled_quantity),
+                       format_.format_quantity(event.market, event.resting_quantity));
   }
 
   [[nodiscard]] std::string describe_event(const exchange::OrderCancelled& event) const {
     return fmt::format("order {} cancelled ({}): {}", event.client_order_id, enum_to_string(event.reason, ""),
-                       format_order(event.market, event.side, event.cancelled_quantity, event.price));
+                       format_.format_order(event.market, event.side, event.cancelled_quantity, event.price));
   }
 
   [[nodiscard]] std::string describe_event(const exchange::Fill& event) const {
-    return fmt::format("fill: {}", format_order(event.market, event.taker_side, event.quantity, event.price));
+    return fmt::format("fill: {}", format_.format_order(event.market, event.taker_side, event.quantity, event.price));
   }
 
   [[nodiscard]] std::string describe_event(const exchange::Deposited& event) const {
-    return fmt::format("deposited {} to account {}", client::format_decimal(event.amount, config_.collateral_decimals),
-                       event.account.id);
+    return fmt::format("deposited {} to account {}", format_.format_amount(event.amount), event.account.id);
   }
 
   [[nodiscard]] static std::string describe_event(const exchange::CancelRecorded& event) {
     return fmt::format("order {} is not open", event.client_order_id);
+  }
+
+  [[nodiscard]] static std::string describe_event(const exchange::CancelAllAccepted& event) {
+    if (event.remaining_order_count == 0) return "no order is open";
+    return fmt::format("the next blocks cancel the remaining {} orders", event.remaining_order_count);
+  }
+
+  [[nodiscard]] static std::string describe_event(const exchange::TradeKeyChanged& event) {
+    return fmt::format("trade key {} {}", event.trade_key, event.is_active ? "added" : "revoked");
   }
 
   [[nodiscard]] static std::string describe_event(const exchange::ActionRejected& event) {
@@ -103,32 +95,41 @@ class RequestDisplay {
   }
 
   const Chain& chain_;
-  const exchange::ExchangeConfig& config_;
+  ExchangeFormat format_;
   bool print_json_;
   RequestId request_id_;
   MonotonicTime start_time_ = read_monotonic_time();
 };
 
-// A request id depends on the chain id, so a validator of another chain never answers under the id that the client
-// knows.
-void warn_on_chain_mismatch(const load::Cluster& cluster) {
-  const client::Endpoint& endpoint = cluster.endpoints.front();
-  const auto chain_id = client::read_field<Hash>(client::fetch_json(endpoint, "/v1/status"), "/chain_id");
-  if (chain_id && *chain_id != cluster.get_chain().get_id()) {
-    log_message(LogLevel::warning, "{} reports chain_id {}, but the genesis file has chain_id {}", endpoint.get_url(),
-                *chain_id, cluster.get_chain().get_id());
+// Appends the user's likely mistake to an error that names a refusal.
+Error explain_failure(const load::Cluster& cluster, Error error) {
+  const auto mentions_code = [&](ErrorCode code) {
+    return error.message.find(enum_to_string(code, "")) != std::string::npos;
+  };
+  if (mentions_code(ErrorCode::unknown_account)) {
+    error.message += "; deposit collateral first, or for a trade key run `order add-trade-key` and pass --owner";
+  } else if (mentions_code(ErrorCode::invalid_signature)) {
+    for (const client::Endpoint& endpoint : cluster.endpoints) {
+      const auto mismatch = client::find_chain_mismatch(cluster.get_chain(), endpoint);
+      if (mismatch && *mismatch) return make_error("the request was refused: {}", **mismatch);
+    }
   }
+  return error;
 }
 
 }  // namespace
 
 std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const crypto::Signer& signer,
-                                                std::vector<exchange::Action> actions, bool print_json) {
+                                                std::vector<exchange::Action> actions, bool print_json,
+                                                const std::optional<PublicKey>& owner) {
   std::optional<RequestDisplay> display;
   std::vector<exchange::Event> events;
   client::RequestSequence sequence{.request_count = 1};
   sequence.make_submission = [&](std::size_t) {
-    EncodedRequest request = client::sign_actions(cluster.get_chain(), signer, actions, kRequestLifetime);
+    // Half of the chain's limit leaves room for the difference between the clocks.
+    const Duration max_lifetime = 1ms * cluster.get_chain().get_genesis().max_request_lifetime_ms / 2;
+    EncodedRequest request =
+        client::sign_actions(cluster.get_chain(), signer, actions, std::min(kRequestLifetime, max_lifetime), owner);
     display.emplace(cluster.get_chain(), print_json, request.id);
     return client::Submission{.request = std::move(request), .send_pending_results = true};
   };
@@ -144,15 +145,15 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
   };
   bool has_wrong_answer = false;
   handlers.on_wrong_answer = [&](const Error& error) {
-    if (!std::exchange(has_wrong_answer, true)) log_message(LogLevel::warning, "wrong answer from {}", error.message);
+    if (!has_wrong_answer) log_message(LogLevel::warning, "wrong answer from {}", error.message);
+    has_wrong_answer = true;
   };
   if (const auto result = client::commit_requests(*cluster.verifier, {cluster.endpoints}, sequence, handlers);
       !result) {
-    if (display) warn_on_chain_mismatch(cluster);
     fail_command(has_wrong_answer ? ExitCode::verification_failure
                  : display        ? ExitCode::request_rejected
                                   : ExitCode::resource_unavailable,
-                 result.error());
+                 explain_failure(cluster, result.error()));
   }
   for (const exchange::Event& event : events) {
     if (const auto* reject = std::get_if<exchange::ActionRejected>(&event)) {

@@ -8,6 +8,7 @@ namespace furrow::cli {
 // Returns the committed events. Ends the command if the request does not commit or an action is rejected.
 // `print_json` prints one JSON object per status instead of text.
 std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const crypto::Signer& signer,
-                                                std::vector<exchange::Action> actions, bool print_json = false);
+                                                std::vector<exchange::Action> actions, bool print_json = false,
+                                                const std::optional<PublicKey>& owner = {});
 
 }  // namespace furrow::cli

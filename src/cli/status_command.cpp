@@ -15,11 +15,12 @@ std::string describe_status(const Result<json::Value>& status) {
   const auto height = client::read_field<Height>(status, "/committed_height");
   const auto state_hash = client::read_field<Hash>(status, "/state_hash");
   const auto peer_count = client::read_field<std::uint32_t>(status, "/connected_peer_count");
-  const auto refusal = client::read_field<std::optional<std::string>>(status, "/refusal");
+  const auto refusal = client::read_field<std::optional<ErrorCode>>(status, "/refusal");
   if (!status) return fmt::format("unreachable: {}", status.error().message);
   if (!height || !state_hash || !peer_count || !refusal) return "the response is not a validator's status";
   return fmt::format("height {}  state {:.16}  peers {}  {}", *height, *state_hash, *peer_count,
-                     *refusal ? fmt::format("refusing orders: {}", **refusal) : "accepting orders");
+                     *refusal ? fmt::format("refusing orders: {}", boost::describe::enum_to_string(**refusal, ""))
+                              : "accepting orders");
 }
 
 void run_status(const StatusArguments& arguments) {

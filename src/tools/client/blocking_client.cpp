@@ -8,28 +8,37 @@
 namespace furrow::client {
 namespace {
 
-Error describe_failure(const RequestId& id, const Outcome& outcome) {
+// A command does not wait for the connection to a paused validator.
+constexpr std::chrono::milliseconds kMaxExtraConnectWait{100};
+
+std::string describe_outcome(const RequestId& id, const Outcome& outcome) {
   using boost::describe::enum_to_string;
   if (outcome.status == FinalStatus::refused) {
-    return make_error("request {} was refused: {}", id, enum_to_string(outcome.refusal_code, ""));
+    return fmt::format("was refused: {}", enum_to_string(outcome.refusal_code, ""));
   }
-  if (outcome.status == FinalStatus::expired) {
-    return make_error("request {} expired without executing, according to one validator", id);
+  if (outcome.status != FinalStatus::expired) {
+    return fmt::format("has the status {}: it may have executed", enum_to_string(outcome.status, ""));
   }
-  return make_error("request {} has the status {}: it may have executed", id, enum_to_string(outcome.status, ""));
+  constexpr UnixTimeMs kMinReportedSkewMs = 2'000;
+  return get_expiry_ms(id) > read_unix_time_ms() + kMinReportedSkewMs
+             ? "expired without executing, because this machine's clock is behind the chain's"
+             : "expired without executing";
 }
 
 }  // namespace
 
 EncodedRequest sign_actions(const Chain& chain, const crypto::Signer& signer, std::vector<exchange::Action> actions,
-                            Duration lifetime) {
+                            Duration lifetime, const std::optional<PublicKey>& owner) {
   // Each thread counts from a random start, so equal actions with equal expiry still get distinct request ids.
   thread_local std::uint32_t next_nonce = std::random_device{}();
   const UnixTimeMs expiry_ms = read_unix_time_ms() + lifetime / std::chrono::milliseconds{1};
-  return sign_request(
-      chain.get_id(),
-      {.signer = signer.get_public_key(), .nonce = next_nonce++, .expiry_ms = expiry_ms, .actions = std::move(actions)},
-      signer);
+  return sign_request(chain.get_id(),
+                      {.signer = signer.get_public_key(),
+                       .owner = owner,
+                       .nonce = next_nonce++,
+                       .expiry_ms = expiry_ms,
+                       .actions = std::move(actions)},
+                      signer);
 }
 
 std::vector<exchange::Event> decode_events(ByteView encoded_events) {
@@ -41,14 +50,23 @@ std::vector<exchange::Event> decode_events(ByteView encoded_events) {
 Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options, const RequestSequence& sequence,
                              ClientHandlers handlers) {
   Result<void> result;
+  std::string last_refusal;
+  handlers.on_refusal = [&](const Endpoint& endpoint, const RefusedFrame& frame) {
+    constexpr std::size_t kMaxMessageLength = 300;
+    if (!last_refusal.empty() && frame.code == ErrorCode::expiry_too_soon) return;
+    last_refusal =
+        fmt::format("; the last refusal was {} from {}: {:?}", boost::describe::enum_to_string(frame.code, ""),
+                    endpoint.get_url(), frame.message.substr(0, kMaxMessageLength));
+  };
   handlers.on_outcome = [&](const Submission& submission, const Outcome& outcome) {
     if (!result) return;
     result = outcome.status == FinalStatus::committed
                  ? sequence.on_committed(submission.tag, *outcome.header, outcome.encoded_events)
-                 : describe_failure(submission.request.id, outcome);
+                 : make_error("request {} {}{}", submission.request.id,
+                              describe_outcome(submission.request.id, outcome), last_refusal);
   };
   Client client{verifier, std::move(options), std::move(handlers)};
-  result = client.connect_endpoints();
+  result = client.connect_endpoints(kMaxExtraConnectWait);
   std::size_t next_index = 0;
   while (result && (next_index < sequence.request_count || client.get_open_request_count() > 0)) {
     if (next_index < sequence.request_count && client.get_open_request_count() < sequence.window_size) {

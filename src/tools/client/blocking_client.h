@@ -4,9 +4,10 @@
 
 namespace furrow::client {
 
-// Signs `actions` with a fresh nonce. The request expires `lifetime` from now.
+// Signs `actions` with a fresh nonce. The request expires `lifetime` from now. `owner` is the account of a trade key.
 [[nodiscard]] EncodedRequest sign_actions(const Chain& chain, const crypto::Signer& signer,
-                                          std::vector<exchange::Action> actions, Duration lifetime);
+                                          std::vector<exchange::Action> actions, Duration lifetime,
+                                          const std::optional<PublicKey>& owner = {});
 
 // Decodes the events of a receipt, up to the first malformed one.
 [[nodiscard]] std::vector<exchange::Event> decode_events(ByteView encoded_events);
@@ -22,7 +23,7 @@ struct RequestSequence {
 };
 
 // Connects, sends the requests and blocks until all have committed. Any other outcome is an error.
-// `handlers.on_outcome` is replaced.
+// `handlers.on_outcome` and `handlers.on_refusal` are replaced.
 [[nodiscard]] Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options,
                                            const RequestSequence& sequence, ClientHandlers handlers = {});
 

@@ -1,29 +1,25 @@
 #include "client/client.h"
 
 #include "common/assert.h"
-#include "common/clock.h"
 
 namespace furrow::client {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMaintenanceInterval = 100ms;
-constexpr Duration kRetryDelay = 200ms;
-constexpr Duration kOverloadAvoidance = 100ms;
-constexpr Duration kOutageAvoidance = 500ms;
-constexpr Duration kWrongAnswerAvoidance = 60s;
-// The delay doubles with each failed attempt, this many times.
-constexpr std::uint8_t kMaxBackoffExponent = 3;
-// How long after its avoidance ends an endpoint still gets no duplicates.
-constexpr Duration kDuplicateAvoidance = 1s;
+constexpr Duration kMaintenanceInterval = 50ms;
+// A commit takes at most this many block intervals while the leaders are correct.
+constexpr int kCommitIntervalCount = 4;
+// A route waits before each attempt once this many endpoints have declined it. The delay grows up to the maximum.
+constexpr int kMaxImmediateRetryCount = 3;
+constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kMaxRetryDelay = 1s;
+// Bounds the counts that double a timeout or a fan-out.
+constexpr int kMaxBackoffExponent = 10;
 
-bool is_outage(ErrorCode code) {
-  return code == ErrorCode::no_quorum || code == ErrorCode::consensus_stalled || code == ErrorCode::recovering ||
-         code == ErrorCode::syncing || code == ErrorCode::disk_full;
+void increment_backoff(std::uint8_t& count) {
+  if (count < kMaxBackoffExponent) ++count;
 }
-
-bool is_overload(ErrorCode code) { return code == ErrorCode::overloaded || code == ErrorCode::rate_limited; }
 
 }  // namespace
 
@@ -31,14 +27,18 @@ Client::Client(ProofVerifier& verifier, ClientOptions options, ClientHandlers ha
     : verifier_{verifier},
       options_{std::move(options)},
       handlers_{std::move(handlers)},
+      confirmation_count_{1 + options_.max_faulty_endpoints.value_or(verifier.get_chain().get_max_faulty_count())},
+      agreement_count_{std::min(confirmation_count_, options_.endpoints.size())},
       pool_{io_context_, options_.endpoints, options_.response_timeout, options_.history,
             PoolHandlers{std::bind_front(&Client::handle_message, this),
                          std::bind_front(&Client::handle_disconnect, this)}} {
-  run_maintenance();
+  run_maintenance(true);
 }
 
-Result<void> Client::connect_endpoints() {
-  while (!pool_.has_tried_all_endpoints()) io_context_.run_one();
+Result<void> Client::connect_endpoints(std::optional<Duration> max_extra_wait) {
+  while (!pool_.has_tried_all_endpoints() && !is_connected()) io_context_.run_one();
+  const MonotonicTime deadline = max_extra_wait ? read_monotonic_time() + *max_extra_wait : MonotonicTime::max();
+  while (!pool_.has_tried_all_endpoints() && read_monotonic_time() < deadline) io_context_.run_one();
   return pool_.check_connected();
 }
 
@@ -46,188 +46,233 @@ void Client::submit_request(Submission submission) {
   if (requests_.size() >= options_.max_open_requests) {
     return handlers_.on_outcome(submission, {.status = FinalStatus::refused, .refusal_code = ErrorCode::overloaded});
   }
-  const RequestId id = submission.request.id;
-  const auto [entry, is_new] = requests_.try_emplace(id, OpenRequest{std::move(submission), submission_count_++});
-  FURROW_ASSERT(is_new, "request {} is already open", id);
-  retry_request(entry->second, read_monotonic_time());
-}
-
-void Client::retry_request(OpenRequest& request, MonotonicTime now) {
-  const auto endpoint = pool_.choose_endpoint(request.submission.route_key, now, request.endpoint);
-  if (!endpoint) return;
-  request.may_execute = request.may_execute || (request.send_count > 0 && !request.refusal);
-  if (!request.may_execute ||
-      (request.send_count < kMaxSendCount && pool_.get_avoidance_end_time(*endpoint) + kDuplicateAvoidance <= now)) {
-    return send_request(request, *endpoint, now);
+  const auto [entry, is_new_request] = requests_.try_emplace(submission.request.id, std::make_unique<OpenRequest>());
+  FURROW_ASSERT(is_new_request, "request {} is already open", entry->first);
+  const MonotonicTime now = read_monotonic_time();
+  OpenRequest& request = *entry->second;
+  request.submission = std::move(submission);
+  request.start_time = now;
+  Route& route = routes_[request.submission.route_key];
+  if (route.requests.empty()) {
+    route.endpoint = pool_.choose_endpoint(request.submission.route_key, now);
+    route.attempt_time = now;
   }
-  request.retry_time = now + options_.resend_timeout;
-  if (std::exchange(request.is_answer_expected, true)) return;
-  ++counters_.watch_count;
-  request.endpoint = endpoint;
-  pool_.get_connection(*endpoint).watch_request(request.submission.request.id);
+  route.requests.push_back(request);
+  if (!route.endpoint || route.has_declined_request) return;
+  route.set_answer(request, Answer::awaited);
+  send_request(request, *route.endpoint, now);
 }
 
 void Client::send_request(OpenRequest& request, EndpointIndex endpoint, MonotonicTime now) {
-  if (request.send_count++ > 0) ++counters_.resend_count;
-  request.endpoint = endpoint;
-  request.refusal.reset();
-  request.is_answer_expected = true;
-  request.retry_time = now + options_.resend_timeout * std::min(request.send_count, kMaxSendCount);
+  if (request.send_count > 0) ++counters_.resend_count;
+  ++request.send_count;
+  request.send_time = now;
   pool_.get_connection(endpoint).send_request(request.submission.request.bytes,
                                               request.submission.send_pending_results);
 }
 
-void Client::schedule_retry(OpenRequest& request, MonotonicTime now) {
-  request.is_answer_expected = false;
-  request.retry_time = now + kRetryDelay * (1 << request.backoff_exponent);
-  if (request.backoff_exponent < kMaxBackoffExponent) ++request.backoff_exponent;
+void Client::move_route(std::uint32_t route_key, MonotonicTime now) {
+  const auto entry = routes_.find(route_key);
+  if (entry == routes_.end()) return;
+  Route& route = entry->second;
+  const std::vector<OpenRequest*> overtaken_requests = route.list_overtaken_requests(options_.retry_refusals);
+  for (OpenRequest& request : route.requests) route.set_answer(request, Answer::unsent);
+  Duration delay{};
+  if (route.has_declined_request) {
+    increment_backoff(route.decline_count);
+    delay = std::clamp((route.decline_count - kMaxImmediateRetryCount) * kRetryDelay, Duration{}, kMaxRetryDelay);
+    if (!route.requests.front().confirming_endpoints.empty()) delay = kMaxRetryDelay;
+  }
+  route.has_declined_request = false;
+  route.previous_endpoint = route.endpoint;
+  route.endpoint.reset();
+  route.attempt_time = now + delay;
+  for (OpenRequest* request : overtaken_requests) {
+    if (request->may_execute()) {
+      watch_request(*request, now);
+    } else {
+      finish_request(*request, {.status = FinalStatus::refused, .refusal_code = *request->refusal});
+    }
+  }
+  if (delay == Duration{}) start_attempt(route_key, now);
 }
 
-void Client::finish_request(const RequestId& id, const Outcome& outcome) {
-  const auto entry = requests_.find(id);
-  if (entry == requests_.end()) return;
-  const Submission submission = std::move(entry->second.submission);
-  requests_.erase(entry);
+void Client::start_attempt(std::uint32_t route_key, MonotonicTime now) {
+  std::vector<OpenRequest*> unsendable_requests;
+  if (const auto entry = routes_.find(route_key); entry != routes_.end()) {
+    const UnixTimeMs cutoff_ms = read_unix_time_ms() - options_.expiry_grace / 1ms;
+    for (OpenRequest& request : entry->second.requests) {
+      if (request.send_count > 0 ? is_near_expiry(request) : get_expiry_ms(request.get_id()) <= cutoff_ms) {
+        unsendable_requests.push_back(&request);
+      }
+    }
+  }
+  for (OpenRequest* request : unsendable_requests) watch_request(*request, now);
+
+  const auto entry = routes_.find(route_key);
+  if (entry == routes_.end()) return;
+  Route& route = entry->second;
+  OpenRequest& oldest = route.requests.front();
+  std::vector<EndpointIndex> excluded = oldest.list_reporting_endpoints();
+  if (route.previous_endpoint) excluded.push_back(*route.previous_endpoint);
+  route.endpoint = pool_.choose_endpoint(route_key, now, excluded);
+  if (!route.endpoint) return;
+  route.attempt_time = now;
+  for (OpenRequest& request : route.requests) {
+    route.set_answer(request, Answer::awaited);
+    send_request(request, *route.endpoint, now);
+  }
+  collect_confirmations(oldest, *route.endpoint, now);
+}
+
+// The oldest request of a route has no predecessor, so it can be sent to several endpoints at once.
+void Client::collect_confirmations(OpenRequest& request, EndpointIndex current_endpoint, MonotonicTime now) {
+  std::vector<EndpointIndex> asked = request.list_reporting_endpoints();
+  if (asked.size() <= 1) return;
+  asked.push_back(current_endpoint);
+  if (asked.size() >= agreement_count_) return;
+  for (const EndpointIndex endpoint :
+       pool_.choose_endpoints(request.submission.route_key, now, asked, agreement_count_ - asked.size())) {
+    request.confirming_endpoints.push_back(endpoint);
+    send_request(request, endpoint, now);
+  }
+}
+
+// Asks for the missing `expired` reports, and asks twice as many endpoints in each further round.
+void Client::watch_request(OpenRequest& request, MonotonicTime now) {
+  if (request.watch_round_count == 0) {
+    remove_from_route(request);
+    watched_requests_.push_back(request);
+  }
+  const std::size_t count = (confirmation_count_ - request.expired_endpoints.size()) << request.watch_round_count;
+  for (const EndpointIndex endpoint :
+       pool_.choose_endpoints(request.submission.route_key, now, request.expired_endpoints, count)) {
+    ++counters_.watch_count;
+    pool_.get_connection(endpoint).watch_request(request.get_id());
+  }
+  request.send_time = now;
+  increment_backoff(request.watch_round_count);
+}
+
+void Client::remove_from_route(OpenRequest& request) {
+  const auto entry = routes_.find(request.submission.route_key);
+  FURROW_ASSERT(entry != routes_.end(), "request {} has no route", request.get_id());
+  entry->second.remove_request(request);
+  if (entry->second.requests.empty()) routes_.erase(entry);
+}
+
+void Client::finish_request(OpenRequest& request, const Outcome& outcome) {
+  if (request.watch_round_count == 0) {
+    remove_from_route(request);
+  } else {
+    watched_requests_.erase(watched_requests_.iterator_to(request));
+  }
+  const Submission submission = std::move(request.submission);
+  requests_.erase(submission.request.id);
   handlers_.on_outcome(submission, outcome);
 }
 
-Client::OpenRequest* Client::find_request(const RequestId& id) {
-  const auto entry = requests_.find(id);
-  return entry == requests_.end() ? nullptr : &entry->second;
-}
-
-void Client::run_maintenance() {
+void Client::run_maintenance(bool was_delayed) {
   const MonotonicTime now = read_monotonic_time();
   pool_.connect_endpoints(now);
-  abandon_overdue_requests();
-  retry_due_requests(now);
+  // After this thread was held up, the answers that arrived meanwhile are read before any timeout is judged.
+  const bool is_delayed = !was_delayed && now > maintenance_timer_.expiry() + kMaintenanceInterval;
+  if (!is_delayed) check_routes(now);
+  if (now >= next_watch_check_time_) check_watched_requests(now);
   maintenance_timer_.expires_after(kMaintenanceInterval);
-  maintenance_timer_.async_wait([this](boost::system::error_code error) {
-    if (!error) run_maintenance();
+  maintenance_timer_.async_wait([this, is_delayed](boost::system::error_code error) {
+    if (!error) run_maintenance(is_delayed);
   });
 }
 
-void Client::retry_due_requests(MonotonicTime now) {
-  std::vector<OpenRequest*> due_requests;
-  for (auto& [id, request] : requests_) {
-    if (request.retry_time <= now) due_requests.push_back(&request);
+void Client::check_routes(MonotonicTime now) {
+  const Duration result_timeout = get_result_timeout();
+  std::vector<MonotonicTime> earliest_deadlines(options_.endpoints.size(), MonotonicTime::max());
+  std::vector<std::uint32_t> due_keys;
+  for (const auto& [key, route] : routes_) {
+    const int backoff_factor = 1 << route.timeout_count;
+    if (now >= route.attempt_time + (route.endpoint ? options_.resend_timeout * backoff_factor : Duration{})) {
+      due_keys.push_back(key);
+    } else if (route.endpoint) {
+      MonotonicTime& deadline = earliest_deadlines[*route.endpoint];
+      deadline = std::min(deadline, route.attempt_time + result_timeout * backoff_factor);
+    }
   }
-  std::ranges::sort(due_requests, {}, &OpenRequest::submission_index);
-  for (OpenRequest* request : due_requests) retry_request(*request, now);
+
+  const auto idle_count = static_cast<std::size_t>(std::ranges::count(earliest_deadlines, MonotonicTime::max()));
+  for (std::size_t endpoint = 0; endpoint < earliest_deadlines.size(); ++endpoint) {
+    const MonotonicTime deadline = earliest_deadlines[endpoint];
+    if (deadline == MonotonicTime::max()) continue;
+    // While the whole chain stalls, a resend only adds load. A commit of a later request shows that it does not.
+    const bool is_slow = now >= deadline && (idle_count + 1 == earliest_deadlines.size() ||
+                                             latest_committed_start_time_ > deadline - result_timeout / 2);
+    const bool is_silent = !pool_.probe_endpoint(endpoint, now, options_.min_resend_timeout);
+    if (!(is_slow || is_silent) || !pool_.demote_endpoint(endpoint, now)) continue;
+    for (const auto& [key, route] : routes_) {
+      if (route.endpoint == endpoint) due_keys.push_back(key);
+    }
+  }
+
+  for (const std::uint32_t key : due_keys) {
+    const auto entry = routes_.find(key);
+    if (entry == routes_.end() || entry->second.attempt_time >= now) continue;
+    if (entry->second.endpoint) {
+      increment_backoff(entry->second.timeout_count);
+      move_route(key, now);
+    } else {
+      start_attempt(key, now);
+    }
+  }
 }
 
-void Client::abandon_overdue_requests() {
+void Client::check_watched_requests(MonotonicTime now) {
+  next_watch_check_time_ = now + kRetryDelay;
   const UnixTimeMs cutoff_ms = read_unix_time_ms() - options_.expiry_grace / 1ms;
-  std::vector<std::pair<RequestId, Outcome>> outcomes;
-  for (const auto& [id, request] : requests_) {
-    if (get_expiry_ms(id) > cutoff_ms) continue;
-    Outcome outcome{.status = request.is_unknown ? FinalStatus::unknown : FinalStatus::unanswered};
-    if (request.refusal && !request.may_execute) {
-      outcome = {.status = FinalStatus::refused, .refusal_code = *request.refusal};
+  for (auto entry = watched_requests_.begin(); entry != watched_requests_.end();) {
+    OpenRequest& request = *entry;
+    ++entry;
+    if (get_expiry_ms(request.get_id()) > cutoff_ms) {
+      if (now >= request.send_time + kMaxRetryDelay * (1 << request.watch_round_count)) watch_request(request, now);
+    } else if (request.refusal && !request.may_execute()) {
+      finish_request(request, {.status = FinalStatus::refused, .refusal_code = *request.refusal});
+    } else {
+      finish_request(request, {.status = request.is_unknown ? FinalStatus::unknown : FinalStatus::unanswered});
     }
-    outcomes.emplace_back(id, outcome);
   }
-  for (const auto& [id, outcome] : outcomes) finish_request(id, outcome);
 }
 
 void Client::handle_disconnect(EndpointIndex endpoint) {
   ++counters_.disconnect_count;
+  std::vector<std::uint32_t> keys;
+  for (const auto& [key, route] : routes_) {
+    if (route.endpoint == endpoint) keys.push_back(key);
+  }
   const MonotonicTime now = read_monotonic_time();
-  for (auto& [id, request] : requests_) {
-    if (request.endpoint == endpoint && std::exchange(request.is_answer_expected, false)) request.retry_time = now;
-  }
-  retry_due_requests(now);
+  for (const std::uint32_t key : keys) move_route(key, now);
 }
 
-void Client::handle_message(EndpointIndex endpoint, ByteView message) {
-  const auto frame = decode<ServerFrame>(message);
-  const auto dispatch_frame = [&](const auto& alternative) -> Result<void> {
-    // Pending results are reported once, as information, so a retraction needs no action.
-    if constexpr (requires { handle_frame(endpoint, alternative); }) return handle_frame(endpoint, alternative);
-    return {};
-  };
-  const Result<void> result =
-      frame ? std::visit(dispatch_frame, *frame) : make_error("malformed frame of {} bytes", message.size());
-  if (result) return;
-  pool_.avoid_endpoint(endpoint, read_monotonic_time() + kWrongAnswerAvoidance);
-  pool_.get_connection(endpoint).close_connection(result.error());
-  if (handlers_.on_wrong_answer) {
-    handlers_.on_wrong_answer(make_error("{}: {}", pool_.get_endpoint(endpoint).get_url(), result.error().message));
-  }
+Duration Client::get_max_commit_latency() const {
+  return kCommitIntervalCount * verifier_.get_chain().get_block_interval();
 }
 
-Result<void> Client::handle_frame(EndpointIndex /*endpoint*/, const AcceptedFrame& frame) {
-  if (!handlers_.on_accepted) return {};
-  for (const RequestId& id : frame.request_ids) {
-    OpenRequest* request = find_request(id);
-    if (request != nullptr && !std::exchange(request->is_accepted, true)) handlers_.on_accepted(request->submission);
-  }
-  return {};
+Duration Client::get_result_timeout() const {
+  return std::max(options_.min_resend_timeout, commit_latency_.get_upper_bound(2 * get_max_commit_latency()));
 }
 
-Result<void> Client::handle_frame(EndpointIndex endpoint, const RefusedFrame& frame) {
-  const MonotonicTime now = read_monotonic_time();
-  if (is_outage(frame.code)) pool_.avoid_endpoint(endpoint, now + kOutageAvoidance);
-  if (frame.code == ErrorCode::overloaded) pool_.avoid_endpoint(endpoint, now + kOverloadAvoidance);
-  const bool can_fail_over = is_outage(frame.code) && pool_.has_usable_endpoint(now);
-  const bool can_retry = options_.retry_refusals && (is_outage(frame.code) || is_overload(frame.code));
-  for (const RequestId& id : frame.request_ids) {
-    OpenRequest* request = find_request(id);
-    if (request == nullptr || request->endpoint != endpoint) continue;
-    request->refusal = frame.code;
-    if (can_fail_over && request->send_count < kMaxSendCount) {
-      request->is_answer_expected = false;
-      retry_request(*request, now);
-    } else if (can_retry || request->may_execute) {
-      schedule_retry(*request, now);
-    } else {
-      finish_request(id, {.status = FinalStatus::refused, .refusal_code = frame.code});
-    }
-  }
-  return {};
+// Validators refuse a request that has less than one block interval left.
+bool Client::is_near_expiry(const OpenRequest& request) const {
+  return get_expiry_ms(request.get_id()) < read_unix_time_ms() + verifier_.get_chain().get_genesis().block_interval_ms;
 }
 
-Result<void> Client::handle_frame(EndpointIndex /*endpoint*/, const PendingFrame& frame) {
-  const bool is_well_formed = for_each_encoded<Receipt>(frame.receipts, [&](const Receipt& receipt) {
-    OpenRequest* request = receipt.request_id ? find_request(*receipt.request_id) : nullptr;
-    if (request == nullptr || !handlers_.on_pending_result || std::exchange(request->has_pending_result, true)) return;
-    handlers_.on_pending_result(request->submission, frame.height, receipt.encoded_events);
-  });
-  if (!is_well_formed) return make_error("malformed pending receipts for height {}", frame.height);
-  return {};
+OpenRequest* Client::find_request(const RequestId& id) {
+  const auto entry = requests_.find(id);
+  return entry == requests_.end() ? nullptr : entry->second.get();
 }
 
-Result<void> Client::handle_frame(EndpointIndex /*endpoint*/, const CommittedFrame& frame) {
-  const auto header = verifier_.verify_finality(frame.finality);
-  if (!header) return header.error();
-  for (const PageProof& page : frame.pages) {
-    FURROW_RETURN_IF_ERROR(verify_page(*header, page));
-    const bool is_well_formed = for_each_encoded<Receipt>(page.page, [&](const Receipt& receipt) {
-      if (!receipt.request_id) return;
-      finish_request(*receipt.request_id, {FinalStatus::committed, &*header, receipt.encoded_events});
-    });
-    if (!is_well_formed) return make_error("malformed result page {} of height {}", page.page_index, header->height);
-  }
-  return {};
-}
-
-Result<void> Client::handle_frame(EndpointIndex /*endpoint*/, const ExpiredFrame& frame) {
-  const UnixTimeMs max_block_time_ms = read_unix_time_ms() + verifier_.get_chain().get_genesis().max_clock_skew_ms;
-  for (const RequestId& id : frame.request_ids) {
-    if (get_expiry_ms(id) > max_block_time_ms) return make_error("request {} was reported expired too early", id);
-    finish_request(id, {.status = FinalStatus::expired});
-  }
-  return {};
-}
-
-Result<void> Client::handle_frame(EndpointIndex endpoint, const UnknownFrame& frame) {
-  for (const RequestId& id : frame.request_ids) {
-    OpenRequest* request = find_request(id);
-    if (request == nullptr || request->endpoint != endpoint) continue;
-    request->is_unknown = true;
-    schedule_retry(*request, read_monotonic_time());
-  }
-  return {};
+Route* Client::find_route(const OpenRequest& request, EndpointIndex endpoint) {
+  if (request.watch_round_count > 0) return nullptr;
+  Route& route = routes_.at(request.submission.route_key);
+  return route.endpoint == endpoint ? &route : nullptr;
 }
 
 }  // namespace furrow::client

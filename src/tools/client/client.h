@@ -5,52 +5,38 @@
 
 #include "client/connection_pool.h"
 #include "client/proof_verifier.h"
+#include "client/route.h"
 
 namespace furrow::client {
 
-struct Submission {
-  EncodedRequest request;
-  // Submissions with equal keys go to the same endpoint, in order, while it is healthy.
-  std::uint32_t route_key = 0;
-  bool send_pending_results = false;
-  std::uint64_t tag = 0;  // For the caller.
-};
-
-// Only `committed` is proven. `refused` and `expired` are validators' claims that the request never executes. After
-// `unknown` and `unanswered` it may have executed.
-BOOST_DEFINE_ENUM_CLASS(FinalStatus, committed, refused, expired, unknown, unanswered)
-
-struct Outcome {
-  FinalStatus status{};
-  // If committed: the verified header and the receipt's events. Valid during the handler call.
-  const ExecutionHeader* header = nullptr;
-  ByteView encoded_events;
-  // If refused.
-  ErrorCode refusal_code{};
-};
-
-// Handlers run on the client's thread and may submit requests. Only on_outcome is required.
+// Handlers run on the client's thread and must not call the client. Only on_outcome is required.
 struct ClientHandlers {
   // Called exactly once per submission.
   std::function<void(const Submission&, const Outcome&)> on_outcome;
   // Called at most once per submission each, with pending information that may vanish.
   std::function<void(const Submission&)> on_accepted;
   std::function<void(const Submission&, Height, ByteView encoded_events)> on_pending_result;
-  // A validator sent a malformed frame, an invalid proof or a premature `expired`. Its requests go elsewhere.
+  // A validator sent a malformed frame or an invalid proof. Its requests go elsewhere.
   std::function<void(const Error&)> on_wrong_answer;
+  // Called for each refusal, which is one validator's claim.
+  std::function<void(const Endpoint&, const RefusedFrame&)> on_refusal;
 };
 
 struct ClientOptions {
-  std::vector<Endpoint> endpoints;  // At least one.
+  std::vector<Endpoint> endpoints;  // At least one, each of another validator.
   // A connection that is silent for this long, pings included, is closed.
   Duration response_timeout = std::chrono::seconds{2};
-  // A request that has no final status this long after it was sent is sent to another endpoint too.
+  // The range of the timeouts after which requests move to another endpoint. Within it, they follow the measured round
+  // trips and commit latency.
+  Duration min_resend_timeout = std::chrono::milliseconds{200};
   Duration resend_timeout = std::chrono::seconds{3};
-  // How long after its expiry a request is given up as unanswered.
+  // How long after its expiry a request ends as unanswered.
   Duration expiry_grace = std::chrono::seconds{5};
-  // Whether to resend a request that is refused for a validator's condition until it expires. Otherwise a refusal is
-  // final, unless the validator is out of service and another is not known to be.
+  // Whether to resend a request until it expires while validators refuse it for their own condition. Otherwise such a
+  // refusal ends it as any other does, once enough endpoints agree.
   bool retry_refusals = false;
+  // A refusal or an expiry needs one endpoint more than this. The default is the chain's f.
+  std::optional<std::size_t> max_faulty_endpoints;
   // Submissions beyond this many without an outcome are refused locally as `overloaded`.
   std::size_t max_open_requests = 4'000'000;
   HistoryWriter* history = nullptr;
@@ -65,17 +51,16 @@ struct ClientCounters {
 // Submits signed requests to a cluster and reports each one's outcome. A commit is reported only after its proof is
 // verified. When a validator fails, the same bytes go to another, which is safe because a request executes at most
 // once. Not thread-safe: everything runs on the thread that runs get_io_context().
+//
+// client.cpp sends and moves the requests, and client_answers.cpp interprets the validators' frames.
 class Client {
  public:
-  // A request that may have left a validator is sent at most this often, and never to an endpoint that has just
-  // refused, so that resends cannot multiply an overload. Beyond that it is only watched.
-  static constexpr std::uint16_t kMaxSendCount = 3;
-
   Client(ProofVerifier& verifier, ClientOptions options, ClientHandlers handlers);
 
   [[nodiscard]] boost::asio::io_context& get_io_context() { return io_context_; }
-  // Runs the io_context until every endpoint has been tried once. Fails if none is connected then.
-  [[nodiscard]] Result<void> connect_endpoints();
+  // Runs the io_context until every endpoint has been tried once, or one has been connected for `max_extra_wait`. Fails
+  // if none is connected then.
+  [[nodiscard]] Result<void> connect_endpoints(std::optional<Duration> max_extra_wait = {});
   [[nodiscard]] bool is_connected() const { return pool_.check_connected().has_value(); }
   // The request's id must differ from that of every open request.
   void submit_request(Submission submission);
@@ -83,29 +68,25 @@ class Client {
   [[nodiscard]] const ClientCounters& get_counters() const { return counters_; }
 
  private:
-  struct OpenRequest {
-    Submission submission;
-    std::uint64_t submission_index = 0;
-    MonotonicTime retry_time;
-    std::optional<EndpointIndex> endpoint;  // Of the latest send or watch.
-    std::optional<ErrorCode> refusal;       // Of the latest send.
-    std::uint16_t send_count = 0;
-    std::uint8_t backoff_exponent = 0;
-    bool is_answer_expected = false;  // From `endpoint`.
-    bool may_execute = false;         // A send before the latest was not refused.
-    bool is_accepted = false;
-    bool has_pending_result = false;
-    bool is_unknown = false;
-  };
-
   void send_request(OpenRequest& request, EndpointIndex endpoint, MonotonicTime now);
-  void retry_request(OpenRequest& request, MonotonicTime now);
-  static void schedule_retry(OpenRequest& request, MonotonicTime now);
-  void finish_request(const RequestId& id, const Outcome& outcome);
-  void run_maintenance();
-  void retry_due_requests(MonotonicTime now);
-  void abandon_overdue_requests();
+  // Each of the next five can erase the route, and does nothing if it is already erased.
+  void start_attempt(std::uint32_t route_key, MonotonicTime now);
+  void move_route(std::uint32_t route_key, MonotonicTime now);
+  void remove_from_route(OpenRequest& request);
+  void watch_request(OpenRequest& request, MonotonicTime now);
+  void finish_request(OpenRequest& request, const Outcome& outcome);
+  void collect_confirmations(OpenRequest& request, EndpointIndex current_endpoint, MonotonicTime now);
+  void run_maintenance(bool was_delayed);
+  void check_routes(MonotonicTime now);
+  void check_watched_requests(MonotonicTime now);
   void handle_disconnect(EndpointIndex endpoint);
+  [[nodiscard]] Duration get_result_timeout() const;
+  [[nodiscard]] Duration get_max_commit_latency() const;
+  [[nodiscard]] bool is_near_expiry(const OpenRequest& request) const;
+  [[nodiscard]] OpenRequest* find_request(const RequestId& id);
+  // Returns the route of `request` if its current attempt is at `endpoint`.
+  [[nodiscard]] Route* find_route(const OpenRequest& request, EndpointIndex endpoint);
+
   void handle_message(EndpointIndex endpoint, ByteView message);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const AcceptedFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const RefusedFrame& frame);
@@ -113,16 +94,28 @@ class Client {
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const CommittedFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const ExpiredFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const UnknownFrame& frame);
-  [[nodiscard]] OpenRequest* find_request(const RequestId& id);
+  void handle_refusal(OpenRequest& request, EndpointIndex endpoint, ErrorCode code, MonotonicTime now);
+  void handle_other_chain(EndpointIndex endpoint);
+  void record_answer(OpenRequest& request, EndpointIndex endpoint, Answer answer);
+  [[nodiscard]] bool is_decisive_refusal(const OpenRequest& request, ErrorCode code, MonotonicTime now) const;
 
   ProofVerifier& verifier_;
   ClientOptions options_;
   ClientHandlers handlers_;
+  // This many endpoints include a correct one. A refusal is not final, so all endpoints suffice if there are fewer.
+  std::size_t confirmation_count_;
+  std::size_t agreement_count_;
   boost::asio::io_context io_context_{1};
   ConnectionPool pool_;
   boost::asio::steady_timer maintenance_timer_{io_context_};
-  boost::unordered_flat_map<RequestId, OpenRequest> requests_;
-  std::uint64_t submission_count_ = 0;
+  // Each request is in its route until it can no longer be sent, and in `watched_requests_` afterwards.
+  boost::unordered_flat_map<RequestId, std::unique_ptr<OpenRequest>> requests_;
+  boost::unordered_flat_map<std::uint32_t, Route> routes_;
+  boost::intrusive::list<OpenRequest> watched_requests_;
+  std::vector<EndpointIndex> other_chain_endpoints_;
+  LatencyEstimator commit_latency_;
+  MonotonicTime latest_committed_start_time_;
+  MonotonicTime next_watch_check_time_;
   ClientCounters counters_;
 };
 

@@ -41,8 +41,15 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     if (WatchFrame* frame = reserve_frame(WatchFrame{}, RequestId::size())) frame->request_ids.push_back(request_id);
   }
 
+  void send_ping() override {
+    if (is_pinging_ || is_closed_) return;
+    is_pinging_ = true;
+    stream_.async_ping({}, [self = shared_from_this()](beast::error_code) { self->is_pinging_ = false; });
+  }
+
   void close_connection(Error cause) override {
-    if (std::exchange(is_closed_, true)) return;
+    if (is_closed_) return;
+    is_closed_ = true;
     stream_.next_layer().close();
     asio::post(stream_.get_executor(),
                [self = shared_from_this(), cause = std::move(cause)] { self->handlers_.on_close(cause); });
@@ -68,7 +75,8 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     }
     queue_.back().size_bytes += entry_bytes;
     queued_bytes_ += entry_bytes;
-    if (!std::exchange(is_writing_, true)) {
+    if (!is_writing_) {
+      is_writing_ = true;
       asio::post(stream_.get_executor(), [self = shared_from_this()] { self->write_next_frame(0); });
     }
     return &std::get<Frame>(queue_.back().frame);
@@ -105,6 +113,9 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
   }
 
   void handle_open() {
+    stream_.control_callback([this](websocket::frame_type type, beast::string_view /*payload*/) {
+      if (type == websocket::frame_type::pong && !is_closed_) handlers_.on_pong();
+    });
     handlers_.on_open();
     read_next_message();
   }
@@ -139,6 +150,7 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
   std::deque<QueuedFrame> queue_;
   std::size_t queued_bytes_ = 0;
   bool is_writing_ = false;
+  bool is_pinging_ = false;
   bool is_closed_ = false;
 };
 

@@ -12,6 +12,7 @@ struct ConnectionHandlers {
   std::function<void()> on_open;
   std::function<void(ByteView message)> on_message_sent;
   std::function<void(ByteView message)> on_message_received;
+  std::function<void()> on_pong;
   // Called once, whether or not the connection opened. No handler is called after it.
   std::function<void(const Error& cause)> on_close;
 };
@@ -21,13 +22,15 @@ class Connection {
  public:
   // A connection whose unsent requests exceed this is closed.
   static constexpr std::size_t kMaxQueuedBytes = 32 * kMebibyte;
-  static constexpr std::size_t kMaxReceivedMessageBytes = 256 * kMebibyte;
+  static constexpr std::size_t kMaxReceivedMessageBytes = 16 * kMebibyte;
 
   virtual ~Connection() = default;
   // Requires an open connection. Requests that are queued by one handler, or during a write, share a frame.
   virtual void send_request(const Bytes& request, bool send_pending_results) = 0;
   // Requires an open connection. Asks for the final status without submitting.
   virtual void watch_request(const RequestId& request_id) = 0;
+  // Requires an open connection. Does nothing while an earlier ping is unwritten.
+  virtual void send_ping() = 0;
   // Calls on_close later, never from within this call.
   virtual void close_connection(Error cause) = 0;
 };

@@ -20,8 +20,12 @@ void ConnectionPool::connect_endpoints(MonotonicTime now) {
 
 ConnectionHandlers ConnectionPool::make_handlers(EndpointIndex index) {
   ConnectionHandlers handlers;
-  handlers.on_open = [this, index] {
+  handlers.on_open = [this, index, start_time = read_monotonic_time()] {
+    constexpr int kHandshakeRoundTripCount = 2;
+    links_[index].round_trip.add_sample((read_monotonic_time() - start_time) / kHandshakeRoundTripCount);
     links_[index].is_open = true;
+    links_[index].ping_time.reset();
+    links_[index].end_silence();
     record_history(HistoryRecordKind::connected, index, as_byte_view(links_[index].endpoint.get_url()));
   };
   handlers.on_message_sent = [this, index](ByteView message) {
@@ -29,7 +33,14 @@ ConnectionHandlers ConnectionPool::make_handlers(EndpointIndex index) {
   };
   handlers.on_message_received = [this, index](ByteView message) {
     record_history(HistoryRecordKind::received, index, message);
+    links_[index].end_silence();
     handlers_.on_message(index, message);
+  };
+  handlers.on_pong = [this, index] {
+    Link& link = links_[index];
+    if (link.ping_time) link.round_trip.add_sample(read_monotonic_time() - *link.ping_time);
+    link.ping_time.reset();
+    link.end_silence();
   };
   handlers.on_close = [this, index](const Error& cause) {
     Link& link = links_[index];
@@ -59,10 +70,10 @@ Result<void> ConnectionPool::check_connected() const {
 }
 
 std::optional<EndpointIndex> ConnectionPool::choose_endpoint(std::uint32_t route_key, MonotonicTime now,
-                                                             std::optional<EndpointIndex> excluded) const {
+                                                             std::span<const EndpointIndex> excluded) const {
   const auto get_preference = [&](EndpointIndex index) {
     if (!links_[index].is_open) return 0;
-    return index == excluded ? 1 : links_[index].is_usable(now) ? 3 : 2;
+    return std::ranges::count(excluded, index) > 0 ? 1 : links_[index].is_usable(now) ? 3 : 2;
   };
   constexpr int kMaxPreference = 3;
   const EndpointIndex default_index = route_key % links_.size();
@@ -76,6 +87,50 @@ std::optional<EndpointIndex> ConnectionPool::choose_endpoint(std::uint32_t route
     if (!candidates.empty()) return candidates[route_key / links_.size() % candidates.size()];
   }
   return std::nullopt;
+}
+
+std::vector<EndpointIndex> ConnectionPool::choose_endpoints(std::uint32_t route_key, MonotonicTime now,
+                                                            std::vector<EndpointIndex> excluded,
+                                                            std::size_t count) const {
+  std::vector<EndpointIndex> chosen;
+  while (chosen.size() < count) {
+    const auto index = choose_endpoint(route_key, now, excluded);
+    if (!index || std::ranges::count(excluded, *index) > 0) break;
+    chosen.push_back(*index);
+    excluded.push_back(*index);
+  }
+  return chosen;
+}
+
+bool ConnectionPool::probe_endpoint(EndpointIndex index, MonotonicTime now, Duration min_timeout) {
+  Link& link = links_[index];
+  if (!link.silence_start_time) {
+    link.silence_start_time = now;
+  } else if (!link.ping_time) {
+    link.ping_time = now;
+    link.connection->send_ping();
+  } else {
+    link.is_silent = now >= std::max(*link.silence_start_time + min_timeout, *link.ping_time + min_timeout / 2) +
+                                link.round_trip.get_upper_bound({});
+  }
+  return !link.is_silent;
+}
+
+bool ConnectionPool::demote_endpoint(EndpointIndex index, MonotonicTime now) {
+  Link& link = links_[index];
+  if (std::ranges::none_of(links_, [&](const Link& other) { return &other != &link && other.is_usable(now); })) {
+    return false;
+  }
+  if (now < link.demotion_end_time) return true;
+  const auto demoted_count =
+      std::ranges::count_if(links_, [&](const Link& other) { return now < other.demotion_end_time; });
+  if (3 * demoted_count >= std::ssize(links_)) return false;
+  const bool is_recurrence = now < link.demotion_end_time + 2 * link.demotion_duration;
+  link.demotion_duration =
+      std::clamp(is_recurrence ? 2 * link.demotion_duration : Duration{}, kMinDemotionDuration, kMaxDemotionDuration);
+  link.demotion_end_time = now + link.demotion_duration;
+  avoid_endpoint(index, link.demotion_end_time);
+  return true;
 }
 
 bool ConnectionPool::has_usable_endpoint(MonotonicTime now) const {

@@ -2,10 +2,9 @@
 
 #include "client/connection.h"
 #include "client/history_writer.h"
+#include "client/latency_estimator.h"
 
 namespace furrow::client {
-
-using EndpointIndex = std::uint16_t;
 
 struct PoolHandlers {
   std::function<void(EndpointIndex, ByteView message)> on_message;
@@ -16,6 +15,8 @@ struct PoolHandlers {
 class ConnectionPool {
  public:
   static constexpr std::chrono::milliseconds kReconnectDelay{250};
+  static constexpr Duration kMinDemotionDuration = std::chrono::seconds{1};
+  static constexpr Duration kMaxDemotionDuration = std::chrono::seconds{32};
 
   // `history` may be null.
   ConnectionPool(boost::asio::io_context& io_context, const std::vector<Endpoint>& endpoints, Duration response_timeout,
@@ -31,12 +32,19 @@ class ConnectionPool {
   // Returns a connected endpoint, the same for equal keys while the pool's state stays. It prefers those that are
   // neither avoided nor `excluded`.
   [[nodiscard]] std::optional<EndpointIndex> choose_endpoint(std::uint32_t route_key, MonotonicTime now,
-                                                             std::optional<EndpointIndex> excluded = {}) const;
+                                                             std::span<const EndpointIndex> excluded = {}) const;
+  // Returns up to `count` distinct connected endpoints, none of them in `excluded`.
+  [[nodiscard]] std::vector<EndpointIndex> choose_endpoints(std::uint32_t route_key, MonotonicTime now,
+                                                            std::vector<EndpointIndex> excluded,
+                                                            std::size_t count) const;
   [[nodiscard]] bool has_usable_endpoint(MonotonicTime now) const;
   void avoid_endpoint(EndpointIndex index, MonotonicTime end_time);
-  [[nodiscard]] MonotonicTime get_avoidance_end_time(EndpointIndex index) const {
-    return links_[index].avoidance_end_time;
-  }
+  // Call it periodically while answers are due. It pings the endpoint if nothing has arrived since the previous call,
+  // and returns false once that silence has lasted `min_timeout` plus a round trip.
+  [[nodiscard]] bool probe_endpoint(EndpointIndex index, MonotonicTime now, Duration min_timeout);
+  // Avoids a slow or silent endpoint, for longer each time. Returns false instead if a third of the endpoints are
+  // demoted or no other is usable, because the cause is then likely to be the chain or this machine.
+  [[nodiscard]] bool demote_endpoint(EndpointIndex index, MonotonicTime now);
   [[nodiscard]] Connection& get_connection(EndpointIndex index) { return *links_[index].connection; }
   [[nodiscard]] const Endpoint& get_endpoint(EndpointIndex index) const { return links_[index].endpoint; }
 
@@ -47,9 +55,19 @@ class ConnectionPool {
     bool is_open = false;
     MonotonicTime reconnect_time;
     MonotonicTime avoidance_end_time;
+    MonotonicTime demotion_end_time;
+    Duration demotion_duration{};
     std::optional<Error> last_error;
+    LatencyEstimator round_trip;
+    std::optional<MonotonicTime> ping_time;           // Of the unanswered ping.
+    std::optional<MonotonicTime> silence_start_time;  // The first probe since the last message or pong.
+    bool is_silent = false;
 
-    [[nodiscard]] bool is_usable(MonotonicTime now) const { return is_open && avoidance_end_time <= now; }
+    [[nodiscard]] bool is_usable(MonotonicTime now) const { return is_open && !is_silent && avoidance_end_time <= now; }
+    void end_silence() {
+      silence_start_time.reset();
+      is_silent = false;
+    }
   };
 
   [[nodiscard]] ConnectionHandlers make_handlers(EndpointIndex index);

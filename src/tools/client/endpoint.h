@@ -6,6 +6,8 @@
 
 namespace furrow::client {
 
+using EndpointIndex = std::uint16_t;
+
 // The address of one validator's client API.
 struct Endpoint {
   std::string host;
@@ -13,6 +15,7 @@ struct Endpoint {
 
   [[nodiscard]] std::string get_authority() const;
   [[nodiscard]] std::string get_url() const { return "http://" + get_authority(); }
+  bool operator==(const Endpoint&) const = default;
 };
 
 // Accepts "http://HOST:PORT", "ws://HOST:PORT" and "HOST:PORT". An IPv6 address is written in brackets.

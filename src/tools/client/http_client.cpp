@@ -35,6 +35,13 @@ asio::awaitable<Response> exchange_messages(const Endpoint& endpoint, const std:
 }  // namespace
 
 Result<json::Value> fetch_json(const Endpoint& endpoint, const std::string& path, Duration timeout) {
+  auto document = find_json(endpoint, path, timeout);
+  if (!document) return document.error();
+  if (!*document) return make_error("GET {}{}: HTTP 404 not_found", endpoint.get_url(), path);
+  return **std::move(document);
+}
+
+Result<std::optional<json::Value>> find_json(const Endpoint& endpoint, const std::string& path, Duration timeout) {
   asio::io_context io_context;
   auto future = asio::co_spawn(io_context, exchange_messages(endpoint, path, timeout), asio::use_future);
   io_context.run();
@@ -42,13 +49,16 @@ Result<json::Value> fetch_json(const Endpoint& endpoint, const std::string& path
     return make_error("GET {}{}: {:.300}", endpoint.get_url(), path, cause);
   };
   try {
-    const Response response = future.get();
+    Response response = future.get();
+    if (response.result() == http::status::not_found) return std::optional<json::Value>{};
     if (response.result() != http::status::ok) {
+      // The error can reach a terminal.
+      std::ranges::replace_if(response.body(), [](unsigned char byte) { return std::isprint(byte) == 0; }, ' ');
       return locate_error(fmt::format("HTTP {} {}", response.result_int(), response.body()));
     }
     auto document = json::parse_text(response.body());
     if (!document) return locate_error(document.error().message);
-    return document;
+    return std::optional{*std::move(document)};
   } catch (const boost::system::system_error& error) {
     return locate_error(error.code().message());
   }

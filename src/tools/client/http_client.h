@@ -8,9 +8,13 @@ namespace furrow::client {
 inline constexpr std::chrono::seconds kDefaultHttpTimeout{5};
 
 // Sends one GET and blocks until the response or the timeout. Any status but 200 is an error that quotes the body.
-// The result is the validator's word: it carries no proof.
+// The result is the validator's word: it carries no proof. No redirect is followed, and a body has at most 8 MiB.
 [[nodiscard]] Result<json::Value> fetch_json(const Endpoint& endpoint, const std::string& path,
                                              Duration timeout = kDefaultHttpTimeout);
+
+// Like fetch_json, but returns nothing for the status 404.
+[[nodiscard]] Result<std::optional<json::Value>> find_json(const Endpoint& endpoint, const std::string& path,
+                                                           Duration timeout = kDefaultHttpTimeout);
 
 // Decodes the value at a JSON pointer, such as "/committed_height".
 template <typename T>

@@ -72,7 +72,8 @@ Result<std::vector<client::Endpoint>> read_endpoints(const ClusterOptions& optio
   for (const std::string& url : *urls) {
     const auto endpoint = client::parse_endpoint(url);
     if (!endpoint) return endpoint.error();
-    endpoints.push_back(*endpoint);
+    // A repeated endpoint would count as a second validator that confirms its own claims.
+    if (std::ranges::count(endpoints, *endpoint) == 0) endpoints.push_back(*endpoint);
   }
   return endpoints;
 }

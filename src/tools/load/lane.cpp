@@ -17,10 +17,13 @@ constexpr milliseconds kSigningPeriod{20};
 constexpr std::size_t kMaxUnsentBatchCount = 1'000;
 
 client::ClientOptions make_client_options(const LoadContext& context) {
-  client::ClientOptions options{.endpoints = context.cluster.endpoints,
-                                .response_timeout = milliseconds{context.options.response_timeout_ms},
-                                .resend_timeout = milliseconds{context.options.resend_timeout_ms},
-                                .history = context.history};
+  client::ClientOptions options{
+      .endpoints = context.cluster.endpoints,
+      .response_timeout = milliseconds{context.options.response_timeout_ms},
+      .resend_timeout = milliseconds{context.options.resend_timeout_ms},
+      // A false refusal or expiry can only worsen the report, and confirming it would add load.
+      .max_faulty_endpoints = 0,
+      .history = context.history};
   if (const std::size_t count = context.options.ingress_count; count > 0 && count < options.endpoints.size()) {
     options.endpoints.resize(count);
   }

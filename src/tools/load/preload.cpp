@@ -57,6 +57,7 @@ Result<void> commit_in_bulk(Cluster& cluster, const std::vector<SignerActions>& 
       std::chrono::milliseconds{cluster.get_chain().get_genesis().max_request_lifetime_ms} * 3 / 4;
   const client::ClientOptions client_options{.endpoints = cluster.endpoints,
                                              .response_timeout = lifetime / 2,
+                                             .min_resend_timeout = lifetime / 2,
                                              .resend_timeout = lifetime / 2,
                                              .retry_refusals = true,
                                              .history = options.history};

@@ -18,7 +18,8 @@ using testing::HasSubstr;
 crypto::Ed25519Signer make_signer(std::uint8_t index) { return crypto::Ed25519Signer{crypto::PrivateKey{{index}}}; }
 
 Chain make_chain() {
-  Genesis genesis{.chain_name = "client-test", .exchange = exchange::make_default_config(1, {}, {})};
+  Genesis genesis{
+      .chain_name = "client-test", .block_interval_ms = 10, .exchange = exchange::make_default_config(1, {}, {})};
   for (std::uint8_t index = 0; index < 4; ++index) {
     genesis.validators.push_back({std::to_string(index), make_signer(index).get_public_key()});
   }
@@ -47,8 +48,9 @@ class ClientTest : public testing::Test {
   }
 
   [[nodiscard]] Reply make_refusal(ErrorCode code) const { return make_reply(RefusedFrame{{request_.id}, code}); }
-  [[nodiscard]] EncodedRequest make_request(Duration lifetime) const {
-    return sign_actions(verifier_.get_chain(), make_signer(9), {exchange::CancelAll{}}, lifetime);
+  [[nodiscard]] EncodedRequest make_request(Duration lifetime,
+                                            const exchange::Action& action = exchange::CancelAll{}) const {
+    return sign_actions(verifier_.get_chain(), make_signer(9), {action}, lifetime);
   }
 
   // The server gives the replies in order and then repeats the last. The first server gets the request first.
@@ -59,17 +61,24 @@ class ClientTest : public testing::Test {
     options_.endpoints.push_back(servers_.back().get_endpoint());
   }
 
-  FinalStatus run_request() {
+  // Submits `requests` on one route, and returns the first outcome.
+  FinalStatus run_requests(const std::vector<EncodedRequest>& requests) {
     std::optional<FinalStatus> status;
-    Client client{verifier_,
-                  options_,
-                  {.on_outcome = [&](const Submission&, const Outcome& outcome) { status = outcome.status; },
-                   .on_wrong_answer = [&](const Error& error) { wrong_answers_.push_back(error.message); }}};
+    Client client{
+        verifier_,
+        options_,
+        {.on_outcome = [&](const Submission&, const Outcome& outcome) { status = status.value_or(outcome.status); },
+         .on_wrong_answer = [&](const Error& error) { wrong_answers_.push_back(error.message); }}};
     EXPECT_TRUE(client.connect_endpoints());
-    client.submit_request({request_});
+    for (const EncodedRequest& request : requests) {
+      client.submit_request({request});
+      client.get_io_context().run_for(submission_interval_);
+    }
     while (!status) client.get_io_context().run_one();
     return *status;
   }
+
+  FinalStatus run_request() { return run_requests({request_}); }
 
   void expect_rejection_then_commit(Reply wrong_reply, const std::string& expected_message) {
     add_server({std::move(wrong_reply)});
@@ -80,7 +89,8 @@ class ClientTest : public testing::Test {
 
   ProofVerifier verifier_{make_chain()};
   EncodedRequest request_ = make_request(1h);
-  ClientOptions options_{.response_timeout = 1h, .resend_timeout = 1h};
+  ClientOptions options_{.response_timeout = 1h, .min_resend_timeout = 1h, .resend_timeout = 1h};
+  Duration submission_interval_{};
   std::deque<ScriptedServer> servers_;
   std::vector<std::string> wrong_answers_;
 };
@@ -108,6 +118,7 @@ TEST_F(ClientTest, RejectsEditedResultPage) {
 TEST_F(ClientTest, RejectsMalformedFrame) { expect_rejection_then_commit({{Bytes{0x7F}}}, "malformed frame"); }
 
 TEST_F(ClientTest, RejectsExpiredStatusBeforeExpiry) {
+  options_.max_faulty_endpoints = 0;
   expect_rejection_then_commit(make_reply(ExpiredFrame{{request_.id}}), "expired too early");
 }
 
@@ -149,12 +160,81 @@ TEST_F(ClientTest, ResendsElsewhereAfterResendTimeout) {
   EXPECT_EQ(run_request(), FinalStatus::committed);
 }
 
-TEST_F(ClientTest, WatchesAfterSendLimit) {
-  const Reply disconnect{.closes_connection = true};
-  add_server({disconnect, disconnect, disconnect, make_reply(make_commit())});
+class FailoverTest : public ClientTest, public testing::WithParamInterface<Reply> {};
+
+// Only the measured timeouts can move the requests, because resend_timeout is an hour.
+TEST_P(FailoverTest, MovesRouteTogetherAndInOrder) {
+  options_.min_resend_timeout = 100ms;
+  submission_interval_ = 30ms;
+  std::vector<EncodedRequest> requests;
+  for (std::uint64_t id = 0; id < 10; ++id)
+    requests.push_back(make_request(1h, exchange::PlaceOrder{.client_order_id = {id}}));
+  requests.push_back(request_);
+  add_server({GetParam()});
+  servers_.emplace_back(
+      [this](const Bytes& bytes) { return bytes == request_.bytes ? make_reply(make_commit()) : Reply{}; });
+  options_.endpoints.push_back(servers_.back().get_endpoint());
+  EXPECT_EQ(run_requests(requests), FinalStatus::committed);
+
+  // Each attempt starts again with the oldest request.
+  std::size_t next_index = 0;
+  for (const Bytes& bytes : servers_[1].get_received_requests()) {
+    if (bytes == requests[0].bytes) next_index = 0;
+    ASSERT_EQ(bytes, requests.at(next_index++).bytes);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(PausedKilledAndCensoring, FailoverTest,
+                         testing::Values(Reply{.stops_reading = true}, Reply{.closes_connection = true}, Reply{}));
+
+TEST_F(ClientTest, DoesNotResendRefusedOrderBehindAcceptedCancelAll) {
+  options_.retry_refusals = true;
+  const EncodedRequest cancel_all = std::exchange(request_, make_request(1h, exchange::PlaceOrder{}));
+  add_server({make_refusal(ErrorCode::overloaded), make_reply(AcceptedFrame{{cancel_all.id}})});
+  add_server({make_reply(make_commit())});
+  EXPECT_EQ(run_requests({request_, cancel_all}), FinalStatus::refused);
+}
+
+TEST_F(ClientTest, ResendsRefusedOrderBehindIndependentOrder) {
+  options_.retry_refusals = true;
+  request_ = make_request(1h, exchange::PlaceOrder{.client_order_id = {1}});
+  const EncodedRequest other = make_request(1h, exchange::PlaceOrder{.client_order_id = {2}});
+  add_server({make_refusal(ErrorCode::overloaded), make_reply(AcceptedFrame{{other.id}})});
+  add_server({make_reply(make_commit())});
+  EXPECT_EQ(run_requests({request_, other}), FinalStatus::committed);
+}
+
+TEST_F(ClientTest, BelievesNoClaimOfOneValidator) {
+  for (const Reply& lie : {make_refusal(ErrorCode::unknown_account), make_refusal(ErrorCode::invalid_signature),
+                           make_refusal(ErrorCode::overloaded), make_reply(ExpiredFrame{{request_.id}}),
+                           make_reply(UnknownFrame{{request_.id}}),
+                           make_reply(RefusedFrame{{RequestId{}}, ErrorCode::invalid_signature})}) {
+    options_.endpoints.clear();
+    add_server({{{lie.messages[0], lie.messages[0]}}});
+    add_server({make_reply(make_commit())});
+    EXPECT_EQ(run_request(), FinalStatus::committed);
+  }
+}
+
+TEST_F(ClientTest, ReportsConfirmedRefusalBeforeExpiry) {
+  options_.max_faulty_endpoints = 4;
+  for (const Reply& refusal : {make_refusal(ErrorCode::expiry_too_late), make_refusal(ErrorCode::unknown_account),
+                               make_reply(RefusedFrame{{RequestId{}}, ErrorCode::invalid_signature})}) {
+    options_.endpoints.clear();
+    for (int index = 0; index < 6; ++index) add_server({refusal});
+    EXPECT_EQ(run_request(), FinalStatus::refused);
+  }
+}
+
+TEST_F(ClientTest, RejectsStreamFrameWithoutDecodingIt) {
+  expect_rejection_then_commit(make_reply(StreamFrame{}), "unexpected or malformed frame");
+}
+
+TEST_F(ClientTest, LeavesValidatorThatSendsOversizedMessage) {
+  add_server({{{Bytes(Connection::kMaxReceivedMessageBytes + 1)}}});
+  add_server({make_reply(make_commit())});
   EXPECT_EQ(run_request(), FinalStatus::committed);
-  EXPECT_THAT(servers_[0].get_received_requests(),
-              ElementsAre(request_.bytes, request_.bytes, request_.bytes, Bytes{}));
+  EXPECT_THAT(wrong_answers_, testing::IsEmpty()) << "the message must not reach the decoder";
 }
 
 TEST_F(ClientTest, FailsOverFromRecoveringValidator) {
@@ -185,8 +265,11 @@ TEST_F(ClientTest, NeverReportsRefusalOfRequestThatMayHaveExecuted) {
   EXPECT_EQ(run_request(), FinalStatus::unanswered);
 }
 
-TEST_F(ClientTest, ReportsExpiredRequest) {
+TEST_F(ClientTest, ExpiryNeedsMoreReportsThanThereCanBeLiars) {
   request_ = make_request(0s);
+  options_.expiry_grace = 500ms;
+  add_server({make_reply(ExpiredFrame{{request_.id}})});
+  EXPECT_EQ(run_request(), FinalStatus::unanswered);
   options_.expiry_grace = 1h;
   add_server({make_reply(ExpiredFrame{{request_.id}})});
   EXPECT_EQ(run_request(), FinalStatus::expired);

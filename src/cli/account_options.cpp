@@ -1,0 +1,36 @@
+#include "cli/account_options.h"
+
+#include "config/key_file.h"
+
+namespace furrow::cli {
+
+void add_account_options(CLI::App& command, AccountOptions& options, bool is_signing) {
+  CLI::App& group = *command.add_option_group("Account");
+  group.add_option("--key", options.key_file, "The key file of the account's owner, or of a trade key")
+      ->required(is_signing);
+  group.add_option("--owner", options.owner, "The owner's public key in hexadecimal; required with a trade key");
+  if (!is_signing) group.require_option();
+}
+
+crypto::Ed25519Signer read_signer(const AccountOptions& options) {
+  return crypto::Ed25519Signer{unwrap_or_fail(config::read_key_file(options.key_file), ExitCode::configuration_error)};
+}
+
+std::optional<PublicKey> parse_owner(const AccountOptions& options) {
+  return options.owner.empty() ? std::nullopt : std::optional{parse_public_key("--owner", options.owner)};
+}
+
+PublicKey read_account_key(const AccountOptions& options) {
+  const std::optional<PublicKey> owner = parse_owner(options);
+  return owner ? *owner : read_signer(options).get_public_key();
+}
+
+client::QueryAnswer query_or_fail(const load::Cluster& cluster, const std::string& path,
+                                  const std::string& absence_message) {
+  auto answer =
+      unwrap_or_fail(client::query_state(cluster.get_chain(), cluster.endpoints, path), ExitCode::resource_unavailable);
+  if (!answer) fail_command(ExitCode::failure, {absence_message});
+  return *std::move(answer);
+}
+
+}  // namespace furrow::cli

@@ -1,0 +1,45 @@
+#include "cli/exchange_format.h"
+
+#include <fmt/format.h>
+
+#include <boost/describe/enum_to_string.hpp>
+
+#include "client/decimal.h"
+
+namespace furrow::cli {
+namespace {
+
+std::string format_signed_decimal(std::int64_t value, std::uint8_t decimal_count) {
+  const auto bits = static_cast<std::uint64_t>(value);
+  return (value < 0 ? "-" : "") + client::format_decimal(value < 0 ? -bits : bits, decimal_count);
+}
+
+}  // namespace
+
+exchange::MarketConfig ExchangeFormat::get_market(exchange::MarketId market) const {
+  return market.value < config_.markets.size() ? config_.markets[market.value] : exchange::MarketConfig{"?"};
+}
+
+std::string ExchangeFormat::format_amount(exchange::Amount amount) const {
+  return format_signed_decimal(amount, config_.collateral_decimals);
+}
+
+std::string ExchangeFormat::format_price(exchange::MarketId market, exchange::Price price) const {
+  return client::format_decimal(price.value, get_market(market).price_decimals);
+}
+
+std::string ExchangeFormat::format_quantity(exchange::MarketId market, exchange::Quantity quantity) const {
+  return client::format_decimal(quantity.value, get_market(market).quantity_decimals);
+}
+
+std::string ExchangeFormat::format_position(exchange::MarketId market, exchange::SignedQuantity size) const {
+  return format_signed_decimal(size, get_market(market).quantity_decimals);
+}
+
+std::string ExchangeFormat::format_order(exchange::MarketId market, exchange::Side side, exchange::Quantity quantity,
+                                         exchange::Price price) const {
+  return fmt::format("{} {} {} at {}", boost::describe::enum_to_string(side, ""), format_quantity(market, quantity),
+                     get_symbol(market), format_price(market, price));
+}
+
+}  // namespace furrow::cli

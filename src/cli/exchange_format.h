@@ -1,0 +1,27 @@
+#pragma once
+
+#include "exchange_api/config.h"
+
+namespace furrow::cli {
+
+// Formats the chain's integers as decimals. A market that does not exist, as in unverified data, is shown as "?".
+class ExchangeFormat {
+ public:
+  explicit ExchangeFormat(const exchange::ExchangeConfig& config) : config_{config} {}
+
+  [[nodiscard]] std::string get_symbol(exchange::MarketId market) const { return get_market(market).symbol; }
+  [[nodiscard]] std::string format_amount(exchange::Amount amount) const;
+  [[nodiscard]] std::string format_price(exchange::MarketId market, exchange::Price price) const;
+  [[nodiscard]] std::string format_quantity(exchange::MarketId market, exchange::Quantity quantity) const;
+  [[nodiscard]] std::string format_position(exchange::MarketId market, exchange::SignedQuantity size) const;
+  // For example "buy 0.2500 M0-PERP at 999.50".
+  [[nodiscard]] std::string format_order(exchange::MarketId market, exchange::Side side, exchange::Quantity quantity,
+                                         exchange::Price price) const;
+
+ private:
+  [[nodiscard]] exchange::MarketConfig get_market(exchange::MarketId market) const;
+
+  const exchange::ExchangeConfig& config_;
+};
+
+}  // namespace furrow::cli

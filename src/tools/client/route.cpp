@@ -1,0 +1,71 @@
+#include "client/route.h"
+
+#include <set>
+
+namespace furrow::client {
+namespace {
+
+// The state that some requests can affect. A deposit affects none that matters to the order of execution.
+struct Footprint {
+  std::set<exchange::ClientOrderId> order_ids;
+  bool is_whole_account = false;
+
+  void add_request(const EncodedRequest& request) {
+    const auto decoded = decode<SignedRequest>(request.bytes);
+    if (!decoded) return;
+    const auto add_action = [&]<typename Action>(const Action& action) {
+      if constexpr (requires { action.client_order_id; }) {
+        order_ids.insert(action.client_order_id);
+      } else if constexpr (!std::is_same_v<Action, exchange::Deposit>) {
+        is_whole_account = true;
+      }
+    };
+    for (const exchange::Action& action : decoded->body.actions) std::visit(add_action, action);
+  }
+
+  [[nodiscard]] bool overlaps_request(const EncodedRequest& request) const {
+    Footprint other;
+    other.add_request(request);
+    return is_whole_account || other.is_whole_account ||
+           std::ranges::any_of(other.order_ids, [&](exchange::ClientOrderId id) { return order_ids.contains(id); });
+  }
+};
+
+}  // namespace
+
+std::vector<EndpointIndex> OpenRequest::list_reporting_endpoints() const {
+  std::vector<EndpointIndex> endpoints = refusing_endpoints;
+  endpoints.insert(endpoints.end(), expired_endpoints.begin(), expired_endpoints.end());
+  return endpoints;
+}
+
+void Route::set_answer(OpenRequest& request, Answer answer) {
+  if (request.answer == Answer::awaited) --awaited_count;
+  if (answer == Answer::awaited) ++awaited_count;
+  if (answer == Answer::declined) has_declined_request = true;
+  request.answer = answer;
+}
+
+void Route::remove_request(OpenRequest& request) {
+  set_answer(request, Answer::unsent);
+  requests.erase(requests.iterator_to(request));
+  if (endpoint && !requests.empty()) attempt_time = std::max(attempt_time, requests.front().send_time);
+}
+
+std::vector<OpenRequest*> Route::list_overtaken_requests(bool only_dependent) {
+  std::vector<OpenRequest*> overtaken;
+  if (!has_declined_request) return overtaken;
+  std::optional<Footprint> accepted;
+  for (auto request = requests.rbegin(); request != requests.rend(); ++request) {
+    if (request->answer == Answer::accepted) {
+      if (!accepted) accepted.emplace();
+      accepted->add_request(request->submission.request);
+    } else if (request->answer == Answer::declined && request->refusal && accepted &&
+               (!only_dependent || accepted->overlaps_request(request->submission.request))) {
+      overtaken.push_back(&*request);
+    }
+  }
+  return overtaken;
+}
+
+}  // namespace furrow::client

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "protocol/client_frames.h"
+
+namespace furrow::client {
+
+struct Submission {
+  EncodedRequest request;
+  // Submissions with equal keys, such as those of one account, execute in order, also across a failover.
+  std::uint32_t route_key = 0;
+  bool send_pending_results = false;
+  std::uint64_t tag = 0;  // For the caller.
+};
+
+// `committed` is proven, and `expired` is reported by enough endpoints to include a correct one. Both are final.
+// `refused` means that every send was refused; only a faulty validator can still propose the request. After `unknown`
+// and `unanswered` it may have executed.
+BOOST_DEFINE_ENUM_CLASS(FinalStatus, committed, refused, expired, unknown, unanswered)
+
+struct Outcome {
+  FinalStatus status{};
+  // If committed: the verified header and the receipt's events. Valid during the handler call.
+  const ExecutionHeader* header = nullptr;
+  ByteView encoded_events;
+  // If refused.
+  ErrorCode refusal_code{};
+};
+
+}  // namespace furrow::client
