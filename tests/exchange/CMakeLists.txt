@@ -1,3 +1,4 @@
 furrow_add_test(exchange DEPENDS furrow_exchange)
-target_sources(exchange_test PRIVATE chain.cpp random_flow.cpp reference_actions.cpp reference_blocks.cpp
-                                     reference_trading.cpp)
+file(GLOB support_sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER support_sources EXCLUDE REGEX "(_test|_fuzzer)\\.cpp$")
+target_sources(exchange_test PRIVATE ${support_sources})

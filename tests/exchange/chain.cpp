@@ -32,18 +32,26 @@ PublicKey make_key(std::uint64_t number) {
   return key;
 }
 
-std::vector<Event> Chain::execute_block(const TestBlock& block) {
+void Chain::execute_requests(const std::vector<RequestBody>& bodies, std::vector<Event>& events) {
   std::vector<const RequestBody*> requests;
-  requests.reserve(block.requests.size());
-  for (const RequestBody& request : block.requests) requests.push_back(&request);
-  std::vector<Event> events;
+  requests.reserve(bodies.size());
+  for (const RequestBody& request : bodies) requests.push_back(&request);
   std::vector<std::uint32_t> event_end_offsets;
-  store_.open_layer();
-  exchange_.begin_block(block.height, block.time_ms, events);
   exchange_.execute_requests(requests, events, event_end_offsets);
   FURROW_ASSERT(
       event_end_offsets.size() == requests.size() && (requests.empty() || event_end_offsets.back() == events.size()),
       "{} event offsets for {} requests", event_end_offsets.size(), requests.size());
+}
+
+std::vector<Event> Chain::execute_block(const TestBlock& block) {
+  std::vector<Event> events;
+  store_.open_layer();
+  exchange_.begin_block(block.height, block.time_ms, events);
+  execute_requests(block.system_requests, events);
+  exchange_.apply_oracle_prices(events);
+  execute_requests(block.maker_requests, events);
+  exchange_.apply_liquidations(events);
+  execute_requests(block.requests, events);
   exchange_.end_block(events);
   state_hash_ = hasher_.apply_delta(store_.seal_layer());
   return events;
@@ -64,8 +72,9 @@ std::unique_ptr<Chain> Chain::restore_snapshot(std::uint64_t hash_seed) const {
   return chain;
 }
 
-void PrintTo(const Event& event, std::ostream* stream) {
-  std::visit([&](const auto& alternative) { *stream << alternative.kName << format_value(alternative); }, event);
+std::string format_event(const Event& event) {
+  return std::visit([](const auto& alternative) { return std::string{alternative.kName} + format_value(alternative); },
+                    event);
 }
 
 }  // namespace furrow::exchange

@@ -11,7 +11,9 @@ namespace furrow::exchange {
 struct TestBlock {
   Height height;
   UnixTimeMs time_ms = 0;
-  std::vector<RequestBody> requests;
+  std::vector<RequestBody> requests;         // They execute last, after the liquidations.
+  std::vector<RequestBody> system_requests;  // Before the mark prices change.
+  std::vector<RequestBody> maker_requests;   // Between the mark prices and the liquidations.
 };
 
 [[nodiscard]] PublicKey make_key(std::uint64_t number);
@@ -38,6 +40,8 @@ class Chain {
   [[nodiscard]] std::unique_ptr<Chain> restore_snapshot(std::uint64_t hash_seed) const;
 
  private:
+  void execute_requests(const std::vector<RequestBody>& bodies, std::vector<Event>& events);
+
   ExchangeConfig config_;
   state::Store store_;
   Exchange exchange_;
@@ -45,7 +49,6 @@ class Chain {
   Hash state_hash_;
 };
 
-// For GoogleTest's failure messages.
-void PrintTo(const Event& event, std::ostream* stream);
+[[nodiscard]] std::string format_event(const Event& event);
 
 }  // namespace furrow::exchange

@@ -6,10 +6,16 @@ namespace {
 constexpr std::size_t kMarketCount = 3;
 constexpr double kInvalidValueProbability = 0.005;
 
+bool can_fill_order(const Action& action) {
+  const auto* order = std::get_if<PlaceOrder>(&action);
+  return order != nullptr ? order->time_in_force != TimeInForce::post_only
+                          : std::holds_alternative<ReplaceOrder>(action);
+}
+
 }  // namespace
 
 RandomFlow::RandomFlow(std::uint64_t seed, bool has_extreme_values)
-    : random_{seed}, has_extreme_values_{has_extreme_values} {
+    : SeededRandom{seed}, has_extreme_values_{has_extreme_values} {
   // With 80 keys, the accounts span two index trees.
   key_count_ = draw_element({4U, 12U, 12U, 80U});
   client_order_id_count_ = draw_element({20U, 200U});
@@ -21,11 +27,16 @@ void RandomFlow::draw_config() {
   config_.max_oracle_age_ms = 2'000;
   config_.funding_interval_ms = draw_element({300U, 2'000U});
   config_.initial_insurance_fund = draw_element<Amount>({0, 0, 100'000, 1'000'000'000});
+  config_.is_initial_price_tradable = draw_flag(0.5);
+  config_.resource_prices = {draw_element({0U, 20'000U}), draw_element({0U, 200U, 20'000U}), draw_element({0U, 1'000U}),
+                             draw_element({0U, 100'000U, 100'000'000U}), draw_element({0U, 30'000U})};
   for (MarketConfig& market : config_.markets) {
     market.initial_price = {draw_element({40U, 1'000U, 5'000U})};
     market.maintenance_margin_ppm = draw_element({20'000, 50'000, 100'000});
     market.maker_fee_ppm = draw_element({-400, 0, 100});
     market.max_funding_rate_ppm = draw_element({5'000, 100'000});
+    market.price_band_ppm = draw_element({15'000, 100'000, 1'000'000});
+    market.impact_notional_micros = draw_element({1U, 50'000U});
     prices_.push_back(market.initial_price.value);
   }
   const ExchangeLimits small_limits{.max_accounts = 10,
@@ -33,19 +44,15 @@ void RandomFlow::draw_config() {
                                     .max_orders_per_account = 8,
                                     .max_positions = 12,
                                     .max_trade_keys_per_account = 2,
-                                    .max_actions_per_second = 20,
-                                    .max_matches_per_order = 2,
-                                    .max_bulk_cancels_per_block = 2,
-                                    .margin_checks_per_block = 3,
-                                    .max_liquidation_steps_per_block = 3};
+                                    .max_actions_per_second = 6,
+                                    .max_matches_per_order = draw_element({1U, 2U}),
+                                    .max_bulk_cancels_per_second = 7,
+                                    .max_liquidation_steps_per_second = 3,
+                                    .max_deposit_ids = 4};
   boost::mp11::mp_for_each<boost::describe::describe_members<ExchangeLimits, boost::describe::mod_public>>(
       [&](auto member) {
         if (draw_flag(0.25)) config_.limits.*member.pointer = small_limits.*member.pointer;
       });
-}
-
-std::uint64_t RandomFlow::draw_integer(std::uint64_t minimum, std::uint64_t maximum) {
-  return std::uniform_int_distribution<std::uint64_t>{minimum, maximum}(random_);
 }
 
 MarketId RandomFlow::draw_market() {
@@ -105,32 +112,40 @@ Action RandomFlow::draw_action(OrderId last_order_id) {
   }
   if (permille < 900) return CancelOrder{draw_client_order_id()};
   if (permille < 940) return CancelOrderById{last_order_id - draw_integer(0, 20)};
-  if (permille < 945) return CancelAll{};
+  if (permille < 943) return CancelAll{};
+  if (permille < 947) return CancelAllInMarket{draw_market()};
   if (permille < 955) return ScheduleCancelAll{draw_deadline()};
-  if (permille < 965) return Withdraw{draw_amount()};
+  if (permille < 957) return FundInsurance{draw_amount()};
+  if (permille < 967) return Withdraw{draw_amount()};
   if (permille < 975) return Transfer{draw_owner_key(), draw_amount()};
   if (permille < 990) return AddTradeKey{draw_trade_key()};
   if (permille < 998) return RevokeTradeKey{draw_trade_key()};
-  return Deposit{draw_owner_key(), draw_amount()};
+  return draw_deposit();
+}
+
+Action RandomFlow::draw_deposit() {
+  if (draw_flag(0.3)) return Deposit{draw_owner_key(), draw_amount()};
+  return DepositOnce{draw_owner_key(), draw_amount(), draw_integer(0, 30) + (4 * deposit_count_++)};
 }
 
 RequestBody RandomFlow::draw_request(OrderId last_order_id) {
-  if (draw_flag(height_.value < 5 ? 0.7 : 0.05))
-    return {.signer = kBridgeKey, .actions = {Deposit{draw_owner_key(), draw_amount()}}};
+  if (draw_flag(height_.value < 5 ? 0.7 : 0.05)) return {.signer = kBridgeKey, .actions = {draw_deposit()}};
   if (draw_flag(0.01)) return draw_oracle_request(draw_owner_key());
   RequestBody request{.signer = draw_owner_key(), .expiry_ms = draw_deadline()};
   if (draw_flag(0.15))
     request.owner = std::exchange(request.signer, draw_flag(0.9) ? draw_trade_key() : draw_owner_key());
   const std::size_t action_count = draw_flag(0.003) ? kMaxActionsPerRequest + draw_integer(0, 1) : draw_integer(0, 5);
   while (request.actions.size() < action_count) request.actions.push_back(draw_action(last_order_id));
+  if (draw_flag(0.1)) std::erase_if(request.actions, std::not_fn(is_cancel));
   return request;
 }
 
 RequestBody RandomFlow::draw_oracle_request(const PublicKey& oracle_key) {
   UpdateOraclePrices update{time_ms_ + (draw_flag(0.1) ? draw_integer(0, 6'000) - 3'000 : 0)};
   for (MarketId market; market.value < kMarketCount; ++market.value) {
-    if (draw_flag(0.8))
-      update.prices.push_back({market, draw_price(market, static_cast<std::int64_t>(draw_integer(0, 4'000)) - 2'000)});
+    const std::int64_t error_ppm =
+        (static_cast<std::int64_t>(draw_integer(0, 4'000)) - 2'000) * (draw_flag(0.05) ? 30 : 1);
+    if (draw_flag(0.9)) update.prices.push_back({market, draw_price(market, error_ppm)});
   }
   if (draw_flag(0.05)) update.prices.push_back({{static_cast<std::uint16_t>(draw_integer(0, kMarketCount))}, {1'000}});
   return {.signer = oracle_key, .actions = {update}};
@@ -147,13 +162,18 @@ void RandomFlow::move_prices() {
 
 TestBlock RandomFlow::generate_block(OrderId last_order_id) {
   height_ = height_ + draw_integer(1, 2);
-  time_ms_ += draw_flag(0.03) ? 5'000 : 125 * draw_integer(1, 3);
+  time_ms_ += draw_flag(0.03) ? 5'000 : draw_element({25U, 125U, 250U, 375U});
   move_prices();
   TestBlock block{height_, time_ms_};
-  for (std::uint64_t count = draw_integer(0, 30); count > 0; --count)
-    block.requests.push_back(draw_request(last_order_id));
+  for (std::uint64_t count = draw_integer(0, 30); count > 0; --count) {
+    RequestBody request = draw_request(last_order_id);
+    const bool is_early = draw_flag(0.3);
+    if (is_early) std::erase_if(request.actions, can_fill_order);
+    (is_early ? block.maker_requests : block.requests).push_back(std::move(request));
+  }
   for (const PublicKey& oracle_key : kOracleKeys) {
-    if (draw_flag(0.6)) block.requests.push_back(draw_oracle_request(oracle_key));
+    if (draw_flag(0.75))
+      (draw_flag(0.9) ? block.system_requests : block.requests).push_back(draw_oracle_request(oracle_key));
   }
   return block;
 }

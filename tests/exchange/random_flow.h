@@ -1,14 +1,13 @@
 #pragma once
 
-#include <random>
-
 #include "chain.h"
+#include "seeded_random.h"
 
 namespace furrow::exchange {
 
 // Seeded blocks with every kind of action, valid and invalid, among a few leveraged accounts. The seed also chooses the
 // parameters, often with limits small enough to be reached.
-class RandomFlow {
+class RandomFlow : public SeededRandom {
  public:
   // With `has_extreme_values`, prices, quantities and deposits span their whole ranges.
   RandomFlow(std::uint64_t seed, bool has_extreme_values);
@@ -16,14 +15,8 @@ class RandomFlow {
   [[nodiscard]] const ExchangeConfig& get_config() const { return config_; }
   // Heights and times increase from call to call, so a block can follow any earlier one.
   [[nodiscard]] TestBlock generate_block(OrderId last_order_id);
-  [[nodiscard]] std::uint64_t draw_integer(std::uint64_t minimum, std::uint64_t maximum);
-  [[nodiscard]] bool draw_flag(double probability) { return std::bernoulli_distribution{probability}(random_); }
 
  private:
-  template <typename T>
-  [[nodiscard]] T draw_element(std::initializer_list<T> elements) {
-    return elements.begin()[draw_integer(0, elements.size() - 1)];
-  }
   void draw_config();
   [[nodiscard]] PublicKey draw_owner_key() { return make_key(draw_integer(0, key_count_ - 1)); }
   [[nodiscard]] PublicKey draw_trade_key() { return make_key(key_count_ + draw_integer(0, key_count_)); }
@@ -35,14 +28,15 @@ class RandomFlow {
   [[nodiscard]] ClientOrderId draw_client_order_id();
   [[nodiscard]] PlaceOrder draw_order();
   [[nodiscard]] Action draw_action(OrderId last_order_id);
+  [[nodiscard]] Action draw_deposit();
   [[nodiscard]] RequestBody draw_request(OrderId last_order_id);
   [[nodiscard]] RequestBody draw_oracle_request(const PublicKey& oracle_key);
   void move_prices();
 
-  std::mt19937_64 random_;
   bool has_extreme_values_;
   std::uint64_t key_count_ = 0;
   std::uint64_t client_order_id_count_ = 0;
+  std::uint64_t deposit_count_ = 0;
   ExchangeConfig config_;
   std::vector<std::int64_t> prices_;
   Height height_;

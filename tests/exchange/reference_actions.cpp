@@ -3,61 +3,13 @@
 namespace furrow::exchange {
 namespace {
 
-template <typename... Alternatives>
-bool is_one_of(const Action& action) {
-  return (std::holds_alternative<Alternatives>(action) || ...);
-}
-
 bool is_in_range(Price price) { return price.value >= 1 && price <= kMaxPrice; }
 bool is_in_range(Quantity quantity) { return quantity.value >= 1 && quantity <= kMaxOrderQuantity; }
 
 }  // namespace
 
-void ReferenceModel::execute_request(const RequestBody& request) {
-  if (request.actions.size() > kMaxActionsPerRequest) {
-    events_.emplace_back(ActionRejected{.reason = RejectReason::too_many_actions});
-    return;
-  }
-  request_ = &request;
-  const PublicKey owner = request.owner.value_or(request.signer);
-  const std::optional<AccountId> id = find_account(owner, false);
-  const bool is_owner = owner == request.signer;
-  const bool is_authorized =
-      id && (is_owner || (trade_keys_.contains(request.signer) && trade_keys_[request.signer] == id));
-  for (const Action& action : request.actions) {
-    action_index_ = static_cast<ActionIndex>(&action - request.actions.data());
-    const bool needs_account = !is_one_of<Deposit, UpdateOraclePrices>(action);
-    Outcome outcome;
-    if (needs_account && !is_authorized) outcome = id ? RejectReason::unauthorized : RejectReason::unknown_account;
-    if (needs_account && is_authorized) outcome = check_permission(*id, action, is_owner);
-    if (!outcome) {
-      outcome = std::visit([&](const auto& alternative) { return apply_action(id.value_or(AccountId{}), alternative); },
-                           action);
-    }
-    if (!outcome) continue;
-    ActionRejected rejected{.action_index = action_index_, .reason = *outcome};
-    if (needs_account && is_authorized) rejected.account = stamp_account(*id);
-    events_.emplace_back(rejected);
-  }
-}
-
-ReferenceModel::Outcome ReferenceModel::check_permission(AccountId id, const Action& action, bool is_owner) {
-  if (!is_owner && is_one_of<Withdraw, Transfer, AddTradeKey, RevokeTradeKey>(action))
-    return RejectReason::unauthorized;
-  if (is_one_of<CancelOrder, CancelOrderById, CancelAll, ScheduleCancelAll, RevokeTradeKey>(action)) return {};
-  std::uint64_t& usage = accounts_[id.value].usage_by_second[now_ms_ / 1000];
-  if (usage >= config_.limits.max_actions_per_second) return RejectReason::rate_limited;
-  ++usage;
-  return {};
-}
-
-std::optional<AccountId> ReferenceModel::find_account(const PublicKey& key, bool may_create) {
-  const auto iterator = std::ranges::find(accounts_, key, &ModelAccount::owner);
-  const AccountId id{static_cast<std::uint32_t>(iterator - accounts_.begin())};
-  if (iterator != accounts_.end()) return id;
-  if (!may_create || accounts_.size() == config_.limits.max_accounts) return std::nullopt;
-  accounts_.push_back({.owner = key});
-  return id;
+std::int64_t ReferenceModel::count_paid_cancels(AccountId id) const {
+  return std::ranges::count(recorded_cancels_, id, &ModelCancel::account) - 16;
 }
 
 bool ReferenceModel::is_valid_deadline(UnixTimeMs deadline_ms) const {
@@ -77,9 +29,11 @@ ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const PlaceOr
       return RejectReason::already_cancelled;
   }
   const bool is_post_only = action.time_in_force == TimeInForce::post_only;
-  const bool may_rest = is_post_only || action.time_in_force == TimeInForce::good_till_cancel;
-  if (may_rest && open_orders.size() == config_.limits.max_orders_per_account) return RejectReason::account_order_limit;
-  if (may_rest && orders_.size() == config_.limits.max_orders) return RejectReason::exchange_order_limit;
+  const bool can_rest = is_post_only || action.time_in_force == TimeInForce::good_till_cancel;
+  if (can_rest && open_orders.size() == config_.limits.max_orders_per_account) return RejectReason::account_order_limit;
+  if (can_rest && orders_.size() == config_.limits.max_orders) return RejectReason::exchange_order_limit;
+  if (can_rest && get_equity(id) < (open_orders.size() + 1) * get_equity_per_order())
+    return RejectReason::insufficient_margin;
   ModelOrder order{{id,
                     {},
                     action.client_order_id,
@@ -91,11 +45,16 @@ ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const PlaceOr
                     is_post_only,
                     action.is_reduce_only,
                     action.good_till_ms}};
-  if (const Outcome outcome = admit_order(order, 0)) return outcome;
-  if (action.time_in_force == TimeInForce::fill_or_kill && !check_fill_or_kill(order)) {
-    return RejectReason::fill_or_kill_unfilled;
+  if (const Outcome outcome = admit_order(order, can_rest)) return outcome;
+  if (action.time_in_force == TimeInForce::fill_or_kill) {
+    OrderInfo taker = clamp_to_band(order);
+    const MatchResult trial = ReferenceModel{*this}.match_order(taker, get_trade_terms(order.market));
+    if (taker.resting_quantity.value > 0) {
+      charge_scan(id, trial.step_count);
+      return RejectReason::fill_or_kill_unfilled;
+    }
   }
-  submit_order(order, may_rest);
+  submit_order(order, can_rest);
   events_.emplace_back(OrderPlaced{action_index_, stamp_account(id), order.order_id, order.client_order_id,
                                    order.market, order.side, order.price, order.filled_quantity,
                                    order.resting_quantity});
@@ -120,8 +79,7 @@ ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const Replace
   if (order.price == old_order.price && order.resting_quantity <= old_order.resting_quantity) {
     orders_[order.order_id] = order;
   } else {
-    if (const Outcome outcome = admit_order(order, old_order.margin_per_lot * old_order.resting_quantity.value))
-      return outcome;
+    if (const Outcome outcome = admit_order(order, true)) return outcome;
     orders_.erase(old_order.order_id);
     submit_order(order, true);
   }
@@ -135,7 +93,8 @@ ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const CancelO
   if (const auto open_orders = list_account_orders(id); open_orders.contains(action.client_order_id)) {
     return apply_action(id, CancelOrderById{open_orders.at(action.client_order_id)});
   }
-  if (std::ranges::count(recorded_cancels_, id, &ModelCancel::account) == config_.limits.max_orders_per_account) {
+  if (std::ranges::count(recorded_cancels_, id, &ModelCancel::account) == config_.limits.max_orders_per_account ||
+      (count_paid_cancels(id) + 1) * get_equity_per_order() > std::max<Integer>(0, accounts_[id.value].collateral)) {
     return RejectReason::account_order_limit;
   }
   if (recorded_cancels_.size() == config_.limits.max_orders) return RejectReason::exchange_order_limit;
@@ -157,6 +116,7 @@ ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const CancelO
 }
 
 ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const CancelAll& /*action*/) {
+  if (accounts_[id.value].deadline_ms <= now_ms_) accounts_[id.value].deadline_ms = 0;
   cancel_in_bulk(id, CancelReason::cancel_all);
   const auto remaining_count = static_cast<std::uint32_t>(list_account_orders(id).size());
   events_.emplace_back(CancelAllAccepted{action_index_, stamp_account(id), remaining_count});
@@ -171,60 +131,114 @@ ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const Schedul
   return {};
 }
 
+ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const CancelAllInMarket& action) {
+  if (action.market.value >= markets_.size()) return RejectReason::unknown_market;
+  if (accounts_[id.value].allowance <= -get_capacity(id)) return RejectReason::rate_limited;
+  const auto open_orders = list_account_orders(id);
+  charge_scan(id, open_orders.size());
+  std::size_t count = 0;
+  for (const auto& [client_order_id, order_id] : open_orders) {
+    if (orders_[order_id].market == action.market && ++count <= get_max_steps())
+      cancel_order(order_id, CancelReason::cancel_all);
+  }
+  const auto remaining_count = static_cast<std::uint32_t>(count - std::min(count, get_max_steps()));
+  events_.emplace_back(CancelAllInMarketAccepted{action_index_, stamp_account(id), action.market, remaining_count});
+  return {};
+}
+
 ReferenceModel::Outcome ReferenceModel::apply_action(AccountId /*id*/, const Deposit& action) {
   if (request_->signer != config_.bridge_key) return RejectReason::unauthorized;
   if (action.amount <= 0 || net_deposits_ + config_.initial_insurance_fund + action.amount > kMaxNetDeposits) {
     return RejectReason::invalid_amount;
   }
-  const std::optional<AccountId> recipient = find_account(action.recipient, true);
-  if (!recipient) return RejectReason::account_limit;
-  accounts_[recipient->value].collateral += action.amount;
+  const bool is_new = !find_account(action.recipient);
+  if (is_new && action.amount < get_entry_fee()) return RejectReason::deposit_below_entry_fee;
+  if (is_new && accounts_.size() == config_.limits.max_accounts) return RejectReason::account_limit;
+  const bool is_fee_due = is_new && 4 * accounts_.size() >= config_.limits.max_accounts;
+  const AccountId recipient = credit_account(action.recipient, action.amount);
   net_deposits_ += action.amount;
-  events_.emplace_back(Deposited{action_index_, stamp_account(*recipient), action.amount});
+  pay_entry_fee(recipient, is_fee_due ? get_entry_fee() : 0);
+  grant_deposit_allowance(recipient, action.amount);
+  events_.emplace_back(Deposited{action_index_, stamp_account(recipient), action.amount});
   return {};
 }
 
-ReferenceModel::Outcome ReferenceModel::check_debit(AccountId id, Amount amount) const {
+ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const DepositOnce& action) {
+  if (request_->signer != config_.bridge_key) return RejectReason::unauthorized;
+  for (std::size_t index = 0; index < deposit_ids_.size(); ++index) {
+    const bool is_stored = index + config_.limits.max_deposit_ids >= deposit_ids_.size();
+    if (is_stored ? action.deposit_id == deposit_ids_[index] : action.deposit_id <= deposit_ids_[index])
+      return RejectReason::duplicate_deposit;
+  }
+  const Outcome outcome = apply_action(id, Deposit{action.recipient, action.amount});
+  if (!outcome) deposit_ids_.push_back(action.deposit_id);
+  return outcome;
+}
+
+void ReferenceModel::pay_entry_fee(AccountId id, const Integer& fee) {
+  accounts_[id.value].collateral -= fee;
+  insurance_fund_ += fee;
+  if (fee > 0) events_.emplace_back(EntryFeePaid{stamp_account(id), saturate_amount(fee)});
+}
+
+ReferenceModel::Outcome ReferenceModel::check_debit(AccountId id, const Integer& amount) const {
   if (amount <= 0) return RejectReason::invalid_amount;
-  const Integer free_equity = get_equity(id) - get_margin(id, &MarketConfig::initial_margin_ppm) - get_order_margin(id);
-  if (amount > accounts_[id.value].collateral || amount > free_equity) return RejectReason::insufficient_margin;
+  const std::int64_t record_count = std::max<std::int64_t>(std::ssize(list_account_orders(id)), count_paid_cancels(id));
+  const Integer reserved =
+      std::max(get_initial_margin(id) + get_order_margin(id), record_count * get_equity_per_order());
+  if (amount > accounts_[id.value].collateral || amount > get_equity(id) - reserved)
+    return RejectReason::insufficient_margin;
   return {};
 }
 
 ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const Withdraw& action) {
   if (const Outcome outcome = check_debit(id, action.amount)) return outcome;
+  if (is_pass_pending_ || pending_deficit_ > insurance_fund_) return RejectReason::withdrawals_suspended;
   accounts_[id.value].collateral -= action.amount;
   net_deposits_ -= action.amount;
   events_.emplace_back(Withdrawn{action_index_, stamp_account(id), action.amount});
   return {};
 }
 
+ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const FundInsurance& action) {
+  if (const Outcome outcome = check_debit(id, action.amount)) return outcome;
+  accounts_[id.value].collateral -= action.amount;
+  insurance_fund_ += action.amount;
+  events_.emplace_back(InsuranceFunded{action_index_, stamp_account(id), action.amount});
+  return {};
+}
+
 ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const Transfer& action) {
   if (action.recipient == accounts_[id.value].owner) return RejectReason::self_transfer;
-  if (const Outcome outcome = check_debit(id, action.amount)) return outcome;
-  const std::optional<AccountId> recipient = find_account(action.recipient, true);
-  if (!recipient) return RejectReason::account_limit;
+  if (action.amount <= 0) return RejectReason::invalid_amount;
+  const bool is_new = !find_account(action.recipient);
+  const Integer fee = is_new ? get_entry_fee() : 0;
+  if (const Outcome outcome = check_debit(id, action.amount + fee)) return outcome;
+  if (is_new && accounts_.size() == config_.limits.max_accounts) return RejectReason::account_limit;
   accounts_[id.value].collateral -= action.amount;
-  accounts_[recipient->value].collateral += action.amount;
-  events_.emplace_back(Transferred{action_index_, stamp_account(id), stamp_account(*recipient), action.amount});
+  const AccountId recipient = credit_account(action.recipient, action.amount);
+  pay_entry_fee(id, fee);
+  events_.emplace_back(Transferred{action_index_, stamp_account(id), stamp_account(recipient), action.amount});
   return {};
 }
 
 ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const AddTradeKey& action) {
-  if (trade_keys_.contains(action.trade_key)) return RejectReason::duplicate_trade_key;
-  const auto key_count = std::ranges::count_if(trade_keys_, [&](const auto& entry) { return entry.second == id; });
+  if (trade_keys_.contains({id, action.trade_key})) return RejectReason::duplicate_trade_key;
+  const auto key_count = std::ranges::count_if(trade_keys_, [&](const auto& entry) { return entry.first == id; });
   if (key_count == config_.limits.max_trade_keys_per_account || trade_keys_.size() == config_.limits.max_accounts) {
     return RejectReason::trade_key_limit;
   }
-  trade_keys_[action.trade_key] = id;
+  if (4 * trade_keys_.size() >= config_.limits.max_accounts && get_entry_fee() > 0) {
+    if (const Outcome outcome = check_debit(id, get_entry_fee())) return outcome;
+    pay_entry_fee(id, get_entry_fee());
+  }
+  trade_keys_.emplace(id, action.trade_key);
   events_.emplace_back(TradeKeyChanged{action_index_, stamp_account(id), action.trade_key, true});
   return {};
 }
 
 ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const RevokeTradeKey& action) {
-  if (!trade_keys_.contains(action.trade_key) || trade_keys_[action.trade_key] != id)
-    return RejectReason::unknown_trade_key;
-  trade_keys_.erase(action.trade_key);
+  if (trade_keys_.erase({id, action.trade_key}) == 0) return RejectReason::unknown_trade_key;
   events_.emplace_back(TradeKeyChanged{action_index_, stamp_account(id), action.trade_key, false});
   return {};
 }
@@ -238,7 +252,9 @@ ReferenceModel::Outcome ReferenceModel::apply_action(AccountId /*id*/, const Upd
     if (market.value >= markets.size()) return RejectReason::unknown_market;
     if (!is_in_range(price)) return RejectReason::invalid_price;
     auto& report = markets[market.value].reports[request_->signer];
-    if (action.publish_time_ms > report.first) report = {action.publish_time_ms, price};
+    if (action.publish_time_ms <= report.first) continue;
+    report = {action.publish_time_ms, price};
+    markets[market.value].has_new_report = true;
   }
   markets_ = markets;
   events_.emplace_back(OraclePricesAccepted{action_index_});

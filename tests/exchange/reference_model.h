@@ -26,27 +26,34 @@ class ReferenceModel {
   using Integer = boost::multiprecision::checked_int256_t;
   using Outcome = std::optional<RejectReason>;
   static constexpr UnixTimeMs kMaxTime = 1ULL << 47U;
+  static constexpr UnixTimeMs kPeriodMs = 250;
 
   struct ModelPosition {
     std::int64_t size = 0;
     Integer cost;
     std::int64_t funding_index = 0;
   };
+  using ModelPositions = std::map<MarketId, ModelPosition>;
   struct ModelAccount {
     PublicKey owner;
     Integer collateral;
     std::uint64_t sequence = 0;
-    std::map<MarketId, ModelPosition> positions;
+    ModelPositions positions;
     std::set<Height> fill_heights;
     UnixTimeMs deadline_ms = 0;
     bool has_unfinished_cancel_all = false;
-    std::map<std::uint64_t, std::uint64_t> usage_by_second;
+    std::int64_t allowance = 0;
+    UnixTimeMs refill_time_ms = 0;
   };
   struct ModelOrder : OrderInfo {
     Integer margin_per_lot;
   };
   struct ModelMarket {
     MarketInfo info;
+    Price reference_price;
+    std::optional<UnixTimeMs> valid_until_ms;
+    bool is_fresh = false;
+    bool has_new_report = false;
     std::int64_t premium_sum = 0;
     std::map<PublicKey, std::pair<UnixTimeMs, Price>> reports;
   };
@@ -55,10 +62,35 @@ class ReferenceModel {
     ClientOrderId client_order_id;
     UnixTimeMs expiry_ms = 0;
   };
+  struct FillTerms {
+    FillKind kind{};
+    std::int32_t maker_fee_ppm = 0;
+    std::int32_t taker_fee_ppm = 0;
+  };
+  struct MatchResult {
+    std::size_t step_count = 0;
+    std::optional<CancelReason> taker_failure;
+    std::vector<AccountId> makers;  // Of each fill.
+  };
+
+  // reference_requests.cpp
+  void execute_request(const RequestBody& request);
+  // Returns nothing if the request is skipped.
+  [[nodiscard]] std::optional<AccountId> admit_request(const RequestBody& request);
+  [[nodiscard]] bool releases_resources(AccountId id, const RequestBody& request) const;
+  [[nodiscard]] Outcome check_permission(AccountId id, const Action& action);
+  [[nodiscard]] std::int64_t get_earned_points(const Integer& amount) const;
+  [[nodiscard]] std::int64_t get_refill(AccountId id) const;
+  [[nodiscard]] std::int64_t get_capacity(AccountId id) const;
+  [[nodiscard]] std::int64_t get_refilled_allowance(AccountId id) const;
+  void refill_allowance(AccountId id);
+  void grant_deposit_allowance(AccountId id, Amount amount);
+  void charge_actions(AccountId id, std::size_t action_count);
+  void charge_scan(AccountId id, std::size_t order_count) { charge_actions(id, order_count / 16); }
+  [[nodiscard]] std::optional<AccountId> find_account(const PublicKey& key) const;
+  AccountId credit_account(const PublicKey& key, Amount amount);
 
   // reference_actions.cpp
-  void execute_request(const RequestBody& request);
-  [[nodiscard]] Outcome check_permission(AccountId id, const Action& action, bool is_owner);
   Outcome apply_action(AccountId id, const PlaceOrder& action);
   Outcome apply_action(AccountId id, const ReplaceOrder& action);
   Outcome apply_action(AccountId id, const CancelOrder& action);
@@ -71,8 +103,14 @@ class ReferenceModel {
   Outcome apply_action(AccountId id, const AddTradeKey& action);
   Outcome apply_action(AccountId id, const RevokeTradeKey& action);
   Outcome apply_action(AccountId id, const UpdateOraclePrices& action);
-  [[nodiscard]] Outcome check_debit(AccountId id, Amount amount) const;
-  [[nodiscard]] std::optional<AccountId> find_account(const PublicKey& key, bool may_create);
+  Outcome apply_action(AccountId id, const CancelAllInMarket& action);
+  Outcome apply_action(AccountId id, const DepositOnce& action);
+  Outcome apply_action(AccountId id, const FundInsurance& action);
+  [[nodiscard]] Integer get_entry_fee() const { return convert_to_units(config_.resource_prices.entry_fee_micros); }
+  void pay_entry_fee(AccountId id, const Integer& fee);
+  [[nodiscard]] Outcome check_debit(AccountId id, const Integer& amount) const;
+  // Negative while the account has free recorded cancels left.
+  [[nodiscard]] std::int64_t count_paid_cancels(AccountId id) const;
   [[nodiscard]] bool is_valid_deadline(UnixTimeMs deadline_ms) const;
 
   // reference_trading.cpp
@@ -84,8 +122,22 @@ class ReferenceModel {
   [[nodiscard]] Integer get_funding(MarketId market, const ModelPosition& position) const;
   [[nodiscard]] Integer get_profit(MarketId market, const ModelPosition& position) const;
   [[nodiscard]] Integer get_equity(AccountId id) const;
-  [[nodiscard]] Integer get_margin(AccountId id, std::int32_t MarketConfig::* rate_ppm) const;
-  [[nodiscard]] Integer get_order_margin(AccountId id) const;
+  [[nodiscard]] bool is_stale(MarketId market) const { return markets_[market.value].info.is_stale; }
+  [[nodiscard]] Integer convert_to_units(Micros micros) const;
+  [[nodiscard]] Integer get_equity_per_order() const {
+    return convert_to_units(config_.resource_prices.equity_per_order_micros);
+  }
+  [[nodiscard]] Integer get_lot_maintenance(MarketId market) const;
+  [[nodiscard]] Integer sum_initial_margin(const ModelPositions& positions) const;
+  [[nodiscard]] Integer get_initial_margin(AccountId id) const {
+    return sum_initial_margin(accounts_[id.value].positions);
+  }
+  [[nodiscard]] Integer get_maintenance_margin(AccountId id) const;
+  [[nodiscard]] Integer get_order_margin(AccountId id, OrderId excluded_id = {}) const;
+  [[nodiscard]] Price offset_mark(MarketId market, const Integer& ticks) const;
+  // Returns `order` with its effective price.
+  [[nodiscard]] OrderInfo clamp_to_band(OrderInfo order) const;
+  [[nodiscard]] bool is_beyond_band(const OrderInfo& order) const { return clamp_to_band(order).price != order.price; }
   [[nodiscard]] std::uint64_t get_reducible_lots(AccountId id, MarketId market, Side side) const;
   [[nodiscard]] std::uint64_t get_open_interest(MarketId market) const;
   [[nodiscard]] bool is_cancelling(AccountId id) const;
@@ -93,34 +145,59 @@ class ReferenceModel {
   [[nodiscard]] AccountStamp stamp_account(AccountId id) { return {id, {++accounts_[id.value].sequence}}; }
   [[nodiscard]] std::map<ClientOrderId, OrderId> list_account_orders(AccountId id) const;
   [[nodiscard]] std::vector<ModelOrder> list_crossing_orders(const OrderInfo& taker) const;
-  [[nodiscard]] Outcome admit_order(ModelOrder& order, const Integer& released_margin) const;
-  [[nodiscard]] std::uint32_t get_match_limit() const;
-  [[nodiscard]] bool check_fill_or_kill(const OrderInfo& order);
-  void submit_order(ModelOrder& order, bool may_rest);
-  void match_order(OrderInfo& taker, FillKind kind);
-  void apply_fill(OrderInfo& maker, OrderInfo& taker, FillKind kind, Price price, std::uint64_t lots);
-  FillParty settle_party(OrderInfo& order, Price price, std::uint64_t lots, std::int32_t fee_ppm);
+  [[nodiscard]] std::vector<ModelOrder> list_reduce_only_orders(AccountId id, MarketId market) const;
+  void apply_fill(OrderInfo& maker, OrderInfo& taker, std::uint64_t lots, const FillTerms& terms);
+  FillParty settle_party(OrderInfo& order, Price price, std::uint64_t lots, const Integer& fee);
   void cancel_order(OrderId id, CancelReason reason, std::optional<ActionIndex> index = std::nullopt);
   void cancel_in_bulk(AccountId id, CancelReason reason);
+  void cancel_within_budget(AccountId id, CancelReason reason, std::size_t free_count, std::size_t max_count);
+
+  // reference_matching.cpp
+  [[nodiscard]] std::size_t get_max_steps() const { return 16ULL * config_.limits.max_matches_per_order; }
+  // A replacement still has the order_id of the order that it replaces.
+  [[nodiscard]] Outcome admit_order(ModelOrder& order, bool can_rest);
+  [[nodiscard]] Outcome limit_reduce_only_order(ModelOrder& order, bool can_rest) const;
+  [[nodiscard]] Outcome check_opening_order(const ModelOrder& order) const;
+  [[nodiscard]] bool reserve_margin(ModelOrder& order, bool can_rest) const;
+  void submit_order(ModelOrder& order, bool can_rest);
+  [[nodiscard]] FillTerms get_trade_terms(MarketId market) const;
+  MatchResult match_order(OrderInfo& taker, const FillTerms& terms);
+  [[nodiscard]] std::optional<CancelReason> check_fillable(const OrderInfo& order) const;
+  [[nodiscard]] std::optional<CancelReason> check_fill(const OrderInfo& order, Price price, std::uint64_t lots,
+                                                       std::int32_t fee_ppm) const;
+  void review_parties(const OrderInfo& taker, std::vector<AccountId> accounts);
 
   // reference_blocks.cpp
   void run_cancel_alls();
   void run_expiry();
   void update_mark_price(ModelMarket& market);
-  void update_funding(std::optional<UnixTimeMs> previous_time_ms);
+  void evaluate_reports(ModelMarket& market) const;
+  [[nodiscard]] std::optional<std::int64_t> find_impact_price(MarketId market, Side side) const;
+  void sample_premiums(std::int64_t weight);
+  void apply_funding();
+
+  // reference_liquidation.cpp. A taker stands for one position of the liquidated account.
+  void run_liquidation_pass();
   void liquidate_account(AccountId id);
-  void close_position(AccountId id, std::span<const MarketId> remaining_markets);
-  void deleverage_position(OrderInfo& taker, Price price);
+  void close_solvent_positions(AccountId id, std::vector<OrderInfo>& takers);
+  void close_bankrupt_positions(AccountId id, std::vector<OrderInfo>& takers);
+  void close_on_book(OrderInfo& taker, const Integer& slippage, std::int32_t fee_ppm);
+  [[nodiscard]] Integer get_move(const OrderInfo& taker) const;
+  [[nodiscard]] std::deque<AccountId> rank_counterparties(const OrderInfo& taker) const;
+  void deleverage_position(OrderInfo& taker, Integer charge);
 
   ExchangeConfig config_;
   std::vector<ModelAccount> accounts_;
   std::vector<ModelMarket> markets_;
   std::map<OrderId, ModelOrder> orders_;
   std::vector<ModelCancel> recorded_cancels_;  // In the order of recording.
-  std::map<PublicKey, AccountId> trade_keys_;
-  std::vector<AccountId> margin_check_list_;
-  std::size_t margin_check_cursor_ = 0;
-  std::int64_t sample_count_ = 0;
+  std::set<std::pair<AccountId, PublicKey>> trade_keys_;
+  std::vector<std::uint64_t> deposit_ids_;  // In the order of crediting.
+  std::size_t cancel_cursor_ = 0;
+  std::int64_t total_weight_ = 0;
+  UnixTimeMs funding_time_ms_ = 0;
+  bool has_backlog_ = false;
+  Integer pending_deficit_;
   OrderId last_order_id_;
   TradeId last_trade_id_;
   Integer net_deposits_;
@@ -130,8 +207,12 @@ class ReferenceModel {
   Height height_;
   UnixTimeMs now_ms_ = 0;
   std::uint32_t cancel_budget_ = 0;
-  std::uint64_t match_steps_ = 0;
-  std::uint64_t liquidation_steps_ = 0;
+  std::uint32_t record_budget_ = 0;
+  std::int64_t liquidation_budget_ = 0;
+  bool is_pass_due_ = false;
+  bool is_pass_pending_ = false;
+  OrderId last_earlier_order_id_;
+  std::map<std::pair<MarketId, Side>, std::deque<AccountId>> rankings_;
   const RequestBody* request_ = nullptr;
   ActionIndex action_index_ = 0;
   std::vector<Event> events_;

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <boost/describe/enum_to_string.hpp>
-#include <cstdlib>
 
 #include "invariants.h"
 #include "random_flow.h"
@@ -14,15 +13,10 @@ namespace {
 constexpr int kBlockCount = 150;
 constexpr std::size_t kMaxShadowBlockCount = 4;
 
-// FURROW_EXCHANGE_SEED_COUNT lengthens the runs.
-std::uint64_t get_seed_count() {
-  const char* text = std::getenv("FURROW_EXCHANGE_SEED_COUNT");
-  return text != nullptr ? std::stoull(text) : 40;
-}
-
 void expect_equal_events(const std::vector<Event>& actual, const std::vector<Event>& expected) {
   for (std::size_t index = 0; index < std::min(actual.size(), expected.size()); ++index) {
-    ASSERT_EQ(actual[index], expected[index]) << "event " << index;
+    ASSERT_TRUE(actual[index] == expected[index])
+        << "event " << index << " is " << format_event(actual[index]) << "\nexpected " << format_event(expected[index]);
   }
   ASSERT_EQ(actual.size(), expected.size());
 }
@@ -44,7 +38,7 @@ void expect_equal_state(const ExchangeReader& reader, const ReferenceModel& mode
   for (const AccountInfo& account : model.list_accounts()) {
     ASSERT_EQ(reader.find_account(account.id), account);
     ASSERT_EQ(reader.find_account_id(account.owner), account.id);
-    for (const PublicKey& key : account.trade_keys) ASSERT_EQ(reader.find_account_id(key), account.id);
+    for (const PublicKey& key : account.trade_keys) ASSERT_EQ(reader.find_account_id(key), std::nullopt);
     std::ranges::copy(list_orders_by_page(reader, account.id), std::back_inserter(orders));
   }
   std::ranges::sort(orders, {}, &OrderInfo::order_id);
@@ -59,7 +53,7 @@ void expect_equal_state(const ExchangeReader& reader, const ReferenceModel& mode
 class EventConsumer {
  public:
   void consume_block(const TestBlock& block, const std::vector<Event>& events) {
-    std::vector<ActionIndex> action_indexes;
+    std::vector<std::size_t> outcome_counts;
     for (const Event& event : events) {
       for_each_account(event,
                        [&](AccountId id, AccountSequence sequence) { EXPECT_EQ(sequence.value, ++sequences_[id]); });
@@ -67,14 +61,20 @@ class EventConsumer {
         levels_[{market, side, price}] += change;
         if (levels_[{market, side, price}] == 0) levels_.erase({market, side, price});
       });
-      if (const auto index = get_action_index(event)) action_indexes.push_back(*index);
+      if (const auto index = get_action_index(event)) {
+        if (*index == 0 || outcome_counts.empty()) outcome_counts.push_back(0);
+        EXPECT_EQ(*index, outcome_counts.back()++);
+      }
     }
-    std::vector<ActionIndex> expected_indexes;
-    for (const RequestBody& request : block.requests) {
-      const std::size_t count = request.actions.size() > kMaxActionsPerRequest ? 1 : request.actions.size();
-      for (std::size_t index = 0; index < count; ++index) expected_indexes.push_back(index);
+    // The outcomes are those of all actions of each request that was not skipped.
+    std::size_t matched_count = 0;
+    for (const auto* requests : {&block.system_requests, &block.maker_requests, &block.requests}) {
+      for (const RequestBody& request : *requests) {
+        if (matched_count < outcome_counts.size() && outcome_counts[matched_count] == request.actions.size())
+          ++matched_count;
+      }
     }
-    EXPECT_EQ(action_indexes, expected_indexes);
+    EXPECT_EQ(matched_count, outcome_counts.size());
   }
 
   void expect_equal_books(const ExchangeReader& reader) const {
@@ -187,11 +187,14 @@ class EventCoverage {
     event_types_.insert(event.index());
     if (const auto* rejected = std::get_if<ActionRejected>(&event)) reject_reasons_.insert(rejected->reason);
     if (const auto* cancelled = std::get_if<OrderCancelled>(&event)) cancel_reasons_.insert(cancelled->reason);
+    if (const auto* remainder = std::get_if<RemainderCancelled>(&event)) cancel_reasons_.insert(remainder->reason);
     if (const auto* fill = std::get_if<Fill>(&event)) fill_kinds_.insert(fill->kind);
   }
 
   void expect_complete() {
     reject_reasons_.insert(RejectReason::open_interest_limit);  // Needs 4,096 maximal fills; margin_test.cpp has them.
+    // Only ExchangeReader::check_request gives these.
+    reject_reasons_.insert({RejectReason::too_many_actions, RejectReason::unknown_account});
     EXPECT_EQ(event_types_.size(), std::variant_size_v<Event>);
     expect_all_enumerators(reject_reasons_);
     expect_all_enumerators(cancel_reasons_);

@@ -30,20 +30,52 @@ ReferenceModel::Integer ReferenceModel::get_equity(AccountId id) const {
   return equity;
 }
 
-ReferenceModel::Integer ReferenceModel::get_margin(AccountId id, std::int32_t MarketConfig::* rate_ppm) const {
+ReferenceModel::Integer ReferenceModel::convert_to_units(Micros micros) const {
+  return std::min<Integer>(apply_rate(pow(Integer{10}, config_.collateral_decimals), static_cast<std::int64_t>(micros)),
+                           kMaxNetDeposits);
+}
+
+ReferenceModel::Integer ReferenceModel::get_lot_maintenance(MarketId market) const {
+  return apply_rate(get_mark(market), config_.markets[market.value].maintenance_margin_ppm);
+}
+
+ReferenceModel::Integer ReferenceModel::sum_initial_margin(const ModelPositions& positions) const {
   Integer margin;
-  for (const auto& [market, position] : accounts_[id.value].positions) {
-    margin += std::abs(position.size) * apply_rate(get_mark(market), config_.markets[market.value].*rate_ppm);
+  for (const auto& [market, position] : positions) {
+    const std::int64_t rate_ppm =
+        is_stale(market) ? kPartsPerMillion : config_.markets[market.value].initial_margin_ppm;
+    margin += std::max(std::abs(position.size) * apply_rate(get_mark(market), rate_ppm),
+                       2 * convert_to_units(config_.resource_prices.min_position_margin_micros));
   }
   return margin;
 }
 
-ReferenceModel::Integer ReferenceModel::get_order_margin(AccountId id) const {
+ReferenceModel::Integer ReferenceModel::get_maintenance_margin(AccountId id) const {
   Integer margin;
-  for (const auto& [order_id, order] : orders_) {
-    if (order.account == id) margin += order.margin_per_lot * order.resting_quantity.value;
+  for (const auto& [market, position] : accounts_[id.value].positions) {
+    margin += std::max(std::abs(position.size) * get_lot_maintenance(market),
+                       convert_to_units(config_.resource_prices.min_position_margin_micros));
   }
   return margin;
+}
+
+ReferenceModel::Integer ReferenceModel::get_order_margin(AccountId id, OrderId excluded_id) const {
+  Integer margin;
+  for (const auto& [order_id, order] : orders_) {
+    if (order.account == id && order_id != excluded_id) margin += order.margin_per_lot * order.resting_quantity.value;
+  }
+  return margin;
+}
+
+Price ReferenceModel::offset_mark(MarketId market, const Integer& ticks) const {
+  return {static_cast<std::uint32_t>(std::clamp<Integer>(get_mark(market) + ticks, 1, kMaxPrice.value))};
+}
+
+OrderInfo ReferenceModel::clamp_to_band(OrderInfo order) const {
+  const Integer band = apply_rate(get_mark(order.market), config_.markets[order.market.value].price_band_ppm);
+  const Price limit = offset_mark(order.market, get_sign(order.side) * band);
+  order.price = order.side == Side::buy ? std::min(order.price, limit) : std::max(order.price, limit);
+  return order;
 }
 
 std::uint64_t ReferenceModel::get_reducible_lots(AccountId id, MarketId market, Side side) const {
@@ -89,111 +121,33 @@ std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_crossing_orders(con
   return orders;
 }
 
-ReferenceModel::Outcome ReferenceModel::admit_order(ModelOrder& order, const Integer& released_margin) const {
-  std::uint64_t& lots = order.resting_quantity.value;
-  std::size_t position_count = 0;
-  for (const ModelAccount& account : accounts_) position_count += account.positions.size();
-  if (order.is_reduce_only) {
-    lots = std::min(lots, get_reducible_lots(order.account, order.market, order.side));
-    if (lots == 0) return RejectReason::reduce_only_would_increase;
-  } else if (get_open_interest(order.market) + lots > 1ULL << 60U) {
-    return RejectReason::open_interest_limit;
-  } else if (position_count >= config_.limits.max_positions &&
-             !accounts_[order.account.value].positions.contains(order.market)) {
-    return RejectReason::position_limit;
+std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_reduce_only_orders(AccountId id, MarketId market) const {
+  std::vector<ModelOrder> orders;
+  for (const auto& [order_id, order] : orders_) {
+    if (order.account == id && order.market == market && order.is_reduce_only) orders.push_back(order);
   }
-  if (order.is_post_only && !list_crossing_orders(order).empty()) return RejectReason::post_only_would_cross;
+  return orders;
+}
 
-  const MarketConfig& market = config_.markets[order.market.value];
-  const std::int64_t price = order.price.value;
-  const std::int64_t mark = get_mark(order.market);
-  Integer available = get_equity(order.account);
-  order.margin_per_lot = std::max<std::int64_t>(0, get_sign(order.side) * (price - mark));
-  if (!order.is_reduce_only) {
-    order.margin_per_lot += apply_rate(std::max(price, mark), market.initial_margin_ppm + market.taker_fee_ppm);
-    available -= get_margin(order.account, &MarketConfig::initial_margin_ppm);
+void ReferenceModel::apply_fill(OrderInfo& maker, OrderInfo& taker, std::uint64_t lots, const FillTerms& terms) {
+  const Integer notional = Integer{lots} * maker.price.value;
+  Integer taker_fee = apply_rate(notional, terms.taker_fee_ppm);
+  if (terms.kind == FillKind::liquidation) {
+    taker_fee = std::min(taker_fee, Integer{lots} * std::abs(std::int64_t{maker.price.value} - taker.price.value));
   }
-  const Integer required = get_order_margin(order.account) - released_margin + (order.margin_per_lot * lots);
-  if (order.margin_per_lot > 0 && (required > INT64_MAX || required > available))
-    return RejectReason::insufficient_margin;
-  return {};
-}
-
-std::uint32_t ReferenceModel::get_match_limit() const {
-  return match_steps_ >= 256ULL * config_.limits.max_matches_per_order ? 1 : config_.limits.max_matches_per_order;
-}
-
-bool ReferenceModel::check_fill_or_kill(const OrderInfo& order) {
-  std::vector<ModelOrder> makers = list_crossing_orders(order);
-  makers.resize(std::min<std::size_t>(makers.size(), get_match_limit()));
-  std::uint64_t lots = 0;
-  for (const ModelOrder& maker : makers) {
-    if (!maker.is_reduce_only && !is_expired(maker) && maker.account != order.account &&
-        !is_cancelling(maker.account)) {
-      lots += maker.resting_quantity.value;
-    }
-  }
-  if (lots >= order.resting_quantity.value) return true;
-  accounts_[order.account.value].usage_by_second[now_ms_ / 1000] += makers.size();
-  match_steps_ += makers.size();
-  return false;
-}
-
-void ReferenceModel::submit_order(ModelOrder& order, bool may_rest) {
-  order.order_id = last_order_id_ = last_order_id_ + 1;
-  match_order(order, FillKind::trade);
-  if (!may_rest || !list_crossing_orders(order).empty()) order.resting_quantity = {};
-  if (order.resting_quantity.value > 0) orders_[order.order_id] = order;
-}
-
-void ReferenceModel::match_order(OrderInfo& taker, FillKind kind) {
-  const std::uint32_t limit = kind == FillKind::trade ? get_match_limit() : config_.limits.max_matches_per_order;
-  for (std::uint32_t count = 0; count < limit && taker.resting_quantity.value > 0; ++count) {
-    const std::vector<ModelOrder> makers = list_crossing_orders(taker);
-    if (makers.empty()) return;
-    ++match_steps_;
-    const OrderId maker_id = makers.front().order_id;
-    ModelOrder& maker = orders_[maker_id];
-    std::uint64_t lots = std::min(maker.resting_quantity, taker.resting_quantity).value;
-    if (maker.is_reduce_only) lots = std::min(lots, get_reducible_lots(maker.account, maker.market, maker.side));
-    if (is_cancelling(maker.account)) {
-      cancel_order(maker_id, CancelReason::cancel_all);
-    } else if (is_expired(maker)) {
-      cancel_order(maker_id, CancelReason::expired);
-    } else if (maker.account == taker.account) {
-      cancel_order(maker_id, CancelReason::self_trade);
-    } else if (lots == 0) {
-      cancel_order(maker_id, CancelReason::reduce_only);
-    } else {
-      apply_fill(maker, taker, kind, maker.price, lots);
-      if (maker.resting_quantity.value == 0) orders_.erase(maker_id);
-    }
-  }
-}
-
-void ReferenceModel::apply_fill(OrderInfo& maker, OrderInfo& taker, FillKind kind, Price price, std::uint64_t lots) {
-  MarketConfig fees = config_.markets[taker.market.value];
-  if (kind == FillKind::liquidation) fees.taker_fee_ppm = fees.liquidation_fee_ppm;
-  if (kind == FillKind::deleverage) fees.taker_fee_ppm = fees.maker_fee_ppm = 0;
   last_trade_id_ = last_trade_id_ + 1;
-  events_.emplace_back(Fill{last_trade_id_,
-                            kind,
-                            taker.market,
-                            taker.side,
-                            price,
-                            {lots},
-                            settle_party(maker, price, lots, fees.maker_fee_ppm),
-                            settle_party(taker, price, lots, fees.taker_fee_ppm)});
+  events_.emplace_back(Fill{last_trade_id_, terms.kind, taker.market, taker.side, maker.price, Quantity{lots},
+                            settle_party(maker, maker.price, lots, apply_rate(notional, terms.maker_fee_ppm)),
+                            settle_party(taker, maker.price, lots, taker_fee)});
 }
 
-FillParty ReferenceModel::settle_party(OrderInfo& order, Price price, std::uint64_t lots, std::int32_t fee_ppm) {
+FillParty ReferenceModel::settle_party(OrderInfo& order, Price price, std::uint64_t lots, const Integer& fee) {
   ModelAccount& account = accounts_[order.account.value];
   const std::uint64_t closed = std::min(lots, get_reducible_lots(order.account, order.market, order.side));
   ModelPosition position = account.positions[order.market];
   const Integer funding = get_funding(order.market, position);
   const Integer closed_cost = closed == 0 ? 0 : position.cost * closed / std::abs(position.size);
   const Integer profit = -get_sign(order.side) * ((Integer{closed} * price.value) - closed_cost);
-  const Integer fee = apply_rate(Integer{lots} * price.value, fee_ppm);
   position.cost += (Integer{lots - closed} * price.value) - closed_cost;
   position.size += get_sign(order.side) * static_cast<std::int64_t>(lots);
   position.funding_index = markets_[order.market.value].info.funding_index;
@@ -205,7 +159,6 @@ FillParty ReferenceModel::settle_party(OrderInfo& order, Price price, std::uint6
   order.resting_quantity.value -= lots;
   order.filled_quantity.value += lots;
 
-  if (account.fill_heights.empty()) margin_check_list_.push_back(order.account);
   const auto current = account.fill_heights.insert(height_).first;
   const Height previous_height = current == account.fill_heights.begin() ? Height{} : *std::prev(current);
   return {stamp_account(order.account),
@@ -226,9 +179,15 @@ void ReferenceModel::cancel_order(OrderId id, CancelReason reason, std::optional
 }
 
 void ReferenceModel::cancel_in_bulk(AccountId id, CancelReason reason) {
+  cancel_within_budget(id, reason, config_.limits.max_matches_per_order, SIZE_MAX);
+}
+
+void ReferenceModel::cancel_within_budget(AccountId id, CancelReason reason, std::size_t free_count,
+                                          std::size_t max_count) {
+  std::size_t count = 0;
   for (const auto& [client_order_id, order_id] : list_account_orders(id)) {
-    if (cancel_budget_ == 0) break;
-    --cancel_budget_;
+    if (++count > max_count || (count > free_count && cancel_budget_ == 0)) break;
+    if (count > free_count) --cancel_budget_;
     cancel_order(order_id, reason);
   }
   accounts_[id.value].has_unfinished_cancel_all = !list_account_orders(id).empty();

@@ -1,0 +1,207 @@
+#include "collusion_flow.h"
+
+namespace furrow::exchange {
+namespace {
+
+constexpr std::uint16_t kMarketCount = 3;
+constexpr Amount kDollar = 1'000'000;
+constexpr Amount kMaxSeriesAmount = Amount{1} << 40U;
+constexpr Amount kMinSeriesAmount = Amount{1} << 20U;
+constexpr Quantity kMaxSeriesQuantity{1U << 24U};
+constexpr Quantity kMinSeriesQuantity{1U << 8U};
+constexpr std::uint32_t kTradeKeyOwner = CollusionFlow::kMemberCount;
+constexpr std::uint64_t kTradeKeyNumber = CollusionFlow::kAccountCount;
+
+Price offset_price(std::int64_t price, std::int64_t offset_ppm) {
+  const std::int64_t ticks = price + (price * offset_ppm / kPartsPerMillion);
+  return {static_cast<std::uint32_t>(std::clamp<std::int64_t>(ticks, 1, kMaxPrice.value))};
+}
+
+// Returns copies of a Withdraw or Transfer with halving amounts.
+template <typename Debit>
+std::vector<Action> make_debit_series(Debit debit) {
+  std::vector<Action> actions;
+  for (debit.amount = kMaxSeriesAmount; debit.amount >= kMinSeriesAmount; debit.amount /= 2)
+    actions.emplace_back(debit);
+  return actions;
+}
+
+}  // namespace
+
+CollusionFlow::CollusionFlow(std::uint64_t seed, const MarketConditions& conditions)
+    : SeededRandom{seed}, conditions_{conditions} {
+  draw_config();
+  for (const MarketConfig& market : config_.markets) markets_.push_back({market.initial_price.value});
+  markets_.back().has_outage = draw_flag(0.5);
+}
+
+void CollusionFlow::draw_config() {
+  config_ = make_default_config(kMarketCount, kBridgeKey, kOracleKeys);
+  config_.max_oracle_age_ms = 1'000;
+  config_.funding_interval_ms = draw_element({250U, 250U, 5'000U});
+  config_.initial_insurance_fund = draw_element<Amount>({0, 1'000, 50'000}) * kDollar;
+  const std::int32_t max_funding_rate_ppm = draw_element({5'000, 100'000});
+  for (MarketConfig& market : config_.markets) {
+    market.max_funding_rate_ppm = max_funding_rate_ppm;
+    market.impact_notional_micros = 100 * kDollar;
+  }
+  // Fees would hide a small profit.
+  if (draw_flag(0.3)) {
+    for (MarketConfig& market : config_.markets) market.maker_fee_ppm = -market.taker_fee_ppm;
+  }
+  if (draw_flag(0.25)) config_.limits.max_liquidation_steps_per_second = 4;
+}
+
+MarketId CollusionFlow::draw_market() { return {draw_element<std::uint16_t>({0, 0, 0, 1, 2})}; }
+
+RequestBody CollusionFlow::draw_deposit(std::uint32_t account) {
+  const Amount amount = draw_element<Amount>({1'000, 10'000, 10'000, 100'000}) * kDollar;
+  return {.signer = kBridgeKey, .actions = {DepositOnce{make_key(account), amount, ++last_id_}}};
+}
+
+RequestBody CollusionFlow::make_request(std::uint32_t account, std::vector<Action> actions) const {
+  return {.signer = make_key(account), .expiry_ms = time_ms_ + 1'000, .actions = std::move(actions)};
+}
+
+std::vector<Action> CollusionFlow::make_order_series(PlaceOrder order) {
+  std::vector<Action> actions;
+  for (; order.quantity >= kMinSeriesQuantity; order.quantity.value /= 2) {
+    order.client_order_id = {++last_id_};
+    actions.emplace_back(order);
+  }
+  return actions;
+}
+
+void CollusionFlow::add_trade(std::uint32_t maker, std::uint32_t taker, PlaceOrder order, TestBlock& block) {
+  block.requests.push_back(make_request(maker, make_order_series(order)));
+  order.side = get_opposite_side(order.side);
+  order.time_in_force = TimeInForce::immediate_or_cancel;
+  order.is_reduce_only = order.is_reduce_only != draw_flag(0.1);
+  block.requests.push_back(make_request(taker, make_order_series(order)));
+  if (taker == kTradeKeyOwner) {
+    block.requests.back().owner = std::exchange(block.requests.back().signer, make_key(kTradeKeyNumber));
+  }
+  block.requests.push_back(make_request(maker, {CancelAll{}}));
+}
+
+TestBlock CollusionFlow::start_block() {
+  height_ = height_ + 1;
+  time_ms_ += draw_element({10U, 250U, 500U, 1'000U});
+  UpdateOraclePrices update{time_ms_};
+  for (MarketId id; id.value < kMarketCount; ++id.value) {
+    if (!markets_[id.value].has_outage) update.prices.push_back({id, offset_price(markets_[id.value].price, 0)});
+  }
+  TestBlock block{height_, time_ms_};
+  for (const PublicKey& key : kOracleKeys) block.system_requests.push_back({.signer = key, .actions = {update}});
+  return block;
+}
+
+std::vector<TestBlock> CollusionFlow::generate_initial_blocks() {
+  TestBlock deposits = start_block();
+  for (std::uint32_t account = 0; account < kAccountCount; ++account)
+    deposits.requests.push_back(draw_deposit(account));
+  deposits.requests.push_back(make_request(kTradeKeyOwner, {AddTradeKey{make_key(kTradeKeyNumber)}}));
+  TestBlock trades = start_block();
+  for (std::uint32_t maker = kMemberCount; maker < kAccountCount; ++maker) {
+    for (MarketId id; id.value < kMarketCount; ++id.value) {
+      const Quantity quantity{kMaxSeriesQuantity.value >> draw_integer(5, 9)};
+      add_trade(maker, draw_outsider(),
+                {id, draw_element({Side::buy, Side::sell}), offset_price(markets_[id.value].price, 0), quantity},
+                trades);
+    }
+  }
+  return {deposits, trades};
+}
+
+void CollusionFlow::move_prices(const EventLedger& ledger) {
+  for (MarketId id; id.value < kMarketCount; ++id.value) {
+    Market& market = markets_[id.value];
+    if (conditions_.has_price_drift && draw_flag(0.1))
+      market.drift_ppm = draw_element({-20'000, -3'000, 3'000, 20'000});
+    const bool may_gap =
+        market.has_outage ? conditions_.has_oracle_outages && ledger.is_stale(id) : conditions_.has_price_gaps;
+    std::int64_t change_ppm = market.has_outage ? 0 : market.drift_ppm;
+    if (may_gap && draw_flag(0.1)) change_ppm = draw_element({-500'000, -200'000, -80'000, 80'000, 300'000, 900'000});
+    market.price = std::clamp<std::int64_t>(offset_price(market.price, change_ppm).value, 20'000, 500'000);
+    // The oracles can fail under all conditions, but the price then stays constant.
+    if (draw_flag(market.has_outage ? 0.1 : (conditions_.has_oracle_outages ? 0.08 : 0.02))) {
+      market.has_outage = !market.has_outage;
+    }
+  }
+}
+
+void CollusionFlow::add_outside_quotes(TestBlock& block) {
+  const MarketId market = draw_market();
+  const std::int64_t spread_ppm = draw_element({100, 10'000, 45'000});
+  const Quantity quantity{kMaxSeriesQuantity.value >> draw_integer(4, 10)};
+  const std::int64_t price = markets_[market.value].price;
+  block.requests.push_back(make_request(
+      draw_outsider(),
+      {CancelAll{}, PlaceOrder{market, Side::buy, offset_price(price, -spread_ppm), quantity, {++last_id_}},
+       PlaceOrder{market, Side::sell, offset_price(price, spread_ppm), quantity, {++last_id_}}}));
+}
+
+TestBlock CollusionFlow::generate_block(const EventLedger& ledger) {
+  move_prices(ledger);
+  TestBlock block = start_block();
+  if (conditions_.has_outside_trades && draw_flag(0.3)) add_outside_quotes(block);
+  for (AccountId id; id.value < kAccountCount; ++id.value) {
+    if (ledger.get_equity(id) < 100 * kDollar && draw_flag(0.3)) block.requests.push_back(draw_deposit(id.value));
+  }
+  return block;
+}
+
+void CollusionFlow::add_group_requests(const EventLedger& ledger, TestBlock& block) {
+  for (std::uint64_t count = draw_integer(0, 4); count > 0; --count) add_group_step(ledger, block);
+}
+
+void CollusionFlow::add_group_step(const EventLedger& ledger, TestBlock& block) {
+  const std::uint32_t member = draw_member();
+  const std::uint32_t partner = (member + draw_integer(1, kMemberCount - 1)) % kMemberCount;
+  PlaceOrder order{draw_market(), draw_element({Side::buy, Side::sell})};
+  const SignedQuantity position = ledger.get_position({member}, order.market);
+  if (position != 0 && draw_flag(0.6)) {
+    order.side = position > 0 ? Side::sell : Side::buy;
+    order.is_reduce_only = draw_flag(0.8);
+  }
+  const std::int64_t distance_ppm =
+      draw_element({0, 0, 0, 6'000, 20'000, 45'000, 49'990, 49'990, 99'000, 400'000, 99'000'000});
+  order.price = offset_price(ledger.get_mark(order.market), draw_element({-1, 1}) * distance_ppm);
+  order.quantity = {kMaxSeriesQuantity.value >> (draw_flag(0.7) ? 0 : draw_integer(4, 16))};
+
+  const std::uint64_t percentile = draw_integer(0, 99);
+  if (percentile < 45) {
+    add_trade(member, conditions_.has_outside_trades && draw_flag(0.2) ? kTradeKeyOwner : partner, order, block);
+  } else if (percentile < 55) {
+    // A small order that makes the member's position pay funding.
+    const Price price = offset_price(ledger.get_mark(order.market), position > 0 ? 30'000 : -30'000);
+    block.requests.push_back(make_request(
+        partner, {PlaceOrder{order.market, position > 0 ? Side::buy : Side::sell, price, {10'000}, {++last_id_}}}));
+  } else if (percentile < 80) {
+    // A resting order waits for a liquidation, or is taken after the mark price has moved.
+    if (draw_flag(0.35)) {
+      order.time_in_force = draw_element({TimeInForce::immediate_or_cancel, TimeInForce::fill_or_kill});
+      order.price = order.side == Side::buy ? offset_price(ledger.get_mark(order.market), distance_ppm) : Price{1};
+    }
+    block.requests.push_back(make_request(member, make_order_series(order)));
+  } else if (percentile < 85) {
+    block.requests.push_back(make_request(member, {CancelAll{}}));
+  } else {
+    (draw_flag(0.3) ? block.maker_requests : block.requests)
+        .push_back(make_request(
+            member, draw_flag(0.5) ? make_debit_series(Withdraw{}) : make_debit_series(Transfer{make_key(partner)})));
+  }
+}
+
+TestBlock CollusionFlow::generate_withdrawal_block() {
+  TestBlock block{height_ + 1, time_ms_ + 1};
+  const std::uint64_t first_account = draw_integer(0, kAccountCount - 1);
+  for (std::uint32_t index = 0; index < kAccountCount; ++index) {
+    const std::uint32_t account = (first_account + index) % kAccountCount;
+    block.requests.push_back(make_request(account, {CancelAll{}}));
+    block.requests.push_back(make_request(account, make_debit_series(Withdraw{})));
+  }
+  return block;
+}
+
+}  // namespace furrow::exchange

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "chain.h"
+#include "event_ledger.h"
+#include "seeded_random.h"
+
+namespace furrow::exchange {
+
+// What the colluding accounts cannot control.
+struct MarketConditions {
+  bool has_price_drift = false;
+  bool has_price_gaps = false;
+  bool has_oracle_outages = false;  // The price moves while a market is stale.
+  bool has_outside_trades = false;  // Other accounts quote, and the group holds a trade key of one of them.
+
+  [[nodiscard]] bool has_constant_prices() const { return !has_price_drift && !has_price_gaps && !has_oracle_outages; }
+};
+
+// Seeded blocks in which a group of accounts cooperates, beside other accounts that hold positions.
+//
+// The group knows no margin rule. It sends each order, withdrawal and transfer as a series of halving sizes, of which
+// the exchange accepts about the largest total that its rules allow.
+class CollusionFlow : public SeededRandom {
+ public:
+  // The group has the account ids below kMemberCount.
+  static constexpr std::uint32_t kMemberCount = 3;
+  static constexpr std::uint32_t kAccountCount = kMemberCount + 4;
+
+  CollusionFlow(std::uint64_t seed, const MarketConditions& conditions);
+
+  [[nodiscard]] const ExchangeConfig& get_config() const { return config_; }
+  // Funds all accounts and opens the positions of those outside the group.
+  [[nodiscard]] std::vector<TestBlock> generate_initial_blocks();
+  // Advances the time and the prices. Returns a block with the requests of the oracles and the other accounts.
+  [[nodiscard]] TestBlock generate_block(const EventLedger& ledger);
+  // Appends a random plan of the group.
+  void add_group_requests(const EventLedger& ledger, TestBlock& block);
+  // Returns a successor of the last generated block in which every account withdraws all that it can.
+  [[nodiscard]] TestBlock generate_withdrawal_block();
+
+ private:
+  void draw_config();
+  [[nodiscard]] std::uint32_t draw_member() { return draw_integer(0, kMemberCount - 1); }
+  [[nodiscard]] std::uint32_t draw_outsider() { return draw_integer(kMemberCount, kAccountCount - 1); }
+  [[nodiscard]] MarketId draw_market();
+  [[nodiscard]] RequestBody draw_deposit(std::uint32_t account);
+  [[nodiscard]] RequestBody make_request(std::uint32_t account, std::vector<Action> actions) const;
+  // Returns copies of `order` whose quantities halve from order.quantity.
+  [[nodiscard]] std::vector<Action> make_order_series(PlaceOrder order);
+  void add_trade(std::uint32_t maker, std::uint32_t taker, PlaceOrder order, TestBlock& block);
+  void add_group_step(const EventLedger& ledger, TestBlock& block);
+  void add_outside_quotes(TestBlock& block);
+  void move_prices(const EventLedger& ledger);
+  [[nodiscard]] TestBlock start_block();
+
+  struct Market {
+    std::int64_t price = 0;
+    std::int64_t drift_ppm = 0;  // Per block.
+    bool has_outage = false;
+  };
+
+  MarketConditions conditions_;
+  ExchangeConfig config_;
+  std::vector<Market> markets_;
+  Height height_;
+  UnixTimeMs time_ms_ = 1'800'000'000'000;
+  std::uint64_t last_id_ = 0;  // Of orders and deposits.
+};
+
+}  // namespace furrow::exchange
