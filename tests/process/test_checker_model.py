@@ -22,7 +22,7 @@ ACCOUNT_COUNT = 14
 MARKET_COUNT = 3
 INITIAL_PRICE = 100_000
 ROUND_COUNT = 60
-REQUESTS_PER_ROUND = 12
+REQUESTS_PER_ROUND = 30
 LIMITS = {
     "max_accounts": ACCOUNT_COUNT - 1,
     "max_orders": 60,
@@ -30,10 +30,17 @@ LIMITS = {
     "max_positions": 28,
     "max_trade_keys_per_account": 2,
     "max_actions_per_second": 90,
-    "max_matches_per_order": 3,
-    "max_bulk_cancels_per_block": 4,
-    "margin_checks_per_block": 7,
-    "max_liquidation_steps_per_block": 6,
+    "max_matches_per_order": 2,
+    "max_bulk_cancels_per_second": 30,
+    "max_liquidation_steps_per_second": 24,
+    "max_deposit_ids": 20,
+}
+RESOURCE_PRICES = {
+    "entry_fee_micros": 30_000,
+    "equity_per_order_micros": 30_000,
+    "min_position_margin_micros": 10_000,
+    "collateral_per_action_rate_micros": 10_000,
+    "dust_notional_micros": 500_000,
 }
 
 
@@ -90,6 +97,7 @@ class RandomTrader:
             "deadline_ms": choice((0, deadline_ms)),
             "recipient": bytes(choice(self.owners).verify_key),
             "amount": self.draw_value(draw_integer(1, 400_000), 0, -1, 2**63 - 1),
+            "deposit_id": self.last_order_id + draw_integer(0, 30),
             "trade_key": bytes(choice(self.trade_keys).verify_key),
             "publish_time_ms": self.draw_value(int(time.time() * 1000), 0, 2**60),
             "prices": [
@@ -105,12 +113,13 @@ class RandomTrader:
             {"PlaceOrder": 90, "ReplaceOrder": 20, "CancelOrder": 6, "CancelOrderById": 6}.get(name, 1)
             for name in action_types
         ]
-        self.send_request(self.bridge_key, [self.make_action("Deposit") for _ in range(4)])
+        self.send_request(self.bridge_key, [self.make_action(name) for name in ("Deposit", "DepositOnce") * 2])
         self.prices = [price * self.random.choice((75, 94, 100, 106, 133)) // 100 for price in self.prices]
-        for key in self.random.sample(self.oracle_keys, self.random.randint(1, len(self.oracle_keys))):
+        for key in self.random.sample(self.oracle_keys, len(self.oracle_keys) - self.random.choice((0, 0, 0, 1, 2))):
             self.send_request(key, [self.make_action("UpdateOraclePrices")])
         for _ in range(REQUESTS_PER_ROUND):
-            actions = [self.make_action(name) for name in self.random.choices(action_types, weights, k=12)]
+            names = self.random.choices(action_types, weights, k=self.random.choice((1, 1, 2, 12)))
+            actions = [self.make_action(name) for name in names]
             owner = self.random.choice(self.owners)
             if self.random.random() < 0.2:
                 self.send_request(self.random.choice(self.trade_keys), actions, owner)
@@ -120,7 +129,12 @@ class RandomTrader:
 
 def test_model_agrees_on_random_actions(start_localnet: Callable[..., Localnet], tmp_path: Path) -> None:
     parameters_file = tmp_path / "parameters.json"
-    exchange = {"limits": LIMITS, "max_oracle_age_ms": 200, "funding_interval_ms": 300}
+    exchange = {
+        "limits": LIMITS,
+        "resource_prices": RESOURCE_PRICES,
+        "max_oracle_age_ms": 2000,
+        "funding_interval_ms": 300,
+    }
     parameters_file.write_text(json.dumps({"exchange": exchange}))
     localnet = start_localnet("--parameters", parameters_file, market_count=MARKET_COUNT)
     trader = RandomTrader(localnet, seed=1)

@@ -14,7 +14,7 @@ QUORUM_LOSS_S = 2.0
 ALWAYS_EXERCISED = (
     *("valid_proofs", "committed_is_final", "served_again", "quorum_of_disks", "common_prefix", "correct_execution"),
     *("at_most_once", "gapless_sequences", "pending_is_labelled", "commits_resume", "no_double_signing", "rejoin"),
-    *("commit_rule", "complete_streams"),
+    *("commit_rule", "complete_streams", "solvency"),
 )
 
 

@@ -2,6 +2,7 @@
 
 Workers download, verify and decode blocks, the main process runs the model, and workers encode and hash its events.
 Equal Merkle roots show that every event is equal. Blocks and events travel in marshal's format, which is the fastest.
+The certified events also go to the checks of solvency and sequence numbers, which do not depend on the model.
 """
 
 import gc
@@ -16,13 +17,27 @@ from typing import Any
 
 from .cluster import Cluster, fetch_headers, get_worker_cluster, start_workers
 from .codec import InvalidDataError, Record, convert_json, decode, decode_concatenation, encode, encode_varint
-from .model.exchange import Exchange, Receipt, Request
+from .events import list_events
+from .model.block_order import Request
+from .model.exchange import Exchange, Receipt
 from .native import verify_signature
-from .proofs import INVALID_SIGNATURES_DOMAIN, Chain, compute_digest, hash_header, make_request_id, match_results
+from .proofs import (
+    INVALID_SIGNATURES_DOMAIN,
+    Chain,
+    compute_digest,
+    get_expiry_ms,
+    hash_header,
+    make_request_id,
+    match_results,
+)
+from .sequences import check_sequence_ranges, list_sequence_ranges
+from .solvency import MONEY_EVENTS, Ledger
 from .summary import Promise, Summary, shorten_digest
 
 MAX_REQUEST_BYTES = 16384
 MAX_ACTION_COUNT = 256
+MODEL_RULES_VERSION = 2
+MAX_EVENTS_PER_BLOCK_ACTION = 4
 PAGE_BYTES = 512
 PREFETCHED_BLOCKS_PER_WORKER = 4
 STATE_HASH_SAMPLE_COUNT = 8
@@ -58,7 +73,8 @@ def _select_requests(chain: Chain, header: Record, entries: list[bytes], summary
             invalid_indexes.append(index)
         elif 0 <= expiry_ms - header["time_ms"] <= chain.genesis["max_request_lifetime_ms"]:
             actions = [(action.pop("type"), tuple(action.values())) for action in body["actions"]]
-            requests.append((make_request_id(digest, expiry_ms), expiry_ms, body["signer"], body["owner"], actions))
+            owner = body["owner"] or body["signer"]
+            requests.append((make_request_id(digest, expiry_ms), expiry_ms, body["signer"], owner, actions))
     digest = compute_digest(INVALID_SIGNATURES_DOMAIN, encode("u32[]", invalid_indexes))
     message = f"invalid_signatures_hash of height {header['height']} is not that of {invalid_indexes}"
     summary.check_promise(Promise.CORRECT_EXECUTION, digest == header["invalid_signatures_hash"], message)
@@ -74,7 +90,12 @@ def _prepare_block(header: Record) -> tuple[bytes | None, Summary]:
     block = full_block["block"]
     is_consistent = (block["height"], block["time_ms"]) == (header["height"], header["time_ms"])
     summary.check_promise(Promise.COMMON_PREFIX, is_consistent, f"header {header['height']} differs from its block")
-    return marshal.dumps(_select_requests(cluster.chain, header, _list_entries(full_block), summary)), summary
+    if (receipts := cluster.fetch_receipts(summary, header)) is None:
+        return None, summary
+    events = list(list_events(receipts))
+    requests = _select_requests(cluster.chain, header, _list_entries(full_block), summary)
+    money_events = [event for event in events if event["type"] in MONEY_EVENTS]
+    return marshal.dumps((block["rules_version"], requests, money_events, list_sequence_ranges(events))), summary
 
 
 def _encode_pages(receipts: list[Receipt]) -> list[bytes]:
@@ -102,9 +123,8 @@ def _compare_results(header: Record, marshalled_receipts: bytes) -> Summary:
     pages = _encode_pages(receipts)
     event_count = sum(len(events) for _, events in receipts)
     if match_results(header, pages):
-        # The model executes each request id once and numbers events consecutively, so equal results do too.
+        # The model executes each request id once, so equal results do too.
         summary.count_checks(Promise.CORRECT_EXECUTION, event_count)
-        summary.count_checks(Promise.GAPLESS_SEQUENCES, event_count)
         summary.count_checks(Promise.AT_MOST_ONCE, len(receipts))
         return summary
     certified = get_worker_cluster().fetch_receipts(summary, header) or b""
@@ -133,30 +153,50 @@ class _RequestLog:
     def remove_duplicates(self, requests: list[Request], time_ms: int) -> list[Request]:
         for second in [second for second in self._ids if second < time_ms // 1000]:
             del self._ids[second]
-        new_requests = []
-        for request in requests:
-            ids = self._ids[request[1] // 1000]
-            if request[0] not in ids:
-                ids.add(request[0])
-                new_requests.append(request)
-        return new_requests
+        return [request for request in requests if request[0] not in self._ids[request[1] // 1000]]
+
+    def add_receipts(self, receipts: list[Receipt]) -> None:
+        for request_id, _ in receipts:
+            if request_id:
+                self._ids[get_expiry_ms(request_id) // 1000].add(request_id)
+
+
+def _create_model(genesis: Record) -> Exchange | None:
+    """The model starts from an empty state, so it cannot follow a chain that began under earlier rules."""
+    if genesis["format_version"] != MODEL_RULES_VERSION:
+        return None
+    max_event_count = MAX_EVENTS_PER_BLOCK_ACTION * genesis["max_block_actions"]
+    return Exchange(convert_json("ExchangeConfig", genesis["exchange"]), max_event_count)
 
 
 def _replay_blocks(chain: Chain, pool: Pool, headers: list[Record], window: int, summary: Summary) -> None:
-    exchange = Exchange(convert_json("Version1ExchangeConfig", chain.genesis["exchange"]))
+    exchange = _create_model(chain.genesis)
+    ledger = Ledger(chain.genesis["exchange"], summary)
+    last_numbers: dict[int, int] = {}
     request_log = _RequestLog()
     comparisons = []
     for header, (block, evidence) in zip(headers, _prefetch_blocks(pool, headers, window), strict=True):
         summary.merge_evidence(evidence)
         if block is None:
             break
-        candidates: list[Request] = marshal.loads(block)
+        rules_version, candidates, money_events, sequence_ranges = marshal.loads(block)
+        ledger.apply_block(header["height"], rules_version >= MODEL_RULES_VERSION, money_events)
+        check_sequence_ranges(header["height"], sequence_ranges, last_numbers, summary)
+        if exchange is None:
+            summary.counters["chain_blocks_without_model"] += 1
+            continue
         requests = request_log.remove_duplicates(candidates, header["time_ms"])
         summary.counters["chain_duplicates"] += len(candidates) - len(requests)
         receipts = exchange.execute_block(header["height"], header["time_ms"], requests)
+        request_log.add_receipts(receipts)
         comparisons.append(pool.apply_async(_compare_results, (header, marshal.dumps(receipts))))
+    ledger.check_total_equity()
     for comparison in comparisons:
         summary.merge_evidence(comparison.get())
+    if exchange is None:
+        # The signature checks alone must not count as a verdict on the results.
+        del summary.check_counts[Promise.CORRECT_EXECUTION.value]
+        return
     for invariant, holds in exchange.evaluate_invariants().items():
         summary.check_promise(Promise.CORRECT_EXECUTION, holds, f"the final state violates: {invariant}")
     summary.counters.update(exchange.get_counters())

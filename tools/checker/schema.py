@@ -16,6 +16,9 @@ RECORDS = {
     "RevokeTradeKey": "trade_key:bytes32",
     "OraclePrice": "market:u16 price:u32",
     "UpdateOraclePrices": "publish_time_ms:u64 prices:OraclePrice[]",
+    "CancelAllInMarket": "market:u16",
+    "DepositOnce": "recipient:bytes32 amount:i64 deposit_id:u64",
+    "FundInsurance": "amount:i64",
     "RequestBody": "signer:bytes32 owner:bytes32? nonce:u64 expiry_ms:u64 actions:Action[]",
     "RequestPrefix": "signer:bytes32 owner:bytes32? nonce:u64 expiry_ms:u64",
     "SignedRequest": "body:RequestBody signature:bytes64",
@@ -44,6 +47,13 @@ RECORDS = {
     "MarkPriceUpdated": "market:u16 mark_price:u32 is_stale:bool",
     "FundingApplied": "market:u16 rate_ppm:i32 funding_index:i64",
     "AccountLiquidated": "account:AccountStamp equity:i64 maintenance_margin:i64 insurance_payment:i64",
+    "CancelAllInMarketAccepted": "action_index:u16 account:AccountStamp market:u16 remaining_order_count:u32",
+    "OrderReduced": "account:AccountStamp order_id:u64 client_order_id:u64 market:u16 side:Side price:u32 "
+    "cancelled_quantity:u64 resting_quantity:u64",
+    "RemainderCancelled": "account:AccountStamp order_id:u64 client_order_id:u64 market:u16 cancelled_quantity:u64 "
+    "reason:CancelReason",
+    "EntryFeePaid": "account:AccountStamp amount:i64",
+    "InsuranceFunded": "action_index:u16 account:AccountStamp amount:i64",
     "ResultPages": "bytes:bytes page_end_offsets:u32[]",
     # Blocks and proofs.
     "ExecutionHeader": "height:u64 block_id:bytes32 time_ms:u64 state_hash:bytes32 results_root:bytes32 "
@@ -90,6 +100,17 @@ RECORDS = {
     "book_changes:BookChange[] proof:EventProof?",
     "PendingStreamFrame": "stream:Stream height:u64 block_id:bytes32 events:Event[] book_changes:BookChange[]",
     "UnsubscribedFrame": "stream:Stream from_height:u64? code:ErrorCode? message:string",
+    # The genesis parameters of the reference model.
+    "MarketConfig": "initial_price:u32 initial_margin_ppm:i32 maintenance_margin_ppm:i32 maker_fee_ppm:i32 "
+    "taker_fee_ppm:i32 liquidation_fee_ppm:i32 max_funding_rate_ppm:i32 price_band_ppm:i32 impact_notional_micros:u64",
+    "ExchangeLimits": "max_accounts:u32 max_orders:u32 max_orders_per_account:u32 max_positions:u32 "
+    "max_trade_keys_per_account:u32 max_actions_per_second:u32 max_matches_per_order:u32 "
+    "max_bulk_cancels_per_second:u32 max_liquidation_steps_per_second:u32 max_deposit_ids:u32",
+    "ResourcePrices": "entry_fee_micros:u64 equity_per_order_micros:u64 min_position_margin_micros:u64 "
+    "collateral_per_action_rate_micros:u64 dust_notional_micros:u64",
+    "ExchangeConfig": "collateral_decimals:u8 markets:MarketConfig[] bridge_key:bytes32 oracle_keys:bytes32[] "
+    "max_oracle_age_ms:u32 funding_interval_ms:u32 initial_insurance_fund:i64 limits:ExchangeLimits "
+    "resource_prices:ResourcePrices is_initial_price_tradable:bool",
     # The chain_id of a genesis with format_version 1 is the digest of these records.
     "Version1GenesisValidator": "name:string public_key:bytes32",
     "Version1MarketConfig": "symbol:string price_decimals:u8 quantity_decimals:u8 initial_price:u32 "
@@ -119,10 +140,11 @@ RECORDS = {
 # The alternatives' records. A decoded alternative has its record's name under "type".
 VARIANTS = {
     "Action": "PlaceOrder CancelOrder ReplaceOrder CancelOrderById CancelAll ScheduleCancelAll Deposit Withdraw "
-    "Transfer AddTradeKey RevokeTradeKey UpdateOraclePrices",
+    "Transfer AddTradeKey RevokeTradeKey UpdateOraclePrices CancelAllInMarket DepositOnce FundInsurance",
     "Event": "OrderPlaced OrderCancelled OrderReplaced Fill ActionRejected CancelRecorded CancelAllAccepted "
     "CancelAllScheduled Deposited Withdrawn Transferred TradeKeyChanged OraclePricesAccepted MarkPriceUpdated "
-    "FundingApplied AccountLiquidated",
+    "FundingApplied AccountLiquidated CancelAllInMarketAccepted OrderReduced RemainderCancelled EntryFeePaid "
+    "InsuranceFunded",
     "ClientFrame": "SubmitFrame WatchFrame SubscribeFrame",
     "Stream": "AccountStream BookStream TradeStream",
     "ServerFrame": "AcceptedFrame RefusedFrame PendingFrame RetractedFrame CommittedFrame ExpiredFrame UnknownFrame "
@@ -133,13 +155,15 @@ VARIANTS = {
 ENUMERATIONS = {
     "Side": "buy sell",
     "TimeInForce": "good_till_cancel immediate_or_cancel fill_or_kill post_only",
-    "CancelReason": "requested replaced cancel_all expired self_trade reduce_only liquidation",
+    "CancelReason": "requested replaced cancel_all expired self_trade reduce_only liquidation insufficient_margin "
+    "price_outside_band market_stale match_limit",
     "FillKind": "trade liquidation deleverage",
     "RejectReason": "too_many_actions unknown_account unauthorized rate_limited unknown_market invalid_price "
     "invalid_quantity invalid_time invalid_amount duplicate_client_order_id already_cancelled cancel_all_in_progress "
     "unknown_order post_only_would_cross fill_or_kill_unfilled reduce_only_would_increase insufficient_margin "
     "account_order_limit exchange_order_limit open_interest_limit account_limit trade_key_limit duplicate_trade_key "
-    "unknown_trade_key self_transfer too_many_prices position_limit",
+    "unknown_trade_key self_transfer too_many_prices position_limit market_stale price_outside_band "
+    "duplicate_deposit withdrawals_suspended deposit_below_entry_fee",
     "ErrorCode": "no_quorum consensus_stalled recovering syncing disk_full overloaded rate_limited malformed too_large "
     "invalid_signature expiry_too_soon expiry_too_late unknown_account not_found history_unavailable slow_reader "
     "too_many_subscriptions",

@@ -26,6 +26,7 @@ class Promise(Enum):
     QUORUM_OF_DISKS = "quorum_of_disks"
     COMMON_PREFIX = "common_prefix"
     CORRECT_EXECUTION = "correct_execution"
+    SOLVENCY = "solvency"
     AT_MOST_ONCE = "at_most_once"
     GAPLESS_SEQUENCES = "gapless_sequences"
     COMPLETE_STREAMS = "complete_streams"

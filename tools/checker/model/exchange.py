@@ -1,22 +1,55 @@
-"""Blocks, requests, collateral, keys and oracle updates."""
+"""Blocks and requests."""
 
 from collections.abc import Callable
-from typing import Any
 
 from ..codec import Record
-from .risk import Risk
-from .state import BUY, EVENT, MAX_PRICE, REJECT_REASON, Account, Event, encode_amount
+from .allowance import charge_actions
+from .block_order import (
+    CANCEL_ACTIONS,
+    IS_REDUCE_ONLY_FIELD,
+    TIME_IN_FORCE_FIELD,
+    Action,
+    Request,
+    assign_phases,
+    is_authorized,
+)
+from .collateral import Collateral
+from .orders import IMMEDIATE_OR_CANCEL, Orders
+from .prices import Prices
+from .state import BUY, EVENT, PERIOD_MS, REJECT_REASON, Account, Event
 
-# The record name and the field values.
-Action = tuple[str, tuple[Any, ...]]
-# The request id, expiry_ms, signer, owner and actions.
-Request = tuple[bytes, int, bytes, bytes | None, list[Action]]
 Receipt = tuple[bytes | None, list[Event]]
 
-MAX_TOTAL_COLLATERAL = 9 * 10**18
 EVENTS_PER_RECEIPT = 16
-OWNER_ACTIONS = {"Withdraw", "Transfer", "AddTradeKey", "RevokeTradeKey"}
-UNLIMITED_ACTIONS = {"CancelOrder", "CancelOrderById", "CancelAll", "ScheduleCancelAll", "RevokeTradeKey"}
+PERIODS_PER_SECOND = 1000 // PERIOD_MS
+OWNER_ACTIONS = {"Withdraw", "Transfer", "FundInsurance", "AddTradeKey", "RevokeTradeKey"}
+RELEASE_ACTIONS = {*CANCEL_ACTIONS, "RevokeTradeKey"}
+
+
+def _releases_resources(account: Account, is_owner: bool, actions: list[Action]) -> bool:
+    if any(name not in RELEASE_ACTIONS for name, _ in actions):
+        return False
+    distinct_actions = set(actions)
+    count = sum(
+        ("CancelOrder", (order.client_order_id,)) in distinct_actions
+        or ("CancelOrderById", (order.id,)) in distinct_actions
+        for order in account.orders.values()
+    )
+    count += ("CancelAll", ()) in distinct_actions and bool(account.orders)
+    count += is_owner and any(("RevokeTradeKey", (key,)) in distinct_actions for key in account.trade_keys)
+    return len(actions) <= 2 * count
+
+
+def _check_permission(account: Account, is_owner: bool, action: Action) -> str | None:
+    """Also takes the action's cost from the allowance."""
+    name, fields = action
+    has_allowance = account.allowance > 0
+    charge_actions(account, 1 + len(fields[1]) if name == "UpdateOraclePrices" else 1)
+    if not has_allowance and name not in RELEASE_ACTIONS:
+        is_immediate = name == "PlaceOrder" and fields[TIME_IN_FORCE_FIELD] == IMMEDIATE_OR_CANCEL
+        if not (is_immediate and fields[IS_REDUCE_ONLY_FIELD]):
+            return "rate_limited"
+    return "unauthorized" if not is_owner and name in OWNER_ACTIONS else None
 
 
 def _split_events(events: list[Event]) -> list[Receipt]:
@@ -24,14 +57,16 @@ def _split_events(events: list[Event]) -> list[Receipt]:
     return [(None, events[index : index + EVENTS_PER_RECEIPT]) for index in range(0, len(events), EVENTS_PER_RECEIPT)]
 
 
-class Exchange(Risk):
-    def __init__(self, config: Record) -> None:
+class Exchange(Collateral, Orders, Prices):
+    def __init__(self, config: Record, max_request_event_count: int) -> None:
         super().__init__(config)
-        self.trade_keys: dict[bytes, Account] = {}
-        self.total_collateral: int = config["initial_insurance_fund"]
+        self.max_request_event_count = max_request_event_count
+        self.request_event_count = 0  # In this block.
+        self.executed_ids: set[bytes] = set()  # In this block.
         self.action_count = 0
         self.signer_actions: dict[str, Callable[..., str | None]] = {
             "Deposit": self.deposit_collateral,
+            "DepositOnce": self.deposit_once,
             "UpdateOraclePrices": self.update_oracle_prices,
         }
         self.account_actions: dict[str, Callable[..., str | None]] = {
@@ -41,6 +76,8 @@ class Exchange(Risk):
             "CancelOrderById": self.cancel_order_by_id,
             "CancelAll": self.cancel_all,
             "ScheduleCancelAll": self.schedule_cancel_all,
+            "CancelAllInMarket": self.cancel_all_in_market,
+            "FundInsurance": self.fund_insurance,
             "Withdraw": self.withdraw_collateral,
             "Transfer": self.transfer_collateral,
             "AddTradeKey": self.add_trade_key,
@@ -48,142 +85,75 @@ class Exchange(Risk):
         }
 
     def execute_block(self, height: int, time_ms: int, requests: list[Request]) -> list[Receipt]:
-        self.height, self.now_ms, self.match_step_count = height, time_ms, 0
-        self.events = []
+        """No request has executed in an earlier block."""
+        is_pass_due = self.height == 0 or time_ms // PERIOD_MS > self.now_ms // PERIOD_MS
+        if self.height == 0:
+            self.now_ms = self.funding_time_ms = time_ms
+        elapsed_ms, previous_order_id = time_ms - self.now_ms, self.last_order_id
+        self.height, self.now_ms, self.request_event_count, self.executed_ids = height, time_ms, 0, set()
+        if is_pass_due:
+            self.cancel_budget = self.record_budget = self.get_period_budget("max_bulk_cancels_per_second")
+            self.liquidation_budget = self.get_period_budget("max_liquidation_steps_per_second")
         self.run_timed_cancels()
-        receipts = _split_events(self.events)
-        for request_id, self.request_expiry_ms, signer, owner, actions in requests:
-            self.events = []
-            self.execute_request(signer, owner or signer, actions)
-            receipts.append((request_id, self.events))
-        self.events = []
+        receipts = _split_events(self.take_events())
+        system_requests, cancel_requests, passive_requests, taking_requests = assign_phases(self, requests)
+        receipts += self.execute_requests(system_requests)
         self.update_mark_prices()
-        self.apply_funding()
-        self.run_liquidations()
-        return receipts + _split_events(self.events)
+        is_pass_due = is_pass_due or bool(self.events)
+        receipts += _split_events(self.take_events()) + self.execute_requests(cancel_requests + passive_requests)
+        if self.is_funding_due() and not self.has_backlog:
+            self.apply_funding()
+            is_pass_due = True
+        if is_pass_due:
+            self.run_liquidation_pass()
+        receipts += _split_events(self.take_events()) + self.execute_requests(taking_requests)
+        self.sample_premiums(elapsed_ms, previous_order_id)
+        return receipts
+
+    def get_period_budget(self, limit_name: str) -> int:
+        return -(-self.limits[limit_name] // PERIODS_PER_SECOND)
+
+    def take_events(self) -> list[Event]:
+        events, self.events = self.events, []
+        return events
+
+    def execute_requests(self, requests: list[Request]) -> list[Receipt]:
+        receipts: list[Receipt] = []
+        for request_id, self.request_expiry_ms, signer, owner, actions in requests:
+            if request_id not in self.executed_ids and self.request_event_count < self.max_request_event_count:
+                self.execute_request(signer, owner, actions)
+            if self.events:
+                self.executed_ids.add(request_id)
+                self.action_count += len(actions)
+                self.request_event_count += len(self.events)
+                receipts.append((request_id, self.take_events()))
+        return receipts
+
+    def is_system_action(self, signer: bytes, name: str) -> bool:
+        if name == "UpdateOraclePrices":
+            return signer in self.config["oracle_keys"]
+        return name in self.signer_actions and signer == self.config["bridge_key"]
 
     def execute_request(self, signer: bytes, owner: bytes, actions: list[Action]) -> None:
-        self.action_count += len(actions)
-        account = self.accounts.get(owner)
-        is_authorized = signer == owner or self.trade_keys.get(signer) is account
+        account = None
+        if not all(self.is_system_action(signer, name) for name, _ in actions):
+            account = self.accounts.get(owner)
+            if account is None or not is_authorized(account, signer, owner):
+                return
+            if self.is_reserve_spent(account) and not _releases_resources(account, signer == owner, actions):
+                return
+            self.refill_allowance(account)
         for action_index, (name, fields) in enumerate(actions):
+            reason = _check_permission(account, signer == owner, (name, fields)) if account else None
             if name in self.signer_actions:
-                self.emit_rejection(action_index, None, self.signer_actions[name](signer, action_index, *fields))
-            elif account is None or not is_authorized:
-                self.emit_rejection(action_index, None, "unauthorized" if account else "unknown_account")
-            elif signer != owner and name in OWNER_ACTIONS:
-                self.emit_rejection(action_index, account, "unauthorized")
-            elif name not in UNLIMITED_ACTIONS and not self.consume_rate_usage(account):
-                self.emit_rejection(action_index, account, "rate_limited")
-            elif reason := self.account_actions[name](account, action_index, *fields):
+                if reason := reason or self.signer_actions[name](signer, action_index, *fields):
+                    self.emit_rejection(action_index, None, reason)
+            elif reason := reason or self.account_actions[name](account, action_index, *fields):
                 self.emit_rejection(action_index, account, reason)
 
-    def emit_rejection(self, action_index: int, account: Account | None, reason: str | None) -> None:
-        if reason:
-            stamp = (1, *account.stamp_event()) if account else (0,)
-            self.events.append((EVENT["ActionRejected"], action_index, *stamp, REJECT_REASON[reason]))
-
-    def consume_rate_usage(self, account: Account) -> bool:
-        second = self.now_ms // 1000
-        if account.usage_second != second:
-            account.usage_second, account.usage = second, 0
-        if account.usage >= self.limits["max_actions_per_second"]:
-            return False
-        account.usage += 1
-        return True
-
-    def credit_account(self, key: bytes, amount: int) -> Account | None:
-        """Returns None if the account does not exist and max_accounts is reached."""
-        if key not in self.accounts:
-            if len(self.accounts) >= self.limits["max_accounts"]:
-                return None
-            self.accounts[key] = Account(len(self.accounts), {}, {})
-        account = self.accounts[key]
-        account.collateral += amount
-        return account
-
-    def check_debit(self, account: Account, amount: int) -> str | None:
-        if amount <= 0:
-            return "invalid_amount"
-        if amount > min(account.collateral, self.compute_free_margin(account) - account.order_margin):
-            return "insufficient_margin"
-        return None
-
-    def debit_account(self, account: Account, amount: int) -> None:
-        account.collateral -= amount
-        self.note_risk(account)
-
-    def deposit_collateral(self, signer: bytes, action_index: int, recipient_key: bytes, amount: int) -> str | None:
-        if signer != self.config["bridge_key"]:
-            return "unauthorized"
-        if amount <= 0 or self.total_collateral + amount > MAX_TOTAL_COLLATERAL:
-            return "invalid_amount"
-        if (recipient := self.credit_account(recipient_key, amount)) is None:
-            return "account_limit"
-        self.total_collateral += amount
-        self.events.append((EVENT["Deposited"], action_index, *recipient.stamp_event(), encode_amount(amount)))
-        return None
-
-    def withdraw_collateral(self, account: Account, action_index: int, amount: int) -> str | None:
-        if reason := self.check_debit(account, amount):
-            return reason
-        self.debit_account(account, amount)
-        self.total_collateral -= amount
-        self.events.append((EVENT["Withdrawn"], action_index, *account.stamp_event(), encode_amount(amount)))
-        return None
-
-    def transfer_collateral(self, account: Account, action_index: int, recipient_key: bytes, amount: int) -> str | None:
-        if self.accounts.get(recipient_key) is account:
-            return "self_transfer"
-        if reason := self.check_debit(account, amount):
-            return reason
-        if (recipient := self.credit_account(recipient_key, amount)) is None:
-            return "account_limit"
-        self.debit_account(account, amount)
-        stamps = account.stamp_event() + recipient.stamp_event()
-        self.events.append((EVENT["Transferred"], action_index, *stamps, encode_amount(amount)))
-        return None
-
-    def add_trade_key(self, account: Account, action_index: int, key: bytes) -> str | None:
-        if key in self.trade_keys:
-            return "duplicate_trade_key"
-        is_account_full = account.trade_key_count >= self.limits["max_trade_keys_per_account"]
-        if is_account_full or len(self.trade_keys) >= self.limits["max_accounts"]:
-            return "trade_key_limit"
-        self.trade_keys[key] = account
-        account.trade_key_count += 1
-        self.events.append((EVENT["TradeKeyChanged"], action_index, *account.stamp_event(), key, 1))
-        return None
-
-    def revoke_trade_key(self, account: Account, action_index: int, key: bytes) -> str | None:
-        if self.trade_keys.get(key) is not account:
-            return "unknown_trade_key"
-        del self.trade_keys[key]
-        account.trade_key_count -= 1
-        self.events.append((EVENT["TradeKeyChanged"], action_index, *account.stamp_event(), key, 0))
-        return None
-
-    def update_oracle_prices(
-        self, signer: bytes, action_index: int, publish_time_ms: int, prices: list[Record]
-    ) -> str | None:
-        if signer not in self.config["oracle_keys"]:
-            return "unauthorized"
-        if publish_time_ms > self.now_ms + self.config["max_oracle_age_ms"]:
-            return "invalid_time"
-        if len(prices) > len(self.markets):
-            return "too_many_prices"
-        for entry in prices:
-            if entry["market"] >= len(self.markets):
-                return "unknown_market"
-            if not 1 <= entry["price"] <= MAX_PRICE:
-                return "invalid_price"
-        oracle_index = self.config["oracle_keys"].index(signer)
-        for entry in prices:
-            stored_prices = self.markets[entry["market"]].oracle_prices
-            if publish_time_ms > stored_prices[oracle_index][0]:
-                stored_prices[oracle_index] = (publish_time_ms, entry["price"])
-        self.events.append((EVENT["OraclePricesAccepted"], action_index))
-        return None
+    def emit_rejection(self, action_index: int, account: Account | None, reason: str) -> None:
+        stamp = (1, *account.stamp_event()) if account else (0,)
+        self.events.append((EVENT["ActionRejected"], action_index, *stamp, REJECT_REASON[reason]))
 
     def evaluate_invariants(self) -> dict[str, bool]:
         positions = [position for market in self.markets for position in market.positions.values()]
@@ -192,7 +162,6 @@ class Exchange(Risk):
         total = collateral - signed_cost + self.insurance_fund + self.funding_balance
         return {
             "collateral is conserved": total == self.total_collateral,
-            "the insurance fund is not negative": self.insurance_fund >= 0,
             "positions sum to zero": not any(
                 sum(position.size for position in market.positions.values()) for market in self.markets
             ),

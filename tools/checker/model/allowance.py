@@ -1,0 +1,49 @@
+"""Each account's allowance of actions, in points."""
+
+from .state import PERIOD_MS, Account, State
+
+ACTION_POINTS = 40
+BASE_CAPACITY = 40_000
+PERIODS_PER_MINUTE = 240
+ORDERS_PER_SCAN_ACTION = 16
+MIN_ALLOWANCE = -(2**31)
+
+
+def charge_actions(account: Account, action_count: int) -> None:
+    account.allowance = max(MIN_ALLOWANCE, account.allowance - ACTION_POINTS * action_count)
+
+
+def charge_scan(account: Account, order_count: int) -> None:
+    charge_actions(account, order_count // ORDERS_PER_SCAN_ACTION)
+
+
+class Allowances(State):
+    def get_earned_points(self, amount: int) -> int:
+        max_points = 10 * self.limits["max_actions_per_second"]
+        price = self.resource_prices["collateral_per_action_rate"]
+        return min(max_points, 10 * max(0, amount) // price) if price else max_points
+
+    def get_refill(self, account: Account) -> int:
+        base = 0 if 0 <= account.collateral < self.resource_prices["entry_fee"] else 1
+        return min(10 * self.limits["max_actions_per_second"], base + self.get_earned_points(account.collateral))
+
+    def get_capacity(self, refill: int) -> int:
+        return min(ACTION_POINTS * self.limits["max_actions_per_second"], BASE_CAPACITY + PERIODS_PER_MINUTE * refill)
+
+    def get_refilled_allowance(self, account: Account) -> int:
+        if period_count := self.now_ms // PERIOD_MS - account.refill_time_ms // PERIOD_MS:
+            refill = self.get_refill(account)
+            return min(self.get_capacity(refill), account.allowance + refill * period_count)
+        return account.allowance
+
+    def is_reserve_spent(self, account: Account) -> bool:
+        if account.allowance > 0:
+            return False
+        return self.get_refilled_allowance(account) <= -self.get_capacity(self.get_refill(account))
+
+    def refill_allowance(self, account: Account) -> None:
+        account.allowance, account.refill_time_ms = self.get_refilled_allowance(account), self.now_ms
+
+    def grant_deposit_allowance(self, account: Account, amount: int) -> None:
+        allowance = account.allowance + PERIODS_PER_MINUTE * self.get_earned_points(amount)
+        account.allowance = min(self.get_capacity(self.get_refill(account)), allowance)

@@ -1,0 +1,50 @@
+"""The order of a block's requests, from docs/execution.md."""
+
+from typing import Any
+
+from .orders import POST_ONLY
+from .state import Account, State
+
+# The record name and the field values.
+Action = tuple[str, tuple[Any, ...]]
+# The request id, expiry_ms, signer, owner key and actions.
+Request = tuple[bytes, int, bytes, bytes, list[Action]]
+
+SYSTEM_PHASE, CANCEL_PHASE, PASSIVE_PHASE, TAKING_PHASE = PHASES = range(4)
+SYSTEM_ACTIONS = {"Deposit", "DepositOnce", "UpdateOraclePrices"}
+CANCEL_ACTIONS = {"CancelOrder", "CancelOrderById", "CancelAll", "CancelAllInMarket", "ScheduleCancelAll"}
+TIME_IN_FORCE_FIELD, IS_REDUCE_ONLY_FIELD = 5, 6
+
+
+def _is_passive(account: Account | None, name: str, fields: tuple[Any, ...]) -> bool:
+    if name == "PlaceOrder":
+        return bool(fields[TIME_IN_FORCE_FIELD] == POST_ONLY)
+    if name == "ReplaceOrder":
+        order = account.orders.get(fields[0]) if account else None
+        return order is None or order.is_post_only
+    return name in CANCEL_ACTIONS or name in SYSTEM_ACTIONS or name == "RevokeTradeKey"
+
+
+def is_authorized(account: Account | None, signer: bytes, owner: bytes) -> bool:
+    return signer == owner or (account is not None and signer in account.trade_keys)
+
+
+def assign_phases(state: State, requests: list[Request]) -> list[list[Request]]:
+    """No request has executed in an earlier block."""
+    system_keys = {state.config["bridge_key"], *state.config["oracle_keys"]}
+    phases: list[list[Request]] = [[] for _ in PHASES]
+    latest_phases: dict[bytes, int] = {}
+    for request in requests:
+        _, _, signer, owner, actions = request
+        account, names = state.accounts.get(owner), {name for name, _ in actions}
+        if signer == owner and signer in system_keys and names <= SYSTEM_ACTIONS:
+            phase = SYSTEM_PHASE
+        elif names <= CANCEL_ACTIONS:
+            phase = CANCEL_PHASE
+        else:
+            phase = PASSIVE_PHASE if all(_is_passive(account, *action) for action in actions) else TAKING_PHASE
+        phase = max(phase, latest_phases.get(owner, SYSTEM_PHASE))
+        if is_authorized(account, signer, owner):
+            latest_phases[owner] = phase
+        phases[phase].append(request)
+    return phases

@@ -1,0 +1,137 @@
+"""Deposits, debits and trade keys. An action's method returns the name of its RejectReason, or None on success."""
+
+from collections import OrderedDict
+
+from ..codec import Record
+from .book import FREE_RECORDED_CANCEL_COUNT
+from .liquidation import Liquidation
+from .state import EVENT, MAX_AMOUNT, Account, encode_amount
+
+
+class Collateral(Liquidation):
+    def __init__(self, config: Record) -> None:
+        super().__init__(config)
+        self.entry_fee = self.resource_prices["entry_fee"]
+        self.trade_key_count = 0
+        self.total_collateral: int = config["initial_insurance_fund"]
+        self.deposit_ids: OrderedDict[int, None] = OrderedDict()
+        self.highest_evicted_deposit_id = -1
+
+    def get_table_fee(self, entry_count: int) -> int:
+        return self.entry_fee if 4 * entry_count >= self.limits["max_accounts"] else 0
+
+    def credit_account(self, key: bytes, amount: int) -> Account | None:
+        """Returns None if the account does not exist and max_accounts is reached."""
+        if key not in self.accounts:
+            if len(self.accounts) >= self.limits["max_accounts"]:
+                return None
+            allowance = self.get_capacity(0)
+            self.accounts[key] = Account(len(self.accounts), {}, {}, allowance=allowance, refill_time_ms=self.now_ms)
+        account = self.accounts[key]
+        self.refill_allowance(account)
+        account.collateral += amount
+        return account
+
+    def check_debit(self, account: Account, amount: int, fee: int = 0) -> str | None:
+        if amount <= 0:
+            return "invalid_amount"
+        record_count = max(len(account.orders), account.recorded_cancel_count - FREE_RECORDED_CANCEL_COUNT)
+        max_amount = min(
+            account.collateral,
+            self.compute_free_margin(account) - account.order_margin,
+            self.compute_equity(account) - record_count * self.equity_per_order,
+        )
+        return "insufficient_margin" if amount + fee > max_amount else None
+
+    def debit_account(self, account: Account, amount: int) -> None:
+        account.collateral -= amount
+        self.note_risk(account)
+
+    def pay_entry_fee(self, account: Account, fee: int) -> None:
+        if fee:
+            self.debit_account(account, fee)
+            self.insurance_fund += fee
+            self.events.append((EVENT["EntryFeePaid"], *account.stamp_event(), encode_amount(fee)))
+
+    def deposit_collateral(self, signer: bytes, action_index: int, recipient_key: bytes, amount: int) -> str | None:
+        if signer != self.config["bridge_key"]:
+            return "unauthorized"
+        if amount <= 0 or self.total_collateral + amount > MAX_AMOUNT:
+            return "invalid_amount"
+        is_new = recipient_key not in self.accounts
+        if is_new and amount < self.entry_fee:
+            return "deposit_below_entry_fee"
+        if (recipient := self.credit_account(recipient_key, amount)) is None:
+            return "account_limit"
+        self.total_collateral += amount
+        self.pay_entry_fee(recipient, self.get_table_fee(recipient.id) if is_new else 0)
+        self.grant_deposit_allowance(recipient, amount)
+        self.events.append((EVENT["Deposited"], action_index, *recipient.stamp_event(), encode_amount(amount)))
+        return None
+
+    def deposit_once(self, signer: bytes, action_index: int, key: bytes, amount: int, deposit_id: int) -> str | None:
+        if signer != self.config["bridge_key"]:
+            return "unauthorized"
+        if deposit_id in self.deposit_ids or deposit_id <= self.highest_evicted_deposit_id:
+            return "duplicate_deposit"
+        if reason := self.deposit_collateral(signer, action_index, key, amount):
+            return reason
+        self.deposit_ids[deposit_id] = None
+        if len(self.deposit_ids) > self.limits["max_deposit_ids"]:
+            evicted_id, _ = self.deposit_ids.popitem(last=False)
+            self.highest_evicted_deposit_id = max(self.highest_evicted_deposit_id, evicted_id)
+        return None
+
+    def withdraw_collateral(self, account: Account, action_index: int, amount: int) -> str | None:
+        if reason := self.check_debit(account, amount):
+            return reason
+        if self.pending_deficit > self.insurance_fund:
+            return "withdrawals_suspended"
+        self.debit_account(account, amount)
+        self.total_collateral -= amount
+        self.events.append((EVENT["Withdrawn"], action_index, *account.stamp_event(), encode_amount(amount)))
+        return None
+
+    def fund_insurance(self, account: Account, action_index: int, amount: int) -> str | None:
+        if reason := self.check_debit(account, amount):
+            return reason
+        self.debit_account(account, amount)
+        self.insurance_fund += amount
+        self.events.append((EVENT["InsuranceFunded"], action_index, *account.stamp_event(), encode_amount(amount)))
+        return None
+
+    def transfer_collateral(self, account: Account, action_index: int, recipient_key: bytes, amount: int) -> str | None:
+        if self.accounts.get(recipient_key) is account:
+            return "self_transfer"
+        fee = 0 if recipient_key in self.accounts else self.entry_fee
+        if reason := self.check_debit(account, amount, fee):
+            return reason
+        if (recipient := self.credit_account(recipient_key, amount)) is None:
+            return "account_limit"
+        self.debit_account(account, amount)
+        self.pay_entry_fee(account, fee)
+        stamps = account.stamp_event() + recipient.stamp_event()
+        self.events.append((EVENT["Transferred"], action_index, *stamps, encode_amount(amount)))
+        return None
+
+    def add_trade_key(self, account: Account, action_index: int, key: bytes) -> str | None:
+        if key in account.trade_keys:
+            return "duplicate_trade_key"
+        is_account_full = len(account.trade_keys) >= self.limits["max_trade_keys_per_account"]
+        if is_account_full or self.trade_key_count >= self.limits["max_accounts"]:
+            return "trade_key_limit"
+        if (fee := self.get_table_fee(self.trade_key_count)) and (reason := self.check_debit(account, fee)):
+            return reason
+        self.pay_entry_fee(account, fee)
+        account.trade_keys |= {key}
+        self.trade_key_count += 1
+        self.events.append((EVENT["TradeKeyChanged"], action_index, *account.stamp_event(), key, 1))
+        return None
+
+    def revoke_trade_key(self, account: Account, action_index: int, key: bytes) -> str | None:
+        if key not in account.trade_keys:
+            return "unknown_trade_key"
+        account.trade_keys -= {key}
+        self.trade_key_count -= 1
+        self.events.append((EVENT["TradeKeyChanged"], action_index, *account.stamp_event(), key, 0))
+        return None

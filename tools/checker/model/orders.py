@@ -1,0 +1,154 @@
+"""Placing and replacing orders. An action's method returns the name of its RejectReason, or None on success."""
+
+from .allowance import charge_scan
+from .book import describe_order
+from .matching import Matching, start_trade
+from .state import CANCEL_REASON, EVENT, MAX_PRICE, SIGNS, Account, Order, apply_rate
+
+GOOD_TILL_CANCEL, IMMEDIATE_OR_CANCEL, FILL_OR_KILL, POST_ONLY = range(4)
+MAX_QUANTITY = 2**48 - 1
+MAX_OPEN_INTEREST = 2**60
+MAX_REDUCE_ONLY_ORDER_COUNT = 32
+
+
+class Orders(Matching):
+    def limit_reduce_only_order(self, order: Order, can_rest: bool) -> str | None:
+        others = self.list_reduce_only_orders(order.account, order.market) if can_rest else []
+        quantities = [other.open_quantity for other in others if other.client_order_id != order.client_order_id]
+        available = order.account.get_reducible(order.market, order.side) - sum(quantities)
+        if available <= 0:
+            return "reduce_only_would_increase"
+        order.open_quantity = min(order.open_quantity, available)
+        return "account_order_limit" if len(quantities) >= MAX_REDUCE_ONLY_ORDER_COUNT else None
+
+    def check_opening_order(self, order: Order) -> str | None:
+        if order.market.is_stale:
+            return "market_stale"
+        if order.market.open_interest + order.open_quantity > MAX_OPEN_INTEREST:
+            return "open_interest_limit"
+        if self.position_count >= self.limits["max_positions"] and order.market.index not in order.account.positions:
+            return "position_limit"
+        return None
+
+    def reserve_margin(self, order: Order, price: int, released_margin: int) -> bool:
+        account, market = order.account, order.market
+        rate_ppm = market.config["initial_margin_ppm"] + market.config["taker_fee_ppm"]
+        lot_loss = max(0, SIGNS[order.side] * (price - market.mark))
+        order.margin_per_lot = lot_loss + apply_rate(max(price, market.mark), rate_ppm)
+        required = account.order_margin - released_margin + order.open_quantity * order.margin_per_lot
+        if required >= 2**63:
+            return False
+        return required <= self.get_margin_bound(account) or required <= self.compute_free_margin(account)
+
+    def admit_order(self, order: Order, can_rest: bool, released_margin: int) -> str | None:
+        market, price = order.market, order.get_effective_price()
+        is_reduce_only = order.is_reduce_only
+        if (
+            reason := self.limit_reduce_only_order(order, can_rest)
+            if is_reduce_only
+            else self.check_opening_order(order)
+        ):
+            return reason
+        if can_rest and price != order.price and (order.is_post_only or not market.is_crossed_by(order.side, price)):
+            return "price_outside_band"
+        if not is_reduce_only and not self.reserve_margin(order, price if can_rest else market.mark, released_margin):
+            return "insufficient_margin"
+        step_count = 0
+        while order.is_post_only and market.is_crossed_by(order.side, price):
+            maker = market.get_best_order(1 - order.side)
+            if step_count == self.max_steps or not (reason := self.check_fillable(maker)):
+                return "post_only_would_cross"
+            step_count += 1
+            self.cancel_open_order(maker, reason)
+        return None
+
+    def submit_order(self, order: Order, can_rest: bool) -> None:
+        """Assigns the id, matches, and leaves the resting quantity in `order.open_quantity`."""
+        order.id = self.last_order_id = self.last_order_id + 1
+        market, reason, makers = order.market, None, []
+        if market.is_crossed_by(order.side, order.price):
+            match = start_trade(order)
+            self.match_order(match)
+            reason, makers = match.taker_failure, match.makers
+            if not reason and market.is_crossed_by(order.side, match.price):
+                reason = "match_limit"
+            if (
+                not reason
+                and match.price != order.price
+                and (can_rest or market.is_crossed_by(order.side, order.price))
+            ):
+                reason = "price_outside_band"
+        if reason and order.open_quantity:
+            fields = (order.id, order.client_order_id, market.index, order.open_quantity, CANCEL_REASON[reason])
+            self.events.append((EVENT["RemainderCancelled"], *order.account.stamp_event(), *fields))
+        if can_rest and order.open_quantity and not reason:
+            self.insert_order(order)
+        else:
+            order.open_quantity = 0
+        self.review_parties(order, makers)
+
+    def place_order(self, account: Account, action_index: int, *fields: int) -> str | None:
+        market_index, side, price, quantity, client_order_id, time_in_force, is_reduce_only, good_till_ms = fields
+        if market_index >= len(self.markets):
+            return "unknown_market"
+        if not 1 <= price <= MAX_PRICE:
+            return "invalid_price"
+        if not 1 <= quantity <= MAX_QUANTITY:
+            return "invalid_quantity"
+        if not self.is_valid_deadline(good_till_ms):
+            return "invalid_time"
+        if self.is_cancelling(account):
+            return "cancel_all_in_progress"
+        if client_order_id in account.orders:
+            return "duplicate_client_order_id"
+        if account.recorded_cancel_count and (account, client_order_id) in self.recorded_cancels:
+            return "already_cancelled"
+        can_rest = time_in_force in (GOOD_TILL_CANCEL, POST_ONLY)
+        if can_rest and (reason := self.check_order_limits(len(account.orders), len(self.orders))):
+            return reason
+        if can_rest and not self.has_equity(account, (len(account.orders) + 1) * self.equity_per_order):
+            return "insufficient_margin"
+        market, is_post_only = self.markets[market_index], time_in_force == POST_ONLY
+        order = Order(
+            account, 0, client_order_id, market, side, price, quantity, 0, is_post_only, is_reduce_only, good_till_ms
+        )
+        if reason := self.admit_order(order, can_rest, 0):
+            return reason
+        if time_in_force == FILL_OR_KILL and (trial := self.simulate_trade(order)).taker.open_quantity:
+            charge_scan(account, trial.step_count)
+            return "fill_or_kill_unfilled"
+        self.submit_order(order, can_rest)
+        quantities = (order.filled_quantity, order.open_quantity)
+        self.events.append((EVENT["OrderPlaced"], action_index) + describe_order(order) + quantities)
+        return None
+
+    def replace_order(self, account: Account, action_index: int, *fields: int) -> str | None:
+        client_order_id, price, quantity = fields
+        if not 1 <= price <= MAX_PRICE:
+            return "invalid_price"
+        if not 1 <= quantity <= MAX_QUANTITY:
+            return "invalid_quantity"
+        if self.is_cancelling(account):
+            return "cancel_all_in_progress"
+        old = account.orders.get(client_order_id)
+        if old is None or self.is_expired(old):
+            return "unknown_order"
+        open_quantity = quantity - old.filled_quantity
+        if open_quantity <= 0:
+            self.cancel_open_order(old, "replaced", action_index)
+            return None
+        old_fields = (old.id, old.price, old.open_quantity)
+        if price == old.price and open_quantity <= old.open_quantity:
+            account.order_margin -= (old.open_quantity - open_quantity) * old.margin_per_lot
+            old.open_quantity = open_quantity
+            order = old
+        else:
+            kept = (old.filled_quantity, old.is_post_only, old.is_reduce_only, old.good_till_ms)
+            order = Order(account, 0, client_order_id, old.market, old.side, price, open_quantity, *kept)
+            if reason := self.admit_order(order, True, old.open_quantity * old.margin_per_lot):
+                return reason
+            self.remove_order(old)
+            self.submit_order(order, True)
+        quantities = (order.filled_quantity, order.open_quantity)
+        self.events.append((EVENT["OrderReplaced"], action_index) + describe_order(order) + quantities + old_fields)
+        return None
