@@ -50,6 +50,8 @@ void add_replay_command(CLI::App& app) {
       app.add_subcommand("replay", "Send a CSV file of actions to a cluster in order and write the fills");
   command->add_option("actions", arguments->actions_file, "The CSV file; docs/replay.md lists its columns")->required();
   add_cluster_options(*command, arguments->cluster);
+  command->add_option("--oracle-keys", arguments->cluster.oracle_key_files, "The key files that sign the mark prices")
+      ->delimiter(',');
   command->add_option("--output", arguments->fills_file, "The CSV file of fills; standard output by default");
   command->add_option("--deposit", arguments->replay.deposit_amount, "Each account's collateral, in ticks times lots")
       ->check(CLI::Range(exchange::Amount{1}, exchange::kMaxNetDeposits));

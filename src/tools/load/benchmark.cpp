@@ -9,6 +9,7 @@
 #include "load/final_check.h"
 #include "load/liquidation_scenario.h"
 #include "load/load_runner.h"
+#include "load/price_feed.h"
 #include "load/process_usage.h"
 #include "load/report.h"
 
@@ -78,16 +79,30 @@ class Benchmark {
         context_{options.load, cluster, population_, keys_, history, is_cancelled},
         preload_options_{options.preload_window, history, &is_cancelled} {}
 
-  Result<void> preload_state() {
-    const MonotonicTime start_time = read_monotonic_time();
-    auto result = preload_population(cluster_, population_, keys_, options_.load.seed, preload_options_);
-    preload_duration_ = read_monotonic_time() - start_time;
-    return result;
+  // Preloads, opens the leveraged positions, and leaves no market stale.
+  Result<void> prepare_state() {
+    const auto is_stale = has_stale_market(cluster_);
+    if (!is_stale) return is_stale.error();
+    // The prices of an earlier run could expire during the preload. A new test network has none, and needs none.
+    const bool may_become_stale = !options_.skip_preload && fetch_resting_order_count(cluster_.endpoints) != 0;
+    PriceFeed feed{cluster_, list_initial_prices(cluster_), preload_options_};
+    if (*is_stale || may_become_stale) {
+      FURROW_RETURN_IF_ERROR(feed.start_publishing());
+    }
+    if (!options_.skip_preload) {
+      const MonotonicTime start_time = read_monotonic_time();
+      FURROW_RETURN_IF_ERROR(preload_population(cluster_, population_, keys_, options_.load.seed, preload_options_));
+      preload_duration_ = read_monotonic_time() - start_time;
+    }
+    if (options_.preload_only || options_.leveraged_account_count == 0) return {};
+    auto accounts =
+        open_leveraged_positions(cluster_, population_, keys_, options_.leveraged_account_count, preload_options_);
+    if (!accounts) return accounts.error();
+    leveraged_accounts_ = *std::move(accounts);
+    return {};
   }
 
   Result<BenchmarkResult> measure_load() {
-    const auto leveraged_accounts = open_positions();
-    if (!leveraged_accounts) return leveraged_accounts.error();
     // A query must not delay the schedule, so it runs beside the load.
     std::future<json::Value> initial_order_count;
     Usages initial_usages;
@@ -101,7 +116,7 @@ class Benchmark {
 
     BenchmarkResult result{*std::move(measurement)};
     const std::optional<StateHashCheck> hash_check = check_final_state(result.measurement);
-    const auto liquidation_check = check_leveraged_accounts(*leveraged_accounts, result.measurement);
+    const auto liquidation_check = check_leveraged_accounts(leveraged_accounts_, result.measurement);
     if (!liquidation_check) return liquidation_check.error();
     result.summary = summarize_measurement(result.measurement);
     add_usages(result.summary, initial_usages, final_usages);
@@ -115,11 +130,6 @@ class Benchmark {
   }
 
  private:
-  Result<std::vector<PublicKey>> open_positions() {
-    if (options_.leveraged_account_count == 0) return std::vector<PublicKey>{};
-    return open_leveraged_positions(cluster_, population_, keys_, options_.leveraged_account_count, preload_options_);
-  }
-
   std::optional<StateHashCheck> check_final_state(Measurement& measurement) {
     if (const auto height = cluster_.verifier->get_conflicting_height()) {
       measurement.violations.push_back(fmt::format("two different headers are certified for height {}", *height));
@@ -162,6 +172,7 @@ class Benchmark {
   LoadContext context_;
   PreloadOptions preload_options_;
   Duration preload_duration_{};
+  std::vector<PublicKey> leveraged_accounts_;
   std::vector<client::Endpoint> agreeing_endpoints_;
 };
 
@@ -176,9 +187,7 @@ Result<std::optional<BenchmarkResult>> run_benchmark(Cluster& cluster, const Ben
     history = *std::move(opened);
   }
   Benchmark benchmark{cluster, options, history.get(), is_cancelled};
-  if (!options.skip_preload) {
-    FURROW_RETURN_IF_ERROR(benchmark.preload_state());
-  }
+  FURROW_RETURN_IF_ERROR(benchmark.prepare_state());
   std::optional<BenchmarkResult> result;
   if (!options.preload_only) {
     auto measured = benchmark.measure_load();

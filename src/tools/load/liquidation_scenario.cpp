@@ -8,7 +8,8 @@
 namespace furrow::load {
 namespace {
 
-constexpr exchange::Quantity kPositionSize{100};
+// The smallest whose maintenance margin after the drop is not raised to the default minimum.
+constexpr exchange::Quantity kPositionSize{250};
 constexpr std::uint32_t kMinCollateralPercent = 13;
 constexpr std::uint32_t kCollateralPercentCount = 11;
 // Between the workload's slots and its transient order ids.

@@ -15,6 +15,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kProgressInterval = 2s;
+constexpr unsigned kDepositIndexBits = std::bit_width(exchange::kMaxLimit);
 
 Result<void> check_rejects(ByteView encoded_events) {
   for (const exchange::Event& event : client::decode_events(encoded_events)) {
@@ -86,10 +87,13 @@ Result<void> commit_in_bulk(Cluster& cluster, const std::vector<SignerActions>& 
 Result<void> commit_deposits(Cluster& cluster, const std::vector<exchange::Deposit>& deposits,
                              const PreloadOptions& options) {
   if (!cluster.bridge_signer) return make_error("deposits require --bridge-key or --localnet");
+  // Random high bits keep the ids of concurrent runs apart.
+  const std::uint64_t first_id = std::uint64_t{std::random_device{}()} << kDepositIndexBits;
   std::vector<SignerActions> requests;
   for (std::size_t index = 0; index < deposits.size(); ++index) {
     if (index % exchange::kMaxActionsPerRequest == 0) requests.push_back({&*cluster.bridge_signer});
-    requests.back().actions.emplace_back(deposits[index]);
+    requests.back().actions.emplace_back(
+        exchange::DepositOnce{deposits[index].recipient, deposits[index].amount, first_id + index});
   }
   return commit_in_bulk(cluster, requests, "deposits", options);
 }

@@ -2,7 +2,7 @@
 
 #include "client/blocking_client.h"
 #include "common/log.h"
-#include "load/preload.h"
+#include "load/price_feed.h"
 
 namespace furrow::replay {
 namespace {
@@ -12,12 +12,36 @@ using RowSpan = std::span<const ActionRow>;
 
 constexpr std::chrono::seconds kRequestLifetime{30};
 constexpr std::size_t kProgressStep = 20'000;
+// Ends each request and is rejected. A withdrawal belongs to the last phase of a block, so no cancel or post-only order
+// overtakes an earlier row of another account.
+constexpr exchange::Withdraw kPhaseMarker{0};
+
+// Returns the median order price of each market of the genesis that the rows use.
+std::vector<exchange::OraclePrice> compute_median_prices(RowSpan rows, exchange::MarketId end_market) {
+  std::map<exchange::MarketId, std::vector<exchange::Price>> prices_by_market;
+  for (const ActionRow& row : rows) {
+    const auto* order = std::get_if<exchange::PlaceOrder>(&row.action);
+    // The price of an immediate order can be an arbitrary bound.
+    if (order != nullptr && order->market < end_market &&
+        (order->time_in_force == exchange::TimeInForce::good_till_cancel ||
+         order->time_in_force == exchange::TimeInForce::post_only)) {
+      prices_by_market[order->market].push_back(std::clamp(order->price, {1}, exchange::kMaxPrice));
+    }
+  }
+  std::vector<exchange::OraclePrice> medians;
+  for (auto& [market, prices] : prices_by_market) {
+    const auto median = prices.begin() + (std::ssize(prices) / 2);
+    std::ranges::nth_element(prices, median);
+    medians.push_back({market, *median});
+  }
+  return medians;
+}
 
 // Consecutive rows of one account share a request.
 std::vector<RowSpan> group_rows(RowSpan rows) {
   std::vector<RowSpan> groups;
   while (!rows.empty()) {
-    const RowSpan candidates = rows.first(std::min(rows.size(), exchange::kMaxActionsPerRequest));
+    const RowSpan candidates = rows.first(std::min(rows.size(), exchange::kMaxActionsPerRequest - 1));
     const auto end =
         std::ranges::find_if(candidates, [&](const ActionRow& row) { return row.account != rows[0].account; });
     groups.emplace_back(candidates.begin(), end);
@@ -29,13 +53,16 @@ std::vector<RowSpan> group_rows(RowSpan rows) {
 void record_events(RowSpan rows, Height height, ByteView encoded_events, ReplayResult& result, std::ostream& output) {
   std::size_t action_index = 0;
   for (const exchange::Event& event : client::decode_events(encoded_events)) {
-    if (const auto* fill = std::get_if<exchange::Fill>(&event); fill != nullptr && action_index < rows.size()) {
+    if (action_index == rows.size()) return;
+    if (const auto* fill = std::get_if<exchange::Fill>(&event)) {
       ++result.fill_count;
       output << fmt::format("{},{},{},{},{},{},{},{},{}\n", rows[action_index].line_number, height, fill->trade_id,
                             fill->market, enum_to_string(fill->taker_side, ""), fill->price, fill->quantity,
                             fill->maker.client_order_id, fill->taker.client_order_id);
     } else if (const auto* reject = std::get_if<exchange::ActionRejected>(&event)) {
       ++result.reject_counts[enum_to_string(reject->reason, "")];
+    } else if (const auto* remainder = std::get_if<exchange::RemainderCancelled>(&event)) {
+      ++result.reject_counts[enum_to_string(remainder->reason, "")];
     }
     if (exchange::get_action_index(event)) ++action_index;
   }
@@ -55,12 +82,16 @@ Result<ReplayResult> replay_actions(load::Cluster& cluster, const std::vector<Ac
   // The gateway refuses an account that it has not seen committed, so the deposits go through the same one.
   cluster.endpoints.resize(1);
   FURROW_RETURN_IF_ERROR(load::commit_deposits(cluster, deposits, {}));
+  load::PriceFeed feed{
+      cluster, compute_median_prices(rows, cluster.get_chain().get_genesis().exchange.get_end_market()), {}};
+  FURROW_RETURN_IF_ERROR(feed.start_publishing());
 
   const std::vector<RowSpan> groups = group_rows(rows);
   client::RequestSequence sequence{groups.size(), options.window_size};
   sequence.make_submission = [&](std::size_t index) {
     std::vector<exchange::Action> actions;
     for (const ActionRow& row : groups[index]) actions.push_back(row.action);
+    actions.emplace_back(kPhaseMarker);
     const crypto::Signer& signer = signers.at(groups[index][0].account);
     return client::Submission{client::sign_actions(cluster.get_chain(), signer, std::move(actions), kRequestLifetime)};
   };

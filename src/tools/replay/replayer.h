@@ -15,8 +15,9 @@ struct ReplayResult {
   std::map<std::string, std::size_t> reject_counts;  // By reason.
 };
 
-// Funds a new key for each account name, sends the rows in order through the first endpoint, and writes each verified
-// fill to `fills_output` as CSV. Fails if the cluster executes the rows in another order.
+// Funds a new key for each account name, holds each mark price at the median order price, sends the rows in order
+// through the first endpoint, and writes each verified fill to `fills_output` as CSV. Fails if the cluster executes the
+// rows in another order.
 [[nodiscard]] Result<ReplayResult> replay_actions(load::Cluster& cluster, const std::vector<ActionRow>& rows,
                                                   const ReplayOptions& options, std::ostream& fills_output);
 
