@@ -1,0 +1,174 @@
+"""Writes version1_network.tar.xz, the directory of a localnet that release 0.1.0 ran.
+
+    PYTHONPATH=OLD/clients/python/src datefudge 2024-01-01 \\
+        /usr/bin/python3 tests/migration/write_version1_network.py OLD/build/release/furrow
+
+OLD is a built checkout of that release. A chain waits until the clock passes its last block's time, hence datefudge.
+
+Validator 3 and the follower stop cleanly and miss the last blocks. The others are killed under load.
+expected.json holds what the old release reported. The keys are random and serve this network alone.
+"""
+
+import asyncio
+import json
+import os
+import signal
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+import furrow
+
+OLD_BINARY = str(Path(sys.argv[1]).resolve())
+PARAMETERS = {"exchange": {"initial_insurance_fund": 5_000_000_000, "funding_interval_ms": 500}}
+OPTIONS = ["--validators", "4", "--markets", "3", "--block-interval-ms", "100"]
+ACCOUNT_NAMES = ["first_maker", "second_maker", "taker", "debtor", "creditor", "busy"]
+
+
+def run_furrow(*arguments: object) -> str:
+    return subprocess.run([OLD_BINARY, *map(str, arguments)], check=True, capture_output=True, text=True).stdout
+
+
+def stop_process(pid: int, signal_number: int) -> None:
+    os.kill(pid, signal_number)
+    while Path(f"/proc/{pid}/exe").exists():
+        time.sleep(0.01)
+
+
+class Scenario:
+    def __init__(self, client: furrow.Client, directory: Path, description: dict[str, Any]) -> None:
+        self.client = client
+        self.description = description
+        self.keys = {name: furrow.generate_key() for name in [*ACCOUNT_NAMES, "trade_key"]}
+        for name, key in self.keys.items():
+            key.save_file(directory / f"{name}.key")
+        self.committed_requests: list[dict[str, Any]] = []
+
+    async def execute_actions(self, key: furrow.Key, *actions: furrow.Action) -> None:
+        request = self.client.sign_actions(*actions, key=key)
+        result = (await (await self.client.submit_request(request))).raise_for_rejection()
+        self.committed_requests.append(
+            {"id": request.request_id.hex(), "bytes": request.encoded.hex(), "height": result.height}
+        )
+
+    async def place_orders(self, name: str, *orders: tuple[int, Any, str, str]) -> None:
+        actions = [self.client.get_market(market).make_order(side, price, size) for market, side, price, size in orders]
+        await self.execute_actions(self.keys[name], *actions)
+
+    async def publish_prices(self, *prices: str) -> None:
+        reports = [self.client.get_market(market).make_oracle_price(price) for market, price in enumerate(prices)]
+        update = furrow.UpdateOraclePrices(int(time.time() * 1000), reports)
+        keys = map(furrow.load_key, self.description["oracle_key_files"])
+        await asyncio.gather(*(self.execute_actions(key, update) for key in keys))
+
+    async def create_state(self) -> None:
+        """Market 0 gets positions, funding and a queue. Market 1 falls by 30%, and market 2 never has a price."""
+        amounts = dict.fromkeys(ACCOUNT_NAMES, 100_000) | {"debtor": 1_100}
+        deposits = [furrow.Deposit(self.keys[name].public_key, amount * 10**6) for name, amount in amounts.items()]
+        await self.execute_actions(furrow.load_key(self.description["bridge_key_file"]), *deposits)
+        await asyncio.gather(
+            self.publish_prices("1000", "1000"),
+            self.execute_actions(self.keys["taker"], furrow.AddTradeKey(self.keys["trade_key"].public_key)),
+            self.place_orders("second_maker", (0, "buy", "1001", "3"), (0, "sell", "1020", "1")),
+            self.place_orders("creditor", (1, "sell", "1000", "10"), (2, "sell", "1000", "0.02")),
+        )
+        await asyncio.gather(
+            self.place_orders("first_maker", (0, "buy", "1001", "2")),
+            self.place_orders("taker", (0, "sell", "1001", "1")),
+            self.place_orders("debtor", (1, "buy", "1000", "10"), (2, "buy", "1000", "0.02")),
+        )
+        await asyncio.gather(
+            self.place_orders("second_maker", (0, "buy", "1001", "4")), self.publish_prices("1000", "700")
+        )
+
+    async def send_load(self, duration_s: float, tasks: list[asyncio.Task[None]]) -> None:
+        for _ in range(round(duration_s / 0.03)):
+            tasks.append(asyncio.create_task(self.place_orders("busy", (0, "buy", "950", "0.1"))))
+            await asyncio.sleep(0.03)
+
+
+async def run_scenario(directory: Path, follower_pid: int) -> dict[str, Any]:
+    description = json.loads((directory / "localnet.json").read_text())
+    validators = description["validators"]
+    async with furrow.Client([entry["api_url"] for entry in validators[:3]], description["genesis_file"]) as client:
+        scenario = Scenario(client, directory, description)
+        await scenario.create_state()
+        request_id = scenario.committed_requests[0]["id"]
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"{validators[0]['api_url']}/v1/requests/{request_id}") as response:
+            old_frame = json.load(response)
+        for pid in (follower_pid, validators[3]["pid"]):
+            stop_process(pid, signal.SIGTERM)
+        tasks: list[asyncio.Task[None]] = []
+        while sum(task.done() for task in tasks) < 10:
+            await scenario.send_load(0.03, tasks)
+        for entry in validators[:3]:
+            stop_process(entry["pid"], signal.SIGKILL)
+        for task in tasks:
+            task.cancel()
+        return {"requests": scenario.committed_requests, "committed_frame": old_frame}
+
+
+def run_network(directory: Path) -> dict[str, Any]:
+    follower_directory = directory / "follower"
+    follower_directory.mkdir()
+    follower_key = run_furrow("keygen", "--output", follower_directory / "validator.key").strip()
+    (directory / "parameters.json").write_text(json.dumps(PARAMETERS))
+    command = [OLD_BINARY, "localnet", "--directory", ".", "--base-port", "0", "--parameters", "parameters.json"]
+    for setting in (
+        "storage.snapshot_interval_blocks=12",
+        "storage.segment_bytes=30000",
+        f"network.follower_keys=['{follower_key}']",
+    ):
+        command += ["--set", setting]
+    processes = [subprocess.Popen(command + OPTIONS, cwd=directory)]
+    try:
+        while not (directory / "localnet.json").exists():
+            assert processes[0].poll() is None, "furrow localnet exited"
+            time.sleep(0.01)
+        upstream_key = json.loads((directory / "genesis.json").read_text())["validators"][0]["public_key"]
+        addresses = [f"--set=gateway.{name}=127.0.0.1:0" for name in ("listen_address", "admin_address")]
+        run_furrow("init", "--directory", follower_directory, *addresses, "--upstream-key", upstream_key)
+        for name in ("genesis.json", "peers.json"):
+            (follower_directory / name).symlink_to(f"../{name}")
+        processes.append(subprocess.Popen([OLD_BINARY, "node", "--config", follower_directory / "node.toml"]))
+        return asyncio.run(run_scenario(directory, processes[1].pid))
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
+
+
+def export_records(directory: Path, kind: str) -> list[Any]:
+    location = ("--data-directory", directory / "validator-0/data", "--genesis", directory / "genesis.json")
+    return [json.loads(line) for line in run_furrow("inspect", kind, *location).splitlines()]
+
+
+def clean_member(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
+    """Drops what describes the machine: owners, console output and the list of processes."""
+    member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
+    path = Path(member.name)
+    return None if path.name == "localnet.json" or (path.suffix == ".log" and "data" not in path.parts) else member
+
+
+def write_archive() -> None:
+    with tempfile.TemporaryDirectory() as name:
+        directory = Path(name)
+        expected = run_network(directory) | {
+            kind: export_records(directory, kind) for kind in ("state", "results", "blocks")
+        }
+        accounts = [record["account"] for record in expected["state"] if record["type"] == "account"]
+        assert any(account["equity"] < 0 for account in accounts), "no account has bad debt"
+        in_flight = [block for block in expected["blocks"] if not block["is_committed"] and block["batches"]]
+        assert len(in_flight) >= 2, "the validators were killed during a view change; run this again"
+        (directory / "expected.json").write_text(json.dumps(expected))
+        with tarfile.open(Path(__file__).with_name("version1_network.tar.xz"), "w:xz") as archive:
+            archive.add(directory, ".", filter=clean_member)
+
+
+write_archive()

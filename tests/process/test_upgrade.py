@@ -1,0 +1,203 @@
+"""Resumes a network that release 0.1.0 wrote. tests/migration/write_version1_network.py describes its history."""
+
+import json
+import re
+import shutil
+import signal
+import subprocess
+import tarfile
+import time
+import tomllib
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import furrow
+from furrow.codec import Codec
+from furrow.proofs import EventProof, ProofVerifier
+from localnet import REPOSITORY_DIRECTORY, Localnet, Validator, make_command, reserve_address, run_furrow, wait_until
+
+ARCHIVE_FILE = REPOSITORY_DIRECTORY / "tests/migration/version1_network.tar.xz"
+# These accounts have no request in an uncommitted block and no position against the debtor.
+IDLE_ACCOUNTS = ("first_maker", "second_maker", "taker")
+PRESERVED_FIELDS = ("id", "collateral", "positions", "trade_keys", "last_sequence", "last_fill_height")
+
+
+def is_subset(old: Any, new: Any) -> bool:
+    """Compares JSON values. Objects of the current release may have more members."""
+    if isinstance(old, dict):
+        return all(name in new and is_subset(value, new[name]) for name, value in old.items())
+    if isinstance(old, list):
+        return len(old) == len(new) and all(map(is_subset, old, new))
+    return bool(old == new)
+
+
+class OldNetwork:
+    def __init__(self, directory: Path, stack: ExitStack) -> None:
+        with tarfile.open(ARCHIVE_FILE) as archive:
+            archive.extractall(directory)
+        self.directory = directory
+        self.genesis_file = directory / "genesis.json"
+        self.expected = json.loads((directory / "expected.json").read_text())
+        self.last_height: int = self.expected["blocks"][-1]["height"]
+        self._stack = stack
+        self._replace_addresses()
+
+    def _replace_addresses(self) -> None:
+        """The archived ports may belong to other programs now."""
+        addresses: dict[str, str] = {}
+
+        def replace_address(match: re.Match[str]) -> str:
+            if match[0] not in addresses or match[0].endswith(":0"):
+                addresses[match[0]] = reserve_address(self._stack)
+            return addresses[match[0]]
+
+        for path in [self.directory / "peers.json", *self.directory.glob("*/node.toml")]:
+            path.write_text(re.sub(r"127\.0\.0\.1:\d+", replace_address, path.read_text()))
+
+    def start_node(self, name: str) -> Validator:
+        directory = self.directory / name
+        command = make_command("node", "--config", directory / "node.toml")
+        process = self._stack.enter_context(subprocess.Popen(command))
+        gateway = tomllib.loads((directory / "node.toml").read_text())["gateway"]
+        urls = {"api_url": f"http://{gateway['listen_address']}", "admin_url": f"http://{gateway['admin_address']}"}
+        node = Validator(
+            urls
+            | {
+                "pid": process.pid,
+                "command": command,
+                "data_directory": directory / "data",
+                "log_file": directory / "node.log",
+            }
+        )
+        self._stack.callback(node.kill_process)
+        return node
+
+    def load_key(self, name: str) -> furrow.Key:
+        return furrow.load_key(self.directory / f"{name}.key")
+
+    def connect_client(self, node: Validator) -> furrow.BlockingClient:
+        return furrow.BlockingClient([node.api_url], self.genesis_file, self.load_key("taker"))
+
+    def run_inspect(self, name: str, *arguments: object) -> str:
+        location = ("--data-directory", self.directory / name / "data", "--genesis", self.genesis_file)
+        return run_furrow("inspect", *arguments, *location).stdout
+
+    def list_old_records(self, kind: str) -> list[Any]:
+        return [record[kind] for record in self.expected["state"] if record["type"] == kind]
+
+    def assert_state_preserved(self, node: Validator) -> None:
+        assert node.fetch_json("/v1/genesis") == json.loads(self.genesis_file.read_text())
+        old_accounts = {account["owner"]: account for account in self.list_old_records("account")}
+        for owner in (self.load_key(name).public_key.hex() for name in IDLE_ACCOUNTS):
+            old_account = {name: old_accounts[owner][name] for name in PRESERVED_FIELDS}
+            # Funding continues to accrue on the positions.
+            old_account["positions"] = [
+                {name: position[name] for name in ("market", "size", "entry_notional")}
+                for position in old_account["positions"]
+            ]
+            assert is_subset(old_account, node.fetch_json(f"/v1/accounts/{owner}"))
+            old_orders = [order for order in self.list_old_records("order") if order["account"] == old_account["id"]]
+            assert is_subset(old_orders, node.fetch_json(f"/v1/accounts/{owner}/orders")["orders"])
+
+    def assert_old_results_proven(self, node: Validator) -> None:
+        verifier = ProofVerifier(furrow.load_genesis(self.genesis_file))
+        for request in self.expected["requests"]:
+            wait_until(
+                lambda height=request["height"]: node.try_fetch_json(f"/v1/blocks/{height}/results"),
+                "the node has the block",
+            )
+            frame = node.fetch_json(f"/v1/requests/{request['id']}")
+            assert verify_frame(verifier, frame)[request["id"]] == request["height"]
+
+
+def verify_frame(verifier: ProofVerifier, frame: Any) -> dict[str, int]:
+    """Returns the height of each request that a `committed` frame proves."""
+    header, receipts = verifier.verify_receipts(Codec(EventProof).parse_json(frame))
+    return {receipt.request_id.hex(): header.height for receipt in receipts if receipt.request_id}
+
+
+@pytest.fixture
+def network(tmp_path: Path) -> Iterator[OldNetwork]:
+    with ExitStack() as stack:
+        yield OldNetwork(tmp_path, stack)
+
+
+def test_inspect_reads_the_old_history(network: OldNetwork) -> None:
+    for kind in ("blocks", "results", "state"):
+        records = [json.loads(line) for line in network.run_inspect("validator-0", kind).splitlines()]
+        assert is_subset(network.expected[kind], records), kind
+    for name in ("validator-0", "validator-3", "follower"):
+        assert json.loads(network.run_inspect(name, "verify", "--replay"))["is_valid"]
+
+
+def test_proof_that_a_client_kept_still_verifies(network: OldNetwork) -> None:
+    request = network.expected["requests"][0]
+    verifier = ProofVerifier(furrow.load_genesis(network.genesis_file))
+    assert verify_frame(verifier, network.expected["committed_frame"])[request["id"]] == request["height"]
+
+
+def test_nodes_upgrade_one_by_one_with_their_old_files(network: OldNetwork) -> None:
+    first = network.start_node("validator-0")
+    old_header = network.list_old_records("header")[0]
+    old_status = {"state_hash": old_header["state_hash"]}
+    network.start_node("validator-1")
+    wait_until(lambda: is_subset(old_status, first.try_fetch_json("/v1/status") or {}), "the old state is restored")
+
+    (network.directory / "validator-2/data/snapshot").unlink()
+    nodes = [first, network.start_node("validator-2")]
+    first.wait_until_ready(network.last_height + 1)
+    nodes += [network.start_node("validator-3"), network.start_node("follower")]
+    for node in nodes:
+        node.wait_until_ready(first.get_committed_height())
+        network.assert_state_preserved(node)
+        network.assert_old_results_proven(node)
+
+    # A quorum had certified this block when the validators were killed.
+    certified_block = next(block for block in network.expected["blocks"] if not block["is_committed"])
+    assert first.fetch_json(f"/v1/blocks/{certified_block['height']}")["block_id"] == certified_block["block_id"]
+    first.restart_process()
+    first.wait_until_ready(nodes[1].get_committed_height())
+    first.kill_process(signal.SIGTERM)
+    assert json.loads(network.run_inspect("validator-0", "verify", "--replay"))["is_valid"]
+
+
+def test_localnet_resumes_and_trades_on_the_converted_state(network: OldNetwork) -> None:
+    shutil.rmtree(network.directory / "validator-3/data")
+    parameters = ("--parameters", network.directory / "parameters.json")
+    with Localnet(network.directory, *parameters, block_interval_ms=100, market_count=3) as localnet:
+        node = localnet.validators[3]
+        node.wait_until_ready(network.last_height + 1)
+        network.assert_old_results_proven(node)
+        old_totals = network.list_old_records("totals")[0]
+        with network.connect_client(node) as client:
+            deposit = network.expected["requests"][0]
+            repeated = client.submit_request(
+                furrow.Request(bytes.fromhex(deposit["id"]), bytes.fromhex(deposit["bytes"]))
+            )
+            assert repeated.result().height == deposit["height"]
+            network.assert_state_preserved(node)
+
+            market = client.get_market(0)
+            update = furrow.UpdateOraclePrices(int(time.time() * 1000), [market.make_oracle_price("1000")])
+            for key_file in localnet.description["oracle_key_files"]:
+                client.execute_actions(update, key=furrow.load_key(key_file)).raise_for_rejection()
+            trade_key = network.load_key("trade_key").as_trade_key(network.load_key("taker").public_key)
+            events = client.execute_actions(market.make_order("sell", "1001", "8"), key=trade_key).events
+        fills = [event for event in events if isinstance(event, furrow.Fill)]
+        queue = sorted(order["order_id"] for order in network.list_old_records("order") if order["price"] == 100_100)
+        assert [fill.maker.order_id for fill in fills] == queue
+        assert fills[0].trade_id > old_totals["last_trade_id"]
+        assert node.fetch_json("/v1/status")["totals"]["net_deposits"] == old_totals["net_deposits"]
+
+        # The old rules left this account's debt unpaid, because of its position in a stale market.
+        debtor = node.fetch_json(f"/v1/accounts/{network.load_key('debtor').public_key.hex()}")
+        assert (debtor["equity"], debtor["positions"]) == (0, [])
+        old_debt = -network.list_old_records("account")[debtor["id"]]["equity"]
+        fees = sum(fill.maker.fee + fill.taker.fee for fill in fills)
+        assert (
+            node.fetch_json("/v1/status")["totals"]["insurance_fund"] == old_totals["insurance_fund"] - old_debt + fees
+        )
