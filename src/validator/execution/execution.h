@@ -15,7 +15,7 @@ struct Options {
   // PrepareBatch is dropped while the batch checkers have this much input.
   std::size_t max_checking_bytes = 24 * kMebibyte;
   // Limit on the blocks above the committed one, queued or executed, in addition to Genesis::max_uncommitted_bytes.
-  // Beyond it ExecuteBlock is ignored, which leaves those blocks to sync.
+  // Beyond it ExecuteBlock is ignored while a commit is pending, which leaves those blocks to sync.
   std::size_t max_backlog_bytes = 96 * kMebibyte;
   // Execution waits while this many blocks are being hashed.
   std::size_t max_hashing_block_count = 4;

@@ -66,8 +66,11 @@ std::size_t ShadowChain::get_certified_depth() const {
   return depth;
 }
 
-bool ShadowChain::has_capacity() const {
-  return backlog_bytes_ < context_.chain.get_genesis().max_uncommitted_bytes + options_.max_backlog_bytes;
+// Without a certified block, only further blocks can commit the backlog, so refusing them would stop the chain for
+// good. Consensus bounds such a branch.
+bool ShadowChain::is_backlog_full() const {
+  return get_certified_depth() > 0 &&
+         backlog_bytes_ >= context_.chain.get_genesis().max_uncommitted_bytes + options_.max_backlog_bytes;
 }
 
 // Returns null if the block's branch excludes a certified block.
@@ -90,7 +93,7 @@ void ShadowChain::execute_block(FullBlock full_block, MonotonicTime now) {
   }
   const auto parent_depth = find_depth(full_block.block->parent_id);
   if (!parent_depth) return;
-  if (*parent_depth == blocks_.size() && !has_capacity()) return dropped_blocks_.add();
+  if (*parent_depth == blocks_.size() && is_backlog_full()) return dropped_blocks_.add();
   if (ShadowBlock* const shadow = append_block(std::move(full_block), *parent_depth, true, now)) {
     shadow->is_header_requested = true;
   }
@@ -128,7 +131,7 @@ void ShadowChain::commit_block(const std::shared_ptr<const QuorumCertificate>& c
 
 // The message is taken whole or not at all, so that the last certified block always has a certificate.
 void ShadowChain::apply_blocks(ApplyCommittedBlocks message, MonotonicTime now) {
-  if (!has_capacity() && get_certified_depth() > 0) return dropped_blocks_.add(std::ssize(message.blocks));
+  if (is_backlog_full()) return dropped_blocks_.add(std::ssize(message.blocks));
   for (CommittedBlock& committed : message.blocks) {
     if (committed.header.height <= committed_header_.height) continue;
     if (const auto depth = find_depth(committed.header.block_id)) {

@@ -52,7 +52,7 @@ class ShadowChain {
   [[nodiscard]] std::size_t get_certified_depth() const;
   [[nodiscard]] ShadowBlock* append_block(FullBlock full_block, std::size_t parent_depth, bool needs_signature_check,
                                           MonotonicTime now);
-  [[nodiscard]] bool has_capacity() const;
+  [[nodiscard]] bool is_backlog_full() const;
   void truncate_chain(std::size_t depth);
   void promote_certified_blocks();
   void promote_oldest_block();

@@ -197,17 +197,22 @@ TEST_F(ShadowChainTest, IgnoresCertifiedBlocksAfterAGap) {
   EXPECT_FALSE(peer.stop_error);
 }
 
-TEST_F(ShadowChainTest, LimitsTheBacklogAndResumesAfterACommit) {
+TEST_F(ShadowChainTest, LimitsTheBacklogOnlyWhileACommitIsPending) {
   Genesis genesis = factory_.get_chain().get_genesis();
   genesis.max_uncommitted_bytes = 32 * kKibibyte;
   const Chain chain{genesis};
   Harness peer{chain, verifier_, {.max_backlog_bytes = 32 * kKibibyte}};
   std::vector<FullBlock> blocks{{Block{BlockContent{.height = {1}, .time_ms = 1, .parent_id = chain.get_id()}}}};
   while (blocks.size() < 10) blocks.push_back(factory_.make_block(blocks.back().block, {}));
+  peer.is_hasher_paused = true;
+  peer.process_message(ExecuteBlock{blocks[0]});
+  peer.commit_block(Harness{chain, verifier_}.execute_block(blocks[0]));
   for (const FullBlock& block : blocks) peer.process_message(ExecuteBlock{block});
+  peer.is_hasher_paused = false;
+  peer.run_until_idle();
   EXPECT_THAT((list_heights<ConsensusInput, BlockExecuted>(peer)), ElementsAre(1, 2, 3, 4));
-  peer.commit_block(peer.execute_block(blocks[0]));
-  EXPECT_EQ(peer.execute_block(blocks[4]).height, Height{5});
+  for (const FullBlock& block : std::span{blocks}.subspan(4))
+    EXPECT_EQ(peer.execute_block(block).height, block.block->height);
 }
 
 TEST_F(ShadowChainTest, WaitsForASlowHasher) {
