@@ -52,6 +52,18 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/MarketList'}}
         default: {$ref: '#/components/responses/Refused'}
+  /v1/markets/{market}:
+    get:
+      operationId: getMarket
+      summary: One market's parameters and prices
+      parameters:
+        - {name: market, in: path, required: true, schema: {$ref: '#/components/schemas/u16'}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/MarketAtHeight'}}
+        default: {$ref: '#/components/responses/Refused'}
   /v1/markets/{market}/book:
     get:
       operationId: getBook
@@ -64,6 +76,51 @@ paths:
           description: Success
           content:
             application/json: {schema: {$ref: '#/components/schemas/Book'}}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/markets/{market}/trades:
+    get:
+      operationId: listTrades
+      summary: A page of a market's fills, the latest block first
+      parameters:
+        - {name: market, in: path, required: true, schema: {$ref: '#/components/schemas/u16'}}
+        - {name: cursor, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: proofs, in: query, schema: {type: boolean, default: false}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/EventPage'}}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/markets/{market}/mark-prices:
+    get:
+      operationId: listMarkPrices
+      summary: A page of a market's mark prices, the latest block first
+      parameters:
+        - {name: market, in: path, required: true, schema: {$ref: '#/components/schemas/u16'}}
+        - {name: cursor, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: proofs, in: query, schema: {type: boolean, default: false}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/EventPage'}}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/markets/{market}/funding:
+    get:
+      operationId: listFunding
+      summary: A page of a market's funding rates, the latest block first
+      parameters:
+        - {name: market, in: path, required: true, schema: {$ref: '#/components/schemas/u16'}}
+        - {name: cursor, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: proofs, in: query, schema: {type: boolean, default: false}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/EventPage'}}
         default: {$ref: '#/components/responses/Refused'}
   /v1/accounts/{key}:
     get:
@@ -106,10 +163,11 @@ paths:
   /v1/accounts/{key}/orders/{client_order_id}:
     get:
       operationId: getClientOrder
-      summary: An open order, by its client order id
+      summary: An open or closed order, by its client order id
       parameters:
         - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
         - {name: client_order_id, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: proofs, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success
@@ -134,9 +192,10 @@ paths:
   /v1/orders/{order_id}:
     get:
       operationId: getOrder
-      summary: An open order, by its order id
+      summary: An open or closed order, by its order id
       parameters:
         - {name: order_id, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: proofs, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success
@@ -208,6 +267,16 @@ paths:
           description: Success
           content:
             application/json: {schema: {$ref: '#/components/schemas/NodeStatus'}}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/finality:
+    get:
+      operationId: getFinality
+      summary: The proof of the latest committed block
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/BlockFinality'}}
         default: {$ref: '#/components/responses/Refused'}
   /v1/genesis:
     get:
@@ -289,7 +358,8 @@ components:
     TimeInForce:
       enum: [good_till_cancel, immediate_or_cancel, fill_or_kill, post_only]
     CancelReason:
-      enum: [requested, replaced, cancel_all, expired, self_trade, reduce_only, liquidation]
+      enum: [requested, replaced, cancel_all, expired, self_trade, reduce_only, liquidation, insufficient_margin,
+        price_outside_band, market_stale, match_limit]
     FillKind:
       enum: [trade, liquidation, deleverage]
     RejectReason:
@@ -297,11 +367,12 @@ components:
         invalid_quantity, invalid_time, invalid_amount, duplicate_client_order_id, already_cancelled,
         cancel_all_in_progress, unknown_order, post_only_would_cross, fill_or_kill_unfilled, reduce_only_would_increase,
         insufficient_margin, account_order_limit, exchange_order_limit, open_interest_limit, account_limit,
-        trade_key_limit, duplicate_trade_key, unknown_trade_key, self_transfer, too_many_prices, position_limit]
+        trade_key_limit, duplicate_trade_key, unknown_trade_key, self_transfer, too_many_prices, position_limit,
+        market_stale, price_outside_band, duplicate_deposit, withdrawals_suspended, deposit_below_entry_fee]
     ErrorCode:
       enum: [no_quorum, consensus_stalled, recovering, syncing, disk_full, overloaded, rate_limited, malformed,
         too_large, invalid_signature, expiry_too_soon, expiry_too_late, unknown_account, not_found, history_unavailable,
-        slow_reader, too_many_subscriptions]
+        slow_reader, too_many_subscriptions, clock_skew]
     CommitRule:
       enum: [three_chain, two_chain]
     BlockStage:
@@ -320,6 +391,9 @@ components:
         - $ref: '#/components/schemas/AddTradeKey'
         - $ref: '#/components/schemas/RevokeTradeKey'
         - $ref: '#/components/schemas/UpdateOraclePrices'
+        - $ref: '#/components/schemas/CancelAllInMarket'
+        - $ref: '#/components/schemas/DepositOnce'
+        - $ref: '#/components/schemas/FundInsurance'
     Event:
       oneOf:
         - $ref: '#/components/schemas/OrderPlaced'
@@ -338,17 +412,24 @@ components:
         - $ref: '#/components/schemas/MarkPriceUpdated'
         - $ref: '#/components/schemas/FundingApplied'
         - $ref: '#/components/schemas/AccountLiquidated'
+        - $ref: '#/components/schemas/CancelAllInMarketAccepted'
+        - $ref: '#/components/schemas/OrderReduced'
+        - $ref: '#/components/schemas/RemainderCancelled'
+        - $ref: '#/components/schemas/EntryFeePaid'
+        - $ref: '#/components/schemas/InsuranceFunded'
     Stream:
       oneOf:
         - $ref: '#/components/schemas/AccountStream'
         - $ref: '#/components/schemas/BookStream'
         - $ref: '#/components/schemas/TradeStream'
+        - $ref: '#/components/schemas/PriceStream'
     ClientFrame:
       oneOf:
         - $ref: '#/components/schemas/SubmitFrame'
         - $ref: '#/components/schemas/WatchFrame'
         - $ref: '#/components/schemas/SubscribeFrame'
         - $ref: '#/components/schemas/UnsubscribeFrame'
+        - $ref: '#/components/schemas/ConfigureFrame'
     ServerFrame:
       oneOf:
         - $ref: '#/components/schemas/AcceptedFrame'
@@ -362,6 +443,7 @@ components:
         - $ref: '#/components/schemas/StreamFrame'
         - $ref: '#/components/schemas/PendingStreamFrame'
         - $ref: '#/components/schemas/UnsubscribedFrame'
+        - $ref: '#/components/schemas/FinalityFrame'
     SignedStatement:
       oneOf:
         - $ref: '#/components/schemas/SignedBlockId'
@@ -477,6 +559,29 @@ components:
         type: {const: update_oracle_prices}
         publish_time_ms: {$ref: '#/components/schemas/u64'}
         prices: {type: array, items: {$ref: '#/components/schemas/OraclePrice'}}
+    CancelAllInMarket:
+      type: object
+      additionalProperties: false
+      required: [type, market]
+      properties:
+        type: {const: cancel_all_in_market}
+        market: {$ref: '#/components/schemas/u16'}
+    DepositOnce:
+      type: object
+      additionalProperties: false
+      required: [type, recipient, amount, deposit_id]
+      properties:
+        type: {const: deposit_once}
+        recipient: {$ref: '#/components/schemas/bytes32'}
+        amount: {$ref: '#/components/schemas/i64'}
+        deposit_id: {$ref: '#/components/schemas/u64'}
+    FundInsurance:
+      type: object
+      additionalProperties: false
+      required: [type, amount]
+      properties:
+        type: {const: fund_insurance}
+        amount: {$ref: '#/components/schemas/i64'}
     RequestBody:
       type: object
       additionalProperties: false
@@ -698,6 +803,59 @@ components:
         equity: {$ref: '#/components/schemas/i64'}
         maintenance_margin: {$ref: '#/components/schemas/i64'}
         insurance_payment: {$ref: '#/components/schemas/i64'}
+    CancelAllInMarketAccepted:
+      type: object
+      additionalProperties: false
+      required: [type, action_index, account, market, remaining_order_count]
+      properties:
+        type: {const: cancel_all_in_market_accepted}
+        action_index: {$ref: '#/components/schemas/u16'}
+        account: {$ref: '#/components/schemas/AccountStamp'}
+        market: {$ref: '#/components/schemas/u16'}
+        remaining_order_count: {$ref: '#/components/schemas/u32'}
+    OrderReduced:
+      type: object
+      additionalProperties: false
+      required: [type, account, order_id, client_order_id, market, side, price, cancelled_quantity, resting_quantity]
+      properties:
+        type: {const: order_reduced}
+        account: {$ref: '#/components/schemas/AccountStamp'}
+        order_id: {$ref: '#/components/schemas/u64'}
+        client_order_id: {$ref: '#/components/schemas/u64'}
+        market: {$ref: '#/components/schemas/u16'}
+        side: {$ref: '#/components/schemas/Side'}
+        price: {$ref: '#/components/schemas/u32'}
+        cancelled_quantity: {$ref: '#/components/schemas/u64'}
+        resting_quantity: {$ref: '#/components/schemas/u64'}
+    RemainderCancelled:
+      type: object
+      additionalProperties: false
+      required: [type, account, order_id, client_order_id, market, cancelled_quantity, reason]
+      properties:
+        type: {const: remainder_cancelled}
+        account: {$ref: '#/components/schemas/AccountStamp'}
+        order_id: {$ref: '#/components/schemas/u64'}
+        client_order_id: {$ref: '#/components/schemas/u64'}
+        market: {$ref: '#/components/schemas/u16'}
+        cancelled_quantity: {$ref: '#/components/schemas/u64'}
+        reason: {$ref: '#/components/schemas/CancelReason'}
+    EntryFeePaid:
+      type: object
+      additionalProperties: false
+      required: [type, account, amount]
+      properties:
+        type: {const: entry_fee_paid}
+        account: {$ref: '#/components/schemas/AccountStamp'}
+        amount: {$ref: '#/components/schemas/i64'}
+    InsuranceFunded:
+      type: object
+      additionalProperties: false
+      required: [type, action_index, account, amount]
+      properties:
+        type: {const: insurance_funded}
+        action_index: {$ref: '#/components/schemas/u16'}
+        account: {$ref: '#/components/schemas/AccountStamp'}
+        amount: {$ref: '#/components/schemas/i64'}
     ExecutionHeader:
       type: object
       additionalProperties: false
@@ -830,6 +988,13 @@ components:
       properties:
         type: {const: trades}
         market: {oneOf: [{$ref: '#/components/schemas/u16'}, {type: 'null'}]}
+    PriceStream:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: prices}
+        market: {oneOf: [{$ref: '#/components/schemas/u16'}, {type: 'null'}]}
     SubscribeFrame:
       type: object
       additionalProperties: false
@@ -847,6 +1012,15 @@ components:
       properties:
         type: {const: unsubscribe}
         stream: {$ref: '#/components/schemas/Stream'}
+    ConfigureFrame:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: configure}
+        finality_interval_ms: {$ref: '#/components/schemas/u32'}
+        book_interval_ms: {$ref: '#/components/schemas/u32'}
+        omit_repeated_signatures: {type: boolean}
     AcceptedFrame:
       type: object
       additionalProperties: false
@@ -980,6 +1154,15 @@ components:
         from_height: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
         code: {oneOf: [{$ref: '#/components/schemas/ErrorCode'}, {type: 'null'}]}
         message: {type: string}
+    FinalityFrame:
+      type: object
+      additionalProperties: false
+      required: [type, height, time_ms, finality]
+      properties:
+        type: {const: finality}
+        height: {$ref: '#/components/schemas/u64'}
+        time_ms: {$ref: '#/components/schemas/u64'}
+        finality: {$ref: '#/components/schemas/FinalityProof'}
     GenesisValidator:
       type: object
       additionalProperties: false
@@ -1003,12 +1186,13 @@ components:
         taker_fee_ppm: {$ref: '#/components/schemas/i32'}
         liquidation_fee_ppm: {$ref: '#/components/schemas/i32'}
         max_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
+        price_band_ppm: {$ref: '#/components/schemas/i32'}
+        impact_notional_micros: {$ref: '#/components/schemas/u64'}
     ExchangeLimits:
       type: object
       additionalProperties: false
       required: [max_accounts, max_orders, max_orders_per_account, max_positions, max_trade_keys_per_account,
-        max_actions_per_second, max_matches_per_order, max_bulk_cancels_per_block, margin_checks_per_block,
-        max_liquidation_steps_per_block]
+        max_actions_per_second, max_matches_per_order]
       properties:
         max_accounts: {$ref: '#/components/schemas/u32'}
         max_orders: {$ref: '#/components/schemas/u32'}
@@ -1020,6 +1204,20 @@ components:
         max_bulk_cancels_per_block: {$ref: '#/components/schemas/u32'}
         margin_checks_per_block: {$ref: '#/components/schemas/u32'}
         max_liquidation_steps_per_block: {$ref: '#/components/schemas/u32'}
+        max_bulk_cancels_per_second: {$ref: '#/components/schemas/u32'}
+        max_liquidation_steps_per_second: {$ref: '#/components/schemas/u32'}
+        max_deposit_ids: {$ref: '#/components/schemas/u32'}
+    ResourcePrices:
+      type: object
+      additionalProperties: false
+      required: [entry_fee_micros, equity_per_order_micros, min_position_margin_micros,
+        collateral_per_action_rate_micros, dust_notional_micros]
+      properties:
+        entry_fee_micros: {$ref: '#/components/schemas/u64'}
+        equity_per_order_micros: {$ref: '#/components/schemas/u64'}
+        min_position_margin_micros: {$ref: '#/components/schemas/u64'}
+        collateral_per_action_rate_micros: {$ref: '#/components/schemas/u64'}
+        dust_notional_micros: {$ref: '#/components/schemas/u64'}
     ExchangeConfig:
       type: object
       additionalProperties: false
@@ -1034,6 +1232,8 @@ components:
         funding_interval_ms: {$ref: '#/components/schemas/u32'}
         initial_insurance_fund: {$ref: '#/components/schemas/i64'}
         limits: {$ref: '#/components/schemas/ExchangeLimits'}
+        resource_prices: {$ref: '#/components/schemas/ResourcePrices'}
+        is_initial_price_tradable: {type: boolean}
     Genesis:
       type: object
       additionalProperties: false
@@ -1106,13 +1306,14 @@ components:
         is_post_only: {type: boolean}
         is_reduce_only: {type: boolean}
         good_till_ms: {$ref: '#/components/schemas/u64'}
-    Order:
+    OpenOrder:
       type: object
       additionalProperties: false
-      required: [height, account, order_id, client_order_id, market, side, price, filled_quantity, resting_quantity,
-        is_post_only, is_reduce_only, good_till_ms]
+      required: [height, status, account, order_id, client_order_id, market, side, price, filled_quantity,
+        resting_quantity, is_post_only, is_reduce_only, good_till_ms]
       properties:
         height: {$ref: '#/components/schemas/u64'}
+        status: {const: open}
         account: {$ref: '#/components/schemas/u32'}
         order_id: {$ref: '#/components/schemas/u64'}
         client_order_id: {$ref: '#/components/schemas/u64'}
@@ -1124,6 +1325,31 @@ components:
         is_post_only: {type: boolean}
         is_reduce_only: {type: boolean}
         good_till_ms: {$ref: '#/components/schemas/u64'}
+    ClosedOrder:
+      type: object
+      additionalProperties: false
+      required: [height, status, account, order_id, client_order_id, market, side, price, filled_quantity,
+        resting_quantity, cancel_reason, next_order_id, closed_height, closed_time_ms, proof]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        status: {enum: [filled, cancelled, replaced]}
+        account: {$ref: '#/components/schemas/u32'}
+        order_id: {$ref: '#/components/schemas/u64'}
+        client_order_id: {$ref: '#/components/schemas/u64'}
+        market: {$ref: '#/components/schemas/u16'}
+        side: {$ref: '#/components/schemas/Side'}
+        price: {$ref: '#/components/schemas/u32'}
+        filled_quantity: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        resting_quantity: {$ref: '#/components/schemas/u64'}
+        cancel_reason: {oneOf: [{$ref: '#/components/schemas/CancelReason'}, {type: 'null'}]}
+        next_order_id: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        closed_height: {$ref: '#/components/schemas/u64'}
+        closed_time_ms: {$ref: '#/components/schemas/u64'}
+        proof: {oneOf: [{$ref: '#/components/schemas/EventProof'}, {type: 'null'}]}
+    Order:
+      oneOf:
+        - $ref: '#/components/schemas/OpenOrder'
+        - $ref: '#/components/schemas/ClosedOrder'
     Account:
       type: object
       additionalProperties: false
@@ -1172,7 +1398,7 @@ components:
       additionalProperties: false
       required: [market, mark_price, is_stale, funding_rate_ppm, funding_index, open_interest, symbol, price_decimals,
         quantity_decimals, initial_price, initial_margin_ppm, maintenance_margin_ppm, maker_fee_ppm, taker_fee_ppm,
-        liquidation_fee_ppm, max_funding_rate_ppm]
+        liquidation_fee_ppm, max_funding_rate_ppm, price_band_ppm, impact_notional_micros]
       properties:
         market: {$ref: '#/components/schemas/u16'}
         mark_price: {$ref: '#/components/schemas/u32'}
@@ -1190,6 +1416,34 @@ components:
         taker_fee_ppm: {$ref: '#/components/schemas/i32'}
         liquidation_fee_ppm: {$ref: '#/components/schemas/i32'}
         max_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
+        price_band_ppm: {$ref: '#/components/schemas/i32'}
+        impact_notional_micros: {$ref: '#/components/schemas/u64'}
+    MarketAtHeight:
+      type: object
+      additionalProperties: false
+      required: [height, market, mark_price, is_stale, funding_rate_ppm, funding_index, open_interest, symbol,
+        price_decimals, quantity_decimals, initial_price, initial_margin_ppm, maintenance_margin_ppm, maker_fee_ppm,
+        taker_fee_ppm, liquidation_fee_ppm, max_funding_rate_ppm, price_band_ppm, impact_notional_micros]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        market: {$ref: '#/components/schemas/u16'}
+        mark_price: {$ref: '#/components/schemas/u32'}
+        is_stale: {type: boolean}
+        funding_rate_ppm: {$ref: '#/components/schemas/i32'}
+        funding_index: {$ref: '#/components/schemas/i64'}
+        open_interest: {$ref: '#/components/schemas/u64'}
+        symbol: {type: string}
+        price_decimals: {$ref: '#/components/schemas/u8'}
+        quantity_decimals: {$ref: '#/components/schemas/u8'}
+        initial_price: {$ref: '#/components/schemas/u32'}
+        initial_margin_ppm: {$ref: '#/components/schemas/i32'}
+        maintenance_margin_ppm: {$ref: '#/components/schemas/i32'}
+        maker_fee_ppm: {$ref: '#/components/schemas/i32'}
+        taker_fee_ppm: {$ref: '#/components/schemas/i32'}
+        liquidation_fee_ppm: {$ref: '#/components/schemas/i32'}
+        max_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
+        price_band_ppm: {$ref: '#/components/schemas/i32'}
+        impact_notional_micros: {$ref: '#/components/schemas/u64'}
     MarketList:
       type: object
       additionalProperties: false
@@ -1197,6 +1451,24 @@ components:
       properties:
         height: {$ref: '#/components/schemas/u64'}
         markets: {type: array, items: {$ref: '#/components/schemas/Market'}}
+    BlockEvents:
+      type: object
+      additionalProperties: false
+      required: [height, time_ms, events, proof]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        time_ms: {$ref: '#/components/schemas/u64'}
+        events: {type: array, items: {$ref: '#/components/schemas/Event'}}
+        proof: {oneOf: [{$ref: '#/components/schemas/EventProof'}, {type: 'null'}]}
+    EventPage:
+      type: object
+      additionalProperties: false
+      required: [height, market, blocks, next_cursor]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        market: {$ref: '#/components/schemas/u16'}
+        blocks: {type: array, items: {$ref: '#/components/schemas/BlockEvents'}}
+        next_cursor: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
     BlockFills:
       type: object
       additionalProperties: false
@@ -1253,7 +1525,7 @@ components:
       type: object
       additionalProperties: false
       required: [account_count, resting_order_count, last_order_id, last_trade_id, net_deposits, insurance_fund,
-        funding_balance]
+        funding_balance, uncovered_deficit]
       properties:
         account_count: {$ref: '#/components/schemas/u32'}
         resting_order_count: {$ref: '#/components/schemas/u32'}
@@ -1262,12 +1534,13 @@ components:
         net_deposits: {$ref: '#/components/schemas/i64'}
         insurance_fund: {$ref: '#/components/schemas/i64'}
         funding_balance: {$ref: '#/components/schemas/i64'}
+        uncovered_deficit: {$ref: '#/components/schemas/i64'}
     NodeStatus:
       type: object
       additionalProperties: false
       required: [chain_id, validator, time_ms, committed_height, committed_time_ms, state_hash, accepting_orders,
         refusal, syncing, sync_target_height, sync_progress, recovering, voting, current_height, certified_height,
-        locked_height, leader, connected_peer_count, totals]
+        locked_height, leader, connected_peer_count, totals, last_commit_age_ms, clock_skew_ms]
       properties:
         chain_id: {$ref: '#/components/schemas/bytes32'}
         validator: {$ref: '#/components/schemas/u16'}
@@ -1288,6 +1561,8 @@ components:
         leader: {$ref: '#/components/schemas/u16'}
         connected_peer_count: {$ref: '#/components/schemas/u32'}
         totals: {$ref: '#/components/schemas/ExchangeTotals'}
+        last_commit_age_ms: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}
+        clock_skew_ms: {$ref: '#/components/schemas/i64'}
     PipelineBlock:
       type: object
       additionalProperties: false
@@ -1307,29 +1582,57 @@ components:
     PeerHealth:
       type: object
       additionalProperties: false
-      required: [name, is_link_up, round_trip_us, last_committed_proposal]
+      required: [name, is_link_up, round_trip_us, last_committed_proposal, link_state_age_ms, is_demoted]
       properties:
         name: {type: string}
         is_link_up: {type: boolean}
         round_trip_us: {$ref: '#/components/schemas/i64'}
         last_committed_proposal: {$ref: '#/components/schemas/u64'}
+        link_state_age_ms: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}
+        is_demoted: {type: boolean}
     LatencySummary:
       type: object
       additionalProperties: false
-      required: [sample_count, p50_us, p99_us]
+      required: [sample_count, p50_us, p99_us, window_ms, pending_count, oldest_pending_age_ms]
       properties:
         sample_count: {$ref: '#/components/schemas/u64'}
         p50_us: {$ref: '#/components/schemas/i64'}
         p99_us: {$ref: '#/components/schemas/i64'}
+        window_ms: {$ref: '#/components/schemas/i64'}
+        pending_count: {$ref: '#/components/schemas/u64'}
+        oldest_pending_age_ms: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}
+    ChainRates:
+      type: object
+      additionalProperties: false
+      required: [window_ms, block_count, order_count, trade_count]
+      properties:
+        window_ms: {$ref: '#/components/schemas/i64'}
+        block_count: {$ref: '#/components/schemas/u64'}
+        order_count: {$ref: '#/components/schemas/u64'}
+        trade_count: {$ref: '#/components/schemas/u64'}
+    ViewChange:
+      type: object
+      additionalProperties: false
+      required: [first_height, last_height, time_ms, duration_ms, leader, next_leader]
+      properties:
+        first_height: {$ref: '#/components/schemas/u64'}
+        last_height: {$ref: '#/components/schemas/u64'}
+        time_ms: {$ref: '#/components/schemas/u64'}
+        duration_ms: {$ref: '#/components/schemas/u64'}
+        leader: {oneOf: [{$ref: '#/components/schemas/u16'}, {type: 'null'}]}
+        next_leader: {$ref: '#/components/schemas/u16'}
     Pipeline:
       type: object
       additionalProperties: false
-      required: [status, blocks, validators, request_latency]
+      required: [status, blocks, validators, request_latency, rates, view_changes, discarded_blocks]
       properties:
         status: {$ref: '#/components/schemas/NodeStatus'}
         blocks: {type: array, items: {$ref: '#/components/schemas/PipelineBlock'}}
         validators: {type: array, items: {$ref: '#/components/schemas/PeerHealth'}}
         request_latency: {$ref: '#/components/schemas/LatencySummary'}
+        rates: {$ref: '#/components/schemas/ChainRates'}
+        view_changes: {type: array, items: {$ref: '#/components/schemas/ViewChange'}}
+        discarded_blocks: {type: array, items: {$ref: '#/components/schemas/PipelineBlock'}}
     EquivocationList:
       type: object
       additionalProperties: false

@@ -59,7 +59,7 @@ std::vector<Setting> list_gateway_settings(NodeConfig& config) {
       {"gateway.max_connection_output_bytes", refer_to_integer(gateway.max_connection_output_bytes),
        "Unsent output for one client. Beyond it the connection is closed."},
       {"gateway.max_total_output_bytes", refer_to_integer(gateway.max_total_output_bytes),
-       "Unsent output for all clients. Beyond it each connection with more than an equal share is closed."},
+       "Unsent output for all clients. Beyond it the connection that holds the most is closed."},
       {"gateway.max_total_input_bytes", refer_to_integer(gateway.max_total_input_bytes),
        "The same for partly received messages."},
       {"gateway.max_unverified_bytes", refer_to_integer(gateway.max_unverified_bytes),

@@ -27,7 +27,7 @@ struct WatchFrame {
   FURROW_RECORD(WatchFrame, request_ids)
 };
 
-// Every event that names the account of `key`, an owner key or a trade key. The account need not exist yet.
+// Every event that names the account of `key`, an owner key. The account need not exist yet.
 struct AccountStream {
   static constexpr std::string_view kName = "account";
   PublicKey key;
@@ -48,7 +48,14 @@ struct TradeStream {
   FURROW_RECORD(TradeStream, market)
 };
 
-using Stream = std::variant<AccountStream, BookStream, TradeStream>;
+// The mark price and funding events of one market, or of all markets.
+struct PriceStream {
+  static constexpr std::string_view kName = "prices";
+  std::optional<exchange::MarketId> market;
+  FURROW_RECORD(PriceStream, market)
+};
+
+using Stream = std::variant<AccountStream, BookStream, TradeStream, PriceStream>;
 
 // Replaces the connection's subscription to the same stream, if it has one.
 struct SubscribeFrame {
@@ -69,7 +76,20 @@ struct UnsubscribeFrame {
   FURROW_RECORD(UnsubscribeFrame, stream)
 };
 
-using ClientFrame = std::variant<SubmitFrame, WatchFrame, SubscribeFrame, UnsubscribeFrame>;
+// Replaces the connection's settings.
+struct ConfigureFrame {
+  static constexpr std::string_view kName = "configure";
+  // If not 0, a FinalityFrame is sent once per this much block time, and before each frame without a proof that would
+  // otherwise move a cursor above the last proven height.
+  std::uint32_t finality_interval_ms = 0;
+  // Book streams without proofs and pending results get the net changes of this much time in one frame.
+  std::uint32_t book_interval_ms = 0;
+  // A certificate has no signatures if the last one that was sent with signatures has the same VoteData.
+  bool omit_repeated_signatures = false;
+  FURROW_RECORD(ConfigureFrame, finality_interval_ms, book_interval_ms, omit_repeated_signatures)
+};
+
+using ClientFrame = std::variant<SubmitFrame, WatchFrame, SubscribeFrame, UnsubscribeFrame, ConfigureFrame>;
 
 // Status `pending`: the requests are in this validator's mempool.
 struct AcceptedFrame {
@@ -151,8 +171,9 @@ struct EventProof {
   FURROW_RECORD(EventProof, finality, pages)
 };
 
-// Status `committed`: all of a stream's content at `from_height` to `height`, which comes from the block at `height`.
-// The next cursor is height + 1. A frame without content only advances the cursor, and has no proof.
+// Status `committed`: all of a stream's content at `from_height` to `height`, which comes from the block at `height`
+// unless it is conflated book changes. The next cursor is height + 1. A frame without content only advances the cursor,
+// and has no proof.
 struct StreamFrame {
   static constexpr std::string_view kName = "stream";
   Stream stream;
@@ -188,8 +209,15 @@ struct UnsubscribedFrame {
   FURROW_RECORD(UnsubscribedFrame, stream, from_height, code, message)
 };
 
+// Proves a recent committed header, whose height and time show how current the connection is.
+struct FinalityFrame {
+  static constexpr std::string_view kName = "finality";
+  FinalityProof finality;
+  FURROW_RECORD(FinalityFrame, finality)
+};
+
 using ServerFrame =
     std::variant<AcceptedFrame, RefusedFrame, PendingFrame, RetractedFrame, CommittedFrame, ExpiredFrame, UnknownFrame,
-                 SubscribedFrame, StreamFrame, PendingStreamFrame, UnsubscribedFrame>;
+                 SubscribedFrame, StreamFrame, PendingStreamFrame, UnsubscribedFrame, FinalityFrame>;
 
 }  // namespace furrow

@@ -12,6 +12,8 @@ BOOST_DEFINE_ENUM_CLASS(ErrorCode,
                         malformed, too_large, invalid_signature, expiry_too_soon, expiry_too_late, unknown_account,
                         not_found, history_unavailable,
                         // The connection.
-                        slow_reader, too_many_subscriptions)
+                        slow_reader, too_many_subscriptions,
+                        // The validator's condition.
+                        clock_skew)
 
 }  // namespace furrow

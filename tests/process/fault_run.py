@@ -215,7 +215,7 @@ class FaultRun:
         """Overwrites bytes in three random files, and truncates the newest log segment."""
         target = self.choose_honest_target()
         self.retire_disk(target)
-        paths = sorted(path for path in target.data_directory.iterdir() if path.stat().st_size > 0)
+        paths = sorted(path for path in target.data_directory.rglob("*.*") if path.stat().st_size > 0)
         for path in self.random.choices(paths, k=3):
             with path.open("r+b") as file:
                 file.seek(self.random.randrange(path.stat().st_size))

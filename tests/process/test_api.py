@@ -124,6 +124,12 @@ def test_every_operation_matches_the_specification(shared_localnet, maker):
     assert results["/v1/orders/{order_id}"]["resting_quantity"] == 3
     assert results["/v1/accounts/{key}/positions"]["positions"][0]["size"] == 2
     assert results["/v1/accounts/{key}/fills"]["blocks"][0]["height"] == filled["height"]
+    assert results["/v1/markets/{market}/trades"]["blocks"][0]["events"] == filled["receipts"][0]["events"][:1]
+
+    _, closed = call_operation(
+        validator, "/v1/accounts/{key}/orders/{client_order_id}", key=taker.public_key, client_order_id=1, proofs=True
+    )
+    assert (closed["status"], closed["filled_quantity"], closed["closed_height"]) == ("filled", 2, filled["height"])
 
 
 def test_errors_match_the_specification(shared_localnet, maker):
@@ -139,7 +145,9 @@ def test_websocket_frames_match_the_specification(shared_localnet, maker):
     async def collect_frame_types() -> set[str]:
         url = f"{shared_localnet.validators[1].api_url}/v1/ws"
         async with aiohttp.ClientSession() as session, session.ws_connect(url) as socket:
-            for stream in ({"type": "account", "key": maker.public_key}, {"type": "book", "market": 1}):
+            await send_frame(socket, type="configure", finality_interval_ms=100, omit_repeated_signatures=True)
+            account_stream = {"type": "account", "key": maker.public_key}
+            for stream in (account_stream, {"type": "book", "market": 1}, {"type": "prices"}):
                 await send_frame(socket, type="subscribe", stream=stream, send_pending_results=True)
                 while (await receive_frame(socket))["type"] != "subscribed":
                     pass

@@ -166,7 +166,7 @@ ENUMERATIONS = {
     "duplicate_deposit withdrawals_suspended deposit_below_entry_fee",
     "ErrorCode": "no_quorum consensus_stalled recovering syncing disk_full overloaded rate_limited malformed too_large "
     "invalid_signature expiry_too_soon expiry_too_late unknown_account not_found history_unavailable slow_reader "
-    "too_many_subscriptions",
+    "too_many_subscriptions clock_skew",
     "CommitRule": "three_chain two_chain",
 }
 

@@ -1,6 +1,6 @@
 #include "common/token_bucket.h"
 #include "follower/follower.h"
-#include "gateway/request_verifier.h"
+#include "gateway/admission_policy.h"
 
 namespace furrow::follower {
 namespace {
@@ -18,11 +18,11 @@ class Ingress final : public Component<IngressInput> {
     TokenBucket& limit = limits_.try_emplace(input.peer, bytes_per_s_, kBurstSeconds * bytes_per_s_).first->second;
     SubmitRequests submission{input.message.forwarding_id, {}, input.peer};
     submission.entries.resize(requests.size());
-    std::vector<std::pair<std::size_t, gateway::Submission>> parsed_requests;
+    std::vector<gateway::Submission> parsed_requests;
     for (std::size_t index = 0; index < requests.size(); ++index) {
       auto parsed = parse_request(std::move(requests[index]), limit, now);
       if (parsed) {
-        parsed_requests.emplace_back(index, *std::move(parsed));
+        parsed_requests.push_back(*std::move(parsed));
       } else {
         submission.entries[index].refusal = parsed.error();
       }
@@ -45,19 +45,16 @@ class Ingress final : public Component<IngressInput> {
     return *std::move(parsed);
   }
 
-  // Fills the entry at the index that each parsed request is paired with.
-  void verify_requests(std::span<std::pair<std::size_t, gateway::Submission>> parsed_requests,
-                       std::span<SubmitRequests::Entry> entries) const {
-    std::vector<crypto::SignatureCheck> checks;
-    checks.reserve(parsed_requests.size());
-    for (const auto& [index, parsed] : parsed_requests) {
-      checks.push_back({&parsed.signer, &parsed.signature, parsed.digest.get_view()});
-    }
-    context_.verifier.verify_signatures(checks);
-    auto check = checks.begin();
-    for (auto& [index, parsed] : parsed_requests) {
-      entries[index] = {std::move(parsed.request), parsed.is_cancel_only};
-      if (!(check++)->is_valid) entries[index].refusal = ErrorCode::invalid_signature;
+  // `parsed_requests` belong, in order, to the entries without a refusal.
+  void verify_requests(std::span<gateway::Submission> parsed_requests, std::span<SubmitRequests::Entry> entries) const {
+    gateway::verify_submissions(context_.verifier, parsed_requests);
+    auto parsed = parsed_requests.begin();
+    for (SubmitRequests::Entry& entry : entries) {
+      if (entry.refusal) continue;
+      entry.request = std::move(parsed->request);
+      entry.priority = gateway::get_max_priority(context_.chain.get_genesis().exchange, parsed->body);
+      if (parsed->is_signature_valid == false) entry.refusal = ErrorCode::invalid_signature;
+      ++parsed;
     }
   }
 

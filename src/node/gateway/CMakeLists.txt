@@ -1,4 +1,4 @@
-furrow_add_library(gateway DEPENDS furrow_messages furrow_json)
+furrow_add_library(gateway DEPENDS furrow_history_index furrow_json)
 
 # Embeds the files of web/ as initializers of WebFile, for page_routes.cpp.
 file(GLOB web_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)

@@ -13,6 +13,15 @@ void for_each_receipt(const ResultPages& pages, Visitor&& visit) {
   }
 }
 
+// Calls visit(const exchange::Event&, page_index) for each event, in order.
+template <typename Visitor>
+void for_each_event(const ResultPages& pages, Visitor&& visit) {
+  for_each_receipt(pages, [&](const Receipt& receipt, std::uint32_t page_index) {
+    for_each_encoded<exchange::Event>(receipt.encoded_events,
+                                      [&](const exchange::Event& event) { visit(event, page_index); });
+  });
+}
+
 // Builds one client's CommittedFrame values for one block.
 class CommittedFrameBuilder {
  public:

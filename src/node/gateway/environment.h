@@ -1,8 +1,10 @@
 #pragma once
 
+#include "gateway/commit_clock.h"
 #include "gateway/gateway.h"
+#include "gateway/io_scheduler.h"
+#include "gateway/job_queue.h"
 #include "gateway/results_reader.h"
-#include "gateway/worker_pool.h"
 
 namespace furrow::gateway {
 
@@ -11,24 +13,30 @@ namespace furrow::gateway {
 struct Environment {
   ComponentContext context;
   Options options;
-  // A query reads the state or a few blocks. A scan reads any number of blocks, so it has its own thread and queue.
-  JobRunner queries;
-  JobRunner scans;
+  SharePointer listener_share;
+  IoScheduler scheduler;
+  // Large messages are parsed on their own thread. A query reads the state or a few blocks. A scan reads any number of
+  // blocks.
+  JobQueue parser;
+  JobQueue queries;
+  JobQueue scans;
+  CommitClock commit_clock;
 
   // Both are null until storage has opened the disk.
   SharedState state;
   std::shared_ptr<ResultsReader> results;
+  std::shared_ptr<const QuorumCertificate> certificate;  // It commits `state`. Null at height 0.
   ConsensusStatus consensus;
   SyncStatus sync;
   std::optional<ErrorCode> admission_refusal = ErrorCode::recovering;
-  MonotonicTime last_commit_time;
-  MonotonicTime last_message_time;  // From any part of the validator.
+  MonotonicTime start_time;
+  MonotonicTime last_message_time = start_time;  // From any part of the validator.
 
   [[nodiscard]] const Genesis& get_genesis() const { return context.chain.get_genesis(); }
   [[nodiscard]] bool is_open() const { return state && results; }
   [[nodiscard]] Height get_committed_height() const { return state ? state->get_header().height : Height{}; }
-  [[nodiscard]] bool is_queue_full(const JobRunner& runner) const {
-    return runner.get_job_count() >= options.max_queued_queries;
+  [[nodiscard]] bool can_queue_job(const Share& share) const {
+    return share.can_acquire(Resource::queued_jobs, 1, options.max_queued_queries);
   }
 
   // Why `state` cannot be presented as the current state, if it cannot.
@@ -37,9 +45,10 @@ struct Environment {
     return sync.is_syncing ? std::optional{ErrorCode::syncing} : std::nullopt;
   }
 
-  // Why every new request is refused, if it is. An overloaded mempool still admits some.
-  [[nodiscard]] std::optional<ErrorCode> get_order_refusal() const {
+  // Why every new request of normal priority is refused, if it is. An overloaded mempool still admits some.
+  [[nodiscard]] std::optional<ErrorCode> get_order_refusal(Instant now) const {
     if (!is_open()) return ErrorCode::recovering;
+    if (commit_clock.is_skewed(now)) return ErrorCode::clock_skew;
     return admission_refusal == ErrorCode::overloaded ? std::nullopt : admission_refusal;
   }
 };

@@ -7,25 +7,23 @@ namespace {
 
 using Kind = StreamKey::Kind;
 
-// Returns the content for `key`, after recording that it draws on `page_index`, or null if `key` is not selected.
-StreamContent* select_content(StreamContents& contents, StreamKey key, std::uint32_t page_index) {
-  const auto entry = contents.find(key);
-  if (entry == contents.end()) return nullptr;
-  std::vector<std::uint32_t>& page_indexes = entry->second.page_indexes;
-  if (page_indexes.empty() || page_indexes.back() != page_index) page_indexes.push_back(page_index);
-  return &entry->second;
-}
-
-void route_event(const exchange::Event& event, std::uint32_t page_index, StreamContents& contents) {
+void route_event(const exchange::Event& event, std::uint32_t page_index, const KeySelector& is_selected,
+                 StreamContents& contents) {
+  const auto select_content = [&](StreamKey key) -> StreamContent* {
+    if (!is_selected(key)) return nullptr;
+    StreamContent& content = contents[key];
+    content.add_page(page_index);
+    return &content;
+  };
   const auto add_event = [&](StreamKey key) {
-    if (StreamContent* content = select_content(contents, key, page_index)) content->events.push_back(event);
+    if (StreamContent* content = select_content(key)) content->events.push_back(event);
   };
   exchange::for_each_account(event, [&](exchange::AccountId account, exchange::AccountSequence /*sequence*/) {
     add_event({Kind::account, account.value});
   });
   exchange::for_each_book_change(event, [&](exchange::MarketId market, exchange::Side side, exchange::Price price,
                                             exchange::SignedQuantity change) {
-    if (StreamContent* content = select_content(contents, {Kind::book, market.value}, page_index)) {
+    if (StreamContent* content = select_content({Kind::book, market.value})) {
       content->book_changes.push_back({side, price, change});
     }
   });
@@ -35,7 +33,15 @@ void route_event(const exchange::Event& event, std::uint32_t page_index, StreamC
     add_event({Kind::account_fills, fill->maker.account.id.value});
     add_event({Kind::account_fills, fill->taker.account.id.value});
   }
+  const auto add_price_event = [&](exchange::MarketId market) {
+    add_event({Kind::market_prices, market.value});
+    add_event({Kind::all_prices});
+  };
+  if (const auto* mark = std::get_if<exchange::MarkPriceUpdated>(&event)) add_price_event(mark->market);
+  if (const auto* funding = std::get_if<exchange::FundingApplied>(&event)) add_price_event(funding->market);
 }
+
+}  // namespace
 
 std::vector<BookChange> sum_by_level(std::vector<BookChange> changes) {
   const auto get_level = [](const BookChange& change) { return std::pair{change.side, change.price}; };
@@ -50,30 +56,33 @@ std::vector<BookChange> sum_by_level(std::vector<BookChange> changes) {
   return sums;
 }
 
-}  // namespace
-
-std::optional<StreamKey> resolve_stream(const Stream& stream, const exchange::ExchangeReader& exchange) {
-  if (const auto* book = std::get_if<BookStream>(&stream)) return StreamKey{Kind::book, book->market.value};
-  if (const auto* trades = std::get_if<TradeStream>(&stream)) {
-    return trades->market ? StreamKey{Kind::market_trades, trades->market->value} : StreamKey{Kind::all_trades};
-  }
-  const auto account = exchange.find_account_id(std::get<AccountStream>(stream).key);
-  return account ? std::optional{StreamKey{Kind::account, account->value}} : std::nullopt;
+StreamKey resolve_stream(const Stream& stream, const exchange::ExchangeReader& exchange) {
+  const auto select_key = [](const auto& id, Kind present_kind, Kind absent_kind) {
+    return id ? StreamKey{present_kind, id->value} : StreamKey{absent_kind};
+  };
+  return std::visit(
+      Overloaded{
+          [&](const AccountStream& account) {
+            return select_key(exchange.find_account_id(account.key), Kind::account, Kind::missing_account);
+          },
+          [](const BookStream& book) { return StreamKey{Kind::book, book.market.value}; },
+          [&](const TradeStream& trades) { return select_key(trades.market, Kind::market_trades, Kind::all_trades); },
+          [&](const PriceStream& prices) { return select_key(prices.market, Kind::market_prices, Kind::all_prices); }},
+      stream);
 }
 
-void filter_events(const ResultPages& pages, StreamContents& contents) {
-  if (contents.empty()) return;
-  for_each_receipt(pages, [&](const Receipt& receipt, std::uint32_t page_index) {
-    for_each_encoded<exchange::Event>(receipt.encoded_events,
-                                      [&](const exchange::Event& event) { route_event(event, page_index, contents); });
+StreamContents filter_events(const ResultPages& pages, const KeySelector& is_selected) {
+  StreamContents contents;
+  for_each_event(pages, [&](const exchange::Event& event, std::uint32_t page_index) {
+    route_event(event, page_index, is_selected, contents);
   });
   for (auto& [key, content] : contents) content.book_changes = sum_by_level(std::move(content.book_changes));
+  std::erase_if(contents, [](const auto& entry) { return entry.second.is_empty(); });
+  return contents;
 }
 
 StreamContent filter_events(const ResultPages& pages, StreamKey key) {
-  StreamContents contents{{key, {}}};
-  filter_events(pages, contents);
-  return std::move(contents.at(key));
+  return std::move(filter_events(pages, [key](StreamKey candidate) { return candidate == key; })[key]);
 }
 
 EventProof make_event_proof(const ProvenResults& block, const StreamContent& content) {

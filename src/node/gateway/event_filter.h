@@ -1,6 +1,7 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
 
 #include "messages/committed_history.h"
 #include "protocol/client_frames.h"
@@ -9,18 +10,27 @@ namespace furrow::gateway {
 
 // A stream with its account key resolved.
 struct StreamKey {
-  enum class Kind : std::uint8_t { account, account_fills, book, market_trades, all_trades };
+  enum class Kind : std::uint8_t {
+    missing_account,
+    account,
+    account_fills,
+    book,
+    market_trades,
+    all_trades,
+    market_prices,
+    all_prices
+  };
   Kind kind{};
   std::uint32_t id = 0;  // An AccountId, a MarketId, or 0.
 
-  bool operator==(const StreamKey&) const = default;
+  auto operator<=>(const StreamKey&) const = default;
   friend std::size_t hash_value(const StreamKey& key) {
     return std::size_t{key.id} << 3U | static_cast<std::size_t>(key.kind);
   }
 };
 
-// Returns nothing for an account that does not exist in `exchange`.
-[[nodiscard]] std::optional<StreamKey> resolve_stream(const Stream& stream, const exchange::ExchangeReader& exchange);
+// An account that does not exist in `exchange` gives Kind::missing_account, which has no content.
+[[nodiscard]] StreamKey resolve_stream(const Stream& stream, const exchange::ExchangeReader& exchange);
 
 // One stream's part of one block.
 struct StreamContent {
@@ -29,12 +39,20 @@ struct StreamContent {
   std::vector<std::uint32_t> page_indexes;
 
   [[nodiscard]] bool is_empty() const { return events.empty() && book_changes.empty(); }
+  // Pages are added in ascending order.
+  void add_page(std::uint32_t page_index) {
+    if (page_indexes.empty() || page_indexes.back() != page_index) page_indexes.push_back(page_index);
+  }
 };
-using StreamContents = boost::unordered_flat_map<StreamKey, StreamContent>;
+using StreamContents = std::map<StreamKey, StreamContent>;
+using KeySelector = std::function<bool(StreamKey)>;
 
-// Fills the content of each key of `contents`, decoding each event once.
-void filter_events(const ResultPages& pages, StreamContents& contents);
+// Returns the content of each selected key that has any, decoding each event once.
+[[nodiscard]] StreamContents filter_events(const ResultPages& pages, const KeySelector& is_selected);
 [[nodiscard]] StreamContent filter_events(const ResultPages& pages, StreamKey key);
+
+// `changes` are in execution order. Returns them as in StreamContent::book_changes.
+[[nodiscard]] std::vector<BookChange> sum_by_level(std::vector<BookChange> changes);
 
 [[nodiscard]] EventProof make_event_proof(const ProvenResults& block, const StreamContent& content);
 

@@ -18,6 +18,7 @@ constexpr std::string_view get_status_label() {
 
 // Every client that has a result in a block gets the same certificate, which is most of a frame.
 void write_finality(json::TextWriter& writer, const FinalityProof& finality) {
+  if (finality.certificate.signatures.empty()) return writer.write_field("finality", finality);
   thread_local std::pair<FinalityProof, std::string> cache;
   if (cache.second.empty() || cache.first != finality) cache = {finality, json::format_record(finality)};
   writer.write_name("finality");
@@ -51,14 +52,25 @@ void write_fields(json::TextWriter& writer, const PendingFrame& frame) {
   writer.write_field("receipts", receipts);
 }
 
+ExecutionHeader get_proven_header(const FinalityProof& finality) {
+  if (!finality.headers.empty()) return finality.headers.front();
+  return finality.certificate.data.committed_header.value_or(ExecutionHeader{});
+}
+
+void write_fields(json::TextWriter& writer, const FinalityFrame& frame) {
+  const ExecutionHeader header = get_proven_header(frame.finality);
+  writer.write_field("height", header.height);
+  writer.write_field("time_ms", header.time_ms);
+  write_members(writer, frame);
+}
+
 void write_fields(json::TextWriter& writer, const CommittedFrame& frame) {
   const boost::unordered_flat_set<RequestId> request_ids{frame.request_ids.begin(), frame.request_ids.end()};
   std::vector<DecodedReceipt> receipts;
   for (const PageProof& page : frame.pages) append_receipts(page.page, receipts);
   std::erase_if(receipts,
                 [&](const auto& receipt) { return !receipt.request_id || !request_ids.contains(*receipt.request_id); });
-  const auto& headers = frame.finality.headers;
-  writer.write_field("height", headers.empty() ? frame.finality.certificate.get_committed_height() : headers[0].height);
+  writer.write_field("height", get_proven_header(frame.finality).height);
   writer.write_field("receipts", receipts);
   write_members(writer, frame);
 }

@@ -6,6 +6,10 @@
 // The JSON form of frames: the generic form, plus a "status" label and receipts with decoded events.
 namespace furrow::gateway {
 
+// The largest inputs that the I/O thread parses itself. Each takes under a millisecond.
+inline constexpr std::size_t kMaxInlineJsonBytes = 8 * kKibibyte;
+inline constexpr std::size_t kMaxInlineBinaryBytes = 64 * kKibibyte;
+
 [[nodiscard]] std::string format_frame(const ServerFrame& frame);
 
 // Returns the encoded SignedRequest that `value` holds, as an object or as a hexadecimal string.

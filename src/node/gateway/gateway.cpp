@@ -4,12 +4,11 @@
 
 #include "common/clock.h"
 #include "common/log.h"
-#include "gateway/frame_json.h"
+#include "gateway/index_updater.h"
+#include "gateway/message_handler.h"
 #include "gateway/pipeline_monitor.h"
-#include "gateway/request_tracker.h"
 #include "gateway/routes.h"
-#include "gateway/server.h"
-#include "gateway/stream_hub.h"
+#include "storage/posix_file_system.h"
 
 namespace furrow::gateway {
 namespace {
@@ -40,21 +39,34 @@ ProvenResults prove_block(const StoreCommit& commit, std::size_t index) {
 
 class ThreadedGateway final : public Gateway {
  public:
-  ThreadedGateway(const ComponentContext& context, const Options& options)
+  ThreadedGateway(const ComponentContext& context, const Options& options,
+                  std::shared_ptr<storage::FileSystem> index_directory)
       : verifier_threads_{"gateway-verify", options.verifier_thread_count, ThreadPriority::throughput},
         query_threads_{"gateway-query", options.query_thread_count, ThreadPriority::throughput},
+        index_{std::move(index_directory), options.index_min_free_bytes, context.random_seed, context.metrics},
         environment_{.context = context,
                      .options = options,
-                     .queries = {io_thread_, query_threads_},
-                     .scans = {io_thread_, scan_thread_},
-                     .last_commit_time = read_monotonic_time(),
-                     .last_message_time = read_monotonic_time()},
+                     .listener_share = api_share_,
+                     .scheduler = {io_thread_.get_context(), api_share_},
+                     .parser = {{io_thread_, parser_thread_}, api_share_, QueueId::parser},
+                     .queries = {{io_thread_, query_threads_}, api_share_, QueueId::queries},
+                     .scans = {{io_thread_, scan_thread_}, api_share_, QueueId::scans},
+                     .commit_clock = CommitClock{context.chain.get_genesis()},
+                     .start_time = read_monotonic_time()},
         monitor_{context.chain},
         tracker_{environment_, pending_blocks_, {io_thread_, verifier_threads_}},
         streams_{environment_, pending_blocks_} {
-    add_request_routes(api_router_, tracker_, io_thread_.get_context());
+    api_share_->publish_usage(
+        Resource::queued_jobs,
+        context.metrics.get_gauge("gateway_queued_jobs", "Queries, lookups and messages that wait for a thread."));
+    api_share_->publish_usage(
+        Resource::lookup_requests,
+        context.metrics.get_gauge("gateway_lookup_requests", "Requests whose outcome is being read from the history."));
+    add_request_routes(api_router_, environment_, tracker_);
     add_status_routes(api_router_, environment_, monitor_, tracker_);
-    add_state_routes(api_router_, environment_);
+    add_account_routes(api_router_, environment_);
+    add_order_routes(api_router_, environment_);
+    add_market_routes(api_router_, environment_);
     add_history_routes(api_router_, environment_);
     add_page_routes(api_router_);
     add_health_routes(api_router_, environment_, tracker_);
@@ -68,18 +80,32 @@ class ThreadedGateway final : public Gateway {
 
   Result<void> bind_listeners() {
     const Options& options = environment_.options;
-    const std::size_t max_connections =
-        limit_connection_count(options.max_connections, environment_.context.chain.get_validator_count());
-    const Result<std::uint16_t> port = start_listener("api", options.listen_host, options.listen_port, max_connections,
-                                                      {std::bind_front(&Router::route_request, &api_router_),
-                                                       std::bind_front(&ThreadedGateway::handle_client_message, this),
-                                                       std::bind_front(&StreamHub::remove_client, &streams_)});
+    ServerOptions server{.name = "api",
+                         .host = options.listen_host,
+                         .port = options.listen_port,
+                         .max_connections = limit_connection_count(options.max_connections,
+                                                                   environment_.context.chain.get_validator_count()),
+                         .max_connection_output_bytes = options.max_connection_output_bytes,
+                         .max_total_output_bytes = options.max_total_output_bytes,
+                         .max_total_input_bytes = options.max_total_input_bytes,
+                         // Everything served is public, and only a signature authorizes a submission.
+                         .allows_any_origin = true};
+    MetricRegistry& metrics = environment_.context.metrics;
+    const Result<std::uint16_t> port = start_server(environment_.scheduler, api_share_, server,
+                                                    {std::bind_front(&Router::route_request, &api_router_),
+                                                     std::bind_front(&MessageHandler::handle_message, &messages_),
+                                                     std::bind_front(&StreamHub::remove_client, &streams_)},
+                                                    metrics);
     if (!port) return port.error();
     listen_port_ = *port;
     if (!options.admin_port) return {};
-    const Result<std::uint16_t> admin_port =
-        start_listener("admin", options.admin_host, *options.admin_port, kMaxAdminConnections,
-                       {std::bind_front(&Router::route_request, &admin_router_)});
+    server.name = "admin";
+    server.host = options.admin_host;
+    server.port = *options.admin_port;
+    server.max_connections = kMaxAdminConnections;
+    server.allows_any_origin = false;
+    const Result<std::uint16_t> admin_port = start_server(
+        admin_scheduler_, admin_share_, server, {std::bind_front(&Router::route_request, &admin_router_)}, metrics);
     if (!admin_port) return admin_port.error();
     admin_port_ = *admin_port;
     return {};
@@ -100,44 +126,33 @@ class ThreadedGateway final : public Gateway {
   }
 
  private:
-  std::array<WorkerPool*, 4> list_pools() { return {&io_thread_, &verifier_threads_, &query_threads_, &scan_thread_}; }
-
-  Result<std::uint16_t> start_listener(std::string name, std::string host, std::uint16_t port,
-                                       std::size_t max_connections, ServerHandlers handlers) {
-    const Options& options = environment_.options;
-    return start_server(io_thread_.get_context(),
-                        {std::move(name), std::move(host), port, max_connections, options.max_connection_output_bytes,
-                         options.max_total_output_bytes, options.max_total_input_bytes},
-                        std::move(handlers), environment_.context.metrics);
-  }
-
-  void handle_client_message(const SharedClient& client, std::string_view message, bool is_binary) {
-    RefusalOr<ClientFrame> parsed = parse_client_frame(message, is_binary);
-    if (!parsed) return client->send_frame(parsed.error());
-    std::visit(Overloaded{[&](SubmitFrame& frame) { tracker_.submit_requests(client, std::move(frame)); },
-                          [&](WatchFrame& frame) { tracker_.watch_requests(client, frame.request_ids); },
-                          [&](SubscribeFrame& frame) { streams_.add_subscription(client, frame); },
-                          [&](UnsubscribeFrame& frame) { streams_.remove_subscription(client, frame.stream); }},
-               *parsed);
+  std::vector<WorkerPool*> list_pools() {
+    return {&io_thread_, &verifier_threads_, &query_threads_, &scan_thread_, &parser_thread_, &index_thread_};
   }
 
   void handle_input(const StoreCommit& commit) {
+    const Height previous_height = environment_.get_committed_height();
+    const MonotonicTime now = environment_.last_message_time;
     environment_.state = commit.state;
-    environment_.last_commit_time = environment_.last_message_time;
+    environment_.certificate = commit.certificate;
+    // Submitters are answered first.
+    std::vector<ProvenResults> blocks;
     for (std::size_t index = 0; index < commit.blocks.size(); ++index) {
-      const CommittedBlock& committed = commit.blocks[index].committed;
-      pending_blocks_.handle_commit(committed.header);
-      if (!tracker_.is_empty() || !streams_.is_empty()) {
-        const ProvenResults block = prove_block(commit, index);
-        tracker_.handle_committed_block(block);
-        streams_.handle_committed_block(block);
-      }
-      monitor_.record_commit(committed.full_block.block, environment_.last_commit_time);
+      const ProvenResults& block = blocks.emplace_back(prove_block(commit, index));
+      pending_blocks_.handle_commit(block.header);
+      tracker_.handle_committed_block(block);
+      monitor_.record_commit(commit.blocks[index].committed.full_block.block, now);
     }
+    streams_.handle_committed_blocks(blocks, previous_height);
+    index_updater_.handle_committed_blocks(blocks);
+    const bool is_live = !environment_.sync.is_syncing;
+    monitor_.record_totals(commit, is_live, now);
+    environment_.commit_clock.record_commit(commit.state->get_header().time_ms, is_live, {now, read_unix_time_ms()});
   }
 
   void handle_input(const StoreRestoredState& restored) {
     environment_.state = restored.state;
+    environment_.certificate = restored.certificate;
     pending_blocks_.handle_commit(restored.state->get_header());
     tracker_.handle_restored_state();
     streams_.handle_restored_state();
@@ -145,6 +160,7 @@ class ThreadedGateway final : public Gateway {
 
   void handle_input(const ShadowExecuted& block) {
     if (block.height <= environment_.get_committed_height()) return;
+    pending_blocks_.add_block(block.height, block.block_id);
     tracker_.handle_shadow_block(block);
     streams_.handle_shadow_block(block);
     monitor_.record_shadow_state(block.height, block.block_id, true);
@@ -160,15 +176,18 @@ class ThreadedGateway final : public Gateway {
   void handle_input(const RequestsAdmitted& admitted) { tracker_.handle_admission(admitted); }
   void handle_input(const AdmissionChanged& change) { environment_.admission_refusal = change.refusal; }
   void handle_input(const HistoryOpened& opened) {
-    environment_.results = std::make_shared<ResultsReader>(opened.history);
+    environment_.results = std::make_shared<ResultsReader>(opened.history, index_);
   }
-  void handle_input(const ConsensusStatus& status) { environment_.consensus = status; }
+  void handle_input(const ConsensusStatus& status) {
+    environment_.consensus = status;
+    monitor_.record_leader(status);
+  }
   void handle_input(const SyncStatus& status) { environment_.sync = status; }
   void handle_input(const BlockProposed& proposed) {
     monitor_.record_proposal(proposed.block, environment_.last_message_time);
   }
   void handle_input(const StoreEquivocation& evidence) { monitor_.record_equivocation(evidence.equivocation); }
-  void handle_input(const LinkChanged& change) { monitor_.record_link(change); }
+  void handle_input(const LinkChanged& change) { monitor_.record_link(change, environment_.last_message_time); }
   void handle_input(const RoundTripsMeasured& measurement) { monitor_.record_round_trips(measurement); }
 
   // First, because every socket and timer, which the members below can own, must be destroyed before its context.
@@ -176,11 +195,19 @@ class ThreadedGateway final : public Gateway {
   WorkerPool verifier_threads_;
   WorkerPool query_threads_;
   WorkerPool scan_thread_{"gateway-scan", 1, ThreadPriority::throughput};
+  WorkerPool parser_thread_{"gateway-parse", 1, ThreadPriority::throughput};
+  WorkerPool index_thread_{"history-index", 1, ThreadPriority::background};
+  history_index::Index index_;
+  SharePointer api_share_ = std::make_shared<Share>();
+  SharePointer admin_share_ = std::make_shared<Share>();
+  IoScheduler admin_scheduler_{io_thread_.get_context(), admin_share_};
   Environment environment_;
+  IndexUpdater index_updater_{environment_, index_, {io_thread_, index_thread_}};
   PendingBlocks pending_blocks_;
   PipelineMonitor monitor_;
   RequestTracker tracker_;
   StreamHub streams_;
+  MessageHandler messages_{environment_, tracker_, streams_};
   Router api_router_;
   Router admin_router_;
   std::uint16_t listen_port_ = 0;
@@ -190,7 +217,9 @@ class ThreadedGateway final : public Gateway {
 }  // namespace
 
 Result<std::unique_ptr<Gateway>> make_gateway(const ComponentContext& context, const Options& options) {
-  auto gateway = std::make_unique<ThreadedGateway>(context, options);
+  auto index_directory = storage::open_posix_file_system(options.index_directory);
+  if (!index_directory) return index_directory.error();
+  auto gateway = std::make_unique<ThreadedGateway>(context, options, *std::move(index_directory));
   FURROW_RETURN_IF_ERROR(gateway->bind_listeners());
   return std::unique_ptr<Gateway>{std::move(gateway)};
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <string>
 
@@ -16,12 +17,18 @@ struct Options {
   std::string admin_host = "127.0.0.1";
   std::optional<std::uint16_t> admin_port;
 
+  // The history index is kept here, and grows only while the disk has more than index_min_free_bytes free.
+  std::filesystem::path index_directory;
+  std::uint64_t index_min_free_bytes = 0;
+
+  // Each of the totals below is divided among clients as share.h describes.
+
+  // At the limit, a new connection replaces one of the client that has the most.
   std::size_t max_connections = 10'000;
-  // Unsent output. A connection that exceeds the first limit is closed; past the second, so is each one that holds more
-  // than an equal share.
+  // Unsent output. A connection that exceeds the first limit is closed; past the second, the one that holds the most.
   std::size_t max_connection_output_bytes = 32 * kMebibyte;
   std::size_t max_total_output_bytes = 256 * kMebibyte;
-  // Partly received messages. Past the limit, each connection that holds more than an equal share is closed.
+  // Partly received messages. Past the limit, the connection that holds the most is closed.
   std::size_t max_total_input_bytes = 64 * kMebibyte;
   // Submissions that have not yet reached the mempool. Further ones are refused as `overloaded`.
   std::size_t max_unverified_bytes = 16 * kMebibyte;
@@ -29,7 +36,7 @@ struct Options {
   std::size_t max_tracked_requests = 1'000'000;
   std::size_t max_subscriptions_per_connection = 1'024;
   std::size_t max_subscriptions = 100'000;
-  // Applies to queries and, separately, to lookups of expired requests. Further ones are refused as `overloaded`.
+  // Queries and lookups that wait for a thread. Further ones are refused as `overloaded`.
   std::size_t max_queued_queries = 4'096;
   // At this validator, in each second of its clock. Requests that only cancel get twice as many.
   std::uint32_t max_account_requests_per_second = 100'000;

@@ -35,10 +35,6 @@ struct ResultPageList {
   BOOST_DESCRIBE_CLASS(ResultPageList, (), (pages, receipts, next_cursor), (), ())
 };
 
-HttpResponse report_unavailable(const Error& error) {
-  return make_error_response(ErrorCode::history_unavailable, error.message);
-}
-
 RefusalOr<ExecutionHeader> read_header(const QuerySource& source, Height height) {
   if (height == source.get_height()) return source.state->get_header();
   if (height > source.get_height()) {
@@ -108,10 +104,11 @@ HttpResponse get_block_results(const QuerySource& source, const ResultParameters
 }  // namespace
 
 void add_history_routes(Router& router, Environment& environment) {
-  add_query_route(router, environment, QueryKind::history, "/v1/blocks/{height}", get_block);
-  add_query_route(router, environment, QueryKind::history, "/v1/blocks/{height}/requests", get_block_requests);
-  add_query_route(router, environment, QueryKind::history, "/v1/blocks/{height}/results", get_block_results);
-  add_query_route(router, environment, QueryKind::history, "/v1/blocks/{height}/finality", get_block_finality);
+  const QueryRoutes routes{router, environment, QueryKind::history};
+  routes.add_route("/v1/blocks/{height}", get_block);
+  routes.add_route("/v1/blocks/{height}/requests", get_block_requests);
+  routes.add_route("/v1/blocks/{height}/results", get_block_results);
+  routes.add_route("/v1/blocks/{height}/finality", get_block_finality);
 }
 
 }  // namespace furrow::gateway

@@ -26,6 +26,7 @@ struct HttpRequest {
   std::string method;
   std::string target;
   std::string body;
+  SharePointer share;  // Of the connection.
 };
 
 [[nodiscard]] HttpResponse make_frame_response(const ServerFrame& frame);

@@ -19,10 +19,19 @@ constexpr auto kLingerTimeout = std::chrono::seconds{2};
 constexpr std::size_t kMaxHeaderBytes = 8 * kKibibyte;
 constexpr std::size_t kReadBufferBytes = 16 * kKibibyte;
 
-class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
+// A proxy appends the address of its own peer, so only the last entry is beyond the client's control.
+std::string get_forwarded_address_key(const http::fields& fields) {
+  std::string_view entries;
+  for (auto [field, end] = fields.equal_range("X-Forwarded-For"); field != end; ++field) entries = field->value();
+  beast::error_code error;
+  const auto address = boost::asio::ip::make_address(entries.substr(entries.find_last_of(", ") + 1), error);
+  return error ? std::string{} : get_address_key(address);
+}
+
+class HttpConnection final : public Connection, public std::enable_shared_from_this<HttpConnection> {
  public:
-  HttpConnection(std::shared_ptr<ServerState> server, Socket socket)
-      : server_{std::move(server)}, stream_{std::move(socket)} {}
+  HttpConnection(std::shared_ptr<ServerState> server, SharePointer share, Socket socket)
+      : Connection{std::move(server), std::move(share)}, stream_{std::move(socket)} {}
 
   void read_header() {
     parser_.emplace();
@@ -39,11 +48,13 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   void handle_header(beast::error_code error, std::size_t /*byte_count*/) {
     is_head_request_ = parser_->get().method() == http::verb::head;
+    if (!error) get_share()->set_forwarded_address(get_forwarded_address_key(parser_->get()));
     if (error || parser_->is_done()) return handle_request(error, 0);
-    input_bytes_.set(parser_->content_length().value_or(kMaxHttpBodyBytes));
-    if (server_->exceeds_input_share(input_bytes_.get())) {
+    const std::size_t body_bytes = parser_->content_length().value_or(kMaxHttpBodyBytes);
+    if (body_bytes > get_server()->options.max_total_input_bytes) {
       return write_response(make_error_response(ErrorCode::overloaded), false);
     }
+    set_input_bytes(body_bytes);
     if (beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
       constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
       return boost::asio::async_write(stream_, boost::asio::buffer(kContinue), bind_step(&HttpConnection::read_body));
@@ -58,13 +69,17 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   }
 
   void handle_request(beast::error_code error, std::size_t /*byte_count*/) {
-    input_bytes_.set(0);
     if (error) return handle_read_error(error);
+    get_server()->scheduler.run_function(get_share(), [self = shared_from_this()] { self->dispatch_request(); });
+  }
+
+  void dispatch_request() {
+    if (!stream_.socket().is_open()) return;
     auto request = parser_->release();
-    if (server_->handlers.handle_message && beast::websocket::is_upgrade(request) &&
-        request.target() == kWebSocketPath) {
-      connection_count_.set(0);
-      return serve_websocket(server_, stream_.release_socket(), request);
+    if (get_server()->handlers.handle_message && beast::websocket::is_upgrade(request) &&
+        match_target(kWebSocketPath, request.target())) {
+      release_resources();
+      return serve_websocket(get_server(), get_share(), stream_.release_socket(), request);
     }
     version_ = request.version();
     auto respond = [self = shared_from_this(), keep_alive = request.keep_alive()](HttpResponse response) {
@@ -72,8 +87,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     };
     if (request.method() == http::verb::options) return respond({.content_type = "text/plain"});  // A CORS preflight.
     if (is_head_request_) request.method(http::verb::get);
-    server_->handlers.handle_request(
-        {std::string{request.method_string()}, std::string{request.target()}, std::move(request.body())}, respond);
+    get_server()->handlers.handle_request(
+        {std::string{request.method_string()}, std::string{request.target()}, std::move(request.body()), get_share()},
+        respond);
   }
 
   void handle_read_error(beast::error_code error) {
@@ -90,13 +106,14 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   }
 
   void write_response(HttpResponse response, bool keep_alive) {
-    if (server_->exceeds_output_share(response.body.size())) response = make_error_response(ErrorCode::overloaded);
-    output_bytes_.set(response.body.size());
+    set_input_bytes(0);
+    set_output_bytes(response.body.size());
     response_ = {static_cast<http::status>(response.status), version_, std::move(response.body)};
     response_.set(http::field::content_type, response.content_type);
-    // Everything served is public, and only a signature authorizes a submission, so any origin may call.
-    response_.set(http::field::access_control_allow_origin, "*");
-    response_.set(http::field::access_control_allow_headers, "Content-Type");
+    if (get_server()->options.allows_any_origin) {
+      response_.set(http::field::access_control_allow_origin, "*");
+      response_.set(http::field::access_control_allow_headers, "Content-Type");
+    }
     response_.set("X-Content-Type-Options", "nosniff");
     if (response.content_type.starts_with("text/html")) response_.set("Content-Security-Policy", "default-src 'self'");
     if (response.retry_after_ms != 0) {
@@ -111,9 +128,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   void handle_written(beast::error_code error, std::size_t /*byte_count*/) {
     std::string{}.swap(response_.body());
-    output_bytes_.set(0);
+    set_output_bytes(0);
     if (error) return;
-    if (response_.keep_alive()) return read_header();
+    if (response_.keep_alive()) return resume_reading([self = shared_from_this()] { self->read_header(); });
     // Closing with unread input would reset the connection, and the client could lose the response.
     std::ignore = stream_.socket().shutdown(Socket::shutdown_send, error);
     stream_.expires_after(kLingerTimeout);
@@ -126,10 +143,11 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     stream_.async_read_some(buffer_.prepare(kReadBufferBytes), bind_step(&HttpConnection::discard_input));
   }
 
-  std::shared_ptr<ServerState> server_;
-  Reservation connection_count_{server_->connection_count, 1};
-  Reservation input_bytes_{server_->input_bytes};
-  Reservation output_bytes_{server_->output_bytes};
+  void close_socket() override {
+    stream_.close();
+    release_resources();
+  }
+
   beast::basic_stream<boost::asio::ip::tcp, Socket::executor_type> stream_;
   beast::flat_buffer buffer_{kReadBufferBytes};
   std::optional<http::request_parser<http::string_body>> parser_;
@@ -140,8 +158,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
 }  // namespace
 
-void serve_http(std::shared_ptr<ServerState> server, Socket socket) {
-  std::make_shared<HttpConnection>(std::move(server), std::move(socket))->read_header();
+void serve_http(std::shared_ptr<ServerState> server, SharePointer share, Socket socket) {
+  std::make_shared<HttpConnection>(std::move(server), std::move(share), std::move(socket))->read_header();
 }
 
 }  // namespace furrow::gateway

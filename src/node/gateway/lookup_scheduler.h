@@ -11,22 +11,21 @@ class LookupScheduler {
  public:
   explicit LookupScheduler(Environment& environment) : environment_{environment} {}
 
-  // The requests for which the queue has no capacity are reported as `unknown`.
+  // The requests that exceed the client's share of the queue are reported as `unknown`.
   void start_lookups(const SharedClient& client, std::vector<DecidedRequest> requests);
 
  private:
   struct Job {
     SharedClient client;
-    JobRunner& runner;
-    std::size_t request_count = 0;
+    JobQueue& queue;
+    Reservation request_count;
     std::shared_ptr<ResultLookup> lookup;
   };
 
-  void start_job(const SharedClient& client, JobRunner& runner, std::vector<DecidedRequest> requests);
-  void continue_job(Job job);
+  void start_job(const SharedClient& client, JobQueue& queue, std::vector<DecidedRequest> requests);
+  static void continue_job(const std::shared_ptr<Job>& job);
 
   Environment& environment_;
-  std::size_t request_count_ = 0;
 };
 
 }  // namespace furrow::gateway

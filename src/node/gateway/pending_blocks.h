@@ -11,8 +11,13 @@ namespace furrow::gateway {
 // per shadow state, so execution's limit bounds it. For the I/O thread only.
 class PendingBlocks {
  public:
-  void add_recipient(Height height, const Hash& block_id, const SharedClient& client) {
-    recipients_[{height, block_id}].insert(client);
+  void add_block(Height height, const Hash& block_id) { recipients_.try_emplace({height, block_id}); }
+
+  // Returns false if the block is no longer pending, in which case the client must not be told of it.
+  [[nodiscard]] bool add_recipient(Height height, const Hash& block_id, const SharedClient& client) {
+    const auto entry = recipients_.find({height, block_id});
+    if (entry != recipients_.end()) entry->second.insert(client);
+    return entry != recipients_.end();
   }
 
   void retract_block(Height height, const Hash& block_id) {

@@ -2,7 +2,7 @@
 
 namespace furrow::gateway {
 
-PipelineMonitor::PipelineMonitor(const Chain& chain) {
+PipelineMonitor::PipelineMonitor(const Chain& chain) : chain_{chain} {
   for (const GenesisValidator& validator : chain.get_genesis().validators) peers_.push_back({validator.name});
 }
 
@@ -26,17 +26,77 @@ void PipelineMonitor::record_shadow_state(Height height, const Hash& block_id, b
   entry->second.block.stage = exists ? BlockStage::proposed : BlockStage::discarded;
 }
 
+void PipelineMonitor::record_incidents(const Block& block) {
+  for (auto entry = entries_.lower_bound({block->parent_height + 1, {}});
+       entry != entries_.end() && entry->first.first <= block->height; ++entry) {
+    PipelineBlock& other = entry->second.block;
+    if (other.block_id == block.get_digest()) continue;
+    other.stage = BlockStage::discarded;
+    other.has_shadow_state = false;
+    discarded_blocks_.push_back(other);
+  }
+  if (block->height == block->parent_height + 1 || block->parent_height != committed_height_ || committed_time_ms_ == 0)
+    return;
+  const auto leader = leaders_.find(chain_.get_term(block->height - 1));
+  view_changes_.push_back({block->parent_height + 1, block->height - 1, block->time_ms,
+                           block->time_ms - committed_time_ms_,
+                           leader == leaders_.end() ? std::nullopt : std::optional{leader->second}, block->proposer});
+}
+
 void PipelineMonitor::record_commit(const Block& block, MonotonicTime now) {
+  record_incidents(block);
   Entry& entry = add_block(block);
   entry.block.stage = BlockStage::committed;
   entry.block.has_shadow_state = false;
   if (entry.proposal_time) entry.block.commit_latency_us = (now - *entry.proposal_time).count();
   committed_height_ = block->height;
+  committed_time_ms_ = block->time_ms;
   if (block->proposer < peers_.size()) peers_[block->proposer].last_committed_proposal = block->height;
 }
 
-void PipelineMonitor::record_link(const LinkChanged& change) {
-  if (change.peer < peers_.size()) peers_[change.peer].is_link_up = change.is_up;
+void PipelineMonitor::record_totals(const StoreCommit& commit, bool is_live, MonotonicTime now) {
+  const exchange::ExchangeTotals totals = commit.state->get_exchange().get_totals();
+  if (is_live && totals_) {
+    recent_commits_.emplace_back(now,
+                                 ChainRates{.block_count = commit.blocks.size(),
+                                            .order_count = totals.last_order_id.value - totals_->last_order_id.value,
+                                            .trade_count = totals.last_trade_id.value - totals_->last_trade_id.value});
+    while (now - recent_commits_.front().first >= kRateWindow) recent_commits_.pop_front();
+  }
+  totals_ = is_live ? std::optional{totals} : std::nullopt;
+  certificate_ = commit.certificate;
+}
+
+ChainRates PipelineMonitor::sum_rates(MonotonicTime now) const {
+  ChainRates sum{kRateWindow.count()};
+  for (const auto& [commit_time, counts] : recent_commits_) {
+    if (now - commit_time >= kRateWindow) continue;
+    sum.block_count += counts.block_count;
+    sum.order_count += counts.order_count;
+    sum.trade_count += counts.trade_count;
+  }
+  return sum;
+}
+
+void PipelineMonitor::record_leader(const ConsensusStatus& status) {
+  if (!status.has_quorum_links) return;
+  leaders_[chain_.get_term(status.current_height)] = status.leader;
+  if (leaders_.size() > kMaxBlockCount) leaders_.erase(leaders_.begin());
+}
+
+void PipelineMonitor::record_link(const LinkChanged& change, MonotonicTime now) {
+  if (change.peer >= peers_.size()) return;
+  peers_[change.peer].is_link_up = change.is_up;
+  link_change_times_[change.peer] = now;
+}
+
+std::vector<PeerHealth> PipelineMonitor::list_peers(MonotonicTime now) const {
+  std::vector<PeerHealth> peers = peers_;
+  for (const auto& [peer, time] : link_change_times_)
+    peers[peer].link_state_age_ms = (now - time) / std::chrono::milliseconds{1};
+  if (!certificate_) return peers;
+  for (const Demotion& demotion : certificate_->data.demotions) peers.at(demotion.validator).is_demoted = true;
+  return peers;
 }
 
 void PipelineMonitor::record_round_trips(const RoundTripsMeasured& measurement) {

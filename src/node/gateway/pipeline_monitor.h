@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
+#include <deque>
 #include <map>
 
 #include "gateway/environment.h"
@@ -30,13 +32,37 @@ struct PeerHealth {
   bool is_link_up = false;
   std::int64_t round_trip_us = 0;
   Height last_committed_proposal;
-  FURROW_RECORD(PeerHealth, name, is_link_up, round_trip_us, last_committed_proposal)
+  std::optional<std::int64_t> link_state_age_ms;  // Absent if the link has never been up.
+  bool is_demoted = false;                        // Left out of the leader schedule.
+  FURROW_RECORD(PeerHealth, name, is_link_up, round_trip_us, last_committed_proposal, link_state_age_ms, is_demoted)
+};
+
+// Heights that the committed chain skipped.
+struct ViewChange {
+  Height first_height;
+  Height last_height;
+  UnixTimeMs time_ms = 0;           // Of the block that followed.
+  UnixTimeMs duration_ms = 0;       // Between the blocks before and after.
+  std::optional<PeerIndex> leader;  // Of last_height, if this node knew it.
+  PeerIndex next_leader = 0;
+  FURROW_RECORD(ViewChange, first_height, last_height, time_ms, duration_ms, leader, next_leader)
+};
+
+// What was committed in the last window_ms.
+struct ChainRates {
+  std::int64_t window_ms = 0;
+  std::uint64_t block_count = 0;
+  std::uint64_t order_count = 0;
+  std::uint64_t trade_count = 0;
+  FURROW_RECORD(ChainRates, window_ms, block_count, order_count, trade_count)
 };
 
 // This validator's view of the latest blocks and of its peers, for display. For the I/O thread only.
 class PipelineMonitor {
  public:
   static constexpr std::size_t kMaxBlockCount = 32;
+  static constexpr std::size_t kMaxIncidentCount = 16;
+  static constexpr std::chrono::milliseconds kRateWindow{5'000};
   static constexpr std::size_t kMaxEquivocationsPerValidator = 4;
 
   explicit PipelineMonitor(const Chain& chain);
@@ -44,13 +70,26 @@ class PipelineMonitor {
   void record_proposal(const Block& block, MonotonicTime now);
   void record_shadow_state(Height height, const Hash& block_id, bool exists);
   void record_commit(const Block& block, MonotonicTime now);
-  void record_link(const LinkChanged& change);
+  // A commit that is not `is_live` belongs to a catch-up, and does not count towards the rates.
+  void record_totals(const StoreCommit& commit, bool is_live, MonotonicTime now);
+  void record_leader(const ConsensusStatus& status);
+  void record_link(const LinkChanged& change, MonotonicTime now);
   void record_round_trips(const RoundTripsMeasured& measurement);
   void record_equivocation(const Equivocation& equivocation);
 
   // In ascending height.
   [[nodiscard]] std::vector<PipelineBlock> list_blocks(const ConsensusStatus& status) const;
-  [[nodiscard]] const std::vector<PeerHealth>& get_peers() const { return peers_; }
+  [[nodiscard]] std::vector<PipelineBlock> list_discarded_blocks() const {
+    return {discarded_blocks_.begin(), discarded_blocks_.end()};
+  }
+  [[nodiscard]] std::vector<ViewChange> list_view_changes() const {
+    return {view_changes_.begin(), view_changes_.end()};
+  }
+  [[nodiscard]] ChainRates sum_rates(MonotonicTime now) const;
+  [[nodiscard]] std::vector<PeerHealth> list_peers(MonotonicTime now) const;
+  [[nodiscard]] std::uint32_t count_connected_peers() const {
+    return std::ranges::count_if(peers_, &PeerHealth::is_link_up);
+  }
   [[nodiscard]] const std::vector<Equivocation>& get_equivocations() const { return equivocations_; }
 
  private:
@@ -60,8 +99,19 @@ class PipelineMonitor {
   };
 
   Entry& add_block(const Block& block);
+  // Records the heights and the blocks that the commit of `block` passes over.
+  void record_incidents(const Block& block);
 
+  const Chain& chain_;
   std::map<std::pair<Height, Hash>, Entry> entries_;
+  std::map<Term, PeerIndex> leaders_;
+  boost::circular_buffer<PipelineBlock> discarded_blocks_{kMaxIncidentCount};
+  boost::circular_buffer<ViewChange> view_changes_{kMaxIncidentCount};
+  std::deque<std::pair<MonotonicTime, ChainRates>> recent_commits_;
+  std::optional<exchange::ExchangeTotals> totals_;
+  std::shared_ptr<const QuorumCertificate> certificate_;
+  std::map<PeerIndex, MonotonicTime> link_change_times_;
+  UnixTimeMs committed_time_ms_ = 0;
   Height committed_height_;
   std::vector<PeerHealth> peers_;
   std::vector<Equivocation> equivocations_;

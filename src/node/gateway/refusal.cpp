@@ -38,6 +38,8 @@ ErrorDescription describe_error(ErrorCode code) {
       return {503, 0, "the connection's unsent output exceeded its limit"};
     case ErrorCode::too_many_subscriptions:
       return {429, 0, "the connection or this validator has reached its subscription limit"};
+    case ErrorCode::clock_skew:
+      return {503, 1'000, "this node's clock disagrees with the times of the committed blocks"};
   }
   return {500, 0, "unknown error code"};
 }

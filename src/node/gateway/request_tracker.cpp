@@ -1,5 +1,8 @@
 #include "gateway/request_tracker.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include "common/assert.h"
 #include "common/clock.h"
 #include "gateway/committed_frames.h"
@@ -9,8 +12,10 @@ namespace {
 
 // A frame of empty requests must not produce a reply per byte.
 constexpr std::size_t kMaxMalformedRequestsPerFrame = 256;
-// Bounds the search for a client among a request's waiters. Further clients are refused or told `unknown`.
+// Bounds the search for a client among a request's waiters. Further clients are told `unknown`.
 constexpr std::size_t kMaxWaitersPerRequest = 64;
+// Bounds the time that one block takes. The following blocks report the rest.
+constexpr std::size_t kMaxExpiriesPerBlock = 16'384;
 
 void append_pending_receipt(const Receipt& receipt, Writer& output) {
   Writer events;
@@ -28,26 +33,51 @@ RequestTracker::RequestTracker(Environment& environment, PendingBlocks& pending_
       pending_blocks_{pending_blocks},
       metrics_{environment.context.metrics},
       lookups_{environment},
-      verifier_{environment, verifier_runner, [this](std::span<Submission> span) { admit_submissions(span); }} {}
+      verifier_{environment, verifier_runner, [this](std::span<Submission> span) { admit_submissions(span); }},
+      policy_{environment},
+      requests_{0, RequestIdHash{environment.context.random_seed}} {
+  environment.listener_share->publish_usage(
+      Resource::tracked_requests,
+      environment.context.metrics.get_gauge("gateway_tracked_requests", "Submissions that await a final status."));
+}
 
-void RequestTracker::submit_requests(const SharedClient& client, SubmitFrame frame) {
+std::size_t RequestTracker::RequestIdHash::operator()(const RequestId& request_id) const {
+  return XXH3_64bits_withSeed(request_id.data(), RequestId::size(), seed);
+}
+
+void RequestTracker::ClientReplies::add_refusal(const RequestId& request_id, RefusedFrame refusal) {
+  auto same = std::ranges::find_if(refused, [&](const RefusedFrame& other) {
+    return other.code == refusal.code && other.message == refusal.message;
+  });
+  const std::uint32_t retry_after_ms = refusal.retry_after_ms;
+  if (same == refused.end()) same = refused.insert(same, std::move(refusal));
+  same->retry_after_ms = std::max(same->retry_after_ms, retry_after_ms);
+  same->request_ids.push_back(request_id);
+}
+
+bool RequestTracker::submit_requests(const SharedClient& client, SubmitFrame& frame, FrameProgress& progress) {
   std::vector<Submission> submissions;
-  for (std::size_t index = 0; index < frame.requests.size(); ++index) {
-    RefusalOr<Submission> submission = parse_request(std::move(frame.requests[index]));
+  const std::span<Bytes> part = progress.take_part(std::span{frame.requests});
+  submissions.reserve(part.size());
+  for (Bytes& request : part) {
+    const std::size_t size_bytes = request.size();
+    RefusalOr<Submission> submission = parse_request(std::move(request));
     if (submission) {
       submission->client = client;
       submission->send_pending_results = frame.send_pending_results;
       submissions.push_back(std::move(*submission));
       continue;
     }
+    client->get_share()->charge_invalid_input(size_bytes, read_monotonic_time());
     RefusedFrame refusal = submission.error();
-    refusal.message = fmt::format("requests[{}]: {}", index, refusal.message);
-    const bool is_last_refusal = index + 1 - submissions.size() == kMaxMalformedRequestsPerFrame;
+    refusal.message = fmt::format("requests[{}]: {}", &request - frame.requests.data(), refusal.message);
+    const bool is_last_refusal = ++progress.malformed_count == kMaxMalformedRequestsPerFrame;
     if (is_last_refusal) refusal.message += "; the rest of the frame is ignored";
     client->send_frame(std::move(refusal));
     if (is_last_refusal) break;
   }
   submit_parsed_requests(std::move(submissions));
+  return progress.next_index == frame.requests.size() || progress.malformed_count == kMaxMalformedRequestsPerFrame;
 }
 
 RefusalOr<Submission> RequestTracker::parse_request(Bytes encoded_request) {
@@ -62,19 +92,20 @@ void RequestTracker::submit_parsed_requests(std::vector<Submission> submissions)
   const MonotonicTime now = read_monotonic_time();
   for (Submission& submission : submissions) submission.arrival_time = now;
   // Without a signature check nothing is admitted, but a resend still gets its result, which is public.
-  if (verifier_.is_overloaded(*submissions.front().client, now)) return admit_submissions(submissions);
+  if (verifier_.is_overloaded(submissions)) return admit_submissions(submissions);
   verifier_.queue_submissions(std::move(submissions));
 }
 
 void RequestTracker::admit_submissions(std::span<Submission> submissions) {
-  const UnixTimeMs now_ms = read_unix_time_ms();
+  const Instant now = read_clocks();
   Replies replies;
   SubmitRequests message;
-  UnansweredSubmission unanswered{read_monotonic_time()};
+  UnansweredSubmission unanswered{now.monotonic};
   for (Submission& submission : submissions) {
-    if (!admit_submission(submission, now_ms, replies[submission.client])) continue;
+    const std::optional<RequestPriority> priority = admit_submission(submission, now, replies[submission.client]);
+    if (!priority) continue;
     unanswered.request_ids.push_back(submission.request.id);
-    message.entries.push_back({std::move(submission.request), submission.is_cancel_only});
+    message.entries.push_back({.request = std::move(submission.request), .priority = *priority});
   }
   if (!message.entries.empty()) {
     message.submission_id = ++last_submission_id_;
@@ -84,66 +115,65 @@ void RequestTracker::admit_submissions(std::span<Submission> submissions) {
   send_replies(std::move(replies));
 }
 
-bool RequestTracker::admit_submission(const Submission& submission, UnixTimeMs now_ms, ClientReplies& replies) {
+std::optional<RequestPriority> RequestTracker::admit_submission(const Submission& submission, Instant now,
+                                                                ClientReplies& replies) {
   const RequestId& request_id = submission.request.id;
-  const auto refuse_request = [&](ErrorCode code) {
-    replies.refused[code].push_back(request_id);
-    return false;
+  const auto refuse_request = [&](RefusedFrame refusal) {
+    if (refusal.code == ErrorCode::invalid_signature || refusal.code == ErrorCode::unknown_account) {
+      submission.client->get_share()->charge_invalid_input(submission.request.bytes.size(), now.monotonic);
+    }
+    replies.add_refusal(request_id, std::move(refusal));
+    return std::nullopt;
   };
-  if (submission.is_signature_valid == false) return refuse_request(ErrorCode::invalid_signature);
-  if (!environment_.is_open()) return refuse_request(ErrorCode::recovering);
+  if (submission.is_signature_valid == false) return refuse_request(make_refusal(ErrorCode::invalid_signature));
+  if (!environment_.is_open()) return refuse_request(make_refusal(ErrorCode::recovering));
   if (const auto decision = find_decision(request_id)) {
     replies.lookups.push_back(*decision);
-    return false;
+    return std::nullopt;
   }
 
   const auto tracked = requests_.find(request_id);
-  const bool is_resend = tracked != requests_.end() && tracked->second.stage != Stage::watched;
-  // A request that has just expired may be in an uncommitted block, so the next commits decide it.
-  const bool is_past_expiry = get_expiry_ms(request_id) < now_ms;
-  const bool is_new = !is_resend && !is_past_expiry;
-  if (const auto refusal = is_new ? check_new_request(submission, now_ms) : std::nullopt) {
-    return refuse_request(*refusal);
-  }
-  const bool is_undecidable = is_past_expiry && !is_resend && environment_.get_order_refusal();
-  if (is_undecidable || !can_add_waiter(request_id, !is_new && !is_resend)) {
-    if (is_new) return refuse_request(ErrorCode::overloaded);
-    replies.unknown.request_ids.push_back(request_id);
-    return false;
+  const Stage stage = tracked == requests_.end() ? Stage::watched : tracked->second.stage;
+  const bool is_resend = stage != Stage::watched;
+  // A wrong clock cannot judge the expiry.
+  if (!is_resend && environment_.commit_clock.is_skewed(now))
+    return refuse_request(make_refusal(ErrorCode::clock_skew));
+  if (!is_resend && get_expiry_ms(request_id) >= now.unix_ms) {
+    const RefusalOr<RequestPriority> priority = admit_new_request(submission, now);
+    return priority ? std::optional{*priority} : refuse_request(priority.error());
   }
 
-  Waiter& waiter = add_waiter(request_id, submission.client);
-  TrackedRequest& request = requests_.at(request_id);
-  if (is_new) {
-    request.stage = Stage::submitted;
-    request.arrival_time = submission.arrival_time;
+  // A request that has just expired may be in an uncommitted block, so the next commits decide it.
+  const bool is_undecidable = !is_resend && environment_.get_order_refusal(now);
+  if (is_undecidable || !can_add_waiter(request_id, submission.client, !is_resend)) {
+    replies.unknown.request_ids.push_back(request_id);
+    return std::nullopt;
   }
+  Waiter& waiter = add_waiter(request_id, submission.client);
   waiter.send_pending_results |= submission.send_pending_results;
-  waiter.awaits_admission = request.stage == Stage::submitted;
-  waiter.is_watcher |= request.stage == Stage::watched;
-  if (request.stage == Stage::accepted) replies.accepted.request_ids.push_back(request_id);
-  return is_new;
+  waiter.awaits_admission = stage == Stage::submitted;
+  waiter.is_watcher |= !is_resend;
+  if (stage == Stage::accepted) replies.accepted.request_ids.push_back(request_id);
+  return std::nullopt;
 }
 
-std::optional<ErrorCode> RequestTracker::check_new_request(const Submission& submission, UnixTimeMs now_ms) {
-  const Genesis& genesis = environment_.get_genesis();
-  const UnixTimeMs lifetime_ms = get_expiry_ms(submission.request.id) - now_ms;
-  if (lifetime_ms < genesis.block_interval_ms) return ErrorCode::expiry_too_soon;
-  if (lifetime_ms > genesis.max_request_lifetime_ms) return ErrorCode::expiry_too_late;
-  if (const auto refusal = environment_.get_order_refusal()) return refusal;
-  if (!submission.is_signature_valid) return ErrorCode::overloaded;
-  if (is_system_key(genesis.exchange, submission.signer)) return std::nullopt;
-  // The verifier read an earlier state.
-  const auto account =
-      submission.account ? submission.account : environment_.state->get_exchange().find_account_id(submission.signer);
-  if (!account) return ErrorCode::unknown_account;
-
-  if (std::exchange(rate_window_, now_ms / 1000) != now_ms / 1000) account_request_counts_.clear();
-  const std::uint64_t limit = environment_.options.max_account_requests_per_second;
-  std::uint32_t& request_count = account_request_counts_[*account];
-  if (request_count >= (submission.is_cancel_only ? 2 * limit : limit)) return ErrorCode::rate_limited;
-  ++request_count;
-  return std::nullopt;
+RefusalOr<RequestPriority> RequestTracker::admit_new_request(const Submission& submission, Instant now) {
+  Share& share = *submission.client->get_share();
+  RefusalOr<AdmissionPolicy::Admission> admission = policy_.admit_request(submission, now);
+  if (!admission) return admission.error();
+  // The bridge and the oracles share an id that no account has.
+  share.set_account(admission->account ? admission->account->value : std::numeric_limits<std::uint64_t>::max());
+  if (!share.can_acquire(Resource::tracked_requests, 1, environment_.options.max_tracked_requests)) {
+    return make_refusal(ErrorCode::overloaded);
+  }
+  Waiter& waiter = add_waiter(submission.request.id, submission.client);
+  waiter.send_pending_results |= submission.send_pending_results;
+  waiter.awaits_admission = true;
+  TrackedRequest& request = requests_.at(submission.request.id);
+  request.stage = Stage::submitted;
+  request.arrival_time = submission.arrival_time;
+  request.charge = std::move(admission->charge);
+  return admission->priority;
 }
 
 void RequestTracker::watch_requests(const SharedClient& client, std::span<const RequestId> request_ids) {
@@ -155,7 +185,7 @@ void RequestTracker::watch_requests(const SharedClient& client, std::span<const 
     if (const auto decision = find_decision(request_id)) {
       client_replies.lookups.push_back(*decision);
     } else if (!environment_.is_open() || get_expiry_ms(request_id) > latest_expiry_ms ||
-               !can_add_waiter(request_id, true)) {
+               !can_add_waiter(request_id, client, true)) {
       client_replies.unknown.request_ids.push_back(request_id);
     } else {
       add_waiter(request_id, client).is_watcher = true;
@@ -186,22 +216,25 @@ std::optional<DecidedRequest> RequestTracker::find_decision(const RequestId& req
   return DecidedRequest{request_id, height};
 }
 
-bool RequestTracker::can_add_waiter(const RequestId& request_id, bool is_watcher) const {
+bool RequestTracker::can_add_waiter(const RequestId& request_id, const SharedClient& client, bool is_watcher) const {
+  if (const auto tracked = requests_.find(request_id); tracked != requests_.end()) {
+    const auto& waiters = tracked->second.waiters;
+    if (std::ranges::count(waiters, client, &Waiter::client) != 0) return true;
+    if (waiters.size() >= kMaxWaitersPerRequest && std::ranges::none_of(waiters, &Waiter::is_closed)) return false;
+  }
   // Watching needs no account, so it must leave capacity for submissions.
-  if (waiter_count_ >= environment_.options.max_tracked_requests / (is_watcher ? 2 : 1)) return false;
-  const auto tracked = requests_.find(request_id);
-  return tracked == requests_.end() || tracked->second.waiters.size() < kMaxWaitersPerRequest ||
-         std::ranges::any_of(tracked->second.waiters, &Waiter::is_closed);
+  const std::size_t limit = environment_.options.max_tracked_requests / (is_watcher ? 2 : 1);
+  return client->get_share()->can_acquire(Resource::tracked_requests, 1, limit);
 }
 
 RequestTracker::Waiter& RequestTracker::add_waiter(const RequestId& request_id, const SharedClient& client) {
-  earliest_expiry_ms_ = std::min(earliest_expiry_ms_, get_expiry_ms(request_id));
-  auto& waiters = requests_[request_id].waiters;
+  const auto [tracked, is_new] = requests_.try_emplace(request_id);
+  if (is_new) tracked->second.expiry = expiries_.emplace_hint(expiries_.end(), get_expiry_ms(request_id), request_id);
+  auto& waiters = tracked->second.waiters;
   if (const auto same = std::ranges::find(waiters, client, &Waiter::client); same != waiters.end()) return *same;
   if (const auto closed = std::ranges::find_if(waiters, &Waiter::is_closed); closed != waiters.end()) {
     return *closed = Waiter{client};
   }
-  ++waiter_count_;
   return waiters.emplace_back(Waiter{client});
 }
 
@@ -224,15 +257,25 @@ void RequestTracker::apply_admission(const RequestId& request_id, std::optional<
   TrackedRequest& request = tracked->second;
   request.stage = refusal ? Stage::watched : Stage::accepted;
   for (Waiter& waiter : request.waiters) {
-    if (!std::exchange(waiter.awaits_admission, false)) continue;
-    ClientReplies& client_replies = replies[waiter.client];
-    (refusal ? client_replies.refused[*refusal] : client_replies.accepted.request_ids).push_back(request_id);
+    if (!waiter.awaits_admission) continue;
+    waiter.awaits_admission = false;
+    if (refusal) {
+      replies[waiter.client].add_refusal(request_id, make_refusal(*refusal));
+    } else {
+      replies[waiter.client].accepted.request_ids.push_back(request_id);
+    }
   }
-  if (!refusal) return metrics_.accept_latency.record_duration(now - request.arrival_time);
+  if (!refusal) return metrics_.record_acceptance(request.arrival_time, now);
+  request.charge.reset();
   const auto submitters = std::ranges::remove(request.waiters, false, &Waiter::is_watcher);
-  waiter_count_ -= submitters.size();
   request.waiters.erase(submitters.begin(), submitters.end());
-  if (request.waiters.empty()) requests_.erase(tracked);
+  if (request.waiters.empty()) erase_request(tracked);
+}
+
+void RequestTracker::erase_request(Requests::iterator tracked) {
+  if (tracked->second.stage == Stage::accepted) metrics_.record_decision(tracked->second.arrival_time);
+  expiries_.erase(tracked->second.expiry);
+  requests_.erase(tracked);
 }
 
 void RequestTracker::handle_shadow_block(const ShadowExecuted& block) {
@@ -243,7 +286,8 @@ void RequestTracker::handle_shadow_block(const ShadowExecuted& block) {
     const auto tracked = receipt.request_id ? requests_.find(*receipt.request_id) : requests_.end();
     if (tracked == requests_.end()) return;
     TrackedRequest& request = tracked->second;
-    if (request.stage == Stage::accepted && !std::exchange(request.has_executed, true)) {
+    if (request.stage == Stage::accepted && !request.has_executed) {
+      request.has_executed = true;
       metrics_.execute_latency.record_duration(now - request.arrival_time);
     }
     for (const Waiter& waiter : request.waiters) {
@@ -251,7 +295,7 @@ void RequestTracker::handle_shadow_block(const ShadowExecuted& block) {
     }
   });
   for (auto& [client, receipts] : client_receipts) {
-    pending_blocks_.add_recipient(block.height, block.block_id, client);
+    if (!pending_blocks_.add_recipient(block.height, block.block_id, client)) continue;
     client->send_frame(PendingFrame{block.height, block.block_id, receipts.take_bytes()});
   }
 }
@@ -264,45 +308,38 @@ void RequestTracker::handle_committed_block(const ProvenResults& block) {
     const auto tracked = receipt.request_id ? requests_.find(*receipt.request_id) : requests_.end();
     if (tracked == requests_.end()) return;
     const TrackedRequest& request = tracked->second;
-    if (request.stage == Stage::accepted) metrics_.record_commit_latency(now - request.arrival_time);
+    if (request.stage == Stage::accepted) metrics_.record_commit(request.arrival_time, now);
     for (const Waiter& waiter : request.waiters) builders[waiter.client].add_receipt(block, tracked->first, page_index);
-    waiter_count_ -= request.waiters.size();
-    requests_.erase(tracked);
+    erase_request(tracked);
   });
   for (auto& [client, builder] : builders) {
     for (CommittedFrame& frame : builder.take_frames()) client->send_frame(std::move(frame));
   }
   expire_requests(block.header.time_ms);
-  metrics_.tracked_count.set(static_cast<std::int64_t>(waiter_count_));
 }
 
 void RequestTracker::expire_requests(UnixTimeMs committed_time_ms) {
-  if (committed_time_ms <= earliest_expiry_ms_) return;
-  earliest_expiry_ms_ = std::numeric_limits<UnixTimeMs>::max();
   Replies replies;
-  erase_if(requests_, [&](const auto& entry) {
-    const auto& [request_id, request] = entry;
-    if (get_expiry_ms(request_id) >= committed_time_ms) {
-      earliest_expiry_ms_ = std::min(earliest_expiry_ms_, get_expiry_ms(request_id));
-      return false;
-    }
-    if (request.stage == Stage::accepted) metrics_.expired_count.add();
-    for (const Waiter& waiter : request.waiters) replies[waiter.client].expired.request_ids.push_back(request_id);
-    waiter_count_ -= request.waiters.size();
-    return true;
-  });
+  for (std::size_t count = 0; count < kMaxExpiriesPerBlock; ++count) {
+    if (expiries_.empty() || expiries_.begin()->first >= committed_time_ms) break;
+    const auto tracked = requests_.find(expiries_.begin()->second);
+    if (tracked->second.stage == Stage::accepted) metrics_.expired_count.add();
+    for (const Waiter& waiter : tracked->second.waiters)
+      replies[waiter.client].expired.request_ids.push_back(tracked->first);
+    erase_request(tracked);
+  }
   send_replies(std::move(replies));
 }
 
 void RequestTracker::handle_restored_state() {
   Replies replies;
-  erase_if(requests_, [&](const auto& entry) {
-    const auto decision = find_decision(entry.first);
-    if (!decision) return false;
-    for (const Waiter& waiter : entry.second.waiters) replies[waiter.client].lookups.push_back(*decision);
-    waiter_count_ -= entry.second.waiters.size();
-    return true;
-  });
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    const auto tracked = next++;
+    const auto decision = find_decision(tracked->first);
+    if (!decision) continue;
+    for (const Waiter& waiter : tracked->second.waiters) replies[waiter.client].lookups.push_back(*decision);
+    erase_request(tracked);
+  }
   send_replies(std::move(replies));
 }
 
@@ -312,14 +349,11 @@ void RequestTracker::send_replies(Replies replies) {
     if (!reply.accepted.request_ids.empty()) client->send_frame(std::move(reply.accepted));
     if (!reply.expired.request_ids.empty()) client->send_frame(std::move(reply.expired));
     if (!reply.unknown.request_ids.empty()) client->send_frame(std::move(reply.unknown));
-    for (auto& [code, request_ids] : reply.refused) {
-      metrics_.count_refusal(code, request_ids.size());
-      RefusedFrame refusal = make_refusal(code);
-      refusal.request_ids = std::move(request_ids);
+    for (RefusedFrame& refusal : reply.refused) {
+      metrics_.count_refusal(refusal.code, refusal.request_ids.size());
       client->send_frame(std::move(refusal));
     }
   }
-  metrics_.tracked_count.set(static_cast<std::int64_t>(waiter_count_));
 }
 
 std::optional<MonotonicTime> RequestTracker::get_oldest_unanswered_time() const {

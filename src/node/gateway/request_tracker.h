@@ -4,12 +4,27 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
+#include "gateway/admission_policy.h"
 #include "gateway/lookup_scheduler.h"
 #include "gateway/pending_blocks.h"
 #include "gateway/request_metrics.h"
 #include "gateway/request_verifier.h"
 
 namespace furrow::gateway {
+
+// How much of a frame's list has been handled.
+struct FrameProgress {
+  static constexpr std::size_t kPartLength = 256;
+  std::size_t next_index = 0;
+  std::size_t malformed_count = 0;
+
+  template <typename T>
+  [[nodiscard]] std::span<T> take_part(std::span<T> elements) {
+    const std::span<T> part = elements.subspan(next_index, std::min(kPartLength, elements.size() - next_index));
+    next_index += part.size();
+    return part;
+  }
+};
 
 // Takes each request from its submission to its final status. For the I/O thread only.
 //
@@ -20,7 +35,8 @@ class RequestTracker {
  public:
   RequestTracker(Environment& environment, PendingBlocks& pending_blocks, JobRunner verifier_runner);
 
-  void submit_requests(const SharedClient& client, SubmitFrame frame);
+  // Submits the next part of `frame`, and returns whether that was the last.
+  [[nodiscard]] bool submit_requests(const SharedClient& client, SubmitFrame& frame, FrameProgress& progress);
   // The two halves of submit_requests. The caller sets Submission::client in between.
   [[nodiscard]] RefusalOr<Submission> parse_request(Bytes encoded_request);
   void submit_parsed_requests(std::vector<Submission> submissions);
@@ -35,8 +51,7 @@ class RequestTracker {
   // The committed state was replaced, so blocks were not searched.
   void handle_restored_state();
 
-  [[nodiscard]] bool is_empty() const { return requests_.empty(); }
-  [[nodiscard]] LatencySummary summarize_latency() const { return metrics_.summarize_latency(); }
+  [[nodiscard]] LatencySummary summarize_latency(MonotonicTime now) const { return metrics_.summarize_latency(now); }
   // When the oldest submission that the mempool has not answered was sent.
   [[nodiscard]] std::optional<MonotonicTime> get_oldest_unanswered_time() const;
 
@@ -45,6 +60,7 @@ class RequestTracker {
 
   struct Waiter {
     SharedClient client;
+    Reservation reservation{client->get_share(), Resource::tracked_requests, 1};
     bool is_watcher = false;
     bool awaits_admission = false;
     bool send_pending_results = false;
@@ -52,12 +68,24 @@ class RequestTracker {
     [[nodiscard]] bool is_closed() const { return !client->is_open(); }
   };
 
+  // Clients choose the ids that they watch, so the hash is seeded and covers the whole id.
+  struct RequestIdHash {
+    std::uint64_t seed = 0;
+    std::size_t operator()(const RequestId& request_id) const;
+  };
+
+  using Expiries = std::multimap<UnixTimeMs, RequestId>;
+
   struct TrackedRequest {
     boost::container::small_vector<Waiter, 1> waiters;
+    Expiries::iterator expiry;
+    AdmissionPolicy::Charge charge;
     MonotonicTime arrival_time;
     Stage stage = Stage::watched;
     bool has_executed = false;  // In a shadow state.
   };
+
+  using Requests = boost::unordered_flat_map<RequestId, TrackedRequest, RequestIdHash>;
 
   struct UnansweredSubmission {
     MonotonicTime send_time;
@@ -69,20 +97,23 @@ class RequestTracker {
     AcceptedFrame accepted;
     ExpiredFrame expired;
     UnknownFrame unknown;
-    std::map<ErrorCode, std::vector<RequestId>> refused;
+    std::vector<RefusedFrame> refused;
     std::vector<DecidedRequest> lookups;
+
+    void add_refusal(const RequestId& request_id, RefusedFrame refusal);
   };
   using Replies = std::map<SharedClient, ClientReplies>;
 
   void admit_submissions(std::span<Submission> submissions);
-  // Returns whether the request must be sent to the mempool.
-  bool admit_submission(const Submission& submission, UnixTimeMs now_ms, ClientReplies& replies);
-  [[nodiscard]] std::optional<ErrorCode> check_new_request(const Submission& submission, UnixTimeMs now_ms);
+  // Returns a priority if the request must be sent to the mempool.
+  std::optional<RequestPriority> admit_submission(const Submission& submission, Instant now, ClientReplies& replies);
+  [[nodiscard]] RefusalOr<RequestPriority> admit_new_request(const Submission& submission, Instant now);
   [[nodiscard]] std::optional<DecidedRequest> find_decision(const RequestId& request_id) const;
-  [[nodiscard]] bool can_add_waiter(const RequestId& request_id, bool is_watcher) const;
+  [[nodiscard]] bool can_add_waiter(const RequestId& request_id, const SharedClient& client, bool is_watcher) const;
   Waiter& add_waiter(const RequestId& request_id, const SharedClient& client);
   void apply_admission(const RequestId& request_id, std::optional<ErrorCode> refusal, MonotonicTime now,
                        Replies& replies);
+  void erase_request(Requests::iterator tracked);
   void expire_requests(UnixTimeMs committed_time_ms);
   void send_replies(Replies replies);
 
@@ -92,16 +123,11 @@ class RequestTracker {
   LookupScheduler lookups_;
   RequestVerifier verifier_;
 
-  boost::unordered_flat_map<RequestId, TrackedRequest> requests_;
-  std::size_t waiter_count_ = 0;
-  // At or below the earliest expiry in requests_.
-  UnixTimeMs earliest_expiry_ms_ = std::numeric_limits<UnixTimeMs>::max();
+  AdmissionPolicy policy_;
+  Requests requests_;
+  Expiries expiries_;  // One entry for each of requests_.
   std::map<std::uint64_t, UnansweredSubmission> unanswered_submissions_;
   std::uint64_t last_submission_id_ = 0;
-
-  // The requests of each account in the second rate_window_.
-  boost::unordered_flat_map<exchange::AccountId, std::uint32_t> account_request_counts_;
-  std::uint64_t rate_window_ = 0;
 };
 
 }  // namespace furrow::gateway

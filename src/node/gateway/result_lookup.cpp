@@ -4,12 +4,22 @@
 
 namespace furrow::gateway {
 
-ResultLookup::ResultLookup(std::shared_ptr<ResultsReader> reader, std::uint32_t max_request_lifetime_ms,
-                           std::vector<DecidedRequest> requests)
-    : reader_{std::move(reader)}, max_request_lifetime_ms_{max_request_lifetime_ms}, requests_{std::move(requests)} {
-  std::ranges::sort(requests_, {}, [](const DecidedRequest& request) {
-    return std::tuple{!request.height, request.height, get_expiry_ms(request.id)};
-  });
+namespace {
+
+// Lifetimes are widened to multiples of this, so that requests share the searches for their first and last heights.
+constexpr UnixTimeMs kTimeResolutionMs = 1'000;
+constexpr std::size_t kReadsPerTimeSearch = 32;
+
+}  // namespace
+
+ResultLookup::ResultLookup(std::shared_ptr<ResultsReader> reader, const ExecutionHeader& committed_header,
+                           std::uint32_t max_request_lifetime_ms, std::vector<DecidedRequest> requests)
+    : reader_{std::move(reader)},
+      committed_header_{committed_header},
+      max_request_lifetime_ms_{max_request_lifetime_ms},
+      requests_{std::move(requests)},
+      search_height_{committed_header.height} {
+  std::ranges::sort(requests_, std::greater{}, [](const DecidedRequest& request) { return get_expiry_ms(request.id); });
   for (const DecidedRequest& request : requests_) unresolved_ids_.insert(request.id);
 }
 
@@ -24,14 +34,23 @@ std::vector<ServerFrame> ResultLookup::read_next_blocks() {
     const DecidedRequest& request = requests_[next_index_];
     if (!unresolved_ids_.contains(request.id)) {
       ++next_index_;
-    } else if (!request.height && scan_time_ms_ > get_expiry_ms(request.id)) {
+      search_height_ = committed_header_.height;
+      continue;
+    }
+    budget.charge_reads();
+    const Result<std::optional<Height>> height = find_next_height(request, budget);
+    if (!height) {
+      resolve_as(unknown, request.id);
+    } else if (!*height) {
       resolve_as(expired, request.id);
-    } else if (const Result<ProvenResults> block = read_block_of(request)) {
+    } else if (const Result<ProvenResults> block = reader_->read_results(**height)) {
       budget.charge_block(*block);
       collect_receipts(*block, frames);
       if (request.height) resolve_as(unknown, request.id);
+      if (**height + 1 != first_read_height_) last_read_height_ = **height;
+      first_read_height_ = **height;
+      search_height_ = **height - 1;
     } else {
-      budget.charge_failure();
       resolve_as(unknown, request.id);
     }
   }
@@ -40,21 +59,34 @@ std::vector<ServerFrame> ResultLookup::read_next_blocks() {
   return frames;
 }
 
-Result<ProvenResults> ResultLookup::read_block_of(const DecidedRequest& request) {
-  if (request.height) return reader_->read_results(*request.height);
+Result<std::optional<Height>> ResultLookup::find_next_height(const DecidedRequest& request, ReadBudget& budget) {
+  if (request.height) return request.height;
+  const auto round_down = [](UnixTimeMs time_ms) { return time_ms - time_ms % kTimeResolutionMs; };
   const UnixTimeMs expiry_ms = get_expiry_ms(request.id);
-  const UnixTimeMs earliest_time_ms = expiry_ms - std::min<UnixTimeMs>(expiry_ms, max_request_lifetime_ms_);
-  if (scan_time_ms_ < earliest_time_ms) {
-    const Result<Height> earliest_height = reader_->get_history().find_height_at_time(earliest_time_ms);
-    if (!earliest_height) return earliest_height.error();
-    scan_height_ = std::max(scan_height_, *earliest_height);
+  if (const UnixTimeMs end_ms = round_down(expiry_ms) + kTimeResolutionMs; end_ms <= committed_header_.time_ms) {
+    const Result<Height>& end_height = find_height_at_time(end_ms, budget);
+    if (!end_height) return end_height.error();
+    search_height_ = std::min(search_height_, *end_height - 1);
   }
-  Result<ProvenResults> block = reader_->read_results(scan_height_);
-  if (block) {
-    scan_height_ = block->header.height + 1;
-    scan_time_ms_ = block->header.time_ms;
+  const UnixTimeMs start_ms = round_down(expiry_ms - std::min<UnixTimeMs>(expiry_ms, max_request_lifetime_ms_));
+  const Result<Height>& start_height = find_height_at_time(start_ms, budget);
+  const auto find_candidate = [&] {
+    // If the lifetime starts before the stored history, the search ends at the first block that cannot be read.
+    return reader_->get_index().find_candidate(history_index::make_request_key(request.id),
+                                               start_height ? *start_height : Height{1}, search_height_);
+  };
+  const std::optional<Height> height = find_candidate();
+  if (!height || *height < first_read_height_ || *height > last_read_height_) return height;
+  search_height_ = first_read_height_ - 1;
+  return find_candidate();
+}
+
+const Result<Height>& ResultLookup::find_height_at_time(UnixTimeMs time_ms, ReadBudget& budget) {
+  if (!heights_by_time_.contains(time_ms)) {
+    budget.charge_reads(kReadsPerTimeSearch);
+    heights_by_time_.emplace(time_ms, reader_->get_history().find_height_at_time(time_ms));
   }
-  return block;
+  return heights_by_time_.at(time_ms);
 }
 
 void ResultLookup::collect_receipts(const ProvenResults& block, std::vector<ServerFrame>& frames) {

@@ -3,40 +3,79 @@
 #include <deque>
 #include <mutex>
 
-#include "messages/committed_history.h"
+#include "history_index/index.h"
 
 namespace furrow::gateway {
 
-// A job that reads many blocks yields its worker after about this much, so that it cannot starve other queries.
+// Bounds the work of one job that reads the history, in bytes of results.
 class ReadBudget {
  public:
+  // For a job that continues in later turns.
+  static constexpr std::size_t kSliceBytes = 2 * kMebibyte;
+  // For a query that must be answered in one turn.
+  static constexpr std::size_t kQueryBytes = 16 * kMebibyte;
+
+  explicit ReadBudget(std::size_t limit_bytes = kSliceBytes) : limit_bytes_{limit_bytes} {}
+
+  void charge_bytes(std::size_t size_bytes) { used_bytes_ += size_bytes; }
+  void charge_reads(std::size_t read_count = 1) { charge_bytes(read_count * kReadOverheadBytes); }
   void charge_block(const ProvenResults& block) {
-    used_bytes_ += kBlockOverheadBytes + block.results->pages.bytes.size();
+    charge_bytes(kReadOverheadBytes + block.results->pages.bytes.size());
   }
-  void charge_failure() { used_bytes_ += kBlockOverheadBytes; }
-  [[nodiscard]] bool is_exhausted() const { return used_bytes_ >= kLimitBytes; }
+  [[nodiscard]] bool is_exhausted() const { return used_bytes_ >= limit_bytes_; }
 
  private:
-  static constexpr std::size_t kLimitBytes = 2 * kMebibyte;
-  static constexpr std::size_t kBlockOverheadBytes = 32 * kKibibyte;
+  static constexpr std::size_t kReadOverheadBytes = 8 * kKibibyte;
+  std::size_t limit_bytes_;
   std::size_t used_bytes_ = 0;
 };
 
-// The committed history with a cache of the blocks read last: after a validator fails, its clients all ask the others
-// for the same few blocks. Thread-safe.
+// The committed history, with the latest blocks in memory: the index reads each of them, and after a validator fails,
+// its clients all ask the others for them. Thread-safe.
+class RecentHistory final : public CommittedHistory {
+ public:
+  explicit RecentHistory(std::shared_ptr<const CommittedHistory> history) : history_{std::move(history)} {}
+
+  // Blocks are added in ascending height.
+  void add_block(const ProvenResults& block);
+
+  [[nodiscard]] Result<ExecutionHeader> read_header(Height height) const override;
+  [[nodiscard]] Result<FullBlock> read_block(Height height) const override { return history_->read_block(height); }
+  [[nodiscard]] Result<FinalityProof> read_finality(Height height) const override;
+  [[nodiscard]] Result<ProvenResults> read_results(Height height) const override;
+  [[nodiscard]] Result<Height> find_height_at_time(UnixTimeMs time_ms) const override {
+    return history_->find_height_at_time(time_ms);
+  }
+
+ private:
+  static constexpr std::size_t kCapacityBytes = 4 * kMebibyte;
+  static constexpr UnixTimeMs kMaxAgeMs = 3'000;
+
+  [[nodiscard]] std::optional<ProvenResults> find_block(Height height) const;
+
+  std::shared_ptr<const CommittedHistory> history_;
+  mutable std::mutex mutex_;
+  std::deque<ProvenResults> blocks_;
+  std::size_t size_bytes_ = 0;
+};
+
+// What queries read: the history, its index, and a cache of the blocks that they read last. Thread-safe.
 class ResultsReader {
  public:
-  static constexpr std::size_t kMaxCachedBytes = 32 * kMebibyte;
-  static constexpr std::size_t kMaxCachedBlockCount = 16;
+  // `index` must outlive every call.
+  ResultsReader(std::shared_ptr<const CommittedHistory> history, const history_index::Index& index)
+      : history_{std::move(history)}, index_{index} {}
 
-  explicit ResultsReader(std::shared_ptr<const CommittedHistory> history) : history_{std::move(history)} {}
-
-  [[nodiscard]] const CommittedHistory& get_history() const { return *history_; }
+  [[nodiscard]] RecentHistory& get_history() { return history_; }
+  [[nodiscard]] const history_index::Index& get_index() const { return index_; }
   // As CommittedHistory::read_results.
   [[nodiscard]] Result<ProvenResults> read_results(Height height);
 
  private:
-  std::shared_ptr<const CommittedHistory> history_;
+  static constexpr std::size_t kCapacityBytes = 32 * kMebibyte;
+
+  RecentHistory history_;
+  const history_index::Index& index_;
   std::mutex mutex_;
   std::deque<ProvenResults> cached_blocks_;
   std::size_t cached_bytes_ = 0;

@@ -9,8 +9,10 @@ namespace furrow::gateway {
 class PipelineMonitor;
 class RequestTracker;
 
-void add_request_routes(Router& router, RequestTracker& tracker, boost::asio::io_context& io_context);
-void add_state_routes(Router& router, Environment& environment);
+void add_request_routes(Router& router, Environment& environment, RequestTracker& tracker);
+void add_account_routes(Router& router, Environment& environment);
+void add_order_routes(Router& router, Environment& environment);
+void add_market_routes(Router& router, Environment& environment);
 void add_history_routes(Router& router, Environment& environment);
 void add_status_routes(Router& router, const Environment& environment, const PipelineMonitor& monitor,
                        const RequestTracker& tracker);
@@ -20,6 +22,11 @@ void add_health_routes(Router& router, const Environment& environment, const Req
 void add_metrics_route(Router& router, const Environment& environment, const PipelineMonitor& monitor,
                        const RequestTracker& tracker);
 
+struct HeightField {
+  Height height;
+  FURROW_RECORD(HeightField, height)
+};
+
 // What a query reads on a worker.
 struct QuerySource {
   const Chain& chain;
@@ -28,25 +35,62 @@ struct QuerySource {
 
   [[nodiscard]] Height get_height() const { return state->get_header().height; }
   [[nodiscard]] const exchange::ExchangeReader& get_exchange() const { return state->get_exchange(); }
+
+  // Responds with the state's height and the fields of `records`.
+  template <typename... Records>
+  [[nodiscard]] HttpResponse make_response(const Records&... records) const {
+    return {.body = json::format_merged(HeightField{get_height()}, records...)};
+  }
+
+  [[nodiscard]] HttpResponse report_missing(std::string_view subject) const {
+    return make_error_response(ErrorCode::not_found, fmt::format("no {} at height {}", subject, get_height()));
+  }
 };
 
 // A query of the current state is refused while the validator recovers or syncs; a query of the history is not.
 enum class QueryKind : std::uint8_t { current_state, history };
 
-// Adds a GET route that `answer_query` serves on a worker.
-template <typename Parameters>
-void add_query_route(Router& router, Environment& environment, QueryKind kind, std::string_view pattern,
-                     HttpResponse (*answer_query)(const QuerySource&, const Parameters&)) {
-  router.add_route<Parameters>(
-      "GET", pattern, [=, &environment](Parameters parameters, const HttpRequest&, Responder respond) {
-        const std::optional<ErrorCode> refusal = environment.get_state_refusal();
-        if (refusal && (kind == QueryKind::current_state || !environment.is_open())) {
-          return respond(make_error_response(*refusal));
-        }
-        if (environment.is_queue_full(environment.queries)) return respond(make_error_response(ErrorCode::overloaded));
-        const QuerySource source{environment.context.chain, environment.state, environment.results};
-        environment.queries.run_job([=] { return answer_query(source, parameters); }, std::move(respond));
-      });
+struct QueryRoutes {
+  Router& router;
+  Environment& environment;
+  QueryKind kind;
+
+  // Adds a GET route that `answer_query` serves on a worker.
+  template <typename Parameters>
+  void add_route(std::string_view pattern, HttpResponse (*answer_query)(const QuerySource&, const Parameters&)) const {
+    router.add_route<Parameters>(
+        "GET", pattern, [*this, answer_query](Parameters parameters, const HttpRequest& request, Responder respond) {
+          queue_query(
+              request.share, [=](const QuerySource& source) { return answer_query(source, parameters); },
+              std::move(respond));
+        });
+  }
+
+  void queue_query(const SharePointer& share, const std::function<HttpResponse(const QuerySource&)>& query,
+                   Responder respond) const {
+    const std::optional<ErrorCode> refusal = environment.get_state_refusal();
+    if (refusal && (kind == QueryKind::current_state || !environment.is_open())) {
+      return respond(make_error_response(*refusal));
+    }
+    if (!environment.can_queue_job(*share)) return respond(make_error_response(ErrorCode::overloaded));
+    // The state is taken when the job starts, so that a waiting job retains no old version of it.
+    const auto make_work = [&current = environment, query] {
+      return std::bind_front(query, QuerySource{current.context.chain, current.state, current.results});
+    };
+    environment.queries.queue_job(share, make_work, std::move(respond));
+  }
+};
+
+// Adapts a query of one account, so that it takes the account's key.
+template <typename Parameters, HttpResponse (*AnswerQuery)(const QuerySource&, exchange::AccountId, const Parameters&)>
+HttpResponse resolve_account(const QuerySource& source, const Parameters& parameters) {
+  const auto account = source.get_exchange().find_account_id(parameters.key);
+  if (!account) return source.report_missing(fmt::format("account with key {}", parameters.key));
+  return AnswerQuery(source, *account, parameters);
+}
+
+[[nodiscard]] inline HttpResponse report_unavailable(const Error& error) {
+  return make_error_response(ErrorCode::history_unavailable, error.message);
 }
 
 // Returns an error response unless 1 <= value <= max_value.
@@ -55,11 +99,6 @@ void add_query_route(Router& router, Environment& environment, QueryKind kind, s
   if (value >= 1 && value <= max_value) return std::nullopt;
   return make_error_response(ErrorCode::malformed, fmt::format("{} is {}; expected 1 to {}", name, value, max_value));
 }
-
-struct HeightField {
-  Height height;
-  FURROW_RECORD(HeightField, height)
-};
 
 // Responds with `height` and the fields of `record`.
 template <typename T>

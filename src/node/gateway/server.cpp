@@ -49,12 +49,19 @@ class Listener : public std::enable_shared_from_this<Listener> {
     retry_timer_.async_wait([self = shared_from_this()](error_code) { self->accept_connection(); });
   }
 
+  [[nodiscard]] bool is_full() const {
+    return server_->share->get_usage(Resource::connections) >= server_->options.max_connections;
+  }
+
   void serve_connection(Socket socket) {
     error_code ignored;
     std::ignore = socket.set_option(tcp::no_delay{true}, ignored);
-    if (server_->connection_count.get() < server_->options.max_connections) {
-      return serve_http(server_, std::move(socket));
+    SharePointer share = server_->share->add_connection(get_address_key(socket.remote_endpoint(ignored).address()));
+    if (is_full()) {
+      Share& largest_user = server_->share->find_largest_user(Resource::connections);
+      if (largest_user.should_yield_to(*share)) largest_user.close_connection();
     }
+    if (!is_full()) return serve_http(server_, std::move(share), std::move(socket));
     // The response fits the empty send buffer, so the write does not block.
     const std::string body =
         make_error_response(ErrorCode::overloaded, "this validator has reached max_connections").body;
@@ -73,15 +80,21 @@ class Listener : public std::enable_shared_from_this<Listener> {
 
 }  // namespace
 
-Result<std::uint16_t> start_server(asio::io_context& context, const ServerOptions& options, ServerHandlers handlers,
-                                   MetricRegistry& metrics) {
+Result<std::uint16_t> start_server(IoScheduler& scheduler, const SharePointer& listener_share,
+                                   const ServerOptions& options, ServerHandlers handlers, MetricRegistry& metrics) {
   const std::string labels = fmt::format(R"(listener="{}")", options.name);
-  const std::shared_ptr<ServerState> server{new ServerState{
-      options, std::move(handlers), SharedTotal{metrics.get_gauge("gateway_connections", "Open connections.", labels)},
-      SharedTotal{metrics.get_gauge("gateway_input_bytes", "Partly received messages.", labels)},
-      SharedTotal{metrics.get_gauge("gateway_output_bytes", "Unsent output.", labels)},
-      metrics.get_counter("gateway_dropped_connections_total", "Connections closed for exceeding a limit.", labels)}};
-  const auto listener = std::make_shared<Listener>(context, server);
+  const auto publish_usage = [&](Resource resource, std::string_view name, std::string_view help) {
+    listener_share->publish_usage(resource, metrics.get_gauge(name, help, labels));
+  };
+  publish_usage(Resource::connections, "gateway_connections", "Open connections.");
+  publish_usage(Resource::input_bytes, "gateway_input_bytes", "Messages that are partly received or not yet handled.");
+  publish_usage(Resource::output_bytes, "gateway_output_bytes", "Unsent output.");
+  const auto server = std::make_shared<ServerState>(ServerState{
+      options, std::move(handlers), listener_share, scheduler,
+      metrics.get_counter("gateway_dropped_connections_total", "Connections closed for exceeding a limit.", labels),
+      metrics.get_counter("gateway_read_pauses_total", "Times that a connection was paused for invalid input.",
+                          labels)});
+  const auto listener = std::make_shared<Listener>(scheduler.get_context(), server);
   Result<std::uint16_t> port = listener->bind_address();
   if (port) listener->accept_connection();
   return port;

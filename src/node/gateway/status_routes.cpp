@@ -33,9 +33,12 @@ struct NodeStatus {
   PeerIndex leader = 0;
   std::uint32_t connected_peer_count = 0;
   exchange::ExchangeTotals totals;
+  std::optional<std::int64_t> last_commit_age_ms;
+  std::int64_t clock_skew_ms = 0;
   FURROW_RECORD(NodeStatus, chain_id, validator, time_ms, committed_height, committed_time_ms, state_hash,
                 accepting_orders, refusal, syncing, sync_target_height, sync_progress, recovering, voting,
-                current_height, certified_height, locked_height, leader, connected_peer_count, totals)
+                current_height, certified_height, locked_height, leader, connected_peer_count, totals,
+                last_commit_age_ms, clock_skew_ms)
 };
 
 struct PipelineView {
@@ -43,7 +46,10 @@ struct PipelineView {
   std::vector<PipelineBlock> blocks;
   std::vector<PeerHealth> validators;
   LatencySummary request_latency;
-  FURROW_RECORD(PipelineView, status, blocks, validators, request_latency)
+  ChainRates rates;
+  std::vector<ViewChange> view_changes;
+  std::vector<PipelineBlock> discarded_blocks;
+  FURROW_RECORD(PipelineView, status, blocks, validators, request_latency, rates, view_changes, discarded_blocks)
 };
 
 struct EquivocationList {
@@ -60,11 +66,14 @@ struct HealthReport {
 
 NodeStatus describe_status(const Environment& environment, const PipelineMonitor& monitor) {
   const ExecutionHeader header = environment.state ? environment.state->get_header() : ExecutionHeader{};
-  const auto refusal = environment.is_open() ? environment.admission_refusal : ErrorCode::recovering;
+  const Instant now = read_clocks();
+  std::optional<ErrorCode> refusal = environment.get_order_refusal(now);
+  if (!refusal) refusal = environment.admission_refusal;
+  const std::optional<Duration> commit_age = environment.commit_clock.get_commit_age(now.monotonic);
   const ConsensusStatus& consensus = environment.consensus;
   return {.chain_id = environment.context.chain.get_id(),
           .validator = environment.context.self,
-          .time_ms = read_unix_time_ms(),
+          .time_ms = now.unix_ms,
           .committed_height = header.height,
           .committed_time_ms = header.time_ms,
           .state_hash = header.state_hash,
@@ -79,9 +88,10 @@ NodeStatus describe_status(const Environment& environment, const PipelineMonitor
           .certified_height = consensus.certified_height,
           .locked_height = consensus.locked_height,
           .leader = consensus.leader,
-          .connected_peer_count =
-              static_cast<std::uint32_t>(std::ranges::count_if(monitor.get_peers(), &PeerHealth::is_link_up)),
-          .totals = environment.state ? environment.state->get_exchange().get_totals() : exchange::ExchangeTotals{}};
+          .connected_peer_count = monitor.count_connected_peers(),
+          .totals = environment.state ? environment.state->get_exchange().get_totals() : exchange::ExchangeTotals{},
+          .last_commit_age_ms = commit_age ? std::optional{*commit_age / std::chrono::milliseconds{1}} : std::nullopt,
+          .clock_skew_ms = environment.commit_clock.get_skew_ms()};
 }
 
 HealthReport check_liveness(const Environment& environment, const RequestTracker& tracker) {
@@ -97,9 +107,12 @@ HealthReport check_liveness(const Environment& environment, const RequestTracker
 
 HealthReport check_readiness(const Environment& environment, const RequestTracker& tracker) {
   if (HealthReport liveness = check_liveness(environment, tracker); !liveness.ok) return liveness;
-  std::optional<ErrorCode> code = environment.get_order_refusal();
+  const Instant now = read_clocks();
+  std::optional<ErrorCode> code = environment.get_order_refusal(now);
   if (!code) code = environment.get_state_refusal();
-  if (!code && read_monotonic_time() - environment.last_commit_time > kMaxCommitAge) {
+  const Duration commit_age =
+      environment.commit_clock.get_commit_age(now.monotonic).value_or(now.monotonic - environment.start_time);
+  if (!code && commit_age > kMaxCommitAge) {
     code = ErrorCode::consensus_stalled;
   }
   if (!code) return {true, std::nullopt, "the validator accepts orders"};
@@ -114,10 +127,12 @@ void publish_status_metrics(const Environment& environment, const NodeStatus& st
     context.metrics.get_gauge(name, help, labels).set(static_cast<std::int64_t>(value));
   };
   for (const std::string_view reason :
-       {"unresponsive", "recovering", "syncing", "no_quorum", "consensus_stalled", "disk_full"}) {
+       {"unresponsive", "recovering", "syncing", "no_quorum", "consensus_stalled", "disk_full", "clock_skew"}) {
     set_gauge("not_ready", "1 for the reason that /readyz gives.", readiness.reason == reason,
               fmt::format(R"(reason="{}")", reason));
   }
+  set_gauge("clock_skew_milliseconds", "This node's clock minus the block time, at the latest commit.",
+            status.clock_skew_ms);
   set_gauge("is_validator", "1 on a validator and 0 on a follower.", context.chain.is_validator(context.self));
   set_gauge("consensus_is_voting", "1 once the terms that the start-up rule sits out have passed.", status.voting);
   set_gauge("chain_validators", "Validators in the genesis.", context.chain.get_validator_count());
@@ -147,10 +162,16 @@ void add_status_routes(Router& router, const Environment& environment, const Pip
                              [response = make_genesis_response(environment.context.chain)] { return response; });
   router.add_immediate_route("/v1/equivocations",
                              [&] { return make_json_response(EquivocationList{monitor.get_equivocations()}); });
+  router.add_immediate_route("/v1/finality", [&] {
+    if (!environment.certificate) return make_error_response(ErrorCode::not_found, "no block has committed yet");
+    return make_response_at(environment.get_committed_height(), FinalityProof{{}, *environment.certificate});
+  });
   router.add_immediate_route("/v1/pipeline", [&] {
+    const MonotonicTime now = read_monotonic_time();
     return make_json_response(PipelineView{describe_status(environment, monitor),
-                                           monitor.list_blocks(environment.consensus), monitor.get_peers(),
-                                           tracker.summarize_latency()});
+                                           monitor.list_blocks(environment.consensus), monitor.list_peers(now),
+                                           tracker.summarize_latency(now), monitor.sum_rates(now),
+                                           monitor.list_view_changes(), monitor.list_discarded_blocks()});
   });
 }
 

@@ -1,76 +1,77 @@
 #include "gateway/stream_frames.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 namespace furrow::gateway {
 namespace {
 
 // A subscription without content in `block` gets a frame only if `is_last`, to report its new cursor.
-void advance_catch_ups(const ProvenResults& block, bool is_last, std::span<CatchUp> catch_ups) {
-  const auto has_reached_block = [&](const CatchUp& catch_up) {
-    return catch_up.position.cursor <= block.header.height;
-  };
-  StreamFrameFactory factory;
-  for (const CatchUp& catch_up : catch_ups) {
-    if (has_reached_block(catch_up)) factory.add_position(catch_up.position);
-  }
-  factory.decode_events(block.results->pages);
-  for (CatchUp& catch_up : catch_ups) {
-    if (!has_reached_block(catch_up) || !(is_last || factory.has_content(catch_up.position))) continue;
-    catch_up.frames.emplace_back(factory.get_committed_frame(catch_up.position, block))->get_encoding(catch_up.format);
-    catch_up.position.cursor = block.header.height + 1;
-  }
+void advance_catch_up(StreamBlock& block, bool is_last, CatchUp& catch_up, ReadBudget& budget) {
+  StreamPosition& position = catch_up.position;
+  const Height height = block.get_header().height;
+  if (position.cursor > height || !(is_last || block.get_contents().contains(position.key))) return;
+  const SharedFrame& frame = catch_up.frames.emplace_back(block.get_committed_frame(position));
+  budget.charge_bytes(frame->get_encoding(catch_up.format).size());
+  position.cursor = height + 1;
 }
 
 }  // namespace
 
-void StreamFrameFactory::add_position(const StreamPosition& position) {
-  if (position.key) contents_.try_emplace(*position.key);
-}
-
-const StreamContent& StreamFrameFactory::get_content(const StreamPosition& position) const {
-  static const StreamContent no_content;
-  return position.key ? contents_.at(*position.key) : no_content;
-}
-
-SharedFrame& StreamFrameFactory::find_frame(const StreamPosition& position) {
-  CachedFrame& cached = frames_[{position.key.value_or(StreamKey{}), position.cursor, position.send_proofs}];
-  // Several streams have one key: an account's owner key and its trade keys.
+SharedFrame& StreamBlock::find_frame(const StreamPosition& position) {
+  CachedFrame& cached = frames_[{position.key, position.send_proofs}];
   if (cached.position != position) cached = {position};
   return cached.frame;
 }
 
-SharedFrame StreamFrameFactory::get_committed_frame(const StreamPosition& position, const ProvenResults& block) {
+SharedFrame StreamBlock::get_committed_frame(const StreamPosition& position) {
   SharedFrame& shared = find_frame(position);
   if (shared) return shared;
-  const StreamContent& content = get_content(position);
-  StreamFrame frame{position.stream, position.cursor, block.header.height, block.header.time_ms,
-                    std::nullopt,    content.events,  content.book_changes};
-  if (position.key && position.key->kind == StreamKey::Kind::account) frame.account = {position.key->id};
-  if (position.send_proofs && !content.is_empty()) frame.proof = make_event_proof(block, content);
+  StreamFrame frame{position.stream, position.cursor, block_.header.height, block_.header.time_ms};
+  if (position.key.kind == StreamKey::Kind::account) frame.account = {position.key.id};
+  if (const auto content = contents_.find(position.key); content != contents_.end()) {
+    frame.events = content->second.events;
+    frame.book_changes = content->second.book_changes;
+    if (position.send_proofs) frame.proof = make_event_proof(block_, content->second);
+  }
   return shared = std::make_shared<OutgoingFrame>(std::move(frame));
 }
 
-SharedFrame StreamFrameFactory::get_pending_frame(const StreamPosition& position, Height height, const Hash& block_id) {
+SharedFrame StreamBlock::get_pending_frame(const StreamPosition& position) {
   SharedFrame& shared = find_frame({position.stream, position.key});
   if (shared) return shared;
-  const StreamContent& content = get_content(position);
-  PendingStreamFrame frame{position.stream, height, block_id, content.events, content.book_changes};
+  const StreamContent& content = contents_.at(position.key);
+  PendingStreamFrame frame{position.stream, block_.header.height, block_.header.block_id, content.events,
+                           content.book_changes};
   std::ranges::for_each(frame.events, exchange::clear_sequence_numbers);
   return shared = std::make_shared<OutgoingFrame>(std::move(frame));
 }
 
-void read_history_slice(ResultsReader& reader, Height first_height, Height last_height, std::span<CatchUp> catch_ups) {
+OutgoingFrame& StreamBlock::get_finality_frame() {
+  return finality_frame_ ? *finality_frame_ : finality_frame_.emplace(FinalityFrame{block_.finality});
+}
+
+void read_history_slice(ResultsReader& reader, Height last_height, std::span<CatchUp> catch_ups) {
+  if (catch_ups.empty()) return;
+  boost::unordered_flat_set<StreamKey> keys;
+  for (const CatchUp& catch_up : catch_ups) keys.insert(catch_up.position.key);
+  CatchUp& owner = catch_ups.front();
   ReadBudget budget;
-  for (Height height = first_height; height <= last_height && !budget.is_exhausted();) {
-    const Result<ProvenResults> block = reader.read_results(height);
-    if (!block) {
-      for (CatchUp& catch_up : catch_ups) {
-        if (catch_up.position.cursor <= height) catch_up.error = block.error();
-      }
+  ReadBudget shared_budget;
+  for (Height height = owner.position.cursor; height <= last_height && !budget.is_exhausted();) {
+    const Result<ProvenResults> results = reader.read_results(height);
+    if (!results) {
+      owner.error = results.error();
       return;
     }
-    budget.charge_block(*block);
-    height = block->header.height + 1;
-    advance_catch_ups(*block, height > last_height || budget.is_exhausted(), catch_ups);
+    budget.charge_block(*results);
+    height = results->header.height + 1;
+    const bool is_last = height > last_height || budget.is_exhausted();
+    StreamBlock block{*results,
+                      filter_events(results->results->pages, [&](StreamKey key) { return keys.contains(key); })};
+    advance_catch_up(block, is_last, owner, budget);
+    for (CatchUp& other : catch_ups.subspan(1)) {
+      if (!shared_budget.is_exhausted()) advance_catch_up(block, is_last, other, shared_budget);
+    }
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "gateway/client.h"
 #include "gateway/event_filter.h"
 #include "gateway/results_reader.h"
@@ -10,24 +12,26 @@ namespace furrow::gateway {
 // The fields of a subscription that determine its next frame.
 struct StreamPosition {
   Stream stream;
-  std::optional<StreamKey> key;  // Absent while the account does not exist.
-  Height cursor;                 // The first height that no frame has covered.
+  StreamKey key;
+  Height cursor;  // The first height that no frame has covered.
   bool send_proofs = false;
   bool operator==(const StreamPosition&) const = default;
 };
 
-using SharedFrame = std::shared_ptr<OutgoingFrame>;
-
 // The frames of one block.
-class StreamFrameFactory {
+class StreamBlock {
  public:
-  // Every position that is passed later must first be added, before decode_events.
-  void add_position(const StreamPosition& position);
-  void decode_events(const ResultPages& pages) { filter_events(pages, contents_); }
+  // An uncommitted `block` has only a height and a block id.
+  StreamBlock(ProvenResults block, StreamContents contents)
+      : block_{std::move(block)}, contents_{std::move(contents)} {}
 
-  [[nodiscard]] bool has_content(const StreamPosition& position) const { return !get_content(position).is_empty(); }
-  [[nodiscard]] SharedFrame get_committed_frame(const StreamPosition& position, const ProvenResults& block);
-  [[nodiscard]] SharedFrame get_pending_frame(const StreamPosition& position, Height height, const Hash& block_id);
+  [[nodiscard]] bool is_committed() const { return block_.results != nullptr; }
+  [[nodiscard]] const ExecutionHeader& get_header() const { return block_.header; }
+  [[nodiscard]] const StreamContents& get_contents() const { return contents_; }
+
+  [[nodiscard]] SharedFrame get_committed_frame(const StreamPosition& position);
+  [[nodiscard]] SharedFrame get_pending_frame(const StreamPosition& position);
+  [[nodiscard]] OutgoingFrame& get_finality_frame();
 
  private:
   struct CachedFrame {
@@ -35,12 +39,14 @@ class StreamFrameFactory {
     SharedFrame frame;
   };
 
-  [[nodiscard]] const StreamContent& get_content(const StreamPosition& position) const;
   // Returns the frame for `position`, which is null if it has not been built.
   [[nodiscard]] SharedFrame& find_frame(const StreamPosition& position);
 
+  ProvenResults block_;
   StreamContents contents_;
-  boost::unordered_flat_map<std::tuple<StreamKey, Height, bool>, CachedFrame> frames_;
+  // One frame per key and form, so that clients with different cursors cannot multiply the memory.
+  boost::unordered_flat_map<std::pair<StreamKey, bool>, CachedFrame> frames_;
+  std::optional<OutgoingFrame> finality_frame_;
 };
 
 // A subscription that is behind the committed height, and what one pass over the history produced for it.
@@ -51,8 +57,8 @@ struct CatchUp {
   std::optional<Error> error;       // The block at position.cursor cannot be read.
 };
 
-// Reads from `first_height` towards `last_height`, which has a block, for one ReadBudget. Advances each of `catch_ups`
-// whose cursor is in the range read; none may have a cursor below `first_height`. Blocks on the disk.
-void read_history_slice(ResultsReader& reader, Height first_height, Height last_height, std::span<CatchUp> catch_ups);
+// Reads for one ReadBudget from the cursor of the first of `catch_ups` towards `last_height`, which has a block. The
+// others, whose cursors are not lower, advance too while their frames are few. Blocks on the disk.
+void read_history_slice(ResultsReader& reader, Height last_height, std::span<CatchUp> catch_ups);
 
 }  // namespace furrow::gateway

@@ -1,10 +1,10 @@
-#include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>
-#include <list>
 
-#include "gateway/connection.h"
+#include "common/clock.h"
+#include "common/token_bucket.h"
+#include "gateway/buffered_socket.h"
 
 namespace furrow::gateway {
 namespace {
@@ -13,37 +13,44 @@ namespace beast = boost::beast;
 namespace http = beast::http;
 namespace websocket = beast::websocket;
 
-constexpr auto kHandshakeTimeout = std::chrono::seconds{10};
 // A ping is sent after half of this.
 constexpr auto kIdleTimeout = std::chrono::seconds{60};
-// How long a slow reader has to read the rest of its output and its cursors.
+// How long a connection that is closing has to read the rest of its output.
 constexpr auto kDrainTimeout = std::chrono::seconds{15};
 constexpr std::size_t kReadChunkBytes = 64 * kKibibyte;
 constexpr std::size_t kMaxIdleInputBytes = 4 * kKibibyte;
-// What a queued message occupies besides its content.
-constexpr std::size_t kMessageOverheadBytes = 96;
+// The library answers control frames itself, outside the scheduler.
+constexpr double kMaxControlFramesPerSecond = 100;
+constexpr double kMaxControlFrameBurst = 1'000;
+// A connection is drained with at most this fraction of max_connection_output_bytes unsent.
+constexpr std::size_t kDrainedOutputDivisor = 32;
 
 class WebSocketConnection;
 
 // Much smaller than the connection, which is freed as soon as it closes.
 class WebSocketClient final : public Client {
  public:
+  using Client::Client;
+
   [[nodiscard]] bool is_open() const override { return connection != nullptr; }
   [[nodiscard]] FrameFormat get_format() const override { return format; }
   void send_shared_frame(OutgoingFrame& frame) override;
+  [[nodiscard]] bool is_drained() const override;
   void wait_until_drained(std::function<void()> resume) override;
 
   WebSocketConnection* connection = nullptr;
   FrameFormat format{};
 };
 
-class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnection> {
+class WebSocketConnection final : public Connection, public std::enable_shared_from_this<WebSocketConnection> {
  public:
-  WebSocketConnection(std::shared_ptr<ServerState> server, Socket socket)
-      : server_{std::move(server)}, stream_{std::move(socket)}, drain_timer_{stream_.get_executor()} {}
+  WebSocketConnection(std::shared_ptr<ServerState> server, SharePointer share, Socket socket)
+      : Connection{std::move(server), std::move(share)},
+        stream_{std::move(socket), [this] { write_output(); }},
+        drain_timer_{stream_.get_executor()} {}
   WebSocketConnection(const WebSocketConnection&) = delete;
   WebSocketConnection& operator=(const WebSocketConnection&) = delete;
-  ~WebSocketConnection() { client_->connection = nullptr; }
+  ~WebSocketConnection() override { client_->connection = nullptr; }
 
   void accept_upgrade(const http::request<http::string_body>& upgrade) {
     const bool is_binary = http::token_list{upgrade[http::field::sec_websocket_protocol]}.exists(kBinarySubprotocol);
@@ -51,10 +58,13 @@ class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnect
     stream_.set_option(websocket::stream_base::decorator([is_binary](websocket::response_type& response) {
       if (is_binary) response.set(http::field::sec_websocket_protocol, kBinarySubprotocol);
     }));
-    stream_.set_option(websocket::stream_base::timeout{kHandshakeTimeout, kIdleTimeout, true});
+    stream_.set_option(websocket::stream_base::timeout{kDrainTimeout, kIdleTimeout, true});
     stream_.binary(is_binary);
     stream_.auto_fragment(false);
     stream_.read_message_max(0);  // handle_input enforces the limit, and names it to the client.
+    stream_.control_callback([this](websocket::frame_type, beast::string_view) {
+      if (!control_frame_limit_.take_tokens(1, read_monotonic_time())) get_share()->close_connection();
+    });
     stream_.async_accept(upgrade, [self = shared_from_this()](beast::error_code error) {
       if (error) return;
       self->client_->connection = self.get();
@@ -63,16 +73,23 @@ class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnect
   }
 
   void send_frame(OutgoingFrame& frame) {
-    if (server_->exceeds_output_share(output_bytes_.get())) return drop_connection();
-    if (output_bytes_.get() > server_->options.max_connection_output_bytes) close_slow_reader();
-    const SharedText& message = output_.emplace_back(frame.get_encoding(client_->format));
-    output_bytes_.set(output_bytes_.get() + message->size() + kMessageOverheadBytes);
-    if (output_.size() == 1) write_output();
+    if (get_unsent_bytes() > get_server()->options.max_connection_output_bytes) close_slow_reader();
+    const QuorumCertificate* const certificate =
+        client_->get_settings().omit_repeated_signatures ? frame.find_certificate() : nullptr;
+    const bool is_repeated = certificate != nullptr && certificate->data == last_vote_data_;
+    if (certificate != nullptr && !is_repeated) last_vote_data_ = certificate->data;
+    if (!client_->get_settings().omit_repeated_signatures) last_vote_data_.reset();
+    beast::error_code ignored;  // A write fails only once the stream is closing, which the pending read reports.
+    stream_.write(boost::asio::buffer(frame.get_encoding(client_->format, is_repeated)), ignored);
+  }
+
+  [[nodiscard]] bool is_drained() const {
+    return get_unsent_bytes() <= get_server()->options.max_connection_output_bytes / kDrainedOutputDivisor;
   }
 
   void wait_until_drained(std::function<void()> resume) {
     drain_callbacks_.push_back(std::move(resume));
-    if (!is_drained()) return;
+    if (!is_drained() || drain_callbacks_.size() > 1) return;
     boost::asio::post(stream_.get_executor(), [self = shared_from_this()] { self->resume_senders(); });
   }
 
@@ -80,109 +97,124 @@ class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnect
   void read_input() {
     stream_.async_read_some(input_, kReadChunkBytes, [self = shared_from_this()](beast::error_code error, std::size_t) {
       if (error) return self->finish_reading();
-      self->handle_input();
-      self->read_input();
+      self->set_input_bytes(self->input_.size());
+      self->get_server()->scheduler.run_function(self->get_share(), [self] { self->handle_input(); });
     });
   }
 
   void handle_input() {
-    if (input_.size() > kMaxClientFrameBytes && !std::exchange(is_discarding_message_, true)) {
+    if (input_.size() > kMaxClientFrameBytes && !is_discarding_message_) {
+      is_discarding_message_ = true;
       client_->send_frame(make_refusal(ErrorCode::too_large,
                                        fmt::format("expected a message of at most {} bytes", kMaxClientFrameBytes)));
     }
-    if (stream_.is_message_done() && !is_discarding_message_ && !is_closing_ && client_->is_open()) {
-      const std::string_view message{static_cast<const char*>(input_.cdata().data()), input_.size()};
-      server_->handlers.handle_message(client_, message, stream_.got_binary());
-    }
-    if (stream_.is_message_done() || is_discarding_message_) {
+    if (is_discarding_message_) {
       is_discarding_message_ = !stream_.is_message_done();
-      input_.clear();
-      if (input_.capacity() > kMaxIdleInputBytes) input_.shrink_to_fit();
+      get_share()->charge_invalid_input(input_.size(), read_monotonic_time());
+      return discard_input();
     }
-    input_bytes_.set(input_.size());
-    if (server_->exceeds_input_share(input_.size())) drop_connection();
+    if (!stream_.is_message_done()) return read_input();
+    if (is_closing_ || !client_->is_open()) return discard_input();
+    const std::string_view message{static_cast<const char*>(input_.cdata().data()), input_.size()};
+    get_server()->handlers.handle_message({client_, message, stream_.got_binary()},
+                                          [self = shared_from_this()] { self->discard_input(); });
   }
 
+  void discard_input() {
+    input_.clear();
+    if (input_.capacity() > kMaxIdleInputBytes) input_.shrink_to_fit();
+    set_input_bytes(0);
+    resume_reading([self = shared_from_this()] { self->read_input(); });
+  }
+
+  // The output can still hold a close frame.
   void finish_reading() {
-    close_socket();
-    drain_timer_.cancel();
+    has_finished_reading_ = true;
+    client_->connection = nullptr;
     drain_callbacks_.clear();
-    server_->handlers.handle_close(client_, std::nullopt);
+    get_server()->handlers.handle_close(client_, std::nullopt);
+    if (get_unsent_bytes() == 0 || !get_socket().is_open()) return close_socket();
+    start_closing();
   }
 
+  [[nodiscard]] Socket& get_socket() { return stream_.next_layer().next_layer(); }
+  [[nodiscard]] std::size_t get_unsent_bytes() const {
+    return written_chunk_.size() + stream_.next_layer().get_queued_bytes();
+  }
+
+  // The first message of a burst is written at once, and those that follow it share the next write.
   void write_output() {
-    stream_.async_write(
-        boost::asio::buffer(*output_.front()),
-        [self = shared_from_this()](beast::error_code error, std::size_t) { self->handle_written(error); });
+    set_output_bytes(get_unsent_bytes());
+    if (!written_chunk_.empty() || get_unsent_bytes() == 0) return;
+    written_chunk_ = stream_.next_layer().take_chunk();
+    boost::asio::async_write(get_socket(), boost::asio::buffer(written_chunk_),
+                             [self = shared_from_this()](beast::error_code error, std::size_t) {
+                               if (error) return self->close_socket();
+                               if (self->get_unsent_bytes() == self->written_chunk_.size())
+                                 return self->handle_written();
+                               self->get_server()->scheduler.run_function(self->get_share(),
+                                                                          [self] { self->handle_written(); });
+                             });
   }
 
-  void handle_written(beast::error_code error) {
-    if (error) return close_socket();
-    output_bytes_.set(output_bytes_.get() - output_.front()->size() - kMessageOverheadBytes);
-    output_.pop_front();
-    if (!output_.empty()) {
-      write_output();
-    } else if (is_closing_ && !client_->is_open()) {
-      send_close_frame();
-    }
+  void handle_written() {
+    std::string{}.swap(written_chunk_);
+    write_output();
+    if (has_finished_reading_ && get_unsent_bytes() == 0) close_socket();
     if (is_drained()) resume_senders();
-  }
-
-  [[nodiscard]] bool is_drained() const {
-    return output_bytes_.get() <= server_->options.max_connection_output_bytes / 32;
   }
 
   void resume_senders() {
     for (const auto& resume : std::exchange(drain_callbacks_, {})) resume();
   }
 
-  // Frames are still queued until the caller returns, so each cursor reported afterwards follows the last frame sent.
-  void close_slow_reader() {
-    if (std::exchange(is_closing_, true)) return;
-    server_->dropped_connection_count.add();
+  void start_closing() {
+    if (is_closing_) return;
+    is_closing_ = true;
     drain_timer_.expires_after(kDrainTimeout);
     drain_timer_.async_wait([self = shared_from_this()](beast::error_code) { self->close_socket(); });
+  }
+
+  // Frames are still queued until the caller returns, so each cursor reported afterwards follows the last frame sent.
+  void close_slow_reader() {
+    if (is_closing_) return;
+    start_closing();
+    get_server()->dropped_connection_count.add();
     boost::asio::post(stream_.get_executor(), [self = shared_from_this()] {
-      self->server_->handlers.handle_close(self->client_, ErrorCode::slow_reader);
+      self->get_server()->handlers.handle_close(self->client_, ErrorCode::slow_reader);
       self->client_->connection = nullptr;
-      if (self->output_.empty()) self->send_close_frame();
+      if (!self->stream_.is_open()) return;
+      self->stream_.async_close({websocket::close_code::policy_error, "slow_reader"}, [self](beast::error_code) {});
     });
   }
 
-  void send_close_frame() {
-    stream_.async_close({websocket::close_code::policy_error, "slow_reader"},
-                        [self = shared_from_this()](beast::error_code) { self->close_socket(); });
-  }
-
-  void drop_connection() {
-    server_->dropped_connection_count.add();
-    close_socket();
-  }
-
-  // The pending read then fails, which reports the close.
-  void close_socket() {
+  // The pending or next read then fails, which reports the close.
+  void close_socket() override {
     client_->connection = nullptr;
     beast::error_code ignored;
-    std::ignore = stream_.next_layer().close(ignored);
+    std::ignore = get_socket().close(ignored);
+    drain_timer_.cancel();
+    release_resources();
   }
 
-  std::shared_ptr<ServerState> server_;
-  Reservation connection_count_{server_->connection_count, 1};
-  Reservation input_bytes_{server_->input_bytes};
-  Reservation output_bytes_{server_->output_bytes};
-  websocket::stream<Socket, false> stream_;
+  websocket::stream<BufferedSocket, false> stream_;
   boost::asio::steady_timer drain_timer_;
-  std::shared_ptr<WebSocketClient> client_ = std::make_shared<WebSocketClient>();
+  std::shared_ptr<WebSocketClient> client_ = std::make_shared<WebSocketClient>(get_share());
   beast::flat_buffer input_;
-  std::list<SharedText> output_;
+  std::string written_chunk_;  // Not empty while a write is in progress.
+  std::optional<VoteData> last_vote_data_;
+  TokenBucket control_frame_limit_{kMaxControlFramesPerSecond, kMaxControlFrameBurst};
   std::vector<std::function<void()>> drain_callbacks_;
   bool is_discarding_message_ = false;
   bool is_closing_ = false;
+  bool has_finished_reading_ = false;
 };
 
 void WebSocketClient::send_shared_frame(OutgoingFrame& frame) {
   if (is_open()) connection->send_frame(frame);
 }
+
+bool WebSocketClient::is_drained() const { return !is_open() || connection->is_drained(); }
 
 void WebSocketClient::wait_until_drained(std::function<void()> resume) {
   if (is_open()) connection->wait_until_drained(std::move(resume));
@@ -190,9 +222,10 @@ void WebSocketClient::wait_until_drained(std::function<void()> resume) {
 
 }  // namespace
 
-void serve_websocket(std::shared_ptr<ServerState> server, Socket socket,
+void serve_websocket(std::shared_ptr<ServerState> server, SharePointer share, Socket socket,
                      const http::request<http::string_body>& upgrade) {
-  std::make_shared<WebSocketConnection>(std::move(server), std::move(socket))->accept_upgrade(upgrade);
+  std::make_shared<WebSocketConnection>(std::move(server), std::move(share), std::move(socket))
+      ->accept_upgrade(upgrade);
 }
 
 }  // namespace furrow::gateway

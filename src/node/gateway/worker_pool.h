@@ -43,22 +43,17 @@ class JobRunner {
  public:
   JobRunner(WorkerPool& io_thread, WorkerPool& workers) : io_thread_{io_thread}, workers_{workers} {}
 
-  // Calls `work()` on a worker, then `finish(result)` on the I/O thread.
+  // Calls `work()` on a worker, then `finish(result)` on the I/O thread, which also destroys `finish`.
   template <typename Work, typename Finish>
   void run_job(Work work, Finish finish) {
     ++job_count_;
-    workers_.post_function([this, work = std::move(work), finish = std::move(finish)]() mutable {
-      io_thread_.post_function([this, result = work(), finish = std::move(finish)]() mutable {
-        --job_count_;
-        finish(std::move(result));
-      });
-    });
-  }
-
-  // Calls `function` on the I/O thread, after what is already queued there.
-  template <typename Function>
-  void defer_function(Function function) {
-    io_thread_.post_function(std::move(function));
+    workers_.post_function(
+        [this, work = std::move(work), finish = std::make_unique<Finish>(std::move(finish))]() mutable {
+          io_thread_.post_function([this, result = work(), finish = std::move(finish)]() mutable {
+            --job_count_;
+            (*finish)(std::move(result));
+          });
+        });
   }
 
   // The number of jobs that are queued or running.

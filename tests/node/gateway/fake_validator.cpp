@@ -15,7 +15,8 @@ Genesis make_genesis(std::uint32_t block_interval_ms) {
     genesis.validators.push_back({fmt::format("validator-{}", index), get_test_signer(index).get_public_key()});
   }
   genesis.exchange = exchange::make_default_config(FakeValidator::kMarketCount,
-                                                   get_test_signer(FakeValidator::kBridgeIndex).get_public_key(), {});
+                                                   get_test_signer(FakeValidator::kBridgeIndex).get_public_key(),
+                                                   {get_test_signer(FakeValidator::kOracleIndex).get_public_key()});
   return genesis;
 }
 
@@ -107,7 +108,10 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
       : header_{validator.header_},
         request_heights_{validator.request_heights_},
         accounts_{validator.accounts_},
-        last_fill_height_{validator.last_fill_height_} {}
+        last_fill_height_{validator.last_fill_height_},
+        config_{validator.chain_.get_genesis().exchange},
+        allowance_{validator.allowance_},
+        last_order_id_{validator.last_order_id_} {}
 
   const ExecutionHeader& get_header() const override { return header_; }
   const exchange::ExchangeReader& get_exchange() const override { return *this; }
@@ -118,6 +122,14 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
   }
   std::shared_ptr<const Snapshot> create_snapshot() const override { return nullptr; }
 
+  exchange::RequestAdmission check_request(const exchange::RequestBody& request, UnixTimeMs /*time_ms*/,
+                                           std::uint32_t pending_cost) const override {
+    if (is_system_key(config_, request.signer)) return {};
+    const std::optional<exchange::AccountId> account = find_account_id(exchange::get_account_key(request));
+    if (!account) return {exchange::RejectReason::unknown_account};
+    if (pending_cost >= allowance_) return {exchange::RejectReason::rate_limited, account, kAllowanceRetryMs};
+    return {.account = account};
+  }
   std::optional<exchange::AccountId> find_account_id(const PublicKey& key) const override {
     return accounts_.contains(key) ? std::optional{accounts_.at(key)} : std::nullopt;
   }
@@ -141,7 +153,7 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
   }
   std::vector<exchange::MarketInfo> list_markets() const override { return {{.market = {0}}, {.market = {1}}}; }
   exchange::ExchangeTotals get_totals() const override {
-    return {.account_count = static_cast<std::uint32_t>(accounts_.size())};
+    return {.account_count = static_cast<std::uint32_t>(accounts_.size()), .last_order_id = last_order_id_};
   }
 
  private:
@@ -149,6 +161,9 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
   std::map<RequestId, Height> request_heights_;
   std::map<PublicKey, exchange::AccountId> accounts_;
   Height last_fill_height_;
+  const exchange::ExchangeConfig& config_;
+  std::uint32_t allowance_;
+  exchange::OrderId last_order_id_;
 };
 
 FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms)
@@ -158,6 +173,7 @@ FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms)
   history_ = std::make_shared<History>(header_);
   add_account(get_test_signer(kTraderIndex).get_public_key(), kTrader);
   options.admin_port = 0;
+  options.index_directory = index_directory_.get_path();
   gateway_ = *make_gateway({chain_, 0, get_test_signer(0), *this, *this, metrics_, 0}, options);
   gateway_->start({});
   deliver_message(HistoryOpened{history_});
@@ -235,6 +251,12 @@ ExecutionHeader FakeValidator::append_block(const std::vector<TestReceipt>& rece
     if (receipt.request_id) request_heights_[*receipt.request_id] = height;
     for (const exchange::Event& event : receipt.events) {
       if (std::holds_alternative<exchange::Fill>(event)) last_fill_height_ = height;
+      std::visit(
+          [&](const auto& alternative) {
+            if constexpr (requires { alternative.order_id; })
+              last_order_id_ = std::max(last_order_id_, alternative.order_id);
+          },
+          event);
     }
   }
   history_->add_block(block, {header_, {{}, certify_header(chain_, header_)}, results});

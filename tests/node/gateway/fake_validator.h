@@ -6,6 +6,7 @@
 #include "crypto/ed25519.h"
 #include "gateway/gateway.h"
 #include "protocol/client_frames.h"
+#include "temporary_directory/temporary_directory.h"
 
 namespace furrow::gateway {
 
@@ -26,6 +27,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   static constexpr std::uint8_t kBridgeIndex = 10;
   static constexpr std::uint8_t kTraderIndex = 11;
   static constexpr std::uint8_t kStrangerIndex = 12;
+  static constexpr std::uint8_t kOracleIndex = 13;
+  static constexpr std::uint32_t kAllowanceRetryMs = 750;
   static constexpr exchange::AccountId kTrader{7};
   static constexpr std::size_t kMarketCount = 2;
 
@@ -59,6 +62,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   void execute_shadow_block(Height height, const Hash& block_id, const std::vector<TestReceipt>& receipts);
 
   void advance_block_time(UnixTimeMs duration_ms) { block_time_ms_ += duration_ms; }
+  // In actions. It applies from the next commit.
+  void set_allowance(std::uint32_t allowance) { allowance_ = allowance; }
   void prune_history_below(Height height);
   void add_account(const PublicKey& key, exchange::AccountId account) { accounts_[key] = account; }
 
@@ -72,6 +77,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   void stop_validator(StopReason /*reason*/, Error /*error*/) override { std::abort(); }
   [[nodiscard]] SharedState make_state() const;
 
+  TemporaryDirectory index_directory_;
   Chain chain_;
   std::unique_ptr<crypto::Verifier> verifier_ = crypto::make_ed25519_verifier();
   MetricRegistry metrics_;
@@ -83,6 +89,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   std::map<RequestId, Height> request_heights_;
   std::map<PublicKey, exchange::AccountId> accounts_;
   Height last_fill_height_;
+  exchange::OrderId last_order_id_;
+  std::uint32_t allowance_ = UINT32_MAX;
 
   mutable std::mutex verifier_mutex_;
   std::mutex mutex_;

@@ -74,6 +74,7 @@ TEST_F(HttpTest, NamesTheCauseOfEachBadRequest) {
 
 TEST_F(HttpTest, ServesBlocksIncludingSkippedHeights) {
   const ExecutionHeader first = validator.commit_block({{{}, {make_fill(1)}}, {{}, {make_fill(2)}}});
+  validator.advance_block_time(5'000);
   validator.append_block({}, 2);
   validator.announce_commit();
   EXPECT_EQ(send_get(port, "/v1/status").get_field("/committed_height"), "4");

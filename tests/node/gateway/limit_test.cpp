@@ -86,18 +86,15 @@ TEST_F(VerificationLimitTest, RefusesNewRequestsButAnswersResends) {
   EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(request.id));
 }
 
-void limit_verification_queue(Options& options) { options.max_unverified_bytes = kMebibyte; }
+void limit_verification_queue(Options& options) { options.max_unverified_bytes = 4 * kMebibyte; }
 using VerificationQueueTest = LimitTest<limit_verification_queue>;
 TEST_F(VerificationQueueTest, RefusesAFloodingConnectionBeforeTheOthers) {
   TestWebSocket flooding_client{port};
   const EncodedRequest request = validator.make_request();
   auto verifier_lock = validator.block_verifier();
-  // 160 requests of 4 KiB and 96 small ones: a span's worth that is over half of the byte limit.
   const std::vector<exchange::Action> actions{120, exchange::AddTradeKey{}};
-  SubmitFrame flood{{160, validator.make_request(30'000, FakeValidator::kStrangerIndex, actions).bytes}};
-  flood.requests.resize(256, validator.make_request(30'000, FakeValidator::kStrangerIndex).bytes);
-  flooding_client.send_frame(flood);
-  flooding_client.send_frame(SubmitFrame{{validator.make_request().bytes}});
+  const SubmitFrame flood{{160, validator.make_request(30'000, FakeValidator::kStrangerIndex, actions).bytes}};
+  for (int index = 0; index < 8; ++index) flooding_client.send_frame(flood);
   EXPECT_EQ(flooding_client.receive_frame<RefusedFrame>().code, ErrorCode::overloaded);
   client.send_frame(SubmitFrame{{request.bytes}});
   client.expect_no_frame();

@@ -1,0 +1,59 @@
+#include "gateway/message_handler.h"
+
+#include "common/clock.h"
+#include "gateway/frame_json.h"
+
+namespace furrow::gateway {
+
+void MessageHandler::handle_message(const ClientMessage& message, std::function<void()> finish) {
+  if (message.content.size() <= (message.is_binary ? kMaxInlineBinaryBytes : kMaxInlineJsonBytes)) {
+    return handle_frame(message, parse_client_frame(message.content, message.is_binary), std::move(finish));
+  }
+  environment_.parser.queue_job(
+      message.client->get_share(),
+      [message] {
+        const std::string_view content = message.client->is_open() ? message.content : "";
+        return std::bind_front(parse_client_frame, content, message.is_binary);
+      },
+      [this, message, finish = std::move(finish)](RefusalOr<ClientFrame> frame) {
+        environment_.scheduler.run_function(message.client->get_share(), [=, this, frame = std::move(frame)]() mutable {
+          handle_frame(message, std::move(frame), finish);
+        });
+      });
+}
+
+void MessageHandler::handle_frame(const ClientMessage& message, RefusalOr<ClientFrame> frame,
+                                  std::function<void()> finish) {
+  const SharedClient& client = message.client;
+  if (!frame) {
+    client->get_share()->charge_invalid_input(message.content.size(), read_monotonic_time());
+    client->send_frame(frame.error());
+    return finish();
+  }
+  FrameProgress progress;
+  if (handle_next_part(client, *frame, progress)) return finish();
+  environment_.scheduler.run_steps(
+      client->get_share(), [this, client, progress, frame = std::move(*frame), finish = std::move(finish)]() mutable {
+        const bool is_finished = handle_next_part(client, frame, progress);
+        if (is_finished) finish();
+        return is_finished;
+      });
+}
+
+bool MessageHandler::handle_next_part(const SharedClient& client, ClientFrame& frame, FrameProgress& progress) {
+  bool is_finished = true;
+  if (!client->is_open()) return is_finished;
+  std::visit(
+      Overloaded{[&](SubmitFrame& submit) { is_finished = tracker_.submit_requests(client, submit, progress); },
+                 [&](const WatchFrame& watch) {
+                   tracker_.watch_requests(client, progress.take_part(std::span{watch.request_ids}));
+                   is_finished = progress.next_index == watch.request_ids.size();
+                 },
+                 [&](const SubscribeFrame& subscribe) { streams_.add_subscription(client, subscribe); },
+                 [&](const UnsubscribeFrame& unsubscribe) { streams_.remove_subscription(client, unsubscribe.stream); },
+                 [&](const ConfigureFrame& settings) { streams_.configure_client(client, settings); }},
+      frame);
+  return is_finished;
+}
+
+}  // namespace furrow::gateway

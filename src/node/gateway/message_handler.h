@@ -1,0 +1,29 @@
+#pragma once
+
+#include "gateway/request_tracker.h"
+#include "gateway/server.h"
+#include "gateway/stream_hub.h"
+
+namespace furrow::gateway {
+
+// Parses WebSocket messages and passes their frames on, in steps that are short however large a message is. For the I/O
+// thread only.
+class MessageHandler {
+ public:
+  MessageHandler(Environment& environment, RequestTracker& tracker, StreamHub& streams)
+      : environment_{environment}, tracker_{tracker}, streams_{streams} {}
+
+  // As ServerHandlers::handle_message.
+  void handle_message(const ClientMessage& message, std::function<void()> finish);
+
+ private:
+  void handle_frame(const ClientMessage& message, RefusalOr<ClientFrame> frame, std::function<void()> finish);
+  // Returns whether the frame has been handled to its end.
+  bool handle_next_part(const SharedClient& client, ClientFrame& frame, FrameProgress& progress);
+
+  Environment& environment_;
+  RequestTracker& tracker_;
+  StreamHub& streams_;
+};
+
+}  // namespace furrow::gateway

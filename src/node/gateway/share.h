@@ -1,0 +1,141 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "common/metrics.h"
+
+// Divides the gateway's memory and time among clients. Everything here is for the I/O thread only.
+namespace furrow::gateway {
+
+enum class Resource : std::uint8_t {
+  connections,
+  input_bytes,
+  output_bytes,
+  unverified_bytes,
+  tracked_requests,
+  lookup_requests,
+  queued_jobs,
+  subscriptions,
+};
+inline constexpr std::size_t kResourceCount = static_cast<std::size_t>(Resource::subscriptions) + 1;
+
+enum class QueueId : std::uint8_t { io_thread, parser, verifier, queries, scans };
+inline constexpr std::size_t kQueueCount = static_cast<std::size_t>(QueueId::scans) + 1;
+
+class Share;
+using SharePointer = std::shared_ptr<Share>;
+
+// A node of the tree in which siblings are treated equally. Its levels are the listener, the peer's address, the
+// address that the peer forwards for, the account that the connection trades for (or none), and the connection. A peer
+// that invents forwarded addresses or opens many connections therefore only subdivides its own share.
+//
+// A node keeps its parent alive, and counts the usage of its descendants.
+class Share : public std::enable_shared_from_this<Share> {
+ public:
+  explicit Share(SharePointer parent = nullptr, std::string key = {});
+  Share(const Share&) = delete;
+  Share& operator=(const Share&) = delete;
+  ~Share();
+
+  [[nodiscard]] std::size_t get_usage(Resource resource) const { return usage_[static_cast<std::size_t>(resource)]; }
+
+  // Operations on a listener's node.
+
+  [[nodiscard]] SharePointer add_connection(const std::string& peer_address);
+  void publish_usage(Resource resource, Metric& gauge) { gauges_[static_cast<std::size_t>(resource)] = &gauge; }
+  // Descends to the child that uses the most of `resource` and, among equal ones, has been inactive for the longest.
+  // Some connection must use `resource`.
+  [[nodiscard]] Share& find_largest_user(Resource resource);
+  // Returns the waiting connection that has received the least service (start-time fair queueing at each level).
+  [[nodiscard]] Share& select_waiting_connection(QueueId queue);
+
+  // Operations on a connection's node.
+
+  // A change of `address` forgets the account, because a proxy reuses a connection for different clients.
+  void set_forwarded_address(const std::string& address);
+  // Only the first account counts.
+  void set_account(std::uint64_t account);
+
+  void add_usage(Resource resource, std::int64_t amount);
+  // Whether the connection may take `amount` of a resource of which all together may use `limit`. Each node may use a
+  // multiple of what is still free, so that one client alone gets most of `limit` and never all of it.
+  [[nodiscard]] bool can_acquire(Resource resource, std::size_t amount, std::size_t limit) const;
+  // Whether closing this connection in favor of `newcomer`, which is not counted yet, is at least as fair as not to.
+  [[nodiscard]] bool should_yield_to(const Share& newcomer) const;
+
+  void set_waiting(QueueId queue, bool is_waiting);
+  void charge_service(QueueId queue, std::uint64_t cost);
+
+  // Records input that no honest client sends in bulk. Once the peer's address has exceeded its rate of such input, the
+  // connection is not read before get_resume_time().
+  void charge_invalid_input(std::size_t size_bytes, MonotonicTime now);
+  [[nodiscard]] MonotonicTime get_resume_time() const { return resume_time_; }
+
+  void record_activity() { activity_sequence_ = ++root_->activity_sequence_; }
+  // `close` must release the connection's `connections`, `input_bytes` and `output_bytes`, and call no handler.
+  void set_close_function(std::function<void()> close) { close_ = std::move(close); }
+  // Returns false if the connection is already closed.
+  bool close_connection();
+
+ private:
+  using WaitingChildren = std::multimap<std::uint64_t, Share*>;
+
+  struct Schedule {
+    std::uint64_t service = 0;       // In the virtual time of the parent.
+    std::uint64_t virtual_time = 0;  // The service of the child that was selected last.
+    WaitingChildren waiting_children;
+    std::optional<WaitingChildren::iterator> position;  // In the parent's waiting_children.
+  };
+
+  [[nodiscard]] Schedule& get_schedule(QueueId queue) { return schedules_[static_cast<std::size_t>(queue)]; }
+  [[nodiscard]] SharePointer get_child(const std::string& key);
+  [[nodiscard]] Share& get_peer_node() const { return *parent_->parent_->parent_; }
+  void move_to(SharePointer parent);
+
+  SharePointer parent_;
+  Share* root_;
+  std::string key_;
+  std::map<std::string, Share*> children_;
+  std::array<std::size_t, kResourceCount> usage_{};
+  std::array<Metric*, kResourceCount> gauges_{};
+  std::array<Schedule, kQueueCount> schedules_;
+  std::uint64_t activity_sequence_ = 0;
+  // On a peer's node, the time at which its invalid input has been paid for.
+  MonotonicTime resume_time_ = MonotonicTime::min();
+  std::function<void()> close_;
+};
+
+// An amount of a resource that counts towards a connection's share until the reservation is destroyed.
+class Reservation {
+ public:
+  Reservation(SharePointer share, Resource resource, std::size_t amount = 0)
+      : share_{std::move(share)}, resource_{resource} {
+    set_amount(amount);
+  }
+  Reservation(Reservation&& other) noexcept
+      : share_{std::move(other.share_)}, resource_{other.resource_}, amount_{std::exchange(other.amount_, 0)} {}
+  Reservation& operator=(Reservation&& other) noexcept {
+    std::swap(share_, other.share_);
+    std::swap(resource_, other.resource_);
+    std::swap(amount_, other.amount_);
+    return *this;
+  }
+  ~Reservation() { set_amount(0); }
+
+  void set_amount(std::size_t amount) {
+    if (amount != amount_) share_->add_usage(resource_, static_cast<std::int64_t>(amount - amount_));
+    amount_ = amount;
+  }
+  [[nodiscard]] std::size_t get_amount() const { return amount_; }
+
+ private:
+  SharePointer share_;
+  Resource resource_;
+  std::size_t amount_ = 0;
+};
+
+}  // namespace furrow::gateway

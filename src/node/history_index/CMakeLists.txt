@@ -1,0 +1,1 @@
+furrow_add_library(history_index DEPENDS furrow_storage)

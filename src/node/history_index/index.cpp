@@ -1,0 +1,238 @@
+#include "history_index/index.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
+#include "common/log.h"
+
+namespace furrow::history_index {
+namespace {
+
+// A run in memory ends with the block that reaches either limit.
+constexpr std::size_t kMemoryRunEntryCount = 128 * kKibibyte;
+constexpr std::uint64_t kMemoryRunHeightCount = 2'048;
+// Reached only while files cannot be written. Indexing then pauses.
+constexpr std::size_t kMaxMemoryRunCount = 48;
+constexpr std::size_t kMergeInputCount = 16;
+constexpr std::uint64_t kMaxLevel = 3;
+// The work of one update.
+constexpr std::size_t kMaxNewRunCount = 4;
+constexpr std::size_t kMaxPagesPerMerge = 2'048;
+
+bool matches_history(const CommittedHistory& history, const RunHeader& header) {
+  const Result<ExecutionHeader> block = history.read_header(header.last_height);
+  return block && block->block_id.get_prefix() == header.block_id_prefix;
+}
+
+}  // namespace
+
+Index::Index(std::shared_ptr<storage::FileSystem> directory, std::uint64_t min_free_bytes, std::uint64_t random_seed,
+             MetricRegistry& metrics)
+    : directory_{std::move(directory)},
+      min_free_bytes_{min_free_bytes},
+      fingerprint_seed_{random_seed},
+      file_bytes_{metrics.get_gauge("history_index_bytes", "The size of the index files.")},
+      indexed_height_count_{metrics.get_gauge("history_index_heights", "Heights that the index covers.")},
+      failure_count_{
+          metrics.get_counter("history_index_failures_total", "Index files that could not be read or written.")} {}
+
+Entry Index::compute_fingerprint(const Key& key) const {
+  const std::array words{static_cast<std::uint64_t>(key.kind), key.first_value, key.second_value};
+  return XXH3_64bits_withSeed(&words, sizeof words, fingerprint_seed_) & ~kHeightOffsetMask;
+}
+
+std::optional<Height> Index::find_candidate(const Key& key, Height min_height, Height max_height) const {
+  min_height = std::max(min_height, Height{1});
+  while (max_height >= min_height) {
+    const std::shared_lock lock{mutex_};
+    const auto above = runs_.upper_bound(max_height);
+    if (above == runs_.begin()) return max_height;
+    const Run& run = std::prev(above)->second;
+    if (run.header.last_height < max_height || run.is_damaged) return max_height;
+    const auto height = RunReader{*directory_, run}.find_height(compute_fingerprint(key), max_height);
+    if (!height) return max_height;
+    if (*height) return *height >= min_height ? *height : std::nullopt;
+    max_height = run.header.first_height - 1;
+  }
+  return std::nullopt;
+}
+
+void Index::update_runs(const CommittedHistory& history, Height committed_height) {
+  if (!is_loaded_) load_runs(history);
+  remove_unusable_runs(history);
+  const std::size_t memory_run_count =
+      std::ranges::count(runs_, 0U, [](const auto& run) { return run.second.header.level; });
+  const std::size_t max_new_count = std::min(kMaxNewRunCount, kMaxMemoryRunCount - memory_run_count);
+  std::size_t new_count = 0;
+  while (new_count < max_new_count && index_highest_gap(history, committed_height)) ++new_count;
+  for (std::uint64_t level = 0; level < kMaxLevel; ++level) start_merges(level, new_count < kMaxNewRunCount);
+  mergers_.remove_if([this](RunMerger& merger) { return continue_merge(merger); });
+  publish_metrics();
+}
+
+void Index::load_runs(const CommittedHistory& history) {
+  is_loaded_ = true;
+  const auto names = directory_->list_files();
+  if (!names) return;
+  std::vector<RunHeader> headers;
+  for (const std::string& name : *names) {
+    if (!name.ends_with(".run")) continue;
+    const Result<RunHeader> header = read_run_header(*directory_, name);
+    if (header && matches_history(history, *header)) {
+      headers.push_back(*header);
+    } else {
+      std::ignore = directory_->remove_file(name);
+    }
+  }
+  // A crash can leave the inputs of a merge beside its output, which then comes first.
+  std::ranges::sort(headers, {}, [](const RunHeader& header) { return std::pair{header.first_height, ~header.level}; });
+  const std::unique_lock lock{mutex_};
+  if (!headers.empty()) fingerprint_seed_ = headers.front().fingerprint_seed;
+  Height last_height;
+  for (const RunHeader& header : headers) {
+    if (header.first_height <= last_height || header.fingerprint_seed != fingerprint_seed_) {
+      remove_file(header);
+      continue;
+    }
+    add_run(header);
+    last_height = header.last_height;
+  }
+}
+
+void Index::remove_unusable_runs(const CommittedHistory& history) {
+  for (auto entry = runs_.begin(); entry != runs_.end();) {
+    const Run& run = entry->second;
+    const RunHeader header = run.header;
+    const bool is_pruned = entry == runs_.begin() && !matches_history(history, header);
+    if (run.is_merging || !(run.is_damaged || is_pruned)) {
+      ++entry;
+      continue;
+    }
+    if (run.is_damaged) {
+      failure_count_.add();
+      log_message(LogLevel::warning, "the index file {} cannot be read and is built again", header.get_file_name());
+    }
+    {
+      const std::unique_lock lock{mutex_};
+      entry = runs_.erase(entry);
+    }
+    remove_file(header);
+  }
+}
+
+bool Index::index_highest_gap(const CommittedHistory& history, Height committed_height) {
+  Height max_height = committed_height;
+  for (auto run = runs_.rbegin(); run != runs_.rend(); ++run) {
+    if (index_blocks(history, run->second.header.last_height + 1, max_height)) return true;
+    max_height = std::min(max_height, run->first - 1);
+  }
+  return index_blocks(history, Height{1}, max_height);
+}
+
+bool Index::index_blocks(const CommittedHistory& history, Height min_height, Height max_height) {
+  if (max_height < min_height) return false;
+  const Result<ExecutionHeader> last_block = history.read_header(max_height);
+  if (!last_block) return false;
+  min_height = max_height - std::min(max_height.value - min_height.value, kMemoryRunHeightCount - 1);
+  std::vector<Entry> entries;
+  Height height = max_height;
+  for (; height >= min_height && entries.size() < kMemoryRunEntryCount; height = height - 1) {
+    const Result<ProvenResults> block = history.read_results(height);
+    if (!block) break;
+    if (block->header.height != height) continue;
+    for (const Key& key : list_keys(block->results->pages)) {
+      entries.push_back(compute_fingerprint(key) | (height.value - min_height.value));
+    }
+  }
+  if (height == max_height) return false;
+  const Height first_height = height + 1;
+  for (Entry& entry : entries) entry -= first_height.value - min_height.value;
+  boost::sort::pdqsort_branchless(entries.begin(), entries.end());
+  entries.erase(std::ranges::unique(entries).begin(), entries.end());
+  entries.shrink_to_fit();
+  const RunHeader header{.fingerprint_seed = fingerprint_seed_,
+                         .first_height = first_height,
+                         .last_height = max_height,
+                         .block_id_prefix = last_block->block_id.get_prefix(),
+                         .entry_count = entries.size()};
+  const std::unique_lock lock{mutex_};
+  add_run(header, std::move(entries));
+  return true;
+}
+
+// A merge takes kMergeInputCount runs of `level`, and the runs of lower levels that a restart has left between them.
+void Index::start_merges(std::uint64_t level, bool is_backfill_finished) {
+  std::vector<Run*> inputs;
+  const auto start_merge = [&] {
+    for (Run* input : inputs) input->is_merging = true;
+    mergers_.emplace_back(*directory_, std::exchange(inputs, {}), level + 1);
+  };
+  for (auto& [first_height, run] : runs_) {
+    const bool is_eligible = run.header.level <= level && !run.is_merging;
+    const bool ends_sequence =
+        !inputs.empty() && (!is_eligible || inputs.back()->header.last_height + 1 != first_height ||
+                            run.header.last_height >= inputs.front()->header.first_height + kHeightOffsetMask);
+    // Runs in memory that no further run will join go to a file as they are.
+    if (ends_sequence && level == 0 && is_backfill_finished) start_merge();
+    if (ends_sequence) inputs.clear();
+    if (!is_eligible) continue;
+    inputs.push_back(&run);
+    const std::size_t count = std::ranges::count(inputs, level, [](const Run* input) { return input->header.level; });
+    if (count == kMergeInputCount) start_merge();
+  }
+}
+
+bool Index::continue_merge(RunMerger& merger) {
+  const RunHeader& header = merger.get_header();
+  const Result<std::uint64_t> free_bytes = directory_->get_free_bytes();
+  const bool has_space = free_bytes && *free_bytes >= min_free_bytes_ + header.get_file_bytes();
+  const Result<bool> is_complete =
+      has_space ? merger.write_pages(kMaxPagesPerMerge) : Result<bool>{make_error("the disk is nearly full")};
+  if (!is_complete) {
+    failure_count_.add();
+    if (!has_reported_failure_) {
+      log_message(LogLevel::warning, "cannot write the index file {}: {}", header.get_file_name(),
+                  is_complete.error().message);
+    }
+    has_reported_failure_ = true;
+    for (Run* input : merger.get_inputs()) input->is_merging = false;
+    remove_file(header);
+    return true;
+  }
+  if (!*is_complete) return false;
+  has_reported_failure_ = false;
+  std::vector<RunHeader> input_headers;
+  {
+    const std::unique_lock lock{mutex_};
+    for (const Run* input : merger.get_inputs()) runs_.erase(input_headers.emplace_back(input->header).first_height);
+    add_run(header);
+  }
+  for (const RunHeader& input_header : input_headers) remove_file(input_header);
+  return true;
+}
+
+void Index::add_run(const RunHeader& header, std::vector<Entry> entries) {
+  Run& run = runs_[header.first_height];
+  run.header = header;
+  run.entries = std::move(entries);
+}
+
+void Index::remove_file(const RunHeader& header) {
+  // A file that remains is removed at the next start.
+  if (header.level != 0) std::ignore = directory_->remove_file(header.get_file_name());
+}
+
+void Index::publish_metrics() {
+  std::uint64_t file_bytes = 0;
+  std::uint64_t height_count = 0;
+  for (const auto& [first_height, run] : runs_) {
+    file_bytes += run.header.get_file_bytes();
+    height_count += run.header.last_height.value - first_height.value + 1;
+  }
+  file_bytes_.set(static_cast<std::int64_t>(file_bytes));
+  indexed_height_count_.set(static_cast<std::int64_t>(height_count));
+}
+
+}  // namespace furrow::history_index

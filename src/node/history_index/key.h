@@ -1,0 +1,40 @@
+#pragma once
+
+#include "protocol/results.h"
+
+// What the index can find: the blocks whose results have a key.
+namespace furrow::history_index {
+
+struct Key {
+  // The values are in the index files: append only.
+  enum class Kind : std::uint8_t { request, order_range, order, client_order, trade, mark_price, funding };
+  Kind kind{};
+  std::uint64_t first_value = 0;
+  std::uint64_t second_value = 0;
+  bool operator==(const Key&) const = default;
+};
+
+// The request has its receipt in the block.
+[[nodiscard]] Key make_request_key(const RequestId& request_id);
+// This id or a nearby one was assigned. Ids are consecutive, so one key serves many orders.
+[[nodiscard]] Key make_order_range_key(exchange::OrderId order_id);
+// The order was closed, or changed other than by a fill.
+[[nodiscard]] Key make_order_key(exchange::OrderId order_id);
+// An order with this id was closed.
+[[nodiscard]] Key make_client_order_key(exchange::AccountId account, exchange::ClientOrderId client_order_id);
+// The key of a fill, a mark price or a funding event, whose first_value is the market. Other events have none.
+[[nodiscard]] std::optional<Key> find_market_key(const exchange::Event& event);
+
+struct OrderIds {
+  exchange::AccountId account;
+  exchange::OrderId order_id;
+  exchange::ClientOrderId client_order_id;
+};
+
+// The order that `event` leaves filled or cancelled, if there is one.
+[[nodiscard]] std::optional<OrderIds> find_closed_order(const exchange::Event& event);
+
+// A key can occur more than once.
+[[nodiscard]] std::vector<Key> list_keys(const ResultPages& pages);
+
+}  // namespace furrow::history_index

@@ -1,0 +1,180 @@
+#include "history_index/run.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <bit>
+
+namespace furrow::history_index {
+namespace {
+
+static_assert(sizeof(Page) == 4 * kKibibyte && std::endian::native == std::endian::little);
+
+// Fingerprints are uniform, so interpolation usually finds the page in two reads. Bisection bounds the other cases.
+constexpr std::size_t kMaxInterpolationCount = 4;
+constexpr std::size_t kPagesPerWrite = 64;
+constexpr Entry kMaxEntry = std::numeric_limits<Entry>::max();
+
+using HeaderWords = std::array<Entry, sizeof(RunHeader) / sizeof(Entry)>;
+
+std::uint64_t count_pages(const RunHeader& header) {
+  return (header.entry_count + Page::kEntryCount - 1) / Page::kEntryCount;
+}
+
+// It depends on the run and on `file_page_index`, so a page from another file or position is invalid.
+std::uint64_t compute_checksum(const RunHeader& header, std::uint64_t file_page_index, const Page& page) {
+  return XXH3_64bits_withSeed(&page.entries, sizeof page.entries,
+                              XXH3_64bits(&header, sizeof header) + file_page_index);
+}
+
+Result<void> read_file_page(const storage::File& file, std::uint64_t file_page_index, Page& page) {
+  return file.read_at(file_page_index * sizeof page, {reinterpret_cast<std::uint8_t*>(&page), sizeof page});
+}
+
+}  // namespace
+
+std::string RunHeader::get_file_name() const {
+  return fmt::format("{:012}-{:012}-{}.run", first_height, last_height, level);
+}
+
+std::uint64_t RunHeader::get_file_bytes() const { return level == 0 ? 0 : (1 + count_pages(*this)) * sizeof(Page); }
+
+Result<RunHeader> read_run_header(storage::FileSystem& directory, const std::string& name) {
+  const auto file = directory.open_file(name);
+  if (!file) return file.error();
+  Page page;
+  FURROW_RETURN_IF_ERROR(read_file_page(**file, 0, page));
+  HeaderWords words{};
+  std::copy_n(page.entries.begin(), words.size(), words.begin());
+  const auto header = std::bit_cast<RunHeader>(words);
+  const Result<std::uint64_t> size_bytes = (*file)->get_size();
+  if (page.checksum != compute_checksum(header, 0, page) || header.format_version != kFormatVersion ||
+      header.get_file_name() != name || !size_bytes || *size_bytes != header.get_file_bytes()) {
+    return make_error("{} is not a complete index file of version {}", name, kFormatVersion);
+  }
+  return header;
+}
+
+Result<void> RunReader::load_page(std::uint64_t page_index) {
+  if (!file_) {
+    auto file = directory_.open_file(run_.header.get_file_name());
+    if (!file) return file.error();
+    file_ = *std::move(file);
+    page_ = std::make_unique<Page>();
+  }
+  FURROW_RETURN_IF_ERROR(read_file_page(*file_, 1 + page_index, *page_));
+  if (page_->checksum == compute_checksum(run_.header, 1 + page_index, *page_)) return {};
+  return make_error("page {} of {} has a wrong checksum", 1 + page_index, run_.header.get_file_name());
+}
+
+Result<std::span<const Entry>> RunReader::read_page(std::uint64_t page_index) {
+  if (page_index >= count_pages(run_.header)) return std::span<const Entry>{};
+  const std::size_t first_index = page_index * Page::kEntryCount;
+  const std::size_t entry_count = std::min(Page::kEntryCount, run_.header.entry_count - first_index);
+  if (run_.header.level == 0) return std::span{run_.entries}.subspan(first_index, entry_count);
+  const Result<void> loaded = load_page(page_index);
+  if (loaded) return std::span<const Entry>{page_->entries}.first(entry_count);
+  run_.is_damaged = true;
+  return loaded.error();
+}
+
+Result<std::optional<Height>> RunReader::find_height(Entry fingerprint, Height max_height) {
+  const Entry target = fingerprint | (max_height.value - run_.header.first_height.value);
+  std::optional<Entry> entry_below;  // The highest one read that is at most `target`.
+  Entry entry_above = kMaxEntry;
+  for (std::uint64_t begin = 0, end = count_pages(run_.header), read_count = 0; begin < end; ++read_count) {
+    const Entry base = entry_below.value_or(0);
+    const double fraction = read_count < kMaxInterpolationCount
+                                ? static_cast<double>(target - base) / static_cast<double>(entry_above - base)
+                                : 0.5;
+    const auto page_index =
+        std::min(end - 1, begin + static_cast<std::uint64_t>(fraction * static_cast<double>(end - begin)));
+    const auto entries = read_page(page_index);
+    if (!entries) return entries.error();
+    const auto above = std::ranges::upper_bound(*entries, target);
+    if (above != entries->begin()) {
+      entry_below = *std::prev(above);
+      begin = page_index + 1;
+    }
+    if (above != entries->end()) {
+      entry_above = *above;
+      end = page_index;
+    }
+  }
+  if (!entry_below || *entry_below < fingerprint) return std::optional<Height>{};
+  return std::optional{run_.header.first_height + (*entry_below & kHeightOffsetMask)};
+}
+
+RunMerger::RunMerger(storage::FileSystem& directory, std::vector<Run*> inputs, std::uint64_t level)
+    : directory_{directory},
+      inputs_{std::move(inputs)},
+      header_{inputs_.back()->header},
+      next_entries_(inputs_.size()) {
+  header_.first_height = inputs_.front()->header.first_height;
+  header_.level = level;
+  header_.entry_count = 0;
+  for (const Run* input : inputs_) {
+    header_.entry_count += input->header.entry_count;
+    cursors_.push_back({{directory, *input}, input->header.first_height.value - header_.first_height.value});
+  }
+}
+
+inline Result<void> RunMerger::advance_cursor(std::size_t index) {
+  Cursor& cursor = cursors_[index];
+  if (cursor.entries.size() > 1) [[likely]] {
+    cursor.entries = cursor.entries.subspan(1);
+  } else {
+    const auto entries = cursor.reader.read_page(cursor.next_page_index++);
+    if (!entries) return entries.error();
+    cursor.entries = *entries;
+  }
+  next_entries_[index] = cursor.entries.empty() ? kMaxEntry : cursor.entries.front() + cursor.height_offset;
+  return {};
+}
+
+Result<void> RunMerger::start_file() {
+  auto file = directory_.create_file(header_.get_file_name());
+  if (!file) return file.error();
+  file_ = *std::move(file);
+  for (std::size_t index = 0; index < cursors_.size(); ++index) FURROW_RETURN_IF_ERROR(advance_cursor(index));
+  Page page;
+  std::ranges::copy(std::bit_cast<HeaderWords>(header_), page.entries.begin());
+  page.checksum = compute_checksum(header_, 0, page);
+  return append_pages({&page, 1});
+}
+
+Result<void> RunMerger::fill_page(Page& page) {
+  const std::size_t entry_count = std::min(Page::kEntryCount, header_.entry_count - written_entry_count_);
+  for (Entry& entry : std::span{page.entries}.first(entry_count)) {
+    // A scan of the few inputs has no branch to mispredict, unlike a heap.
+    const auto lowest = std::ranges::min_element(next_entries_);
+    entry = *lowest;
+    FURROW_RETURN_IF_ERROR(advance_cursor(lowest - next_entries_.begin()));
+  }
+  page.checksum = compute_checksum(header_, 1 + written_entry_count_ / Page::kEntryCount, page);
+  written_entry_count_ += entry_count;
+  return {};
+}
+
+Result<void> RunMerger::append_pages(std::span<const Page> pages) {
+  const ByteView bytes{reinterpret_cast<const std::uint8_t*>(pages.data()), pages.size_bytes()};
+  FURROW_RETURN_IF_ERROR(file_->append({&bytes, 1}));
+  // Dirty pages that accumulate would delay a later fsync of the log.
+  file_->start_write_back(written_bytes_, bytes.size());
+  written_bytes_ += bytes.size();
+  return {};
+}
+
+Result<bool> RunMerger::write_pages(std::size_t max_page_count) {
+  if (!file_) FURROW_RETURN_IF_ERROR(start_file());
+  const auto is_complete = [&] { return written_entry_count_ == header_.entry_count; };
+  std::vector<Page> pages;
+  for (std::size_t page_count = 0; page_count < max_page_count && !is_complete(); page_count += pages.size()) {
+    pages.clear();
+    while (pages.size() < kPagesPerWrite && !is_complete()) FURROW_RETURN_IF_ERROR(fill_page(pages.emplace_back()));
+    FURROW_RETURN_IF_ERROR(append_pages(pages));
+  }
+  return is_complete();
+}
+
+}  // namespace furrow::history_index
