@@ -77,7 +77,11 @@ std::vector<Demotion> LeaderSchedule::compute_demotions(Height height, const Vot
   const std::size_t max_count = chain_.get_max_faulty_count();
   const Term oldest_considered = term - std::min<std::uint64_t>(term.value, max_count);
   const Term until_term = term + get_demotion_term_count();
-  for (Term failed = std::max(chain_.get_term(parent.height + 1), oldest_considered); failed < term;
+  // The first QC of a term can change the demotions, and its leader can hide it. The later terms then had other
+  // leaders than `parent` implies. A second QC proves that a quorum knew the first.
+  const Term parent_term = chain_.get_term(parent.height);
+  const Term end_term = parent.height == chain_.get_first_height(parent_term) ? std::min(term, parent_term + 1) : term;
+  for (Term failed = std::max(chain_.get_term(parent.height + 1), oldest_considered); failed < end_term;
        failed = failed + 1) {
     const PeerIndex leader = get_leader(chain_.get_first_height(failed), parent);
     std::erase_if(demotions, [&](const Demotion& demotion) { return demotion.validator == leader; });

@@ -43,6 +43,10 @@ TEST_F(LeaderScheduleTest, DemotesTheLeadersOfTimedOutTermsUntilExpiry) {
   EXPECT_TRUE(schedule.compute_demotions(expiry_height, {.height = expiry_height - 1, .demotions = demotions}).empty());
 }
 
+TEST_F(LeaderScheduleTest, ATermsFirstCertificateDemotesOnlyItsOwnLeader) {
+  EXPECT_EQ(schedule.compute_demotions({13}, {.height = {5}, .proposer = 42}), (std::vector<Demotion>{{42, {803}}}));
+}
+
 TEST_F(LeaderScheduleTest, DemotesAtMostThirtyThree) {
   VoteData parent{.height = {4}};
   for (int round = 0; round < 5; ++round) {
