@@ -82,6 +82,7 @@ class Ledger:
         taker_lots = -fill["quantity"] if fill["taker_side"] else fill["quantity"]
         for role, lots in (("maker", -taker_lots), ("taker", taker_lots)):
             party = fill[role]
+            self.fund += party["fee"]
             cash = -lots * fill["price"] - party["fee"] - party["funding_payment"]
             growth = self.change_balance(party["account"]["id"], cash, (fill["market"], lots))
             if role == "maker" or fill["kind"] == FILL_KIND["trade"]:
