@@ -8,8 +8,8 @@
 namespace furrow::load {
 namespace {
 
-// The smallest whose maintenance margin after the drop is not raised to the default minimum.
-constexpr exchange::Quantity kPositionSize{250};
+// At the default price, kMinCollateralPercent of it just covers the least initial margin of a position.
+constexpr exchange::Quantity kPositionSize{160};
 constexpr std::uint32_t kMinCollateralPercent = 13;
 constexpr std::uint32_t kCollateralPercentCount = 11;
 // Between the workload's slots and its transient order ids.
