@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plants each bug of bugs.toml in a temporary copy of the sources and requires that its detector fails."""
+"""Plants each bug of the *bugs.toml files in a temporary copy of the sources and requires that its detector fails."""
 
 import argparse
 import os
@@ -26,11 +26,11 @@ class Bug:
 
 
 def load_bugs() -> list[Bug]:
-    tables = tomllib.loads(Path(__file__).with_name("bugs.toml").read_text())
+    tables = tomllib.loads("\n".join(path.read_text() for path in sorted(Path(__file__).parent.glob("*bugs.toml"))))
     bugs = []
     for name, table in tables.items():
         if "test" in table:
-            detector = ["tests/sim_test", f"--gtest_filter={table['test']}"]
+            detector = [f"tests/{table.get('program', 'sim_test')}", f"--gtest_filter={table['test']}"]
         else:
             detector = ["furrow-sim", *table["seeds"].split()]
         bugs.append(Bug(name, table["edits"], detector, table.get("expected", r"\[  FAILED  \]")))
@@ -49,8 +49,8 @@ def mutate_sources(bug: Bug, root: Path) -> dict[Path, str]:
     return contents
 
 
-def build_detectors(root: Path, job_count: int) -> None:
-    targets = ["--target", "furrow-sim", "sim_test"]
+def build_detectors(bugs: list[Bug], root: Path, job_count: int) -> None:
+    targets = ["--target", *sorted({Path(bug.detector[0]).name for bug in bugs})]
     command = ["cmake", "--build", "build/release", "--parallel", str(job_count), *targets]
     result = subprocess.run(command, cwd=root, capture_output=True, text=True, check=False)
     if result.returncode != 0:
@@ -69,7 +69,7 @@ def is_bug_caught(bug: Bug, root: Path, job_count: int) -> bool:
     original_contents = {path: path.read_text() for path in mutated_contents}
     for path, content in mutated_contents.items():
         path.write_text(content)
-    build_detectors(root, job_count)
+    build_detectors([bug], root, job_count)
     result = run_detector(bug, root, job_count)
     for path, content in original_contents.items():
         path.write_text(content)
@@ -86,7 +86,7 @@ def plant_bugs(bugs: list[Bug], job_count: int) -> int:
         root = Path(directory) / "furrow"
         shutil.copytree(REPOSITORY, root, ignore=shutil.ignore_patterns("build", ".git"))
         subprocess.run(["cmake", "--preset", "release"], cwd=root, stdout=subprocess.DEVNULL, check=True)
-        build_detectors(root, job_count)
+        build_detectors(bugs, root, job_count)
         for bug in {tuple(bug.detector): bug for bug in bugs}.values():
             if (result := run_detector(bug, root, job_count)).returncode != 0:
                 sys.exit(f"{' '.join(bug.detector)} fails without a planted bug:\n{result.stdout}")
@@ -103,7 +103,7 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="parallel compilations and simulations")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - {bug.name for bug in bugs}:
-        parser.error(f"bugs.toml has no {', '.join(sorted(unknown_names))}")
+        parser.error(f"there is no bug named {', '.join(sorted(unknown_names))}")
     bugs = [bug for bug in bugs if bug.name in arguments.names or not arguments.names]
     for bug in bugs:
         mutate_sources(bug, REPOSITORY)
