@@ -10,14 +10,14 @@ constexpr Int128 kMaxDeficit = Int128{1} << 96U;
 
 std::span<const Event> BlockExecution::end_block() {
   events_.clear();
-  for (MarketId id; id.value < config_.markets.size(); ++id.value) update_market(id);
+  for (MarketId id; id < tables_.get_end_market(); ++id.value) update_market(id);
 
   FundingClock& clock = tables_.funding_clock.mutate(0);
   const std::uint64_t interval_number = globals_.time_ms / config_.funding_interval_ms;
   const bool is_first_block = clock.sample_count == 0 && clock.interval_number == 0;
   ++clock.sample_count;
   if (clock.interval_number < interval_number && !is_first_block) {
-    for (MarketId id; id.value < config_.markets.size(); ++id.value) apply_funding(id, clock.sample_count);
+    for (MarketId id; id < tables_.get_end_market(); ++id.value) apply_funding(id, clock.sample_count);
     clock.sample_count = 0;
   }
   clock.interval_number = interval_number;

@@ -111,7 +111,7 @@ class ViewReader final : public exchange::ExchangeReader {
 
   [[nodiscard]] std::vector<exchange::MarketInfo> list_markets() const override {
     std::vector<exchange::MarketInfo> markets;
-    for (MarketId id; id.value < tables_->config.markets.size(); ++id.value) {
+    for (MarketId id; id < tables_->get_end_market(); ++id.value) {
       const Market market = view_.get(tables_->markets, id.value);
       markets.push_back({.market = id,
                          .mark_price = tables_->get_mark_price(view_, id),

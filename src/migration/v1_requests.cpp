@@ -46,8 +46,10 @@ std::span<const Event> BlockExecution::execute_request(const Request& request) {
   events_.clear();
   request_ = &request;
   account_id_ = id.value_or(AccountId{});
-  for (action_index_ = 0; action_index_ < request.actions.size(); ++action_index_) {
-    std::visit([&](const auto& action) { dispatch_action(action, signer_rejection); }, request.actions[action_index_]);
+  action_index_ = 0;
+  for (const Action& action : request.actions) {
+    std::visit([&](const auto& alternative) { dispatch_action(alternative, signer_rejection); }, action);
+    ++action_index_;
   }
   return events_;
 }

@@ -65,6 +65,8 @@ class Tables {
  public:
   Tables(ExchangeConfig exchange_config, state::Store& store, std::uint64_t hash_seed);
 
+  [[nodiscard]] MarketId get_end_market() const { return {static_cast<std::uint16_t>(config.markets.size())}; }
+
   // These keep the index current.
   template <typename T>
   Slot add_record(Pool<T>& pool, const T& record) {

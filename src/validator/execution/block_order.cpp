@@ -103,6 +103,7 @@ std::vector<RequestsSkipped::BatchOutcomes> list_skipped_requests(const BlockInp
   if (requests.size() == entry_count && std::ranges::all_of(requests, &BlockRequest::has_executed)) return {};
 
   std::vector<RequestsSkipped::BatchOutcomes> batches;
+  batches.reserve(input.checks.size());
   for (std::uint32_t batch_index = 0; batch_index < input.checks.size(); ++batch_index) {
     batches.push_back({batch_index, std::vector(input.checks[batch_index]->entry_count, Outcome::invalid)});
   }

@@ -104,6 +104,7 @@ class EventLimitTest : public ExecutionFixture {
 TEST_F(EventLimitTest, RequestsPastTheLimitExecuteWhenALaterBlockListsThem) {
   constexpr std::size_t kExcessCount = 50;
   std::vector<EncodedRequest> requests;
+  requests.reserve(kMaxEventCount + kExcessCount);
   for (workload::AccountIndex index = 0; index < kMaxEventCount + kExcessCount; ++index) {
     requests.push_back(factory_.make_request(BlockFactory::get_account_key(index % 50), {exchange::ScheduleCancelAll{}},
                                              get_next_time() + 5'000));
