@@ -23,7 +23,13 @@ struct Proposal {
   Signature signature;
   // How long after its scheduled time the proposal was sent. An unsigned hint that keeps the schedule across leaders.
   std::uint32_t lateness_us = 0;
-  FURROW_RECORD(Proposal, block, certificates, signature, lateness_us)
+  // Those of the block's batches that no peer has yet.
+  std::vector<Batch> inline_batches;
+  // Set by the leader for a relay: the validators to which it forwards the proposal.
+  std::vector<PeerIndex> recipients;
+  // Set by the leader on a direct copy that follows a relayed one.
+  bool is_fallback = false;
+  FURROW_RECORD(Proposal, block, certificates, signature, lateness_us, inline_batches, recipients, is_fallback)
 };
 
 // `signature` is the sender's, over hash_vote.

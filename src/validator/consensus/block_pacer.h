@@ -1,36 +1,40 @@
 #pragma once
 
-#include "common/types.h"
+#include "protocol/genesis.h"
 
 namespace furrow::consensus {
 
-// Tracks the block schedule on the local monotonic clock, from the proposals that arrive. It needs no synchronized
-// clocks, and lets the next leader keep the phase and the mempool seal batches just in time.
+// Tracks when the next block may and must be proposed, on the local monotonic clock, from the proposals that arrive. It
+// needs no synchronized clocks, and lets the next leader keep the phase of a fixed cadence.
 class BlockPacer {
  public:
-  explicit BlockPacer(Duration interval) : interval_{interval} {}
+  explicit BlockPacer(const Chain& chain)
+      : min_interval_{chain.get_min_block_interval()}, interval_{chain.get_block_interval()} {}
 
-  [[nodiscard]] MonotonicTime get_next_proposal_time() const { return next_proposal_time_; }
+  [[nodiscard]] MonotonicTime get_earliest_time() const { return due_time_ - interval_ + min_interval_; }
+  [[nodiscard]] MonotonicTime get_due_time() const { return due_time_; }
 
-  // Returns the proposal's lateness. A late block shortens the next interval, so the schedule does not slip; lateness
-  // beyond one interval is not made up.
+  // Returns the proposal's lateness. At a fixed cadence a late block shortens the next interval, so that the schedule
+  // does not slip; lateness beyond one interval is not made up.
   Duration record_own_proposal(MonotonicTime now) {
-    const Duration lateness = std::min(now - next_proposal_time_, interval_);
-    next_proposal_time_ = now - lateness + interval_;
+    const Duration lateness =
+        min_interval_ == interval_ ? std::clamp(now - due_time_, Duration{}, interval_) : Duration{};
+    due_time_ = now - lateness + interval_;
     return lateness;
   }
 
   // `send_time` is the arrival time less half the round trip to the leader.
   void record_peer_proposal(MonotonicTime send_time, Duration lateness) {
-    const Duration error = send_time - std::min(lateness, interval_) - next_proposal_time_;
+    const Duration error = send_time - std::min(lateness, interval_) - due_time_;
     // Delivery jitter only ever makes a proposal seem late, so a small positive error is mostly noise.
     const bool is_probably_jitter = error > Duration::zero() && error < interval_ / 4;
-    next_proposal_time_ += interval_ + (is_probably_jitter ? error / 4 : error);
+    due_time_ += interval_ + (is_probably_jitter ? error / 4 : error);
   }
 
  private:
+  Duration min_interval_;
   Duration interval_;
-  MonotonicTime next_proposal_time_;
+  MonotonicTime due_time_;
 };
 
 }  // namespace furrow::consensus

@@ -8,12 +8,19 @@ using namespace std::chrono_literals;
 constexpr Duration kBlockRetryDelay = 50ms;
 constexpr Duration kExecutionRetryDelay = 1s;
 constexpr std::size_t kBlockResponseTargetBytes = 16 * kKibibyte;
+constexpr Duration kRecentCommitPeriod = 2s;
+constexpr std::size_t kMinRecentCommitCount = 32;
+constexpr std::size_t kMaxRecentCommitCount = BlockTree::kCapacity / 2;
 constexpr std::size_t kPeersPerBlockRequest = 3;
 
 }  // namespace
 
 BlockPipeline::BlockPipeline(const ComponentContext& context, const LinkTable& links)
-    : context_{context}, links_{links}, generator_{context.random_seed} {}
+    : context_{context},
+      links_{links},
+      generator_{context.random_seed},
+      tree_{std::clamp<std::size_t>(kRecentCommitPeriod / context.chain.get_min_block_interval(), kMinRecentCommitCount,
+                                    kMaxRecentCommitCount)} {}
 
 void BlockPipeline::handle_payload(PayloadReady payload) {
   const Block& block = payload.full_block.block;
@@ -67,9 +74,7 @@ void BlockPipeline::add_commit_certificate(std::shared_ptr<const QuorumCertifica
   if (commit_certificates_.size() > BlockTree::kCapacity) commit_certificates_.erase(commit_certificates_.begin());
 }
 
-bool BlockPipeline::is_far_behind() const {
-  return tree_.get_certified_commit_height() > tree_.get_root().height + BlockTree::kRecentCommitCapacity;
-}
+bool BlockPipeline::is_far_behind() const { return tree_.is_below_recent_commits(tree_.get_root().height); }
 
 bool BlockPipeline::follow_branch(const BlockTree::Branch& branch, const QuorumCertificate& certificate,
                                   NextDeadline& deadline) {
@@ -84,7 +89,7 @@ bool BlockPipeline::follow_branch(const BlockTree::Branch& branch, const QuorumC
 }
 
 void BlockPipeline::request_block(const BlockTree::BlockKey& key, NextDeadline& deadline) {
-  if (key.height + BlockTree::kRecentCommitCapacity < tree_.get_certified_commit_height()) return;
+  if (tree_.is_below_recent_commits(key.height)) return;
   if (requested_block_id_ != key.id) next_request_time_ = deadline.get_now();
   requested_block_id_ = key.id;
   if (!deadline.consume_period(next_request_time_, kBlockRetryDelay + links_.get_quorum_round_trip())) return;
@@ -119,7 +124,7 @@ void BlockPipeline::extend_shadow_chain(const BlockTree::Branch& branch, const Q
     if (!node.batches && (!node.is_payload_requested || (is_certified && !node.is_requested_as_certified))) {
       node.is_payload_requested = true;
       node.is_requested_as_certified = is_certified;
-      FetchPayload fetch{node.block, is_certified};
+      FetchPayload fetch{node.block, is_certified, {}, std::exchange(node.inline_batches, {})};
       if (is_certified) {
         std::ranges::transform(certificate.signatures, std::back_inserter(fetch.signers), &ValidatorSignature::signer);
       }

@@ -15,13 +15,17 @@ void BlockTree::move_root(const ExecutionHeader& header, const Block& block) {
   root_ = header;
   nodes_.erase(nodes_.begin(), nodes_.lower_bound({header.height + 1, {}}));
   if (!block) return;
-  if (recent_commits_.size() == kRecentCommitCapacity) recent_commits_.pop_front();
+  if (recent_commits_.size() == recent_commit_capacity_) recent_commits_.pop_front();
   recent_commits_.push_back(block);
 }
 
-void BlockTree::add_block(const Block& block) {
+void BlockTree::add_block(const Block& block, const std::vector<Batch>& inline_batches) {
   if (block->height <= root_.height) return;
-  nodes_.try_emplace({block->height, block.get_digest()}, Node{.block = block});
+  Node& added = nodes_.try_emplace({block->height, block.get_digest()}, Node{.block = block}).first->second;
+  if (!added.batches && !inline_batches.empty() && nodes_.size() <= kInlineBatchNodeCapacity) {
+    added.inline_batches = inline_batches;
+    added.is_payload_requested = false;
+  }
   if (nodes_.size() <= kCapacity) return;
   std::set<BlockKey> parents;
   for (const auto& [key, node] : nodes_) parents.insert({node.block->parent_height, node.block->parent_id});

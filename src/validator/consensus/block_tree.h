@@ -15,11 +15,15 @@ class BlockTree {
   // Without one the lowest block is dropped if its commit is certified, because sync can supply it. Certified blocks
   // that have not committed are all kept: nothing else holds them, and each one took a quorum of votes.
   static constexpr std::size_t kCapacity = 512;
-  // Committed blocks that are kept for peers that are slightly behind.
-  static constexpr std::size_t kRecentCommitCapacity = 32;
+  // Past this count, a new block's inline batches are dropped. The mempool fetches them if the block is needed.
+  static constexpr std::size_t kInlineBatchNodeCapacity = 64;
+
+  // `recent_commit_capacity` committed blocks are kept for peers that are slightly behind.
+  explicit BlockTree(std::size_t recent_commit_capacity) : recent_commit_capacity_{recent_commit_capacity} {}
 
   struct Node {
     Block block;
+    std::vector<Batch> inline_batches;  // Until the payload is requested.
     bool is_payload_requested = false;
     bool is_requested_as_certified = false;
     std::optional<std::vector<Batch>> batches;
@@ -46,10 +50,13 @@ class BlockTree {
   // `block` is empty when the root comes from genesis or from a snapshot.
   void move_root(const ExecutionHeader& header, const Block& block);
 
-  [[nodiscard]] Height get_certified_commit_height() const { return certified_commit_height_; }
+  // Whether peers that are up to date no longer hold the block at `height` in memory.
+  [[nodiscard]] bool is_below_recent_commits(Height height) const {
+    return height + recent_commit_capacity_ < certified_commit_height_;
+  }
   void set_certified_commit_height(Height height) { certified_commit_height_ = height; }
 
-  void add_block(const Block& block);
+  void add_block(const Block& block, const std::vector<Batch>& inline_batches = {});
   [[nodiscard]] bool has_block_at(Height height) const;
   [[nodiscard]] Node* find_node(const BlockKey& key);
   [[nodiscard]] Branch find_branch(BlockKey tip);
@@ -57,6 +64,7 @@ class BlockTree {
   [[nodiscard]] std::vector<Block> list_ancestry(Hash block_id, Height height, std::size_t target_bytes) const;
 
  private:
+  std::size_t recent_commit_capacity_;
   ExecutionHeader root_;
   Height certified_commit_height_;
   std::map<BlockKey, Node> nodes_;

@@ -27,10 +27,11 @@ class Consensus final : public Component<ConsensusInput> {
     NextDeadline deadline{now.monotonic};
     if (!is_loaded_) return std::nullopt;
     if (replica_.safety.is_recovering()) advance_recovery(deadline);
-    if (auto proposal = proposer_.advance(now, deadline)) voter_.accept_proposal(std::move(*proposal), now.monotonic);
+    if (auto proposal = proposer_.advance(now, deadline))
+      voter_.accept_proposal(replica_.context.self, std::move(*proposal), now.monotonic);
     spreader_.advance(deadline);
     const BlockTree::Branch branch = voter_.advance(now, deadline);
-    adjust_timer(branch);
+    adjust_timer(branch, now.monotonic);
     view_changer_.advance(deadline);
     report_schedule(branch);
     report_status(deadline);
@@ -69,6 +70,8 @@ class Consensus final : public Component<ConsensusInput> {
   void handle_input(PayloadReady payload, Instant /*now*/) { replica_.pipeline.handle_payload(std::move(payload)); }
 
   void handle_input(PayloadSelected selection, Instant /*now*/) { proposer_.handle_selection(std::move(selection)); }
+
+  void handle_input(RequestsOverdue status, Instant /*now*/) { has_overdue_requests_ = status.is_overdue; }
 
   void handle_input(StorageProgress progress, Instant /*now*/) { replica_.pipeline.handle_storage_progress(progress); }
 
@@ -148,7 +151,8 @@ class Consensus final : public Component<ConsensusInput> {
                 replica_.safety.get_current_height(), replica_.chain.get_first_height(first_voting_term_));
   }
 
-  void adjust_timer(const BlockTree::Branch& branch) {
+  void adjust_timer(const BlockTree::Branch& branch, MonotonicTime now) {
+    if (has_overdue_requests_ || replica_.has_uncommitted_work(branch)) replica_.timer.expect_prompt_block(now);
     const VoteData& certified = replica_.get_certified_block();
     if (certified.proposer == replica_.get_current_leader()) return;
     for (const BlockTree::Node* node : branch.nodes) {
@@ -159,9 +163,9 @@ class Consensus final : public Component<ConsensusInput> {
   }
 
   void report_schedule(const BlockTree::Branch& branch) {
-    const Height next_height = replica_.safety.get_current_height() + (replica_.proposal_arrival_time ? 1 : 0);
+    const Height next_height = replica_.get_next_proposal_height();
     const PeerIndex leader = replica_.get_leader(next_height);
-    const MonotonicTime time = replica_.pacer.get_next_proposal_time();
+    const MonotonicTime time = replica_.pacer.get_earliest_time();
     const std::tuple schedule{leader, time, branch.nodes.empty() ? Hash{} : branch.nodes.back()->block.get_digest(),
                               next_height};
     if (reported_schedule_ == schedule) return;
@@ -199,14 +203,16 @@ class Consensus final : public Component<ConsensusInput> {
   Replica replica_;
   StartupQuery startup_query_{replica_.context, replica_.links};
   CertificateSpreader spreader_{replica_};
-  Proposer proposer_{replica_, spreader_};
-  Voter voter_{replica_, std::bind_front(&Consensus::send_vote, this)};
+  ProposalSender sender_{replica_};
+  Proposer proposer_{replica_, sender_, spreader_};
+  Voter voter_{replica_, sender_, std::bind_front(&Consensus::send_vote, this)};
   ViewChanger view_changer_{replica_};
   AnswerLimiter query_limiter_{replica_.chain};
   AnswerLimiter block_request_limiter_{replica_.chain};
   Metric& current_height_gauge_;
   Metric& certified_height_gauge_;
   bool is_loaded_ = false;
+  bool has_overdue_requests_ = false;
   // The latest query of each peer that asked before the disk was loaded.
   std::map<PeerIndex, CertificateQuery> deferred_queries_;
   Term first_voting_term_;

@@ -10,8 +10,9 @@ constexpr std::size_t kMaxUnpacedBlockBytes = 2 * kMebibyte;
 
 }  // namespace
 
-Proposer::Proposer(Replica& replica, CertificateSpreader& spreader)
+Proposer::Proposer(Replica& replica, ProposalSender& sender, CertificateSpreader& spreader)
     : replica_{replica},
+      sender_{sender},
       spreader_{spreader},
       votes_{replica.chain},
       round_duration_{replica.context.metrics.get_histogram(
@@ -34,11 +35,14 @@ void Proposer::handle_vote(PeerIndex signer, const Vote& vote, MonotonicTime now
   const PeerIndex leader = replica_.get_current_leader();
   // The next leader collects the same votes, but may lack the faulty validators' ones.
   if (replica_.links.is_up(leader)) replica_.context.outbox.send_to_peer(leader, replica_.safety.get_certificates());
-  spreader_.schedule_broadcast(leader != self || replica_.pacer.get_next_proposal_time() < now + kMaxCertificateDelay,
-                               now);
+  const bool has_work =
+      replica_.has_uncommitted_work(replica_.pipeline.get_tree().find_branch({vote.data.height, vote.data.block_id}));
+  const MonotonicTime proposal_time = has_work ? replica_.pacer.get_earliest_time() : replica_.pacer.get_due_time();
+  spreader_.schedule_broadcast(leader != self || proposal_time <= now + kMaxCertificateDelay, now);
 }
 
 std::optional<VerifiedProposal> Proposer::advance(Instant now, NextDeadline& deadline) {
+  sender_.advance(votes_, deadline);
   SafetyRules& safety = replica_.safety;
   if (!safety.may_propose() || replica_.safety_log.is_full()) return std::nullopt;
   if (safety.get_record().last_proposed_height < safety.get_current_height()) {
@@ -56,12 +60,14 @@ std::optional<VerifiedProposal> Proposer::advance(Instant now, NextDeadline& dea
 
   const UnixTimeMs parent_time_ms =
       branch.nodes.empty() ? tree.get_root().time_ms : branch.nodes.back()->block->time_ms;
-  VerifiedProposal proposal = safety.sign_proposal(std::move(payload->batches), parent_time_ms, now.unix_ms);
+  VerifiedProposal proposal = safety.sign_proposal(std::move(payload->batches), std::move(payload->inline_batches),
+                                                   parent_time_ms, now.unix_ms);
   Proposal message = *proposal;
   if (!is_unpaced_block(message.block->height, parent)) {
     message.lateness_us = static_cast<std::uint32_t>(replica_.pacer.record_own_proposal(now.monotonic).count());
   }
-  replica_.broadcast_message(std::move(message));
+  sender_.send_proposal(std::move(message), now.monotonic);
+  sender_.advance(votes_, deadline);
   // For audits only: nothing waits for it.
   replica_.safety_log.persist_record(now.monotonic);
   return proposal;
@@ -75,7 +81,7 @@ std::optional<PayloadSelected> Proposer::take_payload(const BlockTree::Branch& b
   }
   const bool is_unpaced = is_unpaced_block(height, parent);
   if (requested_selection_ == std::pair{height, parent.block_id} ||
-      !(is_unpaced || deadline.poll_timer(replica_.pacer.get_next_proposal_time()))) {
+      !(is_unpaced || deadline.poll_timer(replica_.pacer.get_earliest_time()))) {
     return std::nullopt;
   }
   requested_selection_ = {height, parent.block_id};
@@ -85,7 +91,10 @@ std::optional<PayloadSelected> Proposer::take_payload(const BlockTree::Branch& b
       count_uncommitted_bytes(ancestors, replica_.safety.get_certificates()), genesis.max_uncommitted_bytes);
   std::size_t max_bytes = std::min<std::size_t>(genesis.max_block_bytes, genesis.max_uncommitted_bytes - used_bytes);
   if (is_unpaced) max_bytes = std::min(max_bytes, kMaxUnpacedBlockBytes);
-  replica_.context.outbox.send<MempoolInput>(SelectPayload{height, parent.block_id, std::move(ancestors), max_bytes});
+  const MonotonicTime answer_time =
+      replica_.has_uncommitted_work(branch) ? deadline.get_now() : replica_.pacer.get_due_time();
+  replica_.context.outbox.send<MempoolInput>(
+      SelectPayload{height, parent.block_id, std::move(ancestors), max_bytes, answer_time});
   return std::nullopt;
 }
 

@@ -1,14 +1,16 @@
 #pragma once
 
 #include "consensus/certificate_spreader.h"
+#include "consensus/proposal_sender.h"
 #include "consensus/signature_collectors.h"
 
 namespace furrow::consensus {
 
-// The leader's role: proposes on schedule and collects the votes, those for the previous term's last block included.
+// The leader's role: proposes as soon as there is work or a block is due, and collects the votes, those for the
+// previous term's last block included.
 class Proposer {
  public:
-  Proposer(Replica& replica, CertificateSpreader& spreader);
+  Proposer(Replica& replica, ProposalSender& sender, CertificateSpreader& spreader);
 
   void handle_selection(PayloadSelected selection) { selection_ = std::move(selection); }
   // `vote` is authentic.
@@ -17,10 +19,11 @@ class Proposer {
   [[nodiscard]] std::optional<VerifiedProposal> advance(Instant now, NextDeadline& deadline);
 
  private:
-  // The payload for a block on `branch`, once the block is due and the mempool has answered.
+  // The payload for a block on `branch`, once the mempool has answered.
   [[nodiscard]] std::optional<PayloadSelected> take_payload(const BlockTree::Branch& branch, NextDeadline& deadline);
 
   Replica& replica_;
+  ProposalSender& sender_;
   CertificateSpreader& spreader_;
   VoteCollector votes_;
   DurationHistogram& round_duration_;

@@ -32,6 +32,11 @@ void Replica::adopt_certificates(const Certificates& certificates, MonotonicTime
   timer.start_term_after_view_change(now);
 }
 
+bool Replica::has_uncommitted_work(const BlockTree::Branch& branch) const {
+  return is_unpaced_block(safety.get_current_height(), get_certified_block()) ||
+         count_uncommitted_bytes(branch.list_blocks(), safety.get_certificates()) > 0;
+}
+
 void Replica::broadcast_message(ConsensusPeerMessage message) const {
   context.outbox.send_to_peers(links.get_connected_peers(), std::move(message));
 }

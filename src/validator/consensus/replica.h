@@ -20,7 +20,12 @@ struct Replica {
   [[nodiscard]] PeerIndex get_leader(Height height) const {
     return safety.get_schedule().get_leader(height, get_certified_block());
   }
+  [[nodiscard]] Height get_next_proposal_height() const {
+    return safety.get_current_height() + (proposal_arrival_time ? 1 : 0);
+  }
   [[nodiscard]] PeerIndex get_current_leader() const { return get_leader(safety.get_current_height()); }
+  // Whether the leader must propose without waiting for requests: only more blocks can commit those in `branch`.
+  [[nodiscard]] bool has_uncommitted_work(const BlockTree::Branch& branch) const;
   void broadcast_message(ConsensusPeerMessage message) const;
 
   const ComponentContext context;
@@ -30,7 +35,7 @@ struct Replica {
   SafetyLog safety_log{safety, context.outbox};
   BlockPipeline pipeline{context, links};
   ViewTimer timer{chain, links};
-  BlockPacer pacer{chain.get_block_interval()};
+  BlockPacer pacer{chain};
   EquivocationDetector equivocations{context};
   MonotonicTime height_start_time;
   std::optional<MonotonicTime> proposal_arrival_time;  // Of the current height.

@@ -68,8 +68,8 @@ bool SafetyRules::may_propose() const {
          schedule_.get_leader(height, record_.certificates.highest_qc.data) == self_;
 }
 
-VerifiedProposal SafetyRules::sign_proposal(std::vector<BatchReference> batches, UnixTimeMs parent_time_ms,
-                                            UnixTimeMs now_ms) {
+VerifiedProposal SafetyRules::sign_proposal(std::vector<BatchReference> batches, std::vector<Batch> inline_batches,
+                                            UnixTimeMs parent_time_ms, UnixTimeMs now_ms) {
   const Height height = get_current_height();
   FURROW_ASSERT(may_propose() && is_term_reserved(), "height {} is not open for a proposal", height);
   const VoteData& parent = record_.certificates.highest_qc.data;
@@ -79,7 +79,7 @@ VerifiedProposal SafetyRules::sign_proposal(std::vector<BatchReference> batches,
   record_.statement = SignedBlockId{height, block.get_digest(), signature};
   proposed_height_ = height;
   proposed_block_id_ = block.get_digest();
-  return {Proposal{block, record_.certificates, signature}, now_ms};
+  return {Proposal{block, record_.certificates, signature, 0, std::move(inline_batches)}, now_ms};
 }
 
 Result<VerifiedProposal, VoteRefusal> SafetyRules::verify_proposal(Proposal proposal, UnixTimeMs now_ms) const {
@@ -107,6 +107,9 @@ Result<VerifiedProposal, VoteRefusal> SafetyRules::verify_proposal(Proposal prop
   if (!verifier_.verify_signature(chain_.get_public_key(block.proposer), proposal.signature, digest.bytes)) {
     return make_refusal(invalid_signature, "validator {} did not sign it", block.proposer);
   }
+  // The signatures were not checked if the held QC certifies the same data.
+  const QuorumCertificate& held_qc = record_.certificates.highest_qc;
+  if (held_qc.data == parent) proposal.certificates.highest_qc.signatures = held_qc.signatures;
   return VerifiedProposal{std::move(proposal), now_ms};
 }
 

@@ -87,7 +87,7 @@ Duration ViewTimer::get_round_trip_bound() const {
 
 // One round trip for the vote, and one to fetch a batch that a faulty author withheld.
 Duration ViewTimer::get_allowance(Duration pacing_delay) const {
-  return std::max(pacing_delay, 2 * (get_round_trip_bound() + processing_time_)) + kHeightSlack;
+  return std::max(pacing_delay, 2 * get_round_time()) + kHeightSlack;
 }
 
 MonotonicTime ViewTimer::get_allowance_end_time() const {
@@ -100,7 +100,7 @@ MonotonicTime ViewTimer::get_allowance_end_time() const {
 }
 
 // Two round trips let a voter fetch a block and its batches that the previous leader withheld.
-Duration ViewTimer::get_base_reserve() const { return kReserveSlack + 2 * (get_round_trip_bound() + processing_time_); }
+Duration ViewTimer::get_base_reserve() const { return kReserveSlack + 2 * get_round_time(); }
 
 Duration ViewTimer::get_reserve() const { return get_base_reserve() + get_base_reserve() * growth_step_count_ / 2; }
 

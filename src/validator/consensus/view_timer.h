@@ -32,6 +32,8 @@ class ViewTimer {
   void begin_local_wait(MonotonicTime now);
   void end_local_wait(MonotonicTime now);
 
+  // How long a round takes if it needs the farthest peer's vote.
+  [[nodiscard]] Duration get_round_time() const { return get_round_trip_bound() + processing_time_; }
   [[nodiscard]] MonotonicTime get_expiry_time() const;
   // How long a leader without work may stay silent at the start of its term.
   [[nodiscard]] Duration get_idle_timeout() const;

@@ -2,8 +2,9 @@
 
 namespace furrow::consensus {
 
-Voter::Voter(Replica& replica, VoteHandler on_durable_vote)
+Voter::Voter(Replica& replica, ProposalSender& sender, VoteHandler on_durable_vote)
     : replica_{replica},
+      sender_{sender},
       on_durable_vote_{std::move(on_durable_vote)},
       refusal_reporter_{replica.context.metrics, "consensus_vote_refusals_total",
                         "Proposals for which this validator refused to vote."},
@@ -11,18 +12,21 @@ Voter::Voter(Replica& replica, VoteHandler on_durable_vote)
           "consensus_vote_delay_seconds", "Time from a proposal's arrival until this validator's vote was durable.")} {}
 
 void Voter::handle_peer_proposal(PeerIndex peer, Proposal proposal, Instant now) {
-  if (replica_.equivocations.has_observed(proposal) || budget_.is_exhausted(peer, now.monotonic)) return;
   const Block block = proposal.block;
-  auto verified = replica_.safety.verify_proposal(std::move(proposal), now.unix_ms);
-  const Height next_height = replica_.safety.get_current_height() + (replica_.proposal_arrival_time ? 1 : 0);
-  if (!verified || block->height < next_height) {
-    budget_.charge_checks(peer, replica_.chain.get_quorum_size(), now.monotonic);
+  const bool is_outdated = block->height < replica_.get_next_proposal_height();
+  if (replica_.equivocations.has_observed(proposal) || invalid_budget_.is_exhausted(peer, now.monotonic) ||
+      (is_outdated && outdated_budget_.is_exhausted(peer, now.monotonic))) {
+    return;
   }
-  if (!verified) return report_refusal(*block, verified.error(), now.monotonic);
-  accept_proposal(std::move(*verified), now.monotonic);
+  const std::size_t check_count = replica_.chain.get_quorum_size();
+  if (is_outdated) outdated_budget_.charge_checks(peer, check_count, now.monotonic);
+  auto verified = replica_.safety.verify_proposal(std::move(proposal), now.unix_ms);
+  if (verified) return accept_proposal(peer, std::move(*verified), now.monotonic);
+  invalid_budget_.charge_checks(peer, check_count, now.monotonic);
+  report_refusal(*block, verified.error(), now.monotonic);
 }
 
-void Voter::accept_proposal(VerifiedProposal proposal, MonotonicTime now) {
+void Voter::accept_proposal(PeerIndex peer, VerifiedProposal proposal, MonotonicTime now) {
   const Block block = proposal->block;
   replica_.adopt_certificates(proposal->certificates, now);
   replica_.equivocations.observe_proposal(*proposal);
@@ -31,11 +35,14 @@ void Voter::accept_proposal(VerifiedProposal proposal, MonotonicTime now) {
   BlockTree& tree = replica_.pipeline.get_tree();
   const bool is_first_for_current_height =
       block->height == replica_.safety.get_current_height() && !replica_.proposal_arrival_time;
-  if (is_first_for_current_height || !tree.has_block_at(block->height)) tree.add_block(block);
+  if (is_first_for_current_height || !tree.has_block_at(block->height)) tree.add_block(block, proposal->inline_batches);
   if (!is_first_for_current_height) return;
 
+  sender_.handle_received_proposal(peer, *proposal, now);
   replica_.proposal_arrival_time = now;
   replica_.context.outbox.send<GatewayInput>(BlockProposed{block});
+  log_message(LogLevel::debug, "height {}: validator {} proposed {} bytes in {} batches, through validator {}",
+              block->height, block->proposer, block->get_payload_bytes(), block->batches.size(), peer);
   if (block->proposer != replica_.context.self &&
       !is_unpaced_block(block->height, proposal->certificates.highest_qc.data)) {
     replica_.pacer.record_peer_proposal(now - replica_.links.get_round_trip(block->proposer) / 2,
@@ -105,11 +112,13 @@ void Voter::vote_when_executed(const BlockTree::Branch& branch, const Ancestry& 
   }
   // The branch went to storage before this record, so the same fsync covers it.
   replica_.safety_log.persist_record(
-      now.monotonic,
-      [this, vote = std::move(*vote), arrival_time = *replica_.proposal_arrival_time](MonotonicTime durable_time) {
+      now.monotonic, [this, vote = std::move(*vote), arrival_time = *replica_.proposal_arrival_time,
+                      signing_time = now.monotonic](MonotonicTime durable_time) {
         if (vote.data.height == replica_.safety.get_current_height()) replica_.timer.end_local_wait(durable_time);
         vote_delay_.record_duration(durable_time - arrival_time);
         on_durable_vote_(vote, durable_time);
+        log_message(LogLevel::debug, "height {}: the vote was signed {} us after the proposal, and durable {} us later",
+                    vote.data.height, (signing_time - arrival_time).count(), (durable_time - signing_time).count());
       });
 }
 

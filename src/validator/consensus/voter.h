@@ -1,7 +1,7 @@
 #pragma once
 
 #include "consensus/event_reporter.h"
-#include "consensus/replica.h"
+#include "consensus/proposal_sender.h"
 #include "consensus/verification_budget.h"
 
 namespace furrow::consensus {
@@ -13,11 +13,11 @@ class Voter {
   // `on_durable_vote` receives each vote once it may leave the process.
   using VoteHandler = std::function<void(const Vote& vote, MonotonicTime now)>;
 
-  Voter(Replica& replica, VoteHandler on_durable_vote);
+  Voter(Replica& replica, ProposalSender& sender, VoteHandler on_durable_vote);
 
   // `proposal` is untrusted.
   void handle_peer_proposal(PeerIndex peer, Proposal proposal, Instant now);
-  void accept_proposal(VerifiedProposal proposal, MonotonicTime now);
+  void accept_proposal(PeerIndex peer, VerifiedProposal proposal, MonotonicTime now);
   // Returns the branch that is being followed.
   BlockTree::Branch advance(Instant now, NextDeadline& deadline);
 
@@ -32,8 +32,11 @@ class Voter {
   void report_refusal(const BlockContent& block, const VoteRefusal& refusal, MonotonicTime now);
 
   Replica& replica_;
+  ProposalSender& sender_;
   VoteHandler on_durable_vote_;
-  VerificationBudget budget_{replica_.chain};
+  // Separate, because a faulty leader can make an honest relay deliver an outdated proposal.
+  VerificationBudget invalid_budget_{replica_.chain};
+  VerificationBudget outdated_budget_{replica_.chain};
   EventReporter<RefusalReason> refusal_reporter_;
   DurationHistogram& vote_delay_;
   // The first proposal of the current height. No other is considered.

@@ -30,6 +30,13 @@ struct PayloadSelected {
   Height height;
   Hash parent_id;
   std::vector<BatchReference> batches;
+  std::vector<Batch> inline_batches;  // Those of `batches` that travel with the proposal.
+};
+
+// From the mempool, on each change: whether the leader has had this validator's requests for some time without listing
+// them. It starts as false.
+struct RequestsOverdue {
+  bool is_overdue = false;
 };
 
 // From execution: the answer to ExecuteBlock.
@@ -46,6 +53,6 @@ struct StorageProgress {
 // Signatures and certificates in FromPeer have been verified by the authenticator.
 using ConsensusInput =
     std::variant<FromPeer<ConsensusPeerMessage>, LinkChanged, RoundTripsMeasured, SafetyLoaded, SafetyPersisted,
-                 PayloadReady, PayloadSelected, BlockExecuted, BlockCommitted, StorageProgress>;
+                 PayloadReady, PayloadSelected, RequestsOverdue, BlockExecuted, BlockCommitted, StorageProgress>;
 
 }  // namespace furrow

@@ -1,0 +1,109 @@
+#include "consensus_fixture.h"
+
+namespace furrow::consensus {
+namespace {
+
+// The validator leads a term that a TC has just opened.
+class ProposerTest : public ConsensusTest {
+ protected:
+  ProposerTest() {
+    enter_first_voting_term();
+    std::uint64_t term = 4;
+    while (get_term_leader(term) != self) ++term;
+    certificates.highest_tc = network.certify_timeout({term - 1}, {0});
+    receive_message(leader, certificates);
+    EXPECT_TRUE(take_selections().empty());
+    finish_fsync();
+    leader = self;
+  }
+
+  std::vector<SelectPayload> take_selections() { return driver.take_messages<MempoolInput, SelectPayload>(); }
+
+  auto answer_selection(const SelectPayload& selection, const std::vector<Batch>& batches) {
+    PayloadSelected answer{selection.height, selection.parent_id, {}, batches};
+    for (const Batch& entry : batches) answer.batches.push_back(make_batch_reference(entry));
+    driver.deliver_message(answer);
+    return take_sent<Proposal>();
+  }
+
+  // Proposes `batches`, and has the block certified by a QC that commits, so that pacing applies.
+  void complete_round(const std::vector<Batch>& batches) {
+    const Block block = answer_selection(take_selections().at(0), batches).at(0).message.block;
+    const VoteData data{block->height, block.get_digest(), self, {}, ExecutionHeader{}};
+    take_sent<Certificates>();
+    for (const PeerIndex peer : list_peers()) receive_message(peer, Vote{data});
+  }
+
+  const Batch batch{BatchContent{.requests = Bytes(1000)}};
+};
+
+TEST_F(ProposerTest, WaitsForWorkUntilTheBlockIntervalAndBroadcastsTheQcMeanwhile) {
+  complete_round({});
+  complete_round({});
+  const MonotonicTime due_time = driver.now.monotonic + network.chain.get_block_interval();
+  EXPECT_EQ(take_sent<Certificates>().size(), 1U);
+  driver.advance_time(network.chain.get_min_block_interval());
+  EXPECT_TRUE(take_selections().at(0).deadline == due_time);
+}
+
+TEST_F(ProposerTest, KeepsTheLeastSpacingAndNeedsNoFsyncWithinItsTerm) {
+  complete_round({batch});
+  complete_round({});
+  EXPECT_TRUE(take_sent<Certificates>().empty());
+  driver.advance_time(network.chain.get_min_block_interval() - 1ms);
+  EXPECT_TRUE(take_selections().empty());
+  driver.advance_time(1ms);
+  EXPECT_TRUE(take_selections().at(0).deadline == driver.now.monotonic);
+}
+
+TEST_F(ProposerTest, RelaysReachEveryPeerOnceAndSilentPeersGetADirectCopy) {
+  complete_round({batch});
+  const auto relayed = answer_selection(take_selections().at(0), {batch});
+  std::multiset<PeerIndex> reached;
+  for (const auto& [peers, proposal] : relayed) {
+    EXPECT_EQ(proposal.inline_batches, std::vector{batch});
+    reached.insert(peers.begin(), peers.end());
+    reached.insert(proposal.recipients.begin(), proposal.recipients.end());
+  }
+  std::vector<PeerIndex> peers = list_peers();
+  EXPECT_LT(relayed.size(), peers.size());
+  EXPECT_EQ(std::vector(reached.begin(), reached.end()), peers);
+
+  receive_message(peers.back(), Vote{{relayed[0].message.block->height}});
+  peers.pop_back();
+  driver.advance_time(20ms);
+  const auto direct = take_sent<Proposal>();
+  EXPECT_EQ(direct.at(0).peers, peers);
+  EXPECT_TRUE(direct[0].message.is_fallback && direct[0].message.recipients.empty());
+}
+
+TEST_F(ConsensusTest, RelaysOnlyTheLeadersFirstValidProposalAndOncePerRecipient) {
+  enter_first_voting_term();
+  const PeerIndex recipient = list_voters()[0];
+  const auto count_relayed = [&](Proposal proposal) {
+    proposal.recipients = {recipient, recipient, self};
+    receive_message(leader, proposal);
+    const auto relayed = take_sent<Proposal>();
+    for (const auto& copy : relayed)
+      EXPECT_TRUE(copy.peers == std::vector{recipient} && copy.message.recipients.empty());
+    return relayed.size();
+  };
+  Proposal forged = make_proposal(9);
+  forged.signature = {};
+  EXPECT_EQ(count_relayed(forged), 0U);
+  EXPECT_EQ(count_relayed(make_proposal(9)), 1U);
+  EXPECT_EQ(count_relayed(make_proposal(9, {}, 1)), 0U);
+}
+
+TEST_F(ConsensusTest, FloodOfForgedProposalsDoesNotHideTheRelayedOne) {
+  enter_first_voting_term();
+  Proposal forged = make_proposal(9);
+  forged.signature = {};
+  for (int count = 0; count < 200; ++count) receive_message(list_voters()[0], forged);
+  EXPECT_LT(get_count("consensus_vote_refusals_total", "invalid_signature"), 100);
+  receive_message(list_voters()[1], make_proposal(9));
+  EXPECT_EQ(count_votes_after_fsync(), 1U);
+}
+
+}  // namespace
+}  // namespace furrow::consensus

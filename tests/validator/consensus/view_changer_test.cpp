@@ -1,0 +1,75 @@
+#include "consensus_fixture.h"
+
+namespace furrow::consensus {
+namespace {
+
+TEST_F(ConsensusTest, HeightsOfATermShareOneReserve) {
+  enter_first_voting_term();
+  const Block block = propose_block(9);
+  finish_fsync();
+  EXPECT_EQ(count_suspicions_after(240ms), 0U);
+  certify_block(block);
+  receive_message(leader, certificates);
+  EXPECT_EQ(count_suspicions_after(40ms), 0U);
+  EXPECT_EQ(count_suspicions_after(20ms), 1U);
+  EXPECT_EQ(get_count("consensus_suspicions_total", "timer_expired"), 1);
+}
+
+TEST_F(ConsensusTest, SuspectsAtOnceOnADeadLink) {
+  driver.advance_time(410ms);
+  enter_first_voting_term();
+  take_sent<Suspicion>();
+  driver.deliver_message(LinkChanged{leader, false});
+  EXPECT_EQ(count_suspicions_after(0ms), 1U);
+  EXPECT_EQ(get_count("consensus_suspicions_total", "leader_link_down"), 1);
+}
+
+TEST_F(ConsensusTest, KeepsVotingAfterItsOwnTimerAndFTimeouts) {
+  enter_first_voting_term();
+  for (const std::size_t index : {0, 1, 2}) receive_message(list_voters()[index], Timeout{{2}, certificates});
+  EXPECT_EQ(count_timeouts_after(900ms), 0U);
+  EXPECT_EQ(take_sent<Suspicion>().size(), 1U);
+  propose_block(9);
+  EXPECT_EQ(count_votes_after_fsync(), 1U);
+}
+
+TEST_F(ConsensusTest, TimesOutOnceAQuorumSuspectsAtTheCurrentHeight) {
+  enter_first_voting_term();
+  certify_block(propose_block(9));
+  receive_message(leader, certificates);
+  const std::vector<PeerIndex> voters = list_voters();
+  for (const PeerIndex voter : voters) receive_message(voter, Suspicion{{9}});
+  receive_message(voters[0], Timeout{{2}, certificates});
+  for (const std::size_t index : {1, 2, 3}) receive_message(voters[index], Suspicion{{10}});
+  EXPECT_EQ(count_timeouts_after(0ms), 0U);
+  receive_message(voters[4], Suspicion{{10}});
+  EXPECT_TRUE(take_sent<Timeout>().empty());
+  EXPECT_EQ(count_timeouts_after(0ms), 1U);
+  EXPECT_EQ(get_count("consensus_timeouts_total", "quorum_suspects_leader"), 1);
+}
+
+TEST_F(ConsensusTest, FollowsTheTimeoutOfTheLeader) {
+  enter_first_voting_term();
+  receive_message(leader, Timeout{{2}, certificates});
+  EXPECT_EQ(count_timeouts_after(0ms), 1U);
+}
+
+TEST_F(ConsensusTest, AsksForTheCertificatesOfAPeerThatSuspectsAtAGreaterHeight) {
+  enter_first_voting_term();
+  receive_message(list_voters()[0], Suspicion{{11}});
+  EXPECT_EQ(take_sent<CertificateQuery>().at(0).peers, std::vector{list_voters()[0]});
+}
+
+TEST_F(ConsensusTest, AllowsTheBlockIntervalOnlyWhileNoRequestIsOverdue) {
+  enter_first_voting_term();
+  certify_block(propose_block(9), ExecutionHeader{});
+  finish_fsync();
+  receive_message(leader, certificates);
+  EXPECT_EQ(count_suspicions_after(100ms), 0U);
+  driver.deliver_message(RequestsOverdue{true});
+  EXPECT_EQ(count_suspicions_after(230ms), 0U);
+  EXPECT_EQ(count_suspicions_after(20ms), 1U);
+}
+
+}  // namespace
+}  // namespace furrow::consensus
