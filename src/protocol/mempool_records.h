@@ -34,6 +34,23 @@ struct RelayedBatch {
   return hash_values(Domain::batch_relay, chain.get_id(), batch_digest);
 }
 
+// From an entry validator to the leader of `term`: requests for its next proposal, in the order of their arrival.
+struct InlineRequests {
+  Term term;
+  // Present in a first message, which replaces all earlier ones: the batch that holds the sender's preceding request,
+  // or zero. A message without it continues the last one.
+  std::optional<Hash> previous_digest;
+  Bytes requests;  // As in BatchContent.
+  FURROW_RECORD(InlineRequests, term, previous_digest, requests)
+};
+
+inline constexpr std::size_t kMaxInlineBytes = 128 * kKibibyte;
+
+// A leader merges InlineRequests into the last batch of its block. It has no expiry, so no other block lists it.
+[[nodiscard]] inline bool is_inline_batch(const Batch& batch) {
+  return batch->expiry_ms == 0 && batch.get_encoded_size() <= kMaxInlineBytes;
+}
+
 // Tells the next leader which uncommitted batches the sender holds, by Hash::get_prefix() of their digests.
 // It replaces the sender's previous hint.
 struct AvailabilityHint {
@@ -91,6 +108,6 @@ struct AdmissionReport {
 
 using MempoolPeerMessage =
     std::variant<BatchMessage, RelayedBatch, AvailabilityHint, BatchRequest, ValidityClaim, CapacityReport,
-                 ForwardedRequests, ForwardingResult, AdmissionReport, BatchOffer, BatchResponse>;
+                 ForwardedRequests, ForwardingResult, AdmissionReport, BatchOffer, BatchResponse, InlineRequests>;
 
 }  // namespace furrow

@@ -16,15 +16,10 @@ void RequestUsage::add_bytes(Outcome outcome, std::size_t size_bytes) {
 
 RequestUsage measure_usage(const BatchContent& batch, std::span<const Outcome> outcomes) {
   RequestUsage usage;
-  std::size_t index = 0;
-  std::size_t offset = 0;
-  for_each_request(batch, [&](ByteView request) {
-    const auto end_offset = static_cast<std::size_t>(request.data() - batch.requests.data()) + request.size();
-    usage.add_bytes(index < outcomes.size() ? outcomes[index] : Outcome::executed, end_offset - offset);
-    offset = end_offset;
-    ++index;
-  });
-  usage.add_bytes(Outcome::invalid, batch.requests.size() - offset);
+  const std::size_t entry_bytes = for_each_outcome(
+      batch, outcomes,
+      [&](std::size_t /*index*/, Outcome outcome, std::size_t size_bytes) { usage.add_bytes(outcome, size_bytes); });
+  usage.add_bytes(Outcome::invalid, batch.requests.size() - entry_bytes);
   if (usage.executed_bytes == 0) usage.unexecuted_bytes += RequestUsage::kUselessBatchBytes;
   return usage;
 }
@@ -35,16 +30,21 @@ double AuthorBudgets::Budget::get_balance(MonotonicTime now) const {
 }
 
 void AuthorBudgets::Budget::add_bytes(double size_bytes, MonotonicTime now) {
-  balance_bytes = std::min(get_balance(now) + size_bytes, std::max(kMaxBalanceBytes, burst_bytes));
+  balance_bytes = std::min(get_balance(now) + size_bytes, max_balance_bytes);
   update_time = now;
+}
+
+AuthorBudgets::Author AuthorBudgets::make_author(const Chain& chain) {
+  const auto faulty_count = static_cast<double>(chain.get_max_faulty_count());
+  return {
+      .leader = {kUnexecutedBytesPerS * (faulty_count + 1), kLeaderBurstBytes + kUnexecutedBurstBytes * faulty_count},
+      .inline_requests = {kUnexecutedBytesPerS / static_cast<double>(chain.get_validator_count()), kInlineBurstBytes,
+                          kMaxInlineBalanceBytes}};
 }
 
 AuthorBudgets::AuthorBudgets(const ComponentContext& context)
     : chain_{context.chain},
-      authors_(
-          context.chain.get_validator_count(),
-          {.leader = {kUnexecutedBytesPerS * static_cast<double>(chain_.get_max_faulty_count() + 1),
-                      kLeaderBurstBytes + kUnexecutedBurstBytes * static_cast<double>(chain_.get_max_faulty_count())}}),
+      authors_(context.chain.get_validator_count(), make_author(context.chain)),
       exhaustion_count_{
           context.metrics.get_counter("mempool_exhausted_budgets_total",
                                       "Times that a validator used up its budget for requests that do not execute.")} {}
@@ -63,6 +63,12 @@ void AuthorBudgets::record_usage(PeerIndex author, RequestUsage usage, Monotonic
   log_message(LogLevel::warning, "{} sent too many requests that did not execute; its batches are ignored for {:.0f} s",
               chain_.get_genesis().validators[author].name,
               -get_unexecuted_balance(author, now) / kUnexecutedBytesPerS);
+}
+
+void AuthorBudgets::record_inline_usage(PeerIndex sender, RequestUsage usage, MonotonicTime now) {
+  authors_[sender].inline_requests.add_bytes(
+      kCreditPerExecutedByte * static_cast<double>(usage.executed_bytes) - static_cast<double>(usage.unexecuted_bytes),
+      now);
 }
 
 void AuthorBudgets::record_leader_usage(PeerIndex leader, std::size_t unexecuted_bytes, MonotonicTime now) {

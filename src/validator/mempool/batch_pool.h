@@ -46,6 +46,14 @@ class BatchPool {
   [[nodiscard]] bool is_committed(const Hash& digest) const { return committed_digests_.contains(digest); }
   [[nodiscard]] bool is_new(const Hash& digest) const { return !is_candidate(digest) && !is_committed(digest); }
   [[nodiscard]] Height get_committed_height() const { return committed_height_; }
+  // A zero digest names no batch, and counts as committed.
+  [[nodiscard]] bool is_listed_or_committed(const Hash& digest, const DigestSet& listed_digests) const {
+    return digest == Hash{} || listed_digests.contains(digest) || is_committed(digest);
+  }
+  // Zero if the author has no candidate.
+  [[nodiscard]] Hash get_newest_digest(PeerIndex author) const {
+    return authors_[author].candidates.empty() ? Hash{} : authors_[author].candidates.back().batch.get_digest();
+  }
   // In the author's order.
   [[nodiscard]] const std::deque<Candidate>& get_candidates(PeerIndex author) const {
     return authors_[author].candidates;

@@ -5,8 +5,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Room for a batch's other fields and for one request's length prefix.
-constexpr std::size_t kBatchOverheadBytes = 64;
 // A batch of this size is worth a message of its own, and sending it now spreads the load on network, disk and
 // checkers.
 constexpr std::size_t kLargeBatchBytes = 32 * kKibibyte;
@@ -14,62 +12,74 @@ constexpr Duration kMinLargeBatchAge = 20ms;
 // Most of an interval's requests leave in an earlier batch. If the last batch then misses its proposal, only requests
 // that have barely waited lose an interval, and the latency tail grows by this gap instead of a whole interval.
 constexpr Duration kEarlySealGap = 40ms;
+// Times n, the age of a batch between responsive rounds: each validator receives at most 2,500 a second.
+constexpr Duration kSealAgePerValidator = 400us;
+constexpr Duration kMinSealAge = 4ms;
 
 }  // namespace
-
-BatchSealer::BatchSealer(const ComponentContext& context, const Options& options, const LinkTable& links,
-                         const BatchPool& pool)
-    : context_{context}, options_{options}, links_{links}, pool_{pool} {}
 
 Duration BatchSealer::get_margin() const {
   return std::min<Duration>(std::chrono::milliseconds{options_.seal_margin_ms},
                             context_.chain.get_block_interval() / 2);
 }
 
-bool BatchSealer::has_room_for(const EncodedRequest& request) const {
-  return requests_.size() + request.bytes.size() + kBatchOverheadBytes <= kMaxBatchBytes &&
-         action_count_ + count_request_actions(request.bytes) <= kMaxBatchActions;
-}
-
-void BatchSealer::add_request(const EncodedRequest& request, MonotonicTime now) {
-  if (requests_.size() == 0) first_request_time_ = now;
-  write_value(requests_, request.bytes);
-  action_count_ += count_request_actions(request.bytes);
-  expiry_ms_ = std::max(expiry_ms_, get_expiry_ms(request.id));
-}
-
 bool BatchSealer::has_backlog(const DigestSet& listed_digests, NextDeadline& deadline) const {
-  std::size_t unlisted_count = 0;
+  // Between responsive rounds on a wide-area network, more batches than that are merely on their way.
+  const Duration listing_delay =
+      rounds_.is_responsive() ? rounds_.get_round_time() + 2 * links_.get_quorum_round_trip() : Duration{};
+  std::size_t overdue_count = 0;
   for (const auto& [batch, seal_time] : pool_.get_candidates(context_.self)) {
+    if (seal_time + listing_delay > deadline.get_now()) break;
     if (!listed_digests.contains(batch.get_digest()) && !deadline.poll_timer(seal_time + kBacklogPeriod))
-      ++unlisted_count;
+      ++overdue_count;
   }
-  return unlisted_count >= kMaxBacklogBatches;
+  return overdue_count >= kMaxBacklogBatches;
+}
+
+// A leader drops a queue that exceeds kMaxInlineBytes, and that queue still holds the requests of its latest block.
+bool BatchSealer::exceeds_inline_limit() const {
+  std::size_t unlisted_bytes = 0;
+  for (const OpenRequests::Entry& entry : requests_.get_entries())
+    unlisted_bytes += entry.is_listed ? 0 : entry.request.bytes.size();
+  return unlisted_bytes > kMaxInlineBytes * 3 / 4;
+}
+
+Duration BatchSealer::get_seal_age(MonotonicTime accept_time, MonotonicTime now) const {
+  if (route_.is_inline()) return route_.get_inline_timeout(now);
+  if (options_.fixed_seal_interval_ms != 0) return std::chrono::milliseconds{options_.fixed_seal_interval_ms};
+  if (rounds_.is_responsive()) {
+    return std::max({kMinSealAge, kSealAgePerValidator * static_cast<int>(context_.chain.get_validator_count()),
+                     rounds_.get_processing_time() / 2});
+  }
+  // The first time after the oldest request that lies one lead before a proposal, assuming the schedule continues.
+  const Duration interval = context_.chain.get_min_block_interval();
+  const std::optional<ProposalScheduled>& schedule = rounds_.get_schedule();
+  const MonotonicTime phase =
+      (schedule ? schedule->time : MonotonicTime{}) - links_.get_quorum_round_trip() - get_margin();
+  const Duration wait = ((phase - accept_time) % interval + interval) % interval;
+  return wait > 2 * kEarlySealGap ? wait - kEarlySealGap : wait;
 }
 
 bool BatchSealer::is_due(const DigestSet& listed_digests, NextDeadline& deadline) const {
-  if (requests_.size() == 0) return false;
-  if (requests_.size() >= kLargeBatchBytes && deadline.poll_timer(first_request_time_ + kMinLargeBatchAge)) return true;
-  if (has_backlog(listed_digests, deadline)) return false;
-  if (options_.fixed_seal_interval_ms != 0) {
-    return deadline.poll_timer(first_request_time_ + std::chrono::milliseconds{options_.fixed_seal_interval_ms});
+  const OpenRequests::Entry* const oldest = requests_.find_oldest_unlisted();
+  if (oldest == nullptr) return false;
+  if (requests_.get_size_bytes() >= kLargeBatchBytes &&
+      (route_.is_inline() ? exceeds_inline_limit() : deadline.poll_timer(oldest->accept_time + kMinLargeBatchAge))) {
+    return true;
   }
-  // The first time after the oldest request that lies one lead before a proposal, assuming the schedule continues.
-  const Duration interval = context_.chain.get_block_interval();
-  const MonotonicTime phase = proposal_time_ - links_.get_quorum_round_trip() - get_margin();
-  const Duration wait = ((phase - first_request_time_) % interval + interval) % interval;
-  return deadline.poll_timer(first_request_time_ + (wait > 2 * kEarlySealGap ? wait - kEarlySealGap : wait));
+  return deadline.poll_timer(oldest->accept_time + get_seal_age(oldest->accept_time, deadline.get_now())) &&
+         !has_backlog(listed_digests, deadline);
 }
 
 Batch BatchSealer::seal_batch() {
-  const std::deque<BatchPool::Candidate>& own_batches = pool_.get_candidates(context_.self);
-  const Hash previous_digest = own_batches.empty() ? Hash{} : own_batches.back().batch.get_digest();
-  const ByteView requests = requests_.get_view();
-  Batch batch{
-      BatchContent{context_.self, previous_digest, std::exchange(expiry_ms_, 0), {requests.begin(), requests.end()}}};
-  requests_.clear();
-  action_count_ = 0;
-  return batch;
+  Writer writer;
+  writer.reserve_bytes(requests_.get_size_bytes());
+  UnixTimeMs expiry_ms = 0;
+  for (const OpenRequests::Entry& entry : requests_.take_entries()) {
+    write_value(writer, entry.request.bytes);
+    expiry_ms = std::max(expiry_ms, get_expiry_ms(entry.request.id));
+  }
+  return Batch{BatchContent{context_.self, pool_.get_newest_digest(context_.self), expiry_ms, writer.take_bytes()}};
 }
 
 }  // namespace furrow::mempool

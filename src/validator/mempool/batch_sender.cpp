@@ -1,14 +1,10 @@
 #include "mempool/batch_sender.h"
 
-#include <cmath>
-
 namespace furrow::mempool {
 namespace {
 
 using namespace std::chrono_literals;
 
-// Relays only move upload to other validators, which helps if this one has this many times the average traffic.
-constexpr double kMinTrafficShareForRelays = 3;
 // A batch that goes missing may have met faulty relays, so batches then go directly for a while.
 constexpr Duration kRelaySuspension = 2s;
 constexpr Duration kMinOfferDelay = 750ms;
@@ -20,36 +16,19 @@ Metric& get_sent_batch_counter(MetricRegistry& metrics, std::string_view route) 
 
 }  // namespace
 
-BatchSender::BatchSender(const ComponentContext& context, const Options& options, const LinkTable& links,
+BatchSender::BatchSender(const ComponentContext& context, const LinkTable& links, const RouteChooser& route,
                          const BatchPool& pool)
     : context_{context},
-      options_{options},
       links_{links},
+      route_{route},
       pool_{pool},
       generator_{derive_secret(context.random_seed, "batch relays")},
       direct_batch_count_{get_sent_batch_counter(context.metrics, "direct")},
       relayed_batch_count_{get_sent_batch_counter(context.metrics, "relayed")},
       resent_batch_count_{get_sent_batch_counter(context.metrics, "resent")} {}
 
-void BatchSender::count_batch(const Batch& batch, MonotonicTime now) {
-  total_rate_.add_count(batch.get_encoded_size(), now);
-  if (batch->author == context_.self) own_rate_.add_count(batch.get_encoded_size(), now);
-}
-
-std::size_t BatchSender::choose_relay_count(MonotonicTime now) const {
-  const auto peer_count = static_cast<double>(links_.get_connected_peers().size());
-  const auto threshold = static_cast<double>(options_.relay_threshold_bytes_per_s);
-  const double own_bytes_per_s = own_rate_.get_rate(now);
-  if (threshold == 0 || now < relay_allowed_time_ || own_bytes_per_s * peer_count <= threshold ||
-      own_bytes_per_s * (peer_count + 1) <= kMinTrafficShareForRelays * total_rate_.get_rate(now)) {
-    return 0;
-  }
-  // The square root minimizes the time to serialize both hops.
-  return static_cast<std::size_t>(std::ceil(std::min(std::sqrt(peer_count), threshold / own_bytes_per_s)));
-}
-
 void BatchSender::send_batch(const Batch& batch, ValidityClaim& claim, MonotonicTime now) {
-  const std::size_t relay_count = choose_relay_count(now);
+  const std::size_t relay_count = now < relay_allowed_time_ ? 0 : route_.choose_relay_count(now);
   if (relay_count == 0) {
     direct_batch_count_.add();
     return context_.outbox.send_to_peers(links_.get_connected_peers(), BatchMessage{batch, std::exchange(claim, {})});
@@ -82,15 +61,21 @@ void BatchSender::offer_to_peer(PeerIndex peer, const DigestSet& listed_digests,
   if (!offer.digests.empty()) context_.outbox.send_to_peer(peer, std::move(offer));
 }
 
-void BatchSender::offer_overdue_batches(const DigestSet& listed_digests, UnixTimeMs unix_ms, NextDeadline& deadline) {
-  const Duration delay =
-      std::max(kMinOfferDelay, 3 * context_.chain.get_block_interval()) + 2 * links_.get_quorum_round_trip();
+std::optional<MonotonicTime> BatchSender::find_oldest_unlisted_time(const DigestSet& listed_digests,
+                                                                    UnixTimeMs unix_ms) const {
   const std::deque<BatchPool::Candidate>& candidates = pool_.get_candidates(context_.self);
   const auto oldest = std::ranges::find_if(candidates, [&](const BatchPool::Candidate& candidate) {
     return candidate.batch->expiry_ms >= unix_ms && !listed_digests.contains(candidate.batch.get_digest());
   });
-  if (oldest == candidates.end() || !deadline.poll_timer(oldest->arrival_time + delay) ||
-      !deadline.consume_period(next_offer_time_, delay)) {
+  if (oldest == candidates.end()) return std::nullopt;
+  return oldest->arrival_time;
+}
+
+void BatchSender::offer_overdue_batches(const DigestSet& listed_digests, UnixTimeMs unix_ms, NextDeadline& deadline) {
+  const Duration delay =
+      std::max(kMinOfferDelay, 3 * context_.chain.get_block_interval()) + 2 * links_.get_quorum_round_trip();
+  const auto seal_time = find_oldest_unlisted_time(listed_digests, unix_ms);
+  if (!seal_time || !deadline.poll_timer(*seal_time + delay) || !deadline.consume_period(next_offer_time_, delay)) {
     return;
   }
   BatchOffer offer = make_offer(listed_digests, deadline.get_now() - delay, unix_ms);

@@ -2,7 +2,7 @@
 
 #include "common/deadline.h"
 #include "mempool/batch_pool.h"
-#include "mempool/rate_meter.h"
+#include "mempool/route_chooser.h"
 #include "messages/link_table.h"
 
 namespace furrow::mempool {
@@ -10,31 +10,29 @@ namespace furrow::mempool {
 // Gets this validator's batches to its peers, directly or through relays, until a block lists them.
 class BatchSender {
  public:
-  BatchSender(const ComponentContext& context, const Options& options, const LinkTable& links, const BatchPool& pool);
+  BatchSender(const ComponentContext& context, const LinkTable& links, const RouteChooser& route,
+              const BatchPool& pool);
 
-  // Measures the traffic of every author, this validator included.
-  void count_batch(const Batch& batch, MonotonicTime now);
   // Takes the digests out of `claim` if they can travel with the batch.
   void send_batch(const Batch& batch, ValidityClaim& claim, MonotonicTime now);
   // Both send digests only, and a peer requests what it lacks: a backlog must not multiply the upload.
   // `listed_digests` are the batches in uncommitted blocks.
   void offer_to_peer(PeerIndex peer, const DigestSet& listed_digests, Instant now);
   void offer_overdue_batches(const DigestSet& listed_digests, UnixTimeMs unix_ms, NextDeadline& deadline);
+  // The seal time of the oldest batch that is neither listed nor expired.
+  [[nodiscard]] std::optional<MonotonicTime> find_oldest_unlisted_time(const DigestSet& listed_digests,
+                                                                       UnixTimeMs unix_ms) const;
 
  private:
   // Of the unlisted, unexpired batches that were sealed by `seal_time`.
   [[nodiscard]] BatchOffer make_offer(const DigestSet& listed_digests, MonotonicTime seal_time,
                                       UnixTimeMs unix_ms) const;
-  // 0 if batches go directly to every peer.
-  [[nodiscard]] std::size_t choose_relay_count(MonotonicTime now) const;
 
   const ComponentContext& context_;
-  Options options_;
   const LinkTable& links_;
+  const RouteChooser& route_;
   const BatchPool& pool_;
   std::mt19937_64 generator_;
-  RateMeter own_rate_;
-  RateMeter total_rate_;
   MonotonicTime next_offer_time_;
   MonotonicTime relay_allowed_time_;
   Metric& direct_batch_count_;

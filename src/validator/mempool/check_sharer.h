@@ -31,6 +31,7 @@ class CheckSharer {
   // Sent by advance() unless a batch takes it along first.
   [[nodiscard]] ValidityClaim& get_unsent_claim() { return unsent_claim_; }
   void advance(NextDeadline& deadline);
+  [[nodiscard]] bool needs_shared_checks(MonotonicTime now) const { return is_rate_above(1, now); }
   // How long a block's execution typically waits for the last claims.
   [[nodiscard]] Duration get_expected_wait(MonotonicTime now) const;
 

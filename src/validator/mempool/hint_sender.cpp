@@ -4,25 +4,24 @@
 
 namespace furrow::mempool {
 
-void HintSender::set_schedule(PeerIndex leader, MonotonicTime proposal_time) {
-  if (leader == leader_ && proposal_time == proposal_time_) return;
-  leader_ = leader;
-  proposal_time_ = proposal_time;
-  next_hint_time_ = {};
-  is_outdated_ = true;
+MonotonicTime HintSender::get_next_send_time(const ProposalScheduled& schedule, Duration margin) const {
+  if (rounds_.is_responsive()) return rounds_.get_next_send_time(send_time_);
+  const MonotonicTime last_useful_time = schedule.time - links_.get_round_trip(schedule.leader) / 2;
+  const bool is_first = hinted_proposal_ != std::pair{schedule.leader, schedule.time};
+  // Under load a new leader's schedule can be more than `margin` ahead, and without any hint its block would be empty.
+  if (is_first) return last_useful_time - std::min(3 * margin, context_.chain.get_block_interval() / 2);
+  // Hints are most frequent around the proposal. The later it is, the less likely it is to come.
+  const Duration period = std::max((last_useful_time - send_time_) / 2, (send_time_ - last_useful_time) / 4);
+  return send_time_ + std::clamp<Duration>(period, margin / 3, std::chrono::seconds{1});
 }
 
 void HintSender::advance(Duration margin, const DigestSet& listed_digests, UnixTimeMs unix_ms, NextDeadline& deadline) {
-  if (!is_outdated_ || !leader_ || !links_.is_up(*leader_)) return;
-  const MonotonicTime last_useful_time = proposal_time_ - links_.get_round_trip(*leader_) / 2;
-  // Under load a new leader's schedule can be more than `margin` ahead, and without any hint its block would be empty.
-  const Duration first_hint_lead = std::min(3 * margin, context_.chain.get_block_interval() / 2);
-  if (!deadline.poll_timer(std::max(next_hint_time_, last_useful_time - first_hint_lead))) return;
+  const std::optional<ProposalScheduled>& schedule = rounds_.get_schedule();
+  if (!is_outdated_ || !schedule || !links_.is_up(schedule->leader) || pool_.get_total_candidate_bytes() == 0 ||
+      !deadline.poll_timer(get_next_send_time(*schedule, margin))) {
+    return;
+  }
   is_outdated_ = false;
-  // Hints are most frequent around the proposal. The later it is, the less likely it is to come.
-  const MonotonicTime now = deadline.get_now();
-  const Duration period = std::max((last_useful_time - now) / 2, (now - last_useful_time) / 4);
-  next_hint_time_ = now + std::clamp<Duration>(period, margin / 3, std::chrono::seconds{1});
 
   AvailabilityHint hint;
   for (PeerIndex author = 0; context_.chain.is_validator(author); ++author) {
@@ -34,7 +33,10 @@ void HintSender::advance(Duration margin, const DigestSet& listed_digests, UnixT
       if (hint.digest_prefixes.size() == max_length) break;
     }
   }
-  if (!hint.digest_prefixes.empty()) context_.outbox.send_to_peer(*leader_, std::move(hint));
+  if (hint.digest_prefixes.empty()) return;
+  send_time_ = deadline.get_now();
+  hinted_proposal_ = {schedule->leader, schedule->time};
+  context_.outbox.send_to_peer(schedule->leader, std::move(hint));
 }
 
 }  // namespace furrow::mempool

@@ -5,10 +5,12 @@
 #include "mempool/batch_sender.h"
 #include "mempool/batch_server.h"
 #include "mempool/check_sharer.h"
+#include "mempool/commit_accountant.h"
 #include "mempool/early_writer.h"
 #include "mempool/hint_sender.h"
+#include "mempool/inline_sender.h"
+#include "mempool/payload_builder.h"
 #include "mempool/payload_fetcher.h"
-#include "mempool/payload_selector.h"
 #include "mempool/submission_queue.h"
 
 namespace furrow::mempool {
@@ -17,6 +19,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kExpiryCheckPeriod = 1s;
+// Beyond two round trips, how long a leader may leave requests unlisted before consensus stops treating it as idle.
+constexpr Duration kMaxListingDelay = 50ms;
 // An honest relay forwards only what it has verified. A peer that sends a wrong signature gets no check for this long.
 constexpr Duration kInvalidRelayPenalty = 10s;
 
@@ -31,13 +35,17 @@ class Mempool final : public Component<MempoolInput> {
   std::optional<MonotonicTime> advance(Instant now) override {
     NextDeadline deadline{now.monotonic};
     answer_waiting_submissions(now);
+    route_.update_route(check_sharer_.needs_shared_checks(now.monotonic), now.monotonic);
     if (sealer_.is_due(listed_digests_, deadline)) seal_batch(now.monotonic);
+    if (route_.is_inline()) send_inline_requests(deadline);
+    builder_.advance(now, deadline);
+    report_overdue_requests(now.unix_ms, deadline);
     if (deadline.consume_period(next_expiry_check_time_, kExpiryCheckPeriod)) pool_.drop_expired_batches(now);
     check_sharer_.advance(deadline);
     if (links_.has_quorum()) sender_.offer_overdue_batches(listed_digests_, now.unix_ms, deadline);
     fetcher_.advance(deadline);
     hint_sender_.advance(sealer_.get_margin(), listed_digests_, now.unix_ms, deadline);
-    admission_.report_change(sealer_.get_open_bytes(), deadline);
+    admission_.report_change(open_requests_.get_size_bytes(), deadline);
     return deadline.get_earliest();
   }
 
@@ -51,6 +59,7 @@ class Mempool final : public Component<MempoolInput> {
     if (!context_.chain.is_validator(change.peer)) return admission_.update_follower_link(change);
     links_.apply_change(change);
     if (!links_.is_up(change.peer)) return;
+    inline_sender_.handle_new_link(change.peer);
     sender_.offer_to_peer(change.peer, listed_digests_, now);
     hint_sender_.mark_outdated();
   }
@@ -77,20 +86,19 @@ class Mempool final : public Component<MempoolInput> {
   void handle_input(const FetchPayload& request, Instant now) {
     early_writer_.discard_group();
     fetcher_.fetch_payload(request, now.monotonic);
-    for (const Batch& batch : request.inline_batches) fetcher_.accept_batch(request.block->proposer, batch);
+    for (const Batch& batch : request.inline_batches) {
+      if (fetcher_.accept_batch(request.block->proposer, batch))
+        route_.count_network_bytes(batch.get_encoded_size(), now.monotonic);
+    }
   }
 
-  void handle_input(const SelectPayload& request, Instant now) {
-    const std::size_t max_bytes = std::min(request.max_bytes, admission_.get_block_budget_bytes(now.monotonic));
-    context_.outbox.send<ConsensusInput>(PayloadSelected{
-        request.height, request.parent_id, selector_.select_batches(request.uncommitted_ancestors, max_bytes, now)});
-  }
+  void handle_input(SelectPayload request, Instant /*now*/) { builder_.set_request(std::move(request)); }
 
-  void handle_input(const ProposalScheduled& schedule, Instant now) {
+  void handle_input(ProposalScheduled schedule, Instant now) {
     assign_batch_digests(schedule.uncommitted_blocks, listed_digests_);
     fetcher_.follow_branch(schedule.uncommitted_blocks, now.monotonic);
-    sealer_.set_proposal_time(schedule.time);
-    hint_sender_.set_schedule(schedule.leader, schedule.time);
+    rounds_.apply_schedule(std::move(schedule), now.monotonic);
+    inline_sender_.follow_branch();
     hint_sender_.mark_outdated();
   }
 
@@ -101,7 +109,7 @@ class Mempool final : public Component<MempoolInput> {
 
   void handle_input(const BatchesChecked& checked, Instant now) { check_sharer_.record_checks(checked, now.monotonic); }
 
-  void handle_input(RequestsSkipped skipped, Instant /*now*/) { skipped_requests_ = std::move(skipped); }
+  void handle_input(RequestsSkipped skipped, Instant /*now*/) { accountant_.set_skipped_requests(std::move(skipped)); }
 
   // Only a follower receives this.
   static void handle_input(const RequestsCommitted& /*committed*/, Instant /*now*/) {}
@@ -114,7 +122,12 @@ class Mempool final : public Component<MempoolInput> {
 
   void handle_input(const BlockCommitted& commit, Instant now) {
     admission_.observe_commit(now.monotonic);
-    if (commit.block) charge_authors(*commit.block, now.monotonic);
+    if (commit.block) {
+      accountant_.charge_block(*commit.block, admission_.is_syncing(), now.monotonic);
+      inline_sender_.remove_committed_requests(commit.block);
+    }
+    inline_index_.commit_block(commit.header.height, commit.block, now.monotonic);
+    collector_.forget_blocks_up_to(commit.header.height);
     pool_.commit_block(commit.header.height, commit.block, now.monotonic);
     fetcher_.forget_blocks_up_to(commit.header.height);
   }
@@ -126,6 +139,8 @@ class Mempool final : public Component<MempoolInput> {
   }
 
   void handle_peer_message(PeerIndex peer, const BatchMessage& message, Instant now) {
+    // The batch holds every request that the peer has sent inline.
+    collector_.drop_queue(peer);
     receive_batch(peer, message.batch, message.batch->author == peer, now);
     check_sharer_.record_claim(peer, message.claim, now.monotonic);
   }
@@ -145,6 +160,12 @@ class Mempool final : public Component<MempoolInput> {
 
   void handle_peer_message(PeerIndex peer, AvailabilityHint hint, Instant /*now*/) {
     selector_.record_hint(peer, std::move(hint));
+    builder_.mark_outdated();
+  }
+
+  void handle_peer_message(PeerIndex peer, const InlineRequests& message, Instant now) {
+    collector_.add_requests(peer, message, now.monotonic);
+    builder_.mark_outdated();
   }
 
   void handle_peer_message(PeerIndex peer, const BatchRequest& request, Instant now) {
@@ -166,18 +187,20 @@ class Mempool final : public Component<MempoolInput> {
 
   void answer_waiting_submissions(Instant now) {
     if (admission_.is_quorum_uncertain(now.monotonic)) return;
-    for (const SubmitRequests& submission : waiting_submissions_.take_submissions()) answer_submission(submission, now);
+    for (SubmitRequests& submission : waiting_submissions_.take_submissions()) answer_submission(submission, now);
   }
 
-  void answer_submission(const SubmitRequests& submission, Instant now) {
+  void answer_submission(SubmitRequests& submission, Instant now) {
     std::vector<std::optional<ErrorCode>> refusals;
     refusals.reserve(submission.entries.size());
-    for (const SubmitRequests::Entry& entry : submission.entries) {
-      refusals.push_back(entry.refusal ? entry.refusal
-                                       : admission_.admit_request(entry, sealer_.get_open_bytes(), now.monotonic));
+    for (SubmitRequests::Entry& entry : submission.entries) {
+      refusals.push_back(entry.refusal
+                             ? entry.refusal
+                             : admission_.admit_request(entry, open_requests_.get_size_bytes(), now.monotonic));
       if (refusals.back()) continue;
-      if (!sealer_.has_room_for(entry.request)) seal_batch(now.monotonic);
-      sealer_.add_request(entry.request, now.monotonic);
+      if (!open_requests_.has_room_for(entry.request)) seal_batch(now.monotonic);
+      route_.count_own_bytes(entry.request.bytes.size(), now.monotonic);
+      open_requests_.add_request(std::move(entry.request), now.monotonic);
     }
     if (submission.follower) {
       context_.outbox.send_to_peer(*submission.follower,
@@ -216,50 +239,53 @@ class Mempool final : public Component<MempoolInput> {
     const bool is_within_budget =
         is_candidate && budgets_.take_early_work(batch->author, batch.get_encoded_size(), now.monotonic);
     if (!was_held && (was_awaited || is_within_budget)) announce_batch(batch, now.monotonic);
-    if (is_candidate) hint_sender_.mark_outdated();
+    if (was_awaited && is_inline_batch(batch)) inline_sender_.follow_branch();
+    if (is_candidate) announce_candidate();
     return is_within_budget;
   }
 
   void seal_batch(MonotonicTime now) {
     const Batch batch = sealer_.seal_batch();
+    inline_sender_.restart_stream();
+    collector_.drop_queue(context_.self);
     // The same requests may be submitted again, and then make a batch that is committed already.
     if (!pool_.add_candidate(batch, now)) return;
     fetcher_.accept_batch(context_.self, batch);
     sender_.send_batch(batch, check_sharer_.get_unsent_claim(), now);
     announce_batch(batch, now);
+    announce_candidate();
+  }
+
+  void announce_candidate() {
     hint_sender_.mark_outdated();
+    builder_.mark_outdated();
+  }
+
+  void send_inline_requests(NextDeadline& deadline) {
+    auto due_message = inline_sender_.take_due_message(deadline);
+    if (!due_message) return;
+    auto& [leader, message] = *due_message;
+    if (leader == context_.self) return handle_peer_message(leader, message, {deadline.get_now()});
+    context_.outbox.send_to_peer(leader, std::move(message));
+  }
+
+  void report_overdue_requests(UnixTimeMs unix_ms, NextDeadline& deadline) {
+    if (!rounds_.is_responsive()) return;
+    std::optional<MonotonicTime> send_time = sender_.find_oldest_unlisted_time(listed_digests_, unix_ms);
+    const OpenRequests::Entry* const request = open_requests_.find_oldest_unlisted();
+    if (!send_time && request != nullptr && route_.is_inline()) send_time = request->accept_time;
+    const bool is_overdue =
+        send_time && deadline.poll_timer(*send_time + kMaxListingDelay + 2 * links_.get_quorum_round_trip());
+    if (is_overdue != has_overdue_requests_) context_.outbox.send<ConsensusInput>(RequestsOverdue{is_overdue});
+    has_overdue_requests_ = is_overdue;
   }
 
   // Starts the batch's write and signature checks, so that neither delays the vote.
   void announce_batch(const Batch& batch, MonotonicTime now) {
-    sender_.count_batch(batch, now);
+    route_.count_network_bytes(batch.get_encoded_size(), now);
     if (admission_.is_syncing()) return;
     early_writer_.add_batch(batch);
     check_sharer_.prepare_batch(batch, now);
-  }
-
-  // A faulty leader can invent a batch in any author's name, or list a real one again. So an author is charged only
-  // for a batch that came from it, and only once. The leader is charged for the rest.
-  void charge_authors(const BlockContent& block, MonotonicTime now) {
-    if (skipped_requests_.height != block.height) skipped_requests_ = {};
-    auto skipped = skipped_requests_.batches.begin();
-    DigestSet charged_digests{block.batches.size(), listed_digests_.hash_function()};
-    for (std::size_t index = 0; index < block.batches.size(); ++index) {
-      std::span<const RequestsSkipped::Outcome> outcomes;
-      if (skipped != skipped_requests_.batches.end() && skipped->batch_index == index) outcomes = (skipped++)->outcomes;
-      const Hash& digest = block.batches[index].digest;
-      const Batch* const batch = pool_.find_batch(digest);
-      if (batch == nullptr) continue;
-      const PeerIndex author = (*batch)->author;
-      const RequestUsage usage = measure_usage(**batch, outcomes);
-      const bool is_repeated = pool_.is_committed(digest) || !charged_digests.insert(digest).second;
-      if (!is_repeated && pool_.is_candidate(digest)) {
-        budgets_.record_usage(author, usage, now);
-      } else if (!admission_.is_syncing()) {
-        budgets_.record_leader_usage(block.proposer, batch->get_encoded_size() - usage.executed_bytes, now);
-        if (!is_repeated && links_.is_up(author)) selector_.record_withheld_batch(author, block.proposer, now);
-      }
-    }
   }
 
   const ComponentContext context_;
@@ -272,15 +298,23 @@ class Mempool final : public Component<MempoolInput> {
   SubmissionQueue waiting_submissions_;
   CheckSharer check_sharer_{context_, options_, links_};
   EarlyWriter early_writer_{context_.outbox};
-  BatchSealer sealer_{context_, options_, links_, pool_};
-  BatchSender sender_{context_, options_, links_, pool_};
+  RoundTracker rounds_{context_.chain, links_};
+  RouteChooser route_{context_, options_, links_, rounds_};
+  OpenRequests open_requests_;
+  InlineIndex inline_index_{context_, pool_};
+  InlineSender inline_sender_{context_, links_, rounds_, pool_, inline_index_, open_requests_};
+  InlineCollector collector_{context_, pool_, inline_index_, budgets_};
+  BatchSealer sealer_{context_, options_, links_, rounds_, route_, pool_, open_requests_};
+  BatchSender sender_{context_, links_, route_, pool_};
   BatchServer server_{context_, links_, pool_};
-  HintSender hint_sender_{context_, links_, pool_};
+  HintSender hint_sender_{context_, links_, rounds_, pool_};
   PayloadSelector selector_{context_, links_, pool_, budgets_};
+  PayloadBuilder builder_{context_, admission_, selector_, collector_};
+  CommitAccountant accountant_{context_, links_, pool_, budgets_, selector_, collector_};
   PayloadFetcher fetcher_{context_, links_, pool_, budgets_};
   // The batches in the uncommitted blocks that consensus follows.
   DigestSet listed_digests_{0, DigestHasher{context_}};
-  RequestsSkipped skipped_requests_;
+  bool has_overdue_requests_ = false;
   std::vector<MonotonicTime> relay_penalty_end_times_{context_.chain.get_validator_count()};
   MonotonicTime next_expiry_check_time_;
 };

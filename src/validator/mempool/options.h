@@ -10,11 +10,12 @@ struct Options {
   // with the author that holds the most. A validator admits no more than its own quota.
   std::size_t author_quota_bytes = 16 * kMebibyte;
   std::size_t capacity_bytes = 96 * kMebibyte;
-  // A batch is sealed this long, plus the round trip to a quorum, before a proposal is due. At most half an interval.
+  // At a fixed cadence, a batch is sealed this long, plus the round trip to a quorum, before a proposal is due. At most
+  // half an interval.
   std::uint32_t seal_margin_ms = 20;
-  // If not 0, batches are sealed at this age instead of just before each proposal. It lets validators see requests
-  // sooner, but at equal latency it sends more messages, so it is off. Use it only to compare. See
-  // journal/batch-timing.md.
+  // If not 0, every request is broadcast, in batches that are sealed at this age. That keeps proposals small, but at
+  // the daily load it is slower and takes more messages, so it is off. Use it to compare, or if leaders' uplinks are
+  // far below 1 Gbit/s. See journal/request-routes.md and journal/batch-timing.md.
   std::uint32_t fixed_seal_interval_ms = 0;
   // A validator with far more than its share of the traffic sends batches through relays once sending them to every
   // peer would take more than this. 0 turns relaying off.

@@ -1,7 +1,5 @@
 #include "mempool/payload_selector.h"
 
-#include "mempool/fair_share.h"
-
 namespace furrow::mempool {
 namespace {
 
@@ -24,7 +22,6 @@ PayloadSelector::PayloadSelector(const ComponentContext& context, const LinkTabl
       budgets_{budgets},
       hints_(context.chain.get_validator_count()),
       strike_expiry_times_(context.chain.get_validator_count()),
-      hasher_{context},
       withheld_batch_count_{context.metrics.get_counter(
           "mempool_withheld_batches_total", "Committed batches that were fetched and never came from their author.")} {}
 
@@ -82,9 +79,8 @@ std::vector<BatchReference> PayloadSelector::list_eligible_batches(PeerIndex aut
   for (const auto& [batch, arrival_time] : pool_.get_candidates(author)) {
     const Duration age = now.monotonic - arrival_time;
     const std::size_t holder_count = holder_counts.at(batch.get_digest().get_prefix());
-    const bool follows_predecessor = batch->previous_digest == Hash{} ||
-                                     listed_digests.contains(batch->previous_digest) ||
-                                     pool_.is_committed(batch->previous_digest) || age > kPredecessorTimeout;
+    const bool follows_predecessor =
+        pool_.is_listed_or_committed(batch->previous_digest, listed_digests) || age > kPredecessorTimeout;
     if (holder_count < get_min_holder_count(age) || !follows_predecessor || batch->expiry_ms < now.unix_ms) continue;
     // Unless every peer holds them, a deferred author's batches are late and few, which bounds the fetches.
     const bool needs_fetches = is_deferred && holder_count <= links_.get_connected_peers().size();
@@ -96,23 +92,18 @@ std::vector<BatchReference> PayloadSelector::list_eligible_batches(PeerIndex aut
   return batches;
 }
 
-std::vector<BatchReference> PayloadSelector::select_batches(const std::vector<Block>& ancestors, std::size_t max_bytes,
-                                                            Instant now) {
+std::vector<BatchReference> PayloadSelector::select_batches(DigestSet listed_digests, const BlockSpace& limit,
+                                                            std::mt19937_64& generator, Instant now) {
+  if (pool_.get_total_candidate_bytes() == 0) return {};
   const HolderCounts holder_counts = count_holders();
-  DigestSet listed_digests{0, hasher_};
-  assign_batch_digests(ancestors, listed_digests);
   std::vector<std::vector<BatchReference>> queues;
   for (PeerIndex author = 0; context_.chain.is_validator(author); ++author) {
     auto batches = list_eligible_batches(author, holder_counts, listed_digests, now);
     if (!batches.empty()) queues.push_back(std::move(batches));
   }
-  const std::size_t max_count = std::clamp(kListedBatchesPerValidator * context_.chain.get_validator_count(),
-                                           kMinListedBatchLimit, kMaxBatchesPerBlock);
-  // Neither the size nor the number of an author's batches affects its position. Each order has a seed of its own, so
-  // earlier blocks reveal nothing about it.
-  const std::string purpose = fmt::format("author order {}", ++selection_count_);
-  std::ranges::shuffle(queues, std::mt19937_64{derive_secret(context_.random_seed, purpose)});
-  truncate_to_fair_shares(queues, {max_bytes, context_.chain.get_genesis().max_block_actions, max_count});
+  // Neither the size nor the number of an author's batches affects its position.
+  std::ranges::shuffle(queues, generator);
+  truncate_to_fair_shares(queues, limit);
   std::vector<BatchReference> references;
   for (const auto& queue : queues) references.insert(references.end(), queue.begin(), queue.end());
   return references;

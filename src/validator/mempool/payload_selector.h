@@ -2,6 +2,7 @@
 
 #include "mempool/author_budgets.h"
 #include "mempool/batch_pool.h"
+#include "mempool/fair_share.h"
 #include "messages/link_table.h"
 
 namespace furrow::mempool {
@@ -11,9 +12,6 @@ class PayloadSelector {
  public:
   // A hint lists only this many of each author's oldest unlisted batches, so that authors that flood cannot bloat it.
   static constexpr std::size_t kMaxHintedBatchesPerAuthor = 48;
-  // A proposal goes to every peer within the view timeout, so its length must not grow with the backlog.
-  static constexpr std::size_t kListedBatchesPerValidator = 4;
-  static constexpr std::size_t kMinListedBatchLimit = 256;
 
   PayloadSelector(const ComponentContext& context, const LinkTable& links, const BatchPool& pool,
                   const AuthorBudgets& budgets);
@@ -23,8 +21,9 @@ class PayloadSelector {
   // batches, so an author is deferred only once this has happened in the blocks of more than f proposers.
   void record_withheld_batch(PeerIndex author, PeerIndex proposer, MonotonicTime now);
 
-  [[nodiscard]] std::vector<BatchReference> select_batches(const std::vector<Block>& ancestors, std::size_t max_bytes,
-                                                           Instant now);
+  // `listed_digests` are the batches of the uncommitted ancestors.
+  [[nodiscard]] std::vector<BatchReference> select_batches(DigestSet listed_digests, const BlockSpace& limit,
+                                                           std::mt19937_64& generator, Instant now);
 
  private:
   using HolderCounts = boost::unordered_flat_map<std::uint64_t, std::size_t>;
@@ -42,8 +41,6 @@ class PayloadSelector {
   std::vector<std::vector<std::uint64_t>> hints_;
   // By author, then by proposer.
   std::vector<std::map<PeerIndex, MonotonicTime>> strike_expiry_times_;
-  DigestHasher hasher_;
-  std::uint64_t selection_count_ = 0;
   Metric& withheld_batch_count_;
 };
 

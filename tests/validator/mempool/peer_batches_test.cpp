@@ -1,5 +1,5 @@
 #include "mempool/batch_server.h"
-#include "mempool/payload_selector.h"
+#include "mempool/payload_builder.h"
 #include "mempool_fixture.h"
 
 namespace furrow::mempool {
@@ -132,7 +132,7 @@ TEST_F(PeerBatchesTest, BacklogDoesNotLengthenTheProposal) {
   while (batches.size() < 6 * PayloadSelector::kMaxHintedBatchesPerAuthor)
     batches.push_back(receive_batch(make_batch(static_cast<PeerIndex>(1 + batches.size() % 6))));
   receive_hints(batches);
-  EXPECT_EQ(select_batches().size(), PayloadSelector::kMinListedBatchLimit);
+  EXPECT_EQ(select_batches().size(), PayloadBuilder::kMinListedBatchLimit);
   driver.advance_time(5s);
   EXPECT_TRUE(select_batches().empty()) << "blocks are empty while nothing commits";
 }

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <random>
+
+#include "common/token_bucket.h"
+#include "mempool/author_budgets.h"
+#include "mempool/fair_share.h"
+#include "mempool/inline_index.h"
+
+namespace furrow::mempool {
+
+// The leader's side of the inline route: queues each validator's requests, and merges them into one batch per block.
+class InlineCollector {
+ public:
+  // What f senders together may send per second. Each has a burst of one term of full blocks.
+  static constexpr std::size_t kBytesOfFaultySendersPerS = 16 * kMebibyte;
+
+  InlineCollector(const ComponentContext& context, const BatchPool& pool, InlineIndex& index, AuthorBudgets& budgets);
+
+  // A message that is malformed or exceeds a limit drops the sender's queue until its next first message, so that no
+  // request overtakes an earlier one.
+  void add_requests(PeerIndex sender, const InlineRequests& message, MonotonicTime now);
+  void drop_queue(PeerIndex sender) { senders_[sender].queue.reset(); }
+  // `listed_digests` are the batches of the request's ancestors and of its own block. The result is empty if no
+  // request is eligible.
+  [[nodiscard]] Batch merge_requests(const SelectPayload& request, const DigestSet& listed_digests, BlockSpace limit,
+                                     std::mt19937_64& generator);
+  // Charges the senders, if this validator merged `batch` for the block at `height`.
+  void charge_senders(Height height, const Batch& batch, std::span<const RequestsSkipped::Outcome> outcomes,
+                      MonotonicTime now);
+  void forget_blocks_up_to(Height height);
+
+ private:
+  struct QueuedRequest {
+    Bytes bytes;
+    std::uint64_t fingerprint = 0;
+  };
+
+  // At most kMaxInlineBytes. A request stays until a selection finds it in an ancestor.
+  struct Queue {
+    Term term;
+    Hash previous_digest;
+    std::vector<QueuedRequest> requests;
+    std::size_t size_bytes = 0;
+  };
+
+  struct Sender {
+    TokenBucket received_bytes;
+    std::optional<Queue> queue;
+  };
+
+  [[nodiscard]] bool append_requests(Queue& queue, ByteView requests) const;
+
+  const ComponentContext& context_;
+  const BatchPool& pool_;
+  InlineIndex& index_;
+  AuthorBudgets& budgets_;
+  std::vector<Sender> senders_;
+  // The sender of each request of the uncommitted batches that this validator merged.
+  std::map<std::pair<Height, Hash>, std::vector<PeerIndex>> merged_senders_;
+  Metric& dropped_queue_count_;
+};
+
+}  // namespace furrow::mempool

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "mempool/batch_pool.h"
+
+namespace furrow::mempool {
+
+// Finds requests in the inline batches of recent blocks, by a fingerprint of all their bytes. A request id would not
+// do, because a faulty leader could list the request with a wrong signature.
+class InlineIndex {
+ public:
+  using Fingerprints = boost::unordered_flat_set<std::uint64_t>;
+  // Committed requests are remembered for a sender that has not seen their block yet.
+  static constexpr std::size_t kCommittedCapacity = 16'384;
+  static constexpr std::chrono::milliseconds kCommittedRetention{500};
+
+  struct IndexedBatch {
+    Hash digest;
+    Fingerprints fingerprints;
+  };
+
+  InlineIndex(const ComponentContext& context, const BatchPool& pool);
+
+  [[nodiscard]] std::uint64_t compute_fingerprint(ByteView request) const;
+  // Null if the block has no inline batch, or the pool lacks it. Valid until commit_block().
+  [[nodiscard]] const IndexedBatch* index_block(const Block& block);
+  [[nodiscard]] std::vector<const IndexedBatch*> index_blocks(const std::vector<Block>& blocks);
+  // Call it while the pool still holds the block's batches. `block` may be empty.
+  void commit_block(Height height, const Block& block, MonotonicTime now);
+  [[nodiscard]] bool is_committed(std::uint64_t fingerprint) const { return committed_.contains(fingerprint); }
+
+ private:
+  const BatchPool& pool_;
+  Bytes salt_;
+  std::map<std::pair<Height, Hash>, IndexedBatch> uncommitted_;
+  Fingerprints committed_;
+  std::deque<std::pair<MonotonicTime, std::uint64_t>> committed_order_;
+};
+
+// Returns the first of `batches` that holds the request, or null.
+[[nodiscard]] const InlineIndex::IndexedBatch* find_request(std::span<const InlineIndex::IndexedBatch* const> batches,
+                                                            std::uint64_t fingerprint);
+
+}  // namespace furrow::mempool

@@ -1,0 +1,72 @@
+#include "mempool/route_chooser.h"
+
+namespace furrow::mempool {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The upload along a proposal's path, in all its copies. Beyond it, about half of a 1 Gbit/s link, longer rounds cost
+// more than the wait for a broadcast batch.
+constexpr double kMaxProposalUploadBytesPerS = 70e6;
+// With long rounds, the same share of each round is far more than that wait.
+constexpr Duration kMinWideAreaRoundTrip = 20ms;
+constexpr double kWideAreaUploadShare = 0.25;
+constexpr double kMaxMeanInlineBytes = 0.75 * kMaxInlineBytes;
+// A validator's uncommitted inline requests, about four rounds of them, must fit one batch with room to spare.
+constexpr double kMaxMeanOwnInlineBytes = kMaxBatchBytes / 6.0;
+constexpr double kReturnUtilization = 0.85;
+// A backlog of this size would take several long rounds to pass through the leaders.
+constexpr double kMaxInlineBacklogBytes = 1.5 * kMaxInlineBytes;
+constexpr int kMinInlineTimeoutRounds = 4;
+constexpr Duration kMaxInlineTimeout = 1s;
+// Relays only move upload to other validators, which helps if this one has this many times the average traffic.
+constexpr double kMinTrafficShareForRelays = 3;
+
+}  // namespace
+
+RouteChooser::RouteChooser(const ComponentContext& context, const Options& options, const LinkTable& links,
+                           const RoundTracker& rounds)
+    : chain_{context.chain},
+      options_{options},
+      links_{links},
+      rounds_{rounds},
+      inline_gauge_{context.metrics.get_gauge(
+          "mempool_inline_route", "1 while requests go to the leader only, and 0 while they are broadcast.")} {}
+
+double RouteChooser::get_inline_utilization(MonotonicTime now) const {
+  const auto peer_count = static_cast<double>(chain_.get_validator_count() - 1);
+  const double copy_count = links_.get_quorum_round_trip() < kMinWideAreaRoundTrip
+                                ? std::min(peer_count, 2 * std::sqrt(peer_count))
+                                : peer_count / kWideAreaUploadShare;
+  const double round_s = std::chrono::duration<double>{rounds_.get_round_time()}.count();
+  const double bytes_per_s = total_rate_.get_rate(now);
+  return std::max({bytes_per_s * copy_count / kMaxProposalUploadBytesPerS, bytes_per_s * round_s / kMaxMeanInlineBytes,
+                   own_rate_.get_rate(now) * round_s / kMaxMeanOwnInlineBytes});
+}
+
+void RouteChooser::update_route(bool needs_shared_checks, MonotonicTime now) {
+  is_inline_ = rounds_.is_responsive() && options_.fixed_seal_interval_ms == 0 && !needs_shared_checks &&
+               get_inline_utilization(now) < (is_inline_ ? 1 : kReturnUtilization);
+  inline_gauge_.set(is_inline_ ? 1 : 0);
+}
+
+Duration RouteChooser::get_inline_timeout(MonotonicTime now) const {
+  const double bytes_per_s = std::max(total_rate_.get_rate(now), 1.0);
+  const auto backlog_time =
+      std::chrono::ceil<Duration>(std::chrono::duration<double>{kMaxInlineBacklogBytes / bytes_per_s});
+  return std::max(std::min(backlog_time, kMaxInlineTimeout), kMinInlineTimeoutRounds * rounds_.get_round_time());
+}
+
+std::size_t RouteChooser::choose_relay_count(MonotonicTime now) const {
+  const auto peer_count = static_cast<double>(links_.get_connected_peers().size());
+  const auto threshold = static_cast<double>(options_.relay_threshold_bytes_per_s);
+  const double own_bytes_per_s = own_rate_.get_rate(now);
+  if (threshold == 0 || own_bytes_per_s * peer_count <= threshold ||
+      own_bytes_per_s * (peer_count + 1) <= kMinTrafficShareForRelays * total_rate_.get_rate(now)) {
+    return 0;
+  }
+  // The square root minimizes the time to serialize both hops.
+  return static_cast<std::size_t>(std::ceil(std::min(std::sqrt(peer_count), threshold / own_bytes_per_s)));
+}
+
+}  // namespace furrow::mempool
