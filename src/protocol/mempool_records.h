@@ -14,6 +14,11 @@ struct ValidityClaim {
   FURROW_RECORD(ValidityClaim, digests)
 };
 
+// The sender cannot keep up with the signature checks, and asks for ValidityClaims. It repeats this every second.
+struct ClaimRequest {
+  FURROW_RECORD(ClaimRequest)
+};
+
 // A batch from its author.
 struct BatchMessage {
   Batch batch;
@@ -106,8 +111,8 @@ struct AdmissionReport {
   FURROW_RECORD(AdmissionReport, refusal)
 };
 
-using MempoolPeerMessage =
-    std::variant<BatchMessage, RelayedBatch, AvailabilityHint, BatchRequest, ValidityClaim, CapacityReport,
-                 ForwardedRequests, ForwardingResult, AdmissionReport, BatchOffer, BatchResponse, InlineRequests>;
+using MempoolPeerMessage = std::variant<BatchMessage, RelayedBatch, AvailabilityHint, BatchRequest, ValidityClaim,
+                                        CapacityReport, ForwardedRequests, ForwardingResult, AdmissionReport,
+                                        BatchOffer, BatchResponse, InlineRequests, ClaimRequest>;
 
 }  // namespace furrow

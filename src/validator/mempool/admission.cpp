@@ -1,5 +1,7 @@
 #include "mempool/admission.h"
 
+#include "mempool/round_tracker.h"
+
 namespace furrow::mempool {
 namespace {
 
@@ -8,20 +10,24 @@ using namespace std::chrono_literals;
 // The window lasts this long plus two round trips, or this many block intervals if they are longer.
 constexpr Duration kMinWindowDuration = 1s;
 constexpr int kWindowIntervals = 4;
-// A block holds the part of the window that this is of its duration, however long the backlog.
-constexpr Duration kMaxBlockWorkDuration = 400ms;
-// The window grows to this size, which keeps the daily load flowing through a view change, unless that is more work
-// than the duration. A slow network would otherwise admit requests that expire before they execute.
+// However long the backlog, a block holds this much work, or that of one and a half rounds. The window then drains in
+// small steps, and no voter is busy for long.
+constexpr Duration kMaxBlockWorkDuration = 100ms;
+// At a fixed cadence most of the window is in use. It then grows to this size, which keeps the daily load flowing
+// through a view change, unless that is more work than the duration. A slow network would otherwise admit requests that
+// expire before they execute.
 constexpr std::size_t kPreferredWindowBytes = 6 * kMebibyte;
 constexpr Duration kMaxPreferredWindowDuration = 3s;
 // Keeps blocks large enough to measure the capacity with.
 constexpr std::size_t kMinWindowBytes = 3 * kMaxBatchBytes;
 // One slow block, such as the large one after a view change, refuses nothing.
 constexpr std::size_t kLateBlocksBeforeShedding = 3;
-// A validator is behind if a block of this size finishes this long after the time of its commit. A smaller block is
-// late because of a pause, which has ended by then.
-constexpr std::size_t kMinBlockBytesForLag = 64 * kKibibyte;
+// A validator is behind if its blocks finish this long after their commit, for kMinLagDuration. After a pause, the
+// queued blocks are late too, but finish sooner than that.
 constexpr Duration kMaxExecutionLag = 150ms;
+constexpr Duration kMinLagDuration = 200ms;
+// A client loses more by moving to another validator than by a commit delay below this.
+constexpr Duration kMinCommitDelay = 350ms;
 
 // Cancels and oracle prices may exceed the window by this share.
 constexpr double kPriorityWindowShare = 0.1;
@@ -46,13 +52,15 @@ AdmissionReport make_report(std::optional<ErrorCode> refusal) {
 }  // namespace
 
 Admission::Admission(const ComponentContext& context, const Options& options, const LinkTable& links,
-                     const BatchPool& pool, const CapacityEstimator& capacity, const AuthorBudgets& budgets)
+                     const BatchPool& pool, const CapacityEstimator& capacity, const AuthorBudgets& budgets,
+                     const CheckLoadMonitor& check_load)
     : context_{context},
       options_{options},
       links_{links},
       pool_{pool},
       capacity_{capacity},
       budgets_{budgets},
+      check_load_{check_load},
       window_gauge_{context.metrics.get_gauge(
           "mempool_admission_window_bytes", "The network's uncommitted requests above which new ones are refused.")} {}
 
@@ -61,20 +69,30 @@ void Admission::update_status(const ConsensusStatus& status, MonotonicTime now) 
   consensus_ = status;
 }
 
-void Admission::observe_block(const BlockProcessed& processed) {
+void Admission::observe_commit(const Block& block, MonotonicTime now) {
+  commit_time_ = now;
+  if (!block) return;
+  for (const auto& [batch, seal_time] : pool_.get_candidates(context_.self)) {
+    if (std::ranges::count(block->batches, batch.get_digest(), &BatchReference::digest) > 0)
+      delay_limiter_.record_commit(batch.get_encoded_size(), now - seal_time, get_window_duration(), now);
+  }
+}
+
+void Admission::observe_block(const BlockProcessed& processed, MonotonicTime now) {
   late_block_count_ = processed.execution_delay > get_window_duration() ? late_block_count_ + 1 : 0;
-  is_behind_quorum_ = was_executed_behind_quorum(processed);
+  lag_start_time_ = was_executed_behind_quorum(processed) ? std::optional{lag_start_time_.value_or(now)} : std::nullopt;
+  is_behind_quorum_ = lag_start_time_ && now >= *lag_start_time_ + kMinLagDuration;
   window_gauge_.set(static_cast<std::int64_t>(get_window_bytes()));
 }
 
 // The committing certificate has a quorum's results, so this is true for at most f validators. Their clients are better
 // served by another validator, whereas `overloaded` says that the whole network is full.
 bool Admission::was_executed_behind_quorum(const BlockProcessed& processed) const {
-  constexpr int kCommitDepth = 2;
-  const Duration commit_delay = kCommitDepth * context_.chain.get_block_interval() + links_.get_quorum_round_trip();
-  return consensus_.certified_height >= processed.block->height + kCommitDepth &&
-         processed.execution_delay > commit_delay + kMaxExecutionLag &&
-         processed.block->get_payload_bytes() >= kMinBlockBytesForLag;
+  const int depth = context_.chain.get_genesis().commit_rule == CommitRule::three_chain ? 2 : 1;
+  const Duration commit_delay =
+      std::max(kMinCommitDelay, depth * context_.chain.get_min_block_interval()) + links_.get_quorum_round_trip();
+  return consensus_.certified_height >= processed.block->height + depth &&
+         processed.execution_delay > commit_delay + kMaxExecutionLag;
 }
 
 Duration Admission::get_window_duration() const {
@@ -87,7 +105,9 @@ std::size_t Admission::get_window_bytes() const {
     return static_cast<std::size_t>(capacity_.get_quorum_bytes_per_s() * duration.count());
   };
   const std::size_t min_bytes =
-      std::clamp(get_work_bytes(kMaxPreferredWindowDuration), kMinWindowBytes, kPreferredWindowBytes);
+      has_responsive_rounds(context_.chain)
+          ? kMinWindowBytes
+          : std::clamp(get_work_bytes(kMaxPreferredWindowDuration), kMinWindowBytes, kPreferredWindowBytes);
   return std::min(std::max(get_work_bytes(get_window_duration()), min_bytes),
                   scale_size(options_.capacity_bytes, kMaxWindowShareOfPool));
 }
@@ -95,8 +115,8 @@ std::size_t Admission::get_window_bytes() const {
 std::size_t Admission::get_block_budget_bytes(MonotonicTime now) const {
   // An empty block needs no fetch, check or memory at any voter, and its commit releases what abandoned blocks hold.
   if (now >= get_stall_time()) return 0;
-  const std::chrono::duration<double> work_duration =
-      std::max(kMaxBlockWorkDuration, context_.chain.get_block_interval() * 3 / 2);
+  const std::chrono::duration<double> work_duration = std::max(
+      kMaxBlockWorkDuration, std::max(context_.chain.get_min_block_interval(), links_.get_quorum_round_trip()) * 3 / 2);
   return std::max(kMaxBatchBytes, scale_size(get_window_bytes(), work_duration / get_window_duration()));
 }
 
@@ -107,13 +127,21 @@ bool Admission::has_room_at_peers(RequestPriority priority, std::size_t open_byt
          budgets_.get_unexecuted_balance(context_.self, now) > (1 - share) * AuthorBudgets::kUnexecutedBurstBytes;
 }
 
-bool Admission::has_room_in_window(RequestPriority priority, std::size_t open_bytes) const {
+bool Admission::has_room_in_window(RequestPriority priority, std::size_t open_bytes, MonotonicTime now) const {
   const bool is_normal = priority == RequestPriority::normal;
-  if (is_normal && late_block_count_ >= kLateBlocksBeforeShedding) return false;
-  const std::size_t limit_bytes = scale_size(get_window_bytes(), is_normal ? 1 : 1 + kPriorityWindowShare);
+  const std::size_t own_bytes = open_bytes + pool_.get_candidate_bytes(context_.self);
+  if (is_normal && (late_block_count_ >= kLateBlocksBeforeShedding ||
+                    delay_limiter_.is_exceeded(own_bytes, get_window_duration(), now)))
+    return false;
+  // A smaller window, unlike a refusal of everything, sheds only the authors that cause the overload.
+  const std::size_t window_bytes =
+      check_load_.is_overloaded(now)
+          ? std::min(get_window_bytes(),
+                     std::max(kMinWindowBytes, check_load_.get_checked_bytes(get_window_duration(), now)))
+          : get_window_bytes();
+  const std::size_t limit_bytes = scale_size(window_bytes, is_normal ? 1 : 1 + kPriorityWindowShare);
   if (open_bytes + pool_.get_total_candidate_bytes() < limit_bytes) return true;
   // No author counts for more than this validator does, which is max-min fairness: a flood cannot take its share.
-  const std::size_t own_bytes = open_bytes + pool_.get_candidate_bytes(context_.self);
   std::size_t total_bytes = open_bytes;
   for (PeerIndex author = 0; context_.chain.is_validator(author); ++author) {
     total_bytes += std::min(own_bytes, pool_.get_candidate_bytes(author));
@@ -136,7 +164,7 @@ std::optional<ErrorCode> Admission::find_refusal(RequestPriority priority, std::
 std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& entry, std::size_t open_bytes,
                                                   MonotonicTime now) {
   if (const auto refusal = find_refusal(entry.priority, open_bytes, now)) return refusal;
-  if (has_room_in_window(entry.priority, open_bytes)) return std::nullopt;
+  if (has_room_in_window(entry.priority, open_bytes, now)) return std::nullopt;
   if (entry.priority == RequestPriority::normal) return ErrorCode::overloaded;
   TokenBucket& reserve = entry.priority == RequestPriority::oracle ? oracle_reserve_ : cancel_reserve_;
   if (reserve.take_tokens(entry.request.bytes.size(), now)) return std::nullopt;
@@ -146,7 +174,8 @@ std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& e
 void Admission::report_change(std::size_t open_bytes, NextDeadline& deadline) {
   if (deadline.get_now() < get_stall_time()) deadline.schedule_wakeup(get_stall_time());
   std::optional<ErrorCode> refusal = find_refusal(RequestPriority::normal, open_bytes, deadline.get_now());
-  if (!refusal && !has_room_in_window(RequestPriority::normal, open_bytes)) refusal = ErrorCode::overloaded;
+  if (!refusal && !has_room_in_window(RequestPriority::normal, open_bytes, deadline.get_now()))
+    refusal = ErrorCode::overloaded;
   const std::optional<ErrorCode> previous_refusal = std::exchange(reported_refusal_, refusal);
   if (previous_refusal == refusal) return;
   context_.outbox.send<GatewayInput>(AdmissionChanged{refusal});

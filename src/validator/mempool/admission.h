@@ -5,6 +5,8 @@
 #include "mempool/author_budgets.h"
 #include "mempool/batch_pool.h"
 #include "mempool/capacity_estimator.h"
+#include "mempool/check_load_monitor.h"
+#include "mempool/queue_delay_limiter.h"
 #include "messages/link_table.h"
 
 namespace furrow::mempool {
@@ -22,15 +24,16 @@ class Admission {
   static constexpr std::chrono::seconds kMaxCommitDelay{4};
 
   Admission(const ComponentContext& context, const Options& options, const LinkTable& links, const BatchPool& pool,
-            const CapacityEstimator& capacity, const AuthorBudgets& budgets);
+            const CapacityEstimator& capacity, const AuthorBudgets& budgets, const CheckLoadMonitor& check_load);
 
   void update_status(const ConsensusStatus& status, MonotonicTime now);
   void update_status(const SyncStatus& status) { is_syncing_ = status.is_syncing; }
   void update_status(DiskStatus status) { disk_ = status; }
   void update_follower_link(LinkChanged change);
   [[nodiscard]] bool is_syncing() const { return is_syncing_; }
-  void observe_block(const BlockProcessed& processed);
-  void observe_commit(MonotonicTime now) { commit_time_ = now; }
+  void observe_block(const BlockProcessed& processed, MonotonicTime now);
+  // Call it before the pool commits `block`, which may be empty.
+  void observe_commit(const Block& block, MonotonicTime now);
 
   // The most that this validator puts in a block as leader.
   [[nodiscard]] std::size_t get_block_budget_bytes(MonotonicTime now) const;
@@ -54,7 +57,7 @@ class Admission {
   [[nodiscard]] std::optional<ErrorCode> find_refusal(RequestPriority priority, std::size_t open_bytes,
                                                       MonotonicTime now) const;
   [[nodiscard]] bool has_room_at_peers(RequestPriority priority, std::size_t open_bytes, MonotonicTime now) const;
-  [[nodiscard]] bool has_room_in_window(RequestPriority priority, std::size_t open_bytes) const;
+  [[nodiscard]] bool has_room_in_window(RequestPriority priority, std::size_t open_bytes, MonotonicTime now) const;
 
   const ComponentContext& context_;
   Options options_;
@@ -62,10 +65,14 @@ class Admission {
   const BatchPool& pool_;
   const CapacityEstimator& capacity_;
   const AuthorBudgets& budgets_;
+  const CheckLoadMonitor& check_load_;
+  QueueDelayLimiter delay_limiter_;
   ConsensusStatus consensus_;
   DiskStatus disk_;
   bool is_syncing_ = true;
   bool is_behind_quorum_ = false;
+  // Since when every block has been executed behind the quorum.
+  std::optional<MonotonicTime> lag_start_time_;
   // Of the latest commit, or of the end of the start-up query if that is later.
   MonotonicTime commit_time_;
   // Blocks in a row that executed too late for their results to be timely.

@@ -195,6 +195,16 @@ const BatchReference* BatchPool::find_reference(const Hash& digest) const {
   return position != entries_.end() && position->second.batch ? &position->second.reference : nullptr;
 }
 
+std::optional<MonotonicTime> BatchPool::find_oldest_unlisted_time(PeerIndex author, const DigestSet& listed_digests,
+                                                                  UnixTimeMs unix_ms) const {
+  const std::deque<Candidate>& candidates = authors_[author].candidates;
+  const auto oldest = std::ranges::find_if(candidates, [&](const Candidate& candidate) {
+    return candidate.batch->expiry_ms >= unix_ms && !listed_digests.contains(candidate.batch.get_digest());
+  });
+  if (oldest == candidates.end()) return std::nullopt;
+  return oldest->arrival_time;
+}
+
 bool BatchPool::is_candidate(const Hash& digest) const {
   const auto position = entries_.find(digest);
   return position != entries_.end() && position->second.is_candidate;

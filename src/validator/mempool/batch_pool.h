@@ -54,6 +54,10 @@ class BatchPool {
   [[nodiscard]] Hash get_newest_digest(PeerIndex author) const {
     return authors_[author].candidates.empty() ? Hash{} : authors_[author].candidates.back().batch.get_digest();
   }
+  // The arrival time of the author's first candidate that is neither listed nor expired.
+  [[nodiscard]] std::optional<MonotonicTime> find_oldest_unlisted_time(PeerIndex author,
+                                                                       const DigestSet& listed_digests,
+                                                                       UnixTimeMs unix_ms) const;
   // In the author's order.
   [[nodiscard]] const std::deque<Candidate>& get_candidates(PeerIndex author) const {
     return authors_[author].candidates;

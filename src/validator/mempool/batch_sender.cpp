@@ -27,11 +27,12 @@ BatchSender::BatchSender(const ComponentContext& context, const LinkTable& links
       relayed_batch_count_{get_sent_batch_counter(context.metrics, "relayed")},
       resent_batch_count_{get_sent_batch_counter(context.metrics, "resent")} {}
 
-void BatchSender::send_batch(const Batch& batch, ValidityClaim& claim, MonotonicTime now) {
+void BatchSender::send_batch(const Batch& batch, CheckSharer& sharer, MonotonicTime now) {
   const std::size_t relay_count = now < relay_allowed_time_ ? 0 : route_.choose_relay_count(now);
   if (relay_count == 0) {
     direct_batch_count_.add();
-    return context_.outbox.send_to_peers(links_.get_connected_peers(), BatchMessage{batch, std::exchange(claim, {})});
+    return context_.outbox.send_to_peers(links_.get_connected_peers(),
+                                         BatchMessage{batch, sharer.take_broadcast_claim(now)});
   }
   relayed_batch_count_.add();
   const Signature signature = context_.signer.sign_message(hash_batch_relay(context_.chain, batch.get_digest()).bytes);
@@ -61,20 +62,10 @@ void BatchSender::offer_to_peer(PeerIndex peer, const DigestSet& listed_digests,
   if (!offer.digests.empty()) context_.outbox.send_to_peer(peer, std::move(offer));
 }
 
-std::optional<MonotonicTime> BatchSender::find_oldest_unlisted_time(const DigestSet& listed_digests,
-                                                                    UnixTimeMs unix_ms) const {
-  const std::deque<BatchPool::Candidate>& candidates = pool_.get_candidates(context_.self);
-  const auto oldest = std::ranges::find_if(candidates, [&](const BatchPool::Candidate& candidate) {
-    return candidate.batch->expiry_ms >= unix_ms && !listed_digests.contains(candidate.batch.get_digest());
-  });
-  if (oldest == candidates.end()) return std::nullopt;
-  return oldest->arrival_time;
-}
-
 void BatchSender::offer_overdue_batches(const DigestSet& listed_digests, UnixTimeMs unix_ms, NextDeadline& deadline) {
   const Duration delay =
       std::max(kMinOfferDelay, 3 * context_.chain.get_block_interval()) + 2 * links_.get_quorum_round_trip();
-  const auto seal_time = find_oldest_unlisted_time(listed_digests, unix_ms);
+  const auto seal_time = pool_.find_oldest_unlisted_time(context_.self, listed_digests, unix_ms);
   if (!seal_time || !deadline.poll_timer(*seal_time + delay) || !deadline.consume_period(next_offer_time_, delay)) {
     return;
   }

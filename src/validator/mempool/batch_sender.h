@@ -2,6 +2,7 @@
 
 #include "common/deadline.h"
 #include "mempool/batch_pool.h"
+#include "mempool/check_sharer.h"
 #include "mempool/route_chooser.h"
 #include "messages/link_table.h"
 
@@ -13,15 +14,12 @@ class BatchSender {
   BatchSender(const ComponentContext& context, const LinkTable& links, const RouteChooser& route,
               const BatchPool& pool);
 
-  // Takes the digests out of `claim` if they can travel with the batch.
-  void send_batch(const Batch& batch, ValidityClaim& claim, MonotonicTime now);
+  // A claim of `sharer` travels with the batch, if that goes directly.
+  void send_batch(const Batch& batch, CheckSharer& sharer, MonotonicTime now);
   // Both send digests only, and a peer requests what it lacks: a backlog must not multiply the upload.
   // `listed_digests` are the batches in uncommitted blocks.
   void offer_to_peer(PeerIndex peer, const DigestSet& listed_digests, Instant now);
   void offer_overdue_batches(const DigestSet& listed_digests, UnixTimeMs unix_ms, NextDeadline& deadline);
-  // The seal time of the oldest batch that is neither listed nor expired.
-  [[nodiscard]] std::optional<MonotonicTime> find_oldest_unlisted_time(const DigestSet& listed_digests,
-                                                                       UnixTimeMs unix_ms) const;
 
  private:
   // Of the unlisted, unexpired batches that were sealed by `seal_time`.

@@ -23,8 +23,8 @@ bool BatchServer::take_tokens(TokenBucket& bucket, std::size_t count, MonotonicT
   return false;
 }
 
-void BatchServer::answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now) {
-  if (!take_tokens(limits_[peer].lookups, request.digests.size(), now)) return;
+bool BatchServer::answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now) {
+  if (!take_tokens(limits_[peer].lookups, request.digests.size(), now)) return false;
   BatchResponse response;
   std::size_t response_bytes = 0;
   for (const Hash& digest : request.digests) {
@@ -38,6 +38,7 @@ void BatchServer::answer_request(PeerIndex peer, const BatchRequest& request, Mo
     response_bytes = 0;
   }
   if (!response.batches.empty()) context_.outbox.send_to_peer(peer, std::move(response));
+  return true;
 }
 
 void BatchServer::answer_offer(PeerIndex author, const BatchOffer& offer, MonotonicTime now) {

@@ -21,7 +21,8 @@ class BatchServer {
 
   BatchServer(const ComponentContext& context, const LinkTable& links, const BatchPool& pool);
 
-  void answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now);
+  // Returns whether the request was within the limit on lookups.
+  bool answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now);
   // Requests the offered batches that have not come from `author`.
   void answer_offer(PeerIndex author, const BatchOffer& offer, MonotonicTime now);
   // `message` came from its author. Each connected recipient gets it once.

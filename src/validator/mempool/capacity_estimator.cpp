@@ -25,8 +25,9 @@ CapacityEstimator::CapacityEstimator(const ComponentContext& context, const Link
 void CapacityEstimator::observe_block(const BlockProcessed& processed, Duration idle_time, MonotonicTime now) {
   const Duration busy_time = std::max(processed.execution_delay - idle_time, processed.execution_delay / 2);
   // A block that queued behind another was served only from the time that one finished.
-  const Duration service_time = std::max(
-      {std::min(busy_time, now - std::exchange(previous_finish_time_, now)), processed.disk_delay, kMinServiceTime});
+  const Duration block_spacing = now - previous_finish_time_;
+  previous_finish_time_ = now;
+  const Duration service_time = std::max({std::min(busy_time, block_spacing), processed.disk_delay, kMinServiceTime});
   if (const std::size_t block_bytes = processed.block->get_payload_bytes(); block_bytes >= kMinSampleBytes) {
     bytes_ = bytes_ * kDecayPerBlock + static_cast<double>(block_bytes);
     seconds_ = seconds_ * kDecayPerBlock + std::chrono::duration<double>{service_time}.count();

@@ -6,7 +6,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // A claim of its own is a message to every peer, so digests wait this long for a batch to travel with.
-constexpr Duration kClaimPeriod = 100ms;
+constexpr Duration kMinClaimPeriod = 50ms;
+constexpr Duration kMaxClaimPeriod = 100ms;
 constexpr Duration kMinClaimTimeout = 250ms;
 constexpr Duration kMaxClaimTimeoutExtension = 750ms;
 constexpr Duration kCleanupPeriod = 1s;
@@ -14,8 +15,8 @@ constexpr Duration kCleanupPeriod = 1s;
 constexpr std::size_t kSpareCheckerPercent = 8;
 // More validators check each batch while over this share of the deferred batches gets too few claims.
 constexpr std::size_t kMaxUnclaimedPercent = 5;
-// Validators start claiming at a lower rate than they start waiting, because their measurements differ.
-constexpr double kClaimThresholdFraction = 0.8;
+constexpr Duration kClaimRequestPeriod = 1s;
+constexpr Duration kClaimRequestLifetime = 2500ms;
 
 Metric& get_outcome_counter(MetricRegistry& metrics, std::string_view outcome) {
   return metrics.get_counter("mempool_deferred_checks_total", "Batches whose signature checks were left to peers.",
@@ -33,13 +34,21 @@ CheckSharer::CheckSharer(const ComponentContext& context, const Options& options
       trusted_batch_count_{get_outcome_counter(context.metrics, "trusted")},
       unclaimed_batch_count_{get_outcome_counter(context.metrics, "unclaimed")} {}
 
-bool CheckSharer::is_rate_above(double threshold_fraction, MonotonicTime now) const {
+bool CheckSharer::is_sharing(MonotonicTime now) const {
   const auto threshold = static_cast<double>(options_.shared_check_threshold_per_s);
-  return threshold > 0 && request_rate_.get_rate(now) > threshold * threshold_fraction;
+  return threshold > 0 && (load_.get_request_rate(now) > threshold || load_.is_above_limit(now));
+}
+
+bool CheckSharer::needs_shared_checks(MonotonicTime now) const {
+  return claim_requests_.size() + (is_sharing(now) ? 1 : 0) > context_.chain.get_max_faulty_count();
+}
+
+Duration CheckSharer::get_claim_period() const {
+  return std::clamp(context_.chain.get_min_block_interval(), kMinClaimPeriod, kMaxClaimPeriod);
 }
 
 Duration CheckSharer::get_expected_wait(MonotonicTime now) const {
-  return is_rate_above(1, now) ? kClaimPeriod : Duration{};
+  return is_sharing(now) ? get_claim_period() : Duration{};
 }
 
 // Peers' checks queue about as long as this validator's. With a fixed timeout, a long queue would make every validator
@@ -62,22 +71,24 @@ bool CheckSharer::is_assigned(const Hash& digest) const {
 }
 
 void CheckSharer::prepare_batch(const Batch& batch, MonotonicTime now) {
-  if (!is_rate_above(1, now)) {
-    if (request_rate_.get_rate(now) < static_cast<double>(options_.early_check_threshold_per_s)) return;
-    return context_.outbox.send<ExecutionInput>(PrepareBatch{batch});
-  }
+  if (!is_sharing(now)) return start_check(batch);
   Claims& claims = claims_[batch.get_digest()];
   if (claims.deferred_batch) return;
   claims.creation_time = now;
   claims.is_assigned = is_assigned(batch.get_digest());
   claims.is_settled = claims.is_assigned || deferred_bytes_ > kMaxDeferredBytes;
-  if (claims.is_settled) return context_.outbox.send<ExecutionInput>(PrepareBatch{batch});
+  if (claims.is_settled) return start_check(batch);
 
   context_.outbox.send<ExecutionInput>(PrepareBatch{batch, PrepareBatch::Mode::defer});
   claims.deferred_batch = batch;
   deferred_bytes_ += batch.get_encoded_size();
   deferral_order_.emplace_back(now, batch.get_digest());
   if (claims.claimants.size() > context_.chain.get_max_faulty_count()) settle_batch(claims, PrepareBatch::Mode::trust);
+}
+
+void CheckSharer::start_check(const Batch& batch) {
+  load_.add_queued_bytes(batch.get_encoded_size());
+  context_.outbox.send<ExecutionInput>(PrepareBatch{batch});
 }
 
 void CheckSharer::settle_batch(Claims& claims, PrepareBatch::Mode mode) {
@@ -102,12 +113,12 @@ void CheckSharer::adapt_checker_count() {
 }
 
 void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now) {
-  request_rate_.add_count(checked.request_count, now);
+  load_.record_checks(checked, is_sharing(now), now);
   for (const Hash& digest : checked.valid_digests) {
     const auto entry = claims_.find(digest);
     if (entry != claims_.end() && entry->second.is_assigned) check_delay_ = now - entry->second.creation_time;
   }
-  if (!is_rate_above(kClaimThresholdFraction, now)) return;
+  if (claim_requests_.empty()) return;
   if (unsent_claim_.digests.empty()) oldest_unsent_time_ = now;
   for (const Hash& digest : checked.valid_digests) {
     if (unsent_claim_.digests.size() < ValidityClaim::kMaxCount) unsent_claim_.digests.push_back(digest);
@@ -115,7 +126,7 @@ void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now
 }
 
 void CheckSharer::record_claim(PeerIndex peer, const ValidityClaim& claim, MonotonicTime now) {
-  if (claim.digests.empty() || !is_rate_above(kClaimThresholdFraction, now)) return;
+  if (claim.digests.empty() || (!is_sharing(now) && deferral_order_.empty())) return;
   const std::size_t max_faulty_count = context_.chain.get_max_faulty_count();
   for (const Hash& digest : claim.digests) {
     auto entry = claims_.find(digest);
@@ -134,11 +145,27 @@ void CheckSharer::record_claim(PeerIndex peer, const ValidityClaim& claim, Monot
   }
 }
 
+void CheckSharer::record_claim_request(PeerIndex peer, MonotonicTime now) {
+  claim_requests_[peer] = now + kClaimRequestLifetime;
+}
+
+ValidityClaim CheckSharer::take_broadcast_claim(MonotonicTime now) {
+  return needs_shared_checks(now) ? std::exchange(unsent_claim_, {}) : ValidityClaim{};
+}
+
+void CheckSharer::send_claims(NextDeadline& deadline) {
+  std::erase_if(claim_requests_, [&](const auto& request) { return request.second <= deadline.get_now(); });
+  if (unsent_claim_.digests.empty() || !deadline.poll_timer(oldest_unsent_time_ + get_claim_period())) return;
+  std::vector<PeerIndex> peers;
+  peers.reserve(claim_requests_.size());
+  for (const auto& [peer, expiry_time] : claim_requests_) peers.push_back(peer);
+  context_.outbox.send_to_peers(peers, std::exchange(unsent_claim_, {}));
+}
+
 void CheckSharer::advance(NextDeadline& deadline) {
-  if (!unsent_claim_.digests.empty() &&
-      deadline.poll_timer(oldest_unsent_time_ + std::min(kClaimPeriod, context_.chain.get_block_interval()))) {
-    context_.outbox.send_to_peers(links_.get_connected_peers(), std::exchange(unsent_claim_, {}));
-  }
+  send_claims(deadline);
+  if (is_sharing(deadline.get_now()) && deadline.consume_period(next_request_time_, kClaimRequestPeriod))
+    context_.outbox.send_to_peers(links_.get_connected_peers(), ClaimRequest{});
   for (; !deferral_order_.empty(); deferral_order_.pop_front()) {
     const auto& [deferral_time, digest] = deferral_order_.front();
     const auto entry = claims_.find(digest);

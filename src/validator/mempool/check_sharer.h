@@ -1,17 +1,19 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "common/deadline.h"
+#include "mempool/check_load_monitor.h"
 #include "mempool/digest_table.h"
 #include "mempool/options.h"
-#include "mempool/rate_meter.h"
 #include "messages/component.h"
 #include "messages/link_table.h"
 
 namespace furrow::mempool {
 
-// Under heavy load, divides the signature checks between validators. Each batch is assigned to a little over f + 1 of
+// Decides when a broadcast batch's signatures are checked: on arrival, unless this machine cannot keep up. The checks
+// are then divided between validators. Each batch is assigned to a little over f + 1 of
 // them. The others skip its checks once f + 1 claim that it is valid, since one of those is honest, and check it
 // themselves if the claims do not come. The verdicts are the same either way, so this is no consensus rule.
 class CheckSharer {
@@ -23,15 +25,17 @@ class CheckSharer {
 
   CheckSharer(const ComponentContext& context, const Options& options, const LinkTable& links);
 
-  // Sends the batch to execution, to be checked or deferred. Under light load it does nothing: the block starts the
-  // check.
+  // Sends the batch to execution, to be checked or deferred.
   void prepare_batch(const Batch& batch, MonotonicTime now);
   void record_checks(const BatchesChecked& checked, MonotonicTime now);
   void record_claim(PeerIndex peer, const ValidityClaim& claim, MonotonicTime now);
-  // Sent by advance() unless a batch takes it along first.
-  [[nodiscard]] ValidityClaim& get_unsent_claim() { return unsent_claim_; }
+  void record_claim_request(PeerIndex peer, MonotonicTime now);
+  // The claim that travels with a batch to every peer. What it does not take, advance() sends.
+  [[nodiscard]] ValidityClaim take_broadcast_claim(MonotonicTime now);
   void advance(NextDeadline& deadline);
-  [[nodiscard]] bool needs_shared_checks(MonotonicTime now) const { return is_rate_above(1, now); }
+  // Whether so many validators wait for claims that every quorum has one.
+  [[nodiscard]] bool needs_shared_checks(MonotonicTime now) const;
+  [[nodiscard]] const CheckLoadMonitor& get_load() const { return load_; }
   // How long a block's execution typically waits for the last claims.
   [[nodiscard]] Duration get_expected_wait(MonotonicTime now) const;
 
@@ -45,15 +49,21 @@ class CheckSharer {
   };
 
   [[nodiscard]] bool is_assigned(const Hash& digest) const;
-  [[nodiscard]] bool is_rate_above(double threshold_fraction, MonotonicTime now) const;
+  [[nodiscard]] bool is_sharing(MonotonicTime now) const;
+  [[nodiscard]] Duration get_claim_period() const;
   [[nodiscard]] Duration get_claim_timeout() const;
+  void start_check(const Batch& batch);
   void settle_batch(Claims& claims, PrepareBatch::Mode mode);
   void adapt_checker_count();
+  void send_claims(NextDeadline& deadline);
 
   const ComponentContext& context_;
   Options options_;
   const LinkTable& links_;
-  RateMeter request_rate_;
+  CheckLoadMonitor load_;
+  // The peers that have asked for claims, and until when.
+  std::map<PeerIndex, MonotonicTime> claim_requests_;
+  MonotonicTime next_request_time_;
   DigestMap<Claims> claims_;
   std::vector<std::size_t> early_claim_counts_;
   std::deque<std::pair<MonotonicTime, Hash>> deferral_order_;

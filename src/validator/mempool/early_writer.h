@@ -9,10 +9,13 @@ namespace furrow::mempool {
 class EarlyWriter {
  public:
   static constexpr std::size_t kGroupBytes = 128 * kKibibyte;
+  // A smaller batch is written with its block.
+  static constexpr std::size_t kMinBatchBytes = 4 * kKibibyte;
 
   explicit EarlyWriter(Outbox& outbox) : outbox_{outbox} {}
 
   void add_batch(const Batch& batch) {
+    if (batch.get_encoded_size() < kMinBatchBytes) return;
     group_.push_back(batch);
     group_bytes_ += batch.get_encoded_size();
     if (group_bytes_ < kGroupBytes) return;

@@ -32,9 +32,10 @@ struct BlockSpace {
   }
 };
 
-// Shortens each queue so that together they fit `limit`. The next item always comes from the queue that then has the
-// smallest dominant share, so a flood of bytes, actions or items delays only its own queue. An Item has the members
-// `size_bytes` and `action_count`.
+// Shortens each queue so that together they fit `limit`. The first half of it goes to the first item of each queue, in
+// the queues' order, so that a large item is not passed over forever. Each further item comes from the queue that then
+// has the smallest dominant share, so a flood of bytes, actions or items delays only its own queue. An Item has the
+// members `size_bytes` and `action_count`.
 template <typename Item>
 void truncate_to_fair_shares(std::vector<std::vector<Item>>& queues, const BlockSpace& limit) {
   std::vector<BlockSpace> shares(queues.size());
@@ -45,15 +46,25 @@ void truncate_to_fair_shares(std::vector<std::vector<Item>>& queues, const Block
     if (share.item_count == queues[index].size()) return;
     turns.emplace((share + queues[index][share.item_count]).get_dominant_share(limit), index);
   };
-  for (std::size_t index = 0; index < queues.size(); ++index) schedule_turn(index);
-  for (BlockSpace total; !turns.empty();) {
-    const std::size_t index = turns.top().second;
-    turns.pop();
+  BlockSpace total;
+  const auto take_item = [&](std::size_t index) {
     const Item& item = queues[index][shares[index].item_count];
-    if (!(total + item).is_within(limit)) continue;
+    if (!(total + item).is_within(limit)) return false;
     total = total + item;
     shares[index] = shares[index] + item;
+    return true;
+  };
+  constexpr double kOrderedShare = 0.5;
+  for (std::size_t index = 0; index < queues.size(); ++index) {
+    if (queues[index].empty()) continue;
+    if (total.item_count == 0 || (total + queues[index].front()).get_dominant_share(limit) <= kOrderedShare)
+      take_item(index);
     schedule_turn(index);
+  }
+  while (!turns.empty()) {
+    const std::size_t index = turns.top().second;
+    turns.pop();
+    if (take_item(index)) schedule_turn(index);
   }
   for (std::size_t index = 0; index < queues.size(); ++index) queues[index].resize(shares[index].item_count);
 }

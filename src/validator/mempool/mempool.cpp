@@ -104,7 +104,7 @@ class Mempool final : public Component<MempoolInput> {
 
   void handle_input(const BlockProcessed& processed, Instant now) {
     capacity_.observe_block(processed, check_sharer_.get_expected_wait(now.monotonic), now.monotonic);
-    admission_.observe_block(processed);
+    admission_.observe_block(processed, now.monotonic);
   }
 
   void handle_input(const BatchesChecked& checked, Instant now) { check_sharer_.record_checks(checked, now.monotonic); }
@@ -121,7 +121,7 @@ class Mempool final : public Component<MempoolInput> {
   }
 
   void handle_input(const BlockCommitted& commit, Instant now) {
-    admission_.observe_commit(now.monotonic);
+    admission_.observe_commit(commit.block, now.monotonic);
     if (commit.block) {
       accountant_.charge_block(*commit.block, admission_.is_syncing(), now.monotonic);
       inline_sender_.remove_committed_requests(commit.block);
@@ -169,11 +169,15 @@ class Mempool final : public Component<MempoolInput> {
   }
 
   void handle_peer_message(PeerIndex peer, const BatchRequest& request, Instant now) {
-    server_.answer_request(peer, request, now.monotonic);
+    if (server_.answer_request(peer, request, now.monotonic)) selector_.record_request(peer, request, now.monotonic);
   }
 
   void handle_peer_message(PeerIndex peer, const ValidityClaim& claim, Instant now) {
     check_sharer_.record_claim(peer, claim, now.monotonic);
+  }
+
+  void handle_peer_message(PeerIndex peer, ClaimRequest /*request*/, Instant now) {
+    check_sharer_.record_claim_request(peer, now.monotonic);
   }
 
   void handle_peer_message(PeerIndex peer, CapacityReport report, Instant now) {
@@ -251,7 +255,7 @@ class Mempool final : public Component<MempoolInput> {
     // The same requests may be submitted again, and then make a batch that is committed already.
     if (!pool_.add_candidate(batch, now)) return;
     fetcher_.accept_batch(context_.self, batch);
-    sender_.send_batch(batch, check_sharer_.get_unsent_claim(), now);
+    sender_.send_batch(batch, check_sharer_, now);
     announce_batch(batch, now);
     announce_candidate();
   }
@@ -271,7 +275,7 @@ class Mempool final : public Component<MempoolInput> {
 
   void report_overdue_requests(UnixTimeMs unix_ms, NextDeadline& deadline) {
     if (!rounds_.is_responsive()) return;
-    std::optional<MonotonicTime> send_time = sender_.find_oldest_unlisted_time(listed_digests_, unix_ms);
+    std::optional<MonotonicTime> send_time = pool_.find_oldest_unlisted_time(context_.self, listed_digests_, unix_ms);
     const OpenRequests::Entry* const request = open_requests_.find_oldest_unlisted();
     if (!send_time && request != nullptr && route_.is_inline()) send_time = request->accept_time;
     const bool is_overdue =
@@ -283,7 +287,7 @@ class Mempool final : public Component<MempoolInput> {
   // Starts the batch's write and signature checks, so that neither delays the vote.
   void announce_batch(const Batch& batch, MonotonicTime now) {
     route_.count_network_bytes(batch.get_encoded_size(), now);
-    if (admission_.is_syncing()) return;
+    if (admission_.is_syncing() || is_inline_batch(batch)) return;
     early_writer_.add_batch(batch);
     check_sharer_.prepare_batch(batch, now);
   }
@@ -294,9 +298,9 @@ class Mempool final : public Component<MempoolInput> {
   BatchPool pool_{context_, options_};
   CapacityEstimator capacity_{context_, links_};
   AuthorBudgets budgets_{context_};
-  Admission admission_{context_, options_, links_, pool_, capacity_, budgets_};
-  SubmissionQueue waiting_submissions_;
   CheckSharer check_sharer_{context_, options_, links_};
+  Admission admission_{context_, options_, links_, pool_, capacity_, budgets_, check_sharer_.get_load()};
+  SubmissionQueue waiting_submissions_;
   EarlyWriter early_writer_{context_.outbox};
   RoundTracker rounds_{context_.chain, links_};
   RouteChooser route_{context_, options_, links_, rounds_};

@@ -24,8 +24,9 @@ struct Options {
   // it they start with its block, so that they do not compete with sending batches. See journal/single-machine.md.
   std::size_t early_check_threshold_per_s = 30'000;
   // Above this many requests per second in the whole network, validators divide the signature checks between them.
-  // 0 makes this validator check everything itself. See journal/shared-signature-checks.md.
-  std::size_t shared_check_threshold_per_s = 60'000;
+  // A validator whose checkers saturate starts earlier. 0 makes it check everything itself. See
+  // journal/shared-signature-checks.md.
+  std::size_t shared_check_threshold_per_s = 160'000;
   FURROW_RECORD(Options, author_quota_bytes, capacity_bytes, seal_margin_ms, fixed_seal_interval_ms,
                 relay_threshold_bytes_per_s, early_check_threshold_per_s, shared_check_threshold_per_s)
 };

@@ -33,7 +33,7 @@ void RoundTracker::apply_schedule(ProposalScheduled schedule, MonotonicTime now)
   schedule_ = std::move(schedule);
 }
 
-bool RoundTracker::is_responsive() const { return chain_.get_min_block_interval() <= kMaxResponsiveInterval; }
+bool has_responsive_rounds(const Chain& chain) { return chain.get_min_block_interval() <= kMaxResponsiveInterval; }
 
 MonotonicTime RoundTracker::get_next_send_time(MonotonicTime previous_send_time) const {
   FURROW_ASSERT(schedule_, "no proposal is scheduled");

@@ -6,6 +6,9 @@
 
 namespace furrow::mempool {
 
+// Whether blocks follow the rounds, as opposed to a timer that is longer than a round.
+[[nodiscard]] bool has_responsive_rounds(const Chain& chain);
+
 // Follows who proposes next and when, and paces this validator's messages to that leader.
 class RoundTracker {
  public:
@@ -15,8 +18,7 @@ class RoundTracker {
 
   // Absent until consensus has started.
   [[nodiscard]] const std::optional<ProposalScheduled>& get_schedule() const { return schedule_; }
-  // Whether blocks follow the rounds, as opposed to a timer that is longer than a round.
-  [[nodiscard]] bool is_responsive() const;
+  [[nodiscard]] bool is_responsive() const { return has_responsive_rounds(chain_); }
   // The smoothed time between proposals while there is work.
   [[nodiscard]] Duration get_round_time() const { return round_time_; }
   // The part of a round that is not propagation. It grows when processors are short.

@@ -16,8 +16,8 @@ constexpr double kMaxMeanInlineBytes = 0.75 * kMaxInlineBytes;
 constexpr double kMaxMeanOwnInlineBytes = kMaxBatchBytes / 6.0;
 constexpr double kReturnUtilization = 0.85;
 // A backlog of this size would take several long rounds to pass through the leaders.
-constexpr double kMaxInlineBacklogBytes = 1.5 * kMaxInlineBytes;
-constexpr int kMinInlineTimeoutRounds = 4;
+constexpr double kMaxInlineBacklogBytes = 3.0 * kMaxInlineBytes;
+constexpr int kMinInlineTimeoutRounds = 8;
 constexpr Duration kMaxInlineTimeout = 1s;
 // Relays only move upload to other validators, which helps if this one has this many times the average traffic.
 constexpr double kMinTrafficShareForRelays = 3;

@@ -24,15 +24,22 @@ class CheckSharingTest : public MempoolFixture {
   void receive_claim(PeerIndex peer, const Batch& batch) { receive_message(peer, ValidityClaim{{batch.get_digest()}}); }
 };
 
-TEST_F(CheckSharingTest, LeavesChecksToTheBlockUnderLightLoad) {
-  receive_batch(make_batch_with_first_checker(1));
-  EXPECT_TRUE(take_modes().empty());
-}
-
-TEST_F(CheckSharingTest, ChecksEveryBatchOnArrivalUnderMediumLoad) {
-  driver.deliver_message(BatchesChecked{.request_count = 20'000});
-  receive_batch(make_batch_with_first_checker(1));
-  EXPECT_EQ(take_modes(), std::vector{Mode::check});
+TEST_F(CheckSharingTest, SharesChecksAtAnyRateOnceTheCheckersSaturateAndLaterRetriesAlone) {
+  const auto find_mode_after = [&](Duration duration, std::size_t queued_bytes) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 50ms) {
+      driver.advance_time(50ms);
+      driver.deliver_message(BatchesChecked{.request_count = 250, .size_bytes = 32'000, .queued_bytes = queued_bytes});
+    }
+    receive_batch(make_batch_with_first_checker(1));
+    return take_modes().back();
+  };
+  EXPECT_EQ(find_mode_after(200ms, 500'000), Mode::check);
+  EXPECT_EQ(find_mode_after(2s, 32'000), Mode::check);
+  EXPECT_TRUE(take_sent<ClaimRequest>().empty());
+  EXPECT_EQ(find_mode_after(400ms, 500'000), Mode::defer);
+  EXPECT_EQ(take_sent<ClaimRequest>().at(0).peers.size(), 6U);
+  EXPECT_EQ(find_mode_after(20s, 0), Mode::defer);
+  EXPECT_EQ(find_mode_after(40s, 0), Mode::check);
 }
 
 TEST_F(CheckSharingTest, ChecksOnlyAssignedBatchesUnderHeavyLoad) {
@@ -74,6 +81,18 @@ TEST_F(CheckSharingTest, WaitsLongerForClaimsWhileOwnChecksAreSlow) {
   EXPECT_EQ(take_modes(), std::vector{Mode::check});
 }
 
+TEST_F(CheckSharingTest, ChecksMoreBatchesWhilePeersWithholdTheirClaims) {
+  const auto find_first_mode = [&] {
+    report_heavy_load();
+    receive_batch(make_batch_with_first_checker(2));
+    driver.advance_time(1s);
+    return take_modes().at(0);
+  };
+  EXPECT_EQ(find_first_mode(), Mode::defer);
+  EXPECT_EQ(find_first_mode(), Mode::defer);
+  EXPECT_EQ(find_first_mode(), Mode::check);
+}
+
 TEST_F(CheckSharingTest, IgnoresEarlyClaimsPastThePeersLimit) {
   report_heavy_load();
   ValidityClaim flood;
@@ -86,19 +105,19 @@ TEST_F(CheckSharingTest, IgnoresEarlyClaimsPastThePeersLimit) {
   EXPECT_EQ(take_modes(), std::vector{Mode::defer});
 }
 
-TEST_F(CheckSharingTest, ClaimsWhatThisValidatorFoundValid) {
-  report_heavy_load();
+TEST_F(CheckSharingTest, ClaimsWhatThisValidatorFoundValidToThosePeersThatAsk) {
+  receive_message(3, ClaimRequest{});
   const Hash digest = make_batch(1).get_digest();
   driver.deliver_message(BatchesChecked{{digest}, 1});
   driver.advance_time(100ms);
   const auto claims = take_sent<ValidityClaim>();
   ASSERT_EQ(claims.size(), 1U);
-  EXPECT_EQ(claims[0].peers.size(), 6U);
+  EXPECT_EQ(claims[0].peers, std::vector<PeerIndex>{3});
   EXPECT_EQ(claims[0].message.digests, std::vector{digest});
 }
 
 TEST_F(CheckSharingTest, ClaimTravelsWithAnOwnBatch) {
-  report_heavy_load();
+  for (const PeerIndex peer : {1, 2, 3}) receive_message(peer, ClaimRequest{});
   const Hash digest = make_batch(1).get_digest();
   driver.deliver_message(BatchesChecked{{digest}, 1});
   for (int count = 0; count < 4; ++count) ASSERT_FALSE(submit_request(10'000));

@@ -201,16 +201,47 @@ TEST_F(OwnBatchesTest, ShedsOrdersOnlyWhileExecutionStaysLate) {
   EXPECT_FALSE(submit_after_block(10ms));
 }
 
-TEST_F(OwnBatchesTest, SendsClientsElsewhereWhileItExecutesLargeBlocksLaterThanTheQuorum) {
+TEST_F(OwnBatchesTest, SendsClientsElsewhereOnlyWhileItKeepsExecutingLaterThanTheQuorum) {
   driver.deliver_message(ConsensusStatus{.certified_height = {12}, .is_recovering = false, .has_quorum_links = true});
-  const auto submit_after_block = [&](std::uint64_t height, std::size_t size_bytes, Duration delay) {
-    driver.deliver_message(BlockProcessed{make_block(height, {make_batch(1, size_bytes)}), delay});
+  const auto submit_after_block = [&](std::uint64_t height, Duration delay) {
+    driver.advance_time(250ms);
+    driver.deliver_message(BlockProcessed{make_block(height, {}), delay});
     return submit_request();
   };
-  EXPECT_EQ(submit_after_block(10, 300'000, 700ms), ErrorCode::syncing);
-  EXPECT_FALSE(submit_after_block(10, 300'000, 600ms));
-  EXPECT_FALSE(submit_after_block(10, 50'000, 700ms));
-  EXPECT_FALSE(submit_after_block(11, 300'000, 700ms));
+  EXPECT_FALSE(submit_after_block(10, 700ms));
+  EXPECT_EQ(submit_after_block(10, 700ms), ErrorCode::syncing);
+  EXPECT_FALSE(submit_after_block(10, 600ms));
+  EXPECT_FALSE(submit_after_block(11, 700ms));
+  EXPECT_FALSE(submit_after_block(11, 700ms));
+}
+
+TEST_F(OwnBatchesTest, WindowShrinksAsSoonAsSignatureChecksQueue) {
+  for (int count = 0; count < 80; ++count) ASSERT_FALSE(submit_request(10'000));
+  driver.deliver_message(BatchesChecked{.request_count = 250, .size_bytes = 32'000, .queued_bytes = 2 * kMebibyte});
+  EXPECT_EQ(submit_request(), ErrorCode::overloaded);
+  driver.deliver_message(BatchesChecked{.request_count = 250, .size_bytes = 32'000});
+  EXPECT_FALSE(submit_request());
+}
+
+TEST(QueueDelayLimiterTest, LimitsAStandingQueueButNotTheBacklogOfAStall) {
+  QueueDelayLimiter limiter;
+  MonotonicTime now{1h};
+  const auto commit_batches = [&](int count, Duration spacing, Duration delay) {
+    for (int index = 0; index < count; ++index) {
+      now += spacing;
+      limiter.record_commit(10'000, delay, 1s, now);
+    }
+  };
+  for (int stall_count = 0; stall_count < 3; ++stall_count) {
+    now += 4s;
+    commit_batches(20, 20ms, 3s);
+    EXPECT_FALSE(limiter.is_exceeded(10 * kMebibyte, 1s, now));
+  }
+  commit_batches(40, 100ms, 3s);
+  EXPECT_TRUE(limiter.is_exceeded(120'000, 1s, now));
+  EXPECT_FALSE(limiter.is_exceeded(90'000, 1s, now));
+  commit_batches(20, 100ms, 100ms);
+  EXPECT_FALSE(limiter.is_exceeded(10 * kMebibyte, 1s, now));
 }
 
 TEST_F(OwnBatchesTest, WindowOfASlowNetworkHoldsThreeSecondsOfWork) {

@@ -99,6 +99,14 @@ TEST_F(PeerBatchesTest, FloodingAuthorDoesNotCrowdOutOthers) {
       std::ranges::is_permutation(select_batches({}, 25'000), list_references({batches.back(), batches.front()})));
 }
 
+TEST_F(PeerBatchesTest, SmallerBatchesDoNotKeepAnOlderLargeOneOutOfFullBlocks) {
+  std::vector<Batch> batches{receive_batch(make_batch(6, 20'000))};
+  driver.advance_time(1ms);
+  for (const PeerIndex author : {1, 2, 3}) batches.push_back(receive_batch(make_batch(author, 8'000)));
+  receive_hints(batches);
+  EXPECT_EQ(select_batches({}, 25'000), list_references({batches[0]}));
+}
+
 TEST_F(PeerBatchesTest, SizeAndNumberOfBatchesDoNotAffectTheOrderOfAuthors) {
   std::vector<Batch> batches{receive_batch(make_batch(1, 5'000))};
   for (int count = 0; count < 10; ++count) batches.push_back(receive_batch(make_batch(2, 10)));

@@ -1,0 +1,234 @@
+#include "mempool/payload_selector.h"
+#include "mempool_fixture.h"
+
+namespace furrow::mempool {
+namespace {
+
+using namespace std::chrono_literals;
+using Numbers = std::vector<std::uint64_t>;
+
+// Each request is identified by the number that it starts with.
+class InlineRouteTest : public MempoolFixture {
+ protected:
+  InlineRouteTest() : MempoolFixture{100, 10} {}
+
+  static Bytes make_request(std::uint64_t number, std::size_t size_bytes) {
+    Bytes request = encode(number);
+    request.resize(size_bytes);
+    return request;
+  }
+  static Bytes encode_requests(const Numbers& numbers, std::size_t size_bytes = 100) {
+    Writer writer;
+    for (const std::uint64_t number : numbers) write_value(writer, make_request(number, size_bytes));
+    return writer.take_bytes();
+  }
+  static Numbers decode_numbers(ByteView requests) {
+    Numbers numbers;
+    for_each_encoded<ByteView>(requests, [&](ByteView request) { numbers.push_back(Reader{request}.read_varint()); });
+    return numbers;
+  }
+
+  void submit_number(std::uint64_t number) {
+    driver.deliver_message(
+        SubmitRequests{1, {{{make_request_id({}, driver.now.unix_ms + 10'000), make_request(number, 100)}}}});
+  }
+  void schedule_proposal(PeerIndex leader, std::uint64_t height, std::vector<Block> branch = {}) {
+    driver.deliver_message(ProposalScheduled{leader, driver.now.monotonic + 10ms, std::move(branch), {height}});
+  }
+  Block receive_proposal(std::uint64_t height, const Bytes& requests) {
+    const Batch batch{BatchContent{.author = 1, .requests = requests}};
+    Block block = make_block(height, {batch});
+    driver.deliver_message(FetchPayload{.block = block, .inline_batches = {batch}});
+    EXPECT_EQ(count_ready_payloads(), 1U);
+    return block;
+  }
+  // Returns what was sent to `leader` within one round, and keeps the last message.
+  Numbers collect_sent_numbers(PeerIndex leader) {
+    driver.advance_time(10ms);
+    const auto sent = take_sent<InlineRequests>();
+    if (sent.empty()) return {};
+    EXPECT_EQ(sent.size(), 1U);
+    EXPECT_EQ(sent[0].peers, std::vector{leader});
+    last_message = sent[0].message;
+    return decode_numbers(last_message.requests);
+  }
+
+  void receive_first_message(PeerIndex sender, const Numbers& numbers, std::size_t size_bytes = 100) {
+    receive_message(sender, InlineRequests{{}, Hash{}, encode_requests(numbers, size_bytes)});
+  }
+  PayloadSelected select_payload(std::uint64_t height, std::vector<Block> ancestors = {}) {
+    driver.deliver_message(SelectPayload{{height}, {}, std::move(ancestors), kMebibyte});
+    return driver.take_messages<ConsensusInput, PayloadSelected>().at(0);
+  }
+  Numbers select_numbers(std::uint64_t height, std::vector<Block> ancestors = {}) {
+    const PayloadSelected payload = select_payload(height, std::move(ancestors));
+    if (payload.inline_batches.empty()) return {};
+    EXPECT_TRUE(is_inline_batch(payload.inline_batches[0]));
+    EXPECT_EQ(payload.batches.back(), make_batch_reference(payload.inline_batches[0]));
+    return decode_numbers(payload.inline_batches[0]->requests);
+  }
+
+  InlineRequests last_message;
+};
+
+TEST_F(InlineRouteTest, SendsOneMessageARoundToTheLeaderAloneUntilTheRequestsCommit) {
+  schedule_proposal(1, 1);
+  for (const std::uint64_t number : {1, 2}) submit_number(number);
+  EXPECT_EQ(collect_sent_numbers(1), (Numbers{1, 2}));
+  const Block block = receive_proposal(1, encode_requests({1}));
+  schedule_proposal(1, 2, {block});
+  submit_number(3);
+  EXPECT_EQ(collect_sent_numbers(1), Numbers{3});
+  EXPECT_FALSE(last_message.previous_digest);
+
+  schedule_proposal(2, 5, {block});
+  EXPECT_EQ(collect_sent_numbers(2), (Numbers{2, 3}));
+  EXPECT_EQ(last_message.previous_digest, block->batches[0].digest);
+  commit_block(block);
+  commit_block(receive_proposal(5, encode_requests({2, 3})));
+  schedule_proposal(3, 9);
+  driver.advance_time(3s);
+  EXPECT_TRUE(take_sent<InlineRequests>().empty());
+  EXPECT_TRUE(take_sent<BatchMessage>().empty());
+}
+
+TEST_F(InlineRouteTest, ResendsInOrderAfterAnAbandonedBlockOrANewLink) {
+  schedule_proposal(1, 1);
+  for (const std::uint64_t number : {1, 2}) submit_number(number);
+  collect_sent_numbers(1);
+  schedule_proposal(2, 5, {receive_proposal(4, encode_requests({1}))});
+  EXPECT_EQ(collect_sent_numbers(2), Numbers{2});
+  schedule_proposal(2, 5);
+  EXPECT_EQ(collect_sent_numbers(2), (Numbers{1, 2}));
+  EXPECT_EQ(last_message.previous_digest, Hash{});
+  for (const bool is_up : {false, true}) driver.deliver_message(LinkChanged{2, is_up});
+  EXPECT_EQ(collect_sent_numbers(2), (Numbers{1, 2}));
+}
+
+TEST_F(InlineRouteTest, CorruptedCopyInABlockDoesNotEndTheDelivery) {
+  schedule_proposal(1, 1);
+  submit_number(1);
+  collect_sent_numbers(1);
+  Bytes corrupted = encode_requests({1});
+  corrupted.back() = 1;
+  commit_block(receive_proposal(1, corrupted));
+  schedule_proposal(2, 5);
+  EXPECT_EQ(collect_sent_numbers(2), Numbers{1});
+}
+
+TEST_F(InlineRouteTest, ReportsAndThenBroadcastsWhatLeadersLeaveOut) {
+  schedule_proposal(1, 1);
+  for (const std::uint64_t number : {1, 2}) submit_number(number);
+  collect_sent_numbers(1);
+  schedule_proposal(1, 2, {receive_proposal(1, encode_requests({1}))});
+  driver.advance_time(40ms);
+  EXPECT_TRUE((driver.take_messages<ConsensusInput, RequestsOverdue>().at(0).is_overdue));
+  driver.advance_time(1s);
+  const Batch batch = take_sent<BatchMessage>().at(0).message.batch;
+  EXPECT_EQ(decode_numbers(batch->requests), (Numbers{1, 2}));
+
+  schedule_proposal(1, 3, {make_block(2, {batch})});
+  EXPECT_FALSE((driver.take_messages<ConsensusInput, RequestsOverdue>().at(0).is_overdue));
+  submit_number(3);
+  EXPECT_EQ(collect_sent_numbers(1), Numbers{3});
+  EXPECT_EQ(last_message.previous_digest, batch.get_digest());
+}
+
+TEST_F(InlineRouteTest, RouteFollowsTheLoadOfTheNetwork) {
+  const auto is_inline_at = [&](std::size_t requests_per_s) {
+    for (int round = 0; round < 40; ++round) {
+      commit_block(make_block(++counter, {receive_batch(make_batch(1, requests_per_s * 124 / 20))}));
+      driver.advance_time(50ms);
+    }
+    schedule_proposal(1, counter + 1);
+    submit_number(counter);
+    driver.advance_time(40ms);
+    const bool is_inline = !take_sent<InlineRequests>().empty();
+    EXPECT_EQ(take_sent<BatchMessage>().empty(), is_inline);
+    return is_inline;
+  };
+  EXPECT_TRUE(is_inline_at(20'000));
+  EXPECT_FALSE(is_inline_at(40'000));
+  EXPECT_TRUE(is_inline_at(20'000));
+}
+
+TEST_F(InlineRouteTest, IdleLeaderAnswersOnTheFirstRequestOrAtTheDeadline) {
+  const auto count_answers_after = [&](Duration duration) {
+    driver.advance_time(duration);
+    return driver.take_messages<ConsensusInput, PayloadSelected>().size();
+  };
+  driver.deliver_message(SelectPayload{{1}, {}, {}, kMebibyte, driver.now.monotonic + 240ms});
+  EXPECT_EQ(count_answers_after(239ms), 0U);
+  EXPECT_EQ(count_answers_after(1ms), 1U);
+  driver.deliver_message(SelectPayload{{2}, {}, {}, kMebibyte, driver.now.monotonic + 240ms});
+  EXPECT_EQ(count_answers_after(20ms), 0U);
+  receive_first_message(1, {1});
+  EXPECT_EQ(count_answers_after(0ms), 1U);
+}
+
+TEST_F(InlineRouteTest, LeaderListsEachRequestOnceAndOnlyInTheTermThatItWasSentFor) {
+  commit_block(receive_proposal(1, encode_requests({1})));
+  const Block parent = receive_proposal(2, encode_requests({2}));
+  receive_first_message(1, {1, 2, 3});
+  receive_first_message(2, {3});
+  EXPECT_EQ(select_numbers(3, {parent}), Numbers{3});
+  EXPECT_TRUE(select_numbers(5, {parent}).empty());
+}
+
+TEST_F(InlineRouteTest, LeaderLetsNoRequestOvertakeAnEarlierOne) {
+  const Block block = receive_proposal(1, encode_requests({1}));
+  receive_message(1, InlineRequests{{}, block->batches[0].digest, encode_requests({2})});
+  EXPECT_TRUE(select_numbers(2).empty());
+  EXPECT_EQ(select_numbers(2, {block}), Numbers{2});
+  for (const Bytes& dropped : {encode_requests(Numbers(9, 3), kMaxRequestBytes), Bytes(1000), Bytes{200}}) {
+    receive_first_message(1, {2});
+    receive_message(1, InlineRequests{.requests = dropped});
+    receive_message(1, InlineRequests{.requests = encode_requests({4})});
+    EXPECT_TRUE(select_numbers(2).empty());
+  }
+}
+
+TEST_F(InlineRouteTest, FloodsNeitherExcludeASenderNorDecideItsPosition) {
+  receive_first_message(1, {1});
+  receive_first_message(2, {10, 11, 12, 13, 14, 15, 16, 17}, 16'000);
+  receive_first_message(3, {20, 21, 22, 23, 24, 25, 26, 27}, 16'000);
+  int first_count = 0;
+  for (int count = 0; count < 300; ++count) {
+    const Numbers numbers = select_numbers(1);
+    ASSERT_EQ(std::ranges::count(numbers, 1U), 1);
+    first_count += numbers[0] == 1 ? 1 : 0;
+  }
+  EXPECT_NEAR(first_count, 100, 30);
+}
+
+TEST_F(InlineRouteTest, LeaderIgnoresOnlyTheSenderOfInvalidRequests) {
+  receive_first_message(1, {1}, 10'000);
+  receive_first_message(2, {2}, 10'000);
+  const Batch batch = select_payload(1).inline_batches.at(0);
+  RequestsSkipped skipped{{1}, {{0}}};
+  for (const std::uint64_t number : decode_numbers(batch->requests))
+    skipped.batches[0].outcomes.push_back(number == 1 ? RequestsSkipped::Outcome::invalid
+                                                      : RequestsSkipped::Outcome::executed);
+  driver.deliver_message(FetchPayload{.block = make_block(1, {batch}), .inline_batches = {batch}});
+  driver.deliver_message(skipped);
+  commit_block(make_block(1, {batch}));
+  receive_first_message(1, {3});
+  receive_first_message(2, {4});
+  EXPECT_EQ(select_numbers(2), Numbers{4});
+}
+
+TEST_F(InlineRouteTest, BroadcastBatchesNeedNoHintsUntilVotersHaveToFetchOne) {
+  const Batch withheld = receive_batch(make_batch(1));
+  receive_batch(make_batch(2));
+  receive_batch(make_batch(3, PayloadSelector::kMaxTrustedBytes));
+  EXPECT_EQ(select_payload(1).batches.size(), 2U);
+  for (PeerIndex peer = 4; peer < 38; ++peer) receive_message(peer, BatchRequest{{withheld.get_digest()}});
+  EXPECT_TRUE(select_payload(1).batches.empty());
+  driver.advance_time(2s);
+  const std::vector<BatchReference> batches = select_payload(1).batches;
+  ASSERT_EQ(batches.size(), 1U);
+  EXPECT_NE(batches[0].digest, withheld.get_digest());
+}
+
+}  // namespace
+}  // namespace furrow::mempool
