@@ -91,8 +91,8 @@ class Consensus final : public Component<ConsensusInput> {
     voter_.handle_peer_proposal(peer, std::move(proposal), now);
   }
 
-  void handle_peer_message(PeerIndex peer, Suspicion suspicion, Instant /*now*/) {
-    view_changer_.handle_suspicion(peer, suspicion);
+  void handle_peer_message(PeerIndex peer, Suspicion suspicion, Instant now) {
+    view_changer_.handle_suspicion(peer, suspicion, now.monotonic);
   }
 
   void handle_peer_message(PeerIndex peer, const Vote& vote, Instant now) {

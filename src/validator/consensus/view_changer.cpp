@@ -11,6 +11,8 @@ constexpr Duration kRedialPeriod = 400ms;
 constexpr Duration kInFlightPeriod = 100ms;
 // While all validators replay their logs, terms would otherwise change as fast as the network allows.
 constexpr Duration kFarBehindTimeoutDelay = 60ms;
+// Every peer hears a stale suspicion, and one answer is enough.
+constexpr std::size_t kExpectedAnswererCount = 12;
 
 }  // namespace
 
@@ -22,20 +24,27 @@ ViewChanger::ViewChanger(Replica& replica)
       timeout_reporter_{replica.context.metrics, "consensus_timeouts_total", "Timeouts that this validator signed."},
       suspected_heights_(replica.chain.get_validator_count()) {}
 
-void ViewChanger::handle_suspicion(PeerIndex peer, Suspicion suspicion) {
+// A quorum must suspect at one height, so whichever validator is behind gets the other's certificates.
+void ViewChanger::handle_suspicion(PeerIndex peer, Suspicion suspicion, MonotonicTime now) {
   suspected_heights_[peer] = suspicion.height;
-  // A quorum must suspect at one height, so a validator that is behind needs the peer's certificates.
-  if (suspicion.height > replica_.safety.get_current_height() && !replica_.safety.is_recovering()) {
+  const Height height = replica_.safety.get_current_height();
+  if (suspicion.height > height && !replica_.safety.is_recovering()) {
     replica_.context.outbox.send_to_peer(peer, CertificateQuery{});
+  }
+  const bool is_answerer = generator_() % replica_.chain.get_validator_count() < kExpectedAnswererCount;
+  if (suspicion.height < height && is_answerer) send_certificates(peer, now);
+}
+
+void ViewChanger::send_certificates(PeerIndex peer, MonotonicTime now) {
+  if (replica_.links.is_up(peer) && answer_limiter_.admit_request(peer, now)) {
+    replica_.context.outbox.send_to_peer(peer, replica_.safety.get_certificates());
   }
 }
 
 void ViewChanger::handle_timeout(PeerIndex signer, const Timeout& timeout, MonotonicTime now) {
   if (timeout.term < replica_.safety.get_current_term()) {
-    if (replica_.links.is_up(signer) &&
-        now > replica_.term_start_time + kInFlightPeriod + replica_.links.get_quorum_round_trip() &&
-        stale_timeout_limiter_.admit_request(signer, now)) {
-      replica_.context.outbox.send_to_peer(signer, replica_.safety.get_certificates());
+    if (now > replica_.term_start_time + kInFlightPeriod + replica_.links.get_quorum_round_trip()) {
+      send_certificates(signer, now);
     }
     return;
   }

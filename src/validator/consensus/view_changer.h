@@ -17,7 +17,7 @@ class ViewChanger {
  public:
   explicit ViewChanger(Replica& replica);
 
-  void handle_suspicion(PeerIndex peer, Suspicion suspicion);
+  void handle_suspicion(PeerIndex peer, Suspicion suspicion, MonotonicTime now);
   // `timeout` is authentic and its certificates have been adopted.
   void handle_timeout(PeerIndex signer, const Timeout& timeout, MonotonicTime now);
   // Call after the link table has applied `change`.
@@ -29,6 +29,7 @@ class ViewChanger {
   [[nodiscard]] std::optional<TimeoutReason> find_timeout_reason(NextDeadline& deadline) const;
   // The validators that suspect the leader at the current height or have timed out in its term.
   [[nodiscard]] std::size_t count_suspicions() const;
+  void send_certificates(PeerIndex peer, MonotonicTime now);
   void announce_suspicion(SuspicionReason reason, MonotonicTime now);
   void sign_timeout(TimeoutReason reason, MonotonicTime now);
   // This validator's timeout for the current term, or else its suspicion at the current height.
@@ -37,7 +38,8 @@ class ViewChanger {
 
   Replica& replica_;
   TimeoutCollector timeouts_;
-  AnswerLimiter stale_timeout_limiter_{replica_.chain};
+  AnswerLimiter answer_limiter_{replica_.chain};
+  std::mt19937_64 generator_{derive_secret(replica_.context.random_seed, "suspicion answers")};
   EventReporter<SuspicionReason> suspicion_reporter_;
   EventReporter<TimeoutReason> timeout_reporter_;
   // By validator, this one included: the height of its latest suspicion.

@@ -60,6 +60,13 @@ TEST_F(ConsensusTest, AsksForTheCertificatesOfAPeerThatSuspectsAtAGreaterHeight)
   EXPECT_EQ(take_sent<CertificateQuery>().at(0).peers, std::vector{list_voters()[0]});
 }
 
+TEST_F(ConsensusTest, AnswersASuspicionAtALowerHeight) {
+  enter_first_voting_term();
+  take_sent<Certificates>();
+  receive_message(list_voters()[0], Suspicion{{5}});
+  EXPECT_EQ(take_sent<Certificates>().at(0).peers, std::vector{list_voters()[0]});
+}
+
 TEST_F(ConsensusTest, AllowsTheBlockIntervalOnlyWhileNoRequestIsOverdue) {
   enter_first_voting_term();
   certify_block(propose_block(9), ExecutionHeader{});
