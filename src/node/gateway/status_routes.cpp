@@ -131,8 +131,8 @@ void publish_status_metrics(const Environment& environment, const NodeStatus& st
     set_gauge("not_ready", "1 for the reason that /readyz gives.", readiness.reason == reason,
               fmt::format(R"(reason="{}")", reason));
   }
-  set_gauge("clock_skew_milliseconds", "This node's clock minus the block time, at the latest commit.",
-            status.clock_skew_ms);
+  set_gauge("clock_skew_seconds", "This node's clock minus the block time, at the latest commit.",
+            status.clock_skew_ms / 1000);
   set_gauge("is_validator", "1 on a validator and 0 on a follower.", context.chain.is_validator(context.self));
   set_gauge("consensus_is_voting", "1 once the terms that the start-up rule sits out have passed.", status.voting);
   set_gauge("chain_validators", "Validators in the genesis.", context.chain.get_validator_count());
