@@ -20,5 +20,27 @@ export function formatDecimal(value, decimalCount = 0) {
 }
 
 export function formatMicroseconds(microseconds) {
+  if (microseconds >= 10_000_000) return formatDuration(microseconds / 1000);
   return `${(microseconds / 1000).toFixed(microseconds < 10_000 ? 1 : 0)} ms`;
+}
+
+export function formatDuration(milliseconds) {
+  const seconds = milliseconds / 1000;
+  if (seconds < 120) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
+  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
+}
+
+const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
+const DATE_FORMAT = new Intl.DateTimeFormat("en-CA", { dateStyle: "short" });
+
+// The local time of day, or the date if that is not today.
+export function formatTime(unixMs) {
+  const date = DATE_FORMAT.format(unixMs);
+  return date === DATE_FORMAT.format(Date.now()) ? TIME_FORMAT.format(unixMs) : date;
+}
+
+// A visible notice dims the content after it. An empty `text` hides the notice.
+export function setNotice(id, text) {
+  setContent(id, text);
+  document.getElementById(id).hidden = !text;
 }

@@ -1,19 +1,30 @@
-import { createElement, formatDecimal, setContent } from "./dom.js";
+import { createElement, formatDecimal, formatTime, setContent } from "./dom.js";
 
-const VISIBLE_LEVEL_COUNT = 7;
-const VISIBLE_TRADE_COUNT = 2 * VISIBLE_LEVEL_COUNT + 1;
+const INITIAL_LEVEL_COUNT = 100;
+const DEPTH_GROWTH_FACTOR = 4;
+const MAX_PENDING_TRADE_COUNT = 7;
+const SIDE_IDS = { buy: "bids", sell: "asks" };
+
+const levelLimits = {};
+
+export function resetBookDepth() {
+  for (const [side, id] of Object.entries(SIDE_IDS)) {
+    levelLimits[side] = INITIAL_LEVEL_COUNT;
+    const button = document.getElementById(`more-${id}`);
+    button.onclick = () => (levelLimits[side] *= DEPTH_GROWTH_FACTOR);
+    button.parentElement.scrollTop = 0;
+  }
+}
 
 function createRow(className, ...cells) {
   return createElement("tr", className, ...cells.map((cell) => createElement("td", "", cell)));
 }
 
-// Returns the best levels of one side that have a committed size or a pending change, the best first.
-function selectLevels(side, book, pendingChanges) {
+// Returns the levels of one side that have a committed size or a pending change, the best first.
+function listLevels(side, book, pendingChanges) {
   const prices = [...new Set([...book[side].keys(), ...pendingChanges[side].keys()])];
   prices.sort((left, right) => (side === "buy" ? right - left : left - right));
-  return prices
-    .slice(0, VISIBLE_LEVEL_COUNT)
-    .map((price) => ({ side, price, quantity: book[side].get(price) ?? 0n, change: pendingChanges[side].get(price) }));
+  return prices.map((price) => ({ side, price, quantity: book[side].get(price) ?? 0n, change: pendingChanges[side].get(price) }));
 }
 
 function createLevel(level, maxQuantity, market) {
@@ -36,24 +47,35 @@ function describeSpread(book, market) {
 }
 
 function createTrade(trade, market) {
-  return createRow(
+  const row = createRow(
     `${trade.taker_side} ${trade.status}-trade`,
     formatDecimal(trade.price, market.price_decimals),
     formatDecimal(trade.quantity, market.quantity_decimals),
     trade.kind === "trade" ? trade.taker_side : trade.kind,
-    formatDecimal(trade.height),
+    trade.time_ms ? formatTime(trade.time_ms) : "",
     createElement("span", trade.status, trade.status),
   );
+  row.title = `height ${trade.height}`;
+  return row;
 }
 
-// `market` is the feed's MarketConfig.
+function showSide(side, book, pendingChanges, market) {
+  const levels = listLevels(side, book, pendingChanges);
+  const hiddenCount = levels.splice(levelLimits[side]).length;
+  const maxQuantity = levels.reduce((maximum, level) => Math.max(maximum, Number(level.quantity)), 1);
+  if (side === "sell") levels.reverse();
+  setContent(SIDE_IDS[side], ...levels.map((level) => createLevel(level, maxQuantity, market)));
+  const button = document.getElementById(`more-${SIDE_IDS[side]}`);
+  Object.assign(button, { hidden: hiddenCount === 0, textContent: `Show more (${formatDecimal(hiddenCount)} further levels)` });
+}
+
+// `market` is the feed's MarketConfig. Both are absent until the genesis is loaded.
 export function showMarket(feed, market) {
-  const pendingChanges = feed.sumPendingChanges();
-  const [bids, asks] = ["buy", "sell"].map((side) => selectLevels(side, feed.book, pendingChanges));
-  const maxQuantity = Math.max(1, ...[...bids, ...asks].map((level) => Number(level.quantity)));
-  setContent("asks", ...asks.reverse().map((level) => createLevel(level, maxQuantity, market)));
-  setContent("bids", ...bids.map((level) => createLevel(level, maxQuantity, market)));
-  setContent("spread", describeSpread(feed.book, market));
-  const trades = feed.listTrades(VISIBLE_LEVEL_COUNT).slice(0, VISIBLE_TRADE_COUNT);
-  setContent("trades", ...trades.map((trade) => createTrade(trade, market)));
+  const noLevels = { buy: new Map(), sell: new Map() };
+  const book = feed?.book ?? noLevels;
+  const pendingChanges = feed?.sumPendingChanges() ?? noLevels;
+  for (const side of Object.keys(SIDE_IDS)) showSide(side, book, pendingChanges, market);
+  setContent("level-count", feed?.book ? `${formatDecimal(book.buy.size + book.sell.size)} levels` : "");
+  setContent("spread", feed?.book ? describeSpread(book, market) : "");
+  setContent("trades", ...(feed?.listTrades(MAX_PENDING_TRADE_COUNT) ?? []).map((trade) => createTrade(trade, market)));
 }

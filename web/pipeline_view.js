@@ -1,26 +1,34 @@
-import { createElement, formatDecimal, formatMicroseconds, setContent } from "./dom.js";
+import { createElement, formatDecimal, formatDuration, formatMicroseconds, formatTime, setContent } from "./dom.js";
 
 const VISIBLE_BLOCK_COUNT = 10;
-// Above this count, each validator is a small tile with its details in a tooltip.
+// Above this count, each validator is a small tile, and only the leader and those that are down are listed by name.
 const MAX_LISTED_VALIDATOR_COUNT = 14;
+// A request that has waited this long, and longer than the p99, replaces the percentiles of those that have committed.
+const MIN_REPORTED_WAIT_MS = 2000;
 
-export function showCondition(text, isHealthy) {
-  setContent("condition", text);
-  document.getElementById("condition").className = isHealthy ? "healthy" : "unhealthy";
+function formatLatency(latency) {
+  const waitMs = latency.oldest_pending_age_ms ?? 0;
+  if (waitMs >= Math.max(MIN_REPORTED_WAIT_MS, latency.p99_us / 1000)) return `waiting ${formatDuration(waitMs)}`;
+  return latency.sample_count ? [latency.p50_us, latency.p99_us].map(formatMicroseconds).join(" / ") : "–";
 }
 
-function formatBlockRate(blocks) {
-  const times = blocks.filter((block) => block.stage === "committed").map((block) => block.time_ms);
-  return times.length < 2 ? "–" : (((times.length - 1) * 1000) / (times.at(-1) - times[0])).toFixed(1);
-}
-
-function showFigures({ status, blocks, request_latency: latency }) {
-  const isCommitting = !["no_quorum", "consensus_stalled"].includes(status.refusal);
-  setContent("committed-height", formatDecimal(status.committed_height));
-  setContent("block-rate", isCommitting ? formatBlockRate(blocks) : "0");
-  setContent("latency", latency.sample_count ? [latency.p50_us, latency.p99_us].map(formatMicroseconds).join(" / ") : "–");
-  setContent("resting-orders", formatDecimal(status.totals.resting_order_count));
-  setContent("trade-count", formatDecimal(status.totals.last_trade_id));
+function showFigures(node, isHalted) {
+  const { status, rates, request_latency: latency } = node.pipeline;
+  const computeRate = (count) => (isHalted || !rates.window_ms ? 0 : (1000 * count) / rates.window_ms);
+  const figures = {
+    "committed-height": formatDecimal(status.committed_height),
+    "commit-age": node.commitAgeMs === null ? "–" : `${formatDuration(node.commitAgeMs)} ago`,
+    "block-rate": computeRate(rates.block_count).toFixed(1),
+    "order-rate": formatDecimal(Math.round(computeRate(rates.order_count))),
+    latency: formatLatency(isHalted ? { ...latency, sample_count: 0 } : latency),
+    "resting-orders": formatDecimal(status.totals.resting_order_count),
+    "trade-count": formatDecimal(status.totals.last_trade_id),
+  };
+  for (const [id, text] of Object.entries(figures)) {
+    setContent(id, node.isLive ? text : "–");
+    document.getElementById(id).style.setProperty("--length", text.length);
+  }
+  document.getElementById("commit-age").className = isHalted ? "unhealthy" : "";
 }
 
 function createBlock(block, validators) {
@@ -38,11 +46,16 @@ function createBlock(block, validators) {
   return element;
 }
 
-function createValidator(validator, index, status, isCompact) {
+function describeLink(validator) {
+  if (validator.is_link_up) return formatMicroseconds(validator.round_trip_us);
+  return validator.link_state_age_ms === null ? "down" : `down for ${formatDuration(validator.link_state_age_ms)}`;
+}
+
+function createValidator(validator, index, status, isTile) {
   const isSelf = index === status.validator;
-  const link = validator.is_link_up ? formatMicroseconds(validator.round_trip_us) : "link down";
-  const details = `${index === status.leader ? "leader, " : ""}${isSelf ? "this validator" : link}`;
-  const children = isCompact ? [String(index)] : [createElement("span", "name", validator.name), createElement("span", "", details)];
+  const role = index === status.leader ? "leader, " : validator.is_demoted ? "demoted, " : "";
+  const details = `${role}${isSelf ? "this validator" : describeLink(validator)}`;
+  const children = isTile ? [String(index)] : [createElement("span", "name", validator.name), createElement("span", "", details)];
   const element = createElement("li", isSelf || validator.is_link_up ? "up" : "down", ...children);
   element.classList.toggle("leader", index === status.leader);
   element.title = `${validator.name}: ${details}; last committed proposal at height ${validator.last_committed_proposal}`;
@@ -50,21 +63,44 @@ function createValidator(validator, index, status, isCompact) {
 }
 
 function showValidators({ status, validators }) {
-  const isCompact = validators.length > MAX_LISTED_VALIDATOR_COUNT;
+  const hasTiles = validators.length > MAX_LISTED_VALIDATOR_COUNT;
   const quorumSize = validators.length - Math.floor((validators.length - 1) / 3);
   const upCount = status.connected_peer_count + (status.validator < validators.length ? 1 : 0);
+  const createElements = (isTile) => validators.map((validator, index) => createValidator(validator, index, status, isTile));
+  const rows = createElements(false);
+  const selectRows = (selector) => rows.filter((row) => row.matches(selector));
   setContent("quorum", `${upCount} of ${validators.length} connected; a quorum is ${quorumSize}.`);
-  document.getElementById("validators").className = isCompact ? "compact" : "";
-  setContent("validators", ...validators.map((validator, index) => createValidator(validator, index, status, isCompact)));
+  setContent("validator-tiles", ...(hasTiles ? createElements(true) : []));
+  setContent("validators", ...(hasTiles ? [...selectRows(".leader"), ...selectRows(".down:not(.leader)")] : rows));
 }
 
-// `pipeline` is the response of /v1/pipeline.
-export function showPipeline(pipeline, chainName) {
-  const { status, blocks, validators } = pipeline;
-  const progress = status.syncing && status.sync_progress ? ` (${status.sync_progress})` : "";
-  showCondition(status.accepting_orders ? "accepting orders" : `refusing orders: ${status.refusal}${progress}`, status.accepting_orders);
+function showViewChanges({ view_changes: changes, discarded_blocks: discardedBlocks, validators }) {
+  const describeChange = (change) => {
+    const heights = `${formatDecimal(change.first_height)} to ${formatDecimal(change.last_height)}`;
+    const leaders = `${validators[change.leader]?.name ?? "The leader"} was replaced by ${validators[change.next_leader].name}`;
+    return `${leaders} after ${formatDuration(change.duration_ms)}; heights ${heights} were skipped.`;
+  };
+  const describeBlock = (block) => `Block ${formatDecimal(block.height)} of ${validators[block.proposer].name} was discarded.`;
+  const entries = [
+    ...changes.map((change) => ({ timeMs: change.time_ms, text: describeChange(change) })),
+    ...discardedBlocks.map((block) => ({ timeMs: block.time_ms, text: describeBlock(block) })),
+  ];
+  entries.sort((left, right) => right.timeMs - left.timeMs);
+  const createEntry = ({ timeMs, text }) => createElement("li", "", createElement("time", "", formatTime(timeMs)), text);
+  setContent("view-changes", ...entries.map(createEntry));
+}
+
+// `node` is a NodeFeed that has had a response.
+export function showNode(node, chainName, isHalted) {
+  const { status, blocks, validators } = node.pipeline;
   setContent("identity", `${validators[status.validator]?.name ?? "follower"} on ${chainName}`);
   setContent("pipeline", ...blocks.slice(-VISIBLE_BLOCK_COUNT).reverse().map((block) => createBlock(block, validators)));
-  showFigures(pipeline);
-  showValidators(pipeline);
+  showFigures(node, isHalted);
+  showViewChanges(node.pipeline);
+  if (node.isLive) {
+    showValidators(node.pipeline);
+  } else {
+    setContent("quorum", "Unknown while the node is unreachable.");
+    for (const id of ["validator-tiles", "validators"]) setContent(id);
+  }
 }

@@ -1,15 +1,23 @@
 """Tests the page that each validator serves, in headless Chromium."""
 
+import contextlib
 import json
 import os
+import select
 import shutil
+import socket
+import socketserver
 import tempfile
+import threading
 from collections.abc import Iterator
+from urllib.parse import urlsplit
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.support.select import Select
 
+import furrow
 from localnet import wait_until
 
 MARKUP = '<img src="x" id="injected">'
@@ -34,6 +42,48 @@ def browser() -> Iterator[webdriver.Chrome]:
             yield driver
 
 
+class ReverseProxy(socketserver.ThreadingTCPServer):
+    """Forwards to `upstream_url`. `websocket_mode` is "forward", "close" or "stall"."""
+
+    daemon_threads = True
+
+    def __init__(self, upstream_url: str) -> None:
+        super().__init__(("127.0.0.1", 0), socketserver.BaseRequestHandler)
+        self.url = f"http://127.0.0.1:{self.server_address[1]}"
+        self.upstream_url = upstream_url
+        self.websocket_mode = "forward"
+
+    def finish_request(self, downstream: socket.socket, _address: object) -> None:
+        upstream_url = self.upstream_url
+        with (
+            contextlib.suppress(OSError),
+            socket.create_connection(("127.0.0.1", urlsplit(upstream_url).port)) as upstream,
+        ):
+            is_websocket = downstream.recv(64, socket.MSG_PEEK).startswith(b"GET /v1/ws")
+            while self.upstream_url == upstream_url and not (is_websocket and self.websocket_mode == "close"):
+                is_stalled = is_websocket and self.websocket_mode == "stall"
+                for source in select.select([downstream] if is_stalled else [downstream, upstream], [], [], 0.05)[0]:
+                    if not (data := source.recv(1 << 16)):
+                        return
+                    (upstream if source is downstream else downstream).sendall(data)
+
+
+@pytest.fixture
+def proxy(shared_localnet) -> Iterator[ReverseProxy]:
+    with ReverseProxy(shared_localnet.validators[0].api_url) as server:
+        threading.Thread(target=server.serve_forever, args=(0.05,)).start()
+        yield server
+        server.shutdown()
+
+
+def open_page(browser: webdriver.Chrome, url: str, width: int = 1400) -> None:
+    browser.get("about:blank")
+    browser.get_log("browser")
+    metrics = {"width": width, "height": 800, "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    browser.get(url)
+
+
 def read_texts(browser: webdriver.Chrome, selector: str) -> list[str]:
     script = "return [...document.querySelectorAll(arguments[0])].map((element) => element.textContent)"
     return browser.execute_script(script, selector)
@@ -49,7 +99,7 @@ def test_shows_live_data_and_keeps_names_as_text(start_localnet, browser, tmp_pa
     localnet = start_localnet("--chain-name", MARKUP, "--parameters", parameters_file, block_interval_ms=250)
     localnet.start_client("bench", "--rate", 500, "--resting-orders", 1000, "--duration-s", 600)
     api_url = localnet.validators[0].api_url
-    browser.get(api_url)
+    open_page(browser, api_url)
 
     wait_for_element(browser, "#condition", "accepting orders")
     for selector in (
@@ -58,6 +108,7 @@ def test_shows_live_data_and_keeps_names_as_text(start_localnet, browser, tmp_pa
     ):
         wait_for_element(browser, selector)
     wait_for_element(browser, "#latency", "ms")
+    wait_until(lambda: read_texts(browser, "#order-rate") not in (["0"], ["–"]), "the order rate is shown")
     assert MARKUP in read_texts(browser, "#identity")[0]
     assert read_texts(browser, "#market option") == ["<b>A</b>", "B"]
     assert read_texts(browser, "#injected, #market b") == []
@@ -67,18 +118,83 @@ def test_shows_live_data_and_keeps_names_as_text(start_localnet, browser, tmp_pa
 
 
 def test_shows_faults_and_recovers_after_a_restart(localnet, browser):
-    browser.get(localnet.validators[0].api_url)
+    key_file = localnet.create_funded_key("trader")
+    open_page(browser, localnet.validators[0].api_url, width=375)
+    localnet.run_client("order", "cancel", "--all", "--key", key_file)
     wait_for_element(browser, "#quorum", "4 of 4")
+    wait_for_element(browser, "#latency", "ms")
     for validator in localnet.validators[2:]:
-        validator.kill_process()
-    wait_for_element(browser, "#condition", "no_quorum")
+        validator.pause_process()
+    wait_for_element(browser, "#condition.unhealthy", "no commit for")
+    assert read_texts(browser, "#block-rate, #latency") == ["0.0", "–"]
+    assert "s ago" in read_texts(browser, "#commit-age.unhealthy")[0]
     wait_until(lambda: len(read_texts(browser, "#validators .down")) == 2, "two validators are shown as down")
 
     localnet.validators[0].kill_process()
     wait_for_element(browser, "#condition", "unreachable")
-    for index in (0, 2, 3):
+    assert set(read_texts(browser, "#figures dd")) == {"–"}
+    assert "connected" not in read_texts(browser, "#quorum")[0]
+    assert len(read_texts(browser, ".notice:not([hidden])")) == 3
+    script = "scrollTo(0, 9999); return [scrollY, document.getElementById('condition').getBoundingClientRect().top]"
+    assert min(browser.execute_script(script)) > 0
+
+    for index in (0, 2):
         localnet.validators[index].restart_process()
-    wait_for_element(browser, "#condition", "accepting orders")
-    localnet.wait_until_ready()
-    localnet.start_client("bench", "--rate", 200, "--resting-orders", 1000, "--duration-s", 600)
-    wait_for_element(browser, "#bids tr")
+    wait_for_element(browser, "#condition.healthy")
+    wait_for_element(browser, "#view-changes li", "were skipped")
+
+
+@pytest.mark.parametrize(("websocket_mode", "market_index"), [("close", 1), ("stall", 2)])
+def test_failed_websocket_is_reported_and_replaced_by_polling(browser, proxy, client, websocket_mode, market_index):
+    market = client.get_market(market_index)
+    open_page(browser, f"{proxy.url}/#market={market.symbol}")
+    wait_for_element(browser, "#condition.healthy")
+    proxy.websocket_mode = websocket_mode
+    wait_for_element(browser, "#condition.degraded", "WebSocket failed")
+    client.execute_actions(market.make_order("buy", "987.65", "1"))
+    wait_for_element(browser, "#bids td", "987.65")
+    proxy.websocket_mode = "forward"
+    wait_for_element(browser, "#condition.healthy")
+
+
+def test_trades_and_market_outlast_a_reload_but_not_their_chain(browser, proxy, client, unused_keys, localnet):
+    market = client.get_market(3)
+    client.execute_actions(market.make_order("sell", "999.25", "1"))
+    client.execute_actions(market.make_order("buy", "999.25", "1"), key=unused_keys.pop())
+    open_page(browser, proxy.url)
+    wait_for_element(browser, "#condition.healthy")
+    Select(browser.find_element("id", "market")).select_by_index(market.index)
+    wait_for_element(browser, "#trades .committed-trade", "999.25")
+    assert browser.current_url.endswith("#market=M3-PERP")
+    browser.refresh()
+    wait_for_element(browser, "#trades .committed-trade", "999.25")
+
+    proxy.upstream_url = localnet.validators[0].api_url
+    wait_until(lambda: read_texts(browser, "#trades tr, #condition") == ["accepting orders"], "the new chain is shown")
+
+
+def test_every_level_of_the_book_can_be_shown(browser, proxy, client):
+    client.execute_actions(*(furrow.PlaceOrder(4, "buy", 99_900 - index, 100, index) for index in range(150)))
+    open_page(browser, f"{proxy.url}/#market=M4-PERP")
+    wait_for_element(browser, "#more-bids", "50 further levels")
+    browser.find_element("id", "more-bids").click()
+    wait_until(lambda: len(read_texts(browser, "#bids tr")) == 150, "all bids are shown")
+
+
+def test_layout_fits_each_width_and_names_a_validator_that_is_down(start_localnet, browser):
+    localnet = start_localnet(validator_count=16, block_interval_ms=250)
+    localnet.validators[11].kill_process()
+    # Runs between two renderings, with the longest plausible figures.
+    list_overflows = """
+        for (const figure of document.querySelectorAll("dd")) {
+          figure.textContent = figure.id === "latency" ? "9,999 ms / 9,999 ms" : "12,345,678,901";
+          figure.style.setProperty("--length", figure.textContent.length);
+        }
+        const elements = [...document.querySelectorAll("html, header, section, h2, dt, dd, th, td, #figures div")];
+        return elements.filter((element) => element.scrollWidth > element.clientWidth).map((e) => e.outerHTML);
+    """
+    for width in (1400, 1280, 1180, 1024, 860, 375, 320):
+        open_page(browser, localnet.validators[0].api_url, width)
+        wait_for_element(browser, "#validators .down", "validator-11")
+        assert browser.execute_script(list_overflows) == []
+    assert browser.find_element("id", "market").size["height"] >= 44
