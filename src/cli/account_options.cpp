@@ -9,7 +9,6 @@ void add_account_options(CLI::App& command, AccountOptions& options, bool is_sig
   group.add_option("--key", options.key_file, "The key file of the account's owner, or of a trade key")
       ->required(is_signing);
   group.add_option("--owner", options.owner, "The owner's public key in hexadecimal; required with a trade key");
-  if (!is_signing) group.require_option();
 }
 
 crypto::Ed25519Signer read_signer(const AccountOptions& options) {
@@ -21,6 +20,9 @@ std::optional<PublicKey> parse_owner(const AccountOptions& options) {
 }
 
 PublicKey read_account_key(const AccountOptions& options) {
+  if (options.key_file.empty() && options.owner.empty()) {
+    fail_command(ExitCode::usage_error, make_error("--key or --owner is required"));
+  }
   const std::optional<PublicKey> owner = parse_owner(options);
   return owner ? *owner : read_signer(options).get_public_key();
 }

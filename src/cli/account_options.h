@@ -11,7 +11,7 @@ struct AccountOptions {
   std::string owner;  // A public key in hexadecimal.
 };
 
-// Adds --key and --owner. A command that signs requires --key, and any other requires one of them.
+// Adds --key and --owner. A command that signs requires --key.
 void add_account_options(CLI::App& command, AccountOptions& options, bool is_signing);
 
 [[nodiscard]] crypto::Ed25519Signer read_signer(const AccountOptions& options);
@@ -22,6 +22,9 @@ void add_account_options(CLI::App& command, AccountOptions& options, bool is_sig
 // `absence_message` is the error if the validators report `not_found`.
 [[nodiscard]] client::QueryAnswer query_or_fail(const load::Cluster& cluster, const std::string& path,
                                                 const std::string& absence_message);
+
+// Adds `order status`, which order_status_command.cpp defines.
+void add_order_status_command(CLI::App& order_command);
 
 // Decodes the members of `object` that the record T has.
 template <typename T>

@@ -18,6 +18,8 @@ struct OrderArguments {
   std::string time_in_force = "good_till_cancel";
   bool is_reduce_only = false;
   std::optional<std::uint64_t> client_order_id;
+  std::string cancel_market;
+  std::optional<std::uint64_t> deposit_id;
   std::string amount;
   std::string recipient;
   std::string trade_key;
@@ -34,11 +36,12 @@ T parse_option(std::string_view name, const std::string& text) {
   return unwrap_option(name, json::from_json<T>(json::Value(text)));
 }
 
-void submit_for_account(load::Cluster& cluster, const OrderArguments& arguments, const exchange::Action& action) {
+std::vector<exchange::Event> submit_for_account(load::Cluster& cluster, const OrderArguments& arguments,
+                                                const exchange::Action& action) {
   const crypto::Ed25519Signer signer = read_signer(arguments.account);
   std::optional<PublicKey> owner = parse_owner(arguments.account);
   if (owner == signer.get_public_key()) owner.reset();
-  submit_and_display(cluster, signer, {action}, arguments.print_json, owner);
+  return submit_and_display(cluster, signer, {action}, arguments.print_json, owner);
 }
 
 void place_order(const OrderArguments& arguments) {
@@ -57,8 +60,24 @@ void place_order(const OrderArguments& arguments) {
   submit_for_account(cluster, arguments, order);
 }
 
+// One action cancels a limited number of orders, so it is repeated while that number falls.
+void cancel_market_orders(load::Cluster& cluster, const OrderArguments& arguments) {
+  const exchange::CancelAllInMarket action{unwrap_option(
+      "--market", client::find_market(cluster.get_chain().get_genesis().exchange, arguments.cancel_market))};
+  for (auto remaining_count = std::numeric_limits<std::uint32_t>::max(); remaining_count > 0;) {
+    const auto outcome =
+        std::get<exchange::CancelAllInMarketAccepted>(submit_for_account(cluster, arguments, action).back());
+    if (outcome.remaining_order_count >= remaining_count) {
+      fail_command(ExitCode::request_rejected,
+                   make_error("{} orders are still open; repeat the command", outcome.remaining_order_count));
+    }
+    remaining_count = outcome.remaining_order_count;
+  }
+}
+
 void cancel_order(const OrderArguments& arguments) {
   load::Cluster cluster = read_running_cluster(arguments.cluster);
+  if (!arguments.cancel_market.empty()) return cancel_market_orders(cluster, arguments);
   exchange::Action action = exchange::CancelAll{};
   if (arguments.client_order_id) action = exchange::CancelOrder{{*arguments.client_order_id}};
   submit_for_account(cluster, arguments, action);
@@ -81,7 +100,9 @@ void deposit_collateral(const OrderArguments& arguments) {
                                          : read_signer(arguments.account).get_public_key(),
       static_cast<exchange::Amount>(
           unwrap_option("--amount", client::parse_decimal(arguments.amount, decimals, exchange::kMaxNetDeposits)))};
-  submit_and_display(cluster, *cluster.bridge_signer, {deposit}, arguments.print_json);
+  exchange::Action action = deposit;
+  if (arguments.deposit_id) action = exchange::DepositOnce{deposit.recipient, deposit.amount, *arguments.deposit_id};
+  submit_and_display(cluster, *cluster.bridge_signer, {action}, arguments.print_json);
 }
 
 CLI::App& add_action(CLI::App& parent, const std::string& name, const std::string& description,
@@ -96,7 +117,8 @@ CLI::App& add_action(CLI::App& parent, const std::string& name, const std::strin
 
 void add_order_command(CLI::App& app) {
   const auto arguments = std::make_shared<OrderArguments>();
-  CLI::App& order = *app.add_subcommand("order", "Send one request; print it as pending, then committed and verified");
+  CLI::App& order = *app.add_subcommand(
+      "order", "Send one request and print it as pending, then committed and verified; or look up an order");
   order.require_subcommand(1);
 
   CLI::App& place = add_action(order, "place", "Place a limit order", arguments, place_order);
@@ -114,11 +136,15 @@ void add_order_command(CLI::App& app) {
   add_account_options(cancel, arguments->account, true);
   CLI::App& target = *cancel.add_option_group("Orders")->require_option(1);
   target.add_option("--id", arguments->client_order_id, "The client order id");
-  target.add_flag("--all")->description("Every open order");
+  CLI::Option* all_flag = target.add_flag("--all")->description("Every open order");
+  cancel.add_option("--market", arguments->cancel_market, "Limits --all to the market with this symbol or index")
+      ->needs(all_flag);
 
   CLI::App& deposit =
       add_action(order, "deposit", "Fund an account under the bridge key", arguments, deposit_collateral);
   deposit.add_option("--amount", arguments->amount, "A decimal amount of collateral")->required();
+  deposit.add_option("--deposit-id", arguments->deposit_id,
+                     "The bridge's id of this deposit, which is credited at most once");
   CLI::App& recipient = *deposit.add_option_group("Recipient")->require_option(1);
   recipient.add_option("--key", arguments->account.key_file, "The trader's key file");
   recipient.add_option("--recipient", arguments->recipient, "The trader's public key in hexadecimal");
@@ -131,6 +157,7 @@ void add_order_command(CLI::App& app) {
     command->add_option("--key", arguments->account.key_file, "The key file of the account's owner")->required();
     command->add_option("--trade-key", arguments->trade_key, "The trade key's public key in hexadecimal")->required();
   }
+  add_order_status_command(order);
 }
 
 }  // namespace furrow::cli

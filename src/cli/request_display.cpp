@@ -81,6 +81,20 @@ class RequestDisplay {
     return fmt::format("the next blocks cancel the remaining {} orders", event.remaining_order_count);
   }
 
+  [[nodiscard]] std::string describe_event(const exchange::CancelAllInMarketAccepted& event) const {
+    return fmt::format("{} orders remain open in {}", event.remaining_order_count, format_.get_symbol(event.market));
+  }
+
+  [[nodiscard]] std::string describe_event(const exchange::RemainderCancelled& event) const {
+    return fmt::format("order {}: {} cancelled ({})", event.client_order_id,
+                       format_.format_quantity(event.market, event.cancelled_quantity),
+                       enum_to_string(event.reason, ""));
+  }
+
+  [[nodiscard]] std::string describe_event(const exchange::EntryFeePaid& event) const {
+    return fmt::format("account {} paid an entry fee of {}", event.account.id, format_.format_amount(event.amount));
+  }
+
   [[nodiscard]] static std::string describe_event(const exchange::TradeKeyChanged& event) {
     return fmt::format("trade key {} {}", event.trade_key, event.is_active ? "added" : "revoked");
   }

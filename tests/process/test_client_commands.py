@@ -61,6 +61,44 @@ def test_bad_order_names_cause(
     assert expected_message in result.stderr
 
 
+def test_trade_key_trades_and_the_account_shows_the_result(
+    shared_localnet: Localnet, trader_key: Path, tmp_path: Path
+) -> None:
+    owner_file, key_file = shared_localnet.create_funded_key("owner"), tmp_path / "trade.key"
+    trade_key = run_furrow("keygen", "--output", key_file).stdout.strip()
+    owner = ("--owner", json.loads(owner_file.read_text())["public_key"])
+    run_order(shared_localnet, "add-trade-key", "--key", owner_file, "--trade-key", trade_key)
+    cancel_all = ("order", "cancel", "--all", "--key", key_file)
+    assert "--owner" in shared_localnet.run_client(*cancel_all, expected_exit_code=ExitCode.REQUEST_REJECTED).stderr
+    for market in (3, 4):
+        order = ("place", "--market", market, "--price", "1000.5", "--id", market)
+        run_order(shared_localnet, *order, "--key", key_file, *owner, "--side", "sell", "--quantity", "2")
+    run_order(shared_localnet, *order, "--key", trader_key, "--side", "buy", "--quantity", "0.5")
+    shared_localnet.run_client(*cancel_all, *owner, "--market", "M3-PERP")
+
+    account = json.loads(shared_localnet.run_client("account", *owner, "--json").stdout)
+    assert [entry["market"] for entry in account["orders"] + account["positions"]] == [4, 4]
+    text = " ".join(shared_localnet.run_client("account", "--key", owner_file).stdout.split())
+    for expected in (f"trade key {trade_key}", "M4-PERP -0.5000 -500.250000", "M4-PERP 4 sell 1000.50 1.5000 0.5000"):
+        assert expected in text
+    assert "is cancelled (cancel_all)" in shared_localnet.run_client("order", "status", *owner, "--id", 3).stdout
+    order_id = account["orders"][0]["order_id"]
+    assert "is open" in shared_localnet.run_client("order", "status", "--order-id", order_id).stdout
+
+    run_order(shared_localnet, "revoke-trade-key", "--key", owner_file, "--trade-key", trade_key)
+    shared_localnet.run_client(*cancel_all, *owner, expected_exit_code=ExitCode.REQUEST_REJECTED)
+    result = shared_localnet.run_client("account", "--key", key_file, expected_exit_code=ExitCode.FAILURE)
+    assert "has no account" in result.stderr
+
+
+def test_deposit_with_an_id_is_credited_once(shared_localnet: Localnet, trader_key: Path) -> None:
+    deposit = ("order", "deposit", "--key", trader_key, "--amount", 5, "--deposit-id", 77)
+    shared_localnet.run_client(*deposit)
+    assert (
+        "duplicate_deposit" in shared_localnet.run_client(*deposit, expected_exit_code=ExitCode.REQUEST_REJECTED).stderr
+    )
+
+
 def test_order_id_is_decimal_and_empty_id_cancels_nothing(shared_localnet: Localnet, trader_key: Path) -> None:
     order = ("place", "--key", trader_key, "--side", "buy", "--price", "1", "--quantity", "1", "--id", "010")
     assert run_order(shared_localnet, *order)[-1]["events"][0]["client_order_id"] == 10

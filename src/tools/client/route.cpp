@@ -16,7 +16,8 @@ struct Footprint {
     const auto add_action = [&]<typename Action>(const Action& action) {
       if constexpr (requires { action.client_order_id; }) {
         order_ids.insert(action.client_order_id);
-      } else if constexpr (!std::is_same_v<Action, exchange::Deposit>) {
+      } else if constexpr (!std::is_same_v<Action, exchange::Deposit> &&
+                           !std::is_same_v<Action, exchange::DepositOnce>) {
         is_whole_account = true;
       }
     };
