@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 import furrow
-from furrow import frames
+from furrow import frames, market_history
 from localnet import TIMEOUT_S, Localnet
 from python_client_support import (
     EXAMPLE_ENVIRONMENT,
@@ -156,6 +156,53 @@ def test_trade_streams_yield_verified_fills(client: furrow.BlockingClient, unuse
     for selected in (market, None):
         updates = client.stream_trades(selected, furrow.Cursor(height, height))
         assert next(update.events for update in updates if update.events) == [fill]
+
+
+def test_closed_orders_and_recent_trades_can_be_looked_up(
+    client: furrow.BlockingClient, unused_keys: list[furrow.Key], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(market_history, "EVENTS_PER_PAGE", 1)
+    market, taker = client.get_market(TRADES_MARKET), unused_keys.pop()
+    orders = [market.make_order("sell", 1000 + index, "2", client_order_id=index) for index in range(3)]
+    placed = client.execute_actions(*orders, furrow.CancelOrder(1)).events[:3]
+    fills = [client.execute_actions(market.make_order("buy", 1000, "1"), key=taker).events[0] for _ in range(2)]
+    for event, expected in zip(placed, [("filled", 20_000), ("cancelled", 0), ("open", 0)], strict=True):
+        for order in (
+            client.fetch_order_status(event.client_order_id),
+            client.fetch_order_status_by_id(event.order_id),
+        ):
+            assert (order.status, order.filled_quantity) == expected
+    assert client.fetch_order(0) is client.fetch_order_status(3) is None
+    assert [block.events[0] for block in client.iterate_trades(market)][:2] == fills[::-1]
+
+
+def test_mark_prices_and_funding_are_streamed_and_kept(start_localnet, tmp_path: Path) -> None:
+    (tmp_path / "parameters.json").write_text('{"exchange": {"funding_interval_ms": 1000}}')
+    localnet = start_localnet("--parameters", tmp_path / "parameters.json")
+    maker, taker = create_funded_keys(localnet, 2)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, maker) as client:
+        market = client.get_market(1)
+        for key_file in localnet.description["oracle_key_files"]:
+            prices = [client.get_market(index).make_oracle_price("999") for index in (0, 1)]
+            client.execute_actions(
+                furrow.UpdateOraclePrices(time.time_ns() // 10**6, prices), key=furrow.load_key(key_file)
+            )
+        client.execute_actions(market.make_order("buy", "1003", "100"))
+        client.execute_actions(market.make_order("sell", "1003", "1"), key=taker)
+        streamed: list[furrow.Event] = []
+        for update in client.stream_prices(market, furrow.Cursor()):
+            streamed += update.events
+            if any(isinstance(event, furrow.FundingApplied) and event.rate_ppm > 0 for event in streamed):
+                break
+        assert furrow.MarkPriceUpdated(1, 99_900, False) in streamed
+        assert client.fetch_market(market).mark_price == 99_900
+        for event_type, method in {
+            furrow.MarkPriceUpdated: client.iterate_mark_prices,
+            furrow.FundingApplied: client.iterate_funding,
+        }.items():
+            expected = [event for event in streamed if isinstance(event, event_type)]
+            history = [event for block in reversed(list(method(market))) for event in block.events]
+            assert history[: len(expected)] == expected
 
 
 def tamper_with_page(frame: frames.ServerFrame) -> frames.ServerFrame:

@@ -61,7 +61,7 @@ class MarketMaker:
         )
 
     async def replace_quotes(self) -> None:
-        mark_ticks = (await self.client.fetch_markets())[self.market.index].mark_price
+        mark_ticks = (await self.client.fetch_market(self.market)).mark_price
         deadline_ms = time.time_ns() // 1_000_000 + CANCEL_ALL_DELAY_MS
         actions: list[furrow.Action] = [furrow.CancelAll(), furrow.ScheduleCancelAll(deadline_ms)]
         if self.position_lots < MAX_POSITION_QUOTES * self.quote_lots:

@@ -72,8 +72,9 @@ from furrow.events import (
 from furrow.frames import BookLevel
 from furrow.genesis import Genesis, MarketConfig, load_genesis
 from furrow.keys import Key, generate_key, load_key
+from furrow.market_history import BlockEvents
 from furrow.proofs import EventProof, ProofVerifier
-from furrow.queries import Account, BlockFills, BookSnapshot, MarketState, Order, Position, ValidatorStatus
+from furrow.queries import Account, BlockFills, BookSnapshot, MarketState, Order, OrderStatus, Position, ValidatorStatus
 from furrow.requests import Accepted, PendingEvents, Refused, Request, RequestUpdate, Result, Retraction, sign_request
 from furrow.settings import Settings
 from furrow.stream_reader import Stream
@@ -89,6 +90,7 @@ __all__ = [
     "ActionRejected",
     "ActionRejectedError",
     "AddTradeKey",
+    "BlockEvents",
     "BlockFills",
     "BlockingClient",
     "BlockingStream",
@@ -136,6 +138,7 @@ __all__ = [
     "OrderPlaced",
     "OrderReduced",
     "OrderReplaced",
+    "OrderStatus",
     "OutcomeUnknownError",
     "PendingEvents",
     "PlaceOrder",

@@ -12,16 +12,27 @@ from furrow.actions import Action
 from furrow.book import Book, BookSubscription
 from furrow.endpoints import parse_endpoints
 from furrow.errors import ClientClosedError, InvalidInputError, check_type
+from furrow.events import Fill, FundingApplied, MarkPriceUpdated
 from furrow.genesis import Genesis, load_genesis
 from furrow.keys import KEY_BYTES, Key
+from furrow.market_history import BlockEvents, iterate_market_history
 from furrow.monitor import ChainMonitor
 from furrow.proofs import ProofVerifier
-from furrow.queries import Account, BlockFills, BookSnapshot, MarketState, Order, QueryRunner, ValidatorStatus
+from furrow.queries import (
+    Account,
+    BlockFills,
+    BookSnapshot,
+    MarketState,
+    Order,
+    OrderStatus,
+    QueryRunner,
+    ValidatorStatus,
+)
 from furrow.requests import Request, Result, check_request, sign_request
 from furrow.settings import Settings
 from furrow.stream_connection import StreamConnectionPool
 from furrow.stream_reader import Stream
-from furrow.streams import AccountSubscription, Cursor, StreamUpdate, TradeSubscription
+from furrow.streams import AccountSubscription, Cursor, PriceSubscription, StreamUpdate, TradeSubscription
 from furrow.submission import UpdateCallback, Waiter
 from furrow.submitter import Submitter
 from furrow.subscription import StreamContext
@@ -34,6 +45,11 @@ MAX_BOOK_DEPTH = 10_000
 def _check_order_id(name: str, value: int) -> None:
     if type(value) is not int or not 0 <= value < 1 << 64:
         raise InvalidInputError(f"{name} must be an integer from 0 to 2^64 - 1, got {value!r}")
+
+
+def _make_order_id_path(order_id: int) -> str:
+    _check_order_id("order_id", order_id)
+    return f"/v1/orders/{order_id}"
 
 
 class Client:
@@ -62,7 +78,7 @@ class Client:
         self._verifier = ProofVerifier(self.genesis, self.settings.verify_proofs)
         self._transport = Transport(parse_endpoints(endpoints), self.settings, self.genesis)
         self._monitor = ChainMonitor(self._transport, self._verifier)
-        pool = StreamConnectionPool(self._transport)
+        pool = StreamConnectionPool(self._transport, self._verifier)
         self._streams = StreamContext(self._transport, self._verifier, self._monitor, pool)
         # Shared with BlockingClient; not part of the documented interface.
         self.submitter = Submitter(self._transport, self._verifier, self._monitor)
@@ -129,6 +145,10 @@ class Client:
     async def fetch_markets(self) -> list[MarketState]:
         return (await self._queries.fetch_value("/v1/markets", queries.MARKET_LIST_CODEC.parse_json)).markets
 
+    async def fetch_market(self, market: Market | str | int) -> MarketState:
+        path = f"/v1/markets/{self._resolve_market_index(market)}"
+        return await self._queries.fetch_value(path, queries.MARKET_CODEC.parse_json)
+
     async def fetch_book(self, market: Market | str | int, depth: int = 100) -> BookSnapshot:
         if not 1 <= depth <= MAX_BOOK_DEPTH:
             raise InvalidInputError(f"depth must be from 1 to {MAX_BOOK_DEPTH}, got {depth}")
@@ -147,14 +167,30 @@ class Client:
 
     async def fetch_order(self, client_order_id: int, account_key: bytes | None = None) -> Order | None:
         """Returns None unless the order is open."""
-        _check_order_id("client_order_id", client_order_id)
-        path = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}/orders/{client_order_id}"
-        return await self._queries.find_value(path, queries.ORDER_CODEC.parse_json)
+        return await self._queries.find_open_order(self._make_order_path(client_order_id, account_key))
 
     async def fetch_order_by_id(self, order_id: int) -> Order | None:
         """Returns None unless the order is open."""
-        _check_order_id("order_id", order_id)
-        return await self._queries.find_value(f"/v1/orders/{order_id}", queries.ORDER_CODEC.parse_json)
+        return await self._queries.find_open_order(_make_order_id_path(order_id))
+
+    async def fetch_order_status(self, client_order_id: int, account_key: bytes | None = None) -> OrderStatus | None:
+        """Returns the latest order with this id, open or closed, or None if there has been none."""
+        path = self._make_order_path(client_order_id, account_key)
+        return await self._queries.find_value(path, queries.ORDER_STATUS_CODEC.parse_json)
+
+    async def fetch_order_status_by_id(self, order_id: int) -> OrderStatus | None:
+        return await self._queries.find_value(_make_order_id_path(order_id), queries.ORDER_STATUS_CODEC.parse_json)
+
+    def iterate_trades(self, market: Market | str | int) -> AsyncGenerator[BlockEvents[Fill], None]:
+        """Yields the market's verified fills by block, from the latest block backwards, as do the next two methods."""
+        return iterate_market_history(self._queries, self._verifier, self._resolve_market_index(market), Fill)
+
+    def iterate_mark_prices(self, market: Market | str | int) -> AsyncGenerator[BlockEvents[MarkPriceUpdated], None]:
+        index = self._resolve_market_index(market)
+        return iterate_market_history(self._queries, self._verifier, index, MarkPriceUpdated)
+
+    def iterate_funding(self, market: Market | str | int) -> AsyncGenerator[BlockEvents[FundingApplied], None]:
+        return iterate_market_history(self._queries, self._verifier, self._resolve_market_index(market), FundingApplied)
 
     def iterate_fills(self, account_key: bytes | None = None) -> AsyncGenerator[BlockFills, None]:
         """Yields the account's verified fills by block, from the latest block backwards."""
@@ -174,9 +210,20 @@ class Client:
         index = None if market is None else self._resolve_market_index(market)
         return Stream(TradeSubscription(self._streams, index, cursor, include_pending))
 
+    def stream_prices(
+        self, market: Market | str | int | None = None, cursor: Cursor | None = None, *, include_pending: bool = False
+    ) -> Stream[StreamUpdate]:
+        """Like `stream_trades`, for the MarkPriceUpdated and FundingApplied events."""
+        index = None if market is None else self._resolve_market_index(market)
+        return Stream(PriceSubscription(self._streams, index, cursor, include_pending))
+
     def stream_book(self, market: Market | str | int) -> Stream[Book]:
         """Yields the latest whole book, as of now and then after changes or an idle interval. Treat it as read-only."""
         return Stream(BookSubscription(self._streams, self._resolve_market_index(market)))
+
+    def _make_order_path(self, client_order_id: int, account_key: bytes | None) -> str:
+        _check_order_id("client_order_id", client_order_id)
+        return f"/v1/accounts/{self._resolve_account_key(account_key).hex()}/orders/{client_order_id}"
 
     def _get_key(self) -> Key:
         if self.key is None:

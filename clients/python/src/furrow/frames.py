@@ -26,6 +26,7 @@ ErrorCode = Literal[
     "history_unavailable",
     "slow_reader",
     "too_many_subscriptions",
+    "clock_skew",
 ]
 
 
@@ -44,7 +45,12 @@ class TradeStream:
     market: U16 | None
 
 
-Stream = AccountStream | BookStream | TradeStream
+@dataclass(frozen=True, slots=True)
+class PriceStream:
+    market: U16 | None
+
+
+Stream = AccountStream | BookStream | TradeStream | PriceStream
 
 
 @dataclass(slots=True)
@@ -69,6 +75,13 @@ class SubscribeFrame:
 @dataclass(slots=True)
 class UnsubscribeFrame:
     stream: Stream
+
+
+@dataclass(slots=True)
+class ConfigureFrame:
+    finality_interval_ms: U32
+    book_interval_ms: U32
+    omit_repeated_signatures: bool
 
 
 @dataclass(slots=True)
@@ -169,7 +182,12 @@ class UnsubscribedFrame:
     message: str
 
 
-ClientFrame = SubmitFrame | WatchFrame | SubscribeFrame | UnsubscribeFrame
+@dataclass(slots=True)
+class FinalityFrame:
+    finality: FinalityProof
+
+
+ClientFrame = SubmitFrame | WatchFrame | SubscribeFrame | UnsubscribeFrame | ConfigureFrame
 ServerFrame = (
     AcceptedFrame
     | RefusedFrame
@@ -182,6 +200,7 @@ ServerFrame = (
     | StreamFrame
     | PendingStreamFrame
     | UnsubscribedFrame
+    | FinalityFrame
 )
 
 CLIENT_FRAME_CODEC: Codec[ClientFrame] = Codec(ClientFrame)

@@ -4,12 +4,12 @@ import asyncio
 from collections.abc import AsyncGenerator, Callable
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 from furrow.actions import Side
 from furrow.codec import I32, I64, U16, U32, U64, Bytes32, Codec
 from furrow.errors import ProofError, UnavailableError
-from furrow.events import Fill, get_sequence
+from furrow.events import CancelReason, Fill, get_sequence
 from furrow.frames import BookLevel, ErrorCode
 from furrow.poll import Poll, StaleAnswerError
 from furrow.proofs import EventProof, ProofVerifier
@@ -59,6 +59,26 @@ class Order:
     is_post_only: bool
     is_reduce_only: bool
     good_till_ms: U64
+
+
+@dataclass(slots=True)
+class OrderStatus:
+    """An open or closed order. `filled_quantity` is None if the validator has pruned the order's placement."""
+
+    height: U64
+    status: Literal["open", "filled", "cancelled", "replaced"]
+    account: U32
+    order_id: U64
+    client_order_id: U64
+    market: U16
+    side: Side
+    price: U32
+    filled_quantity: U64 | None
+    resting_quantity: U64
+    cancel_reason: CancelReason | None
+    next_order_id: U64 | None
+    closed_height: U64 | None
+    closed_time_ms: U64 | None
 
 
 @dataclass(slots=True)
@@ -116,17 +136,20 @@ class _ProvenBlock:
 
 
 @dataclass(slots=True)
-class _FillPage:
+class HistoryPage:
     blocks: list[_ProvenBlock]
+    next_cursor: U64 | None
 
 
 ACCOUNT_CODEC: Codec[Account] = Codec(Account)
 ORDER_CODEC: Codec[Order] = Codec(Order)
+ORDER_STATUS_CODEC: Codec[OrderStatus] = Codec(OrderStatus)
+MARKET_CODEC: Codec[MarketState] = Codec(MarketState)
 ORDER_PAGE_CODEC: Codec[OrderPage] = Codec(OrderPage)
 MARKET_LIST_CODEC: Codec[MarketList] = Codec(MarketList)
 BOOK_CODEC: Codec[BookSnapshot] = Codec(BookSnapshot)
 STATUS_CODEC: Codec[ValidatorStatus] = Codec(ValidatorStatus)
-_FILL_PAGE_CODEC: Codec[_FillPage] = Codec(_FillPage)
+HISTORY_PAGE_CODEC: Codec[HistoryPage] = Codec(HistoryPage)
 _HEIGHT_CODEC: Codec[int] = Codec(U64)
 
 
@@ -166,6 +189,12 @@ class QueryRunner:
             path, lambda body: ACCOUNT_CODEC.parse_json(body).id, self._transport.confirmation_count
         )
 
+    async def find_open_order(self, path: str) -> Order | None:
+        def parse_orders(body: Any) -> list[Order]:
+            return [ORDER_CODEC.parse_json(body)] if ORDER_STATUS_CODEC.parse_json(body).status == "open" else []
+
+        return next(iter(await self.find_value(path, parse_orders) or []), None)
+
     async def list_open_orders(self, key: bytes, max_order_count: int) -> list[Order]:
         orders: list[Order] = []
         cursor = 0
@@ -193,7 +222,7 @@ class QueryRunner:
     def _verify_fills(self, account_id: int, next_height: int | None, body: Any) -> tuple[list[BlockFills], int]:
         """Follows `previous_fill_height` from `next_height`. Returns the blocks and the next height, or 0."""
         blocks = []
-        for block in _FILL_PAGE_CODEC.parse_json(body).blocks:
+        for block in HISTORY_PAGE_CODEC.parse_json(body).blocks:
             header, events = self._verifier.verify_events(block.proof)
             by_sequence = {get_sequence(event, account_id): event for event in events if isinstance(event, Fill)}
             fills = [by_sequence[sequence] for sequence in sorted(filter(None, by_sequence))]

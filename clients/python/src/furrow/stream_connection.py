@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from furrow import frames
 from furrow.connection import Connection
 from furrow.errors import ProtocolError, StreamError
+from furrow.proofs import ProofVerifier, QuorumCertificate
 from furrow.transport import HistoryUnavailableError, Transport
 
 # The validators' default limit.
@@ -15,6 +16,11 @@ MAX_SUBSCRIPTIONS_PER_CONNECTION = 1024
 # A connection carries one subscription per stream, so each further reader of the same stream needs another.
 MAX_STREAM_CONNECTIONS = 64
 MIN_KEEPALIVE_TIMEOUT_S = 0.5
+FINALITY_INTERVAL_MS = 500
+# The validator conflates book changes over one more step for each this many books, which keeps a connection below
+# about 4,000 book frames a second.
+BOOK_INTERVAL_STEP_MS = 10
+BOOKS_PER_INTERVAL_STEP = 40
 
 
 @dataclass(slots=True)
@@ -45,6 +51,9 @@ class StreamConnection(Connection):
         # Frames of these streams are dropped until the validator confirms the end of their subscription.
         self._closing_streams: set[frames.Stream] = set()
         self._unsent_frames: deque[frames.ClientFrame] = deque()
+        self._book_count = 0
+        self._book_interval_ms: int | None = None
+        self._signed_certificate: QuorumCertificate | None = None
 
     def can_add_stream(self, stream: frames.Stream) -> bool:
         is_in_use = stream in self._channels or stream in self._closing_streams
@@ -52,11 +61,13 @@ class StreamConnection(Connection):
 
     def add_channel(self, channel: Channel) -> None:
         self._channels[channel.request.stream] = channel
+        self._book_count += isinstance(channel.request.stream, frames.BookStream)
         self._unsent_frames.append(channel.request)
         self.wake_writer()
 
     def remove_channel(self, channel: Channel) -> None:
         stream = channel.request.stream
+        self._book_count -= isinstance(stream, frames.BookStream)
         if self._channels.get(stream) is channel:
             del self._channels[stream]
             self._closing_streams.add(stream)
@@ -66,6 +77,10 @@ class StreamConnection(Connection):
             self._pool.close_connection(self)
 
     def take_frame(self) -> frames.ClientFrame | None:
+        book_interval_ms = self._book_count // BOOKS_PER_INTERVAL_STEP * BOOK_INTERVAL_STEP_MS
+        if book_interval_ms != self._book_interval_ms:
+            self._book_interval_ms = book_interval_ms
+            return frames.ConfigureFrame(FINALITY_INTERVAL_MS, book_interval_ms, omit_repeated_signatures=True)
         return self._unsent_frames.popleft() if self._unsent_frames else None
 
     def get_keepalive_timeout_s(self) -> float:
@@ -74,12 +89,17 @@ class StreamConnection(Connection):
         return min(timeout_s * self._pool.backoff_factor, 2 * super().get_keepalive_timeout_s())
 
     def handle_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
+        if isinstance(frame, frames.StreamFrame) and frame.proof is not None:
+            self._restore_signatures(frame.proof.finality.certificate)
         match frame:
             case frames.StreamFrame() | frames.SubscribedFrame() | frames.PendingStreamFrame():
                 if channel := self._channels.get(frame.stream):
                     channel.deliver_frame(frame, size_bytes)
                 elif frame.stream not in self._closing_streams:
                     raise ProtocolError(f"a frame for {frame.stream}, which is not subscribed")
+            case frames.FinalityFrame():
+                self._restore_signatures(frame.finality.certificate)
+                self._pool.verifier.verify_finality(frame.finality)
             case frames.UnsubscribedFrame():
                 self._handle_unsubscribed(frame)
             case frames.RetractedFrame():
@@ -96,6 +116,13 @@ class StreamConnection(Connection):
         for channel in self._channels.values():
             channel.end_channel(error)
 
+    def _restore_signatures(self, certificate: QuorumCertificate) -> None:
+        """The validator omits signatures that it has just sent."""
+        if certificate.signatures:
+            self._signed_certificate = certificate
+        elif self._signed_certificate is not None:
+            certificate.signatures = self._signed_certificate.signatures
+
     def _handle_unsubscribed(self, frame: frames.UnsubscribedFrame) -> None:
         if channel := self._channels.pop(frame.stream, None):
             error_type = HistoryUnavailableError if frame.code == "history_unavailable" else ConnectionError
@@ -105,7 +132,8 @@ class StreamConnection(Connection):
 
 
 class StreamConnectionPool:
-    def __init__(self, transport: Transport) -> None:
+    def __init__(self, transport: Transport, verifier: ProofVerifier) -> None:
+        self.verifier = verifier
         self.backoff_factor = 1.0
         self._transport = transport
         self._connections: list[StreamConnection] = []

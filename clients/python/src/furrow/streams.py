@@ -8,6 +8,7 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 
 from furrow import frames
+from furrow.codec import MAX_LIST_LENGTH
 from furrow.errors import (
     FurrowError,
     InvalidInputError,
@@ -17,7 +18,7 @@ from furrow.errors import (
     UnavailableError,
     check_type,
 )
-from furrow.events import Event, Fill, get_sequence
+from furrow.events import Event, Fill, FundingApplied, MarkPriceUpdated, get_sequence
 from furrow.monitor import MAX_LAG_S
 from furrow.queries import ACCOUNT_CODEC, Account, QueryRunner
 from furrow.requests import PendingEvents, Retraction
@@ -85,7 +86,7 @@ class _EventSubscription(Subscription[StreamUpdate]):
         self._is_rewinding = False
 
     @abstractmethod
-    def select_events(self, events: list[Event]) -> list[tuple[int, Event]]:
+    def select_events(self, height: int, events: list[Event]) -> list[tuple[int, Event]]:
         """Returns the events of this stream, each with its sequence number."""
 
     @abstractmethod
@@ -143,14 +144,13 @@ class _EventSubscription(Subscription[StreamUpdate]):
         if frame.proof is None:
             if frame.events:
                 raise ProofError(f"the events of height {frame.height} have no proof")
-            height = max(min(frame.height, self._verifier.highest_height), self._cursor.next_height - 1)
-            cursor = replace(self._cursor, next_height=height + 1)
-            return CommittedEvents(height, self._verifier.find_time_ms(height), [], cursor)
+            cursor = replace(self._cursor, next_height=frame.height + 1)
+            return CommittedEvents(frame.height, self._verifier.find_time_ms(frame.height), [], cursor)
         header, proven_events = self._verifier.verify_events(frame.proof)
         if header.height != frame.height:
             raise ProofError(f"the frame of height {frame.height} has a proof of height {header.height}")
         events, last_sequence = [], self._cursor.last_sequence
-        for sequence, event in self.select_events(proven_events):
+        for sequence, event in self.select_events(header.height, proven_events):
             if sequence <= last_sequence:
                 continue
             if self.is_gap(last_sequence, sequence):
@@ -177,12 +177,30 @@ class TradeSubscription(_EventSubscription):
         super().__init__(context, frames.TradeStream(market), cursor, include_pending)
         self._market = market
 
-    def select_events(self, events: list[Event]) -> list[tuple[int, Event]]:
+    def select_events(self, height: int, events: list[Event]) -> list[tuple[int, Event]]:
         fills = (event for event in events if isinstance(event, Fill))
         return [(fill.trade_id, fill) for fill in fills if self._market in (None, fill.market)]
 
     def is_gap(self, last_sequence: int, sequence: int) -> bool:
         return self._market is None and last_sequence != 0 and sequence != last_sequence + 1
+
+
+class PriceSubscription(_EventSubscription):
+    """These events have no sequence numbers, so each is numbered by its height and its position in the block."""
+
+    def __init__(
+        self, context: StreamContext, market: int | None, cursor: Cursor | None, include_pending: bool
+    ) -> None:
+        super().__init__(context, frames.PriceStream(market), cursor, include_pending)
+        self._market = market
+
+    def select_events(self, height: int, events: list[Event]) -> list[tuple[int, Event]]:
+        prices = (event for event in events if isinstance(event, MarkPriceUpdated | FundingApplied))
+        selected = (event for event in prices if self._market in (None, event.market))
+        return list(enumerate(selected, height * MAX_LIST_LENGTH))
+
+    def is_gap(self, last_sequence: int, sequence: int) -> bool:
+        return False
 
 
 class AccountSubscription(_EventSubscription):
@@ -218,7 +236,7 @@ class AccountSubscription(_EventSubscription):
         self._claiming_endpoint = None
         return await super().make_subscribe_frame()
 
-    def select_events(self, events: list[Event]) -> list[tuple[int, Event]]:
+    def select_events(self, height: int, events: list[Event]) -> list[tuple[int, Event]]:
         if self._account_id is None:
             self._claiming_endpoint = self.endpoint
             raise ResubscribeError

@@ -21,6 +21,8 @@ MIN_CATCH_UP_RATIO = 1.5
 # The number of consecutive checks that a stream may be behind, and its limit as it doubles after each move.
 MIN_LATE_CHECK_COUNT = 2
 MAX_LATE_CHECK_COUNT = 32
+# Book changes can precede the proof of their height. A smaller false lead shows within MAX_FRAME_INTERVAL_S.
+MAX_UNPROVEN_BOOK_HEIGHTS = 1 << 16
 # A stream unsubscribes while the frames of its unread updates exceed this, and resumes once they are read.
 MAX_UNREAD_BYTES = 4 << 20
 
@@ -151,14 +153,22 @@ class Subscription(ABC, Generic[T]):
             if frame.from_height != self._next_height or frame.height < frame.from_height:
                 heights = f"{frame.from_height} to {frame.height}"
                 raise ProtocolError(f"expected a frame from height {self._next_height}, got {heights}")
+            if frame.proof is None:
+                self._check_proven_height(frame.height - (MAX_UNPROVEN_BOOK_HEIGHTS if frame.book_changes else 0))
             self._next_height = frame.height + 1
         elif isinstance(frame, frames.SubscribedFrame):
             assert self._channel is not None
             is_requested = frame.from_height > 0 and self._channel.request.from_height in (None, frame.from_height)
             if self._next_height is not None or not is_requested:
                 raise ProtocolError(f"unexpected `subscribed` from height {frame.from_height}")
+            if self._channel.request.from_height is None:
+                self._check_proven_height(frame.from_height - 1)
             self._next_height = frame.from_height
         self.handle_frame(frame, size_bytes)
+
+    def _check_proven_height(self, height: int) -> None:
+        if height > self._verifier.highest_height:
+            raise ProtocolError(f"a frame claims a height beyond the proven {self._verifier.highest_height}")
 
     async def _check_progress(self, channel: Channel) -> None:
         """Returns when `channel` has ended, and ends it if its height departs from the chain's proven height."""
