@@ -19,6 +19,7 @@ from python_client_support import (
     EXAMPLE_ENVIRONMENT,
     FrameFilter,
     collect_events,
+    create_funded_keys,
     list_endpoints,
     make_example_command,
     run_async,

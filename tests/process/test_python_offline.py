@@ -20,6 +20,7 @@ from furrow import actions, codec, digests, events, frames, genesis, proofs, req
 from furrow.codec import Codec
 from furrow.endpoints import EndpointRanking
 from furrow.poll import Poll
+from furrow.signatures import SignatureChecker
 from furrow.transport import Transport
 from localnet import REPOSITORY_DIRECTORY, run_command, run_furrow
 from python_client_support import PACKAGE_DIRECTORY, run_async
@@ -163,6 +164,15 @@ def test_proof_of_another_chain_is_rejected_unless_verification_is_off() -> None
     with pytest.raises(furrow.ProofError, match="signature of validator 0"):
         furrow.ProofVerifier(other_genesis).verify_receipts(decode_proof())
     assert furrow.ProofVerifier(other_genesis, is_enabled=False).verify_receipts(decode_proof())[0].height == 5
+
+
+def test_every_signature_of_a_large_certificate_is_checked() -> None:
+    keys, digest = [furrow.generate_key() for _ in range(67)], bytes(32)
+    checker = SignatureChecker([key.public_key for key in keys])
+    valid = [(index, key.sign_digest(digest) + digest) for index, key in enumerate(keys)]
+    assert checker.find_invalid_signer(valid.copy()) is None
+    for index in range(len(keys)):
+        assert checker.find_invalid_signer([*valid[:index], (index, valid[index - 1][1]), *valid[index + 1 :]]) == index
 
 
 def test_certificate_cache_evicts_at_its_limit(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -4,14 +4,12 @@ import bisect
 from dataclasses import dataclass
 from hashlib import sha256
 
-from nacl.exceptions import BadSignatureError
-from nacl.signing import VerifyKey
-
 from furrow.codec import U16, U32, U64, Bytes32, Bytes64, Codec
 from furrow.digests import HEADER_DOMAIN, VOTE_DOMAIN, compute_digest
 from furrow.errors import ProofError
 from furrow.events import EVENT_CODEC, RECEIPT_CODEC, Event, Receipt
 from furrow.genesis import Genesis, get_max_faulty_count
+from furrow.signatures import SignatureChecker
 
 MAX_CACHED_CERTIFICATES = 256
 MAX_CACHED_BLOCK_TIMES = 1024
@@ -106,8 +104,9 @@ class ProofVerifier:
         self.highest_time_ms = 0
         self._block_times: list[tuple[int, int]] = []  # The highest proven heights, ascending, each with its time_ms.
         self._is_enabled = is_enabled
-        self._keys = [VerifyKey(validator.public_key) for validator in genesis.validators]
-        self._quorum = len(self._keys) - get_max_faulty_count(genesis)
+        self._validator_count = len(genesis.validators)
+        self._quorum = self._validator_count - get_max_faulty_count(genesis)
+        self._checker = SignatureChecker([validator.public_key for validator in genesis.validators])
         self._verified_signatures: dict[bytes, list[ValidatorSignature]] = {}  # By vote digest, oldest first.
 
     def find_time_ms(self, height: int) -> int:
@@ -153,13 +152,11 @@ class ProofVerifier:
         if self._verified_signatures.get(digest) == certificate.signatures:
             return
         signers = [entry.signer for entry in certificate.signatures]
-        if len(signers) != self._quorum or signers != sorted(set(signers)) or signers[-1] >= len(self._keys):
+        if len(signers) != self._quorum or signers != sorted(set(signers)) or signers[-1] >= self._validator_count:
             raise ProofError(f"expected {self._quorum} distinct validators in ascending order, got signers {signers}")
-        for entry in certificate.signatures:
-            try:
-                self._keys[entry.signer].verify(digest, entry.signature)
-            except BadSignatureError:
-                raise ProofError(f"the signature of validator {entry.signer} is invalid") from None
+        signed_digests = [(entry.signer, entry.signature + digest) for entry in certificate.signatures]
+        if (signer := self._checker.find_invalid_signer(signed_digests)) is not None:
+            raise ProofError(f"the signature of validator {signer} is invalid")
         self._verified_signatures[digest] = certificate.signatures
         if len(self._verified_signatures) > MAX_CACHED_CERTIFICATES:
             del self._verified_signatures[next(iter(self._verified_signatures))]
