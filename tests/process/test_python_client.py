@@ -54,10 +54,10 @@ def test_every_trading_action_and_query(client: furrow.BlockingClient, key: furr
     )
     assert list_types(result.events) == [
         *("OrderReplaced", "OrderCancelled", "OrderCancelled", "CancelAllScheduled", "OrderCancelled"),
-        *("CancelAllAccepted", "Withdrawn", "Transferred"),
+        *("CancelAllAccepted", "Withdrawn", "EntryFeePaid", "Transferred"),
     ]
     assert client.fetch_order(1) is None
-    assert str(client.collateral.to_decimal(client.fetch_account().collateral)) == "999998.250000"
+    assert str(client.collateral.to_decimal(client.fetch_account().collateral)) == "999997.250000"
     assert client.fetch_account(recipient).collateral == 1_250_000
     assert client.fetch_status().chain_id == client.chain_id
     with pytest.raises(furrow.InvalidInputError, match="unknown market 'BTC'"):
@@ -303,6 +303,8 @@ def test_pending_stream_content_is_retracted_with_its_connection(shared_localnet
         stream = frames.AccountStream(key.public_key)
         if isinstance(frame, frames.SubscribedFrame):
             return frames.PendingStreamFrame(stream, 2**40, bytes(32), [], [])
+        if isinstance(frame, frames.FinalityFrame):
+            return frame
         return frames.UnsubscribedFrame(stream, None, "slow_reader", "")
 
     async def read_updates(client: furrow.Client) -> list[furrow.StreamUpdate]:

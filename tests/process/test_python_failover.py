@@ -193,6 +193,17 @@ def test_redirect_is_not_followed(shared_localnet: Localnet, key: furrow.Key, me
     assert visits == []
 
 
+def test_flood_of_frames_ends_the_connection(
+    shared_localnet: Localnet, key: furrow.Key, caplog: pytest.LogCaptureFixture
+) -> None:
+    async def run_scenario(client: furrow.Client) -> None:
+        await client.submit_request(client.sign_actions(furrow.CancelAll()))
+        await wait_for_condition(lambda: "frames per request" in caplog.text)
+
+    proxy = Proxy(lambda _frame: [frames.RetractedFrame(bytes(32))] * 1000)
+    run_behind_proxy(shared_localnet, key, proxy, run_scenario, honest_endpoint_count=0)
+
+
 def test_silent_socket_is_closed(shared_localnet: Localnet, key: furrow.Key) -> None:
     sockets = []
 

@@ -25,6 +25,7 @@ class Connection(ABC):
     def __init__(self, transport: Transport, endpoint: str) -> None:
         self.endpoint = endpoint
         self.is_open = False
+        self.failure: Exception | None = None
         self.received_count = 0  # Of messages, pongs included.
         self._transport = transport
         self._has_output = asyncio.Event()
@@ -65,6 +66,7 @@ class Connection(ABC):
             finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             finished_tasks.pop().result()
         except ENDPOINT_ERRORS as error:
+            self.failure = error
             self._transport.record_failure(self.endpoint, error)
             self.handle_failure(error)
         except ClientClosedError:

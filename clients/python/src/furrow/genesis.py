@@ -131,5 +131,7 @@ def load_genesis(path: str | PathLike[str], expected_chain_id: str | None = None
     """Reads a genesis file. Pass `expected_chain_id`, in hexadecimal, if the file's source is not trusted."""
     try:
         return parse_genesis(json.loads(Path(path).read_bytes()), expected_chain_id)
+    except json.JSONDecodeError as error:
+        raise InvalidInputError(f"genesis file {path} is not valid JSON: {error}") from None
     except (OSError, ValueError, ProtocolError) as error:
         raise InvalidInputError(f"genesis file {path}: {error}") from None

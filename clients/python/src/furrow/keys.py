@@ -64,6 +64,8 @@ def load_key(path: str | os.PathLike[str]) -> Key:
         key = Key(bytes.fromhex(members["private_key"]))
         if key.public_key != bytes.fromhex(members["public_key"]):
             raise ValueError("public_key does not match private_key")
+    except json.JSONDecodeError as error:
+        raise InvalidInputError(f"key file {path} is not valid JSON: {error}") from None
     except KeyError as error:
         raise InvalidInputError(f"key file {path}: the member {error} is missing") from None
     except (OSError, ValueError, TypeError) as error:

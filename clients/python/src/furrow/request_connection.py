@@ -5,11 +5,14 @@ from collections.abc import Callable
 
 from furrow import frames
 from furrow.connection import Connection
+from furrow.errors import ProtocolError
 from furrow.submission import Submission
 from furrow.transport import Transport
 
 # With requests of at most 16 KiB, a frame stays below the validator's limit of 1 MiB.
 MAX_REQUESTS_PER_FRAME = 60
+# A request is accepted, pending and retracted in a few forks, and then decided. More frames than this are a flood.
+MAX_FRAMES_PER_REQUEST = 64
 # While requests wait, a connection is pinged after this much silence.
 PING_DELAY_S = 0.05
 # TCP, TLS, the status query and the WebSocket handshake.
@@ -35,15 +38,21 @@ class RequestConnection(Connection):
         self._on_failure = on_failure
         self._unsent_requests: dict[bytes, Submission] = {}
         self._unsent_watches: dict[bytes, Submission] = {}
+        self._frame_budget = MAX_FRAMES_PER_REQUEST
         self._silence_s = 0.0
         self._previous_received_count = 0
 
     def send_request(self, submission: Submission) -> None:
         self._unsent_requests[submission.request.request_id] = submission
-        self.wake_writer()
+        self._expect_answers()
 
     def watch_request(self, submission: Submission) -> None:
         self._unsent_watches[submission.request.request_id] = submission
+        self._expect_answers()
+
+    def _expect_answers(self) -> None:
+        max_budget = MAX_FRAMES_PER_REQUEST * self._transport.settings.max_in_flight_requests
+        self._frame_budget = min(self._frame_budget, max_budget) + MAX_FRAMES_PER_REQUEST
         self.wake_writer()
 
     def withdraw_request(self, request_id: bytes) -> None:
@@ -75,6 +84,9 @@ class RequestConnection(Connection):
         return None
 
     def handle_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
+        self._frame_budget -= 1
+        if self._frame_budget < 0:
+            raise ProtocolError(f"more than {MAX_FRAMES_PER_REQUEST} frames per request")
         self._on_frame(self.endpoint, frame)
 
     def handle_failure(self, error: Exception) -> None:

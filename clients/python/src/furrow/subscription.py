@@ -11,7 +11,7 @@ from furrow import frames
 from furrow.errors import ClientClosedError, ProtocolError, StreamError
 from furrow.monitor import PROBE_INTERVAL_S, ChainMonitor
 from furrow.proofs import ProofVerifier
-from furrow.stream_connection import Channel, StreamConnectionPool
+from furrow.stream_connection import Channel, StreamConnection, StreamConnectionPool
 from furrow.transport import RETRY_DELAY_S, HistoryUnavailableError, Transport
 
 # An idle stream gets a frame about every 2 s of block time. The rest is a margin.
@@ -140,7 +140,7 @@ class Subscription(ABC, Generic[T]):
             finally:
                 connection.remove_channel(channel)
             self.handle_disconnect()
-            await self._handle_failure(self.endpoint, channel.end_cause.result())
+            await self._handle_failure(connection, channel.end_cause.result())
 
     def _handle_task_end(self, task: asyncio.Task[None]) -> None:
         del self._context.subscriptions[self]
@@ -208,7 +208,8 @@ class Subscription(ABC, Generic[T]):
         self._context.pool.backoff_factor = 1.0
         return 0
 
-    async def _handle_failure(self, endpoint: str, error: Exception) -> None:
+    async def _handle_failure(self, connection: StreamConnection, error: Exception) -> None:
+        endpoint = connection.endpoint
         if isinstance(error, ResubscribeError):
             return
         self._transport.check_configuration()
@@ -216,8 +217,7 @@ class Subscription(ABC, Generic[T]):
             raise StreamError(f"cannot open a connection: {error}")
         if isinstance(error, CursorError | HistoryUnavailableError):
             self._cursor_errors[endpoint] = error
-        # Of the streams that shared a connection, only the first reports its failure.
-        if not isinstance(error, HistoryUnavailableError) and endpoint != self._transport.ranking.endpoints[-1]:
+        if not isinstance(error, HistoryUnavailableError) and error is not connection.failure:
             self._transport.record_failure(endpoint, error)
         self._failure_count += 1
         if self._failure_count % len(self._transport.endpoints) == 0:
