@@ -262,6 +262,7 @@ def test_oversized_answer_takes_bounded_memory(
         await use_every_interface(client)
         await wait_for_condition(lambda: any(record.name == "furrow" for record in caplog.records))
 
+    caplog.set_level("INFO", "furrow")
     tracemalloc.start()
     try:
         run_behind_proxy(shared_localnet, key, FloodingProxy(), run_scenario)
