@@ -326,7 +326,11 @@ def test_heal_counts_only_if_it_lasts_for_the_bound(
 
 def test_detects_stall_with_a_quorum(run: RecordedRun) -> None:
     middle_ms = run.records[len(run.records) * 3 // 4][2]
-    delayed = [(*key, ms + 5000 * (ms > middle_ms), data) for *key, ms, data in run.records]
+    delayed = [
+        (kind, endpoint, ms + 5000 * (ms > middle_ms and kind != history.SENT), data)
+        for kind, endpoint, ms, data in run.records
+    ]
+    delayed.sort(key=lambda record: record[2])
     assert run.list_violations(history=run.summarize_records(delayed)) == {"commits_resume"}
 
 

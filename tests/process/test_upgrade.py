@@ -19,6 +19,9 @@ import furrow
 from furrow.codec import Codec
 from furrow.proofs import EventProof, ProofVerifier
 from localnet import REPOSITORY_DIRECTORY, Localnet, Validator, make_command, reserve_address, run_furrow, wait_until
+from tools.checker.cluster import Cluster
+from tools.checker.proofs import Chain
+from tools.checker.replay import summarize_chain
 
 ARCHIVE_FILE = REPOSITORY_DIRECTORY / "tests/migration/version1_network.tar.xz"
 # These accounts have no request in an uncommitted block and no position against the debtor.
@@ -201,3 +204,9 @@ def test_localnet_resumes_and_trades_on_the_converted_state(network: OldNetwork)
         assert (
             node.fetch_json("/v1/status")["totals"]["insurance_fund"] == old_totals["insurance_fund"] - old_debt + fees
         )
+
+        urls = [validator.api_url for validator in localnet.validators]
+        summary = summarize_chain(Cluster(Chain(network.genesis_file), urls, set()), 2)
+        assert dict(summary.examples) == {}
+        assert summary.check_counts["solvency"] > 0
+        assert summary.check_counts["gapless_sequences"] > 0

@@ -90,6 +90,7 @@ RECORDS = {
     "AccountStream": "key:bytes32",
     "BookStream": "market:u16",
     "TradeStream": "market:u16?",
+    "PriceStream": "market:u16?",
     "SubscribeFrame": "stream:Stream from_height:u64? send_pending_results:bool send_proofs:bool",
     "BookLevel": "price:u32 quantity:u64 order_count:u32",
     "BookInfo": "bids:BookLevel[] asks:BookLevel[]",
@@ -146,7 +147,7 @@ VARIANTS = {
     "FundingApplied AccountLiquidated CancelAllInMarketAccepted OrderReduced RemainderCancelled EntryFeePaid "
     "InsuranceFunded",
     "ClientFrame": "SubmitFrame WatchFrame SubscribeFrame",
-    "Stream": "AccountStream BookStream TradeStream",
+    "Stream": "AccountStream BookStream TradeStream PriceStream",
     "ServerFrame": "AcceptedFrame RefusedFrame PendingFrame RetractedFrame CommittedFrame ExpiredFrame UnknownFrame "
     "SubscribedFrame StreamFrame PendingStreamFrame UnsubscribedFrame",
     "SignedStatement": "SignedBlockId Vote",

@@ -67,7 +67,9 @@ def run_recorder() -> None:
     parser.add_argument("--connection-duration-s", type=float, default=1.0)
     parser.add_argument("history_file", type=Path)
     options = parser.parse_args()
-    streams: list[Record] = [{"type": "TradeStream", "market": market} for market in (None, *options.book)]
+    streams: list[Record] = [
+        {"type": name, "market": market} for name in ("TradeStream", "PriceStream") for market in (None, *options.book)
+    ]
     streams += [{"type": "BookStream", "market": market} for market in options.book]
     streams += [{"type": "AccountStream", "key": key} for key in options.account]
     # Each record is one unbuffered write, so the signals can end the process at once.

@@ -11,6 +11,8 @@ from .history import FILE_HEADER, RECEIVED, read_records
 from .proofs import verify_page
 from .summary import Promise, Summary
 
+MARKET_EVENT_TYPES = {"TradeStream": ("Fill",), "PriceStream": ("MarkPriceUpdated", "FundingApplied")}
+
 
 @dataclass
 class _Stream:
@@ -25,9 +27,8 @@ class _Stream:
 def _select_events(selector: Record, account_id: int | None, events: list[Record]) -> list[Record]:
     if selector["type"] == "AccountStream":
         return [event for event in events if any(stamp["id"] == account_id for stamp in list_account_stamps(event))]
-    if selector["type"] == "TradeStream":
-        return [event for event in events if event["type"] == "Fill" and selector["market"] in (None, event["market"])]
-    return []
+    event_types = MARKET_EVENT_TYPES.get(selector["type"], ())
+    return [event for event in events if event["type"] in event_types and selector["market"] in (None, event["market"])]
 
 
 def _check_proof(header: Record, frame: Record, summary: Summary) -> None:
