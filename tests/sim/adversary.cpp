@@ -12,7 +12,6 @@ using liar::Behavior;
 
 // Each faulty leader in a row can cost one view timeout, so no protocol keeps a fixed bound for any number of them.
 constexpr std::size_t kMaxChosenLeaderCount = 3;
-constexpr Duration kHeartbeatDelay = 600ms;
 
 // Prefers the leaders of consecutive early terms, or the validators nearest to one host, or neither.
 std::vector<PeerIndex> choose_validators(Cluster& cluster) {
@@ -59,12 +58,7 @@ Adversary::Adversary(Cluster& cluster, std::vector<PeerIndex> validators, liar::
 }
 
 Adversary::Adversary(Cluster& cluster)
-    : Adversary{cluster, choose_validators(cluster), draw_options(cluster.get_simulator().get_random())} {
-  // A longer measured round trip lengthens the honest validators' timers.
-  if (!simulator_.get_random().draw_chance(20)) return;
-  simulator_.write_trace("the adversary answers heartbeats {} ms late", kHeartbeatDelay / 1ms);
-  for (const PeerIndex validator : validators_) cluster.get_network().set_heartbeat_delay(validator, kHeartbeatDelay);
-}
+    : Adversary{cluster, choose_validators(cluster), draw_options(cluster.get_simulator().get_random())} {}
 
 void Adversary::set_strategy(Strategy strategy) {
   strategy_ = std::move(strategy);

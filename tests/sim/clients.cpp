@@ -26,11 +26,26 @@ void Clients::start_load(Duration mean_interval) {
   submit_requests(host, request_count, random.draw_between(1, 3));
 }
 
-EncodedRequest Clients::generate_request(const Host& host, std::size_t action_count) {
-  const UnixTimeMs now_ms = host.read_clock().unix_ms;
+UnixTimeMs Clients::choose_expiry_ms(const Host& host) const {
   const Genesis& genesis = chain_.get_genesis();
-  const UnixTimeMs expiry_ms = now_ms + genesis.max_request_lifetime_ms - genesis.max_clock_skew_ms;
-  return traders_.generate_request(chain_.get_id(), now_ms, expiry_ms, action_count, simulator_.get_random());
+  return host.read_clock().unix_ms + genesis.max_request_lifetime_ms - genesis.max_clock_skew_ms;
+}
+
+EncodedRequest Clients::generate_request(const Host& host, std::size_t action_count) {
+  return traders_.generate_request(chain_.get_id(), host.read_clock().unix_ms, choose_expiry_ms(host), action_count,
+                                   simulator_.get_random());
+}
+
+RequestId Clients::submit_probe_order(Host& host) {
+  std::vector<SubmitRequests::Entry> entries;
+  if (std::ranges::none_of(probe_deposit_ids_, [&](const RequestId& id) { return find_height(id).has_value(); })) {
+    entries.push_back({traders_.sign_probe_deposit(chain_.get_id(), choose_expiry_ms(host))});
+    probe_deposit_ids_.push_back(entries.back().request.id);
+  }
+  entries.push_back({traders_.sign_probe_order(chain_.get_id(), choose_expiry_ms(host))});
+  const RequestId request_id = entries.back().request.id;
+  submit_entries(host, std::move(entries));
+  return request_id;
 }
 
 EncodedRequest Clients::sign_unsubmitted_request(std::size_t action_count) {

@@ -23,6 +23,8 @@ class Clients final : public HostObserver {
   void submit_entries(Host& host, std::vector<SubmitRequests::Entry> entries);
   // Submits new requests to a running host and returns the id of the last.
   RequestId submit_requests(Host& host, std::size_t request_count, std::size_t actions_per_request);
+  // Submits an order that no block may skip, because its account is funded by then.
+  RequestId submit_probe_order(Host& host);
   // The block that executed the request, if one has.
   [[nodiscard]] std::optional<Height> find_height(const RequestId& request_id) const;
   [[nodiscard]] bool is_refused(const RequestId& request_id) const { return !requests_.contains(request_id); }
@@ -34,6 +36,7 @@ class Clients final : public HostObserver {
     std::optional<Height> height;
   };
 
+  [[nodiscard]] UnixTimeMs choose_expiry_ms(const Host& host) const;
   [[nodiscard]] EncodedRequest generate_request(const Host& host, std::size_t action_count);
   void check_receipt(const ExecutionHeader& header, const Receipt& receipt);
   void check_event(const exchange::Event& event);
@@ -47,6 +50,7 @@ class Clients final : public HostObserver {
   boost::unordered_flat_map<RequestId, RequestRecord> requests_;
   boost::unordered_flat_map<std::uint64_t, std::vector<RequestId>> unanswered_submissions_;
   std::deque<SubmitRequests::Entry> recent_entries_;
+  std::vector<RequestId> probe_deposit_ids_;
   std::uint64_t next_submission_id_ = 0;
   std::uint64_t last_order_id_ = 0;
   std::uint64_t last_trade_id_ = 0;

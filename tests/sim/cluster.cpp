@@ -44,6 +44,15 @@ std::vector<PeerIndex> list_host_validators(const ClusterOptions& options) {
 
 }  // namespace
 
+void use_small_memory_limits(validator::Options& options) {
+  options.mempool.author_quota_bytes = 16 * kKibibyte;
+  options.mempool.capacity_bytes = 64 * kKibibyte;
+  options.execution.max_prepared_bytes = 8 * kKibibyte;
+  options.execution.max_checking_bytes = kKibibyte;
+  options.execution.max_backlog_bytes = kKibibyte;
+  options.sync.window_bytes = 64 * kKibibyte;
+}
+
 Cluster::Cluster(Simulator& simulator, ClusterOptions options)
     : simulator_{simulator},
       options_{std::move(options)},
@@ -77,6 +86,7 @@ Cluster::Cluster(Simulator& simulator, ClusterOptions options)
 void Cluster::install_liars(const std::map<PeerIndex, liar::Options>& liars) {
   for (const auto& [validator, shared_options] : liars) {
     Host& host = *hosts_[validator];
+    network_.set_heartbeat_delay(validator, options_.liar_heartbeat_delay);
     liar::Options options = shared_options;
     for (const auto& [accomplice, unused] : liars) {
       if (accomplice != validator) options.accomplices.push_back({accomplice, &signers_[accomplice]});
@@ -110,9 +120,27 @@ void Cluster::set_isolated(HostIndex host, bool is_isolated) {
   }
 }
 
+void Cluster::expect_progress(std::string_view description, Duration timeout, const std::function<bool()>& condition) {
+  simulator_.write_trace("waiting for {}", description);
+  if (simulator_.run_until(condition, timeout)) return;
+  simulator_.report_violation("liveness: {} took over {} ms", description, timeout / 1ms);
+}
+
 void Cluster::expect_new_commit(const std::vector<Host*>& hosts) {
-  const Duration elapsed = liveness_checker_.expect_new_order(hosts, options_.resume_timeout);
+  const MonotonicTime start_time = simulator_.get_time();
   const bool has_byzantine_hosts = list_honest_hosts().size() < hosts_.size();
+  // A restarted validator counts among the f until it may vote, so with Byzantine validators the heal ends only then.
+  if (has_byzantine_hosts) {
+    expect_progress("the return of an honest quorum to voting", kResumeTimeout + 2 * options_.max_term_duration, [&] {
+      const auto is_voting = [](const Host* host) {
+        return host->is_running() && host->get_view().consensus.is_voting;
+      };
+      return std::cmp_greater_equal(std::ranges::count_if(hosts, is_voting),
+                                    std::min(hosts.size(), chain_.get_quorum_size()));
+    });
+  }
+  liveness_checker_.expect_new_order(hosts);
+  const Duration elapsed = simulator_.get_time() - start_time;
   raise_maximum(has_byzantine_hosts ? statistics_.max_byzantine_resume_ms : statistics_.max_resume_ms, elapsed / 1ms);
   ++(has_byzantine_hosts ? statistics_.byzantine_heals : statistics_.heals);
   if (has_byzantine_hosts && elapsed > kResumeTimeout) ++statistics_.byzantine_heals_over_5_s;
@@ -122,19 +150,19 @@ void Cluster::expect_convergence() {
   std::vector<Host*> hosts = list_honest_hosts();
   const Height height = get_committed_height();
   for (Host* host : hosts) {
-    liveness_checker_.expect_progress(fmt::format("host {} catching up", host->get_index()), kCatchUpTimeout, [&] {
+    expect_progress(fmt::format("host {} catching up", host->get_index()), kCatchUpTimeout, [&] {
       return host->is_running() && host->get_view().reported_height >= height && !host->get_view().refusal &&
              host->get_view().consensus.is_voting && chain_checker_.check_history(*host, height);
     });
   }
-  liveness_checker_.expect_new_order(hosts, options_.resume_timeout);
+  liveness_checker_.expect_new_order(hosts);
 }
 
 void Cluster::expect_stable_service(Duration duration) {
   simulator_.write_trace("stable phase of {} ms", duration / 1ms);
   ++statistics_.stable_phases;
   demotion_checker_.start_checking();
-  liveness_checker_.expect_continuous_commits(list_honest_hosts(), duration, options_.resume_timeout);
+  liveness_checker_.expect_continuous_commits(list_honest_hosts(), duration);
   demotion_checker_.stop_checking();
 }
 

@@ -12,6 +12,8 @@ struct ClusterOptions {
   // Validators that run on two hosts with one key.
   std::vector<PeerIndex> twins;
   std::map<PeerIndex, liar::Options> liars;
+  // Liars answer heartbeats this late, which lengthens the honest validators' timers.
+  Duration liar_heartbeat_delay{};
   CommitRule commit_rule = CommitRule::three_chain;
   std::uint32_t block_interval_ms = 250;
   // Without it, the cadence is fixed.
@@ -24,9 +26,12 @@ struct ClusterOptions {
   LinkOptions links;
   CostModel costs;
   std::uint32_t max_block_bytes = kMaxBatchBytes;
-  // The limit of the liveness checks.
-  Duration resume_timeout = 30s;
+  // See LivenessChecker. With zero, kResumeTimeout applies whatever the schedule is.
+  Duration max_term_duration{};
 };
+
+// Lowers the limits of all caches and windows to some KiB.
+void use_small_memory_limits(validator::Options& options);
 
 // Hosts, their network, their clients and every checker. No process is started.
 class Cluster {
@@ -54,16 +59,18 @@ class Cluster {
   // Blocks or unblocks both directions between `host` and every other host.
   void set_isolated(HostIndex host, bool is_isolated);
 
-  // Requires that one of `hosts` accepts a new order and reports it committed within the resume timeout.
+  // Requires that one of `hosts` accepts a new order and reports it committed within kResumeTimeout.
   void expect_new_commit(const std::vector<Host*>& hosts);
   // Requires that every honest host catches up, votes, accepts orders and serves the whole history.
   void expect_convergence();
 
   // Call after expect_convergence(). Requires that for `duration` every order sent to an honest host commits, that no
-  // gap between their commits exceeds the resume timeout, and that no honest validator is demoted.
+  // gap between their commits exceeds kResumeTimeout, and that no honest validator is demoted.
   void expect_stable_service(Duration duration);
 
  private:
+  void expect_progress(std::string_view description, Duration timeout, const std::function<bool()>& condition);
+
   Simulator& simulator_;
   ClusterOptions options_;
   Statistics statistics_;
@@ -77,9 +84,9 @@ class Cluster {
   SignatureChecker signature_checker_;
   Clients clients_;
   ChainChecker chain_checker_;
-  ResourceChecker resource_checker_{environment_, statistics_};
+  ResourceChecker resource_checker_{environment_, hosts_, statistics_};
   DemotionChecker demotion_checker_{environment_, hosts_, statistics_};
-  LivenessChecker liveness_checker_{simulator_, clients_, statistics_};
+  LivenessChecker liveness_checker_{environment_, clients_, statistics_, hosts_, options_.max_term_duration};
 };
 
 }  // namespace furrow::sim

@@ -7,6 +7,7 @@ namespace furrow::sim {
 namespace {
 
 constexpr std::size_t kBatchCheckerThreadCount = 4;
+constexpr std::size_t kOrderBytes = 16;
 
 // The certificates inside a timeout are usually in the authenticator's cache.
 std::size_t count_signatures(const ConsensusPeerMessage& message) {
@@ -24,6 +25,11 @@ std::size_t count_signatures(const BatchCheckJob& job) {
   return signature_count;
 }
 
+// An action with a shorter encoding than an order's has no book to update, and costs in proportion.
+std::size_t count_order_equivalents(const BlockContent& block) {
+  return std::min(block.get_action_count(), block.get_payload_bytes() / kOrderBytes);
+}
+
 }  // namespace
 
 CostModel::Nanoseconds CostModel::compute_cost(const Envelope& envelope, std::size_t request_weight) const {
@@ -35,10 +41,10 @@ CostModel::Nanoseconds CostModel::compute_cost(const Envelope& envelope, std::si
   if (const auto* job = find_message<BatchCheckerInput, std::shared_ptr<BatchCheckJob>>(envelope)) {
     request_cost = signature_cost * count_signatures(**job) / kBatchCheckerThreadCount;
   } else if (const auto* execution = find_message<ExecutionInput, ExecuteBlock>(envelope)) {
-    request_cost = action_cost * execution->full_block.block->get_action_count();
+    request_cost = action_cost * count_order_equivalents(*execution->full_block.block);
   } else if (const auto* committed = find_message<ExecutionInput, ApplyCommittedBlocks>(envelope)) {
     for (const CommittedBlock& block : committed->blocks) {
-      request_cost += action_cost * block.full_block.block->get_action_count();
+      request_cost += action_cost * count_order_equivalents(*block.full_block.block);
     }
   } else if (const auto* stored = find_message<StorageInput, StoreBlock>(envelope)) {
     request_cost = written_byte_cost * stored->full_block.block->get_payload_bytes();

@@ -11,7 +11,7 @@ void DemotionChecker::observe_envelope(Host& /*host*/, const Envelope& envelope)
     environment_.simulator.write_trace("validator {} is demoted at height {}", demotion.validator, data.height);
     if (hosts_[demotion.validator]->is_byzantine()) {
       ++statistics_.byzantine_demotions;
-    } else if (is_checking()) {
+    } else if (is_checking() && demotion.validator != exempt_validator_) {
       environment_.simulator.report_violation("demotion: honest validator {} was demoted between heights {} and {}",
                                               demotion.validator, latest_.height, data.height);
     }
@@ -19,16 +19,13 @@ void DemotionChecker::observe_envelope(Host& /*host*/, const Envelope& envelope)
   latest_ = data;
 }
 
-void DemotionChecker::start_checking() {
+void DemotionChecker::start_checking(std::optional<PeerIndex> exempt_validator) {
+  exempt_validator_ = exempt_validator;
   Height height;
   for (const auto& host : hosts_) {
     if (host->is_running()) height = std::max(height, host->get_view().consensus.current_height);
   }
   first_height_ = environment_.chain.get_first_height(environment_.chain.get_term(height) + 1);
-}
-
-bool DemotionChecker::is_demoted(PeerIndex validator) const {
-  return std::ranges::count(latest_.demotions, validator, &Demotion::validator) > 0;
 }
 
 }  // namespace furrow::sim

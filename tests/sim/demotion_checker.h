@@ -12,20 +12,20 @@ class DemotionChecker final : public HostObserver {
 
   void observe_envelope(Host& host, const Envelope& envelope) override;
 
-  // Call once every honest validator votes. The check covers the terms that begin later.
-  void start_checking();
+  // Call once every honest validator votes. The check covers the terms that begin later, and every honest validator but
+  // `exempt_validator`.
+  void start_checking(std::optional<PeerIndex> exempt_validator = std::nullopt);
   void stop_checking() { first_height_.reset(); }
   // Whether a certificate has settled the demotions for all terms before the checked ones.
   [[nodiscard]] bool is_checking() const { return first_height_ && latest_.height >= *first_height_; }
-  // According to the highest certificate that has committed a block.
-  [[nodiscard]] bool is_demoted(PeerIndex validator) const;
 
  private:
   HostEnvironment& environment_;
   const Hosts& hosts_;
   Statistics& statistics_;
   std::optional<Height> first_height_;
-  VoteData latest_;
+  std::optional<PeerIndex> exempt_validator_;
+  VoteData latest_;  // Of the highest certificate that has committed a block.
 };
 
 }  // namespace furrow::sim

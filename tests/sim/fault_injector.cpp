@@ -27,8 +27,8 @@ FaultInjector::FaultInjector(Cluster& cluster)
                      &FaultInjector::fail_disk,
                      &FaultInjector::lose_disk,
                      &FaultInjector::lose_disk,
-                     &FaultInjector::step_clock};
-  if (cluster.get_options().resume_timeout == kResumeTimeout) enabled_faults_.push_back(&FaultInjector::split_views);
+                     &FaultInjector::step_clock,
+                     &FaultInjector::split_views};
   random_.shuffle_elements(enabled_faults_);
   enabled_faults_.resize(random_.draw_between(2, enabled_faults_.size()));
   if (cluster.get_hosts().size() <= 7 && random_.draw_chance(3))

@@ -1,35 +1,54 @@
 #include "sim/liveness_checker.h"
 
 #include <boost/describe/enum_to_string.hpp>
+#include <set>
 
 namespace furrow::sim {
 namespace {
 
 constexpr Duration kProbeInterval = 150ms;
+constexpr Duration kPollInterval = 5ms;
+constexpr std::ptrdiff_t kMaxExcusedTermCount = 10;
 
 }  // namespace
 
-void LivenessChecker::expect_progress(std::string_view description, Duration timeout,
-                                      const std::function<bool()>& condition) {
-  simulator_.write_trace("waiting for {}", description);
-  if (simulator_.run_until(condition, timeout)) return;
-  simulator_.report_violation("liveness: {} took over {} ms", description, timeout / 1ms);
+Duration LivenessChecker::wait_for_order(std::string_view description, const std::vector<Host*>& hosts,
+                                         const std::function<bool()>& has_order_committed) {
+  const MonotonicTime start_time = simulator_.get_time();
+  std::set<Term> byzantine_terms;
+  while (!simulator_.get_violation() && !has_order_committed()) {
+    ConsensusStatus highest;
+    for (const Host* host : hosts) {
+      if (host->is_running() && host->get_view().consensus.current_height > highest.current_height)
+        highest = host->get_view().consensus;
+    }
+    if (highest.current_height > Height{} && hosts_[highest.leader]->is_byzantine())
+      byzantine_terms.insert(chain_.get_term(highest.current_height));
+    const Duration timeout =
+        std::max(kResumeTimeout,
+                 kResumeTimeout / 2 + std::min(std::ssize(byzantine_terms), kMaxExcusedTermCount) * max_term_duration_);
+    if (simulator_.get_time() - start_time >= timeout) {
+      simulator_.report_violation("liveness: {} took over {} ms, with {} terms of Byzantine leaders", description,
+                                  timeout / 1ms, byzantine_terms.size());
+    }
+    simulator_.run_for(kPollInterval);
+  }
+  return simulator_.get_time() - start_time;
 }
 
-Duration LivenessChecker::expect_new_order(const std::vector<Host*>& hosts, Duration timeout) {
-  const MonotonicTime start_time = simulator_.get_time();
+void LivenessChecker::expect_new_order(const std::vector<Host*>& hosts) {
+  simulator_.write_trace("waiting for the commit of a new order");
   probes_.clear();
-  expect_progress("the commit of a new order", timeout, [&] {
+  wait_for_order("the commit of a new order", hosts, [&] {
     // A client that is refused fails over to another validator.
     std::vector<Host*> ready_hosts = hosts;
     std::erase_if(ready_hosts, [](const Host* host) { return !host->is_running() || host->get_view().refusal; });
     submit_probe(ready_hosts);
     return remove_committed_probes().has_value();
   });
-  return simulator_.get_time() - start_time;
 }
 
-void LivenessChecker::expect_continuous_commits(const std::vector<Host*>& hosts, Duration duration, Duration max_gap) {
+void LivenessChecker::expect_continuous_commits(const std::vector<Host*>& hosts, Duration duration) {
   const MonotonicTime end_time = simulator_.get_time() + duration;
   probes_.clear();
   const auto has_order_committed = [&] {
@@ -49,9 +68,9 @@ void LivenessChecker::expect_continuous_commits(const std::vector<Host*>& hosts,
     return latency || (probes_.empty() && simulator_.get_time() >= end_time);
   };
   while (!simulator_.get_violation() && (simulator_.get_time() < end_time || !probes_.empty())) {
-    const MonotonicTime start_time = simulator_.get_time();
-    expect_progress("the next order commit on a stable network", max_gap, has_order_committed);
-    raise_maximum(statistics_.max_order_gap_ms, (simulator_.get_time() - start_time) / 1ms);
+    const Duration gap = wait_for_order("the next order commit on a stable network", hosts, has_order_committed);
+    raise_maximum(statistics_.max_order_gap_ms, gap / 1ms);
+    if (gap > kResumeTimeout) ++statistics_.order_gaps_over_5_s;
   }
 }
 
@@ -59,7 +78,7 @@ void LivenessChecker::submit_probe(const std::vector<Host*>& hosts) {
   if (hosts.empty() || simulator_.get_time() < next_probe_time_) return;
   next_probe_time_ = simulator_.get_time() + kProbeInterval;
   Host* const host = simulator_.get_random().draw_element(hosts);
-  probes_.push_back({host, clients_.submit_requests(*host, 1, 1), simulator_.get_time()});
+  probes_.push_back({host, clients_.submit_probe_order(*host), simulator_.get_time()});
 }
 
 std::optional<Duration> LivenessChecker::remove_committed_probes() {

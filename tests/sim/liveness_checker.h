@@ -11,15 +11,22 @@ inline constexpr Duration kResumeTimeout = 5s;
 // Byzantine leaders too. The caller injects no fault meanwhile.
 class LivenessChecker {
  public:
-  LivenessChecker(Simulator& simulator, Clients& clients, Statistics& statistics)
-      : simulator_{simulator}, clients_{clients}, statistics_{statistics} {}
+  // The schedule can put several Byzantine leaders in a row. A wait may therefore exceed kResumeTimeout if it stays
+  // below
+  // half of that plus `max_term_duration` for each of their terms in it.
+  LivenessChecker(HostEnvironment& environment, Clients& clients, Statistics& statistics, const Hosts& hosts,
+                  Duration max_term_duration)
+      : simulator_{environment.simulator},
+        chain_{environment.chain},
+        clients_{clients},
+        statistics_{statistics},
+        hosts_{hosts},
+        max_term_duration_{max_term_duration} {}
 
-  // Requires that `condition` holds within `timeout`.
-  void expect_progress(std::string_view description, Duration timeout, const std::function<bool()>& condition);
-  // Requires that one of `hosts` accepts a new order and reports it committed within `timeout`. Returns the time taken.
-  Duration expect_new_order(const std::vector<Host*>& hosts, Duration timeout);
-  // Sends orders for `duration`. Requires that all commit, and that no two commits are more than `max_gap` apart.
-  void expect_continuous_commits(const std::vector<Host*>& hosts, Duration duration, Duration max_gap);
+  // Requires that one of `hosts` accepts a new order and reports it committed in time.
+  void expect_new_order(const std::vector<Host*>& hosts);
+  // Sends orders for `duration`. Requires that all commit, each in time after the previous one.
+  void expect_continuous_commits(const std::vector<Host*>& hosts, Duration duration);
 
  private:
   struct Probe {
@@ -28,14 +35,20 @@ class LivenessChecker {
     MonotonicTime submit_time;
   };
 
+  // Returns the time until `has_order_committed` held.
+  Duration wait_for_order(std::string_view description, const std::vector<Host*>& hosts,
+                          const std::function<bool()>& has_order_committed);
   // Sends an order to a random host, at most once in each probe interval.
   void submit_probe(const std::vector<Host*>& hosts);
   // Removes the probes that their host has reported committed, and returns their longest latency.
   std::optional<Duration> remove_committed_probes();
 
   Simulator& simulator_;
+  const Chain& chain_;
   Clients& clients_;
   Statistics& statistics_;
+  const Hosts& hosts_;
+  Duration max_term_duration_;
   std::vector<Probe> probes_;
   MonotonicTime next_probe_time_;
 };

@@ -12,6 +12,8 @@ namespace {
 constexpr std::uint64_t kLargestClusterSeedPeriod = 500;
 constexpr std::uint64_t kLargeClusterSeedPeriod = 100;
 constexpr std::uint64_t kGigabitBytes = 125'000'000;
+// The view timer counts no more of a distant peer's round trip.
+constexpr Duration kMaxCountedRoundTrip = 250ms;
 
 liar::Options draw_liar_options(Random& random) {
   liar::Options options{.lie_percent = random.draw_one_of({20U, 50U, 100U}),
@@ -55,17 +57,16 @@ validator::Options draw_validator_options(Random& random) {
   if (random.draw_chance(30)) options.mempool.shared_check_threshold_per_s = 1;
   if (random.draw_chance(30)) options.execution.actions_per_step = 1;
   if (random.draw_chance(50)) options.mempool.early_check_threshold_per_s = 0;
-  if (random.draw_chance(20)) {
-    options.mempool.author_quota_bytes = 16 * kKibibyte;
-    options.mempool.capacity_bytes = 64 * kKibibyte;
-    options.execution.max_prepared_bytes = 8 * kKibibyte;
-    options.execution.max_checking_bytes = kKibibyte;
-    options.execution.max_backlog_bytes = kKibibyte;
-    options.sync.window_bytes = 64 * kKibibyte;
-  }
+  if (random.draw_chance(20)) use_small_memory_limits(options);
   options.sync.response_bytes = random.draw_one_of({4 * kKibibyte, kMebibyte, kMebibyte});
   options.sync.snapshot_sync_gap_bytes = random.draw_one_of({kKibibyte, 256 * kMebibyte});
   return options;
+}
+
+// The bound of docs/consensus.md: the reserve, an allowance for each height, and the view change.
+Duration compute_max_term_duration(const ClusterOptions& options, Duration round_trip) {
+  const Duration allowance = std::max<Duration>(options.block_interval_ms * 1ms, 2 * round_trip) + 40ms;
+  return 200ms + 2 * round_trip + options.term_length * allowance + options.max_round_trip;
 }
 
 ClusterOptions draw_cluster_options(std::size_t validator_count, Random& random) {
@@ -112,6 +113,7 @@ void trace_options(const Simulator& simulator, const ClusterOptions& options) {
       options.validator_count, boost::describe::enum_to_string(options.commit_rule, ""), options.block_interval_ms,
       options.min_block_interval_ms.value_or(options.block_interval_ms), options.term_length,
       options.max_round_trip.count(), fmt::join(options.twins, ","));
+  if (options.liar_heartbeat_delay > 0us) simulator.write_trace("the adversary answers heartbeats late");
   for (const auto& [validator, liar_options] : options.liars) {
     for (const liar::Behavior behavior : liar_options.behaviors) {
       simulator.write_trace("liar {}: {} at {}%", validator, boost::describe::enum_to_string(behavior, ""),
@@ -145,11 +147,11 @@ void run_fault_phases(Cluster& cluster, FaultInjector& injector, std::size_t pha
   cluster.expect_convergence();
 }
 
-void run_faults(Cluster& cluster, const RunOptions& options) {
+void run_faults(Cluster& cluster) {
   Random& random = cluster.get_simulator().get_random();
   FaultInjector injector{cluster};
   run_fault_phases(cluster, injector, random.draw_between(1, 3), [] {});
-  if (options.scenario != Scenario::basic) cluster.expect_stable_service(500ms);
+  cluster.expect_stable_service(500ms);
 }
 
 void run_adversary(Cluster& cluster, const RunOptions& options) {
@@ -201,20 +203,21 @@ RunResult run_seed(const RunOptions& options) {
   simulator.ignore_violations(options.ignored_prefix);
   Scenario scenario = options.scenario;
   if (scenario == Scenario::mixed) scenario = random.draw_chance(60) ? Scenario::faults : Scenario::adversary;
-  if (scenario == Scenario::basic) scenario = Scenario::faults;
   const std::size_t validator_count = get_validator_count(options);
   ClusterOptions cluster_options = scenario == Scenario::wide_area
                                        ? make_wide_area_options(validator_count, options.seed % 2 == 1)
                                        : draw_cluster_options(validator_count, random);
   if (scenario == Scenario::faults) draw_byzantine_validators(cluster_options, random);
-  if (options.scenario != Scenario::basic) cluster_options.resume_timeout = kResumeTimeout;
-  for (auto& [validator, liar_options] : cluster_options.liars) {
-    if (options.scenario == Scenario::basic) std::erase(liar_options.behaviors, liar::Behavior::unavailable_payloads);
+  const bool are_heartbeats_late = scenario == Scenario::adversary && random.draw_chance(20);
+  if (scenario != Scenario::wide_area) {
+    cluster_options.max_term_duration = compute_max_term_duration(
+        cluster_options, are_heartbeats_late ? kMaxCountedRoundTrip : cluster_options.max_round_trip);
   }
+  if (are_heartbeats_late) cluster_options.liar_heartbeat_delay = 600ms;
   trace_options(simulator, cluster_options);
   Cluster cluster{simulator, std::move(cluster_options)};
   if (scenario == Scenario::faults) {
-    run_faults(cluster, options);
+    run_faults(cluster);
   } else if (scenario == Scenario::wide_area) {
     run_wide_area(cluster, options);
   } else {

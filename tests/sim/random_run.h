@@ -9,7 +9,7 @@
 namespace furrow::sim {
 
 // docs/simulator.md describes them.
-BOOST_DEFINE_ENUM_CLASS(Scenario, basic, mixed, faults, adversary, behavior_pairs, wide_area)
+BOOST_DEFINE_ENUM_CLASS(Scenario, mixed, faults, adversary, behavior_pairs, wide_area)
 
 // With Scenario::behavior_pairs, this many consecutive seeds try each behavior alone and with each other one.
 inline constexpr std::size_t kBehaviorPairCount = liar::kBehaviorCount * (liar::kBehaviorCount + 1) / 2;
@@ -19,7 +19,7 @@ struct RunOptions {
   // Without it, the seed chooses: 100 validators for one seed in 500, and mostly small clusters otherwise.
   std::optional<std::size_t> validator_count;
   bool is_verbose = false;
-  Scenario scenario = Scenario::basic;
+  Scenario scenario = Scenario::mixed;
   // If not empty, the only strategy of the adversary.
   std::vector<liar::Behavior> behaviors;
   // See Simulator::ignore_violations.

@@ -5,39 +5,17 @@
 
 #include <boost/describe/enum_to_string.hpp>
 
-#include "common/log.h"
-#include "sim/cluster.h"
+#include "sim/running_cluster.h"
 
 namespace furrow::sim {
 namespace {
 
-// A cluster that commits under load. Its destruction fails the test if any promise was broken.
-struct RunningCluster {
-  explicit RunningCluster(ClusterOptions options = {}, std::uint64_t seed = 1, Duration load_interval = 100ms)
-      : simulator{seed, false}, cluster{simulator, std::move(options)} {
-    set_log_level(LogLevel::off);
-    cluster.start_processes();
-    cluster.get_clients().start_load(load_interval);
-    cluster.expect_convergence();
-  }
-  ~RunningCluster() { EXPECT_EQ(simulator.get_violation(), std::nullopt); }
-
-  Host& get_leader() { return cluster.get_host(cluster.list_honest_hosts().back()->get_view().consensus.leader); }
-  void expect_recovery() {
-    cluster.start_processes();
-    cluster.expect_new_commit(cluster.list_honest_hosts());
-    cluster.expect_convergence();
-  }
-  // The heap in use by all hosts, their disks and the checkers. Zero under a sanitizer, whose allocator has no such
-  // statistics.
-  static std::int64_t measure_memory_bytes() {
-    const struct mallinfo2 heap = mallinfo2();
-    return static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
-  }
-
-  Simulator simulator;
-  Cluster cluster;
-};
+// The heap in use by all hosts, their disks and the checkers. Zero under a sanitizer, whose allocator has no such
+// statistics.
+std::int64_t measure_memory_bytes() {
+  const struct mallinfo2 heap = mallinfo2();
+  return static_cast<std::int64_t>(heap.uordblks + heap.hblkhd);
+}
 
 ClusterOptions make_snapshot_options(std::size_t validator_count) {
   ClusterOptions options{.validator_count = validator_count};
@@ -121,9 +99,9 @@ TEST_P(QuorumLossTest, RefusesOrdersKeepsMemoryFlatAndResumesWithExactlyAQuorum)
   for (const auto& host : run.cluster.get_hosts()) EXPECT_EQ(host->get_view().refusal, ErrorCode::no_quorum);
   const Height committed_height = run.cluster.get_committed_height();
   run.simulator.run_for(duration / 10);
-  const std::int64_t memory_bytes = run.measure_memory_bytes();
+  const std::int64_t memory_bytes = measure_memory_bytes();
   run.simulator.run_for(duration - duration / 10);
-  EXPECT_LT(run.measure_memory_bytes() - memory_bytes, static_cast<std::int64_t>(validator_count * 64 * kKibibyte));
+  EXPECT_LT(measure_memory_bytes() - memory_bytes, static_cast<std::int64_t>(validator_count * 64 * kKibibyte));
   EXPECT_EQ(run.cluster.get_committed_height(), committed_height);
 
   for (HostIndex index = 0; index < quorum_size; ++index) {
@@ -238,7 +216,7 @@ TEST(RecoveryTest, RequestsSentToThreeValidatorsInAnyOrderExecuteOnce) {
 TEST(RecoveryTest, ARequestCommitsAfterItsValidatorCrashedAndWasNeverRefused) {
   RunningCluster run;
   Host& host = run.cluster.get_host(run.get_leader().get_index() == 0 ? 1 : 0);
-  const RequestId request_id = run.cluster.get_clients().submit_requests(host, 1, 1);
+  const RequestId request_id = run.cluster.get_clients().submit_probe_order(host);
   run.simulator.run_for(300ms);
   host.lose_power();
   EXPECT_FALSE(run.cluster.get_clients().find_height(request_id));

@@ -3,8 +3,8 @@
 namespace furrow::sim {
 namespace {
 
-// Group commit may write only the last of several records.
-constexpr std::size_t kMaxReservationCount = 3;
+// Group commit may write only the last of several records, and the latest ones are not durable yet.
+constexpr std::size_t kMaxReservationCount = 32;
 
 }  // namespace
 
@@ -19,10 +19,9 @@ void SignatureChecker::observe_start(Host& host) { records_[host.get_index()].du
 void SignatureChecker::observe_envelope(Host& host, const Envelope& envelope) {
   if (const auto* persist = find_message<StorageInput, PersistSafety>(envelope)) {
     const SafetyRecord& record = persist->record;
-    std::vector<SafetyRecord>& reservations = records_[host.get_index()].reservations;
-    std::erase_if(reservations,
-                  [&](const auto& old) { return old.last_proposed_height != record.last_proposed_height; });
-    if (reservations.size() < kMaxReservationCount) reservations.push_back(record);
+    std::deque<SafetyRecord>& reservations = records_[host.get_index()].reservations;
+    reservations.push_front(record);
+    if (reservations.size() > kMaxReservationCount) reservations.pop_back();
     if (record.statement && std::holds_alternative<Vote>(*record.statement)) {
       records_[host.get_index()].committed_heights_at_vote.emplace(record.last_voted_height,
                                                                    host.get_view().committed_height);

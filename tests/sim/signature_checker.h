@@ -37,8 +37,7 @@ class SignatureChecker final : public HostObserver {
     std::map<Height, VoteData> votes;
     std::vector<VotedBlock> voted_blocks;
     std::map<Height, Height> committed_heights_at_vote;
-    // The first safety records with the latest last_proposed_height.
-    std::vector<SafetyRecord> reservations;
+    std::deque<SafetyRecord> reservations;  // The latest safety records, newest first.
     std::optional<Term> last_timeout_term;
     boost::unordered_flat_set<Hash> durable_block_ids;  // A cache for the running process.
   };

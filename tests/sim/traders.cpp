@@ -59,6 +59,28 @@ EncodedRequest Traders::generate_request(const Hash& chain_id, UnixTimeMs now_ms
   return sign_request(chain_id, body, *signer);
 }
 
+EncodedRequest Traders::sign_probe_deposit(const Hash& chain_id, UnixTimeMs expiry_ms) {
+  constexpr Amount kProbeDepositAmount = 1'000'000'000'000;
+  return sign_request(chain_id,
+                      {.signer = bridge_.get_public_key(),
+                       .nonce = ++next_nonce_,
+                       .expiry_ms = expiry_ms,
+                       .actions = {Deposit{probe_account_.get_public_key(), kProbeDepositAmount}}},
+                      bridge_);
+}
+
+EncodedRequest Traders::sign_probe_order(const Hash& chain_id, UnixTimeMs expiry_ms) {
+  const PlaceOrder order{.side = Side::buy,
+                         .price = {mid_price_ - 3},
+                         .quantity = {1},
+                         .client_order_id = {++next_nonce_},
+                         .time_in_force = TimeInForce::immediate_or_cancel};
+  return sign_request(
+      chain_id,
+      {.signer = probe_account_.get_public_key(), .nonce = next_nonce_, .expiry_ms = expiry_ms, .actions = {order}},
+      probe_account_);
+}
+
 Action Traders::generate_action(UnixTimeMs now_ms, Random& random) const {
   const ClientOrderId id{random.draw_between(1, kClientOrderIdCount)};
   const Quantity quantity{random.draw_between(1, kMaxQuantity)};

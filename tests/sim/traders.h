@@ -18,6 +18,10 @@ class Traders {
   [[nodiscard]] EncodedRequest generate_request(const Hash& chain_id, UnixTimeMs now_ms, UnixTimeMs expiry_ms,
                                                 std::size_t action_count, Random& random);
 
+  // A deposit for an account that places only probe orders, and an order of that account that never rests.
+  [[nodiscard]] EncodedRequest sign_probe_deposit(const Hash& chain_id, UnixTimeMs expiry_ms);
+  [[nodiscard]] EncodedRequest sign_probe_order(const Hash& chain_id, UnixTimeMs expiry_ms);
+
  private:
   [[nodiscard]] exchange::Action generate_action(UnixTimeMs now_ms, Random& random) const;
   [[nodiscard]] exchange::Action generate_oracle_update(UnixTimeMs now_ms, Random& random);
@@ -25,6 +29,7 @@ class Traders {
 
   FakeSigner bridge_{"bridge", 0};
   FakeSigner oracle_{"oracle", 0};
+  FakeSigner probe_account_{"probe", 0};
   std::vector<FakeSigner> accounts_;
   std::uint32_t mid_price_;
   std::uint64_t next_nonce_ = 0;

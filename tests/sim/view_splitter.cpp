@@ -4,6 +4,13 @@
 
 namespace furrow::sim {
 
+namespace {
+
+// The holder's timeouts carry the QC, and a view change may need them.
+constexpr Duration kMaxHidingTime = 3s;
+
+}  // namespace
+
 ViewSplitter::ViewSplitter(Cluster& cluster) : cluster_{cluster} {
   cluster.get_network().set_filter([this](HostIndex sender, HostIndex /*receiver*/, const PeerMessage& message) {
     return should_deliver(sender, message);
@@ -11,6 +18,7 @@ ViewSplitter::ViewSplitter(Cluster& cluster) : cluster_{cluster} {
 }
 
 bool ViewSplitter::should_deliver(HostIndex sender, const PeerMessage& message) {
+  if (cluster_.get_simulator().get_time() >= reveal_time_) hidden_certificate_.reset();
   if (const Certificates* certificates = liar::find_certificates(message)) {
     observe_certificate(certificates->highest_qc);
     if (hidden_certificate_ && certificates->highest_qc.data == hidden_certificate_->data) return false;
@@ -40,6 +48,8 @@ void ViewSplitter::observe_certificate(const QuorumCertificate& certificate) {
   if (highest_known_ && schedule_.get_leader(next_height, data) != schedule_.get_leader(next_height, *highest_known_)) {
     cluster_.get_simulator().write_trace("hide the QC of height {}", data.height);
     hidden_certificate_ = certificate;
+    reveal_time_ = cluster_.get_simulator().get_time() + kMaxHidingTime;
+    ++cluster_.get_statistics().hidden_certificates;
   }
   highest_known_ = data;
 }

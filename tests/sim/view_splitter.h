@@ -27,6 +27,7 @@ class ViewSplitter {
   std::map<Term, bool> is_term_dropped_;
   std::optional<VoteData> highest_known_;
   std::optional<QuorumCertificate> hidden_certificate_;
+  MonotonicTime reveal_time_;
   std::set<HostIndex> informed_hosts_;
 };
 

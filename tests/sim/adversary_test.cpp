@@ -1,0 +1,157 @@
+// Strategies of f colluding validators. Cluster::expect_stable_service checks order gaps, refusals and demotions.
+
+#include "sim/running_cluster.h"
+#include "sim/view_splitter.h"
+
+namespace furrow::sim {
+namespace {
+
+using enum liar::Behavior;
+
+class AdversaryTest : public testing::TestWithParam<std::tuple<CommitRule, std::uint32_t>> {
+ protected:
+  // The adversary controls the first f validators, and has no strategy yet.
+  static RunningCluster start_cluster(ClusterOptions options, liar::Options liar_options = {}) {
+    std::tie(options.commit_rule, options.min_block_interval_ms) = GetParam();
+    std::vector<PeerIndex> validators;
+    while (validators.size() < (options.validator_count - 1) / 3) validators.push_back(validators.size());
+    return RunningCluster{std::move(options), 1, 200ms, std::move(validators), std::move(liar_options)};
+  }
+};
+
+TEST_P(AdversaryTest, OrdersCommitWhenTheTimersOfOneSiteExpireEarly) {
+  RunningCluster run = start_cluster({.validator_count = 7});
+  // The nearest quorum of hosts 2 and 3 consists of the faulty validators and host 4.
+  for (HostIndex first = 0; first < 7; ++first) {
+    for (HostIndex second = 5; second < 7; ++second) run.cluster.get_network().set_round_trip(first, second, 215ms);
+  }
+  for (const HostIndex faulty : {0, 1}) run.cluster.get_network().set_round_trip(faulty, 4, 215ms);
+  run.simulator.run_for(3s);
+  run.adversary.set_strategy({withheld_votes, withheld_certificates, partial_proposals});
+  for (int count = 0; count < 4; ++count) run.cluster.expect_stable_service(5s);
+}
+
+TEST_P(AdversaryTest, NoValidatorVotesForOneBlockAndProposesAnotherWhenAHeightHasTwoLeaders) {
+  RunningCluster run = start_cluster({.validator_count = 5});
+  const ViewSplitter splitter{run.cluster};
+  EXPECT_TRUE(run.simulator.run_until([&] { return run.cluster.get_statistics().hidden_certificates > 10; }, 30min));
+}
+
+TEST_P(AdversaryTest, APredecessorsWithheldPayloadDemotesNoHonestLeader) {
+  RunningCluster run = start_cluster({.validator_count = 10});
+  run.adversary.set_strategy({withheld_payloads, selective_votes});
+  run.cluster.expect_stable_service(12s);
+  EXPECT_GT(run.cluster.get_host(9).get_metrics().get_counter("mempool_requested_batches_total", "").get(), 500);
+}
+
+TEST_P(AdversaryTest, FetchesOfNonexistentBatchesDelayNoVote) {
+  RunningCluster run = start_cluster({});
+  run.adversary.set_strategy({unavailable_payloads, selective_votes});
+  std::size_t sibling_count = 0;
+  run.cluster.get_network().set_filter([&](HostIndex, HostIndex, const PeerMessage& message) {
+    const auto* proposal = find_message<ConsensusPeerMessage, Proposal>(message);
+    if (proposal != nullptr && proposal->block->batches.size() == kMaxBatchesPerBlock) ++sibling_count;
+    return true;
+  });
+  run.cluster.expect_stable_service(15s);
+  EXPECT_GE(sibling_count, 4);
+}
+
+TEST_P(AdversaryTest, CatchUpFinishesAmongSlowSnapshotServers) {
+  ClusterOptions options{.validator_count = 16, .max_round_trip = 50ms};
+  options.validator.sync.snapshot_sync_gap_bytes = kKibibyte;
+  options.validator.sync.response_bytes = 256;
+  options.validator.sync.window_bytes = kKibibyte;
+  RunningCluster run = start_cluster(options);
+  run.adversary.set_strategy({slow_snapshots});
+  run.simulator.run_for(15s);
+  Host& host = run.cluster.get_host(15);
+  host.replace_disk({});
+  // Otherwise the download of the blocks finishes before a snapshot is chosen.
+  host.get_disk().set_sync_latency(40ms);
+  host.start_process();
+  EXPECT_TRUE(run.simulator.run_until([&] { return !host.get_view().refusal; }, 10s));
+  EXPECT_GT(run.cluster.get_statistics().snapshot_restores, 0);
+}
+
+TEST_P(AdversaryTest, AFloodOfJunkBatchesBarelyGrowsTheDisksOnceItsBurstIsUsed) {
+  RunningCluster run = start_cluster({}, {.flood_message_count = 4, .flood_batch_bytes = 260'000});
+  run.adversary.set_strategy({floods});
+  run.simulator.run_for(10s);
+  const SimulatedDisk& disk = run.cluster.get_host(3).get_disk();
+  const std::uint64_t used_bytes = disk.get_used_bytes();
+  run.cluster.expect_stable_service(5s);
+  // The flood sends 20 MB in that time.
+  EXPECT_LT(disk.get_used_bytes(), used_bytes + kMebibyte);
+}
+
+TEST_P(AdversaryTest, UnderstatedBatchSizesStayWithinTheMemoryLimits) {
+  ClusterOptions options{.links = {.bandwidth_bytes_per_s = 125'000'000}};
+  use_small_memory_limits(options.validator);
+  RunningCluster run = start_cluster(options, {.flood_batch_bytes = 128 * kKibibyte, .invented_batch_count = 64});
+  run.adversary.set_strategy({understated_sizes});
+  ASSERT_TRUE(run.simulator.run_until([&] { return !run.get_leader().is_byzantine(); }, 10s));
+  ASSERT_TRUE(run.simulator.run_until([&] { return run.get_leader().is_byzantine(); }, 20s));
+  run.cluster.expect_stable_service(1s);
+}
+
+TEST_P(AdversaryTest, BlocksWithTheMostActionsDemoteNoSuccessor) {
+  RunningCluster run = start_cluster({.costs = kFastMachineCosts, .max_block_bytes = Genesis{}.max_block_bytes});
+  run.adversary.set_strategy({expensive_blocks});
+  run.cluster.expect_stable_service(8s);
+  EXPECT_GT(run.cluster.get_statistics().max_block_kib, Genesis{}.max_block_actions / kKibibyte);
+}
+
+TEST_P(AdversaryTest, ACertificateRevealedAfterTheViewChangeDemotesNoSuccessor) {
+  RunningCluster run = start_cluster({.validator_count = 13});
+  run.adversary.set_strategy({late_certificates, withheld_payloads});
+  run.cluster.expect_stable_service(25s);
+  EXPECT_GT(run.cluster.get_statistics().byzantine_demotions, 0);
+}
+
+TEST_P(AdversaryTest, FalseTimeoutsAndOneRestartDemoteNoOtherLeader) {
+  RunningCluster run = start_cluster({.validator_count = 7});
+  run.adversary.set_strategy({false_timeouts});
+  Host& restarted = run.cluster.get_host(6);
+  run.cluster.get_demotion_checker().start_checking(restarted.get_validator());
+  for (int count = 0; count < 5; ++count) {
+    run.simulator.run_for(3s);
+    restarted.crash_process();
+    run.expect_recovery();
+  }
+  EXPECT_TRUE(run.cluster.get_demotion_checker().is_checking());
+}
+
+TEST_P(AdversaryTest, LateCensoringLeadersDelayNoOrderBeyondThePromise) {
+  RunningCluster run = start_cluster({.validator_count = 7}, {.proposal_delay_ms = 5'000});
+  run.adversary.set_strategy({stretched_terms, censored_batches, selective_votes});
+  run.cluster.expect_stable_service(30s);
+  EXPECT_GT(run.cluster.get_statistics().max_order_gap_ms, 300);
+}
+
+TEST_P(AdversaryTest, OrdersAreRefusedWhileCertificatesFormButNothingCommits) {
+  RunningCluster run = start_cluster({});
+  run.cluster.get_network().set_filter([](HostIndex, HostIndex, const PeerMessage& message) {
+    const auto* vote = find_message<ConsensusPeerMessage, Vote>(message);
+    return vote == nullptr || !vote->data.committed_header;
+  });
+  run.simulator.run_for(kResumeTimeout);
+  const ProcessView& view = run.cluster.get_host(3).get_view();
+  const Height certified_height = view.consensus.certified_height;
+  EXPECT_FALSE(run.simulator.run_until([&] { return view.refusal != ErrorCode::consensus_stalled; }, 5s));
+  EXPECT_GT(view.consensus.certified_height, certified_height);
+  run.cluster.get_network().set_filter(nullptr);
+  run.expect_recovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(Modes, AdversaryTest,
+                         testing::Combine(testing::Values(CommitRule::three_chain, CommitRule::two_chain),
+                                          testing::Values(ClusterOptions{}.block_interval_ms,
+                                                          kDefaultMinBlockIntervalMs)),
+                         [](const auto& info) {
+                           const bool is_two_chain = std::get<0>(info.param) == CommitRule::two_chain;
+                           return fmt::format("{}Chain{}Ms", is_two_chain ? "Two" : "Three", std::get<1>(info.param));
+                         });
+
+}  // namespace
+}  // namespace furrow::sim
