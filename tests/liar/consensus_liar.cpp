@@ -25,7 +25,7 @@ void ConsensusLiar::intercept_envelope(Envelope& envelope) {
   }
   auto* input = std::get_if<ConsensusInput>(&envelope);
   if (auto* payload = std::get_if<PayloadSelected>(input)) {
-    if (context_.should_lie(Behavior::empty_proposals)) payload->batches.clear();
+    if (context_.should_lie(Behavior::empty_proposals)) *payload = {payload->height, payload->parent_id};
   } else if (const auto* received = std::get_if<FromPeer<ConsensusPeerMessage>>(input)) {
     if (const auto* vote = std::get_if<Vote>(&received->message)) handle_vote(received->peer, *vote);
   }
@@ -56,7 +56,8 @@ void ConsensusLiar::send_equivocation(Peers peers, const Proposal& proposal) {
   BlockContent block = *proposal.block;
   ++block.time_ms;
   if (context_.random.draw_chance(50)) std::ranges::reverse(block.batches);
-  const Proposal sibling = context_.sign_proposal(std::move(block), proposal.certificates);
+  Proposal sibling = context_.sign_proposal(std::move(block), proposal.certificates);
+  sibling.inline_batches = proposal.inline_batches;
   const Peers sibling_peers = context_.split_peers(peers);
   context_.outbox.send_to_peers(peers, proposal);
   send_fork_tip(sibling_peers, sibling, false);

@@ -111,10 +111,13 @@ void DataLiar::send_flood(const BlockCommitted& committed) {
   const Peers peers = context_.list_other_validators();
   BatchRequest batch_request;
   for (const BatchReference& reference : committed.block->batches) batch_request.digests.push_back(reference.digest);
+  const Term term =
+      context_.chain.get_term(committed.certificate ? committed.certificate->data.height + 1 : committed.header.height);
   const auto expiry_ms = committed.header.time_ms + context_.chain.get_genesis().max_request_lifetime_ms;
   for (std::size_t index = 0; index < context_.options.flood_message_count; ++index) {
     const Batch batch = context_.make_junk_batch(context_.self, context_.options.flood_batch_bytes, expiry_ms);
     context_.outbox.send_to_peers(peers, BatchMessage{batch});
+    context_.outbox.send_to_peers(peers, InlineRequests{term, Hash{}, batch->requests});
     context_.outbox.send_to_peers(peers, batch_request);
     context_.outbox.send_to_peers(peers, BlockRequest{committed.header.block_id, Height{}});
     context_.outbox.send_to_peers(peers, CertificateQuery{context_.random.draw_bits()});

@@ -43,7 +43,7 @@ void PayloadLiar::falsify_payload(PayloadSelected& payload) {
   const Height next_term_height = context_.chain.get_first_height(context_.chain.get_term(payload.height) + 1);
   if (payload.height + 1 == next_term_height && context_.should_lie(Behavior::withheld_payloads)) {
     withheld_height_ = payload.height;
-    payload.batches.clear();
+    payload = {payload.height, payload.parent_id};
     while (payload.batches.size() < context_.options.invented_batch_count) {
       add_batch(payload, context_.make_junk_batch(context_.self, kSmallBatchBytes));
     }
@@ -51,7 +51,7 @@ void PayloadLiar::falsify_payload(PayloadSelected& payload) {
     // The results of these blocks are due in the next leader's term.
     add_expensive_batches(payload);
   } else if (context_.should_lie(Behavior::censored_batches)) {
-    payload.batches.clear();
+    payload = {payload.height, payload.parent_id};
     add_batch(payload, context_.make_junk_batch(context_.self, kSmallBatchBytes));
   } else if (context_.should_lie(Behavior::forged_authors)) {
     for (const PeerIndex author : context_.list_other_validators()) {
@@ -71,7 +71,7 @@ void PayloadLiar::add_expensive_batches(PayloadSelected& payload) {
   exchange::RequestBody body{.signer = context_.signer.get_public_key(),
                              .expiry_ms = context_.committed_time_ms + genesis.max_request_lifetime_ms};
   body.actions.assign(exchange::kMaxActionsPerRequest, exchange::CancelAll{});
-  payload.batches.clear();
+  payload = {payload.height, payload.parent_id};
   std::size_t block_bytes = 0;
   std::size_t block_action_count = 0;
   while (payload.batches.size() < context_.options.invented_batch_count) {

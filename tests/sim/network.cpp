@@ -20,13 +20,15 @@ constexpr std::size_t kPacketBytes = 1448;
 constexpr std::size_t kSocketBufferBytes = 4 * kMebibyte;
 constexpr std::size_t kMaxSharedMessageBytes = 16 * kKibibyte;
 
-// The bytes of requests in the batches inside `value`. Invented batches have no expiry and do not count.
+// The bytes of requests inside `value`. Junk that is shorter than a signature does not count.
 template <typename T>
 std::size_t count_request_bytes(const T& value) {
   std::size_t total_bytes = 0;
   const auto add_bytes = [&](const auto& part) { total_bytes += count_request_bytes(part); };
   if constexpr (std::is_same_v<T, Batch>) {
-    if (value->expiry_ms != 0) total_bytes = value->requests.size();
+    add_bytes(*value);
+  } else if constexpr (requires { ByteView{value.requests}; }) {
+    if (value.requests.size() > Signature::size()) total_bytes = value.requests.size();
   } else if constexpr (requires { value.valueless_by_exception(); }) {
     std::visit(add_bytes, value);
   } else if constexpr (requires { std::span<const Batch>{value}; }) {
