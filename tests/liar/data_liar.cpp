@@ -12,6 +12,7 @@ constexpr std::size_t kMaxRecordedRequestCount = 64;
 constexpr Duration kMaxTrickleDelay = 5s;
 constexpr Duration kSnapshotPiecePeriod = 4s;
 constexpr Duration kSnapshotQueryPeriod = 1s;
+constexpr Duration kInlineCopyPeriod = 100ms;
 
 // Reports every order and fill one tick higher.
 ResultPages falsify_results(const ResultPages& pages) {
@@ -41,6 +42,13 @@ bool DataLiar::intercept_envelope(Envelope& envelope) {
     if (prepared->batch->author != context_.self) submit_false_orders(prepared->batch);
     if (context_.should_lie(Behavior::false_validity_claims)) {
       context_.outbox.send_to_peers(context_.list_other_validators(), ValidityClaim{{prepared->batch.get_digest()}});
+    }
+  } else if (const auto* fetch = std::get_if<FetchPayload>(std::get_if<MempoolInput>(&envelope))) {
+    // Every round can have such a batch, and each copy causes more rounds.
+    const MonotonicTime now = context_.options.read_clock();
+    if (!fetch->inline_batches.empty() && now >= next_inline_copy_time_) {
+      next_inline_copy_time_ = now + kInlineCopyPeriod;
+      submit_false_orders(fetch->inline_batches.front());
     }
   } else if (const auto* committed = std::get_if<BlockCommitted>(std::get_if<ConsensusInput>(&envelope))) {
     if (committed->block) observe_commit(*committed);

@@ -24,6 +24,7 @@ class DataLiar {
 
   LiarContext& context_;
   std::deque<Bytes> recorded_requests_;
+  MonotonicTime next_inline_copy_time_;
   MonotonicTime next_flood_time_;
   MonotonicTime next_snapshot_query_time_;
   MonotonicTime last_snapshot_piece_time_;

@@ -24,10 +24,6 @@ int main(int argc, char** argv) {
     options.seed += context.self;
     return liar::make_lying_outbox(context, options);
   });
-  // The lying outbox sees peers' batches only if the mempool passes them to execution on arrival.
-  command.preparse_callback([&](std::size_t /*argument_count*/) {
-    command.get_option("--set")->add_result("mempool.early_check_threshold_per_s=0");
-  });
   command.add_option("--behaviors", names, "Comma-separated; by default all")
       ->delimiter(',')
       ->check(CLI::IsMember(names));

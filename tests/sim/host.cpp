@@ -71,8 +71,6 @@ void Host::start_process() {
   if (decorator_) process_->decorated_outbox = decorator_(make_context(*this));
   process_->context.emplace(make_context(decorator_ ? *process_->decorated_outbox : get_outbox()));
   validator::Options options = environment_.options;
-  // A lying outbox sees peers' batches only if the mempool passes them to execution on arrival.
-  if (decorator_) options.mempool.early_check_threshold_per_s = 0;
   auto components = validator::make_components(*process_->context, options, get_disk().open_file_system());
   if (!components) return stop_validator(StopReason::storage_failure, components.error());
   process_->components = std::move(*components);

@@ -56,7 +56,6 @@ validator::Options draw_validator_options(Random& random) {
   if (random.draw_chance(15)) options.mempool.relay_threshold_bytes_per_s = 1;
   if (random.draw_chance(30)) options.mempool.shared_check_threshold_per_s = 1;
   if (random.draw_chance(30)) options.execution.actions_per_step = 1;
-  if (random.draw_chance(50)) options.mempool.early_check_threshold_per_s = 0;
   if (random.draw_chance(20)) use_small_memory_limits(options);
   options.sync.response_bytes = random.draw_one_of({4 * kKibibyte, kMebibyte, kMebibyte});
   options.sync.snapshot_sync_gap_bytes = random.draw_one_of({kKibibyte, 256 * kMebibyte});
