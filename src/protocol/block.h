@@ -55,7 +55,10 @@ struct BlockContent {
   Hash parent_id;
   std::vector<BatchReference> batches;
   RulesVersion rules_version = kRulesVersion;
-  FURROW_RECORD(BlockContent, rules_version, height, time_ms, proposer, parent_height, parent_id, batches)
+  // If not 0, the proposer asks to be left out of the leader schedule for this many terms.
+  std::uint32_t self_demotion_term_count = 0;
+  FURROW_RECORD(BlockContent, rules_version, height, time_ms, proposer, parent_height, parent_id, batches,
+                self_demotion_term_count)
 
   [[nodiscard]] std::size_t get_payload_bytes() const {
     std::size_t total = 0;

@@ -27,9 +27,7 @@ struct Proposal {
   std::vector<Batch> inline_batches;
   // Set by the leader for a relay: the validators to which it forwards the proposal.
   std::vector<PeerIndex> recipients;
-  // Set by the leader on a direct copy that follows a relayed one.
-  bool is_fallback = false;
-  FURROW_RECORD(Proposal, block, certificates, signature, lateness_us, inline_batches, recipients, is_fallback)
+  FURROW_RECORD(Proposal, block, certificates, signature, lateness_us, inline_batches, recipients)
 };
 
 // `signature` is the sender's, over hash_vote.

@@ -67,7 +67,7 @@ RECORDS = {
     # A BlockContent is a VersionedBlock if its first byte is 0, and otherwise a Version1Block.
     "BatchReference": "digest:bytes32 size_bytes:u32 action_count:u32",
     "VersionedBlock": "marker:u8 rules_version:u32 height:u64 time_ms:u64 proposer:u16 parent_height:u64 "
-    "parent_id:bytes32 batches:BatchReference[]",
+    "parent_id:bytes32 batches:BatchReference[] self_demotion_term_count:u32",
     "Version1BatchReference": "digest:bytes32 size_bytes:u32",
     "Version1Block": "height:u64 time_ms:u64 proposer:u16 parent_height:u64 parent_id:bytes32 "
     "batches:Version1BatchReference[]",

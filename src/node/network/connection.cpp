@@ -8,7 +8,8 @@
 namespace furrow::network {
 namespace {
 
-constexpr PerLane<std::size_t> kTurnBytes{32 * kKibibyte, 256 * kKibibyte};
+// A relayed proposal fits in one turn, and so in one write.
+constexpr PerLane<std::size_t> kTurnBytes{192 * kKibibyte, 256 * kKibibyte};
 
 Metric& get_lane_counter(MetricRegistry& metrics, Lane lane, std::string_view name, std::string_view help) {
   return metrics.get_counter(name, help, fmt::format("lane=\"{}\"", kLaneNames[lane]));

@@ -12,10 +12,20 @@ void CertificateSpreader::schedule_broadcast(bool is_proposal_imminent, Monotoni
 }
 
 void CertificateSpreader::advance(NextDeadline& deadline) {
-  if (replica_.proposal_arrival_time) return;
   const Height height = replica_.safety.get_current_height();
+  // A faulty successor can form the last QC of this validator's term first, and show it to only some validators.
+  const VoteData& certified = replica_.get_certified_block();
+  const PeerIndex self = replica_.context.self;
+  if (certified.proposer == self && certified.height + 1 == height && broadcast_qc_height_ < certified.height &&
+      replica_.get_current_leader() != self &&
+      deadline.poll_timer(replica_.height_start_time + replica_.timer.get_round_time() + 2 * kProposalWait)) {
+    broadcast_qc_height_ = certified.height;
+    replica_.broadcast_message(replica_.safety.get_certificates());
+  }
+  if (replica_.proposal_arrival_time) return;
   if (broadcast_ && broadcast_->height == height && deadline.poll_timer(broadcast_->time)) {
     broadcast_.reset();
+    broadcast_qc_height_ = certified.height;
     forwarded_height_ = height;
     replica_.broadcast_message(replica_.safety.get_certificates());
   }

@@ -21,6 +21,7 @@ class CertificateSpreader {
 
   const Replica& replica_;
   std::optional<Broadcast> broadcast_;
+  Height broadcast_qc_height_;
   Height forwarded_height_;
 };
 

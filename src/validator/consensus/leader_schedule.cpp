@@ -85,7 +85,7 @@ std::vector<Demotion> LeaderSchedule::compute_demotions(Height height, const Vot
        failed = failed + 1) {
     const PeerIndex leader = get_leader(chain_.get_first_height(failed), parent);
     std::erase_if(demotions, [&](const Demotion& demotion) { return demotion.validator == leader; });
-    if (demotions.size() == max_count) demotions.erase(demotions.begin());
+    if (demotions.size() == max_count) demotions.erase(std::ranges::min_element(demotions, {}, &Demotion::until_term));
     demotions.push_back({leader, until_term});
   }
   return demotions;

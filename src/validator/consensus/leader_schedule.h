@@ -21,7 +21,7 @@ class LeaderSchedule {
   [[nodiscard]] PeerIndex get_leader(Height height, const VoteData& parent) const;
 
   // VoteData::demotions of a block at `height` on `parent`: the parent's unexpired ones, then the leaders of the terms
-  // that timed out in between. Only the newest f are kept.
+  // that timed out in between. Only the f that end last are kept.
   [[nodiscard]] std::vector<Demotion> compute_demotions(Height height, const VoteData& parent) const;
   [[nodiscard]] std::uint64_t get_demotion_term_count() const;
 

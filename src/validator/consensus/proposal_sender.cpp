@@ -9,9 +9,8 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kMinValidatorCountForRelays = 7;
 constexpr std::size_t kAssumedUploadBytesPerSecond = 125'000'000;
-constexpr Duration kFallbackSlack = 15ms;
-// Long enough that faulty relays delay few rounds, although each validator learns of them by itself.
-constexpr Duration kDirectPeriod = 30s;
+constexpr Duration kFallbackSlack = 10ms;
+constexpr Duration kMaxFallbackSlack = 60ms;
 // A relay spends its own byte rate at each recipient, so a faulty leader must not be able to give it more.
 constexpr std::size_t kMaxRelayedBytes = 160 * kKibibyte;
 
@@ -35,9 +34,9 @@ ProposalSender::ProposalSender(const Replica& replica)
       fallback_count_{replica.context.metrics.get_counter(
           "consensus_relay_fallbacks_total", "Relayed proposals that this validator had to send again directly.")} {}
 
-std::vector<PeerIndex> ProposalSender::choose_relays(const Proposal& proposal, MonotonicTime now) {
+std::vector<PeerIndex> ProposalSender::choose_relays(const Proposal& proposal) {
   const std::size_t validator_count = replica_.chain.get_validator_count();
-  if (validator_count < kMinValidatorCountForRelays || now < direct_end_time_) return {};
+  if (validator_count < kMinValidatorCountForRelays) return {};
   if (estimate_size_bytes(proposal) > kMaxRelayedBytes) return {};
   const Duration saved_time = estimate_upload_time(proposal, validator_count - 2 * relay_count_ + 1);
   if (saved_time < replica_.links.get_quorum_round_trip() / 2) return {};
@@ -54,7 +53,7 @@ std::vector<PeerIndex> ProposalSender::choose_relays(const Proposal& proposal, M
 }
 
 void ProposalSender::send_proposal(Proposal proposal, MonotonicTime now) {
-  const std::vector<PeerIndex> relays = choose_relays(proposal, now);
+  const std::vector<PeerIndex> relays = choose_relays(proposal);
   if (relays.empty()) return replica_.broadcast_message(std::move(proposal));
 
   Outbox& outbox = replica_.context.outbox;
@@ -72,14 +71,13 @@ void ProposalSender::send_proposal(Proposal proposal, MonotonicTime now) {
     outbox.send_to_peer(relays[relay_index], std::move(copy));
   }
   if (needs_direct_copy) outbox.send_to_peer(next_leader, proposal);
-  const Duration delay =
-      2 * replica_.timer.get_round_time() + estimate_upload_time(proposal, 2 * relay_count_) + kFallbackSlack;
-  fallback_ = {std::move(proposal), now + delay};
+  const MonotonicTime latest_time = now + replica_.timer.get_round_time() * 3 / 2 +
+                                    estimate_upload_time(proposal, 2 * relay_count_) + kMaxFallbackSlack;
+  fallback_ = {std::move(proposal), latest_time, latest_time, replica_.links.get_connected_peers().size()};
 }
 
-void ProposalSender::handle_received_proposal(PeerIndex peer, const Proposal& proposal, MonotonicTime now) {
+void ProposalSender::handle_received_proposal(PeerIndex peer, const Proposal& proposal) {
   if (peer != proposal.block->proposer) return;
-  if (proposal.is_fallback) direct_end_time_ = now + kDirectPeriod;
   if (proposal.recipients.empty() || proposal.recipients.size() > relay_count_) return;
   if (estimate_size_bytes(proposal) > kMaxRelayedBytes) return;
   Proposal copy = proposal;
@@ -94,14 +92,19 @@ void ProposalSender::handle_received_proposal(PeerIndex peer, const Proposal& pr
 void ProposalSender::advance(const VoteCollector& votes, NextDeadline& deadline) {
   const Height height = replica_.safety.get_current_height();
   if (fallback_ && fallback_->proposal.block->height != height) fallback_.reset();
-  if (!fallback_ || !deadline.poll_timer(fallback_->time)) return;
+  if (!fallback_) return;
   std::vector<PeerIndex> peers = replica_.links.get_connected_peers();
   std::erase_if(peers, [&](PeerIndex peer) { return votes.find_vote(peer, height) != nullptr; });
-  fallback_->proposal.is_fallback = true;
+  // While votes keep arriving, the delay may be this validator's own uplink, which direct copies would only load more.
+  if (peers.size() < fallback_->missing_vote_count) {
+    fallback_->missing_vote_count = peers.size();
+    fallback_->time =
+        std::min(fallback_->latest_time, deadline.get_now() + replica_.timer.get_round_time() + kFallbackSlack);
+  }
+  if (!deadline.poll_timer(fallback_->time)) return;
   replica_.context.outbox.send_to_peers(peers, std::move(fallback_->proposal));
   fallback_.reset();
   fallback_count_.add();
-  direct_end_time_ = deadline.get_now() + kDirectPeriod;
 }
 
 }  // namespace furrow::consensus

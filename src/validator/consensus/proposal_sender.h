@@ -8,32 +8,32 @@ namespace furrow::consensus {
 // Delivers this validator's proposals, and relays those of others.
 //
 // When uploading a proposal to every peer takes longer than a message delay, the leader sends it to about √n relays,
-// each of which forwards it to its share of the others. If no QC forms in time, the leader sends it directly to every
-// peer that has not voted.
+// each of which forwards it to its share of the others. If the votes stop short of a QC, the leader sends it directly
+// to every peer that has not voted.
 class ProposalSender {
  public:
   explicit ProposalSender(const Replica& replica);
 
   void send_proposal(Proposal proposal, MonotonicTime now);
   // `proposal` came from `peer`, and is the first valid one of the current height.
-  void handle_received_proposal(PeerIndex peer, const Proposal& proposal, MonotonicTime now);
+  void handle_received_proposal(PeerIndex peer, const Proposal& proposal);
   void advance(const VoteCollector& votes, NextDeadline& deadline);
 
  private:
   struct Fallback {
     Proposal proposal;
     MonotonicTime time;
+    MonotonicTime latest_time;
+    std::size_t missing_vote_count = 0;
   };
 
-  [[nodiscard]] std::vector<PeerIndex> choose_relays(const Proposal& proposal, MonotonicTime now);
+  [[nodiscard]] std::vector<PeerIndex> choose_relays(const Proposal& proposal);
 
   const Replica& replica_;
   const std::size_t relay_count_;
   std::mt19937_64 generator_;
   Metric& fallback_count_;
   std::optional<Fallback> fallback_;
-  // Relays have failed recently, so proposals go directly until then.
-  MonotonicTime direct_end_time_ = MonotonicTime::min();
 };
 
 }  // namespace furrow::consensus

@@ -1,5 +1,7 @@
 #include "consensus/proposer.h"
 
+#include "common/log.h"
+
 namespace furrow::consensus {
 namespace {
 
@@ -19,13 +21,16 @@ Proposer::Proposer(Replica& replica, ProposalSender& sender, CertificateSpreader
           "consensus_round_seconds", "Time from this validator's proposal until its quorum certificate.")} {}
 
 void Proposer::handle_vote(PeerIndex signer, const Vote& vote, MonotonicTime now) {
-  if (const Vote* first = votes_.find_vote(signer, vote.data.height); first != nullptr && first->data != vote.data) {
-    replica_.equivocations.report_equivocation({signer, *first, vote});
-  }
+  const Vote* const first = votes_.find_vote(signer, vote.data.height);
+  if (first != nullptr && first->data != vote.data) replica_.equivocations.report_equivocation({signer, *first, vote});
+  if (first != nullptr) return;
   if (vote.data.height <= replica_.get_certified_block().height) return;
   auto certificate = votes_.add_vote(signer, vote);
-  if (!certificate) return;
   const PeerIndex self = replica_.context.self;
+  if (signer != self && votes_.find_vote(signer, proposed_height_) != nullptr && vote.data.height == proposed_height_) {
+    slow_leader_detector_.record_vote(replica_.timer.get_typical_round(), now);
+  }
+  if (!certificate) return;
   if (vote.data.proposer == self && vote.data.height == replica_.safety.get_current_height() &&
       replica_.proposal_arrival_time) {
     round_duration_.record_duration(now - *replica_.proposal_arrival_time);
@@ -60,8 +65,19 @@ std::optional<VerifiedProposal> Proposer::advance(Instant now, NextDeadline& dea
 
   const UnixTimeMs parent_time_ms =
       branch.nodes.empty() ? tree.get_root().time_ms : branch.nodes.back()->block->time_ms;
-  VerifiedProposal proposal = safety.sign_proposal(std::move(payload->batches), std::move(payload->inline_batches),
-                                                   parent_time_ms, now.unix_ms);
+  const std::uint32_t term_count = slow_leader_detector_.choose_term_count(safety.get_current_term());
+  if (term_count > 0) {
+    log_message(LogLevel::warning,
+                "this validator's proposals reach its peers slowly; it asks not to lead for {} terms", term_count);
+  }
+  VerifiedProposal proposal = safety.sign_proposal({.time_ms = std::max(now.unix_ms, parent_time_ms + 1),
+                                                    .batches = std::move(payload->batches),
+                                                    .self_demotion_term_count = term_count},
+                                                   std::move(payload->inline_batches));
+  proposed_height_ = proposal->block->height;
+  std::size_t action_count = 0;
+  for (const BlockTree::Node* node : branch.nodes) action_count += node->block->get_action_count();
+  slow_leader_detector_.start_round(action_count, now.monotonic);
   Proposal message = *proposal;
   if (!is_unpaced_block(message.block->height, parent)) {
     message.lateness_us = static_cast<std::uint32_t>(replica_.pacer.record_own_proposal(now.monotonic).count());

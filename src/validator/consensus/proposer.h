@@ -2,6 +2,7 @@
 
 #include "consensus/certificate_spreader.h"
 #include "consensus/proposal_sender.h"
+#include "consensus/self_demotion.h"
 #include "consensus/signature_collectors.h"
 
 namespace furrow::consensus {
@@ -26,6 +27,8 @@ class Proposer {
   ProposalSender& sender_;
   CertificateSpreader& spreader_;
   VoteCollector votes_;
+  SlowLeaderDetector slow_leader_detector_{replica_.chain};
+  Height proposed_height_;
   DurationHistogram& round_duration_;
   std::optional<std::pair<Height, Hash>> requested_selection_;
   std::optional<PayloadSelected> selection_;

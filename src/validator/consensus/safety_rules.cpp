@@ -1,6 +1,7 @@
 #include "consensus/safety_rules.h"
 
 #include "common/assert.h"
+#include "consensus/self_demotion.h"
 
 namespace furrow::consensus {
 namespace {
@@ -68,18 +69,20 @@ bool SafetyRules::may_propose() const {
          schedule_.get_leader(height, record_.certificates.highest_qc.data) == self_;
 }
 
-VerifiedProposal SafetyRules::sign_proposal(std::vector<BatchReference> batches, std::vector<Batch> inline_batches,
-                                            UnixTimeMs parent_time_ms, UnixTimeMs now_ms) {
+VerifiedProposal SafetyRules::sign_proposal(BlockContent content, std::vector<Batch> inline_batches) {
   const Height height = get_current_height();
   FURROW_ASSERT(may_propose() && is_term_reserved(), "height {} is not open for a proposal", height);
   const VoteData& parent = record_.certificates.highest_qc.data;
-  const Block block{BlockContent{height, std::max(now_ms, parent_time_ms + 1), self_, parent.height, parent.block_id,
-                                 std::move(batches)}};
+  content.height = height;
+  content.proposer = self_;
+  content.parent_height = parent.height;
+  content.parent_id = parent.block_id;
+  const Block block{std::move(content)};
   const Signature signature = signer_.sign_message(hash_proposal(chain_, height, block.get_digest()).bytes);
   record_.statement = SignedBlockId{height, block.get_digest(), signature};
   proposed_height_ = height;
   proposed_block_id_ = block.get_digest();
-  return {Proposal{block, record_.certificates, signature, 0, std::move(inline_batches)}, now_ms};
+  return {Proposal{block, record_.certificates, signature, 0, std::move(inline_batches)}, block->time_ms};
 }
 
 Result<VerifiedProposal, VoteRefusal> SafetyRules::verify_proposal(Proposal proposal, UnixTimeMs now_ms) const {
@@ -195,6 +198,7 @@ Result<Vote, VoteRefusal> SafetyRules::sign_vote(const VerifiedProposal& proposa
 
   VoteData data{block.height, proposal->block.get_digest(), block.proposer,
                 schedule_.compute_demotions(block.height, proposal->certificates.highest_qc.data), header};
+  apply_self_demotion(chain_, schedule_, block, data);
   const Signature signature = signer_.sign_message(hash_vote(chain_, data).bytes);
   Vote vote{std::move(data), signature};
   record_.last_voted_height = block.height;

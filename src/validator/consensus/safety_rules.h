@@ -64,9 +64,8 @@ class SafetyRules {
   void reserve_term(Term term);
   [[nodiscard]] bool is_term_reserved() const { return get_current_height() <= durable_reserved_height_; }
   [[nodiscard]] bool may_propose() const;
-  // Builds and signs a block on the highest certified one. Requires may_propose() and is_term_reserved().
-  [[nodiscard]] VerifiedProposal sign_proposal(std::vector<BatchReference> batches, std::vector<Batch> inline_batches,
-                                               UnixTimeMs parent_time_ms, UnixTimeMs now_ms);
+  // Sets the height, proposer and parent of `content`, and signs it. Requires may_propose() and is_term_reserved().
+  [[nodiscard]] VerifiedProposal sign_proposal(BlockContent content, std::vector<Batch> inline_batches);
 
   // The three checks below make up the voting rule. They are public so that no work is spent on a block that fails.
   [[nodiscard]] Result<VerifiedProposal, VoteRefusal> verify_proposal(Proposal proposal, UnixTimeMs now_ms) const;

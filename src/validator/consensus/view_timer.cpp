@@ -59,7 +59,12 @@ void ViewTimer::record_round(Duration duration) {
   std::vector<Duration> rounds{recent_rounds_.begin(), recent_rounds_.end()};
   const auto tercile = rounds.begin() + std::ssize(rounds) / 3;
   std::ranges::nth_element(rounds, tercile);
-  processing_time_ = std::clamp(*tercile - get_round_trip_bound(), Duration{}, kMaxProcessingTime);
+  typical_round_ = *tercile;
+}
+
+Duration ViewTimer::get_round_time() const {
+  const Duration round_trip = get_round_trip_bound();
+  return std::clamp(typical_round_.value_or(round_trip), round_trip, round_trip + kMaxProcessingTime);
 }
 
 void ViewTimer::expect_prompt_block(MonotonicTime now) {

@@ -33,7 +33,9 @@ class ViewTimer {
   void end_local_wait(MonotonicTime now);
 
   // How long a round takes if it needs the farthest peer's vote.
-  [[nodiscard]] Duration get_round_time() const { return get_round_trip_bound() + processing_time_; }
+  [[nodiscard]] Duration get_round_time() const;
+  // What the fastest third of the recent rounds took at most.
+  [[nodiscard]] std::optional<Duration> get_typical_round() const { return typical_round_; }
   [[nodiscard]] MonotonicTime get_expiry_time() const;
   // How long a leader without work may stay silent at the start of its term.
   [[nodiscard]] Duration get_idle_timeout() const;
@@ -60,8 +62,7 @@ class ViewTimer {
   Duration overrun_{};
   Duration max_overrun_{};
   std::deque<Duration> recent_rounds_;
-  // What recent rounds took beyond the round trip.
-  Duration processing_time_{};
+  std::optional<Duration> typical_round_;
   // Terms that expired since the last commit. It cannot grow without a quorum, because only a TC ends such a term.
   std::size_t expired_term_count_ = 0;
   int growth_step_count_ = 0;

@@ -38,7 +38,7 @@ void Voter::accept_proposal(PeerIndex peer, VerifiedProposal proposal, Monotonic
   if (is_first_for_current_height || !tree.has_block_at(block->height)) tree.add_block(block, proposal->inline_batches);
   if (!is_first_for_current_height) return;
 
-  sender_.handle_received_proposal(peer, *proposal, now);
+  sender_.handle_received_proposal(peer, *proposal);
   replica_.proposal_arrival_time = now;
   replica_.context.outbox.send<GatewayInput>(BlockProposed{block});
   log_message(LogLevel::debug, "height {}: validator {} proposed {} bytes in {} batches, through validator {}",

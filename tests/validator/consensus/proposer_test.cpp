@@ -74,7 +74,7 @@ TEST_F(ProposerTest, RelaysReachEveryPeerOnceAndSilentPeersGetADirectCopy) {
   driver.advance_time(20ms);
   const auto direct = take_sent<Proposal>();
   EXPECT_EQ(direct.at(0).peers, peers);
-  EXPECT_TRUE(direct[0].message.is_fallback && direct[0].message.recipients.empty());
+  EXPECT_TRUE(direct[0].message.recipients.empty());
 }
 
 TEST_F(ConsensusTest, RelaysOnlyTheLeadersFirstValidProposalAndOncePerRecipient) {

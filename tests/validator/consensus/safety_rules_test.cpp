@@ -187,7 +187,7 @@ TEST_P(SafetyRulesTest, VoteReservesTheNextTermAndARestartForfeitsIt) {
   EXPECT_FALSE(rules.is_term_reserved());
   rules.confirm_reservation(durable.last_proposed_height);
   ASSERT_TRUE(rules.is_term_reserved() && rules.may_propose());
-  EXPECT_EQ(request_vote(*rules.sign_proposal({}, {}, 0, kNowMs)), std::nullopt);
+  EXPECT_EQ(request_vote(*rules.sign_proposal({.time_ms = kNowMs}, {})), std::nullopt);
   EXPECT_FALSE(rules.may_propose());
 
   SafetyRules restarted{network.chain, 0, network.signers[0], *network.verifier};
@@ -207,7 +207,7 @@ TEST_P(SafetyRulesTest, NeverVotesForOneBlockAndProposesAnother) {
   SafetyRules proposer = rules;
   proposer.adopt_certificates(higher);
   proposer.confirm_reservation(proposer.get_current_height());
-  ASSERT_NE(proposer.sign_proposal({}, {}, 0, kNowMs)->block, rival.block);
+  ASSERT_NE(proposer.sign_proposal({.time_ms = kNowMs}, {})->block, rival.block);
   EXPECT_EQ(proposer.check_voting_state(*proposer.verify_proposal(rival, kNowMs)).error().reason, already_signed);
 
   ASSERT_EQ(request_vote(rival), std::nullopt);
