@@ -1,133 +1,128 @@
-#include <numeric>
+#include <boost/describe/enum_to_string.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
-#include "common/deadline.h"
-#include "common/log.h"
 #include "follower/follower.h"
+#include "follower/upstream_selector.h"
+#include "gateway/refusal.h"
 
 namespace furrow::follower {
 namespace {
 
 using namespace std::chrono_literals;
+using Entry = SubmitRequests::Entry;
 
-// An upstream that does not answer within kAnswerTimeout is not used for kSuspensionTime.
+// An upstream that does not answer within kAnswerTimeout is not used for kSilenceSuspension.
 constexpr Duration kAnswerTimeout = 3s;
-constexpr Duration kSuspensionTime = 2s;
-// Acknowledged requests are kept until a block commits whose time is this long, plus two intervals, after the
-// acknowledgement. That exceeds the time to detect a failed link, so a failover can resend what the upstream lost.
-constexpr UnixTimeMs kRetentionMs = 1000;
+constexpr Duration kSilenceSuspension = 2s;
+// The same for one that calls a request invalid which this node's gateway has checked.
+constexpr Duration kDisagreementSuspension = 30s;
 // Submissions within this interval share a message, which keeps messages and answers below the peers' rate limits.
 constexpr Duration kSendInterval = 10ms;
 // Ids start at the start time shifted by this much, so that an answer to an earlier process matches nothing.
 constexpr int kForwardingIdShift = 20;
 
-struct Upstream {
-  PeerIndex peer = 0;
-  std::optional<ErrorCode> refusal = ErrorCode::no_quorum;
-  MonotonicTime suspension_end_time = MonotonicTime::min();
+// Whether `code` blames the request, so that a client would not try again.
+bool is_permanent(std::optional<ErrorCode> code) { return code && gateway::describe_error(*code).retry_after_ms == 0; }
 
-  [[nodiscard]] bool admits_requests() const { return !refusal; }
-};
-
-// The answer to one of the gateway's submissions. Its entries from `forwarded_count` on are already refused.
-struct DeferredAnswer {
-  RequestsAdmitted message;
-  std::size_t forwarded_count = 0;
-};
+// The answer to one of the gateway's submissions. Its entries without a refusal are forwarded.
+using DeferredAnswer = RequestsAdmitted;
 
 struct Forwarding {
-  std::vector<Bytes> requests;
+  std::vector<Entry> entries;
   UnixTimeMs expiry_ms = 0;
-  // In the order of `requests`. Empty once the gateway has them.
+  // In the order of `entries`. Empty once the gateway has them.
   std::vector<DeferredAnswer> answers;
-  // Present once the active upstream has answered.
-  std::optional<UnixTimeMs> acknowledgement_time_ms;
+  // Both refer to the active upstream.
+  MonotonicTime send_time;
+  bool is_acknowledged = false;
 
   [[nodiscard]] std::size_t get_size_bytes() const {
-    return std::transform_reduce(requests.begin(), requests.end(), sizeof *this, std::plus{},
-                                 std::mem_fn(&Bytes::size));
+    std::size_t size_bytes = sizeof *this + std::span{entries}.size_bytes();
+    for (const Entry& entry : entries) size_bytes += entry.request.bytes.size();
+    return size_bytes;
   }
 };
 
 class Forwarder final : public Component<MempoolInput> {
  public:
-  Forwarder(const ComponentContext& context, const std::vector<PeerIndex>& upstreams) : context_{context} {
-    for (const PeerIndex peer : upstreams) upstreams_.push_back({peer});
-  }
+  Forwarder(const ComponentContext& context, const std::vector<PeerIndex>& upstreams)
+      : context_{context}, upstreams_{context, upstreams} {}
 
   void start(Instant now) override { next_forwarding_id_ = now.unix_ms << kForwardingIdShift; }
 
   void handle_message(MempoolInput message, Instant now) override {
-    std::visit(
-        Overloaded{[&](SubmitRequests& submission) { forward_requests(std::move(submission), now.monotonic); },
-                   [&](FromPeer<MempoolPeerMessage>& input) { handle_peer_message(input, now); },
-                   [&](LinkChanged& change) { set_upstream_refusal(change.peer, ErrorCode::no_quorum); },
-                   [&](BlockCommitted& commit) { handle_commit(commit.header); },
-                   [&](SyncStatus& status) { is_syncing_ = status.is_syncing; },
-                   [&](DiskStatus& status) { is_disk_nearly_full_ = status.is_nearly_full; }, [](auto& /*input*/) {}},
-        message);
+    std::visit(Overloaded{[&](SubmitRequests& submission) { forward_requests(std::move(submission), now.monotonic); },
+                          [&](FromPeer<MempoolPeerMessage>& input) { handle_peer_message(input, now.monotonic); },
+                          [&](LinkChanged& change) { upstreams_.set_refusal(change.peer, ErrorCode::no_quorum); },
+                          [&](BlockCommitted& commit) { handle_commit(commit.header, now); },
+                          [&](RequestsCommitted& committed) {
+                            for (const RequestId& request_id : committed.request_ids) undecided_ids_.erase(request_id);
+                          },
+                          [&](SyncStatus& status) { is_syncing_ = status.is_syncing; },
+                          [&](DiskStatus& status) { disk_ = status; }, [](auto& /*input*/) {}},
+               message);
+    // At once, because the next message may be a submission. advance() then schedules the wakeups.
+    NextDeadline deadline{now.monotonic};
+    select_upstream(deadline);
   }
 
   std::optional<MonotonicTime> advance(Instant now) override {
     NextDeadline deadline{now.monotonic};
-    if (active_ != nullptr && awaited_count_ > 0 && deadline.has_reached(answer_deadline_)) {
-      active_->suspension_end_time = now.monotonic + kSuspensionTime;
-      release_upstream("it does not answer");
+    if (awaited_count_ > 0 && deadline.poll_timer(answer_deadline_)) {
+      upstreams_.suspend_active(kSilenceSuspension, ErrorCode::no_quorum, "it does not answer", now.monotonic);
     }
-    if (active_ == nullptr) select_upstream(deadline);
-    if (!open_.requests.empty() && deadline.has_reached(next_send_time_)) send_open_forwarding(now.monotonic);
-    if (awaited_count_ > 0) deadline.has_reached(answer_deadline_);
-    const std::optional<ErrorCode> refusal = find_refusal();
-    if (std::exchange(reported_refusal_, refusal) != refusal) {
-      context_.outbox.send<GatewayInput>(AdmissionChanged{refusal});
-    }
+    select_upstream(deadline);
+    if (!open_.entries.empty() && deadline.poll_timer(next_send_time_)) send_open_forwarding(now.monotonic);
+    if (awaited_count_ > 0) deadline.schedule_wakeup(answer_deadline_);
+    const std::optional<ErrorCode> refusal = find_refusal(RequestPriority::normal);
+    if (reported_refusal_ != refusal) context_.outbox.send<GatewayInput>(AdmissionChanged{refusal});
+    reported_refusal_ = refusal;
     retained_bytes_gauge_.set(static_cast<std::int64_t>(retained_bytes_));
-    usable_upstream_gauge_.set(std::ranges::count_if(upstreams_, &Upstream::admits_requests));
     return deadline.get_earliest();
   }
 
  private:
   using Forwardings = std::map<std::uint64_t, Forwarding>;
 
-  [[nodiscard]] std::optional<ErrorCode> find_refusal() const {
-    if (active_ == nullptr) {
-      const auto connected = std::ranges::find_if(upstreams_, [](const Upstream& upstream) {
-        return !upstream.admits_requests() && upstream.refusal != ErrorCode::no_quorum;
-      });
-      return connected == upstreams_.end() ? ErrorCode::no_quorum : connected->refusal;
-    }
+  [[nodiscard]] std::optional<ErrorCode> find_refusal(RequestPriority priority) const {
+    if (!upstreams_.get_active_peer()) return upstreams_.find_refusal();
     if (is_syncing_) return ErrorCode::syncing;
-    if (is_disk_nearly_full_) return ErrorCode::disk_full;
-    return std::nullopt;
+    if (disk_.is_reserve_exhausted) return ErrorCode::disk_full;
+    if (priority != RequestPriority::normal) return std::nullopt;
+    return disk_.is_nearly_full ? ErrorCode::disk_full : upstreams_.find_refusal();
   }
 
   void forward_requests(SubmitRequests submission, MonotonicTime now) {
-    const std::optional<ErrorCode> refusal = find_refusal();
-    DeferredAnswer answer{
-        {submission.submission_id, {submission.entries.size(), refusal.value_or(ErrorCode::overloaded)}}};
     std::size_t size_bytes = 0;
-    for (const SubmitRequests::Entry& entry : submission.entries) size_bytes += entry.request.bytes.size();
-    if (!open_.requests.empty() && !has_room_for(submission.entries.size(), size_bytes)) send_open_forwarding(now);
-    const bool is_admitting = !refusal && reclaim_capacity();
-    for (SubmitRequests::Entry& entry : submission.entries) {
-      if (!is_admitting || !has_room_for(1, entry.request.bytes.size())) break;
-      answer.message.refusals[answer.forwarded_count++].reset();
+    for (const Entry& entry : submission.entries) size_bytes += entry.request.bytes.size();
+    if (!open_.entries.empty() && !has_room_for(submission.entries.size(), size_bytes)) send_open_forwarding(now);
+    const bool has_capacity = reclaim_capacity();
+    const std::size_t earlier_count = open_.entries.size();
+    DeferredAnswer answer{submission.submission_id};
+    for (Entry& entry : submission.entries) {
+      std::optional<ErrorCode>& refusal = answer.refusals.emplace_back(find_refusal(entry.priority));
+      if (!refusal && !(has_capacity && has_room_for(1, entry.request.bytes.size()))) refusal = ErrorCode::overloaded;
+      if (refusal) continue;
       open_bytes_ += entry.request.bytes.size();
       open_.expiry_ms = std::max(open_.expiry_ms, get_expiry_ms(entry.request.id));
-      open_.requests.push_back(std::move(entry.request.bytes));
+      undecided_ids_.insert(entry.request.id);
+      open_.entries.push_back(std::move(entry));
     }
-    if (answer.forwarded_count == 0) return context_.outbox.send<GatewayInput>(std::move(answer.message));
+    if (open_.entries.size() == earlier_count) return context_.outbox.send<GatewayInput>(std::move(answer));
     open_.answers.push_back(std::move(answer));
   }
 
   [[nodiscard]] bool has_room_for(std::size_t request_count, std::size_t size_bytes) const {
-    return open_.requests.size() + request_count <= ForwardedRequests::kMaxCount &&
+    return open_.entries.size() + request_count <= ForwardedRequests::kMaxCount &&
            open_bytes_ + size_bytes <= ForwardedRequests::kMaxBytes;
   }
 
   // Returns whether a full open forwarding could be retained.
   bool reclaim_capacity() {
-    constexpr std::size_t kThresholdBytes = kMaxRetainedBytes - ForwardedRequests::kMaxBytes - sizeof(Forwarding);
-    while (retained_bytes_ > kThresholdBytes && forwardings_.begin()->second.acknowledgement_time_ms) forget_oldest();
+    constexpr std::size_t kThresholdBytes = kMaxRetainedBytes - ForwardedRequests::kMaxBytes - sizeof(Forwarding) -
+                                            ForwardedRequests::kMaxCount * sizeof(Entry);
+    while (retained_bytes_ > kThresholdBytes && forwardings_.begin()->second.is_acknowledged)
+      forget_forwarding(forwardings_.begin());
     return retained_bytes_ <= kThresholdBytes;
   }
 
@@ -142,124 +137,146 @@ class Forwarder final : public Component<MempoolInput> {
     send_forwarding(retain_open_forwarding(), now);
   }
 
-  void forget_oldest() {
-    retained_bytes_ -= forwardings_.begin()->second.get_size_bytes();
-    forwardings_.erase(forwardings_.begin());
+  Forwardings::iterator forget_forwarding(Forwardings::iterator position) {
+    retained_bytes_ -= position->second.get_size_bytes();
+    for (const Entry& entry : position->second.entries) undecided_ids_.erase(entry.request.id);
+    return forwardings_.erase(position);
   }
 
-  void send_forwarding(Forwardings::value_type& entry, MonotonicTime now) {
+  // Drops the requests that have committed or were refused, and the forwarding if none is left. Returns the next one.
+  Forwardings::iterator forget_decided_requests(Forwardings::iterator position) {
+    Forwarding& forwarding = position->second;
+    retained_bytes_ -= forwarding.get_size_bytes();
+    std::erase_if(forwarding.entries, [this](const Entry& entry) { return !is_undecided(entry); });
+    retained_bytes_ += forwarding.get_size_bytes();
+    return forwarding.entries.empty() ? forget_forwarding(position) : std::next(position);
+  }
+
+  [[nodiscard]] bool is_undecided(const Entry& entry) const { return undecided_ids_.contains(entry.request.id); }
+
+  void send_forwarding(Forwardings::value_type& retained, MonotonicTime now) {
+    auto& [forwarding_id, forwarding] = retained;
     if (awaited_count_++ == 0) answer_deadline_ = now + kAnswerTimeout;
-    context_.outbox.send_to_peer(active_->peer, ForwardedRequests{entry.first, entry.second.requests});
+    forwarding.send_time = now;
+    forwarding.is_acknowledged = false;
+    ForwardedRequests message{forwarding_id};
+    for (const Entry& entry : forwarding.entries) {
+      if (entry.priority != RequestPriority::normal) message.priority_indexes.push_back(message.requests.size());
+      message.requests.push_back(entry.request.bytes);
+    }
+    context_.outbox.send_to_peer(*upstreams_.get_active_peer(), std::move(message));
   }
 
-  void handle_peer_message(const FromPeer<MempoolPeerMessage>& input, Instant now) {
+  void handle_peer_message(const FromPeer<MempoolPeerMessage>& input, MonotonicTime now) {
     if (const auto* const report = std::get_if<AdmissionReport>(&input.message)) {
-      return set_upstream_refusal(input.peer, report->refusal);
+      return upstreams_.set_refusal(input.peer, is_permanent(report->refusal) ? ErrorCode::no_quorum : report->refusal);
     }
     const auto* const result = std::get_if<ForwardingResult>(&input.message);
-    if (result == nullptr || active_ == nullptr || input.peer != active_->peer) return;
-    const auto entry = forwardings_.find(result->forwarding_id);
-    if (entry == forwardings_.end()) return;
-    Forwarding& forwarding = entry->second;
-    if (forwarding.acknowledgement_time_ms || result->refusals.size() != forwarding.requests.size()) return;
-    forwarding.acknowledgement_time_ms = now.unix_ms;
+    if (result == nullptr || input.peer != upstreams_.get_active_peer()) return;
+    const auto position = forwardings_.find(result->forwarding_id);
+    if (position == forwardings_.end()) return;
+    Forwarding& forwarding = position->second;
+    if (forwarding.is_acknowledged || result->refusals.size() != forwarding.entries.size()) return;
+    if (const auto code = std::ranges::find_if(result->refusals, is_permanent); code != result->refusals.end()) {
+      const bool is_clock_wrong = *code == ErrorCode::expiry_too_late || *code == ErrorCode::expiry_too_soon;
+      const std::string reason =
+          fmt::format("it refused a valid request as {}{}", boost::describe::enum_to_string(**code, ""),
+                      is_clock_wrong ? "; check its clock" : "");
+      return upstreams_.suspend_active(kDisagreementSuspension,
+                                       is_clock_wrong ? ErrorCode::clock_skew : ErrorCode::no_quorum, reason, now);
+    }
+    forwarding.is_acknowledged = true;
     --awaited_count_;
-    answer_deadline_ = now.monotonic + kAnswerTimeout;
+    answer_deadline_ = now + kAnswerTimeout;
     report_result(forwarding, *result);
   }
 
-  // A refused request is dropped, so that no failover resends it. A resend has no answers left, so its refusals are
+  // A refused request is decided, so that no failover resends it. A resend has no answers left, so its refusals are
   // ignored: the first upstream may have admitted the requests.
   void report_result(Forwarding& forwarding, const ForwardingResult& result) {
     std::size_t index = 0;
     for (DeferredAnswer& answer : forwarding.answers) {
-      for (std::optional<ErrorCode>& refusal : std::span{answer.message.refusals}.first(answer.forwarded_count)) {
+      for (std::optional<ErrorCode>& refusal : answer.refusals) {
+        if (refusal) continue;
         refusal = result.refusals[index];
-        if (refusal) retained_bytes_ -= std::exchange(forwarding.requests[index], {}).size();
+        if (refusal) {
+          undecided_ids_.erase(forwarding.entries[index].request.id);
+          forwarding.entries[index].refusal = refusal;
+        }
         ++index;
       }
     }
-    std::erase(forwarding.requests, Bytes{});
     send_answers(forwarding);
   }
 
   void send_answers(Forwarding& forwarding) {
     for (DeferredAnswer& answer : std::exchange(forwarding.answers, {})) {
-      context_.outbox.send<GatewayInput>(std::move(answer.message));
+      context_.outbox.send<GatewayInput>(std::move(answer));
     }
   }
 
-  void set_upstream_refusal(PeerIndex peer, std::optional<ErrorCode> refusal) {
-    const auto upstream = std::ranges::find(upstreams_, peer, &Upstream::peer);
-    if (upstream == upstreams_.end()) return;
-    upstream->refusal = refusal;
-    if (&*upstream == active_ && !upstream->admits_requests()) release_upstream("it is unreachable or refuses orders");
-  }
-
-  // Unanswered requests may be in that upstream's mempool, so they count as accepted.
-  void release_upstream(std::string_view reason) {
-    log_message(LogLevel::warning, "stopped forwarding to {}: {}", get_upstream_name(), reason);
-    failover_count_.add();
-    active_ = nullptr;
-    awaited_count_ = 0;
-    if (!open_.requests.empty()) retain_open_forwarding();
-    for (auto& [forwarding_id, forwarding] : forwardings_) {
-      send_answers(forwarding);
-      forwarding.acknowledgement_time_ms.reset();
-    }
-  }
-
-  // The retained requests precede all new ones, so an account's order holds whichever copy of a request executes.
   void select_upstream(NextDeadline& deadline) {
-    const auto upstream = std::ranges::find_if(upstreams_, [&](const Upstream& candidate) {
-      return candidate.admits_requests() && deadline.has_reached(candidate.suspension_end_time);
-    });
-    if (upstream == upstreams_.end()) return;
-    active_ = &*upstream;
-    log_message(LogLevel::info, "forwarding requests to {}", get_upstream_name());
-    for (auto& entry : forwardings_) send_forwarding(entry, deadline.get_now());
+    const bool has_new_upstream = upstreams_.select_upstream(deadline);
+    if (!has_new_upstream && upstreams_.get_active_peer()) return;
+    // Unanswered requests may be in the former upstream's mempool, so they count as accepted.
+    awaited_count_ = 0;
+    if (!open_.entries.empty()) retain_open_forwarding();
+    for (auto& [forwarding_id, forwarding] : forwardings_) send_answers(forwarding);
+    if (!has_new_upstream) return;
+    // The retained requests precede all new ones, so an account's order holds whichever copy of a request executes.
+    for (auto position = forwardings_.begin(); position != forwardings_.end();)
+      position = forget_decided_requests(position);
+    for (auto& retained : forwardings_) send_forwarding(retained, deadline.get_now());
+    first_unreviewed_id_ = 0;
   }
 
-  void handle_commit(const ExecutionHeader& header) {
-    const UnixTimeMs retention_ms = kRetentionMs + 2 * UnixTimeMs{context_.chain.get_genesis().block_interval_ms};
+  // A request is late if it takes more than one block interval plus twice the time in which a block commits.
+  void review_deliveries(const ExecutionHeader& header, Instant now) {
+    const UnixTimeMs commit_delay_ms = now.unix_ms - std::min(now.unix_ms, header.time_ms);
+    const std::chrono::milliseconds max_delay{context_.chain.get_genesis().block_interval_ms + 2 * commit_delay_ms};
+    auto position = forwardings_.lower_bound(first_unreviewed_id_);
+    while (position != forwardings_.end() && position->second.is_acknowledged &&
+           now.monotonic - position->second.send_time > max_delay) {
+      const std::vector<Entry>& entries = position->second.entries;
+      const auto has_failed = [this](const Entry& entry) { return entry.refusal || is_undecided(entry); };
+      upstreams_.record_deliveries(entries.size(), std::ranges::count_if(entries, has_failed));
+      first_unreviewed_id_ = position->first + 1;
+      position = forget_decided_requests(position);
+    }
+    upstreams_.review_deliveries(now.monotonic);
+  }
+
+  void handle_commit(const ExecutionHeader& header, Instant now) {
+    if (upstreams_.get_active_peer() && !is_syncing_) review_deliveries(header, now);
     const auto is_obsolete = [&](const Forwarding& forwarding) {
-      if (forwarding.acknowledgement_time_ms)
-        return *forwarding.acknowledgement_time_ms + retention_ms < header.time_ms;
-      return active_ == nullptr && forwarding.expiry_ms < header.time_ms;
+      return forwarding.expiry_ms < header.time_ms && (forwarding.is_acknowledged || awaited_count_ == 0);
     };
-    while (!forwardings_.empty() && is_obsolete(forwardings_.begin()->second)) forget_oldest();
+    while (!forwardings_.empty() && is_obsolete(forwardings_.begin()->second)) forget_forwarding(forwardings_.begin());
     context_.outbox.send<GatewayInput>(ConsensusStatus{.current_height = header.height,
                                                        .certified_height = header.height,
                                                        .locked_height = header.height,
                                                        .is_recovering = false});
   }
 
-  [[nodiscard]] const std::string& get_upstream_name() const {
-    return context_.chain.get_genesis().validators[active_->peer].name;
-  }
-
   const ComponentContext context_;
-  std::vector<Upstream> upstreams_;
-  Upstream* active_ = nullptr;  // Points into upstreams_. It changes only when that upstream fails.
+  UpstreamSelector upstreams_;
   Forwardings forwardings_;
+  boost::unordered_flat_set<RequestId> undecided_ids_;  // Among the requests of forwardings_ and open_.
   // The requests that await next_send_time_. There are none without an active upstream.
   Forwarding open_;
   std::size_t open_bytes_ = 0;
   MonotonicTime next_send_time_ = MonotonicTime::min();
   std::uint64_t next_forwarding_id_ = 0;
+  std::uint64_t first_unreviewed_id_ = 0;
   std::size_t retained_bytes_ = 0;
   // The forwardings that the active upstream has not acknowledged.
   std::size_t awaited_count_ = 0;
   MonotonicTime answer_deadline_;
   bool is_syncing_ = true;
-  bool is_disk_nearly_full_ = false;
+  DiskStatus disk_;
   std::optional<ErrorCode> reported_refusal_ = ErrorCode::recovering;
   Metric& retained_bytes_gauge_ =
       context_.metrics.get_gauge("follower_retained_bytes", "Forwarded requests that a failover would resend.");
-  Metric& usable_upstream_gauge_ = context_.metrics.get_gauge(
-      "follower_usable_upstreams", "Upstream validators that are connected and admit orders.");
-  Metric& failover_count_ =
-      context_.metrics.get_counter("follower_failovers_total", "Times that the active upstream validator failed.");
 };
 
 }  // namespace

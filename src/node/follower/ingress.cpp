@@ -7,6 +7,17 @@ namespace {
 
 constexpr double kBurstSeconds = 2;
 
+// Only the follower's gateway has checked that a cancel has a target and that its sender is within its limit.
+void limit_priorities(std::span<const std::uint32_t> priority_indexes, std::span<SubmitRequests::Entry> entries) {
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    if (!priority_indexes.empty() && priority_indexes.front() == index) {
+      priority_indexes = priority_indexes.subspan(1);
+    } else {
+      entries[index].priority = RequestPriority::normal;
+    }
+  }
+}
+
 class Ingress final : public Component<IngressInput> {
  public:
   Ingress(const ComponentContext& context, const Options& options)
@@ -28,6 +39,7 @@ class Ingress final : public Component<IngressInput> {
       }
     }
     verify_requests(parsed_requests, submission.entries);
+    limit_priorities(input.message.priority_indexes, submission.entries);
     for (const SubmitRequests::Entry& entry : submission.entries) (entry.refusal ? refused_ : submitted_).add();
     context_.outbox.send<MempoolInput>(std::move(submission));
   }

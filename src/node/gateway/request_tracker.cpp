@@ -304,17 +304,21 @@ void RequestTracker::handle_committed_block(const ProvenResults& block) {
   if (requests_.empty()) return;
   const MonotonicTime now = read_monotonic_time();
   std::map<SharedClient, CommittedFrameBuilder> builders;
+  const bool is_follower = !environment_.context.chain.is_validator(environment_.context.self);
+  RequestsCommitted forwarded;
   for_each_receipt(block.results->pages, [&](const Receipt& receipt, std::uint32_t page_index) {
     const auto tracked = receipt.request_id ? requests_.find(*receipt.request_id) : requests_.end();
     if (tracked == requests_.end()) return;
     const TrackedRequest& request = tracked->second;
     if (request.stage == Stage::accepted) metrics_.record_commit(request.arrival_time, now);
     for (const Waiter& waiter : request.waiters) builders[waiter.client].add_receipt(block, tracked->first, page_index);
+    if (is_follower && request.stage != Stage::watched) forwarded.request_ids.push_back(tracked->first);
     erase_request(tracked);
   });
   for (auto& [client, builder] : builders) {
     for (CommittedFrame& frame : builder.take_frames()) client->send_frame(std::move(frame));
   }
+  if (!forwarded.request_ids.empty()) environment_.context.outbox.send<MempoolInput>(std::move(forwarded));
   expire_requests(block.header.time_ms);
 }
 

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "component_support/component_driver.h"
 #include "follower/follower.h"
 
@@ -20,14 +22,18 @@ class ForwarderTest : public testing::Test {
     receive_message(1, AdmissionReport{});
   }
 
+  [[nodiscard]] RequestId make_id(std::uint8_t first_byte) const {
+    return make_request_id(Hash{{first_byte}}, expiry_ms);
+  }
   void receive_message(PeerIndex peer, MempoolPeerMessage message) {
     driver.deliver_message(FromPeer<MempoolPeerMessage>{peer, std::move(message)});
   }
-  void submit_requests(const std::vector<Bytes>& requests, Duration delay = 10ms) {
+  void submit_requests(const std::vector<Bytes>& requests, Duration delay = 10ms,
+                       RequestPriority priority = RequestPriority::normal) {
     driver.advance_time(delay);
     SubmitRequests submission;
     for (const Bytes& bytes : requests) {
-      submission.entries.push_back({{make_request_id({}, driver.now.unix_ms + 30'000), bytes}});
+      submission.entries.push_back({.request = {make_id(bytes[0]), bytes}, .priority = priority});
     }
     driver.deliver_message(std::move(submission));
   }
@@ -57,13 +63,36 @@ class ForwarderTest : public testing::Test {
     }
     return refusals;
   }
-  void commit_block_after(UnixTimeMs delay_ms) {
-    driver.deliver_message(BlockCommitted{{.time_ms = driver.now.unix_ms + delay_ms}});
+  void commit_block(std::vector<RequestId> request_ids = {}, UnixTimeMs commit_delay_ms = 100) {
+    driver.deliver_message(BlockCommitted{{.time_ms = driver.now.unix_ms - commit_delay_ms}});
+    driver.deliver_message(RequestsCommitted{std::move(request_ids)});
+  }
+  // Sends a request and commits a block every 100 ms. Every upstream acknowledges the requests, and those in
+  // `delivering_peers` get them into the next block. Returns the upstream of the last request.
+  PeerIndex trade_for(Duration duration, const std::set<PeerIndex>& delivering_peers,
+                      UnixTimeMs commit_delay_ms = 100) {
+    PeerIndex peer = 0;
+    for (; duration > 0s; duration -= 100ms) {
+      submit_requests({{++request_count}}, 100ms);
+      std::vector<RequestId> delivered_ids;
+      for (auto& sent : driver.take_peer_messages<MempoolPeerMessage, ForwardedRequests>()) {
+        peer = sent.peers.at(0);
+        receive_message(peer, ForwardingResult{sent.message.forwarding_id, Refusals(sent.message.requests.size())});
+        if (!delivering_peers.contains(peer)) continue;
+        for (const Bytes& request : sent.message.requests) delivered_ids.push_back(make_id(request[0]));
+      }
+      delivered_count += delivered_ids.size();
+      commit_block(std::move(delivered_ids), commit_delay_ms);
+    }
+    return peer;
   }
 
   TestNetwork network{4};
   ComponentDriver<MempoolInput> driver{network, 0,
                                        [](const ComponentContext& context) { return make_forwarder(context, {2, 1}); }};
+  UnixTimeMs expiry_ms = driver.now.unix_ms + 60'000;
+  std::uint8_t request_count = 0;
+  std::size_t delivered_count = 0;
 };
 
 TEST_F(ForwarderTest, ReportsTheUpstreamsVerdicts) {
@@ -132,14 +161,59 @@ TEST_F(ForwarderTest, RefusesWithTheCauseWhenNoUpstreamAdmitsOrders) {
   EXPECT_THAT(take_forwardings(1), IsEmpty());
 }
 
-TEST_F(ForwarderTest, ForgetsAcknowledgedRequestsOnceLaterBlocksCommit) {
-  submit_requests({{1}});
-  answer_forwarding(2, {std::nullopt});
-  submit_requests({{2}});
-  take_forwardings(2);
-  commit_block_after(10'000);
+TEST_F(ForwarderTest, RetainsARequestUntilItCommitsOrExpires) {
+  submit_requests({{1}, {2}});
+  answer_forwarding(2, Refusals(2));
+  driver.advance_time(10s);
+  commit_block({make_id(1)});
   driver.deliver_message(LinkChanged{2, false});
-  EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{2}));
+  const ForwardedRequests resent = take_forwardings(1).at(0);
+  EXPECT_THAT(resent.requests, ElementsAre(Bytes{2}));
+  receive_message(1, ForwardingResult{resent.forwarding_id, Refusals(1)});
+  driver.advance_time(60s);
+  commit_block();
+  EXPECT_EQ(driver.metrics.get_gauge("follower_retained_bytes", "").get(), 0);
+}
+
+TEST_F(ForwarderTest, LeavesAnUpstreamWithASlowClockWithoutRefusingTheRequest) {
+  submit_requests({{1}});
+  answer_forwarding(2, {ErrorCode::expiry_too_late});
+  EXPECT_THAT(take_refusals(), ElementsAre(std::nullopt));
+  answer_forwarding(1, {ErrorCode::expiry_too_late});
+  EXPECT_EQ((driver.take_messages<GatewayInput, AdmissionChanged>().back().refusal), ErrorCode::clock_skew);
+  driver.advance_time(30s);
+  EXPECT_THAT(take_forwarded_requests(2), ElementsAre(Bytes{1}));
+}
+
+TEST_F(ForwarderTest, LeavesAnUpstreamThatWithholdsRequestsOnceAnotherReturns) {
+  driver.deliver_message(LinkChanged{1, false});
+  EXPECT_EQ(trade_for(3s, {1}), 2);
+  receive_message(1, AdmissionReport{});
+  EXPECT_EQ(trade_for(2s, {1}), 1);
+  EXPECT_EQ(trade_for(15s, {1}), 1);
+  EXPECT_EQ(delivered_count, request_count);
+  EXPECT_EQ(driver.metrics.get_counter("follower_failovers_total", "").get(), 1);
+}
+
+TEST_F(ForwarderTest, DoesNotBlameItsUpstreamForASlowChain) {
+  trade_for(5s, {}, 4'000);
+  EXPECT_EQ(driver.metrics.get_counter("follower_failovers_total", "").get(), 0);
+}
+
+TEST_F(ForwarderTest, ChangesUpstreamsRarelyWhenNoneDelivers) {
+  trade_for(20s, {});
+  EXPECT_LE(driver.metrics.get_counter("follower_failovers_total", "").get(), 2);
+}
+
+TEST_F(ForwarderTest, ForwardsOnlyTheHigherPrioritiesWhileEveryDiskIsNearlyFull) {
+  for (const PeerIndex peer : {1, 2}) receive_message(peer, AdmissionReport{ErrorCode::disk_full});
+  submit_requests({{1}});
+  EXPECT_THAT(take_refusals(), ElementsAre(ErrorCode::disk_full));
+  submit_requests({{2}}, 10ms, RequestPriority::cancel);
+  EXPECT_THAT(take_forwardings(2).at(0).priority_indexes, ElementsAre(0));
+  receive_message(1, AdmissionReport{});
+  submit_requests({{3}});
+  EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{2}, Bytes{3}));
 }
 
 TEST_F(ForwarderTest, RefusesWhatExceedsOneMessage) {

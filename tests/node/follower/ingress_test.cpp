@@ -53,6 +53,13 @@ TEST_F(IngressTest, LimitsEachFollowersRateSeparately) {
   EXPECT_THAT(forward_requests(kFollower, {make_request()}), ElementsAre(std::nullopt));
 }
 
+TEST_F(IngressTest, GivesPriorityOnlyToTheCancelsThatTheFollowerSelected) {
+  driver.deliver_message({kFollower, {.requests = {make_request(1), make_request(2)}, .priority_indexes = {1, 900}}});
+  const auto entries = driver.take_messages<MempoolInput, SubmitRequests>().at(0).entries;
+  EXPECT_EQ(entries.at(0).priority, RequestPriority::normal);
+  EXPECT_EQ(entries.at(1).priority, RequestPriority::cancel);
+}
+
 TEST_F(IngressTest, IgnoresValidatorsAndOversizedMessages) {
   EXPECT_THAT(forward_requests(1, {make_request()}), testing::IsEmpty());
   EXPECT_THAT(forward_requests(kFollower, std::vector<Bytes>(ForwardedRequests::kMaxCount + 1)), testing::IsEmpty());
