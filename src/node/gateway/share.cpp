@@ -8,12 +8,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A connection may use 2 times what is free, its account 4, its forwarded address 6 and its peer 8 times, which is two
-// thirds to eight ninths of the limit.
-constexpr std::size_t kFreeMultipleStep = 2;
-// A connection that uses at most 1/1024 of the limit is exempt from its ancestors' limits while 1/16 is free.
+// How many times the free amount a connection, its account, its forwarded address and its peer may use. Alone, that is
+// 2/3, 4/5, 7/8 and 14/15 of the limit.
+constexpr std::array<std::size_t, 4> kFreeMultiples{2, 4, 7, 14};
+// The same for a connection that uses at most 1/1024 of the limit, so that large ones leave some for it. Each stays
+// below the multiple of the next level, so that many small connections leave some for the next node.
+constexpr std::array<std::size_t, 4> kSmallUserFreeMultiples{2, 5, 9, 19};
 constexpr std::size_t kSmallUsageDivisor = 1024;
-constexpr std::size_t kReserveDivisor = 16;
 
 // A peer's invalid input is free of charge up to this rate. Beyond it, each offending connection is slowed at most to
 // the second rate, so that one mistake of an honest client behind the same proxy costs it little.
@@ -93,11 +94,10 @@ bool Share::can_acquire(Resource resource, std::size_t amount, std::size_t limit
   const std::size_t earlier_amount = std::max<std::size_t>(amount, 1) - 1;
   const std::size_t free_amount = limit - total - earlier_amount;
   const bool is_small = get_usage(resource) + earlier_amount <= limit / kSmallUsageDivisor;
-  if (is_small && free_amount > limit / kReserveDivisor) return true;
-  std::size_t max_usage = 0;
-  for (const Share* node = this; node != root_; node = node->parent_.get()) {
-    max_usage += kFreeMultipleStep * free_amount;
-    if (node->get_usage(resource) + earlier_amount > max_usage) return false;
+  const Share* node = this;
+  for (const std::size_t multiple : is_small ? kSmallUserFreeMultiples : kFreeMultiples) {
+    if (node->get_usage(resource) + earlier_amount > multiple * free_amount) return false;
+    node = node->parent_.get();
   }
   return true;
 }

@@ -1,6 +1,7 @@
 #include "gateway_fixture/fake_validator.h"
 
 #include <future>
+#include <thread>
 
 #include "common/clock.h"
 
@@ -231,6 +232,7 @@ void FakeValidator::send_envelope(Envelope envelope) {
   const auto& submission = std::get<SubmitRequests>(std::get<MempoolInput>(envelope));
   const std::lock_guard lock{mutex_};
   for (const SubmitRequests::Entry& entry : submission.entries) submitted_ids_.push_back(entry.request.id);
+  last_priority_ = submission.entries.back().priority;
   gateway_->handle_message(RequestsAdmitted{submission.submission_id, {submission.entries.size(), mempool_refusal_}},
                            {});
 }
@@ -284,6 +286,13 @@ ExecutionHeader FakeValidator::commit_block(const std::vector<TestReceipt>& rece
 void FakeValidator::execute_shadow_block(Height height, const Hash& block_id,
                                          const std::vector<TestReceipt>& receipts) {
   deliver_message(ShadowExecuted{height, block_id, std::make_shared<const ResultPages>(make_pages(receipts))});
+}
+
+void FakeValidator::update_index() {
+  advance_block_time(1'000);
+  const auto height = static_cast<std::int64_t>(commit_block({}).height.value);
+  while (metrics_.get_gauge("history_index_heights", "").get() < height)
+    std::this_thread::sleep_for(std::chrono::milliseconds{1});
 }
 
 void FakeValidator::prune_history_below(Height height) { history_->prune_below(height); }

@@ -51,6 +51,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   [[nodiscard]] std::size_t get_history_read_count() const;
   void set_mempool_refusal(std::optional<ErrorCode> refusal);
   [[nodiscard]] std::vector<RequestId> list_submitted_ids();
+  [[nodiscard]] RequestPriority get_last_priority() const { return last_priority_; }
 
   // Appends a block to the chain and the history without telling the gateway. Returns its header.
   ExecutionHeader append_block(const std::vector<TestReceipt>& receipts, std::uint64_t skipped_height_count = 0);
@@ -60,6 +61,9 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   void announce_restored_state();
   ExecutionHeader commit_block(const std::vector<TestReceipt>& receipts);
   void execute_shadow_block(Height height, const Hash& block_id, const std::vector<TestReceipt>& receipts);
+
+  // Commits an empty block a second later, and waits until the index covers it.
+  void update_index();
 
   void advance_block_time(UnixTimeMs duration_ms) { block_time_ms_ += duration_ms; }
   // In actions. It applies from the next commit.
@@ -96,6 +100,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   std::mutex mutex_;
   std::optional<ErrorCode> mempool_refusal_;
   std::vector<RequestId> submitted_ids_;
+  std::atomic<RequestPriority> last_priority_{};
   std::unique_ptr<Gateway> gateway_;
 };
 

@@ -151,6 +151,32 @@ TEST_F(HttpTest, ServesMetricsOnTheAdminListenerOnly) {
   EXPECT_EQ(send_get(port, "/metrics").status, 404);
 }
 
+TEST_F(HttpTest, AllowsOtherOriginsOnTheClientListenerOnly) {
+  EXPECT_TRUE(send_get(port, "/livez").allows_any_origin);
+  EXPECT_FALSE(send_get(admin_port, "/livez").allows_any_origin);
+  EXPECT_FALSE(exchange_bytes(admin_port, "OPTIONS /metrics HTTP/1.1\r\n\r\n").allows_any_origin);
+}
+
+TEST_F(HttpTest, AcceptsAQueryStringOnTheWebSocketPath) {
+  TestWebSocket other_client{port, true, {}, "/v1/ws?x=1"};
+  other_client.send_frame(SubscribeFrame{TradeStream{}});
+  EXPECT_EQ(other_client.receive_frame<SubscribedFrame>().from_height, Height{1});
+}
+
+TEST_F(HttpTest, KeepsTheOrderOfLargeAndSmallJsonMessages) {
+  const std::vector<exchange::Action> actions{200, exchange::PlaceOrder{}};
+  const std::vector requests{validator.make_request(30'000, FakeValidator::kTraderIndex, actions),
+                             validator.make_request(),
+                             validator.make_request(30'000, FakeValidator::kTraderIndex, actions)};
+  TestWebSocket json_client{port, false};
+  for (const EncodedRequest& request : std::span{requests}.first(2)) {
+    json_client.send_message(fmt::format(R"({{"type":"submit","requests":[{}]}})", format_request(request)));
+  }
+  while (validator.list_submitted_ids().size() < 2) std::this_thread::yield();
+  EXPECT_EQ(send_post(port, "/v1/requests", format_request(requests[2])).status, 202);
+  EXPECT_THAT(validator.list_submitted_ids(), ElementsAre(requests[0].id, requests[1].id, requests[2].id));
+}
+
 TEST_F(HttpTest, ShowsEachStageOfThePipeline) {
   const ExecutionHeader committed = validator.commit_block({});
   Hash parent_id = committed.block_id;

@@ -1,3 +1,5 @@
+#include <list>
+
 #include "gateway_test_fixture.h"
 
 namespace furrow::gateway {
@@ -32,10 +34,50 @@ TEST_F(MessageLimitTest, BoundsTheRepliesToOneFrameOfMalformedRequests) {
   client.expect_no_frame();
 }
 
+TEST_F(MessageLimitTest, PausesTheSenderOfMalformedMessagesAndServesOthers) {
+  TestWebSocket flooding_client{port, false};
+  const auto has_paused = [admin_port = *validator.get_gateway().get_admin_port()] {
+    return send_get(admin_port, "/metrics").body.find(R"(read_pauses_total{listener="api"} 0)") == std::string::npos;
+  };
+  for (int index = 0; index < 100 && !has_paused(); ++index) {
+    flooding_client.send_message(std::string(kMaxClientFrameBytes, '['));
+    EXPECT_EQ(flooding_client.receive_json().get_field("/code"), "malformed");
+  }
+  EXPECT_TRUE(has_paused());
+  submit_accepted_request();
+}
+
+TEST_F(MessageLimitTest, ClosesAConnectionThatFloodsPings) {
+  for (int index = 0; index < 20'000; ++index) client.send_ping();
+  EXPECT_FALSE(client.receive_message());
+}
+
 void limit_connections(Options& options) { options.max_connections = 1; }
 using ConnectionLimitTest = LimitTest<limit_connections>;
 TEST_F(ConnectionLimitTest, RefusesFurtherConnections) {
   EXPECT_EQ(exchange_bytes(port, "").get_field("/code"), "overloaded");
+  submit_accepted_request();
+}
+
+void limit_connection_pool(Options& options) { options.max_connections = 8; }
+using ConnectionPoolTest = LimitTest<limit_connection_pool>;
+TEST_F(ConnectionPoolTest, ServesOthersWhileOneClientOfAProxyOpensEveryConnection) {
+  TestWebSocket earlier_client{port, true, "192.0.2.2"};
+  std::list<TestWebSocket> idle_connections;
+  // The client invents the first entry, and the proxy appends the second.
+  while (idle_connections.size() < 30)
+    idle_connections.emplace_back(port, true, fmt::format("198.51.100.{}, 192.0.2.1", idle_connections.size()));
+  EXPECT_FALSE(idle_connections.front().receive_message());
+  TestWebSocket{port, true, "192.0.2.3"}.expect_no_frame();
+  earlier_client.expect_no_frame();
+  client.expect_no_frame();
+}
+
+TEST_F(ConnectionPoolTest, KeepsATraderAndServesNewcomersAtTheFloodingAddress) {
+  submit_accepted_request();
+  std::list<TestWebSocket> idle_connections;
+  while (idle_connections.size() < 30) idle_connections.emplace_back(port);
+  EXPECT_EQ(send_get(port, "/v1/status").status, 200);
   submit_accepted_request();
 }
 
@@ -143,6 +185,25 @@ TEST_F(QueryLimitTest, RefusesQueriesAndReportsUnknownInsteadOfReadingTheHistory
   EXPECT_EQ(send_get(port, "/v1/markets").get_field("/code"), "overloaded");
   client.send_frame(SubmitFrame{{request.bytes}});
   EXPECT_THAT(client.receive_frame<UnknownFrame>().request_ids, ElementsAre(request.id));
+}
+
+void limit_query_queue(Options& options) { options.max_queued_queries = 32; }
+using QueryQueueTest = LimitTest<limit_query_queue>;
+TEST_F(QueryQueueTest, LooksUpAResultWhileAnotherClientWatchesInventedIds) {
+  const EncodedRequest request = validator.make_request(-5'000);
+  validator.commit_block({{request.id}});
+  validator.advance_block_time(9'000);
+  validator.commit_block({});
+  auto history_lock = validator.block_history();
+  TestWebSocket flooding_client{port};
+  for (std::uint8_t index = 0; index < 100; ++index) {
+    flooding_client.send_frame(WatchFrame{{make_request_id(Hash{{index}}, get_expiry_ms(request.id))}});
+  }
+  EXPECT_EQ(flooding_client.receive_frame<UnknownFrame>().request_ids.size(), 1);
+  client.send_frame(WatchFrame{{request.id}});
+  client.expect_no_frame();
+  history_lock.unlock();
+  EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(request.id));
 }
 
 }  // namespace

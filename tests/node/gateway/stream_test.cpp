@@ -176,6 +176,104 @@ TEST_F(StreamTest, RefusesAnUnknownMarketAndTheCurrentStateWhileSyncing) {
   EXPECT_EQ(subscribe_client({BookStream{}, Height{1}}), Height{1});
 }
 
+TEST_F(StreamTest, SendsTheMarkPricesAndFundingOfOneMarketOrOfAll) {
+  subscribe_client({PriceStream{exchange::MarketId{1}}});
+  subscribe_client({PriceStream{}});
+  const std::vector<Event> events{exchange::MarkPriceUpdated{{0}}, exchange::MarkPriceUpdated{{1}},
+                                  exchange::FundingApplied{{1}}};
+  validator.commit_block({{{}, events}, {{}, {make_fill(1, {}, 1)}}});
+  EXPECT_THAT(client.receive_frame<StreamFrame>().events, ElementsAre(events[1], events[2]));
+  EXPECT_EQ(client.receive_frame<StreamFrame>().events, events);
+}
+
+TEST_F(StreamTest, MissesNoEventOfANewAccountAmongManyThatDoNotExist) {
+  validator.commit_block({});
+  for (std::uint8_t index = 1; index <= 200; ++index) subscribe_client({AccountStream{PublicKey{{index}}}});
+  validator.add_account(PublicKey{{200}}, AccountId{20});
+  for (std::uint64_t sequence = 1; sequence <= 8; ++sequence)
+    validator.commit_block({{{}, {make_placed(AccountId{20}, sequence)}}});
+  for (std::uint64_t sequence = 1; sequence <= 8; ++sequence) {
+    EXPECT_THAT(client.receive_frame<StreamFrame>().events, ElementsAre(make_placed(AccountId{20}, sequence)));
+  }
+}
+
+TEST_F(StreamTest, ContinuesFromTheHistoryWhenTheBacklogOverflows) {
+  constexpr std::uint64_t kBlockCount = 150;
+  subscribe_client({account_stream});
+  for (std::uint64_t height = 1; height <= kBlockCount; ++height)
+    validator.append_block({{{}, {make_placed(kTrader, height)}}});
+  validator.announce_commit();
+  for (std::uint64_t height = 1; height <= kBlockCount; ++height) {
+    ASSERT_THAT(client.receive_frame<StreamFrame>().events, ElementsAre(make_placed(kTrader, height)));
+  }
+}
+
+TEST_F(StreamTest, ProvesEachHeightThatMovesACursorWithoutContent) {
+  const auto receive_proven_height = [&] {
+    const auto header = verify_finality(validator.get_chain(), validator.get_verifier(),
+                                        client.receive_frame<FinalityFrame>().finality);
+    return header ? header->height : Height{};
+  };
+  validator.commit_block({});
+  client.send_frame(ConfigureFrame{.finality_interval_ms = 1'000});
+  EXPECT_EQ(receive_proven_height(), Height{1});
+  validator.commit_block({});
+  EXPECT_EQ(receive_proven_height(), Height{2});
+  validator.commit_block({});
+  client.expect_no_frame();
+
+  client.send_frame(SubscribeFrame{account_stream});
+  EXPECT_EQ(receive_proven_height(), Height{3});
+  EXPECT_EQ(client.receive_frame<SubscribedFrame>().from_height, Height{4});
+  validator.advance_block_time(2'000);
+  validator.commit_block({});
+  EXPECT_EQ(receive_proven_height(), Height{4});
+  EXPECT_EQ(client.receive_frame<StreamFrame>().height, Height{4});
+
+  validator.commit_block({});
+  subscribe_client({TradeStream{}, Height{1}});
+  EXPECT_EQ(receive_proven_height(), Height{5});
+  EXPECT_EQ(client.receive_frame<StreamFrame>().height, Height{5});
+}
+
+TEST_F(StreamTest, SendsTheSignaturesOfACertificateOnceOnRequest) {
+  TestWebSocket plain_client{port};
+  plain_client.send_frame(SubscribeFrame{account_stream});
+  EXPECT_EQ(plain_client.receive_frame<SubscribedFrame>().from_height, Height{1});
+  client.send_frame(ConfigureFrame{.omit_repeated_signatures = true});
+  subscribe_client({account_stream});
+  for (std::uint64_t sequence = 1; sequence <= 2; ++sequence) {
+    validator.commit_block({{submit_accepted_request().id, {make_placed(kTrader, sequence)}}});
+    const auto committed = client.receive_frame<CommittedFrame>();
+    auto frame = client.receive_frame<StreamFrame>();
+    EXPECT_TRUE(frame.proof.value().finality.certificate.signatures.empty());
+    frame.proof->finality.certificate.signatures = committed.finality.certificate.signatures;
+    EXPECT_EQ(verify_proof(*frame.proof), Height{sequence});
+    EXPECT_EQ(plain_client.receive_frame<StreamFrame>(), frame);
+  }
+}
+
+TEST_F(StreamTest, ConflatesBookChangesAndSendsTheLastOnesWithoutAFurtherBlock) {
+  constexpr std::int64_t kBlockCount = 50;
+  client.send_frame(ConfigureFrame{.book_interval_ms = 50});
+  Height cursor = subscribe_client({BookStream{}});
+  for (std::int64_t height = 1; height <= kBlockCount; ++height) {
+    validator.append_block({{{}, {make_placed(kTrader, height), make_fill(height)}}});
+    if (height % 5 == 0) validator.announce_commit();
+  }
+  std::int64_t quantity = 0;
+  std::int64_t frame_count = 0;
+  for (; cursor.value <= kBlockCount; ++frame_count) {
+    const auto frame = client.receive_frame<StreamFrame>();
+    ASSERT_EQ(frame.from_height, cursor);
+    ASSERT_EQ(frame.book_changes.size(), 1);
+    quantity += frame.book_changes[0].quantity_change;
+    EXPECT_EQ(quantity, 3 * frame.height.value);
+    cursor = frame.height + 1;
+  }
+  EXPECT_LT(frame_count, kBlockCount);
+}
+
 class SlowReaderTest : public StreamTest {
  protected:
   SlowReaderTest() : StreamTest{{.max_connection_output_bytes = kMebibyte}} {}
@@ -200,6 +298,20 @@ TEST_F(SlowReaderTest, ClosesTheConnectionWithACursorThatResumesExactly) {
   EXPECT_EQ(std::get<UnsubscribedFrame>(frame).code, ErrorCode::slow_reader);
   EXPECT_EQ(std::get<UnsubscribedFrame>(frame).from_height, cursor);
   EXPECT_FALSE(client.receive_message());
+}
+
+TEST_F(SlowReaderTest, ConflatesABookStreamInsteadOfClosingIt) {
+  constexpr std::uint32_t kLevelCount = 4'000;
+  constexpr std::uint64_t kBookBlockCount = 600;
+  std::vector<Event> events;
+  while (events.size() < kLevelCount) events.push_back(make_placed(kTrader, 1, 500'000'000 + events.size()));
+  subscribe_client({BookStream{}});
+  for (std::uint64_t index = 0; index < kBookBlockCount; ++index) validator.commit_block({{{}, events}});
+  for (std::uint64_t quantity = 0; quantity < 5 * kBookBlockCount;) {
+    const auto frame = client.receive_frame<StreamFrame>();
+    quantity += frame.book_changes.at(kLevelCount - 1).quantity_change;
+    ASSERT_EQ(quantity, 5 * frame.height.value);
+  }
 }
 
 }  // namespace

@@ -197,6 +197,59 @@ TEST_F(SubmissionTest, FindsAResultInTheBlocksThatASnapshotSkipped) {
   EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(waiting.id));
 }
 
+TEST_F(SubmissionTest, CountsUndecidedRequestsAgainstTheAllowance) {
+  validator.set_allowance(2);
+  validator.commit_block({});
+  const EncodedRequest first = submit_accepted_request();
+  validator.set_mempool_refusal(ErrorCode::overloaded);
+  EXPECT_EQ(submit_refused_request(validator.make_request().bytes), ErrorCode::overloaded);
+  validator.set_mempool_refusal({});
+  submit_accepted_request();
+  client.send_frame(SubmitFrame{{validator.make_request().bytes}});
+  const auto refusal = client.receive_frame<RefusedFrame>();
+  EXPECT_EQ(refusal.code, ErrorCode::rate_limited);
+  EXPECT_EQ(refusal.retry_after_ms, FakeValidator::kAllowanceRetryMs);
+  EXPECT_THAT(refusal.message, HasSubstr("allowance"));
+  validator.commit_block({{first.id}});
+  EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(first.id));
+  submit_accepted_request();
+}
+
+// The trader's only open order has client_order_id 1.
+class PriorityTest : public GatewayTest {
+ protected:
+  RequestPriority submit_actions(std::vector<exchange::Action> actions,
+                                 std::uint8_t signer = FakeValidator::kTraderIndex) {
+    client.send_frame(SubmitFrame{{validator.make_request(30'000, signer, std::move(actions)).bytes}});
+    EXPECT_EQ(client.receive_frame<AcceptedFrame>().request_ids.size(), 1);
+    return validator.get_last_priority();
+  }
+};
+
+TEST_F(PriorityTest, PrefersOnlyOraclePricesAndCancelsThatCanRemoveAnOrder) {
+  EXPECT_EQ(submit_actions({exchange::UpdateOraclePrices{}}, FakeValidator::kOracleIndex), RequestPriority::oracle);
+  EXPECT_EQ(submit_actions({exchange::CancelOrder{{1}}}), RequestPriority::cancel);
+  EXPECT_EQ(submit_actions({exchange::CancelOrder{{2}}}), RequestPriority::normal);
+  EXPECT_EQ(submit_actions({exchange::CancelOrderById{{1}}}), RequestPriority::normal);  // Another account's order.
+  EXPECT_EQ(submit_actions({exchange::CancelOrder{{1}}, exchange::PlaceOrder{}}), RequestPriority::normal);
+  EXPECT_EQ(submit_actions({exchange::CancelOrder{{2}}}), RequestPriority::cancel);
+  EXPECT_EQ(submit_actions({exchange::UpdateOraclePrices{}}), RequestPriority::normal);
+}
+
+TEST_F(PriorityTest, LimitsAnAccountsUseOfTheReserveButAdmitsItsCancelAll) {
+  const std::vector<exchange::Action> cancels{exchange::kMaxActionsPerRequest, exchange::CancelOrder{{UINT64_MAX}}};
+  submit_accepted_request();
+  int request_count = 0;
+  while (submit_actions(cancels) == RequestPriority::cancel) ASSERT_LT(++request_count, 1'000);
+  EXPECT_EQ(submit_actions({exchange::CancelAll{}}), RequestPriority::cancel);
+}
+
+TEST_F(PriorityTest, PassesANearlyFullDisk) {
+  validator.deliver_message(AdmissionChanged{ErrorCode::disk_full});
+  EXPECT_EQ(submit_refused_request(validator.make_request().bytes), ErrorCode::disk_full);
+  EXPECT_EQ(submit_actions({exchange::CancelAll{}}), RequestPriority::cancel);
+}
+
 class ParallelVerifierTest : public GatewayTest {
  protected:
   ParallelVerifierTest() : GatewayTest{{.verifier_thread_count = 4}} {}

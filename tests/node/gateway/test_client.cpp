@@ -47,7 +47,7 @@ TestResponse exchange_bytes(std::uint16_t port, std::string_view bytes) {
   const auto error =
       run_operation(context, [&](auto handler) { beast::http::async_read(socket, buffer, response, handler); });
   if (error) throw boost::system::system_error{error};
-  return {response.result_int(), response.body()};
+  return {response.result_int(), response.body(), response[beast::http::field::access_control_allow_origin] == "*"};
 }
 
 TestResponse send_get(std::uint16_t port, std::string_view target) {
@@ -64,21 +64,29 @@ struct TestWebSocket::Connection {
   beast::websocket::stream<asio::ip::tcp::socket, false> stream{context};
 };
 
-TestWebSocket::TestWebSocket(std::uint16_t port, bool is_binary) : connection_{std::make_unique<Connection>()} {
+TestWebSocket::TestWebSocket(std::uint16_t port, bool is_binary, const std::string& forwarded_for,
+                             std::string_view target)
+    : connection_{std::make_unique<Connection>()} {
   auto& stream = connection_->stream;
   stream.next_layer().connect({asio::ip::address_v4::loopback(), port});
   stream.next_layer().set_option(asio::ip::tcp::no_delay{true});
-  stream.set_option(beast::websocket::stream_base::decorator([is_binary](beast::websocket::request_type& request) {
+  stream.set_option(beast::websocket::stream_base::decorator([=](beast::websocket::request_type& request) {
+    if (!forwarded_for.empty()) request.set("X-Forwarded-For", forwarded_for);
     if (is_binary) request.set(beast::http::field::sec_websocket_protocol, kBinarySubprotocol);
   }));
   stream.binary(is_binary);
-  stream.handshake("test", "/v1/ws");
+  stream.handshake("test", target);
 }
 
 TestWebSocket::~TestWebSocket() = default;
 
 void TestWebSocket::send_message(std::string_view message, bool is_complete) {
   connection_->stream.write_some(is_complete, asio::buffer(message));
+}
+
+void TestWebSocket::send_ping() {
+  beast::error_code ignored;
+  connection_->stream.ping({}, ignored);
 }
 
 void TestWebSocket::send_frame(const ClientFrame& frame) {

@@ -11,6 +11,7 @@ namespace furrow::gateway {
 struct TestResponse {
   unsigned status = 0;
   std::string body;
+  bool allows_any_origin = false;
 
   // Returns the JSON text of the value at `pointer`, such as "/blocks/0/height".
   [[nodiscard]] std::string get_field(std::string_view pointer) const;
@@ -23,11 +24,13 @@ struct TestResponse {
 
 class TestWebSocket {
  public:
-  explicit TestWebSocket(std::uint16_t port, bool is_binary = true);
+  explicit TestWebSocket(std::uint16_t port, bool is_binary = true, const std::string& forwarded_for = {},
+                         std::string_view target = "/v1/ws");
   ~TestWebSocket();
 
   // `is_complete` false sends only the start of a message.
   void send_message(std::string_view message, bool is_complete = true);
+  void send_ping();
   void send_frame(const ClientFrame& frame);
   // Returns nothing if the connection has been closed.
   [[nodiscard]] std::optional<std::string> receive_message();

@@ -1,0 +1,1 @@
+furrow_add_test(history_index DEPENDS furrow_history_index furrow_simulated_disk)
