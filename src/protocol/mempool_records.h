@@ -22,8 +22,9 @@ struct ClaimRequest {
 // A batch from its author.
 struct BatchMessage {
   Batch batch;
-  ValidityClaim claim;  // About other batches. It saves a message of its own.
-  FURROW_RECORD(BatchMessage, batch, claim)
+  ValidityClaim claim;             // About other batches. It saves a message of its own.
+  std::uint64_t send_time_us = 0;  // The sender's monotonic clock.
+  FURROW_RECORD(BatchMessage, batch, claim, send_time_us)
 };
 
 // A batch that reaches most validators through relays. `signature` is the author's, over hash_batch_relay.

@@ -52,15 +52,13 @@ AdmissionReport make_report(std::optional<ErrorCode> refusal) {
 }  // namespace
 
 Admission::Admission(const ComponentContext& context, const Options& options, const LinkTable& links,
-                     const BatchPool& pool, const CapacityEstimator& capacity, const AuthorBudgets& budgets,
-                     const CheckLoadMonitor& check_load)
+                     const BatchPool& pool, const CapacityEstimator& capacity, const AuthorBudgets& budgets)
     : context_{context},
       options_{options},
       links_{links},
       pool_{pool},
       capacity_{capacity},
       budgets_{budgets},
-      check_load_{check_load},
       window_gauge_{context.metrics.get_gauge(
           "mempool_admission_window_bytes", "The network's uncommitted requests above which new ones are refused.")} {}
 
@@ -133,13 +131,7 @@ bool Admission::has_room_in_window(RequestPriority priority, std::size_t open_by
   if (is_normal && (late_block_count_ >= kLateBlocksBeforeShedding ||
                     delay_limiter_.is_exceeded(own_bytes, get_window_duration(), now)))
     return false;
-  // A smaller window, unlike a refusal of everything, sheds only the authors that cause the overload.
-  const std::size_t window_bytes =
-      check_load_.is_overloaded(now)
-          ? std::min(get_window_bytes(),
-                     std::max(kMinWindowBytes, check_load_.get_checked_bytes(get_window_duration(), now)))
-          : get_window_bytes();
-  const std::size_t limit_bytes = scale_size(window_bytes, is_normal ? 1 : 1 + kPriorityWindowShare);
+  const std::size_t limit_bytes = scale_size(get_window_bytes(), is_normal ? 1 : 1 + kPriorityWindowShare);
   if (open_bytes + pool_.get_total_candidate_bytes() < limit_bytes) return true;
   // No author counts for more than this validator does, which is max-min fairness: a flood cannot take its share.
   std::size_t total_bytes = open_bytes;

@@ -5,7 +5,6 @@
 #include "mempool/author_budgets.h"
 #include "mempool/batch_pool.h"
 #include "mempool/capacity_estimator.h"
-#include "mempool/check_load_monitor.h"
 #include "mempool/queue_delay_limiter.h"
 #include "messages/link_table.h"
 
@@ -24,7 +23,7 @@ class Admission {
   static constexpr std::chrono::seconds kMaxCommitDelay{4};
 
   Admission(const ComponentContext& context, const Options& options, const LinkTable& links, const BatchPool& pool,
-            const CapacityEstimator& capacity, const AuthorBudgets& budgets, const CheckLoadMonitor& check_load);
+            const CapacityEstimator& capacity, const AuthorBudgets& budgets);
 
   void update_status(const ConsensusStatus& status, MonotonicTime now);
   void update_status(const SyncStatus& status) { is_syncing_ = status.is_syncing; }
@@ -65,7 +64,6 @@ class Admission {
   const BatchPool& pool_;
   const CapacityEstimator& capacity_;
   const AuthorBudgets& budgets_;
-  const CheckLoadMonitor& check_load_;
   QueueDelayLimiter delay_limiter_;
   ConsensusStatus consensus_;
   DiskStatus disk_;

@@ -20,6 +20,8 @@ RequestUsage measure_usage(const BatchContent& batch, std::span<const Outcome> o
       batch, outcomes,
       [&](std::size_t /*index*/, Outcome outcome, std::size_t size_bytes) { usage.add_bytes(outcome, size_bytes); });
   usage.add_bytes(Outcome::invalid, batch.requests.size() - entry_bytes);
+  // One wrong signature makes every validator check the whole batch, where they could have shared the checks.
+  if (std::ranges::count(outcomes, Outcome::invalid) > 0) usage = {0, usage.executed_bytes + usage.unexecuted_bytes};
   if (usage.executed_bytes == 0) usage.unexecuted_bytes += RequestUsage::kUselessBatchBytes;
   return usage;
 }

@@ -205,6 +205,11 @@ std::optional<MonotonicTime> BatchPool::find_oldest_unlisted_time(PeerIndex auth
   return oldest->arrival_time;
 }
 
+bool BatchPool::is_pinned(const Hash& digest) const {
+  const auto position = entries_.find(digest);
+  return position != entries_.end() && position->second.pin_count > 0;
+}
+
 bool BatchPool::is_candidate(const Hash& digest) const {
   const auto position = entries_.find(digest);
   return position != entries_.end() && position->second.is_candidate;

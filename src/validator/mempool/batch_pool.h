@@ -42,6 +42,7 @@ class BatchPool {
 
   [[nodiscard]] const Batch* find_batch(const Hash& digest) const;
   [[nodiscard]] const BatchReference* find_reference(const Hash& digest) const;
+  [[nodiscard]] bool is_pinned(const Hash& digest) const;
   [[nodiscard]] bool is_candidate(const Hash& digest) const;
   [[nodiscard]] bool is_committed(const Hash& digest) const { return committed_digests_.contains(digest); }
   [[nodiscard]] bool is_new(const Hash& digest) const { return !is_candidate(digest) && !is_committed(digest); }

@@ -32,7 +32,8 @@ void BatchSender::send_batch(const Batch& batch, CheckSharer& sharer, MonotonicT
   if (relay_count == 0) {
     direct_batch_count_.add();
     return context_.outbox.send_to_peers(links_.get_connected_peers(),
-                                         BatchMessage{batch, sharer.take_broadcast_claim(now)});
+                                         BatchMessage{batch, sharer.take_broadcast_claim(now),
+                                                      static_cast<std::uint64_t>(now.time_since_epoch().count())});
   }
   relayed_batch_count_.add();
   const Signature signature = context_.signer.sign_message(hash_batch_relay(context_.chain, batch.get_digest()).bytes);

@@ -1,5 +1,7 @@
 #include "mempool/capacity_estimator.h"
 
+#include <cmath>
+
 namespace furrow::mempool {
 namespace {
 
@@ -16,6 +18,10 @@ constexpr Duration kMaxReportPeriod = 3s;
 constexpr Duration kReportLifetime = 4s;
 // A validator that is busy for less than this share of the time has capacity to spare, and sends no reports.
 constexpr double kMinReportedUtilization = 0.4;
+// A window at this share of the saturated rate drains the queue. The rate then rises until the stage saturates again.
+constexpr double kBottleneckShare = 0.8;
+constexpr double kMinBottleneckBytesPerS = 256 * kKibibyte;
+constexpr std::chrono::duration<double> kBottleneckDoublingPeriod = 2s;
 
 }  // namespace
 
@@ -49,7 +55,14 @@ void CapacityEstimator::record_report(PeerIndex peer, CapacityReport report, Mon
   reports_[peer] = {static_cast<double>(report.bytes_per_s), now + kReportLifetime};
 }
 
+void CapacityEstimator::record_bottleneck(double bytes_per_s, MonotonicTime now) {
+  bottleneck_bytes_per_s_ = std::max(kBottleneckShare * bytes_per_s, kMinBottleneckBytesPerS);
+  bottleneck_time_ = now;
+}
+
 void CapacityEstimator::update_quorum_rate(MonotonicTime now) {
+  bottleneck_bytes_per_s_ *= std::exp2((now - bottleneck_time_) / kBottleneckDoublingPeriod);
+  bottleneck_time_ = now;
   // Validators that do not report, this one included, count with this validator's rate.
   std::vector<double> rates;
   rates.reserve(reports_.size());

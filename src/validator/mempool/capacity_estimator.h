@@ -16,8 +16,12 @@ class CapacityEstimator {
   void observe_block(const BlockProcessed& processed, Duration idle_time, MonotonicTime now);
   void record_report(PeerIndex peer, CapacityReport report, MonotonicTime now);
 
-  // The (f + 1)th lowest rate, which lies between two honest validators' rates.
-  [[nodiscard]] double get_quorum_bytes_per_s() const { return quorum_bytes_per_s_; }
+  // A stage ahead of the blocks is saturated at `bytes_per_s`. That shows an overload long before a block's execution
+  // time does.
+  void record_bottleneck(double bytes_per_s, MonotonicTime now);
+
+  // The (f + 1)th lowest rate, which lies between two honest validators' rates, or that of a recent bottleneck.
+  [[nodiscard]] double get_quorum_bytes_per_s() const { return std::min(quorum_bytes_per_s_, bottleneck_bytes_per_s_); }
 
  private:
   struct Report {
@@ -38,6 +42,8 @@ class CapacityEstimator {
   double sent_bytes_per_s_ = 0;
   std::vector<Report> reports_;
   double quorum_bytes_per_s_ = bytes_ / seconds_;
+  double bottleneck_bytes_per_s_ = std::numeric_limits<double>::infinity();
+  MonotonicTime bottleneck_time_;
 };
 
 }  // namespace furrow::mempool

@@ -45,10 +45,7 @@ class CheckLoadMonitor {
     return queued_bytes_ > kMinOverloadQueueBytes && now < report_time_ + kReportLifetime &&
            queued_bytes_ > get_checked_bytes(kOverloadQueueDelay, now);
   }
-  // What the checkers finish in `duration` at their recent pace.
-  [[nodiscard]] std::size_t get_checked_bytes(std::chrono::duration<double> duration, MonotonicTime now) const {
-    return static_cast<std::size_t>(byte_rate_.get_rate(now) * duration.count());
-  }
+  [[nodiscard]] double get_checked_bytes_per_s(MonotonicTime now) const { return byte_rate_.get_rate(now); }
   [[nodiscard]] double get_request_rate(MonotonicTime now) const { return request_rate_.get_rate(now); }
   [[nodiscard]] bool is_above_limit(MonotonicTime now) const {
     return limit_per_s_ &&
@@ -56,6 +53,11 @@ class CheckLoadMonitor {
   }
 
  private:
+  // What the checkers finish in `duration` at their recent pace.
+  [[nodiscard]] std::size_t get_checked_bytes(std::chrono::duration<double> duration, MonotonicTime now) const {
+    return static_cast<std::size_t>(byte_rate_.get_rate(now) * duration.count());
+  }
+
   RateMeter request_rate_;
   RateMeter byte_rate_;
   std::size_t queued_bytes_ = 0;

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMinClaimPeriod = 50ms;
 constexpr Duration kMaxClaimPeriod = 100ms;
 constexpr Duration kMinClaimTimeout = 250ms;
+constexpr Duration kListedClaimSlack = 20ms;
 constexpr Duration kMaxClaimTimeoutExtension = 750ms;
 constexpr Duration kCleanupPeriod = 1s;
 // Beyond f + 1, this share of the validators checks each batch too, so that a few slow ones do not matter.
@@ -53,8 +54,23 @@ Duration CheckSharer::get_expected_wait(MonotonicTime now) const {
 
 // Peers' checks queue about as long as this validator's. With a fixed timeout, a long queue would make every validator
 // check every batch, which lengthens the queue.
-Duration CheckSharer::get_claim_timeout() const {
-  return kMinClaimTimeout + links_.get_quorum_round_trip() + std::min(2 * check_delay_, kMaxClaimTimeoutExtension);
+void CheckSharer::check_unclaimed_batches(WaitQueue& queue, Duration min_wait, NextDeadline& deadline) {
+  const Duration timeout =
+      min_wait + links_.get_quorum_round_trip() + std::min(2 * check_delay_, kMaxClaimTimeoutExtension);
+  for (; !queue.empty(); queue.pop_front()) {
+    const auto& [start_time, digest] = queue.front();
+    const auto entry = claims_.find(digest);
+    if (entry == claims_.end() || !entry->second.deferred_batch) continue;
+    if (!deadline.poll_timer(start_time + timeout)) return;
+    settle_batch(entry->second, PrepareBatch::Mode::check);
+  }
+}
+
+void CheckSharer::limit_waits(const BlockContent& block, MonotonicTime now) {
+  if (deferral_order_.empty()) return;
+  for (const BatchReference& reference : block.batches) {
+    if (claims_.contains(reference.digest)) listing_order_.emplace_back(now, reference.digest);
+  }
 }
 
 // The checkers are a run of the connected validators, in index order, that starts where the digest says.
@@ -70,7 +86,7 @@ bool CheckSharer::is_assigned(const Hash& digest) const {
   return static_cast<std::size_t>(predecessor_count) < checker_count;
 }
 
-void CheckSharer::prepare_batch(const Batch& batch, MonotonicTime now) {
+void CheckSharer::prepare_batch(const Batch& batch, bool is_listed, MonotonicTime now) {
   if (!is_sharing(now)) return start_check(batch);
   Claims& claims = claims_[batch.get_digest()];
   if (claims.deferred_batch) return;
@@ -83,6 +99,7 @@ void CheckSharer::prepare_batch(const Batch& batch, MonotonicTime now) {
   claims.deferred_batch = batch;
   deferred_bytes_ += batch.get_encoded_size();
   deferral_order_.emplace_back(now, batch.get_digest());
+  if (is_listed) listing_order_.emplace_back(now, batch.get_digest());
   if (claims.claimants.size() > context_.chain.get_max_faulty_count()) settle_batch(claims, PrepareBatch::Mode::trust);
 }
 
@@ -166,13 +183,8 @@ void CheckSharer::advance(NextDeadline& deadline) {
   send_claims(deadline);
   if (is_sharing(deadline.get_now()) && deadline.consume_period(next_request_time_, kClaimRequestPeriod))
     context_.outbox.send_to_peers(links_.get_connected_peers(), ClaimRequest{});
-  for (; !deferral_order_.empty(); deferral_order_.pop_front()) {
-    const auto& [deferral_time, digest] = deferral_order_.front();
-    const auto entry = claims_.find(digest);
-    if (entry == claims_.end() || !entry->second.deferred_batch) continue;
-    if (!deadline.poll_timer(deferral_time + get_claim_timeout())) break;
-    settle_batch(entry->second, PrepareBatch::Mode::check);
-  }
+  check_unclaimed_batches(deferral_order_, kMinClaimTimeout, deadline);
+  check_unclaimed_batches(listing_order_, get_claim_period() + kListedClaimSlack, deadline);
   if (claims_.empty() || !deadline.consume_period(next_cleanup_time_, kCleanupPeriod)) return;
   adapt_checker_count();
   std::ranges::fill(early_claim_counts_, 0);

@@ -26,7 +26,9 @@ class CheckSharer {
   CheckSharer(const ComponentContext& context, const Options& options, const LinkTable& links);
 
   // Sends the batch to execution, to be checked or deferred.
-  void prepare_batch(const Batch& batch, MonotonicTime now);
+  void prepare_batch(const Batch& batch, bool is_listed, MonotonicTime now);
+  // A vote will wait for the block's batches, and the view timer does not allow for claims that never come.
+  void limit_waits(const BlockContent& block, MonotonicTime now);
   void record_checks(const BatchesChecked& checked, MonotonicTime now);
   void record_claim(PeerIndex peer, const ValidityClaim& claim, MonotonicTime now);
   void record_claim_request(PeerIndex peer, MonotonicTime now);
@@ -40,6 +42,8 @@ class CheckSharer {
   [[nodiscard]] Duration get_expected_wait(MonotonicTime now) const;
 
  private:
+  using WaitQueue = std::deque<std::pair<MonotonicTime, Hash>>;
+
   struct Claims {
     std::vector<PeerIndex> claimants;  // At most f + 1.
     MonotonicTime creation_time;
@@ -51,7 +55,8 @@ class CheckSharer {
   [[nodiscard]] bool is_assigned(const Hash& digest) const;
   [[nodiscard]] bool is_sharing(MonotonicTime now) const;
   [[nodiscard]] Duration get_claim_period() const;
-  [[nodiscard]] Duration get_claim_timeout() const;
+  // Checks the batches that have been in `queue` for `min_wait`, plus the time that claims need.
+  void check_unclaimed_batches(WaitQueue& queue, Duration min_wait, NextDeadline& deadline);
   void start_check(const Batch& batch);
   void settle_batch(Claims& claims, PrepareBatch::Mode mode);
   void adapt_checker_count();
@@ -66,7 +71,8 @@ class CheckSharer {
   MonotonicTime next_request_time_;
   DigestMap<Claims> claims_;
   std::vector<std::size_t> early_claim_counts_;
-  std::deque<std::pair<MonotonicTime, Hash>> deferral_order_;
+  WaitQueue deferral_order_;
+  WaitQueue listing_order_;
   std::size_t deferred_bytes_ = 0;
   Duration check_delay_{};  // From the arrival of the latest assigned batch to the end of its check.
   // Checkers beyond the usual number, which replace those that withhold their claims. At most f.

@@ -12,6 +12,7 @@
 #include "mempool/payload_builder.h"
 #include "mempool/payload_fetcher.h"
 #include "mempool/submission_queue.h"
+#include "mempool/transit_monitor.h"
 
 namespace furrow::mempool {
 namespace {
@@ -59,6 +60,7 @@ class Mempool final : public Component<MempoolInput> {
     if (!context_.chain.is_validator(change.peer)) return admission_.update_follower_link(change);
     links_.apply_change(change);
     if (!links_.is_up(change.peer)) return;
+    transit_.reset_peer(change.peer);
     inline_sender_.handle_new_link(change.peer);
     sender_.offer_to_peer(change.peer, listed_digests_, now);
     hint_sender_.mark_outdated();
@@ -85,6 +87,7 @@ class Mempool final : public Component<MempoolInput> {
 
   void handle_input(const FetchPayload& request, Instant now) {
     early_writer_.discard_group();
+    check_sharer_.limit_waits(*request.block, now.monotonic);
     fetcher_.fetch_payload(request, now.monotonic);
     for (const Batch& batch : request.inline_batches) {
       if (fetcher_.accept_batch(request.block->proposer, batch))
@@ -107,7 +110,10 @@ class Mempool final : public Component<MempoolInput> {
     admission_.observe_block(processed, now.monotonic);
   }
 
-  void handle_input(const BatchesChecked& checked, Instant now) { check_sharer_.record_checks(checked, now.monotonic); }
+  void handle_input(const BatchesChecked& checked, Instant now) {
+    check_sharer_.record_checks(checked, now.monotonic);
+    detect_check_bottleneck(now.monotonic);
+  }
 
   void handle_input(RequestsSkipped skipped, Instant /*now*/) { accountant_.set_skipped_requests(std::move(skipped)); }
 
@@ -139,6 +145,9 @@ class Mempool final : public Component<MempoolInput> {
   }
 
   void handle_peer_message(PeerIndex peer, const BatchMessage& message, Instant now) {
+    transit_.record_batch(peer, message.send_time_us, message.batch.get_encoded_size(), now.monotonic);
+    if (transit_.is_congested(now.monotonic))
+      capacity_.record_bottleneck(transit_.get_received_bytes_per_s(now.monotonic), now.monotonic);
     // The batch holds every request that the peer has sent inline.
     collector_.drop_queue(peer);
     receive_batch(peer, message.batch, message.batch->author == peer, now);
@@ -287,9 +296,17 @@ class Mempool final : public Component<MempoolInput> {
   // Starts the batch's write and signature checks, so that neither delays the vote.
   void announce_batch(const Batch& batch, MonotonicTime now) {
     route_.count_network_bytes(batch.get_encoded_size(), now);
-    if (admission_.is_syncing() || is_inline_batch(batch)) return;
+    if (admission_.is_syncing()) return;
     early_writer_.add_batch(batch);
-    check_sharer_.prepare_batch(batch, now);
+    // Few peers may hold a fetched batch, so its block starts the checks without waiting for claims.
+    if (!pool_.is_candidate(batch.get_digest())) return;
+    check_sharer_.prepare_batch(batch, pool_.is_pinned(batch.get_digest()), now);
+    detect_check_bottleneck(now);
+  }
+
+  void detect_check_bottleneck(MonotonicTime now) {
+    const CheckLoadMonitor& load = check_sharer_.get_load();
+    if (load.is_overloaded(now)) capacity_.record_bottleneck(load.get_checked_bytes_per_s(now), now);
   }
 
   const ComponentContext context_;
@@ -297,13 +314,14 @@ class Mempool final : public Component<MempoolInput> {
   LinkTable links_{context_.chain};
   BatchPool pool_{context_, options_};
   CapacityEstimator capacity_{context_, links_};
+  TransitMonitor transit_{context_.chain};
   AuthorBudgets budgets_{context_};
   CheckSharer check_sharer_{context_, options_, links_};
-  Admission admission_{context_, options_, links_, pool_, capacity_, budgets_, check_sharer_.get_load()};
+  Admission admission_{context_, options_, links_, pool_, capacity_, budgets_};
   SubmissionQueue waiting_submissions_;
   EarlyWriter early_writer_{context_.outbox};
   RoundTracker rounds_{context_.chain, links_};
-  RouteChooser route_{context_, options_, links_, rounds_};
+  RouteChooser route_{context_, options_, links_, rounds_, pool_};
   OpenRequests open_requests_;
   InlineIndex inline_index_{context_, pool_};
   InlineSender inline_sender_{context_, links_, rounds_, pool_, inline_index_, open_requests_};

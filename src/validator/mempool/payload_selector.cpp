@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// How long a batch waits for its author's previous batch, which may be lost.
+// How long a batch waits for its author's previous batch, if that has not arrived and may be lost.
 constexpr Duration kPredecessorTimeout = 1s;
 constexpr std::size_t kStrikeRotationCount = 2;
 constexpr Duration kDeferralDelay = 1s;
@@ -111,11 +111,13 @@ std::vector<BatchReference> PayloadSelector::list_eligible_batches(PeerIndex aut
   const bool is_deferred = strike_count > context_.chain.get_max_faulty_count();
   std::vector<BatchReference> batches;
   std::size_t total_bytes = 0;
+  Hash previous_candidate;
   for (const auto& [batch, arrival_time] : pool_.get_candidates(author)) {
     if (selection.listed_digests.contains(batch.get_digest()) || batch->expiry_ms < now.unix_ms) continue;
     const Duration age = now.monotonic - arrival_time;
-    if (age <= kPredecessorTimeout && !pool_.is_listed_or_committed(batch->previous_digest, selection.listed_digests))
-      continue;
+    const bool awaits_predecessor = age <= kPredecessorTimeout || batch->previous_digest == previous_candidate;
+    previous_candidate = batch.get_digest();
+    if (awaits_predecessor && !pool_.is_listed_or_committed(batch->previous_digest, selection.listed_digests)) continue;
     const std::size_t holder_count = selection.holder_counts.at(batch.get_digest().get_prefix());
     // Unless every peer holds them, a deferred author's batches are late and few, which bounds the fetches.
     const bool needs_fetches = is_deferred && holder_count <= links_.get_connected_peers().size();

@@ -19,17 +19,20 @@ constexpr double kReturnUtilization = 0.85;
 constexpr double kMaxInlineBacklogBytes = 3.0 * kMaxInlineBytes;
 constexpr int kMinInlineTimeoutRounds = 8;
 constexpr Duration kMaxInlineTimeout = 1s;
+constexpr Duration kLateBatchAge = 300ms;
 // Relays only move upload to other validators, which helps if this one has this many times the average traffic.
 constexpr double kMinTrafficShareForRelays = 3;
 
 }  // namespace
 
 RouteChooser::RouteChooser(const ComponentContext& context, const Options& options, const LinkTable& links,
-                           const RoundTracker& rounds)
+                           const RoundTracker& rounds, const BatchPool& pool)
     : chain_{context.chain},
       options_{options},
       links_{links},
       rounds_{rounds},
+      pool_{pool},
+      self_{context.self},
       inline_gauge_{context.metrics.get_gauge(
           "mempool_inline_route", "1 while requests go to the leader only, and 0 while they are broadcast.")} {}
 
@@ -45,8 +48,11 @@ double RouteChooser::get_inline_utilization(MonotonicTime now) const {
 }
 
 void RouteChooser::update_route(bool needs_shared_checks, MonotonicTime now) {
-  is_inline_ = rounds_.is_responsive() && options_.fixed_seal_interval_ms == 0 && !needs_shared_checks &&
-               get_inline_utilization(now) < (is_inline_ ? 1 : kReturnUtilization);
+  // Inline requests would wait behind that batch until their timeout, and then be sent twice.
+  const std::deque<BatchPool::Candidate>& own_batches = pool_.get_candidates(self_);
+  const bool has_late_batch = !own_batches.empty() && own_batches.front().arrival_time + kLateBatchAge < now;
+  is_inline_ = !has_late_batch && rounds_.is_responsive() && options_.fixed_seal_interval_ms == 0 &&
+               !needs_shared_checks && get_inline_utilization(now) < (is_inline_ ? 1 : kReturnUtilization);
   inline_gauge_.set(is_inline_ ? 1 : 0);
 }
 

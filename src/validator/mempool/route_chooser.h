@@ -1,6 +1,6 @@
 #pragma once
 
-#include "mempool/options.h"
+#include "mempool/batch_pool.h"
 #include "mempool/rate_meter.h"
 #include "mempool/round_tracker.h"
 #include "messages/component.h"
@@ -13,7 +13,7 @@ namespace furrow::mempool {
 class RouteChooser {
  public:
   RouteChooser(const ComponentContext& context, const Options& options, const LinkTable& links,
-               const RoundTracker& rounds);
+               const RoundTracker& rounds, const BatchPool& pool);
 
   void count_own_bytes(std::size_t size_bytes, MonotonicTime now) { own_rate_.add_count(size_bytes, now); }
   // For every batch, whoever made it and however it arrived.
@@ -35,6 +35,8 @@ class RouteChooser {
   Options options_;
   const LinkTable& links_;
   const RoundTracker& rounds_;
+  const BatchPool& pool_;
+  PeerIndex self_;
   RateMeter own_rate_;
   RateMeter total_rate_;
   bool is_inline_ = false;

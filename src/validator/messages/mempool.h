@@ -12,9 +12,8 @@ enum class RequestPriority : std::uint8_t { normal, cancel, oracle };
 struct SubmitRequests {
   struct Entry {
     EncodedRequest request;
-    bool is_cancel_only = false;
     std::optional<ErrorCode> refusal;  // Set if a follower's request has already failed a check.
-    RequestPriority priority = is_cancel_only ? RequestPriority::cancel : RequestPriority::normal;
+    RequestPriority priority = RequestPriority::normal;
   };
   std::uint64_t submission_id = 0;  // Chosen by the gateway.
   std::vector<Entry> entries;

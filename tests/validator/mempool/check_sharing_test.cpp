@@ -69,6 +69,15 @@ TEST_F(CheckSharingTest, ChecksLocallyWhenClaimsDoNotCome) {
   EXPECT_EQ(take_modes(), (std::vector{Mode::defer, Mode::check}));
 }
 
+TEST_F(CheckSharingTest, BlockShortensTheWaitForClaims) {
+  report_heavy_load();
+  const Batch late_batch = make_batch_with_first_checker(1);
+  driver.deliver_message(FetchPayload{make_block(1, {receive_batch(make_batch_with_first_checker(1)), late_batch})});
+  receive_batch(late_batch);
+  driver.advance_time(120ms);
+  EXPECT_EQ(take_modes(), (std::vector{Mode::defer, Mode::defer, Mode::check, Mode::check}));
+}
+
 TEST_F(CheckSharingTest, WaitsLongerForClaimsWhileOwnChecksAreSlow) {
   report_heavy_load();
   const Batch assigned_batch = receive_batch(make_batch_with_first_checker(0));

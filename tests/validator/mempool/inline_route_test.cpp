@@ -144,7 +144,9 @@ TEST_F(InlineRouteTest, RouteFollowsTheLoadOfTheNetwork) {
     submit_number(counter);
     driver.advance_time(40ms);
     const bool is_inline = !take_sent<InlineRequests>().empty();
-    EXPECT_EQ(take_sent<BatchMessage>().empty(), is_inline);
+    const auto broadcasts = take_sent<BatchMessage>();
+    EXPECT_EQ(broadcasts.empty(), is_inline);
+    for (const auto& sent : broadcasts) commit_block(make_block(++counter, {sent.message.batch}));
     return is_inline;
   };
   EXPECT_TRUE(is_inline_at(20'000));

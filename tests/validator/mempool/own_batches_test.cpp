@@ -219,8 +219,27 @@ TEST_F(OwnBatchesTest, WindowShrinksAsSoonAsSignatureChecksQueue) {
   for (int count = 0; count < 80; ++count) ASSERT_FALSE(submit_request(10'000));
   driver.deliver_message(BatchesChecked{.request_count = 250, .size_bytes = 32'000, .queued_bytes = 2 * kMebibyte});
   EXPECT_EQ(submit_request(), ErrorCode::overloaded);
-  driver.deliver_message(BatchesChecked{.request_count = 250, .size_bytes = 32'000});
+  driver.advance_time(4s);
+  driver.deliver_message(BlockProcessed{make_block(1, {})});
   EXPECT_FALSE(submit_request());
+}
+
+TEST_F(OwnBatchesTest, WindowShrinksWhenTheBatchesOfMoreThanFPeersQueueInTheNetwork) {
+  const auto submit_after_batches = [&](PeerIndex delayed_peer_count) {
+    for (int count = 0; count < 3; ++count) {
+      driver.advance_time(100ms);
+      for (PeerIndex peer = 1; peer < 7; ++peer) {
+        const MonotonicTime send_time = driver.now.monotonic + peer * 1h - (peer <= delayed_peer_count ? 400ms : 0ms);
+        receive_message(
+            peer, BatchMessage{make_batch(peer), {}, static_cast<std::uint64_t>(send_time.time_since_epoch().count())});
+      }
+    }
+    return submit_request();
+  };
+  for (int count = 0; count < 80; ++count) ASSERT_FALSE(submit_request(10'000));
+  EXPECT_FALSE(submit_after_batches(0));
+  EXPECT_FALSE(submit_after_batches(2));
+  EXPECT_EQ(submit_after_batches(3), ErrorCode::overloaded);
 }
 
 TEST(QueueDelayLimiterTest, LimitsAStandingQueueButNotTheBacklogOfAStall) {

@@ -87,6 +87,9 @@ TEST_F(PeerBatchesTest, KeepsAnAuthorsOrder) {
   EXPECT_TRUE(select_batches().empty());
   receive_batch(first);
   EXPECT_EQ(select_batches(), list_references({first, second}));
+  receive_hints({second});
+  driver.advance_time(2s);
+  EXPECT_TRUE(select_batches().empty());
 }
 
 TEST_F(PeerBatchesTest, FloodingAuthorDoesNotCrowdOutOthers) {
