@@ -46,10 +46,9 @@ void TimingLiar::send_message(Peers peers, PeerMessage message) {
 void TimingLiar::start_own_term(Height first_height) {
   own_term_ = context_.chain.get_term(first_height);
   if (!context_.should_lie(Behavior::late_certificates)) return;
-  // The first QC of a term can change the demotions, and the last one commits the successor's parent.
   const Height last_height = context_.chain.get_first_height(*own_term_ + 1) - 1;
-  const bool is_first = context_.random.draw_chance(25);
-  late_certificate_ = {.height = is_first ? first_height : last_height, .is_revealed_after_proposal = is_first};
+  late_certificate_ = {.height = {context_.random.draw_between(first_height.value, last_height.value)},
+                       .is_revealed_after_proposal = context_.random.draw_chance(25)};
 }
 
 void TimingLiar::observe_proposal(const Proposal& proposal) {

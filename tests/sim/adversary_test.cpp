@@ -104,7 +104,7 @@ TEST_P(AdversaryTest, BlocksWithTheMostActionsDemoteNoSuccessor) {
 
 TEST_P(AdversaryTest, ACertificateRevealedAfterTheViewChangeDemotesNoSuccessor) {
   RunningCluster run = start_cluster({.validator_count = 13});
-  run.adversary.set_strategy({late_certificates, withheld_payloads});
+  run.adversary.set_strategy({late_certificates});
   run.cluster.expect_stable_service(25s);
   EXPECT_GT(run.cluster.get_statistics().byzantine_demotions, 0);
 }

@@ -199,6 +199,14 @@ TEST(RecoveryTest, AStuckValidatorGivesTheReason) {
   EXPECT_EQ(run.cluster.get_host(0).get_view().refusal, ErrorCode::consensus_stalled);
 }
 
+TEST(RecoveryTest, AValidatorThatTheLeadersIgnoreKeepsAcceptingOrders) {
+  RunningCluster run{{.term_length = 16}};
+  run.cluster.get_network().set_filter([&](HostIndex sender, HostIndex receiver, const PeerMessage&) {
+    return receiver != 0 || sender != run.cluster.get_host(sender).get_view().consensus.leader;
+  });
+  EXPECT_FALSE(run.simulator.run_until([&] { return run.cluster.get_host(0).get_view().refusal.has_value(); }, 20s));
+}
+
 TEST(RecoveryTest, RequestsSentToThreeValidatorsInAnyOrderExecuteOnce) {
   RunningCluster run;
   Clients& clients = run.cluster.get_clients();
