@@ -4,7 +4,8 @@
 
 namespace furrow::sim {
 
-// Checks that no honest validator is demoted for a term in which it was running, connected and up to date.
+// Checks that no honest validator is demoted for a term in which it was running, connected and up to date, unless it
+// asked for that.
 class DemotionChecker final : public HostObserver {
  public:
   DemotionChecker(HostEnvironment& environment, const Hosts& hosts, Statistics& statistics)
@@ -25,6 +26,7 @@ class DemotionChecker final : public HostObserver {
   Statistics& statistics_;
   std::optional<Height> first_height_;
   std::optional<PeerIndex> exempt_validator_;
+  std::map<PeerIndex, Term> requested_end_terms_;
   VoteData latest_;  // Of the highest certificate that has committed a block.
 };
 
