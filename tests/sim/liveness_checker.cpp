@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kProbeInterval = 150ms;
 constexpr Duration kPollInterval = 5ms;
+constexpr Duration kMinStallDuration = 1s;
+constexpr Duration kCommitSpreadTime = 500ms;
 constexpr std::ptrdiff_t kMaxExcusedTermCount = 10;
 
 }  // namespace
@@ -51,18 +53,11 @@ void LivenessChecker::expect_new_order(const std::vector<Host*>& hosts) {
 void LivenessChecker::expect_continuous_commits(const std::vector<Host*>& hosts, Duration duration) {
   const MonotonicTime end_time = simulator_.get_time() + duration;
   probes_.clear();
+  commit_time_ = simulator_.get_time();
   const auto has_order_committed = [&] {
     if (simulator_.get_time() < end_time) submit_probe(hosts);
-    for (const auto& [host, request_id, submit_time] : probes_) {
-      if (clients_.is_refused(request_id)) {
-        const std::optional<ErrorCode> refusal = host->get_view().refusal;
-        simulator_.report_violation("liveness: host {} refused an order ({}) on a stable network", host->get_index(),
-                                    refusal ? boost::describe::enum_to_string(*refusal, "") : "transient");
-      } else if (!clients_.find_height(request_id) && host->read_clock().unix_ms > get_expiry_ms(request_id)) {
-        simulator_.report_violation("liveness: an order that host {} accepted at {} ms expired", host->get_index(),
-                                    submit_time.time_since_epoch() / 1ms);
-      }
-    }
+    track_commits(hosts);
+    std::erase_if(probes_, [&](const Probe& probe) { return check_failed_probe(probe); });
     const std::optional<Duration> latency = remove_committed_probes();
     if (latency) raise_maximum(statistics_.max_order_latency_ms, *latency / 1ms);
     return latency || (probes_.empty() && simulator_.get_time() >= end_time);
@@ -72,6 +67,32 @@ void LivenessChecker::expect_continuous_commits(const std::vector<Host*>& hosts,
     raise_maximum(statistics_.max_order_gap_ms, gap / 1ms);
     if (gap > kResumeTimeout) ++statistics_.order_gaps_over_5_s;
   }
+}
+
+void LivenessChecker::track_commits(const std::vector<Host*>& hosts) {
+  const MonotonicTime now = simulator_.get_time();
+  if (max_term_duration_ > 0us && now > commit_time_ + kMinStallDuration) refusal_end_time_ = now + kCommitSpreadTime;
+  for (const Host* host : hosts) {
+    if (host->get_view().reported_height <= reported_height_) continue;
+    reported_height_ = host->get_view().reported_height;
+    commit_time_ = now;
+  }
+}
+
+bool LivenessChecker::check_failed_probe(const Probe& probe) {
+  const auto& [host, request_id, submit_time] = probe;
+  if (clients_.is_refused(request_id)) {
+    ++statistics_.refused_probes;
+    if (simulator_.get_time() < refusal_end_time_) return true;
+    const std::optional<ErrorCode> refusal = host->get_view().refusal;
+    simulator_.report_violation("liveness: host {} refused an order ({}) on a stable network", host->get_index(),
+                                refusal ? boost::describe::enum_to_string(*refusal, "") : "transient");
+    return true;
+  }
+  if (clients_.find_height(request_id) || host->read_clock().unix_ms <= get_expiry_ms(request_id)) return false;
+  simulator_.report_violation("liveness: an order that host {} accepted at {} ms expired", host->get_index(),
+                              submit_time.time_since_epoch() / 1ms);
+  return true;
 }
 
 void LivenessChecker::submit_probe(const std::vector<Host*>& hosts) {

@@ -13,7 +13,8 @@ class LivenessChecker {
  public:
   // The schedule can put several Byzantine leaders in a row. A wait may therefore exceed kResumeTimeout if it stays
   // below
-  // half of that plus `max_term_duration` for each of their terms in it.
+  // half of that plus `max_term_duration` for each of their terms in it. Unless that is zero, validators may also
+  // refuse orders while no block commits.
   LivenessChecker(HostEnvironment& environment, Clients& clients, Statistics& statistics, const Hosts& hosts,
                   Duration max_term_duration)
       : simulator_{environment.simulator},
@@ -38,6 +39,9 @@ class LivenessChecker {
   // Returns the time until `has_order_committed` held.
   Duration wait_for_order(std::string_view description, const std::vector<Host*>& hosts,
                           const std::function<bool()>& has_order_committed);
+  void track_commits(const std::vector<Host*>& hosts);
+  // Returns whether the probe was refused or has expired, and reports a violation unless a stall explains it.
+  bool check_failed_probe(const Probe& probe);
   // Sends an order to a random host, at most once in each probe interval.
   void submit_probe(const std::vector<Host*>& hosts);
   // Removes the probes that their host has reported committed, and returns their longest latency.
@@ -51,6 +55,9 @@ class LivenessChecker {
   Duration max_term_duration_;
   std::vector<Probe> probes_;
   MonotonicTime next_probe_time_;
+  Height reported_height_;
+  MonotonicTime commit_time_;
+  MonotonicTime refusal_end_time_;
 };
 
 }  // namespace furrow::sim

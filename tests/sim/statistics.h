@@ -34,6 +34,7 @@ struct Statistics {
   // Periods without faults other than the Byzantine validators.
   std::uint64_t stable_phases = 0;
   std::uint64_t order_gaps_over_5_s = 0;
+  std::uint64_t refused_probes = 0;
   std::uint64_t max_order_gap_ms = 0;
   std::uint64_t max_order_latency_ms = 0;
   std::uint64_t byzantine_demotions = 0;
@@ -44,8 +45,8 @@ struct Statistics {
                 disk_losses, snapshot_restores, equivocation_reports, hidden_certificates, executed_requests,
                 refused_requests, invalid_signatures, rejected_false_replies, fills, liquidations, funding_events,
                 heals, max_resume_ms, byzantine_heals, byzantine_heals_over_5_s, max_byzantine_resume_ms, stable_phases,
-                order_gaps_over_5_s, max_order_gap_ms, max_order_latency_ms, byzantine_demotions, self_demotions,
-                max_block_kib, max_heap_mib)
+                order_gaps_over_5_s, refused_probes, max_order_gap_ms, max_order_latency_ms, byzantine_demotions,
+                self_demotions, max_block_kib, max_heap_mib)
 };
 
 inline void raise_maximum(std::uint64_t& maximum, std::uint64_t value) { maximum = std::max(maximum, value); }
