@@ -1,9 +1,10 @@
-// The CPU time of each execution component per action, at full state size, with three blocks in flight. Signature
+// The time of each execution component per action, at full state size, with three blocks in flight. Signature
 // checks are left out; bench/crypto measures them.
 
 #include <benchmark/benchmark.h>
 
 #include "common/assert.h"
+#include "common/thread_pool.h"
 #include "execution_harness/block_factory.h"
 #include "execution_harness/harness.h"
 
@@ -14,9 +15,15 @@ constexpr std::size_t kBlocksInFlight = 3;
 constexpr std::size_t kSetupRequestsPerBlock = 100;
 constexpr std::size_t kWarmUpActionCount = 1'000'000;
 
+Options make_thread_options(std::int64_t thread_count) {
+  return {.executor_runner = std::make_shared<ThreadPool>(thread_count, "executor"),
+          .hasher_runner = std::make_shared<ThreadPool>((thread_count + 1) / 2, "hasher")};
+}
+
 class LoadedValidator {
  public:
-  explicit LoadedValidator(const BlockFactory::Options& options) : factory_{options} {
+  LoadedValidator(const BlockFactory::Options& options, std::int64_t thread_count)
+      : factory_{options}, harness_{factory_.get_chain(), verifier_, make_thread_options(thread_count)} {
     const auto requests = factory_.generate_setup(factory_.get_child_time({}) + 60'000);
     const std::size_t block_size = std::max(kSetupRequestsPerBlock, requests.size() / 200);
     for (std::size_t begin = 0; begin < requests.size(); begin += block_size) {
@@ -42,7 +49,7 @@ class LoadedValidator {
 
   StubVerifier verifier_;
   BlockFactory factory_;
-  Harness harness_{factory_.get_chain(), verifier_};
+  Harness harness_;
   Block tip_;
   std::deque<ExecutionHeader> uncommitted_headers_;
 };
@@ -61,22 +68,29 @@ void execute_blocks(benchmark::State& state) {
   BlockFactory::Options options = make_options(state.range(1), state.range(2));
   options.workload.hot_market_share = static_cast<double>(state.range(3)) / 100;
   options.block_interval_ms = static_cast<std::uint32_t>(state.range(4));
-  LoadedValidator validator{options};
+  LoadedValidator validator{options, state.range(5)};
   // The request log stops growing after one lifetime.
   const std::size_t warm_up_block_count = std::max<std::size_t>(
       kWarmUpActionCount / actions_per_block, (BlockFactory::kLifetimeMs + 2'000) / options.block_interval_ms);
   for (std::size_t count = 0; count < warm_up_block_count; ++count) validator.run_flow_block(actions_per_block);
   Harness& harness = validator.get_harness();
-  harness.cpu_times = {};
+  harness.durations = {};
+  const auto& [executor, batch_checker, hasher] = harness.durations;
   for ([[maybe_unused]] auto iteration : state) {
-    const auto start = harness.cpu_times.executor;
+    const auto start = executor.elapsed;
     validator.run_flow_block(actions_per_block);
-    state.SetIterationTime(convert_to_seconds(harness.cpu_times.executor - start));
+    state.SetIterationTime(convert_to_seconds(executor.elapsed - start));
   }
   const auto action_count = static_cast<double>(actions_per_block * state.iterations());
-  state.counters["executor_ns"] = static_cast<double>(harness.cpu_times.executor.count()) / action_count;
-  state.counters["hasher_ns"] = static_cast<double>(harness.cpu_times.hasher.count()) / action_count;
-  state.counters["checker_ns"] = static_cast<double>(harness.cpu_times.batch_checker.count()) / action_count;
+  for (const auto& [name, duration] : {std::pair{"executor_ns", executor.thread_cpu},
+                                       {"executor_elapsed_ns", executor.elapsed},
+                                       {"executor_total_ns", executor.process_cpu},
+                                       {"hasher_elapsed_ns", hasher.elapsed},
+                                       {"hasher_total_ns", hasher.process_cpu},
+                                       {"checker_ns", batch_checker.thread_cpu}}) {
+    state.counters[name] = static_cast<double>(duration.count()) / action_count;
+  }
+  state.SetLabel(fmt::format("header={:016x}", hash_header(harness.get_state()->get_header()).get_prefix()));
   state.counters["resting_orders"] =
       static_cast<double>(harness.get_state()->get_exchange().get_totals().resting_order_count);
   state.counters["state_mib"] = static_cast<double>(harness.get_gauge("state_bytes")) / kMebibyte;
@@ -84,7 +98,7 @@ void execute_blocks(benchmark::State& state) {
 
 // The time is that of the restore, including the rebuild of the indexes.
 void restore_snapshot(benchmark::State& state) {
-  LoadedValidator validator{make_options(1, 2'000'000)};
+  LoadedValidator validator{make_options(1, state.range(0)), state.range(1)};
   for (int count = 0; count < 100; ++count) validator.run_flow_block(5'000);
   const auto snapshot = validator.get_harness().get_state()->create_snapshot();
   const auto read_start = std::chrono::steady_clock::now();
@@ -97,13 +111,13 @@ void restore_snapshot(benchmark::State& state) {
   const ExecutionHeader header = validator.get_harness().get_state()->get_header();
   const StubVerifier verifier;
   for ([[maybe_unused]] auto iteration : state) {
-    Harness peer{validator.get_chain(), verifier};
+    Harness peer{validator.get_chain(), verifier, make_thread_options(state.range(1))};
     peer.process_message(BeginSnapshotRestore{make_certificate(header), snapshot->read_manifest()});
     for (std::uint32_t index = 0; index < chunks.size(); ++index) {
       peer.process_message(RestoreSnapshotChunk{header.height, index, chunks[index]});
     }
     FURROW_ASSERT(peer.get_state()->get_header() == header, "height {} was not restored", header.height);
-    state.SetIterationTime(convert_to_seconds(peer.cpu_times.executor));
+    state.SetIterationTime(convert_to_seconds(peer.durations.executor.elapsed));
   }
 }
 
@@ -123,30 +137,40 @@ void run_small_validator(benchmark::State& state) {
 }
 
 // Each case runs a fixed number of actions, so that its state is built once.
-void register_case(std::int64_t actions_per_block, std::int64_t actions_per_request,
-                   std::int64_t resting_order_count = 2'000'000, std::int64_t hot_market_percent = 0,
-                   std::int64_t interval_ms = 250) {
+void register_case(std::int64_t actions_per_block, std::int64_t actions_per_request, std::int64_t interval_ms,
+                   std::int64_t thread_count, std::int64_t hot_market_percent = 0,
+                   std::int64_t resting_order_count = 2'000'000) {
   constexpr std::int64_t kMeasuredActionCount = 2'000'000;
   benchmark::RegisterBenchmark("execute_blocks", execute_blocks)
-      ->ArgNames({"actions", "per_request", "orders", "hot_percent", "interval_ms"})
-      ->Args({actions_per_block, actions_per_request, resting_order_count, hot_market_percent, interval_ms})
+      ->ArgNames({"actions", "per_request", "orders", "hot_percent", "interval_ms", "threads"})
+      ->Args(
+          {actions_per_block, actions_per_request, resting_order_count, hot_market_percent, interval_ms, thread_count})
       ->Iterations(kMeasuredActionCount / actions_per_block)
       ->UseManualTime()
       ->Unit(benchmark::kMillisecond);
 }
 
 [[maybe_unused]] const bool kAreCasesRegistered = [] {
-  for (const std::int64_t actions_per_block : {5'000, 100'000, 250'000}) {
-    register_case(actions_per_block, 1);
-    register_case(actions_per_block, 10);
+  for (const std::int64_t thread_count : {1, 2, 3, 4, 5}) {
+    register_case(250, 1, 12, thread_count);
+    for (const std::int64_t actions_per_request : {1, 10}) {
+      register_case(5'000, actions_per_request, 250, thread_count);
+      register_case(20'000, actions_per_request, 100, thread_count);
+      register_case(20'000, actions_per_request, 12, thread_count);
+      register_case(100'000, actions_per_request, 250, thread_count);
+    }
+    register_case(20'000, 10, 100, thread_count, 80);
+    register_case(20'000, 10, 100, thread_count, 0, 20'000'000);
   }
-  register_case(500, 1, 2'000'000, 0, 25);
-  register_case(100'000, 10, 20'000'000);
-  register_case(100'000, 10, 2'000'000, 80);
   return true;
 }();
 BENCHMARK(run_small_validator)->Arg(1)->Arg(100)->Unit(benchmark::kMicrosecond);
-BENCHMARK(restore_snapshot)->Iterations(3)->UseManualTime()->Unit(benchmark::kMillisecond);
+BENCHMARK(restore_snapshot)
+    ->ArgNames({"orders", "threads"})
+    ->ArgsProduct({{2'000'000, 20'000'000}, {1, 4}})
+    ->Iterations(3)
+    ->UseManualTime()
+    ->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace furrow::execution

@@ -110,13 +110,13 @@ void Accounts::rebuild_indexes() {
   });
 }
 
-PrefetchBatch<std::optional<AccountId>> Accounts::prefetch_lookups(const PrefetchBatch<const PublicKey*>& keys) const {
+PrefetchBatch<std::optional<AccountId>> Accounts::find_by_owner_keys(
+    const PrefetchBatch<const PublicKey*>& keys) const {
   PrefetchBatch<std::uint32_t> hashes;
   for (const PublicKey* key : keys) hashes.push_back(hasher_.hash_key(*key));
   const PrefetchBatch<Slot> slots = owner_index_.prefetch_lookups(
       hashes, [&](const PrefetchBatch<Slot>& candidates) { prefetch_reads(owner_keys_, candidates); },
       [&](std::size_t index, Slot slot) { return owner_keys_.get(slot) == *keys[index]; });
-  prefetch_writes(accounts_, slots, [](Slot slot) { return slot - 1; });
   PrefetchBatch<std::optional<AccountId>> ids;
   for (const Slot slot : slots) ids.push_back(slot == kNoSlot ? std::nullopt : std::optional{AccountId{slot - 1}});
   return ids;

@@ -44,6 +44,7 @@ struct ClientOrderKey {
   ClientOrderId id;
 
   [[nodiscard]] Forest::Search make_search() const { return {{account.value, id.value}, get_account_tree(account)}; }
+  bool operator==(const ClientOrderKey&) const = default;
 };
 
 // Accounts, their keys and their cancel-all schedules.
@@ -91,7 +92,7 @@ class Accounts {
   [[nodiscard]] std::optional<AccountId> find_due_cancel_all(UnixTimeMs time_ms) const;
 
   // Returns the account that each key owns.
-  [[nodiscard]] PrefetchBatch<std::optional<AccountId>> prefetch_lookups(
+  [[nodiscard]] PrefetchBatch<std::optional<AccountId>> find_by_owner_keys(
       const PrefetchBatch<const PublicKey*>& keys) const;
   void prefetch_accounts_for_read(const PrefetchBatch<AccountId>& ids) const {
     prefetch_reads(accounts_, ids, &AccountId::value);

@@ -2,9 +2,9 @@
 
 namespace furrow::exchange {
 
-Books::Books(state::Store& store, const ExchangeConfig& config, const state::DerivedTable<OrderLinks>& links)
+Books::Books(state::Store& store, const ExchangeConfig& config)
     : levels_{store, config.limits.max_orders},
-      links_{links},
+      links_{store, config.limits.max_orders + 1},
       best_levels_{store, 2 * config.markets.size()},
       levels_by_price_{store, static_cast<std::uint32_t>(2 * config.markets.size()), config.limits.max_orders} {}
 
@@ -22,15 +22,14 @@ void Books::append_order(Slot order, MarketId market, Side side, Price price, Qu
   }
   Level& level = levels_.mutate(level_slot);
   if (level.last_order != kNoSlot) links_.mutate(level.last_order).next_order = order;
-  OrderLinks& links = links_.mutate(order);
-  links = {level.last_order, kNoSlot, level_slot, links.next_in_bucket};
+  links_.mutate(order) = {level.last_order, kNoSlot, level_slot};
   level.last_order = order;
   level.quantity.value += quantity.value;
   ++level.order_count;
 }
 
 void Books::remove_order(Slot order, MarketId market, Side side, Quantity quantity) {
-  const auto [previous_order, next_order, level_slot, next_in_bucket] = links_.get(order);
+  const auto [previous_order, next_order, level_slot] = links_.get(order);
   Level& level = levels_.mutate(level_slot);
   if (--level.order_count == 0) {
     const TreeIndex side_index = get_side_index(market, side);
@@ -89,6 +88,27 @@ void Books::prefetch_removals(const PrefetchBatch<Slot>& orders, const PrefetchB
     if (links[index].previous_order == links[index].next_order) emptied_levels.push_back(make_search(keys[index]));
   }
   levels_by_price_.prefetch_searches(emptied_levels);
+}
+
+// Appends the orders by side, price and id, so that only their own records miss the cache.
+void Books::rebuild_books(const HashedPool<Order>& orders) {
+  const auto enumerate = [&](const auto& add) {
+    orders.visit_records([&](Slot slot, const Order& order) {
+      add(get_side_index(order.get_market(), order.get_side()), TreeEntry{order.price.value, order.id.value, slot});
+    });
+  };
+  visit_sorted_entries(enumerate, [&](TreeIndex /*side_index*/, std::span<const TreeEntry> entries) {
+    while (!entries.empty()) {
+      const auto batch = entries.first(std::min(kPrefetchActionCount, entries.size()));
+      prefetch_reads(orders, batch, &TreeEntry::get_slot);
+      prefetch_writes(links_, batch, &TreeEntry::get_slot);
+      for (const TreeEntry entry : batch) {
+        const Order& order = orders.get(entry.get_slot());
+        append_order(entry.get_slot(), order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
+      }
+      entries = entries.subspan(batch.size());
+    }
+  });
 }
 
 }  // namespace furrow::exchange

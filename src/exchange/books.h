@@ -1,6 +1,7 @@
 #pragma once
 
 #include "exchange/forest.h"
+#include "exchange/order.h"
 #include "exchange_api/config.h"
 #include "exchange_api/queries.h"
 
@@ -17,14 +18,6 @@ struct LevelKey {
   Price price;
 };
 
-// All derived links of one order share a record, so that updating them dirties one cache line.
-struct OrderLinks {
-  Slot previous_order;
-  Slot next_order;
-  Slot level;
-  Slot next_in_bucket;  // Belongs to the index of order ids.
-};
-
 // The price levels and queues of all markets. It is derived from the orders: a queue is in order of order id.
 class Books {
  public:
@@ -36,7 +29,7 @@ class Books {
     Slot last_order;
   };
 
-  Books(state::Store& store, const ExchangeConfig& config, const state::DerivedTable<OrderLinks>& links);
+  Books(state::Store& store, const ExchangeConfig& config);
 
   // Adds `order` to the end of its level's queue.
   void append_order(Slot order, MarketId market, Side side, Price price, Quantity quantity);
@@ -80,8 +73,17 @@ class Books {
   void prefetch_appends(const PrefetchBatch<LevelKey>& keys) const;
   // keys[index] is the level of orders[index].
   void prefetch_removals(const PrefetchBatch<Slot>& orders, const PrefetchBatch<LevelKey>& keys) const;
+  void prefetch_links(const PrefetchBatch<Slot>& orders) const { prefetch_writes(links_, orders); }
+
+  void rebuild_books(const HashedPool<Order>& orders);
 
  private:
+  struct OrderLinks {
+    Slot previous_order;
+    Slot next_order;
+    Slot level;
+  };
+
   // The best price of either side has the lowest key.
   [[nodiscard]] static TreeEntry make_level_entry(Side side, Price price, Slot level = kNoSlot) {
     return {0, side == Side::buy ? kMaxPrice.value - price.value : price.value, level};

@@ -37,18 +37,32 @@ void Exchange::begin_block(Height height, UnixTimeMs time_ms, std::vector<Event>
   run_timed_cancels(block);
 }
 
-void Exchange::execute_requests(std::span<const RequestBody* const> requests, std::vector<Event>& events,
+void Exchange::execute_requests(std::span<const ResolvedRequest> requests, std::vector<Event>& events,
                                 std::vector<std::uint32_t>& event_end_offsets, std::size_t max_event_count) {
   BlockContext block{*state_, events};
   while (!requests.empty() && events.size() < max_event_count) {
-    const auto accounts = prefetch_requests(*state_, requests);
-    for (std::size_t index = 0; index < accounts.size(); ++index) {
-      if (events.size() < max_event_count) execute_request(block, *requests[index], accounts[index]);
+    const std::size_t request_count = prefetch_requests(*state_, requests);
+    for (const auto& [body, account] : requests.first(request_count)) {
+      if (events.size() < max_event_count) execute_request(block, *body, account);
       event_end_offsets.push_back(static_cast<std::uint32_t>(events.size()));
     }
-    requests = requests.subspan(accounts.size());
+    requests = requests.subspan(request_count);
   }
   event_end_offsets.insert(event_end_offsets.end(), requests.size(), static_cast<std::uint32_t>(events.size()));
+}
+
+void Exchange::execute_requests(std::span<const RequestBody* const> requests, std::vector<Event>& events,
+                                std::vector<std::uint32_t>& event_end_offsets) {
+  while (!requests.empty()) {
+    const auto batch = requests.first(std::min(requests.size(), kPrefetchActionCount));
+    PrefetchBatch<const PublicKey*> keys;
+    for (const RequestBody* body : batch) keys.push_back(&get_account_key(*body));
+    PrefetchBatch<ResolvedRequest> resolved;
+    for (const std::optional<AccountId> account : find_accounts(keys))
+      resolved.push_back({batch[resolved.size()], account});
+    execute_requests({resolved.data(), resolved.size()}, events, event_end_offsets);
+    requests = requests.subspan(batch.size());
+  }
 }
 
 void Exchange::apply_oracle_prices(std::vector<Event>& events) {
@@ -80,27 +94,33 @@ void Exchange::end_block(std::vector<Event>& events) {
   state_->markets.sample_premiums(state_->orders, globals.previous_block_order_id, globals.elapsed_ms);
 }
 
-bool Exchange::is_trade_key(const PublicKey& owner, const PublicKey& signer) const {
-  const std::optional<AccountId> id = state_->accounts.find_by_owner_key(kNewestLayer, owner);
-  return id && state_->accounts.has_trade_key(kNewestLayer, *id, signer);
+IndexPipeline& Exchange::get_index_pipeline() { return state_->orders.get_index_pipeline(); }
+
+PrefetchBatch<std::optional<AccountId>> Exchange::find_accounts(
+    const PrefetchBatch<const PublicKey*>& owner_keys) const {
+  return state_->accounts.find_by_owner_keys(owner_keys);
 }
 
-bool Exchange::replaces_taking_order(const RequestBody& request) const {
-  const std::optional<AccountId> id = state_->accounts.find_by_owner_key(kNewestLayer, get_account_key(request));
-  return id && std::ranges::any_of(request.actions, [&](const Action& action) {
-           const auto* replacement = std::get_if<ReplaceOrder>(&action);
-           if (replacement == nullptr) return false;
-           const Slot slot = state_->orders.find_by_client_id(kNewestLayer, *id, replacement->client_order_id);
-           return slot != kNoSlot && state_->orders.get_order(kNewestLayer, slot).is_post_only == 0;
-         });
+bool Exchange::is_trade_key(AccountId account, const PublicKey& signer) const {
+  return state_->accounts.has_trade_key(kNewestLayer, account, signer);
 }
 
-void Exchange::rebuild_indexes() {
-  state_->accounts.rebuild_indexes();
-  state_->orders.rebuild_indexes();
-  state_->recorded_cancels.rebuild_indexes();
-  state_->positions.rebuild_indexes();
-  state_->deposit_ids.rebuild_index();
+bool Exchange::replaces_taking_order(AccountId account, const RequestBody& request) const {
+  return std::ranges::any_of(request.actions, [&](const Action& action) {
+    const auto* replacement = std::get_if<ReplaceOrder>(&action);
+    if (replacement == nullptr) return false;
+    const Slot slot = state_->orders.find_by_client_id(kNewestLayer, account, replacement->client_order_id);
+    return slot != kNoSlot && state_->orders.get_order(kNewestLayer, slot).is_post_only == 0;
+  });
+}
+
+std::vector<std::function<void()>> Exchange::list_rebuild_tasks() {
+  std::vector<std::function<void()>> tasks = state_->orders.list_rebuild_tasks();
+  tasks.emplace_back([this] { state_->accounts.rebuild_indexes(); });
+  tasks.emplace_back([this] { state_->positions.rebuild_indexes(); });
+  tasks.emplace_back([this] { state_->recorded_cancels.rebuild_indexes(); });
+  tasks.emplace_back([this] { state_->deposit_ids.rebuild_index(); });
+  return tasks;
 }
 
 std::shared_ptr<const ExchangeReader> Exchange::create_reader(state::View view) const {

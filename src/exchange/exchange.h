@@ -4,6 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "exchange/prefetch_batch.h"
+#include "exchange/resolved_request.h"
 #include "exchange/state_records.h"
 #include "exchange_api/actions.h"
 #include "exchange_api/config.h"
@@ -13,6 +15,7 @@
 
 namespace furrow::exchange {
 
+class IndexPipeline;
 struct State;
 
 // The rules of docs/exchange.md. All mutable state is in the store's tables, so discarding a layer is a complete
@@ -32,8 +35,11 @@ class Exchange {
   // checked signatures, expiry and duplicates. Memory is prefetched across requests, so pass 128 or more actions at a
   // time. A request without events was skipped and changed nothing. That includes each request that starts when
   // `events` has `max_event_count` elements or more.
-  void execute_requests(std::span<const RequestBody* const> requests, std::vector<Event>& events,
+  void execute_requests(std::span<const ResolvedRequest> requests, std::vector<Event>& events,
                         std::vector<std::uint32_t>& event_end_offsets, std::size_t max_event_count = SIZE_MAX);
+  // The same for requests whose accounts have not been looked up.
+  void execute_requests(std::span<const RequestBody* const> requests, std::vector<Event>& events,
+                        std::vector<std::uint32_t>& event_end_offsets);
   // Sets the mark prices. Call it after the oracles' requests.
   void apply_oracle_prices(std::vector<Event>& events);
   // Applies funding and liquidates. Call it before the first request that can fill an order or withdraw.
@@ -41,17 +47,24 @@ class Exchange {
   // Each of the two steps above runs once per block: this runs those that have not.
   void end_block(std::vector<Event>& events);
 
-  // These two read the newest layer, for the order of a block's requests.
-  [[nodiscard]] bool is_trade_key(const PublicKey& owner, const PublicKey& signer) const;
+  // Lets other threads maintain some indexes while the methods above run. Using it affects no result.
+  [[nodiscard]] IndexPipeline& get_index_pipeline();
+
+  // These three read the newest layer. Several threads may call them at once while no other method runs and the
+  // index pipeline has no unfinished steps.
+  [[nodiscard]] PrefetchBatch<std::optional<AccountId>> find_accounts(
+      const PrefetchBatch<const PublicKey*>& owner_keys) const;
+  [[nodiscard]] bool is_trade_key(AccountId account, const PublicKey& signer) const;
   // Returns whether a ReplaceOrder of `request` names an open order that is not post-only.
-  [[nodiscard]] bool replaces_taking_order(const RequestBody& request) const;
+  [[nodiscard]] bool replaces_taking_order(AccountId account, const RequestBody& request) const;
 
   // Fills an exchange that has no state yet, derived tables included. Requires an open layer. The records fit in the
   // tables that ExchangeLimits defines, but may hold bad debt and need not meet any other rule.
   void import_records(const StateRecords& records);
 
-  // Fills the derived tables of a store that holds only a restored snapshot. Requires an open layer.
-  void rebuild_indexes();
+  // The tasks fill the derived tables of a store that holds only a restored snapshot. They require an open layer, write
+  // no hashed table, and can run concurrently on one TaskRunner. The longest come first.
+  [[nodiscard]] std::vector<std::function<void()>> list_rebuild_tasks();
 
   // `view` is a view of this exchange's store. Any thread may call this, and the reader may outlive the exchange.
   [[nodiscard]] std::shared_ptr<const ExchangeReader> create_reader(state::View view) const;

@@ -28,6 +28,10 @@ class SeededHasher {
     return static_cast<std::uint32_t>(multiply_and_fold(run_hash, secrets_[2]) ^ (number % kRunLength));
   }
 
+  [[nodiscard]] std::uint64_t hash_pair(std::uint64_t first, std::uint64_t second) const {
+    return multiply_and_fold(multiply_and_fold(first ^ secrets_[0], second ^ secrets_[1]), secrets_[2]);
+  }
+
  private:
   [[nodiscard]] static std::uint64_t multiply_and_fold(std::uint64_t left, std::uint64_t right) {
     const __uint128_t product = static_cast<__uint128_t>(left) * right;
@@ -43,7 +47,7 @@ struct BucketLink {
 
 // A derived index from hashes to slots, with separate chaining. It grows by linear hashing: an insertion splits at
 // most one bucket, so there is no pause to rehash. The chains run through Link::next_in_bucket, so that they can share
-// a cache line with a slot's other links.
+// a cache line with a slot's other data.
 template <typename Link = BucketLink>
 class HashIndex {
  public:

@@ -8,50 +8,50 @@ constexpr std::uint64_t kRingSize = 1U << 18U;
 
 std::uint64_t get_ring_index(OrderId id) { return id.value % kRingSize; }
 
-TreeEntry make_queue_entry(const Order& order, Slot slot) {
-  return make_expiry_entry(order.get_good_till_ms(), order.id.value, slot);
+TreeEntry make_queue_entry(const OrderChange& change) {
+  return make_expiry_entry(change.good_till_ms, change.id.value, change.slot);
 }
+
+constexpr TreeEntry kUnusedElement{0, 0, kNoSlot};
 
 }  // namespace
 
-OrderExpiries::OrderExpiries(state::Store& store, const HashedPool<Order>& orders, std::uint32_t max_order_count)
-    : orders_{orders}, ring_bounds_{store, 1}, ring_{store, kRingSize}, queue_{store, 1, max_order_count} {}
+OrderExpiries::OrderExpiries(state::Store& store, std::uint32_t max_order_count)
+    : ring_bounds_{store, 1}, ring_{store, kRingSize}, queue_{store, 1, max_order_count} {}
 
-void OrderExpiries::add_order(Slot slot, const Order& order) {
-  const UnixTimeMs good_till_ms = order.get_good_till_ms();
-  if (good_till_ms == 0) return;
-  RingBounds& bounds = ring_bounds_.mutate(0);
-  if (bounds.min_good_till_ms == 0) bounds = {order.id, order.id, good_till_ms};
-  bounds.last_id = order.id;
-  bounds.min_good_till_ms = std::min(bounds.min_good_till_ms, good_till_ms);
-  const Slot old_slot = std::exchange(ring_.mutate(get_ring_index(order.id)), slot);
-  if (old_slot != kNoSlot) enqueue_order(old_slot);
-  constexpr std::uint64_t kPrefetchDistance = 32;
-  ring_.prefetch_for_write(get_ring_index(order.id + kPrefetchDistance));
-}
-
-void OrderExpiries::remove_order(Slot slot, const Order& order) {
-  if (order.get_good_till_ms() == 0) return;
-  if (ring_.get(get_ring_index(order.id)) == slot) {
-    ring_.mutate(get_ring_index(order.id)) = kNoSlot;
+void OrderExpiries::apply_change(const OrderChange& change) {
+  if (change.good_till_ms == 0) return;
+  if (!change.is_removal) {
+    add_order(change);
+  } else if (is_in_ring(change)) {
+    ring_.mutate(get_ring_index(change.id)) = kUnusedElement;
   } else {
-    queue_.erase_entry(0, make_queue_entry(order, slot));
+    queue_.erase_entry(0, make_queue_entry(change));
   }
 }
 
-void OrderExpiries::enqueue_order(Slot slot) { queue_.insert_entry(0, make_queue_entry(orders_.get(slot), slot)); }
+void OrderExpiries::add_order(const OrderChange& change) {
+  const UnixTimeMs good_till_ms = change.good_till_ms;
+  RingBounds& bounds = ring_bounds_.mutate(0);
+  if (bounds.min_good_till_ms == 0) bounds = {change.id, change.id, good_till_ms};
+  bounds.last_id = change.id;
+  bounds.min_good_till_ms = std::min(bounds.min_good_till_ms, good_till_ms);
+  const TreeEntry old_entry = std::exchange(ring_.mutate(get_ring_index(change.id)), make_queue_entry(change));
+  if (old_entry != kUnusedElement) queue_.insert_entry(0, old_entry);
+  constexpr std::uint64_t kPrefetchDistance = 32;
+  ring_.prefetch_for_write(get_ring_index(change.id + kPrefetchDistance));
+}
+
+bool OrderExpiries::is_in_ring(const OrderChange& change) const {
+  return ring_.get(get_ring_index(change.id)).get_slot() == change.slot;
+}
 
 void OrderExpiries::empty_ring() {
   const RingBounds bounds = std::exchange(ring_bounds_.mutate(0), {});
   const OrderId end_id = std::min(bounds.last_id + 1, bounds.first_id + kRingSize);
-  for (OrderId id = bounds.first_id; id < end_id;) {
-    PrefetchBatch<Slot> slots;
-    for (; id < end_id && slots.size() < kPrefetchActionCount; ++id.value) {
-      if (ring_.get(get_ring_index(id)) != kNoSlot)
-        slots.push_back(std::exchange(ring_.mutate(get_ring_index(id)), kNoSlot));
-    }
-    prefetch_reads(orders_, slots);
-    for (const Slot slot : slots) enqueue_order(slot);
+  for (OrderId id = bounds.first_id; id < end_id; ++id.value) {
+    if (ring_.get(get_ring_index(id)) == kUnusedElement) continue;
+    queue_.insert_entry(0, std::exchange(ring_.mutate(get_ring_index(id)), kUnusedElement));
   }
 }
 
@@ -68,26 +68,24 @@ PrefetchBatch<Slot> OrderExpiries::list_expired_orders(UnixTimeMs time_ms, std::
   return slots;
 }
 
-void OrderExpiries::prefetch_removals(const PrefetchBatch<Slot>& slots) const {
-  PrefetchBatch<Slot> expiring_slots;
-  for (const Slot slot : slots) {
-    if (const Order& order = orders_.get(slot); order.get_good_till_ms() != 0) {
-      ring_.prefetch_for_write(get_ring_index(order.id));
-      expiring_slots.push_back(slot);
-    }
+void OrderExpiries::prefetch_changes(std::span<const OrderChange> changes) const {
+  PrefetchBatch<const OrderChange*> removals;
+  for (const OrderChange& change : changes) {
+    if (change.good_till_ms == 0 || !change.is_removal) continue;
+    ring_.prefetch_for_write(get_ring_index(change.id));
+    removals.push_back(&change);
   }
   PrefetchBatch<Forest::Search> searches;
-  for (const Slot slot : expiring_slots) {
-    const Order& order = orders_.get(slot);
-    if (ring_.get(get_ring_index(order.id)) != slot) searches.push_back({make_queue_entry(order, slot)});
+  for (const OrderChange* removal : removals) {
+    if (!is_in_ring(*removal)) searches.push_back({make_queue_entry(*removal)});
   }
   queue_.prefetch_searches(searches);
 }
 
-void OrderExpiries::rebuild_index() {
+void OrderExpiries::rebuild_index(const HashedPool<Order>& orders) {
   queue_.load_entries([&](const auto& add) {
-    orders_.visit_records([&](Slot slot, const Order& order) {
-      if (order.get_good_till_ms() != 0) add(0, make_queue_entry(order, slot));
+    orders.visit_records([&](Slot slot, const Order& order) {
+      if (order.get_good_till_ms() != 0) add(0, make_queue_entry({OrderChange::Kind::addition, slot, order}));
     });
   });
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "exchange/forest.h"
-#include "exchange/order.h"
+#include "exchange/order_change.h"
 
 namespace furrow::exchange {
 
@@ -16,16 +16,15 @@ namespace furrow::exchange {
 // moves to the sorted queue only when a later order needs its element, or when an order in the ring may have expired.
 class OrderExpiries {
  public:
-  OrderExpiries(state::Store& store, const HashedPool<Order>& orders, std::uint32_t max_order_count);
+  OrderExpiries(state::Store& store, std::uint32_t max_order_count);
 
-  // Both ignore an order without a good-till time. An added order has the highest id so far.
-  void add_order(Slot slot, const Order& order);
-  void remove_order(Slot slot, const Order& order);
+  // Ignores an order without a good-till time. An added order has the highest id so far.
+  void apply_change(const OrderChange& change);
   // Returns the first `max_count` expired orders, at most kMaxPrefetchBatchSize, by good-till time and then by id.
   [[nodiscard]] PrefetchBatch<Slot> list_expired_orders(UnixTimeMs time_ms, std::size_t max_count);
 
-  void prefetch_removals(const PrefetchBatch<Slot>& slots) const;
-  void rebuild_index();
+  void prefetch_changes(std::span<const OrderChange> changes) const;
+  void rebuild_index(const HashedPool<Order>& orders);
 
  private:
   // Covers the orders added since the ring was last emptied. All zero if there are none.
@@ -35,12 +34,12 @@ class OrderExpiries {
     UnixTimeMs min_good_till_ms;
   };
 
-  void enqueue_order(Slot slot);
+  void add_order(const OrderChange& change);
+  [[nodiscard]] bool is_in_ring(const OrderChange& change) const;
   void empty_ring();
 
-  HashedPool<Order> orders_;
   state::DerivedTable<RingBounds> ring_bounds_;
-  state::DerivedTable<Slot> ring_;
+  state::DerivedTable<TreeEntry> ring_;  // An unused element has kNoSlot.
   Forest queue_;
 };
 

@@ -8,10 +8,6 @@ namespace {
 // More than the orders that can expire in a block by default.
 constexpr std::uint32_t kFreeSlotHintCount = 1U << 16U;
 
-TreeEntry make_client_id_entry(const Order& order, Slot slot) {
-  return {order.account.value, order.client_order_id.value, slot};
-}
-
 // Orders by account, by market, then by the low bits of the order id.
 constexpr unsigned kOrderIdBitCount = 52;
 static_assert(kMaxMarketCount <= 1ULL << (64 - kOrderIdBitCount));
@@ -23,25 +19,20 @@ TreeEntry make_reduce_only_entry(const Order& order, Slot slot) {
 }  // namespace
 
 Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher)
-    : hasher_{hasher},
-      orders_{store, config.limits.max_orders},
+    : orders_{store, config.limits.max_orders},
       free_slot_hints_{store, kFreeSlotHintCount},
-      id_index_{store, config.limits.max_orders},
-      books_{store, config, id_index_.get_links()},
-      client_id_index_{store, count_account_trees(config.limits.max_accounts), config.limits.max_orders},
+      books_{store, config},
       reduce_only_index_{store, count_account_trees(config.limits.max_accounts), config.limits.max_orders},
-      expiries_{store, orders_, config.limits.max_orders} {}
+      indexes_{std::make_unique<IndexPipeline>(store, config.limits, hasher)} {}
 
 void Orders::add_order(AccountHandle account, const Order& order) {
   FURROW_ASSERT(order.is_used() && order.resting_lots != 0, "order_id={} has no price or no quantity", order.id.value);
   const Slot slot = orders_.add_record(order);
   books_.append_order(slot, order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
-  id_index_.insert_slot(slot, [&](Slot other) { return hash_order(other); });
-  client_id_index_.insert_entry(get_account_tree(order.account), make_client_id_entry(order, slot));
+  indexes_->add_change({OrderChange::Kind::addition, slot, order});
   if (order.is_reduce_only != 0) {
     reduce_only_index_.insert_entry(get_account_tree(order.account), make_reduce_only_entry(order, slot));
   }
-  expiries_.add_order(slot, order);
   ++account->order_count;
   account->order_margin += static_cast<Amount>(order.get_margin());
 }
@@ -63,12 +54,10 @@ void Orders::remove_order(AccountHandle account, Slot slot) {
   --account->order_count;
   account->order_margin -= static_cast<Amount>(order.get_margin());
   books_.remove_order(slot, order.get_market(), order.get_side(), order.get_resting_quantity());
-  id_index_.erase_slot(hash_order(slot), slot);
-  client_id_index_.erase_entry(get_account_tree(order.account), make_client_id_entry(order, slot));
+  indexes_->add_change({OrderChange::Kind::removal, slot, order});
   if (order.is_reduce_only != 0) {
     reduce_only_index_.erase_entry(get_account_tree(order.account), make_reduce_only_entry(order, slot));
   }
-  expiries_.remove_order(slot, order);
   free_slot_hints_.mutate(orders_.get_free_count() % kFreeSlotHintCount) = slot;
   orders_.release_slot(slot);
 }
@@ -94,63 +83,32 @@ std::vector<Slot> Orders::list_market_orders(AccountId account, MarketId market)
     }
     batch.clear();
   };
-  client_id_index_.visit_group(kNewestLayer, get_account_tree(account), account.value, [&](Slot slot) {
+  visit_account_orders(kNewestLayer, account, {}, [&](Slot slot) {
     batch.push_back(slot);
     if (batch.size() == kPrefetchActionCount) filter_batch();
+    return true;
   });
   filter_batch();
   return slots;
 }
 
-void Orders::rebuild_indexes() {
-  id_index_.load_slots(orders_.get_used_count(), [&](const auto& add) {
-    orders_.visit_records([&](Slot slot, const Order& /*order*/) { add(hash_order(slot), slot); });
-  });
-  client_id_index_.load_entries([&](const auto& add) {
-    orders_.visit_records([&](Slot slot, const Order& order) {
-      add(get_account_tree(order.account), make_client_id_entry(order, slot));
-    });
-  });
+std::vector<std::function<void()>> Orders::list_rebuild_tasks() {
+  return {[this] { books_.rebuild_books(orders_); },
+          [this] { indexes_->get_client_ids(kNewestLayer).rebuild_index(orders_); },
+          [this] { indexes_->get_order_ids(kNewestLayer).rebuild_index(orders_); },
+          [this] { rebuild_reduce_only_index(); }};
+}
+
+void Orders::rebuild_reduce_only_index() {
   reduce_only_index_.load_entries([&](const auto& add) {
     orders_.visit_records([&](Slot slot, const Order& order) {
       if (order.is_reduce_only != 0) add(get_account_tree(order.account), make_reduce_only_entry(order, slot));
     });
   });
-  expiries_.rebuild_index();
-  rebuild_books();
-}
-
-// Appends the orders by side, price and id, so that only their own records miss the cache.
-void Orders::rebuild_books() {
-  const auto enumerate = [&](const auto& add) {
-    orders_.visit_records([&](Slot slot, const Order& order) {
-      add(get_side_index(order.get_market(), order.get_side()), TreeEntry{order.price.value, order.id.value, slot});
-    });
-  };
-  visit_sorted_entries(enumerate, [&](TreeIndex /*side_index*/, std::span<const TreeEntry> entries) {
-    while (!entries.empty()) {
-      const auto batch = entries.first(std::min(kPrefetchActionCount, entries.size()));
-      prefetch_reads(orders_, batch, &TreeEntry::get_slot);
-      prefetch_writes(id_index_.get_links(), batch, &TreeEntry::get_slot);
-      for (const TreeEntry entry : batch) {
-        const Order& order = orders_.get(entry.get_slot());
-        books_.append_order(entry.get_slot(), order.get_market(), order.get_side(), order.price,
-                            order.get_resting_quantity());
-      }
-      entries = entries.subspan(batch.size());
-    }
-  });
 }
 
 PrefetchBatch<Slot> Orders::prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const {
-  PrefetchBatch<Forest::Search> searches;
-  for (const ClientOrderKey& key : keys) searches.push_back(key.make_search());
-  client_id_index_.prefetch_searches(searches);
-  PrefetchBatch<Slot> slots;
-  for (const Forest::Search& search : searches) {
-    if (search.slot != kNoSlot) slots.push_back(search.slot);
-  }
-  return slots;
+  return indexes_->prefetch_lookups(keys);
 }
 
 void Orders::prefetch_free_slots(std::size_t count) const {
@@ -160,22 +118,19 @@ void Orders::prefetch_free_slots(std::size_t count) const {
     slots.push_back(free_slot_hints_.get((free_count - 1 - slots.size()) % kFreeSlotHintCount));
   }
   prefetch_writes(orders_, slots);
-  prefetch_writes(id_index_.get_links(), slots);
+  books_.prefetch_links(slots);
+  indexes_->prefetch_free_slots(slots);
 }
 
 void Orders::prefetch_removals(const PrefetchBatch<Slot>& slots) const {
   prefetch_writes(orders_, slots);
   PrefetchBatch<LevelKey> levels;
-  PrefetchBatch<std::uint32_t> hashes;
   for (const Slot slot : slots) {
     const Order& order = orders_.get(slot);
     levels.push_back({order.get_market(), order.get_side(), order.price});
-    hashes.push_back(hash_order(slot));
   }
   books_.prefetch_removals(slots, levels);
-  id_index_.prefetch_lookups(
-      hashes, [](const PrefetchBatch<Slot>&) {}, [&](std::size_t index, Slot slot) { return slot == slots[index]; });
-  expiries_.prefetch_removals(slots);
+  indexes_->prefetch_removals(orders_, slots);
 }
 
 }  // namespace furrow::exchange

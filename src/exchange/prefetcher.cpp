@@ -15,12 +15,14 @@ class Prefetcher {
  public:
   explicit Prefetcher(const State& state) : state_{state} {}
 
-  PrefetchBatch<std::optional<AccountId>> prefetch_batch(std::span<const RequestBody* const> requests) {
-    PrefetchBatch<const PublicKey*> keys;
-    for (const RequestBody* request : requests) keys.push_back(&get_account_key(*request));
-    PrefetchBatch<std::optional<AccountId>> accounts = state_.accounts.prefetch_lookups(keys);
-    for (std::size_t index = 0; index < requests.size(); ++index) {
-      if (accounts[index]) add_request(*accounts[index], *requests[index]);
+  void prefetch_batch(std::span<const ResolvedRequest> requests) {
+    PrefetchBatch<AccountId> accounts;
+    for (const auto& [body, account] : requests) {
+      if (account) accounts.push_back(*account);
+    }
+    state_.accounts.prefetch_accounts_for_write(accounts);
+    for (const auto& [body, account] : requests) {
+      if (account) add_request(*account, *body);
     }
     state_.markets.prefetch_markets(markets_);
     state_.orders.get_books().prefetch_best_levels(markets_);
@@ -38,7 +40,6 @@ class Prefetcher {
     prefetch_fills();
     const std::size_t surplus = new_levels_.size() - std::min(new_levels_.size(), changed_orders_.size());
     state_.orders.prefetch_free_slots(std::min(new_levels_.size(), surplus + kFreeSlotMargin));
-    return accounts;
   }
 
  private:
@@ -123,17 +124,21 @@ class Prefetcher {
 
 }  // namespace
 
-PrefetchBatch<std::optional<AccountId>> prefetch_requests(const State& state,
-                                                          std::span<const RequestBody* const> requests) {
+std::size_t prefetch_requests(const State& state, std::span<const ResolvedRequest> requests) {
+  // Another core may have decoded the requests.
+  for (const ResolvedRequest& request : requests.first(std::min(requests.size(), kPrefetchActionCount))) {
+    state::prefetch_array_element<true>(*request.body);
+  }
   std::size_t request_count = 0;
   for (std::size_t action_count = 0; action_count < kPrefetchActionCount && request_count < requests.size();
        ++request_count) {
-    const std::size_t size = requests[request_count]->actions.size();
-    if (size > kMaxActionsPerRequest) break;
-    action_count += std::max<std::size_t>(size, 1);
+    const std::vector<Action>& actions = requests[request_count].body->actions;
+    if (actions.size() > kMaxActionsPerRequest) break;
+    for (const Action& action : actions) state::prefetch_array_element<true>(action);
+    action_count += std::max<std::size_t>(actions.size(), 1);
   }
-  if (request_count == 0) return {std::nullopt};
-  return Prefetcher{state}.prefetch_batch(requests.first(request_count));
+  Prefetcher{state}.prefetch_batch(requests.first(request_count));
+  return std::max<std::size_t>(request_count, 1);
 }
 
 void prefetch_cancels(const State& state, const PrefetchBatch<Slot>& slots) {

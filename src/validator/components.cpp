@@ -14,7 +14,7 @@ Result<Components> make_components(const ComponentContext& context, const Option
                     mempool::make_mempool(context, options.mempool),
                     execution::make_executor(context, options.execution),
                     execution::make_batch_checker(context),
-                    execution::make_hasher(context),
+                    execution::make_hasher(context, options.execution),
                     std::move(storage->log_writer),
                     std::move(storage->history_reader),
                     std::move(storage->snapshot_writer),

@@ -3,6 +3,7 @@
 #include <boost/describe/enum_to_string.hpp>
 
 #include "common/assert.h"
+#include "exchange/index_pipeline.h"
 
 namespace furrow::exchange {
 namespace {
@@ -33,6 +34,7 @@ PublicKey make_key(std::uint64_t number) {
 }
 
 void Chain::execute_requests(const std::vector<RequestBody>& bodies, std::vector<Event>& events) {
+  if (pipeline_runner_) return execute_pipelined(bodies, events);
   std::vector<const RequestBody*> requests;
   requests.reserve(bodies.size());
   for (const RequestBody& request : bodies) requests.push_back(&request);
@@ -41,6 +43,29 @@ void Chain::execute_requests(const std::vector<RequestBody>& bodies, std::vector
   FURROW_ASSERT(
       event_end_offsets.size() == requests.size() && (requests.empty() || event_end_offsets.back() == events.size()),
       "{} event offsets for {} requests", event_end_offsets.size(), requests.size());
+}
+
+// The steps vary in size, and in which of their tasks starts first.
+void Chain::execute_pipelined(const std::vector<RequestBody>& bodies, std::vector<Event>& events) {
+  constexpr std::size_t kMaxStepSize = 7;
+  std::vector<ResolvedRequest> requests;
+  requests.reserve(bodies.size());
+  for (const RequestBody& body : bodies)
+    requests.push_back({&body, exchange_.find_accounts({&get_account_key(body)})[0]});
+  IndexPipeline& pipeline = exchange_.get_index_pipeline();
+  std::span<const ResolvedRequest> current_requests;
+  std::vector<std::uint32_t> event_end_offsets;
+  const std::vector<std::function<void()>> tasks{
+      [&] { exchange_.execute_requests(current_requests, events, event_end_offsets); },
+      [&] { pipeline.update_client_ids(); }, [&] { pipeline.update_order_ids(); }};
+  for (std::span<const ResolvedRequest> remaining = requests; !remaining.empty() || !current_requests.empty();) {
+    const auto next_requests = remaining.first(std::min(1 + (++step_count_ % kMaxStepSize), remaining.size()));
+    pipeline.begin_step(next_requests);
+    pipeline_runner_->run_tasks(tasks.size(),
+                                [&](std::size_t index) { tasks[(index + step_count_) % tasks.size()](); });
+    current_requests = next_requests;
+    remaining = remaining.subspan(next_requests.size());
+  }
 }
 
 std::vector<Event> Chain::execute_block(const TestBlock& block) {
@@ -52,6 +77,7 @@ std::vector<Event> Chain::execute_block(const TestBlock& block) {
   execute_requests(block.maker_requests, events);
   exchange_.apply_liquidations(events);
   execute_requests(block.requests, events);
+  exchange_.get_index_pipeline().finish_steps();
   exchange_.end_block(events);
   state_hash_ = hasher_.apply_delta(store_.seal_layer());
   return events;
@@ -66,7 +92,7 @@ std::unique_ptr<Chain> Chain::restore_snapshot(std::uint64_t hash_seed) const {
         state::restore_chunk(chain->store_, chunk, state::read_chunk(*view.get_hashed_pin(), chunk.position));
     FURROW_ASSERT(result, "{}", result.error().message);
   }
-  chain->exchange_.rebuild_indexes();
+  for (const auto& run_task : chain->exchange_.list_rebuild_tasks()) run_task();
   chain->state_hash_ = chain->hasher_.apply_delta(chain->store_.seal_layer());
   chain->commit_block();
   return chain;

@@ -23,8 +23,9 @@ inline const std::vector<PublicKey> kOracleKeys{make_key(1ULL << 41U), make_key(
 // An exchange with its store and state hasher.
 class Chain {
  public:
-  Chain(const ExchangeConfig& config, std::uint64_t hash_seed)
-      : config_{config}, exchange_{config, store_, hash_seed} {}
+  // With a `pipeline_runner`, requests execute in steps of the index pipeline.
+  Chain(const ExchangeConfig& config, std::uint64_t hash_seed, std::shared_ptr<TaskRunner> pipeline_runner = nullptr)
+      : config_{config}, exchange_{config, store_, hash_seed}, pipeline_runner_{std::move(pipeline_runner)} {}
 
   // Executes `block` in a new shadow layer.
   std::vector<Event> execute_block(const TestBlock& block);
@@ -41,10 +42,13 @@ class Chain {
 
  private:
   void execute_requests(const std::vector<RequestBody>& bodies, std::vector<Event>& events);
+  void execute_pipelined(const std::vector<RequestBody>& bodies, std::vector<Event>& events);
 
   ExchangeConfig config_;
   state::Store store_;
   Exchange exchange_;
+  std::shared_ptr<TaskRunner> pipeline_runner_;
+  std::size_t step_count_ = 0;
   state::StateHasher hasher_;
   Hash state_hash_;
 };

@@ -120,10 +120,10 @@ TEST(ForestHintTest, IgnoresAHintWhoseLeafNowBelongsToAnotherTree) {
 TEST(OrderExpiriesTest, ListsOrdersByTimeAndIdAfterTheRingWraps) {
   state::Store store;
   HashedPool<Order> orders{store, kMaxEntryCount};
-  OrderExpiries expiries{store, orders, kMaxEntryCount};
+  OrderExpiries expiries{store, kMaxEntryCount};
   std::map<std::pair<UnixTimeMs, OrderId>, Slot> expected;
   const auto remove_order = [&](auto element) {
-    expiries.remove_order(element->second, orders.get(element->second));
+    expiries.apply_change({OrderChange::Kind::removal, element->second, orders.get(element->second)});
     orders.release_slot(element->second);
     expected.erase(element);
   };
@@ -135,7 +135,7 @@ TEST(OrderExpiriesTest, ListsOrdersByTimeAndIdAfterTheRingWraps) {
       id.value += 4096 * (1 + (random() % 3));
       const Order order{.id = id, .good_till_low_bits = time_ms + 1 + static_cast<std::uint32_t>(random() % 50)};
       const Slot slot = expected[{order.get_good_till_ms(), id}] = orders.add_record(order);
-      expiries.add_order(slot, order);
+      expiries.apply_change({OrderChange::Kind::addition, slot, order});
       const auto victim = expected.lower_bound({time_ms + (random() % 100), id});
       if (victim != expected.end()) remove_order(victim);
     }

@@ -4,6 +4,7 @@
 
 #include <boost/describe/enum_to_string.hpp>
 
+#include "common/thread_pool.h"
 #include "invariants.h"
 #include "random_flow.h"
 
@@ -101,7 +102,7 @@ class EventConsumer {
   std::map<AccountId, std::uint64_t> sequences_;
 };
 
-// Runs one seed on three implementations: the model; a chain that speculates and discards forks; and a replica that
+// Runs one seed on three implementations: the model; a chain on 1 to 8 threads that discards forks; and a replica that
 // executes only the committed blocks and is sometimes restored from a snapshot.
 class DifferentialRun {
  public:
@@ -109,7 +110,8 @@ class DifferentialRun {
       : has_extreme_values_{has_extreme_values},
         flow_{seed, has_extreme_values},
         committed_model_{flow_.get_config()},
-        chain_{flow_.get_config(), seed},
+        chain_{flow_.get_config(), seed,
+               std::make_shared<ThreadPool>(1 + (seed % TaskRunner::kMaxThreadCount), "test")},
         replica_{std::make_unique<Chain>(flow_.get_config(), seed + 1)} {}
 
   // Returns the committed events.

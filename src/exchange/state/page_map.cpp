@@ -24,7 +24,15 @@ PageMap::PageMap()
       links_{kMaxVersionCount * sizeof(std::uint64_t)} {
   pages_.enable_huge_pages(2 * VirtualMemory::kHugePageSize);
   links_.enable_huge_pages(VirtualMemory::kHugePageSize);
-  reserve_versions(reserved_handles_);
+  for (ThreadState& thread : threads_) reserve_versions(thread.reserved_handles);
+}
+
+std::size_t PageMap::get_version_count() const {
+  std::size_t count = allocator_.get_used_count();
+  for (const ThreadState& thread : threads_) {
+    count -= thread.reserved_handles.size() - (thread.allocation_count % kReservationGroupSize);
+  }
+  return count;
 }
 
 std::atomic_ref<std::uint64_t> PageMap::get_link(PageHandle handle) const {
@@ -58,7 +66,7 @@ void PageMap::open_layer(LayerNumber layer) {
 
 // A prefetch that misses the TLB stalls like a load, so those of a group are issued together and overlap.
 void PageMap::reserve_versions(std::span<PageHandle> handles) {
-  for (PageHandle& handle : handles) {
+  for (const std::lock_guard lock{allocator_mutex_}; PageHandle & handle : handles) {
     handle = allocator_.allocate_handle();
     FURROW_ASSERT(handle < kMaxVersionCount, "all {} page versions are in use", kMaxVersionCount);
   }
@@ -68,11 +76,12 @@ void PageMap::reserve_versions(std::span<PageHandle> handles) {
   }
 }
 
-PageHandle PageMap::allocate_version() {
-  const std::size_t index = allocation_count_++ % reserved_handles_.size();
-  const PageHandle handle = reserved_handles_[index];
+PageHandle PageMap::allocate_version(ThreadState& thread) {
+  const std::size_t index = thread.allocation_count++ % thread.reserved_handles.size();
+  const PageHandle handle = thread.reserved_handles[index];
   if ((index + 1) % kReservationGroupSize == 0) {
-    reserve_versions(std::span{reserved_handles_}.subspan(index + 1 - kReservationGroupSize, kReservationGroupSize));
+    reserve_versions(
+        std::span{thread.reserved_handles}.subspan(index + 1 - kReservationGroupSize, kReservationGroupSize));
   }
   return handle;
 }
@@ -82,23 +91,26 @@ std::byte* PageMap::copy_page(Entry* entry) {
   FURROW_ASSERT(has_open_layer(), "page {} is mutated while no layer is open", page);
   FURROW_ASSERT((*entry & kWritableFlag) == 0, "page {} is already writable", page);
   const PageHandle old_handle = *entry;
-  const PageHandle new_handle = allocate_version();
+  ThreadState& thread = threads_[TaskRunner::get_thread_index()];
+  const PageHandle new_handle = allocate_version(thread);
   std::byte* const data = get_page_data(new_handle);
   std::memcpy(data, get_page_data(old_handle), kPageSize);
   get_link(new_handle).store(make_link(open_layer_, old_handle), std::memory_order_release);
   get_entry(page).store(new_handle | kWritableFlag, std::memory_order_release);
-  open_changes_.push_back({page, old_handle, new_handle});
+  thread.open_changes.push_back({page, old_handle, new_handle});
   return data;
 }
 
 std::vector<PageChange> PageMap::seal_layer() {
   FURROW_ASSERT(has_open_layer(), "no layer is open");
   open_layer_ = 0;
-  for (const PageChange& change : open_changes_) {
-    get_entry(change.page).store(change.new_handle, std::memory_order_release);
+  std::vector<PageChange> changes = std::exchange(threads_[0].open_changes, {});
+  for (ThreadState& thread : threads_) {
+    const std::vector<PageChange> thread_changes = std::exchange(thread.open_changes, {});
+    changes.insert(changes.end(), thread_changes.begin(), thread_changes.end());
   }
-  std::vector<PageChange> changes = std::exchange(open_changes_, {});
-  open_changes_.reserve(changes.size() + (changes.size() / 4));
+  threads_[0].open_changes.reserve(changes.size() + (changes.size() / 4));
+  for (const PageChange& change : changes) get_entry(change.page).store(change.new_handle, std::memory_order_release);
   return changes;
 }
 

@@ -2,9 +2,11 @@
 
 #include <array>
 #include <atomic>
+#include <mutex>
 #include <span>
 #include <vector>
 
+#include "common/task_runner.h"
 #include "state/handle_allocator.h"
 #include "state/virtual_memory.h"
 
@@ -38,7 +40,7 @@ class PageMap {
   // Returns the version of `page` as of `layer`, whose versions the caller must keep allocated.
   [[nodiscard]] PageHandle find_version(PageIndex page, LayerNumber layer) const;
 
-  // The writer thread.
+  // The writer thread. Its concurrent tasks may call copy_page() for different pages.
 
   [[nodiscard]] Entry* get_entries() const { return entries_.get_array<Entry>(); }
   [[nodiscard]] bool has_open_layer() const { return open_layer_ != 0; }
@@ -57,15 +59,20 @@ class PageMap {
   // Restarts each concurrent find_version(), which may be passing through a version that is about to be reused.
   void invalidate_traversals() { reuse_epoch_.fetch_add(1); }
 
-  [[nodiscard]] std::size_t get_version_count() const {
-    return allocator_.get_used_count() - reserved_handles_.size() + (allocation_count_ % kReservationGroupSize);
-  }
+  [[nodiscard]] std::size_t get_version_count() const;
 
  private:
   static constexpr std::size_t kReservationGroupSize = 16;
 
+  struct alignas(kCacheLineSize) ThreadState {
+    std::vector<PageChange> open_changes;
+    // A ring of the next versions, which are being prefetched.
+    std::array<PageHandle, 2 * kReservationGroupSize> reserved_handles{};
+    std::size_t allocation_count = 0;
+  };
+
   void reserve_versions(std::span<PageHandle> handles);
-  [[nodiscard]] PageHandle allocate_version();
+  [[nodiscard]] PageHandle allocate_version(ThreadState& thread);
   [[nodiscard]] std::atomic_ref<std::uint64_t> get_link(PageHandle handle) const;
   [[nodiscard]] std::atomic_ref<Entry> get_entry(PageIndex page) const;
 
@@ -75,11 +82,9 @@ class PageMap {
   std::atomic<std::uint64_t> reuse_epoch_ = 0;
 
   alignas(kCacheLineSize) LayerNumber open_layer_ = 0;
-  std::vector<PageChange> open_changes_;
+  std::array<ThreadState, TaskRunner::kMaxThreadCount> threads_;
+  std::mutex allocator_mutex_;  // Serializes reserve_versions().
   HandleAllocator allocator_;
-  // A ring of the next versions, which are being prefetched.
-  std::array<PageHandle, 2 * kReservationGroupSize> reserved_handles_{};
-  std::size_t allocation_count_ = 0;
 };
 
 }  // namespace furrow::state

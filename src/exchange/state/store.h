@@ -20,7 +20,7 @@ struct LayerDelta {
   std::vector<PageVersion> hashed_pages;  // An element can be repeated.
 };
 
-// A committed state and a linear chain of shadow layers over it. One thread uses a store and its tables.
+// A committed state and a linear chain of shadow layers over it. One thread calls its methods.
 //
 //   Store store;
 //   HashedTable<Account> accounts{store, 1 << 24};  // See state/table.h.

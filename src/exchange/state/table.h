@@ -3,8 +3,9 @@
 // The two kinds of table in a Store. Each is a sparse array of `capacity` records as of the store's newest layer, in
 // which only written records consume memory.
 //
-// A table is a cheap handle: copy it freely. Only the store's thread may call its methods, while the store exists;
-// other threads pass it to a View. mutate() requires an open layer, and its result stays valid and current until the
+// A table is a cheap handle: copy it freely. Only the store's thread and the tasks of its TaskRunner may call its
+// methods, while the store exists, and a task that mutates a table must be the only one that uses it. Other threads
+// pass it to a View. mutate() requires an open layer, and its result stays valid and current until the
 // layer is sealed. The prefetch methods ignore an index out of range.
 
 #include <type_traits>

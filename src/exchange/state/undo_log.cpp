@@ -70,18 +70,19 @@ void UndoLog::save_unit(std::byte* unit) {
   constexpr std::uint32_t kLineCount = UnitSize / kCacheLineSize;
   FURROW_ASSERT(min_open_link_ != UINT64_MAX, "a derived table is mutated while no layer is open");
   const auto offset = static_cast<std::size_t>(unit - units_.get_array<std::byte>());
+  ThreadLog& log = thread_logs_[TaskRunner::get_thread_index()];
   std::uint32_t image_position = 0;
   if (get_link(unit, UnitSize).load(std::memory_order_relaxed) == 0) {
-    record_first_write(offset, UnitSize);
+    record_first_write(log, offset, UnitSize);
   } else {
-    if (block_end_position_ - next_position_ < kLineCount) add_block();
-    image_position = std::exchange(next_position_, next_position_ + kLineCount);
+    if (log.block_end_position - log.next_position < kLineCount) add_block(log);
+    image_position = std::exchange(log.next_position, log.next_position + kLineCount);
     prefetch_bytes<UnitSize>(get_image(image_position) + kPrefetchDistanceBytes);
     std::memcpy(get_image(image_position), unit, UnitSize);
   }
   get_link(unit, UnitSize).store(min_open_link_ | image_position, std::memory_order_release);
   fence_stores();
-  shadow_layers_.back().saved_units.push_back(
+  log.saved_units.push_back(
       {static_cast<std::uint32_t>(offset / kCacheLineSize), image_position | (kLineCount << kPositionBits)});
 }
 
@@ -92,22 +93,23 @@ template void UndoLog::save_unit<4 * kCacheLineSize>(std::byte*);
 template void UndoLog::save_unit<UndoLog::kMaxUnitSize>(std::byte*);
 
 // A table gets huge pages once it has filled half of one, so that small tables stay small.
-void UndoLog::record_first_write(std::size_t offset, std::size_t unit_size) {
-  written_unit_bytes_ += unit_size;
+void UndoLog::record_first_write(ThreadLog& log, std::size_t offset, std::size_t unit_size) {
+  log.new_unit_bytes += unit_size;
   if ((offset + (VirtualMemory::kHugePageSize / 2)) % VirtualMemory::kHugePageSize < unit_size) {
     units_.convert_to_huge_pages(offset);
   }
 }
 
-void UndoLog::add_block() {
+void UndoLog::add_block(ThreadLog& log) {
+  const std::lock_guard lock{block_mutex_};
   if (free_block_positions_.empty()) {
     FURROW_ASSERT(block_count_ + 1 < kPositionCount / kLinesPerBlock, "all {} undo blocks are in use", block_count_);
     free_block_positions_.push_back(block_count_++ * kLinesPerBlock);
   }
-  next_position_ = free_block_positions_.back();
+  log.next_position = free_block_positions_.back();
   free_block_positions_.pop_back();
-  block_end_position_ = next_position_ + kLinesPerBlock;
-  shadow_layers_.back().block_positions.push_back(next_position_);
+  log.block_end_position = log.next_position + kLinesPerBlock;
+  shadow_layers_.back().block_positions.push_back(log.next_position);
 }
 
 void UndoLog::release_blocks(const Layer& layer) {
@@ -116,22 +118,34 @@ void UndoLog::release_blocks(const Layer& layer) {
 }
 
 void UndoLog::open_layer(LayerNumber layer) {
-  const std::size_t previous_count = shadow_layers_.empty() ? 0 : shadow_layers_.back().saved_units.size();
-  shadow_layers_.emplace_back().saved_units.reserve(previous_count + (previous_count / 4));
+  shadow_layers_.emplace_back();
   min_open_link_ = layer << kPositionBits;
-  block_end_position_ = next_position_;
+}
+
+void UndoLog::seal_layer() {
+  min_open_link_ = UINT64_MAX;
+  for (std::size_t index = 0; index < thread_logs_.size(); ++index) {
+    ThreadLog log = std::exchange(thread_logs_[index], {});
+    thread_logs_[index].saved_units.reserve(log.saved_units.size() + (log.saved_units.size() / 4));
+    shadow_layers_.back().saved_units[index] = std::move(log.saved_units);
+    written_unit_bytes_ += log.new_unit_bytes;
+  }
+}
+
+void UndoLog::restore_unit(SavedUnit saved) {
+  std::byte* const unit = units_.get_array<std::byte>() + (std::size_t{saved.unit_position} * kCacheLineSize);
+  const std::uint32_t image_position = saved.image_extent % kPositionCount;
+  std::byte* const image = get_image(image_position);
+  const std::size_t size = (saved.image_extent >> kPositionBits) * kCacheLineSize;
+  std::memcpy(unit, image, size - sizeof(Link));
+  get_link(unit, size).store(get_link(image, size).load(std::memory_order_relaxed), std::memory_order_release);
+  if (image_position == 0) written_unit_bytes_ -= size;
 }
 
 void UndoLog::discard_layer() {
   discard_epoch_.fetch_add(1);
-  for (const SavedUnit saved : shadow_layers_.back().saved_units) {
-    std::byte* const unit = units_.get_array<std::byte>() + (std::size_t{saved.unit_position} * kCacheLineSize);
-    const std::uint32_t image_position = saved.image_extent % kPositionCount;
-    std::byte* const image = get_image(image_position);
-    const std::size_t size = (saved.image_extent >> kPositionBits) * kCacheLineSize;
-    std::memcpy(unit, image, size - sizeof(Link));
-    get_link(unit, size).store(get_link(image, size).load(std::memory_order_relaxed), std::memory_order_release);
-    if (image_position == 0) written_unit_bytes_ -= size;
+  for (const std::vector<SavedUnit>& saved_units : shadow_layers_.back().saved_units) {
+    for (const SavedUnit saved : saved_units) restore_unit(saved);
   }
   discard_epoch_.fetch_add(1);
   release_blocks(shadow_layers_.back());

@@ -1,16 +1,19 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <vector>
 
+#include "common/task_runner.h"
 #include "state/page.h"
 #include "state/virtual_memory.h"
 
 namespace furrow::state {
 
-// The memory of the derived tables, which one thread updates in place and any thread reads as of a committed layer.
+// The memory of the derived tables, which are updated in place and which any thread reads as of a committed layer.
 //
 // Indexes receive many small scattered writes, for which copy-on-write pages cost an indirection and nine cache lines
 // each. Here a table is an array of units: a few cache lines of records that end in a Link. A layer's first write to a
@@ -31,7 +34,7 @@ class UndoLog {
   void read_unit(const std::byte* unit, std::size_t unit_size, LayerNumber layer, std::size_t offset, std::size_t size,
                  void* output) const;
 
-  // The writer thread.
+  // The writer thread. Its concurrent tasks may call is_saved() and save_unit() for different units.
 
   [[nodiscard]] std::byte* reserve_memory(std::size_t size_bytes);
   [[nodiscard]] bool is_saved(Link link) const { return link >= min_open_link_; }
@@ -40,7 +43,7 @@ class UndoLog {
   void save_unit(std::byte* unit);
 
   void open_layer(LayerNumber layer);
-  void seal_layer() { min_open_link_ = UINT64_MAX; }
+  void seal_layer();
   // Drops the newest sealed layer.
   void discard_layer();
   void promote_layer();
@@ -58,16 +61,25 @@ class UndoLog {
     std::uint32_t image_extent;
   };
   struct Layer {
-    std::vector<SavedUnit> saved_units;
+    std::array<std::vector<SavedUnit>, TaskRunner::kMaxThreadCount> saved_units;  // Set when the layer is sealed.
     std::vector<std::uint32_t> block_positions;
     std::shared_ptr<const Pin> parent_pin;  // Set by the promotion.
+  };
+
+  // One thread's part of the open layer.
+  struct alignas(kCacheLineSize) ThreadLog {
+    std::uint32_t next_position = 0;
+    std::uint32_t block_end_position = 0;
+    std::vector<SavedUnit> saved_units;
+    std::size_t new_unit_bytes = 0;
   };
 
   [[nodiscard]] std::byte* get_image(std::uint32_t position) const {
     return images_.get_array<std::byte>() + (std::size_t{position} * kCacheLineSize);
   }
-  void add_block();
-  void record_first_write(std::size_t offset, std::size_t unit_size);
+  void add_block(ThreadLog& log);
+  void restore_unit(SavedUnit saved);
+  void record_first_write(ThreadLog& log, std::size_t offset, std::size_t unit_size);
   void release_blocks(const Layer& layer);
 
   VirtualMemory units_;
@@ -75,8 +87,8 @@ class UndoLog {
   std::atomic<std::uint64_t> discard_epoch_ = 0;
 
   alignas(kCacheLineSize) Link min_open_link_ = UINT64_MAX;
-  std::uint32_t next_position_ = 0;
-  std::uint32_t block_end_position_ = 0;
+  std::array<ThreadLog, TaskRunner::kMaxThreadCount> thread_logs_;
+  std::mutex block_mutex_;             // Serializes add_block().
   std::deque<Layer> shadow_layers_;    // Oldest first, including the open one.
   std::deque<Layer> promoted_layers_;  // Oldest first.
   std::shared_ptr<const Pin> committed_pin_ = std::make_shared<const Pin>();

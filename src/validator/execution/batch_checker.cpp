@@ -49,6 +49,7 @@ class BatchChecker final : public Component<BatchCheckerInput> {
            .phase = classify_request(context_.chain.get_genesis().exchange, body),
            .has_replacement = std::ranges::any_of(body.actions, is_replacement),
            .is_signed_by_owner = exchange::get_account_key(body) == body.signer});
+      output.action_count += output.requests.back().action_count;
       bodies_.push_back(encoded.first(encoded.size() - Signature::size()));
       requests_.push_back({body.signer, request_.signature, body.expiry_ms, entry_index, &item});
     });

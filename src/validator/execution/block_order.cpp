@@ -1,10 +1,13 @@
 #include "execution/block_order.h"
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <numeric>
 
 namespace furrow::execution {
 namespace {
+
+constexpr std::size_t kRequestsPerLookupTask = 256;
 
 // Calls visit(batch index, request) for each well-formed request with a valid signature.
 template <typename Visitor>
@@ -22,77 +25,119 @@ void for_each_signed_request(const BlockInput& input, const Visitor& visit) {
   }
 }
 
-// A stable counting sort.
-std::vector<BlockRequest> sort_by_phase(const std::vector<BlockRequest>& requests) {
-  std::array<std::size_t, kPhaseCount> offsets{};
-  for (const BlockRequest& request : requests) ++offsets[static_cast<std::size_t>(request.phase)];
-  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::size_t{0});
-  std::vector<BlockRequest> sorted(requests.size());
-  for (const BlockRequest& request : requests) sorted[offsets[static_cast<std::size_t>(request.phase)]++] = request;
-  return sorted;
-}
-
 }  // namespace
 
-std::vector<BlockRequest> BlockOrder::order_requests(const BlockInput& input) {
-  std::vector<BlockRequest> requests = collect_requests(input);
-  assign_phases(input, requests);
-  return sort_by_phase(requests);
+std::vector<BlockRequest> BlockOrder::order_requests(const BlockInput& input, TaskRunner& runner) {
+  collect_requests(input);
+  const std::size_t request_count = requests_.size();
+  lookups_.resize(request_count);
+  constexpr std::size_t kFirstLookupTask = 2;
+  const std::size_t lookup_task_count = (request_count + kRequestsPerLookupTask - 1) / kRequestsPerLookupTask;
+  runner.run_tasks(kFirstLookupTask + lookup_task_count, [&](std::size_t task_index) {
+    if (task_index < kFirstLookupTask) return task_index == 0 ? link_accounts() : group_copies();
+    const std::size_t begin = (task_index - kFirstLookupTask) * kRequestsPerLookupTask;
+    look_up_requests(input, begin, std::min(begin + kRequestsPerLookupTask, request_count));
+  });
+  assign_phases(input);
+  return sort_by_phase();
 }
 
-std::vector<BlockRequest> BlockOrder::collect_requests(const BlockInput& input) const {
+void BlockOrder::collect_requests(const BlockInput& input) {
   std::size_t request_count = 0;
   for (const auto& check : input.checks) request_count += check->requests.size();
   const std::optional<Phase> last_phase = filter_.find_last_admitted_phase(request_count);
-  std::vector<BlockRequest> requests;
-  requests.reserve(request_count);
+  requests_.clear();
   for_each_signed_request(input, [&](std::uint32_t batch_index, const CheckedBatch::Request& request) {
     if (request.phase <= last_phase && filter_.is_current(request.id))
-      requests.push_back({&request, batch_index, request.phase});
+      requests_.push_back({&request, batch_index, request.body_offset, request.action_count, request.phase});
   });
-  return requests;
 }
 
-auto BlockOrder::link_accounts(const std::vector<BlockRequest>& requests) const -> std::vector<AccountLink> {
+void BlockOrder::link_accounts() {
   const auto hash_key = [&](const PublicKey* key) -> std::size_t { return hasher_.hash_key(*key); };
   const auto is_same_key = [](const PublicKey* left, const PublicKey* right) { return *left == *right; };
   boost::unordered_flat_map<const PublicKey*, AccountLink, decltype(hash_key), decltype(is_same_key)> accounts{
       0, hash_key, is_same_key};
-  accounts.reserve(requests.size());
-  std::vector<AccountLink> links(requests.size());
-  for (auto index = static_cast<std::uint32_t>(requests.size()); index-- > 0;) {
-    const BlockRequest& request = requests[index];
+  accounts.reserve(requests_.size());
+  links_.resize(requests_.size());
+  for (auto index = static_cast<std::uint32_t>(requests_.size()); index-- > 0;) {
+    const BlockRequest& request = requests_[index];
     AccountLink& link =
         accounts.try_emplace(&request.checked->account_key, AccountLink{index, Phase::taking}).first->second;
-    links[index] = link;
+    links_[index] = link;
     link.earliest_later_phase = std::min(link.earliest_later_phase, request.phase);
   }
-  return links;
+}
+
+void BlockOrder::group_copies() {
+  const auto get_id = [&](std::uint32_t index) -> const RequestId& { return requests_[index].checked->id; };
+  const auto hash_id = [&](std::uint32_t index) { return hasher_.hash_pair(get_id(index).get_prefix(), 0); };
+  const auto is_same_id = [&](std::uint32_t left, std::uint32_t right) { return get_id(left) == get_id(right); };
+  boost::unordered_flat_set<std::uint32_t, decltype(hash_id), decltype(is_same_id)> first_copies{0, hash_id,
+                                                                                                 is_same_id};
+  first_copies.reserve(requests_.size());
+  copy_groups_.assign(requests_.size(), BlockRequest::kNoCopyGroup);
+  for (std::uint32_t index = 0; index < requests_.size(); ++index) {
+    const std::uint32_t first_index = *first_copies.insert(index).first;
+    if (first_index != index) copy_groups_[first_index] = copy_groups_[index] = first_index + 1;
+  }
+}
+
+void BlockOrder::look_up_requests(const BlockInput& input, std::size_t begin, std::size_t end) {
+  exchange::PrefetchBatch<const PublicKey*> keys;
+  for (std::size_t index = begin; index < end; ++index) {
+    keys.push_back(&requests_[index].checked->account_key);
+    filter_.prefetch_request(requests_[index].checked->id);
+  }
+  const auto accounts = exchange_.find_accounts(keys);
+  exchange::RequestBody body;
+  for (std::size_t index = begin; index < end; ++index) {
+    const BlockRequest& request = requests_[index];
+    Lookup& lookup = lookups_[index] = {accounts[index - begin], filter_.has_executed(request.checked->id)};
+    if (lookup.account && request.phase != Phase::taking && request.checked->has_replacement) {
+      request.decode_body(input, body);
+      lookup.replaces_taking_order = exchange_.replaces_taking_order(*lookup.account, body);
+    }
+  }
 }
 
 // Delays each request to the phase of its account's earlier ones. The links only avoid lookups that decide nothing.
-void BlockOrder::assign_phases(const BlockInput& input, std::vector<BlockRequest>& requests) {
-  const std::vector<AccountLink> links = link_accounts(requests);
-  std::vector<Phase> account_phases(requests.size());  // By AccountLink::last_request_index.
-  for (std::size_t index = 0; index < requests.size(); ++index) {
-    BlockRequest& request = requests[index];
-    Phase& account_phase = account_phases[links[index].last_request_index];
-    request.phase = std::max(request.phase, account_phase);
-    if (request.phase != Phase::taking && request.checked->has_replacement) {
-      request.decode_body(input, body_);
-      if (exchange_.replaces_taking_order(body_)) request.phase = Phase::taking;
-    }
-    const bool delays_later_request = request.phase > std::max(account_phase, links[index].earliest_later_phase);
-    if (delays_later_request && is_new_and_authorized(input, request)) account_phase = request.phase;
+//
+// Anyone can repeat an account's old request, or sign one that names the account. Neither may delay its cancels.
+void BlockOrder::assign_phases(const BlockInput& input) {
+  std::vector<Phase> account_phases(requests_.size());  // By AccountLink::last_request_index.
+  for (std::size_t index = 0; index < requests_.size(); ++index) {
+    if (lookups_[index].is_replayed) continue;
+    Phase& phase = requests_[index].phase;
+    Phase& account_phase = account_phases[links_[index].last_request_index];
+    phase = lookups_[index].replaces_taking_order ? Phase::taking : std::max(phase, account_phase);
+    const bool delays_later_request = phase > std::max(account_phase, links_[index].earliest_later_phase);
+    if (delays_later_request && is_authorized(input, index)) account_phase = phase;
   }
 }
 
-// Anyone can repeat an account's old request, or sign one that names the account. Neither may delay its cancels.
-bool BlockOrder::is_new_and_authorized(const BlockInput& input, const BlockRequest& request) {
-  if (filter_.has_executed(request.checked->id)) return false;
-  if (request.checked->is_signed_by_owner) return true;
-  request.decode_body(input, body_);
-  return exchange_.is_trade_key(request.checked->account_key, body_.signer);
+bool BlockOrder::is_authorized(const BlockInput& input, std::size_t index) {
+  if (requests_[index].checked->is_signed_by_owner) return true;
+  requests_[index].decode_body(input, body_);
+  return lookups_[index].account && exchange_.is_trade_key(*lookups_[index].account, body_.signer);
+}
+
+// A stable counting sort of the requests that are not replayed.
+std::vector<BlockRequest> BlockOrder::sort_by_phase() const {
+  std::array<std::size_t, kPhaseCount + 1> offsets{};
+  for (std::size_t index = 0; index < requests_.size(); ++index) {
+    if (!lookups_[index].is_replayed) ++offsets[static_cast<std::size_t>(requests_[index].phase)];
+  }
+  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::size_t{0});
+  std::vector<BlockRequest> sorted(offsets.back());
+  for (std::size_t index = 0; index < requests_.size(); ++index) {
+    if (lookups_[index].is_replayed) continue;
+    BlockRequest& request = sorted[offsets[static_cast<std::size_t>(requests_[index].phase)]++];
+    request = requests_[index];
+    request.copy_group = copy_groups_[index];
+    request.account = lookups_[index].account;
+  }
+  return sorted;
 }
 
 std::vector<RequestsSkipped::BatchOutcomes> list_skipped_requests(const BlockInput& input,

@@ -9,14 +9,22 @@ namespace furrow::execution {
 
 // A well-formed request of a block, with a valid signature and within its lifetime.
 struct BlockRequest {
+  static constexpr std::uint32_t kNoCopyGroup = 0;
+
   const CheckedBatch::Request* checked = nullptr;
   std::uint32_t batch_index = 0;
+  // These two repeat members of `checked`, which saves a cache miss.
+  std::uint32_t body_offset = 0;
+  std::uint16_t action_count = 0;
   Phase phase{};
   bool has_executed = false;
+  // Equal for the requests with one id, if the block has several. At most the block's number of requests.
+  std::uint32_t copy_group = kNoCopyGroup;
+  std::optional<exchange::AccountId> account;  // As of the start of the block.
 
   // From the request to the end of its batch.
   [[nodiscard]] ByteView get_bytes(const BlockInput& input) const {
-    return ByteView{input.full_block.batches[batch_index]->requests}.subspan(checked->body_offset);
+    return ByteView{input.full_block.batches[batch_index]->requests}.subspan(body_offset);
   }
   void decode_body(const BlockInput& input, exchange::RequestBody& body) const {
     Reader reader{get_bytes(input)};
@@ -28,11 +36,12 @@ struct BlockRequest {
 class BlockOrder {
  public:
   // `hash_seed` is a local secret against hash flooding, and does not affect results.
-  BlockOrder(const exchange::Exchange& exchange, ReplayFilter& filter, std::uint64_t hash_seed)
+  BlockOrder(const exchange::Exchange& exchange, const ReplayFilter& filter, std::uint64_t hash_seed)
       : exchange_{exchange}, filter_{filter}, hasher_{hash_seed} {}
 
-  // The exchange and the filter have begun the block and executed none of it. The result points into `input`.
-  [[nodiscard]] std::vector<BlockRequest> order_requests(const BlockInput& input);
+  // The exchange and the filter have begun the block and executed none of it. The result points into `input`, and
+  // lacks the requests that executed in an earlier block.
+  [[nodiscard]] std::vector<BlockRequest> order_requests(const BlockInput& input, TaskRunner& runner);
 
  private:
   // A request's relation to the later requests for the same account key.
@@ -41,15 +50,31 @@ class BlockOrder {
     Phase earliest_later_phase;
   };
 
-  [[nodiscard]] std::vector<BlockRequest> collect_requests(const BlockInput& input) const;
-  [[nodiscard]] std::vector<AccountLink> link_accounts(const std::vector<BlockRequest>& requests) const;
-  void assign_phases(const BlockInput& input, std::vector<BlockRequest>& requests);
-  [[nodiscard]] bool is_new_and_authorized(const BlockInput& input, const BlockRequest& request);
+  // What the state at the start of the block says about a request.
+  struct Lookup {
+    std::optional<exchange::AccountId> account;
+    bool is_replayed = false;
+    bool replaces_taking_order = false;
+  };
+
+  void collect_requests(const BlockInput& input);
+  void link_accounts();
+  void group_copies();
+  void look_up_requests(const BlockInput& input, std::size_t begin, std::size_t end);
+  void assign_phases(const BlockInput& input);
+  [[nodiscard]] bool is_authorized(const BlockInput& input, std::size_t index);
+  [[nodiscard]] std::vector<BlockRequest> sort_by_phase() const;
 
   const exchange::Exchange& exchange_;
-  ReplayFilter& filter_;
+  const ReplayFilter& filter_;
   exchange::SeededHasher hasher_;
   exchange::RequestBody body_;
+
+  // One element for each request, in the order of the batches.
+  std::vector<BlockRequest> requests_;
+  std::vector<AccountLink> links_;
+  std::vector<std::uint32_t> copy_groups_;
+  std::vector<Lookup> lookups_;
 };
 
 // Describes the batches of `input` in which some entry did not execute.

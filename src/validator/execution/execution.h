@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "common/task_runner.h"
 #include "messages/component.h"
 
 // The components that turn blocks into state and results. messages/execution.h states their contract, and
@@ -21,6 +22,13 @@ struct Options {
   std::size_t max_hashing_block_count = 4;
   // The executor returns to its input after about this many actions, so that a large block never delays a commit.
   std::size_t actions_per_step = 2048;
+  // About this many actions are decoded, executed and recorded at a time, so that their buffers stay in the cache.
+  std::size_t actions_per_window = 256;
+  // A smaller block runs on the executor's thread alone. See journal/parallel-execution.md.
+  std::size_t min_parallel_action_count = 4096;
+  // The threads of the executor and of the hasher. The defaults start none.
+  std::shared_ptr<TaskRunner> executor_runner = std::make_shared<TaskRunner>();
+  std::shared_ptr<TaskRunner> hasher_runner = std::make_shared<TaskRunner>();
 };
 
 [[nodiscard]] std::unique_ptr<Component<ExecutionInput>> make_executor(const ComponentContext& context,
@@ -28,6 +36,7 @@ struct Options {
 // One for each thread of the pool.
 [[nodiscard]] std::unique_ptr<Component<BatchCheckerInput>> make_batch_checker(const ComponentContext& context);
 // Exactly one for each executor.
-[[nodiscard]] std::unique_ptr<Component<HasherInput>> make_hasher(const ComponentContext& context);
+[[nodiscard]] std::unique_ptr<Component<HasherInput>> make_hasher(const ComponentContext& context,
+                                                                  const Options& options = {});
 
 }  // namespace furrow::execution

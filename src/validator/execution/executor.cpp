@@ -9,10 +9,11 @@ namespace {
 class Executor final : public Component<ExecutionInput> {
  public:
   Executor(const ComponentContext& context, const Options& options)
-      : context_{context}, checks_{context, options}, chain_{context, options, checks_} {}
+      : context_{context}, options_{options}, checks_{context, options}, chain_{context, options, checks_} {}
 
   void start(Instant /*now*/) override {
-    InitialState state = initialize_state(context_.chain, std::make_unique<HashedStore>(), context_.random_seed);
+    InitialState state =
+        initialize_state(context_.chain, std::make_unique<HashedStore>(), context_.random_seed, options_);
     const ExecutionHeader header{.block_id = context_.chain.get_id(), .state_hash = state.state_hash};
     chain_.reset_state(std::move(state), header, nullptr);
   }
@@ -25,23 +26,24 @@ class Executor final : public Component<ExecutionInput> {
                    [&](CommitBlock& message) { chain_.commit_block(message.certificate); },
                    [&](ApplyCommittedBlocks& message) { chain_.apply_blocks(std::move(message), now.monotonic); },
                    [&](BeginSnapshotRestore& message) { begin_restore(message); },
-                   [&](RestoreSnapshotChunk& message) { restore_chunk(message); },
+                   [&](RestoreSnapshotChunk& message) { add_chunk(std::move(message)); },
                    [&](std::shared_ptr<BatchCheckJob>& job) { checks_.finish_job(*job); },
                    [&](std::shared_ptr<HashingJob>& job) { chain_.finish_hashing(job, now.monotonic); },
                },
                input);
-    if (restorer_ && restorer_->get_height() <= chain_.get_committed_height()) restorer_.reset();
-    if (restorer_ && restorer_->is_complete()) finish_restore();
+    if (restorer_ && restorer_->get_height() <= chain_.get_committed_height()) abandon_restore();
   }
 
   std::optional<MonotonicTime> advance(Instant now) override {
+    restore_chunks();
+    if (restorer_ && restorer_->is_complete()) finish_restore();
     checks_.send_awaited_job();
     return chain_.execute_step() ? std::optional{now.monotonic} : std::nullopt;
   }
 
  private:
   void begin_restore(const BeginSnapshotRestore& message) {
-    restorer_.reset();
+    abandon_restore();
     const ExecutionHeader& header = *message.certificate->data.committed_header;
     SnapshotManifestChecked answer{header.height};
     if (auto manifest = state::verify_manifest(message.manifest, header.state_hash)) {
@@ -53,21 +55,33 @@ class Executor final : public Component<ExecutionInput> {
     context_.outbox.send<SyncInput>(answer);
   }
 
-  void restore_chunk(const RestoreSnapshotChunk& message) {
+  void add_chunk(RestoreSnapshotChunk message) {
+    if (restorer_ && restorer_->get_height() == message.height) return pending_chunks_.push_back(std::move(message));
     // A chunk of a snapshot that commits have overtaken is not read, and its sender is not at fault.
-    bool is_valid = message.height <= chain_.get_committed_height();
-    if (restorer_ && restorer_->get_height() == message.height) {
-      const Result<void> restored = restorer_->restore_chunk(message.index, message.chunk);
-      is_valid = restored.has_value();
-      if (!is_valid)
-        log_message(LogLevel::warning, "snapshot at height {}: {}", message.height, restored.error().message);
-    }
+    const bool is_valid = message.height <= chain_.get_committed_height();
     context_.outbox.send<SyncInput>(SnapshotChunkChecked{message.height, message.index, is_valid});
+  }
+
+  void restore_chunks() {
+    if (pending_chunks_.empty()) return;
+    const std::vector<RestoreSnapshotChunk> chunks = std::exchange(pending_chunks_, {});
+    const std::vector<Result<void>> results = restorer_->restore_chunks(chunks, *options_.executor_runner);
+    const Height height = restorer_->get_height();
+    for (std::size_t offset = 0; offset < chunks.size(); ++offset) {
+      const Result<void>& result = results[offset];
+      if (!result) log_message(LogLevel::warning, "snapshot at height {}: {}", height, result.error().message);
+      context_.outbox.send<SyncInput>(SnapshotChunkChecked{height, chunks[offset].index, result.has_value()});
+    }
+  }
+
+  void abandon_restore() {
+    restore_chunks();  // Sync expects an answer for each.
+    restorer_.reset();
   }
 
   void finish_restore() {
     const auto certificate = restorer_->get_certificate();
-    InitialState state = initialize_state(context_.chain, restorer_->take_store(), context_.random_seed);
+    InitialState state = initialize_state(context_.chain, restorer_->take_store(), context_.random_seed, options_);
     restorer_.reset();
     const ExecutionHeader& header = *certificate->data.committed_header;
     if (state.state_hash != header.state_hash) {
@@ -79,9 +93,12 @@ class Executor final : public Component<ExecutionInput> {
   }
 
   ComponentContext context_;
+  Options options_;
   CheckScheduler checks_;
   ShadowChain chain_;
   std::optional<SnapshotRestorer> restorer_;
+  // Those of restorer_ since the last advance(), which restores them in parallel. Sync's window bounds them.
+  std::vector<RestoreSnapshotChunk> pending_chunks_;
 };
 
 }  // namespace

@@ -15,8 +15,8 @@ struct HashedStore {
   HashedStore() { store.open_layer(); }
 
   // Returns the hash of the first layer, which becomes the committed state.
-  Hash commit_first_layer() {
-    const Hash state_hash = hasher->apply_delta(store.seal_layer());
+  Hash commit_first_layer(TaskRunner& runner) {
+    const Hash state_hash = hasher->apply_delta(store.seal_layer(), runner);
     store.promote_layer();
     return state_hash;
   }

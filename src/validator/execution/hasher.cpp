@@ -6,12 +6,13 @@ namespace {
 
 class Hasher final : public Component<HasherInput> {
  public:
-  explicit Hasher(const ComponentContext& context) : outbox_{context.outbox} {}
+  Hasher(const ComponentContext& context, const Options& options)
+      : outbox_{context.outbox}, runner_{options.hasher_runner} {}
 
   void handle_message(HasherInput message, Instant /*now*/) override {
     auto& job = std::get<std::shared_ptr<HashingJob>>(message);
     const auto hasher = std::exchange(job->hasher, nullptr);
-    job->state_hash = hasher->apply_delta(std::exchange(job->delta, {}));
+    job->state_hash = hasher->apply_delta(std::exchange(job->delta, {}), *runner_);
     job->manifest = hasher->get_manifest();
     job->results = std::make_shared<const BlockResults>(*std::exchange(job->pages, nullptr));
     outbox_.send<ExecutionInput>(std::move(job));
@@ -19,12 +20,13 @@ class Hasher final : public Component<HasherInput> {
 
  private:
   Outbox& outbox_;
+  std::shared_ptr<TaskRunner> runner_;
 };
 
 }  // namespace
 
-std::unique_ptr<Component<HasherInput>> make_hasher(const ComponentContext& context) {
-  return std::make_unique<Hasher>(context);
+std::unique_ptr<Component<HasherInput>> make_hasher(const ComponentContext& context, const Options& options) {
+  return std::make_unique<Hasher>(context, options);
 }
 
 }  // namespace furrow::execution

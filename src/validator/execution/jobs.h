@@ -26,7 +26,8 @@ struct CheckedBatch {
   std::vector<Request> requests;
   std::vector<std::uint32_t> invalid_signature_indexes;  // Values of Request::entry_index.
   std::uint32_t entry_count = 0;
-  bool is_ready = false;  // Only the executor accesses this: the job has returned.
+  std::uint32_t action_count = 0;  // Of `requests`.
+  bool is_ready = false;           // Only the executor accesses this: the job has returned.
 };
 
 }  // namespace execution

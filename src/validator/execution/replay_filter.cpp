@@ -68,19 +68,19 @@ void ReplayFilter::promote_block() {
   blocks_.pop_front();
 }
 
-PositionIndex* ReplayFilter::find_index(RequestLog::BucketNumber bucket) {
-  auto& indexes = finder_.indexes_;
-  if (last_index_offset_ >= indexes.size() || indexes.nth(last_index_offset_)->first != bucket) {
-    last_index_offset_ = indexes.index_of(indexes.find(bucket));
-    if (last_index_offset_ == indexes.size()) return nullptr;
-  }
-  return &indexes.nth(last_index_offset_)->second;
+// Under load the buckets are consecutive, which gives the offset without a search.
+const PositionIndex* ReplayFilter::find_index(RequestLog::BucketNumber bucket) const {
+  const auto& indexes = finder_.indexes_;
+  if (indexes.empty()) return nullptr;
+  auto found = indexes.nth(std::min<std::size_t>(bucket - indexes.begin()->first, indexes.size() - 1));
+  if (found->first != bucket) found = indexes.find(bucket);
+  return found == indexes.end() ? nullptr : &found->second;
 }
 
 // Under steady load a bucket receives about as many requests as the one before it, so its index never has to grow.
 PositionIndex& ReplayFilter::get_or_add_index(RequestLog::BucketNumber bucket) {
   auto& indexes = finder_.indexes_;
-  if (PositionIndex* const index = find_index(bucket)) return *index;
+  if (const PositionIndex* const index = find_index(bucket)) return const_cast<PositionIndex&>(*index);
   const auto previous = indexes.find(bucket - 1);
   const std::size_t expected_count = previous == indexes.end() ? 0 : previous->second.get_element_count();
   if (retired_indexes_.empty() || !retired_indexes_.front().try_recycle(expected_count)) {
@@ -91,7 +91,7 @@ PositionIndex& ReplayFilter::get_or_add_index(RequestLog::BucketNumber bucket) {
   return index;
 }
 
-void ReplayFilter::prefetch_request(const RequestId& request_id) {
+void ReplayFilter::prefetch_request(const RequestId& request_id) const {
   if (const PositionIndex* const index = find_index(finder_.log_.get_bucket_number(get_expiry_ms(request_id)))) {
     index->prefetch_slot(finder_.compute_fingerprint(get_digest_prefix(request_id)));
   }
@@ -106,7 +106,7 @@ std::optional<Phase> ReplayFilter::find_last_admitted_phase(std::size_t request_
   return std::nullopt;
 }
 
-bool ReplayFilter::has_executed(const RequestId& request_id) {
+bool ReplayFilter::has_executed(const RequestId& request_id) const {
   const RequestLog& log = finder_.log_;
   const PositionIndex* const index = find_index(log.get_bucket_number(get_expiry_ms(request_id)));
   const RequestLog::DigestPrefix digest_prefix = get_digest_prefix(request_id);

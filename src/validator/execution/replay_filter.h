@@ -49,9 +49,9 @@ class ReplayFilter {
     return is_within_lifetime(get_expiry_ms(request_id), blocks_.back().time_ms, max_lifetime_ms_);
   }
 
-  // These take a request that is current and of an admitted phase.
-  void prefetch_request(const RequestId& request_id);
-  [[nodiscard]] bool has_executed(const RequestId& request_id);
+  // These take a request that is current and of an admitted phase. Several threads may call the const ones at once.
+  void prefetch_request(const RequestId& request_id) const;
+  [[nodiscard]] bool has_executed(const RequestId& request_id) const;
   void record_request(const RequestId& request_id);
 
   // Adds a request that executed under earlier rules. Call rebuild_indexes() after the last one.
@@ -71,12 +71,11 @@ class ReplayFilter {
     std::vector<Insertion> insertions;
   };
 
-  [[nodiscard]] PositionIndex* find_index(RequestLog::BucketNumber bucket);
+  [[nodiscard]] const PositionIndex* find_index(RequestLog::BucketNumber bucket) const;
   [[nodiscard]] PositionIndex& get_or_add_index(RequestLog::BucketNumber bucket);
 
   std::uint32_t max_lifetime_ms_;
   RequestFinder finder_;
-  std::size_t last_index_offset_ = 0;  // In finder_.indexes_. Consecutive requests have similar expiry times.
   std::deque<UncommittedBlock> blocks_;
   // Of expired buckets, oldest first. Reuse avoids the page faults of new memory.
   std::deque<PositionIndex> retired_indexes_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "execution/execution.h"
 #include "execution/hashed_store.h"
 #include "messages/mempool.h"
 
@@ -49,6 +50,6 @@ struct InitialState {
 
 // Builds the indexes over `store`, which holds a whole snapshot or, for height 0, nothing, and commits that state.
 [[nodiscard]] InitialState initialize_state(const Chain& chain, std::unique_ptr<HashedStore> store,
-                                            std::uint64_t hash_seed);
+                                            std::uint64_t hash_seed, const Options& options);
 
 }  // namespace furrow::execution

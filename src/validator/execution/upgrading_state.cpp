@@ -50,9 +50,10 @@ class LegacyState final : public StateMachine {
 // released when a current block commits.
 class UpgradingState final : public StateMachine {
  public:
-  UpgradingState(const Chain& chain, std::unique_ptr<HashedStore> store, std::uint64_t hash_seed)
+  UpgradingState(const Chain& chain, std::unique_ptr<HashedStore> store, std::uint64_t hash_seed, Options options)
       : genesis_{chain.get_genesis()},
         hash_seed_{hash_seed},
+        options_{std::move(options)},
         legacy_{std::make_unique<LegacyState>(chain, std::move(store), hash_seed)} {}
 
   // No quorum certifies a legacy block above a current one, so the result of such a block is never used.
@@ -110,7 +111,7 @@ class UpgradingState final : public StateMachine {
 
   void convert_state() {
     const migration::ExportedState exported = legacy_->export_state();
-    current_ = std::make_unique<ChainState>(genesis_, std::make_unique<HashedStore>(), hash_seed_);
+    current_ = std::make_unique<ChainState>(genesis_, std::make_unique<HashedStore>(), hash_seed_, options_);
     current_->import_state(exported);
     log_message(LogLevel::info, "converted the state at height {} to rules version {}: {} accounts, {} resting orders",
                 exported.exchange.height, kRulesVersion, exported.exchange.accounts.size(),
@@ -119,6 +120,7 @@ class UpgradingState final : public StateMachine {
 
   const Genesis& genesis_;
   std::uint64_t hash_seed_;
+  Options options_;
   std::unique_ptr<LegacyState> legacy_;  // Present while the committed block is a legacy one.
   std::unique_ptr<ChainState> current_;
   std::size_t legacy_block_count_ = 0;
@@ -128,8 +130,8 @@ class UpgradingState final : public StateMachine {
 }  // namespace
 
 std::unique_ptr<StateMachine> make_upgrading_state(const Chain& chain, std::unique_ptr<HashedStore> store,
-                                                   std::uint64_t hash_seed) {
-  return std::make_unique<UpgradingState>(chain, std::move(store), hash_seed);
+                                                   std::uint64_t hash_seed, const Options& options) {
+  return std::make_unique<UpgradingState>(chain, std::move(store), hash_seed, options);
 }
 
 }  // namespace furrow::execution

@@ -7,25 +7,29 @@
 namespace furrow::execution {
 namespace {
 
-std::chrono::nanoseconds read_thread_cpu_time() {
+std::chrono::nanoseconds read_clock(clockid_t clock_id) {
   timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  clock_gettime(clock_id, &time);
   return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
 }
 
 template <typename Function>
-void add_cpu_time(std::chrono::nanoseconds& total, const Function& function) {
-  const auto start = read_thread_cpu_time();
+void add_duration(Harness::Duration& total, const Function& function) {
+  total.process_cpu -= read_clock(CLOCK_PROCESS_CPUTIME_ID);
+  total.thread_cpu -= read_clock(CLOCK_THREAD_CPUTIME_ID);
+  total.elapsed -= read_clock(CLOCK_MONOTONIC);
   function();
-  total += read_thread_cpu_time() - start;
+  total.elapsed += read_clock(CLOCK_MONOTONIC);
+  total.thread_cpu += read_clock(CLOCK_THREAD_CPUTIME_ID);
+  total.process_cpu += read_clock(CLOCK_PROCESS_CPUTIME_ID);
 }
 
 template <typename Input>
-bool deliver_oldest(std::deque<Input>& queue, Component<Input>& component, std::chrono::nanoseconds& cpu_time) {
+bool deliver_oldest(std::deque<Input>& queue, Component<Input>& component, Harness::Duration& duration) {
   if (queue.empty()) return false;
   Input message = std::move(queue.front());
   queue.pop_front();
-  add_cpu_time(cpu_time, [&] { component.handle_message(std::move(message), {}); });
+  add_duration(duration, [&] { component.handle_message(std::move(message), {}); });
   return true;
 }
 
@@ -39,20 +43,20 @@ Harness::Harness(const Chain& chain, const crypto::Verifier& verifier, const Opt
   const ComponentContext context{chain, 0, signer_, verifier, *this, metrics_, seed};
   executor_ = make_executor(context, options);
   batch_checker_ = make_batch_checker(context);
-  hasher_ = make_hasher(context);
+  hasher_ = make_hasher(context, options);
   executor_->start({});
 }
 
 void Harness::deliver_message(ExecutionInput message) {
-  add_cpu_time(cpu_times.executor, [&] { executor_->handle_message(std::move(message), {}); });
+  add_duration(durations.executor, [&] { executor_->handle_message(std::move(message), {}); });
 }
 
 bool Harness::run_step() {
   bool is_busy = false;
-  while (deliver_oldest(executor_queue_, *executor_, cpu_times.executor)) is_busy = true;
-  add_cpu_time(cpu_times.executor, [&] { is_busy |= executor_->advance({}).has_value(); });
-  is_busy |= !is_batch_checker_paused && deliver_oldest(batch_checker_queue_, *batch_checker_, cpu_times.batch_checker);
-  is_busy |= !is_hasher_paused && deliver_oldest(hasher_queue_, *hasher_, cpu_times.hasher);
+  while (deliver_oldest(executor_queue_, *executor_, durations.executor)) is_busy = true;
+  add_duration(durations.executor, [&] { is_busy |= executor_->advance({}).has_value(); });
+  is_busy |= !is_batch_checker_paused && deliver_oldest(batch_checker_queue_, *batch_checker_, durations.batch_checker);
+  is_busy |= !is_hasher_paused && deliver_oldest(hasher_queue_, *hasher_, durations.hasher);
   return is_busy && !stop_error;
 }
 

@@ -33,10 +33,15 @@ template <typename Input, typename Message>
 // Runs one validator's execution components on the calling thread, and records what they send to other components.
 class Harness final : public Outbox {
  public:
-  struct CpuTimes {
-    std::chrono::nanoseconds executor{};
-    std::chrono::nanoseconds batch_checker{};
-    std::chrono::nanoseconds hasher{};
+  struct Duration {
+    std::chrono::nanoseconds elapsed{};
+    std::chrono::nanoseconds thread_cpu{};   // Of the calling thread.
+    std::chrono::nanoseconds process_cpu{};  // Of all threads.
+  };
+  struct Durations {
+    Duration executor;
+    Duration batch_checker;
+    Duration hasher;
   };
 
   Harness(const Chain& chain, const crypto::Verifier& verifier, const Options& options = {}, std::uint64_t seed = 1);
@@ -63,7 +68,7 @@ class Harness final : public Outbox {
   std::optional<Error> stop_error;
   bool is_hasher_paused = false;
   bool is_batch_checker_paused = false;
-  CpuTimes cpu_times;
+  Durations durations;
 
  private:
   void send_envelope(Envelope envelope) override;

@@ -1,0 +1,74 @@
+#include "exchange/order_indexes.h"
+
+namespace furrow::exchange {
+
+void ClientIdIndex::apply_change(const OrderChange& change) {
+  const TreeEntry entry{change.account.value, change.client_order_id.value, change.slot};
+  if (change.is_removal) {
+    forest_.erase_entry(get_account_tree(change.account), entry);
+  } else {
+    forest_.insert_entry(get_account_tree(change.account), entry);
+  }
+}
+
+PrefetchBatch<Slot> ClientIdIndex::prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const {
+  PrefetchBatch<Forest::Search> searches;
+  for (const ClientOrderKey& key : keys) searches.push_back(key.make_search());
+  forest_.prefetch_searches(searches);
+  PrefetchBatch<Slot> slots;
+  for (const Forest::Search& search : searches) slots.push_back(search.slot);
+  return slots;
+}
+
+void ClientIdIndex::prefetch_changes(std::span<const OrderChange> changes) const {
+  PrefetchBatch<ClientOrderKey> keys;
+  for (const OrderChange& change : changes) keys.push_back({change.account, change.client_order_id});
+  prefetch_lookups(keys);
+}
+
+void ClientIdIndex::rebuild_index(const HashedPool<Order>& orders) {
+  forest_.load_entries([&](const auto& add) {
+    orders.visit_records([&](Slot slot, const Order& order) {
+      add(get_account_tree(order.account), TreeEntry{order.account.value, order.client_order_id.value, slot});
+    });
+  });
+}
+
+void OrderIdIndex::apply_change(const OrderChange& change) {
+  if (change.is_removal) {
+    index_.erase_slot(hash_id(change.id), change.slot);
+  } else {
+    links_.mutate(change.slot).hash = hash_id(change.id);
+    index_.insert_slot(change.slot, [&](Slot slot) { return links_.get(slot).hash; });
+  }
+  expiries_.apply_change(change);
+}
+
+// Consecutive ids have adjacent buckets, and an addition usually reuses the slot of a recent removal.
+void OrderIdIndex::prefetch_changes(std::span<const OrderChange> changes) const {
+  PrefetchBatch<Slot> slots;
+  PrefetchBatch<std::uint32_t> hashes;
+  for (const OrderChange& change : changes) {
+    if (change.is_removal) {
+      slots.push_back(change.slot);
+      hashes.push_back(hash_id(change.id));
+    } else {
+      links_.prefetch_for_write(change.slot);
+    }
+  }
+  index_.prefetch_lookups(
+      hashes, [](const PrefetchBatch<Slot>&) {}, [&](std::size_t index, Slot slot) { return slot == slots[index]; });
+  expiries_.prefetch_changes(changes);
+}
+
+void OrderIdIndex::rebuild_index(const HashedPool<Order>& orders) {
+  index_.load_slots(orders.get_used_count(), [&](const auto& add) {
+    orders.visit_records([&](Slot slot, const Order& order) {
+      links_.mutate(slot).hash = hash_id(order.id);
+      add(hash_id(order.id), slot);
+    });
+  });
+  expiries_.rebuild_index(orders);
+}
+
+}  // namespace furrow::exchange
