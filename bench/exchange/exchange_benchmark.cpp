@@ -74,7 +74,7 @@ class LoadedExchange {
     return execute_block();
   }
 
-  BlockCost execute_block() {
+  BlockCost execute_block(UnixTimeMs interval_ms = kBlockIntervalMs) {
     BlockCost cost;
     run_timed(cost, [&] {
       store_.open_layer();
@@ -99,7 +99,7 @@ class LoadedExchange {
     requests_.clear();
     action_count_ = 0;
     height_ = height_ + 1;
-    time_ms_ += kBlockIntervalMs;
+    time_ms_ += interval_ms;
     return cost;
   }
 
@@ -199,6 +199,40 @@ void liquidate_after_price_drop(benchmark::State& state) {
   }
 }
 
+// The fixed cost of a block at 100 blocks a second, with full books.
+void execute_empty_block(benchmark::State& state) {
+  LoadedExchange exchange{{kAccountCount, kOrderCount}, 1};
+  for (int count = 0; count < 10; ++count) exchange.execute_flow_block(100'000);
+  for ([[maybe_unused]] auto iteration : state) state.SetIterationTime(exchange.execute_block(10).seconds);
+}
+
+// Idle accounts hold one lot in every market with little more than the least collateral. Each block moves all prices by
+// 0.2%.
+void move_prices_with_dust_positions(benchmark::State& state) {
+  constexpr std::uint64_t kFirstKeyNumber = 2 * kAccountCount;
+  constexpr Amount kCollateral = kMarketCount * 2'001'000;
+  const auto account_count = static_cast<std::uint64_t>(state.range(0));
+  LoadedExchange exchange{{1, 0}, 1};
+  for (std::uint64_t number = 0; number < account_count; ++number) {
+    exchange.add_setup_request(make_config().bridge_key, {Deposit{make_key(kFirstKeyNumber + number), kCollateral}});
+    for (MarketId market; market.value < kMarketCount; ++market.value) {
+      exchange.add_setup_request(make_key(0), {PlaceOrder{market, Side::buy, {100'000}, {1}}});
+      exchange.add_setup_request(make_key(kFirstKeyNumber + number), {PlaceOrder{market, Side::sell, {100'000}, {1}}});
+    }
+  }
+  exchange.execute_block();
+  bool is_price_raised = false;
+  for ([[maybe_unused]] auto iteration : state) {
+    is_price_raised = !is_price_raised;
+    exchange.set_price_ratio(is_price_raised ? 1.049 : 1.047);
+    const double seconds = exchange.execute_block().seconds;
+    state.SetIterationTime(seconds);
+    state.counters["max_ms"] = std::max<double>(state.counters["max_ms"], 1'000 * seconds);
+  }
+  state.counters["open_interest"] =
+      static_cast<double>(exchange.create_reader()->list_markets().back().open_interest.value);
+}
+
 // The busiest account has enough orders to use the whole bulk cancel budget of each block.
 void cancel_all_of_busiest_account(benchmark::State& state) {
   LoadedExchange exchange{{kAccountCount, kOrderCount}, 1};
@@ -263,6 +297,13 @@ void run_query(benchmark::State& state, Query query) {
   register_query("query/markets", [](Reader reader, AccountId, std::uint32_t) { return reader.list_markets(); });
   return true;
 }();
+BENCHMARK(execute_empty_block)->Iterations(1'000)->UseManualTime()->Unit(benchmark::kMicrosecond);
+BENCHMARK(move_prices_with_dust_positions)
+    ->Arg(0)
+    ->Arg(4'000)
+    ->Iterations(1'000)
+    ->UseManualTime()
+    ->Unit(benchmark::kMillisecond);
 BENCHMARK(cancel_all_of_busiest_account)->Iterations(4)->UseManualTime()->Unit(benchmark::kMillisecond);
 // The time is that of the slowest block.
 BENCHMARK(liquidate_after_price_drop)->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
