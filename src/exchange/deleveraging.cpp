@@ -34,7 +34,7 @@ std::vector<AccountId> Deleverager::rank_accounts(MarketId market, Side side) co
   return accounts;
 }
 
-void Deleverager::close_position(Taker taker, Int128 charge) {
+Int128 Deleverager::close_position(Taker taker, Int128 charge) {
   State& state = block_.state;
   const std::size_t first_event_index = block_.events.size();
   const std::int64_t mark_price = state.markets.get_mark_price(kNewestLayer, taker.market).value;
@@ -42,6 +42,7 @@ void Deleverager::close_position(Taker taker, Int128 charge) {
   const std::int64_t gain_per_lot = state.markets.get_recent_gain(taker.market, taker.side);
   std::vector<AccountId>& ranking = rankings_[get_side_index(taker.market, taker.side)];
   taker.kind = FillKind::deleverage;
+  Int128 payment = 0;
   while (taker.remaining_quantity.value != 0) {
     if (ranking.empty()) ranking = rank_accounts(taker.market, taker.side);
     FURROW_ASSERT(!ranking.empty(), "the position sizes of market={} do not sum to 0", taker.market.value);
@@ -54,13 +55,15 @@ void Deleverager::close_position(Taker taker, Int128 charge) {
     }
     const Int128 equity = state.portfolios.compute_risk(state.accounts.get_account(kNewestLayer, id)).equity;
     const Int128 charge_per_lot =
-        std::min({Int128{gain_per_lot}, divide_rounding_up(charge, taker.remaining_quantity.value),
+        std::min({Int128{gain_per_lot},
+                  divide_rounding_up(std::max<Int128>(charge - payment, 0), taker.remaining_quantity.value),
                   std::max<Int128>(equity, 0) / quantity.value});
-    charge = std::max<Int128>(charge - (charge_per_lot * quantity.value), 0);
+    payment += charge_per_lot * quantity.value;
     settle_fill(block_, taker, {.account = {id}}, clamp_price(mark_price - (get_sign(taker.side) * charge_per_lot)),
                 quantity);
   }
   review_parties(block_, taker, first_event_index);
+  return payment;
 }
 
 }  // namespace furrow::exchange

@@ -12,8 +12,8 @@ class Deleverager {
   explicit Deleverager(BlockContext& block) : block_{block} {}
 
   // Fills all that remains of `taker`. The counterparties pay up to `charge` in total through the fill prices, but none
-  // pays more than its lots gained since the reference price, or more than its equity.
-  void close_position(Taker taker, Int128 charge);
+  // pays more than its lots gained since the reference price, or more than its equity. Returns what they paid.
+  Int128 close_position(Taker taker, Int128 charge);
 
  private:
   // Returns the accounts with a position on `side`, the first to be deleveraged last.

@@ -53,8 +53,7 @@ std::int64_t Markets::compute_premium_ppm(const Orders& orders, OrderId last_ord
     const Price best_price = books.get_best_level(id, side).price;
     if (best_price.value == 0 || !is_more_aggressive(side, best_price, mark_price)) continue;
     const auto find_price = [&](const auto& get_lots) {
-      return find_impact_price(books, {id, side, get_band_limit(id, side)}, mark_price, impact_notionals_[id.value],
-                               get_lots);
+      return find_impact_price(books, {id, side, best_price}, mark_price, impact_notionals_[id.value], get_lots);
     };
     // This first search reads no order, and usually decides.
     if (find_price([](const Books::Level& level) { return level.quantity.value; }) == mark_price) return 0;

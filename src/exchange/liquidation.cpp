@@ -25,9 +25,10 @@ class Liquidation {
     if (risk.equity >= 0) {
       restore_margin();
     } else {
-      close_all_positions(-risk.equity);
-      insurance_payment = -account_->collateral;
-      account_->collateral = 0;
+      // The account keeps a surplus from fills better than the mark price, but nothing that counterparties paid.
+      const Int128 counterparty_payment = close_all_positions(-risk.equity);
+      insurance_payment = -std::min(account_->collateral, counterparty_payment);
+      account_->collateral += insurance_payment;
       block_.globals.insurance_fund_change -= insurance_payment;
     }
     if (block_.events.size() != first_event_index || risk.equity < 0) {
@@ -97,10 +98,12 @@ class Liquidation {
   }
 
   // For a bankrupt account. Each market gets a share of `deficit` in proportion to the loss that it caused.
-  void close_all_positions(Int128 deficit) {
+  // Returns what deleveraged counterparties paid.
+  [[nodiscard]] Int128 close_all_positions(Int128 deficit) {
     Int128 total_loss = 0;
     for (const Closing& closing : closings_) total_loss += closing.recent_loss;
     const Int128 fund = state_.get_insurance_fund(block_.globals);
+    Int128 counterparty_payment = 0;
     Int128 available_fund = std::max<Int128>(fund, 0);
     Int128 spare_fund = std::max<Int128>(fund - deficit, 0);
     for (Closing& closing : closings_) {
@@ -114,9 +117,10 @@ class Liquidation {
         close_on_book(closing, slippage, 0);
         spare_fund -= slippage * (lots - closing.taker.remaining_quantity.value);
       }
-      deleverager_.close_position(closing.taker, charge);
+      counterparty_payment += deleverager_.close_position(closing.taker, charge);
     }
     FURROW_ASSERT(compute_risk().maintenance_margin == 0, "bankrupt account={} still has positions", account_.id.value);
+    return counterparty_payment;
   }
 
   // Rounds up, so that the shares cover the deficit.

@@ -70,15 +70,12 @@ class Markets {
             min_position_margin_,
             is_stale(market)};
   }
-  // Returns the most aggressive price at which an order on `side` may fill.
-  [[nodiscard]] Price get_band_limit(MarketId id, Side side) const {
+  // Returns the most aggressive price up to `price` at which an incoming order on `side` may fill or rest.
+  [[nodiscard]] Price clamp_to_band(MarketId id, Side side, Price price) const {
     const std::int64_t mark_price = get_mark_price(kNewestLayer, id).value;
     const std::int64_t distance =
         divide_rounding_up(mark_price * config_->markets[id.value].price_band_ppm, kPartsPerMillion);
-    return clamp_price(mark_price + (get_sign(side) * distance));
-  }
-  [[nodiscard]] Price clamp_to_band(MarketId id, Side side, Price price) const {
-    const Price limit = get_band_limit(id, side);
+    const Price limit = clamp_price(mark_price + (get_sign(side) * distance));
     return is_more_aggressive(side, price, limit) ? limit : price;
   }
   // Returns what one lot of a position on `side` has gained since the reference price, or 0 if it has lost.

@@ -69,8 +69,6 @@ std::optional<CancelReason> find_unfillable_reason(const BlockContext& block, co
   if (state.accounts.get_account(kNewestLayer, order.account).is_cancelling_all(time_ms))
     return CancelReason::cancel_all;
   if (order.is_expired(time_ms)) return CancelReason::expired;
-  if (state.markets.clamp_to_band(order.get_market(), side, order.price) != order.price)
-    return CancelReason::price_outside_band;
   if (order.is_reduce_only != 0 && compute_reducible_quantity(parties.get_size(order.account), side).value == 0) {
     return CancelReason::reduce_only;
   }

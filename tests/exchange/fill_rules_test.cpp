@@ -28,14 +28,21 @@ TEST_F(FillRulesTest, MakerWhoseMarginNoLongerCoversItsBidIsCancelled) {
   EXPECT_EQ(count_filled_lots(events), 0);
 }
 
-TEST_F(FillRulesTest, BidThatMarkPriceLeftBeyondBandNeitherFillsNorRejectsPostOnlyOrder) {
-  start_with_dollars({1'000'000, 1'000'000});
-  execute_request(0, {make_order(1, Side::buy, 100'000, kLots), make_order(2, Side::buy, 90'000, kLots)});
+TEST_F(FillRulesTest, BidThatRestedThroughPriceGapFillsOnlyIfItsAccountCanAffordTheLoss) {
+  start_with_dollars({27'000, 29'000, 1'000'000});
+  for (const std::uint32_t account : {0, 1}) execute_request(account, {make_order(1, Side::buy, kMarkPrice, kLots)});
   set_mark_price(80'000);
-  const auto events = execute_request(
-      1, {make_taker(Side::sell, 100'000), make_order(1, Side::sell, 80'001, kLots, TimeInForce::post_only)});
-  EXPECT_THAT(list_cancel_reasons<OrderCancelled>(events),
-              ElementsAre(CancelReason::price_outside_band, CancelReason::price_outside_band));
+  const auto events = execute_request(2, {make_taker(Side::sell, kMarkPrice, 2 * kLots)});
+  EXPECT_THAT(list_cancel_reasons<OrderCancelled>(events), ElementsAre(CancelReason::insufficient_margin));
+  EXPECT_EQ(select_events<Fill>(events).at(0).maker.account.id, AccountId{1});
+}
+
+TEST_F(FillRulesTest, UnfillableOrdersDoNotRejectPostOnlyOrder) {
+  config_.limits.max_bulk_cancels_per_second = 1;
+  start_with_dollars({1'000, 1'000});
+  execute_request(0, {make_order(1, Side::buy, kMarkPrice, 100), ScheduleCancelAll{block_.time_ms + 1}});
+  const auto events = execute_request(1, {make_order(1, Side::sell, kMarkPrice, 100, TimeInForce::post_only)});
+  EXPECT_THAT(list_cancel_reasons<OrderCancelled>(events), ElementsAre(CancelReason::cancel_all));
   EXPECT_EQ(get_account(1).open_order_count, 1);
 }
 

@@ -94,6 +94,15 @@ TEST_F(LiquidationTest, SolventAccountCostsFundNothingAndIsDeleveragedBelowHalfO
   EXPECT_EQ(get_totals().insurance_fund, fund);
 }
 
+TEST_F(LiquidationTest, BankruptAccountKeepsSurplusFromBidAboveMarkPrice) {
+  config_.initial_insurance_fund = 50'000 * kDollar;
+  start_with_dollars({1'000'000, 10'100});
+  execute_trade(1, 0);
+  execute_request(0, {make_order(1, Side::buy, 95'000, kLots)});
+  EXPECT_EQ(select_events<AccountLiquidated>(set_mark_price(80'000)).at(0).insurance_payment, 0);
+  EXPECT_EQ(get_account(1).collateral, 5'090 * kDollar);
+}
+
 TEST_F(LiquidationTest, LargestRiskGoesBeforeManySmallAccounts) {
   constexpr std::uint32_t kLargeAccount = 50;
   config_.limits.max_liquidation_steps_per_second = 40;

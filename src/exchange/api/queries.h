@@ -111,12 +111,8 @@ class ExchangeReader {
 
   // Applies the rules of authorization and allowance as of `time_ms`. `pending_cost` is the sum of get_request_cost()
   // over the account's requests that the caller has accepted and that this state does not include yet.
-  // The default is for a state without allowances or trade keys.
-  [[nodiscard]] virtual RequestAdmission check_request(const RequestBody& request, UnixTimeMs /*time_ms*/,
-                                                       std::uint32_t /*pending_cost*/) const {
-    const std::optional<AccountId> id = find_account_id(get_account_key(request));
-    return id ? RequestAdmission{.account = id} : RequestAdmission{RejectReason::unknown_account};
-  }
+  [[nodiscard]] virtual RequestAdmission check_request(const RequestBody& request, UnixTimeMs time_ms,
+                                                       std::uint32_t pending_cost) const = 0;
   // Looks `key` up as an owner key. A trade key identifies no account, because any account can register it.
   [[nodiscard]] virtual std::optional<AccountId> find_account_id(const PublicKey& key) const = 0;
   [[nodiscard]] virtual std::optional<AccountInfo> find_account(AccountId account) const = 0;
