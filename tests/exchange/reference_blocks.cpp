@@ -115,7 +115,6 @@ std::optional<std::int64_t> ReferenceModel::find_impact_price(MarketId market, S
   Integer notional;
   for (const ModelOrder& order :
        list_crossing_orders({.market = market, .side = get_opposite_side(side), .price = any_price})) {
-    if (is_beyond_band(order)) continue;
     levels.insert(order.price);
     if (levels.size() > 128) break;
     if (order.order_id <= last_earlier_order_id_) notional += Integer{order.resting_quantity.value} * order.price.value;

@@ -43,8 +43,9 @@ void ReferenceModel::liquidate_account(AccountId id) {
   if (event.equity >= 0) {
     close_solvent_positions(id, takers);
   } else {
-    close_bankrupt_positions(id, takers);
-    const Integer payment = -std::exchange(accounts_[id.value].collateral, 0);
+    const Integer charged = close_bankrupt_positions(id, takers);
+    const Integer payment = -std::min(accounts_[id.value].collateral, charged);
+    accounts_[id.value].collateral += payment;
     insurance_fund_ -= payment;
     event.insurance_payment = saturate_amount(payment);
   }
@@ -67,11 +68,12 @@ void ReferenceModel::close_solvent_positions(AccountId id, std::vector<OrderInfo
   }
 }
 
-void ReferenceModel::close_bankrupt_positions(AccountId id, std::vector<OrderInfo>& takers) {
+ReferenceModel::Integer ReferenceModel::close_bankrupt_positions(AccountId id, std::vector<OrderInfo>& takers) {
   const auto get_loss = [&](const OrderInfo& taker) { return get_move(taker) * taker.resting_quantity.value; };
   const Integer deficit = -get_equity(id);
   Integer total_loss;
   for (const OrderInfo& taker : takers) total_loss += get_loss(taker);
+  Integer charged;
   Integer available = std::max<Integer>(0, insurance_fund_);
   Integer spare = std::max<Integer>(0, insurance_fund_ - deficit);
   for (OrderInfo& taker : takers) {
@@ -86,8 +88,9 @@ void ReferenceModel::close_bankrupt_positions(AccountId id, std::vector<OrderInf
       close_on_book(taker, slippage, 0);
       spare -= slippage * (lots - taker.resting_quantity.value);
     }
-    deleverage_position(taker, charge);
+    charged += deleverage_position(taker, charge);
   }
+  return charged;
 }
 
 void ReferenceModel::close_on_book(OrderInfo& taker, const Integer& slippage, std::int32_t fee_ppm) {
@@ -115,9 +118,10 @@ std::deque<AccountId> ReferenceModel::rank_counterparties(const OrderInfo& taker
   return ranking;
 }
 
-void ReferenceModel::deleverage_position(OrderInfo& taker, Integer charge) {
+ReferenceModel::Integer ReferenceModel::deleverage_position(OrderInfo& taker, Integer charge) {
   std::deque<AccountId>& ranking = rankings_[{taker.market, taker.side}];
   std::vector<AccountId> makers;
+  Integer charged;
   while (taker.resting_quantity.value > 0) {
     if (ranking.empty()) ranking = rank_counterparties(taker);
     OrderInfo maker{.account = ranking.at(0), .market = taker.market, .side = get_opposite_side(taker.side)};
@@ -130,12 +134,14 @@ void ReferenceModel::deleverage_position(OrderInfo& taker, Integer charge) {
     const Integer lot_charge = std::min<Integer>({get_move(taker), divide_up(charge, taker.resting_quantity.value),
                                                   std::max<Integer>(0, get_equity(maker.account)) / lots});
     charge = std::max<Integer>(0, charge - (lot_charge * lots));
+    charged += lot_charge * lots;
     maker.price = offset_mark(taker.market, -get_sign(taker.side) * lot_charge);
     maker.resting_quantity = {lots};
     apply_fill(maker, taker, lots, {FillKind::deleverage});
     makers.push_back(maker.account);
   }
   review_parties(taker, makers);
+  return charged;
 }
 
 }  // namespace furrow::exchange

@@ -111,7 +111,6 @@ ReferenceModel::MatchResult ReferenceModel::match_order(OrderInfo& taker, const 
 std::optional<CancelReason> ReferenceModel::check_fillable(const OrderInfo& order) const {
   if (is_cancelling(order.account)) return CancelReason::cancel_all;
   if (is_expired(order)) return CancelReason::expired;
-  if (is_beyond_band(order)) return CancelReason::price_outside_band;
   if (order.is_reduce_only && get_reducible_lots(order.account, order.market, order.side) == 0)
     return CancelReason::reduce_only;
   return std::nullopt;

@@ -180,11 +180,12 @@ class ReferenceModel {
   void run_liquidation_pass();
   void liquidate_account(AccountId id);
   void close_solvent_positions(AccountId id, std::vector<OrderInfo>& takers);
-  void close_bankrupt_positions(AccountId id, std::vector<OrderInfo>& takers);
+  // This and deleverage_position return what the counterparties were charged.
+  Integer close_bankrupt_positions(AccountId id, std::vector<OrderInfo>& takers);
   void close_on_book(OrderInfo& taker, const Integer& slippage, std::int32_t fee_ppm);
   [[nodiscard]] Integer get_move(const OrderInfo& taker) const;
   [[nodiscard]] std::deque<AccountId> rank_counterparties(const OrderInfo& taker) const;
-  void deleverage_position(OrderInfo& taker, Integer charge);
+  Integer deleverage_position(OrderInfo& taker, Integer charge);
 
   ExchangeConfig config_;
   std::vector<ModelAccount> accounts_;

@@ -18,6 +18,8 @@ void SolvencyAuditor::audit_block(const std::vector<Event>& events) {
       audit_withdrawal(*withdrawal);
     } else if (const auto* update = std::get_if<MarkPriceUpdated>(&event)) {
       audit_mark_price(*update);
+    } else if (const auto* order = std::get_if<OrderPlaced>(&event)) {
+      if (order->resting_quantity.value > 0) audit_order_price(order->market, order->side, order->price);
     } else if (const auto* funding = std::get_if<FundingApplied>(&event)) {
       audit_funding(*funding);
     } else {
@@ -54,16 +56,23 @@ void SolvencyAuditor::audit_fill(const Fill& fill) {
   ledger_.apply_event(fill);
   const MarketConfig& market = config_->markets[fill.market.value];
   const std::int64_t mark = ledger_.get_mark(fill.market);
-  const std::int64_t distance = std::abs(fill.price.value - mark);
+  const std::int64_t lot_loss =
+      std::max<std::int64_t>(0, (fill.taker_side == Side::buy ? 1 : -1) * (fill.price.value - mark));
   if (fill.kind == FillKind::deleverage) {
     audit_deleveraging(fill, maker_equity);
   } else if (fill.kind == FillKind::trade) {
-    check_property(distance <= multiply_by_rate(mark, market.price_band_ppm),
-                   "isolation: trade {} has price {} at mark {}", fill.trade_id, fill.price, mark);
+    audit_order_price(fill.market, fill.taker_side, fill.price);
   } else if (liquidated_equity_ < 0) {
     max_total_gain_ += static_cast<Amount>(fill.quantity.value) *
-                       std::min(distance, multiply_by_rate(mark, market.liquidation_fee_ppm));
+                       std::min(lot_loss, multiply_by_rate(mark, market.liquidation_fee_ppm));
   }
+}
+
+void SolvencyAuditor::audit_order_price(MarketId market, Side side, Price price) {
+  const std::int64_t mark = ledger_.get_mark(market);
+  const std::int64_t band = multiply_by_rate(mark, config_->markets[market.value].price_band_ppm);
+  check_property(side == Side::buy ? price.value <= mark + band : price.value >= mark - band,
+                 "isolation: an incoming order filled or rested at {} with the mark at {}", price, mark);
 }
 
 void SolvencyAuditor::audit_deleveraging(const Fill& fill, Amount previous_maker_equity) {

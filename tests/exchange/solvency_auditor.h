@@ -13,7 +13,8 @@ namespace furrow::exchange {
 // - riskless profit: all accounts together gain only from a change of a mark price, and across an oracle outage only
 //   on positions that they held before it. What deleveraging takes from a counterparty counts as a gain. The fund
 //   may add the documented slippage for a bankrupt account.
-// - isolation: balances change only as the events say, no trade is outside the price band, only an account below its
+// - isolation: balances change only as the events say, no incoming order passes the price band, only an account below
+// its
 //   maintenance margin is liquidated, and deleveraging takes no more than a deficit and leaves its counterparty
 //   solvent.
 class SolvencyAuditor {
@@ -30,6 +31,7 @@ class SolvencyAuditor {
 
  private:
   [[nodiscard]] Amount get_total_gain() const;
+  void audit_order_price(MarketId market, Side side, Price price);
   // These apply their event to the ledger.
   void audit_fill(const Fill& fill);
   void audit_withdrawal(const Withdrawn& withdrawal);

@@ -83,8 +83,6 @@ class Book(Allowances):
             return "cancel_all"
         if self.is_expired(order):
             return "expired"
-        if order.get_effective_price() != order.price:
-            return "price_outside_band"
         if order.is_reduce_only and order.account.get_reducible(order.market, order.side) == 0:
             return "reduce_only"
         return None

@@ -54,8 +54,9 @@ class Liquidation(Matching):
         if equity >= 0:
             self.close_solvent_positions(account, takers)
         else:
-            self.close_bankrupt_positions(-equity, takers)
-            payment, account.collateral = -account.collateral, 0
+            charged = self.close_bankrupt_positions(-equity, takers)
+            payment = -min(account.collateral, charged)
+            account.collateral += payment
             self.insurance_fund -= payment
         if equity < 0 or len(self.events) > initial_event_count:
             self.liquidation_count += 1
@@ -73,7 +74,9 @@ class Liquidation(Matching):
             if 2 * self.compute_equity(account) < self.compute_maintenance_margin(account):
                 self.deleverage_position(taker, 0)
 
-    def close_bankrupt_positions(self, deficit: int, takers: list[Order]) -> None:
+    def close_bankrupt_positions(self, deficit: int, takers: list[Order]) -> int:
+        """Returns what the counterparties were charged."""
+        charged = 0
         losses = [taker.open_quantity * _get_move(taker) for taker in takers]
         available, spare = max(0, self.insurance_fund), max(0, self.insurance_fund - deficit)
         for taker, loss in zip(takers, losses, strict=True):
@@ -85,7 +88,8 @@ class Liquidation(Matching):
                 slippage = min(apply_rate(market.mark, market.config["liquidation_fee_ppm"]), spare // lots)
                 self.close_on_book(taker, slippage, 0)
                 spare -= slippage * (lots - taker.open_quantity)
-            self.deleverage_position(taker, charge)
+            charged += self.deleverage_position(taker, charge)
+        return charged
 
     def close_on_book(self, taker: Order, slippage: int, fee_ppm: int) -> None:
         price = taker.market.offset_mark(SIGNS[taker.side] * slippage)
@@ -102,8 +106,9 @@ class Liquidation(Matching):
         positions = (position for position in taker.market.positions.values() if SIGNS[taker.side] * position.size > 0)
         return [position.account for position in sorted(positions, key=get_rank)]
 
-    def deleverage_position(self, taker: Order, charge: int) -> None:
-        market, makers = taker.market, []
+    def deleverage_position(self, taker: Order, charge: int) -> int:
+        """Returns what the counterparties were charged."""
+        market, makers, charged = taker.market, [], 0
         ranking = self.rankings.setdefault((market.index, taker.side), [])
         while taker.open_quantity:
             if not ranking:
@@ -115,7 +120,9 @@ class Liquidation(Matching):
             max_lot_charge = max(0, self.compute_equity(account)) // lots
             lot_charge = min(_get_move(taker), -(-charge // taker.open_quantity), max_lot_charge)
             charge = max(0, charge - lot_charge * lots)
+            charged += lot_charge * lots
             price = market.offset_mark(-SIGNS[taker.side] * lot_charge)
             self.emit_fill(DELEVERAGE, Order(account, 0, 0, market, 1 - taker.side, price, lots), taker, lots, (0, 0))
             makers.append(account)
         self.review_parties(taker, makers)
+        return charged

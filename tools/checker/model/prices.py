@@ -72,9 +72,8 @@ class Prices(State):
 
     def compute_impact_distance(self, market: Market, side: int, max_order_id: int) -> int:
         """Returns how far the side's impact price is beyond the mark price, or 0."""
-        band_key = SIGNS[side] * market.get_band_limit(side)
         missing_notional = self.convert_micros(market.config["impact_notional_micros"])
-        for key in islice(filter(band_key.__ge__, reversed(market.level_keys[side])), MAX_IMPACT_LEVEL_COUNT):
+        for key in islice(reversed(market.level_keys[side]), MAX_IMPACT_LEVEL_COUNT):
             if (distance := key - SIGNS[side] * market.mark) <= 0:
                 break
             orders = market.levels[key].values()
