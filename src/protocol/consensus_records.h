@@ -32,6 +32,7 @@ struct Proposal {
 
 // `signature` is the sender's, over hash_vote.
 struct Vote {
+  static constexpr std::string_view kName = "vote";
   VoteData data;
   Signature signature;
   FURROW_RECORD(Vote, data, signature)
@@ -81,6 +82,7 @@ using ConsensusPeerMessage = std::variant<Proposal, Vote, Timeout, Certificates,
 
 // A proposal's signature, without the block.
 struct SignedBlockId {
+  static constexpr std::string_view kName = "signed_block_id";
   Height height;
   Hash block_id;
   Signature signature;

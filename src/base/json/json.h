@@ -3,7 +3,7 @@
 // The JSON form of every record. docs/encoding.md specifies it.
 //
 // Byte strings are hexadecimal, enumerators are names, an absent optional is null, and a variant is its alternative's
-// object with an added "type". An integer beyond +-(2^53 - 1) is written as a decimal string, so that a parser that
+// object with its kName as "type". An integer beyond +-(2^53 - 1) is written as a decimal string, so that a parser that
 // stores numbers as doubles never rounds it; either form is accepted for any integer.
 
 #include <charconv>
@@ -130,7 +130,7 @@ class Parser {
 
   template <typename... Alternatives>
   bool read_variant(const Value& json, std::variant<Alternatives...>& value) {
-    const std::array names{get_type_name<Alternatives>()...};
+    const std::array names{Alternatives::kName...};
     const Value* type = json.is_object() ? json.get_object().if_contains("type") : nullptr;
     const auto name = std::ranges::find(names, type && type->is_string() ? std::string_view{type->get_string()} : "");
     if (name == names.end()) {

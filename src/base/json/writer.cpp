@@ -1,22 +1,9 @@
 #include "json/writer.h"
 
 #include <boost/algorithm/hex.hpp>
-#include <boost/core/demangle.hpp>
 #include <boost/json/serialize.hpp>
-#include <cctype>
 
 namespace furrow::json {
-
-std::string detail::derive_type_name(const std::type_info& type) {
-  std::string qualified = boost::core::demangle(type.name());
-  qualified = qualified.substr(0, qualified.find('<'));
-  std::string name;
-  for (const unsigned char letter : qualified.substr(qualified.rfind(':') + 1)) {
-    if (std::isupper(letter) != 0 && !name.empty()) name += '_';
-    name += static_cast<char>(std::tolower(letter));
-  }
-  return name;
-}
 
 void TextWriter::write_digits(const fmt::format_int& digits, bool is_number) {
   if (!is_number) return write_string({digits.data(), digits.size()});

@@ -6,7 +6,6 @@
 #include <boost/json/value.hpp>
 #include <map>
 #include <optional>
-#include <typeinfo>
 #include <utility>
 #include <variant>
 
@@ -34,19 +33,6 @@ concept HexadecimalArray = requires(std::string_view text) { T::parse_hex(text);
 // A shared record with a digest, which is represented by the record alone.
 template <typename T>
 concept DigestWrapper = requires(const T& wrapper) { *wrapper, wrapper.get_digest(); };
-
-// Returns the unqualified name of a type in snake_case.
-[[nodiscard]] std::string derive_type_name(const std::type_info& type);
-
-template <typename T>
-std::string_view get_type_name() {
-  if constexpr (requires { T::kName; }) {
-    return T::kName;
-  } else {
-    static const std::string name = derive_type_name(typeid(T));
-    return name;
-  }
-}
 
 }  // namespace detail
 
@@ -119,7 +105,7 @@ class TextWriter {
     write_value(value);
   }
 
-  // Writes the fields of a record, a map or a variant. An alternative that has no fields of its own becomes "value".
+  // Writes the fields of a record, a map or a variant.
   template <typename T>
   void write_members(const T& value) {
     if constexpr (Record<T>) {
@@ -138,12 +124,8 @@ class TextWriter {
  private:
   template <typename T>
   void write_alternative(const T& alternative) {
-    write_field("type", detail::get_type_name<T>());
-    if constexpr (Record<T>) {
-      write_members(alternative);
-    } else {
-      write_field("value", alternative);
-    }
+    write_field("type", T::kName);
+    write_members(alternative);
   }
 
   template <typename T>

@@ -14,6 +14,7 @@ struct NamedLeaf {
 };
 
 struct EmptyBranch {
+  static constexpr std::string_view kName = "empty_branch";
   FURROW_RECORD(EmptyBranch)
 };
 

@@ -83,8 +83,7 @@ class TypeTables {
           [&](auto value) { cells.push_back(fmt::format("{} `{}`", cells.size(), value.name)); });
     } else if constexpr (kIsInstance<T, std::variant>) {
       boost::mp11::mp_for_each<T>([&]<typename Alternative>(const Alternative&) {
-        cells.push_back(fmt::format("{} `{}` {}", cells.size(), json::detail::get_type_name<Alternative>(),
-                                    add_type<Alternative>()));
+        cells.push_back(fmt::format("{} `{}` {}", cells.size(), Alternative::kName, add_type<Alternative>()));
       });
     } else {
       const T record{};
