@@ -5,8 +5,13 @@
 The first design had a `refused` outcome, raised once `f + 1` validators had refused with a permanent code. It is unsound.
 One of those validators can be faulty, keep the bytes and propose them later: after `expiry_too_late` the request becomes
 valid by waiting, and after `unknown_account` by a deposit. Only the expiry ends that risk. So a refusal is progress
-information, and the outcomes are a proof, `expired` from `f + 1` validators, or unknown. The cost is that a key without an
-account fails after the request's lifetime, 20 s, instead of at once. A logged warning and `on_update` report it early.
+information, and the outcomes are a proof, `expired` from `f + 1` validators, or unknown. The cost was that a key without an
+account failed after the request's lifetime, 20 s, and a genesis file of another chain after 50 s.
+
+Being prompt and being final are separate properties, which the first design missed. `RequestRefusedError` is now raised once
+`f + 1` validators give a permanent code, and it derives from `OutcomeUnknownError`, so it claims nothing unsound and existing
+handlers catch it. The chain id is checked before anything is sent. `unknown_account` counts only after a second, because a
+deposit and the first order are often in flight together.
 
 ## Where a stream resumes after a gap
 
@@ -16,8 +21,36 @@ last verified event and skips known sequence numbers. The page is corrected, and
 
 An omission of the latest events leaves no gap, so the account stream audits itself against the other endpoints. In the first
 draft one endpoint's report forced a rewind. Review showed two faults: a lying endpoint could force rescans forever, and a
-scan longer than the audit interval would restart forever. Now `f + 1` endpoints confirm the later event, and a stream whose
-lag is shrinking is left alone.
+scan longer than the audit interval would restart forever. Now `f + 1` endpoints confirm the later event, and the audit waits
+until the stream has passed the audited height.
+
+## No unproven field steers a stream
+
+The audit used to leave its verdict in a variable for the next frame to raise, and a `subscribed` frame cleared that variable. A
+liar that sent one before each emptied frame hid an account's fills for good. The same kind of fault let a frame without a proof
+move the stored cursor to 2^64, let `subscribed` choose where a trade stream starts, and let `retracted` frames reset the timeout.
+
+Patching each frame type would have left the next one. Instead the client keeps one proven height, raised only by verified
+certificates, and judges every stream against it from a timer that no frame can reset. The serving validator's `finality` frames
+alone were not enough: they prove its heights, but a valid old proof looks like a halted chain. Comparing block times with the local
+clock would make a skewed clock cause endless failover. So a monitor asks the other endpoints in random order, twice a second, and
+fetches a proof when one claims more. Behind a half-speed link, the streams were 15 s behind after 30 s; they are now 0 to 0.75 s
+behind. A book is no longer resumed from its cursor after a failover, because that carried a liar's levels to an honest validator.
+
+A validator can still omit trades of a single market, or prices, and can serve a false book at true heights. No sequence number
+or proof covers those.
+
+## Checking 67 signatures
+
+`measure_proofs.py`, 100 validators at 100 blocks a second, alternating, at a load average of 47 on 32 cores:
+
+| | p50 ms | p99 ms | CPU ms per block |
+|---|---|---|---|
+| One thread | 5.58; 5.67; 3.57 | 10.9; 11.8; 18.3 | 5.43; 5.18; 3.80 |
+| Three threads that take from one list | 3.64; 3.01; 2.41 | 22.1; 9.7; 9.3 | 6.14; 4.54; 4.21 |
+
+The threads are kept. The p99 measures the machine's run queue, not the code. Checking only `f + 1` signatures would halve the work
+but is unsound: one honest vote does not show that a certificate formed.
 
 ## Speed
 

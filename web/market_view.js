@@ -2,6 +2,8 @@ import { createElement, formatDecimal, formatTime, setContent } from "./dom.js";
 
 const INITIAL_LEVEL_COUNT = 100;
 const DEPTH_GROWTH_FACTOR = 4;
+// The largest of this many best levels fills its bar, so a distant large order does not flatten the visible ones.
+const SCALE_LEVEL_COUNT = 16;
 const MAX_PENDING_TRADE_COUNT = 7;
 const SIDE_IDS = { buy: "bids", sell: "asks" };
 
@@ -62,7 +64,7 @@ function createTrade(trade, market) {
 function showSide(side, book, pendingChanges, market) {
   const levels = listLevels(side, book, pendingChanges);
   const hiddenCount = levels.splice(levelLimits[side]).length;
-  const maxQuantity = levels.reduce((maximum, level) => Math.max(maximum, Number(level.quantity)), 1);
+  const maxQuantity = levels.slice(0, SCALE_LEVEL_COUNT).reduce((maximum, level) => Math.max(maximum, Number(level.quantity)), 1);
   if (side === "sell") levels.reverse();
   setContent(SIDE_IDS[side], ...levels.map((level) => createLevel(level, maxQuantity, market)));
   const button = document.getElementById(`more-${SIDE_IDS[side]}`);

@@ -78,7 +78,7 @@ function showViewChanges({ view_changes: changes, discarded_blocks: discardedBlo
   const describeChange = (change) => {
     const heights = `${formatDecimal(change.first_height)} to ${formatDecimal(change.last_height)}`;
     const leaders = `${validators[change.leader]?.name ?? "The leader"} was replaced by ${validators[change.next_leader].name}`;
-    return `${leaders} after ${formatDuration(change.duration_ms)}; heights ${heights} were skipped.`;
+    return `${leaders} after ${formatMicroseconds(1000 * change.duration_ms)}; heights ${heights} were skipped.`;
   };
   const describeBlock = (block) => `Block ${formatDecimal(block.height)} of ${validators[block.proposer].name} was discarded.`;
   const entries = [

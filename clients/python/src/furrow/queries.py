@@ -13,7 +13,7 @@ from furrow.events import CancelReason, Fill, get_sequence
 from furrow.frames import BookLevel, ErrorCode
 from furrow.poll import Poll, StaleAnswerError
 from furrow.proofs import EventProof, ProofVerifier
-from furrow.transport import MAX_MESSAGE_BYTES, MAX_STATE_RESPONSE_BYTES, Transport
+from furrow.transport import MAX_MESSAGE_BYTES, MAX_STATE_RESPONSE_BYTES, Transport, logger
 
 T = TypeVar("T")
 PAGE_LIMIT = 1000
@@ -202,7 +202,10 @@ class QueryRunner:
         max_page_count = 2 * (max_order_count // PAGE_LIMIT + 1)
         for _ in range(max_page_count):
             path = f"/v1/accounts/{key.hex()}/orders?limit={PAGE_LIMIT}&cursor={cursor}"
-            page = await self.find_value(path, ORDER_PAGE_CODEC.parse_json) or OrderPage([], None)
+            page = await self.find_value(path, ORDER_PAGE_CODEC.parse_json)
+            if page is None:
+                logger.warning("key %s has no account; a trade key is used as key.as_trade_key(owner)", key.hex())
+                return orders
             orders += page.orders
             if page.next_cursor is None:
                 return orders
