@@ -3,7 +3,7 @@ import { createElement, formatDecimal, formatTime, setContent } from "./dom.js";
 const INITIAL_LEVEL_COUNT = 100;
 const DEPTH_GROWTH_FACTOR = 4;
 // The largest of this many best levels fills its bar, so a distant large order does not flatten the visible ones.
-const SCALE_LEVEL_COUNT = 16;
+const SCALE_LEVEL_COUNT = 8;
 const MAX_PENDING_TRADE_COUNT = 7;
 const SIDE_IDS = { buy: "bids", sell: "asks" };
 

@@ -167,6 +167,7 @@ TEST_P(FailoverTest, MovesRouteTogetherAndInOrder) {
   options_.min_resend_timeout = 100ms;
   submission_interval_ = 30ms;
   std::vector<EncodedRequest> requests;
+  requests.reserve(11);
   for (std::uint64_t id = 0; id < 10; ++id)
     requests.push_back(make_request(1h, exchange::PlaceOrder{.client_order_id = {id}}));
   requests.push_back(request_);
