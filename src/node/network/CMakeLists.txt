@@ -1,1 +1,2 @@
-furrow_add_library(network DEPENDS furrow_messages OpenSSL::SSL)
+find_library(ZSTD_LIBRARY libzstd.a REQUIRED)
+furrow_add_library(network DEPENDS furrow_messages OpenSSL::SSL ${ZSTD_LIBRARY})

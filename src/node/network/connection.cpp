@@ -5,6 +5,8 @@
 
 #include <boost/describe/enum_to_string.hpp>
 
+#include "network/frame_compression.h"
+
 namespace furrow::network {
 namespace {
 
@@ -145,12 +147,21 @@ Result<void> Connection::deliver_frame(ByteView frame) {
     link_->get_monitor().handle_heartbeat(*heartbeat, read_monotonic_time());
     return {};
   }
+  if (type == FrameType::compressed_message && resources_.lane == Lane::bulk) {
+    const auto encoded = decompress_message(body);
+    if (!encoded) return encoded.error();
+    return deliver_message(*encoded);
+  }
   if (type != FrameType::message) return make_error("unexpected frame type {}", static_cast<int>(type));
-  auto message = decode<PeerMessage>(body);
+  return deliver_message(body);
+}
+
+Result<void> Connection::deliver_message(ByteView encoded) {
+  auto message = decode<PeerMessage>(encoded);
   if (!message) return make_error("malformed message: {}", boost::describe::enum_to_string(message.error(), ""));
   if (select_lane(*message) != resources_.lane) return make_error("a message belongs on the other lane");
   resources_.received_messages.add();
-  link_->deliver_message(*std::move(message), window_.acquire_lease(body.size() + kMessageOverheadBytes));
+  link_->deliver_message(*std::move(message), window_.acquire_lease(encoded.size() + kMessageOverheadBytes));
   return {};
 }
 

@@ -56,6 +56,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Result<void> consume_plaintext(ByteView plaintext);
   Result<std::size_t> deliver_frames(ByteView bytes);
   Result<void> deliver_frame(ByteView frame);
+  Result<void> deliver_message(ByteView encoded);
 
   Result<void> write_socket();
   Result<void> encrypt_queue(Bytes& ciphertext);

@@ -49,7 +49,7 @@ struct Heartbeat {
 };
 
 // A frame is a little-endian 32-bit body size, a FrameType byte, and the body.
-enum class FrameType : std::uint8_t { message, heartbeat };
+enum class FrameType : std::uint8_t { message, heartbeat, compressed_message };
 inline constexpr std::size_t kFrameHeaderBytes = 5;
 
 [[nodiscard]] inline std::size_t get_frame_body_size(ByteView frame) {
@@ -60,14 +60,20 @@ inline constexpr std::size_t kFrameHeaderBytes = 5;
 
 [[nodiscard]] inline FrameType get_frame_type(ByteView frame) { return FrameType{frame[kFrameHeaderBytes - 1]}; }
 
+// `frame` holds room for the header, and then the body.
+inline void write_frame_header(FrameType type, Bytes& frame) {
+  const auto body_size = static_cast<std::uint32_t>(frame.size() - kFrameHeaderBytes);
+  std::memcpy(frame.data(), &body_size, sizeof body_size);
+  frame[kFrameHeaderBytes - 1] = static_cast<std::uint8_t>(type);
+}
+
 template <typename Body>
 [[nodiscard]] Bytes encode_frame(FrameType type, const Body& body) {
   Writer writer;
-  writer.write_bytes(std::array<std::uint8_t, kFrameHeaderBytes>{0, 0, 0, 0, static_cast<std::uint8_t>(type)});
+  writer.write_bytes(std::array<std::uint8_t, kFrameHeaderBytes>{});
   write_value(writer, body);
   Bytes frame = writer.take_bytes();
-  const auto body_size = static_cast<std::uint32_t>(frame.size() - kFrameHeaderBytes);
-  std::memcpy(frame.data(), &body_size, sizeof body_size);
+  write_frame_header(type, frame);
   return frame;
 }
 

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "network/connector.h"
+#include "network/frame_compression.h"
 
 namespace furrow::network {
 namespace {
@@ -39,6 +40,8 @@ class TcpNetwork final : public Network {
       return log_message(LogLevel::error, "dropped a {} message of {} bytes, which exceeds {}", kLaneNames[lane],
                          get_frame_body_size(frame), kMaxMessageBytes[lane]);
     }
+    // Only a message to several peers repays its compression.
+    if (lane == Lane::bulk && peers.size() > 1) frame = compress_frame(std::move(frame));
     workers_[lane].send_frame(peers, std::move(frame));
   }
 

@@ -53,6 +53,17 @@ TEST_F(DeliveryTest, BroadcastsEachLaneInOrderAcrossRecordAndTurnBoundaries) {
   }
 }
 
+TEST_F(DeliveryTest, CompressesRepeatedKeysInABroadcastBatch) {
+  Writer requests;
+  for (std::uint64_t index = 0; index < 1000; ++index)
+    write_value(requests, encode(hash_values(Domain::batch, index % 10), hash_values(Domain::request, index)));
+  const PeerMessage message{BatchMessage{Batch{{.requests = requests.take_bytes()}}}};
+  node_.send_message({1, 2}, message);
+  ASSERT_TRUE(first_peer_.wait_for_messages(0, Lane::bulk, 1));
+  EXPECT_TRUE(first_peer_.get_messages(0, Lane::bulk).front() == message);
+  EXPECT_LT(first_peer_.get_counter("peer_received_bytes_total", R"(lane="bulk")"), 45'000);
+}
+
 TEST_F(DeliveryTest, DropsAnOversizedMessageAndKeepsTheLink) {
   node_.send_message(1, make_bulk_message(0, kMaxBulkMessageBytes));
   node_.send_message(1, make_bulk_message(1, 10));
