@@ -12,6 +12,8 @@ constexpr Duration kMinClaimTimeout = 250ms;
 constexpr Duration kListedClaimSlack = 20ms;
 constexpr Duration kMaxClaimTimeoutExtension = 750ms;
 constexpr Duration kCleanupPeriod = 1s;
+// Under overload the rate of finished checks dips whenever admission pauses.
+constexpr Duration kMinSharingPeriod = 3s;
 // Beyond f + 1, this share of the validators checks each batch too, so that a few slow ones do not matter.
 constexpr std::size_t kSpareCheckerPercent = 8;
 // More validators check each batch while over this share of the deferred batches gets too few claims.
@@ -34,11 +36,6 @@ CheckSharer::CheckSharer(const ComponentContext& context, const Options& options
       early_claim_counts_(context.chain.get_validator_count()),
       trusted_batch_count_{get_outcome_counter(context.metrics, "trusted")},
       unclaimed_batch_count_{get_outcome_counter(context.metrics, "unclaimed")} {}
-
-bool CheckSharer::is_sharing(MonotonicTime now) const {
-  const auto threshold = static_cast<double>(options_.shared_check_threshold_per_s);
-  return threshold > 0 && (load_.get_request_rate(now) > threshold || load_.is_above_limit(now));
-}
 
 bool CheckSharer::needs_shared_checks(MonotonicTime now) const {
   return claim_requests_.size() + (is_sharing(now) ? 1 : 0) > context_.chain.get_max_faulty_count();
@@ -131,6 +128,9 @@ void CheckSharer::adapt_checker_count() {
 
 void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now) {
   load_.record_checks(checked, is_sharing(now), now);
+  const auto threshold = static_cast<double>(options_.shared_check_threshold_per_s);
+  if (threshold > 0 && (load_.get_request_rate(now) > threshold || load_.is_above_limit(now)))
+    sharing_end_time_ = now + kMinSharingPeriod;
   for (const Hash& digest : checked.valid_digests) {
     const auto entry = claims_.find(digest);
     if (entry != claims_.end() && entry->second.is_assigned) check_delay_ = now - entry->second.creation_time;

@@ -53,7 +53,7 @@ class CheckSharer {
   };
 
   [[nodiscard]] bool is_assigned(const Hash& digest) const;
-  [[nodiscard]] bool is_sharing(MonotonicTime now) const;
+  [[nodiscard]] bool is_sharing(MonotonicTime now) const { return now < sharing_end_time_; }
   [[nodiscard]] Duration get_claim_period() const;
   // Checks the batches that have been in `queue` for `min_wait`, plus the time that claims need.
   void check_unclaimed_batches(WaitQueue& queue, Duration min_wait, NextDeadline& deadline);
@@ -66,6 +66,7 @@ class CheckSharer {
   Options options_;
   const LinkTable& links_;
   CheckLoadMonitor load_;
+  MonotonicTime sharing_end_time_;
   // The peers that have asked for claims, and until when.
   std::map<PeerIndex, MonotonicTime> claim_requests_;
   MonotonicTime next_request_time_;
