@@ -58,3 +58,11 @@ function(furrow_optimize_library name)
     target_compile_options(furrow_${name} PRIVATE -O3 $<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow>)
   endif()
 endfunction()
+
+# Compiles the given sources of `target` a second time, for the AVX2 kernel. See src/base/crypto/kernel_target.h.
+function(furrow_add_avx2_copy target)
+  add_library(${target}_avx2 OBJECT ${ARGN})
+  target_compile_definitions(${target}_avx2 PRIVATE FURROW_KERNEL_AVX2 $<TARGET_PROPERTY:${target},COMPILE_DEFINITIONS>)
+  target_include_directories(${target}_avx2 PRIVATE $<TARGET_PROPERTY:${target},INCLUDE_DIRECTORIES>)
+  target_sources(${target} PRIVATE $<TARGET_OBJECTS:${target}_avx2>)
+endfunction()

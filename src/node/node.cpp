@@ -88,8 +88,7 @@ std::size_t choose_checker_thread_count(const NodeConfig& config) {
 // libsodium's checks take too long to wait for their block at any rate. See journal/single-machine.md.
 validator::Options choose_component_options(const NodeConfig& config) {
   validator::Options options = config.components;
-  if (!config.verifier.use_vector_kernel || !crypto::has_vector_kernels())
-    options.mempool.early_check_threshold_per_s = 0;
+  if (!config.verifier.use_vector_kernel || !crypto::has_avx2()) options.mempool.early_check_threshold_per_s = 0;
   return options;
 }
 

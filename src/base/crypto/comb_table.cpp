@@ -1,9 +1,8 @@
-#include "crypto/comb_table.h"
-
+#include "crypto/ed25519_kernel.h"
 #include "crypto/point_lanes.h"
 
-FURROW_BEGIN_AVX512
-namespace furrow::crypto {
+FURROW_BEGIN_KERNEL
+namespace furrow::crypto::FURROW_KERNEL {
 namespace {
 
 // Bounds the temporary points that share one inversion to about 650 KiB, unless a single table has more entries.
@@ -45,7 +44,7 @@ void append_table(const CombShape& shape, const AffinePoint& key, std::vector<Po
 
 // Sets tables[lane] for each lane that is in `valid_mask` and less than tables.size().
 void store_tables(std::span<const AffinePoint> entries, LaneMask valid_mask, std::span<CombTable> tables) {
-  std::array<std::uint8_t*, kLaneCount> destinations{};
+  LaneDestinations destinations{};
   for (std::size_t lane = 0; lane < std::min(kLaneCount, tables.size()); ++lane) {
     if ((valid_mask >> lane) % 2 == 0) continue;
     const auto table = std::make_shared_for_overwrite<CombEntry[]>(entries.size());
@@ -83,10 +82,10 @@ void build_table_slice(const CombShape& shape, std::span<const PublicKey> keys, 
 }
 
 }  // namespace
-}  // namespace furrow::crypto
-FURROW_END_AVX512
+}  // namespace furrow::crypto::FURROW_KERNEL
+FURROW_END_KERNEL
 
-namespace furrow::crypto {
+namespace furrow::crypto::FURROW_KERNEL {
 
 std::vector<CombTable> build_comb_tables(const CombShape& shape, std::span<const PublicKey> keys) {
   const std::size_t slice_size =
@@ -99,4 +98,4 @@ std::vector<CombTable> build_comb_tables(const CombShape& shape, std::span<const
   return tables;
 }
 
-}  // namespace furrow::crypto
+}  // namespace furrow::crypto::FURROW_KERNEL

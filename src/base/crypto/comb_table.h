@@ -45,8 +45,4 @@ struct CombShape {
 
 using CombTable = std::shared_ptr<const CombEntry[]>;
 
-// Returns the table of each key, or null for a key that libsodium rejects: a non-canonical encoding, a point that is
-// not on the curve or a point of small order. Requires has_vector_kernels().
-[[nodiscard]] std::vector<CombTable> build_comb_tables(const CombShape& shape, std::span<const PublicKey> keys);
-
 }  // namespace furrow::crypto

@@ -1,12 +1,10 @@
 #pragma once
 
+// What the processor and the operating system support. GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX512F hides AVX-512.
 namespace furrow::crypto {
 
-// Returns whether the processor and the operating system support the instructions of the SHA-2 and Ed25519 kernels.
-[[nodiscard]] inline bool has_vector_kernels() {
-  __builtin_cpu_init();
-  return __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq") &&
-         __builtin_cpu_supports("avx512ifma");
-}
+[[nodiscard]] bool has_avx2();
+// Includes AVX-512 BW and DQ.
+[[nodiscard]] bool has_avx512_ifma();
 
 }  // namespace furrow::crypto

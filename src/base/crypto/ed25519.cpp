@@ -43,8 +43,11 @@ Signature Ed25519Signer::sign_message(ByteView message) const {
 
 std::unique_ptr<Verifier> make_ed25519_verifier(const Ed25519VerifierOptions& options) {
   initialize_sodium();
-  if (options.use_vector_kernel && has_vector_kernels()) return make_vector_verifier(options);
-  return std::make_unique<SodiumVerifier>();
+  if (!options.use_vector_kernel || !has_avx2()) return std::make_unique<SodiumVerifier>();
+  if (options.use_avx512 && has_avx512_ifma()) {
+    return make_vector_verifier({avx512::build_comb_tables, avx512::verify_with_tables}, options);
+  }
+  return make_vector_verifier({avx2::build_comb_tables, avx2::verify_with_tables}, options);
 }
 
 }  // namespace furrow::crypto

@@ -25,8 +25,10 @@ class Ed25519Signer final : public Signer {
 };
 
 struct Ed25519VerifierOptions {
-  // False forces libsodium even where the processor has AVX-512 IFMA.
+  // False forces libsodium even where the processor has a vector kernel.
   bool use_vector_kernel = true;
+  // False selects the AVX2 kernel even where the processor has AVX-512 IFMA.
+  bool use_avx512 = true;
   // An eighth is allocated at once; the remainder grows as keys recur.
   std::size_t key_cache_capacity_bytes = 16 * kMebibyte;
   // Keys that always have the fastest kind of table, at 12 KiB each in addition to the capacity: the validators' keys.

@@ -1,10 +1,12 @@
 #include "crypto/ed25519_kernel.h"
 
+#include <sodium.h>
+
 #include "crypto/point_lanes.h"
 #include "crypto/scalar_lanes.h"
 #include "crypto/sha2_kernel.h"
 
-namespace furrow::crypto {
+namespace furrow::crypto::FURROW_KERNEL {
 namespace {
 
 constexpr CombShape kBaseShape{.tooth_count = 11, .comb_count = 3, .spacing = 8};
@@ -43,11 +45,22 @@ std::vector<Sha512Digest> hash_challenges(std::span<const TableCheckList> lists,
     }
   }
   std::vector<Sha512Digest> digests(check_count);
+#ifdef FURROW_KERNEL_AVX2
+  for (std::size_t index = 0; index < check_count; ++index) {
+    crypto_hash_sha512_state state;
+    crypto_hash_sha512_init(&state);
+    for (const ByteView part : {messages[index].prefix, messages[index].body}) {
+      crypto_hash_sha512_update(&state, part.data(), part.size());
+    }
+    crypto_hash_sha512_final(&state, digests[index].data());
+  }
+#else
   compute_sha512_in_lanes(messages, digests);
+#endif
   return digests;
 }
 
-// Up to eight checks. The unused lanes repeat the last check.
+// One check per lane. The unused lanes repeat the last check.
 struct LaneGroup {
   const CombShape* shape;
   std::span<const TableCheck> checks;
@@ -77,10 +90,10 @@ std::vector<LaneGroup> make_lane_groups(std::span<const TableCheckList> lists, s
 }
 
 }  // namespace
-}  // namespace furrow::crypto
+}  // namespace furrow::crypto::FURROW_KERNEL
 
-FURROW_BEGIN_AVX512
-namespace furrow::crypto {
+FURROW_BEGIN_KERNEL
+namespace furrow::crypto::FURROW_KERNEL {
 namespace {
 
 // The count of additions by which the prefetch of a table entry precedes its use.
@@ -93,11 +106,15 @@ struct alignas(64) Addition {
   bool doubles_first;
 };
 
-FURROW_INLINE Lanes get_addresses(const LaneSources& sources) { return as_lanes(_mm512_loadu_si512(&sources)); }
+FURROW_INLINE Lanes get_addresses(const LaneSources& sources) {
+  Lanes addresses;
+  std::memcpy(&addresses, &sources, sizeof addresses);
+  return addresses;
+}
 
 FURROW_INLINE void append_addition(std::vector<Addition>& additions, Lanes addresses, LaneMask subtraction_mask) {
   Addition& addition = additions.emplace_back();
-  _mm512_storeu_si512(&addition.entries, as_register(addresses));
+  std::memcpy(&addition.entries, &addresses, sizeof addresses);
   addition.subtraction_mask = subtraction_mask;
 }
 
@@ -118,13 +135,10 @@ class CombSelector {
   void append_step(std::size_t step, std::vector<Addition>& additions) const {
     if (step >= shape_.spacing) return;
     const std::uint64_t entries_per_comb = shape_.get_entries_per_comb();
-    const Lanes step_bit = broadcast_word(1ULL << step);
     for (std::size_t comb = 0; comb < shape_.comb_count; ++comb) {
       Lanes digit{};
-      Lanes digit_bit = broadcast_word(1);
-      for (const Lanes& bits : std::span{tooth_bits_}.subspan(comb * shape_.tooth_count, shape_.tooth_count)) {
-        digit |= select_lanes(_mm512_test_epi64_mask(as_register(bits), as_register(step_bit)), digit_bit, Lanes{});
-        digit_bit += digit_bit;
+      for (std::size_t tooth = shape_.tooth_count; tooth-- > 0;) {
+        digit += digit + ((tooth_bits_[comb * shape_.tooth_count + tooth] >> step) & 1);
       }
       const LaneMask is_positive = test_bits(digit, entries_per_comb);
       const Lanes index = (select_lanes(is_positive, digit, ~digit) & (entries_per_comb - 1)) + comb * entries_per_comb;
@@ -151,7 +165,7 @@ void schedule_additions(const LaneGroup& group, std::vector<Addition>& additions
   const Lanes key_tables = get_addresses(group.key_tables);
   const Lanes base_table = broadcast_word(reinterpret_cast<std::uintptr_t>(get_base_table()));
   const CombSelector base_selector{kBaseShape, base_table, make_odd_representative(s), 0};
-  const CombSelector key_selector{shape, key_tables, h, 0xff};
+  const CombSelector key_selector{shape, key_tables, h, kAllLanesMask};
   for (std::size_t step = std::max(shape.spacing, kBaseShape.spacing); step-- > 0;) {
     const std::size_t first_index = additions.size();
     key_selector.append_step(step, additions);
@@ -220,10 +234,10 @@ void verify_lane_groups(std::span<const LaneGroup> groups) {
 }
 
 }  // namespace
-}  // namespace furrow::crypto
-FURROW_END_AVX512
+}  // namespace furrow::crypto::FURROW_KERNEL
+FURROW_END_KERNEL
 
-namespace furrow::crypto {
+namespace furrow::crypto::FURROW_KERNEL {
 
 void verify_with_tables(std::span<const TableCheckList> lists) {
   std::size_t check_count = 0;
@@ -233,4 +247,4 @@ void verify_with_tables(std::span<const TableCheckList> lists) {
   verify_lane_groups(make_lane_groups(lists, digests));
 }
 
-}  // namespace furrow::crypto
+}  // namespace furrow::crypto::FURROW_KERNEL

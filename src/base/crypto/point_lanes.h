@@ -5,11 +5,11 @@
 
 #include "crypto/field_lanes.h"
 
-// Eight points at once on the curve -x^2 + y^2 = 1 + d * x^2 * y^2, with the formulas of Hisil, Wong, Carter and
+// One point per lane on the curve -x^2 + y^2 = 1 + d * x^2 * y^2, with the formulas of Hisil, Wong, Carter and
 // Dawson. They are complete: for any points on the curve, including those with a torsion component, no denominator is
 // zero.
-FURROW_BEGIN_AVX512
-namespace furrow::crypto {
+FURROW_BEGIN_KERNEL
+namespace furrow::crypto::FURROW_KERNEL {
 
 // d = -121665 / 121666, 2 * d and 2^((p - 1) / 4), a square root of -1.
 inline constexpr std::array<std::uint64_t, 5> kCurveD{0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029,
@@ -54,7 +54,7 @@ FURROW_INLINE Point make_point(const AffinePoint& point) {
 FURROW_INLINE AffinePoint make_identity() { return {make_small_element(0), make_small_element(1)}; }
 
 FURROW_INLINE Addend make_addend(const Factor& x, const Factor& y, const Factor& t) {
-  return {carry_limbs(y + x), carry_limbs(y - x), multiply_elements(t, {broadcast_limbs(kTwiceCurveD)})};
+  return {carry_limbs(y + x), carry_limbs(y - x), multiply_elements(t, make_constant_element(kTwiceCurveD))};
 }
 
 inline ProjectiveAddend make_projective_addend(const Point& point) {
@@ -151,7 +151,7 @@ inline DecodedKey select_key_root(const Words256& words, const RootInput& input,
   const Product scaled_square = multiply_elements(root, root) * input.denominator;
   const LaneMask is_root = test_zero(scaled_square - input.numerator);
   const LaneMask is_on_curve = is_root | test_zero(scaled_square + input.numerator);
-  const Factor x = select_element(is_root, root, multiply_elements(root, {broadcast_limbs(kSqrtMinusOne)}));
+  const Factor x = select_element(is_root, root, multiply_elements(root, make_constant_element(kSqrtMinusOne)));
   const LaneMask has_wrong_sign = test_bits(encode_element(x)[0], 1) ^ test_bits(words[3], kSignBit);
   const AffinePoint point{select_element(has_wrong_sign, negate_element(x), x), decode_element(words)};
   const LaneMask valid_mask = is_on_curve & compare_words(encode_point(point), words) & ~test_small_order(point);
@@ -167,7 +167,7 @@ inline std::vector<DecodedKey> decode_keys(std::span<const PointEncoding> encodi
   for (const PointEncoding& encoding : encodings) {
     const Factor yy = carry_limbs(square_element(decode_element(encoding.words)));
     const Factor one = make_small_element(1);
-    inputs.push_back({carry_limbs(yy - one), carry_limbs(yy * Factor{broadcast_limbs(kCurveD)} + one)});
+    inputs.push_back({carry_limbs(yy - one), carry_limbs(yy * make_constant_element(kCurveD) + one)});
     products.push_back(multiply_elements(inputs.back().numerator, inputs.back().denominator));
   }
   // With r = u * (u * v)^((p - 5) / 8), r^2 * v = u * (u * v)^((p - 1) / 4), which is u or -u exactly if u / v is a
@@ -182,5 +182,5 @@ inline std::vector<DecodedKey> decode_keys(std::span<const PointEncoding> encodi
   return keys;
 }
 
-}  // namespace furrow::crypto
-FURROW_END_AVX512
+}  // namespace furrow::crypto::FURROW_KERNEL
+FURROW_END_KERNEL

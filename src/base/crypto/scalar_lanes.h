@@ -2,10 +2,10 @@
 
 #include "crypto/lanes.h"
 
-// Arithmetic on eight scalars at once, modulo the order of the base point,
+// Arithmetic on one scalar per lane, modulo the order of the base point,
 // L = 2^252 + 27742317777372353535851937790883648493. All limbs passed between these functions are below 2^52.
-FURROW_BEGIN_AVX512
-namespace furrow::crypto {
+FURROW_BEGIN_KERNEL
+namespace furrow::crypto::FURROW_KERNEL {
 
 using Scalar = Limbs<5>;  // Radix 2^52.
 
@@ -83,5 +83,5 @@ inline Scalar reduce_scalar(const Words256& low, const Words256& high) {
   return select_limbs(is_already_reduced, remainder, reduced);
 }
 
-}  // namespace furrow::crypto
-FURROW_END_AVX512
+}  // namespace furrow::crypto::FURROW_KERNEL
+FURROW_END_KERNEL

@@ -27,7 +27,7 @@ Hash compute_sha256(std::initializer_list<ByteView> parts) {
 
 void compute_sha256_many(ByteView prefix, std::span<const ByteView> messages, std::span<Hash> digests) {
   FURROW_ASSERT(messages.size() == digests.size(), "{} messages but {} digests", messages.size(), digests.size());
-  if (messages.size() >= kMinKernelMessageCount && has_vector_kernels()) {
+  if (messages.size() >= kMinKernelMessageCount && has_avx512_ifma()) {
     compute_sha256_in_lanes(prefix, messages, digests);
     return;
   }

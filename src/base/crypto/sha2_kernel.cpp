@@ -5,9 +5,11 @@
 #include "crypto/lanes.h"
 #include "crypto/sha2_constants.h"
 
-FURROW_BEGIN_AVX512
+FURROW_BEGIN_KERNEL
 namespace furrow::crypto {
 namespace {
+
+using namespace avx512;
 
 // The rotation and shift counts of one of the four sigma functions of FIPS 180-4.
 struct SigmaCounts {
@@ -254,7 +256,7 @@ void hash_sha512_messages(std::span<const PrefixedMessage> messages, std::span<S
 
 }  // namespace
 }  // namespace furrow::crypto
-FURROW_END_AVX512
+FURROW_END_KERNEL
 
 // A definition must have the same target as its declaration, or the compiler treats it as another function version.
 namespace furrow::crypto {

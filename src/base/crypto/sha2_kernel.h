@@ -4,7 +4,7 @@
 
 #include "common/bytes.h"
 
-// SHA-2 of many messages, one message per vector lane. Both functions require has_vector_kernels().
+// SHA-2 of many messages, one message per vector lane. Both functions require has_avx512_ifma().
 namespace furrow::crypto {
 
 using Sha512Digest = FixedBytes<64, struct Sha512DigestTag>;

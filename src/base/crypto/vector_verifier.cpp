@@ -4,7 +4,6 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "crypto/ed25519_kernel.h"
 #include "crypto/key_table_cache.h"
 
 namespace furrow::crypto {
@@ -37,23 +36,17 @@ struct KeyUse {
   CombTable table;  // Null for an invalid key.
 };
 
-std::vector<CombTable> build_tables(const CombShape& shape, std::span<KeyUse* const> uses) {
-  std::vector<PublicKey> keys;
-  keys.reserve(uses.size());
-  for (const KeyUse* use : uses) keys.push_back(use->key.public_key);
-  return build_comb_tables(shape, keys);
-}
-
 class VectorVerifier final : public Verifier {
  public:
-  explicit VectorVerifier(const Ed25519VerifierOptions& options)
-      : sketch_{options.key_cache_capacity_bytes / kSketchShareDivisor},
+  VectorVerifier(const Ed25519Kernel& kernel, const Ed25519VerifierOptions& options)
+      : kernel_{kernel},
+        sketch_{options.key_cache_capacity_bytes / kSketchShareDivisor},
         large_cache_{options.key_cache_capacity_bytes / kLargeShareDivisor, kLargeShape.get_table_bytes(), sketch_},
         small_cache_{options.key_cache_capacity_bytes - options.key_cache_capacity_bytes / kSketchShareDivisor -
                          options.key_cache_capacity_bytes / kLargeShareDivisor,
                      kSmallShape.get_table_bytes(), sketch_} {
     crypto_shorthash_keygen(hash_key_.data());
-    const auto tables = build_comb_tables(kLargeShape, options.pinned_keys);
+    const auto tables = kernel_.build_comb_tables(kLargeShape, options.pinned_keys);
     for (std::size_t index = 0; index < tables.size(); ++index) {
       if (tables[index]) pinned_tables_.emplace(hash_key(options.pinned_keys[index]), tables[index]);
     }
@@ -76,6 +69,13 @@ class VectorVerifier final : public Verifier {
   }
 
  private:
+  [[nodiscard]] std::vector<CombTable> build_tables(const CombShape& shape, std::span<KeyUse* const> uses) const {
+    std::vector<PublicKey> keys;
+    keys.reserve(uses.size());
+    for (const KeyUse* use : uses) keys.push_back(use->key.public_key);
+    return kernel_.build_comb_tables(shape, keys);
+  }
+
   // The hash is keyed, so that clients cannot choose keys that share a cache set or a counter with another key.
   [[nodiscard]] HashedKey hash_key(const PublicKey& public_key) const {
     HashedKey key{.public_key = public_key};
@@ -166,11 +166,12 @@ class VectorVerifier final : public Verifier {
       checks[index].is_valid = false;
       if (use.table) lists[use.has_large_table ? 1 : 0].checks.push_back({&checks[index], use.table.get()});
     }
-    verify_with_tables(lists);
+    kernel_.verify_with_tables(lists);
     sketch_.advance_period(checks.size());
     check_count_.fetch_add(checks.size(), std::memory_order_relaxed);
   }
 
+  Ed25519Kernel kernel_;
   std::array<std::uint8_t, crypto_shorthash_KEYBYTES> hash_key_{};
   boost::unordered_flat_map<HashedKey, CombTable> pinned_tables_;  // Immutable after construction.
   mutable FrequencySketch sketch_;
@@ -182,8 +183,8 @@ class VectorVerifier final : public Verifier {
 
 }  // namespace
 
-std::unique_ptr<Verifier> make_vector_verifier(const Ed25519VerifierOptions& options) {
-  return std::make_unique<VectorVerifier>(options);
+std::unique_ptr<Verifier> make_vector_verifier(const Ed25519Kernel& kernel, const Ed25519VerifierOptions& options) {
+  return std::make_unique<VectorVerifier>(kernel, options);
 }
 
 }  // namespace furrow::crypto

@@ -3,10 +3,12 @@
 #include <memory>
 
 #include "crypto/ed25519.h"
+#include "crypto/ed25519_kernel.h"
 
 namespace furrow::crypto {
 
-// Returns the verifier that uses the AVX-512 IFMA kernel. Requires has_vector_kernels() and an initialized libsodium.
-[[nodiscard]] std::unique_ptr<Verifier> make_vector_verifier(const Ed25519VerifierOptions& options);
+// Requires a processor that supports `kernel`, and an initialized libsodium.
+[[nodiscard]] std::unique_ptr<Verifier> make_vector_verifier(const Ed25519Kernel& kernel,
+                                                             const Ed25519VerifierOptions& options);
 
 }  // namespace furrow::crypto

@@ -31,7 +31,7 @@ TestNetworkOptions add_checker_settings(TestNetworkOptions options) {
       std::clamp<std::size_t>(core_count / options.validator_count / 2, 1, kMaxCheckerCount);
   const bool is_oversubscribed = options.validator_count > std::max(core_count, kMaxValidatorCountAtNormalPriority);
   // With libsodium the checks can take every core, and would then starve at idle priority.
-  const bool use_idle_priority = is_oversubscribed && crypto::has_vector_kernels();
+  const bool use_idle_priority = is_oversubscribed && crypto::has_avx2();
   options.node_settings.insert(options.node_settings.begin(),
                                {fmt::format("execution.checker_thread_count={}", checker_count),
                                 fmt::format("execution.use_idle_checker_priority={}", use_idle_priority)});

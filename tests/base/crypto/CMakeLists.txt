@@ -1,1 +1,2 @@
 furrow_add_test(crypto DEPENDS furrow_crypto)
+furrow_add_avx2_copy(crypto_test lane_arithmetic_test.cpp)

@@ -90,14 +90,19 @@ struct Comparison {
   bool does_kernel_agree = false;
 };
 
-// Verifies with libsodium and with the kernel, through both small tables and large ones.
+// Verifies with libsodium and with each kernel, through both small tables and large ones.
 inline Comparison compare_with_libsodium(std::span<const SignedMessage> messages) {
-  Ed25519VerifierOptions options{.key_cache_capacity_bytes = 0};
-  const auto small_table_verdicts = verify_messages(*make_ed25519_verifier(options), messages);
-  for (const SignedMessage& item : messages) options.pinned_keys.push_back(item.public_key);
-  const auto large_table_verdicts = verify_messages(*make_ed25519_verifier(options), messages);
-  const auto expected = verify_messages(*make_ed25519_verifier({.use_vector_kernel = false}), messages);
-  return {expected, small_table_verdicts == expected && large_table_verdicts == expected};
+  Comparison comparison{verify_messages(*make_ed25519_verifier({.use_vector_kernel = false}), messages), true};
+  std::vector<PublicKey> keys;
+  for (const SignedMessage& item : messages) keys.push_back(item.public_key);
+  for (const bool use_avx512 : {true, false}) {
+    for (const auto& pinned_keys : {std::vector<PublicKey>{}, keys}) {
+      const auto verifier =
+          make_ed25519_verifier({.use_avx512 = use_avx512, .key_cache_capacity_bytes = 0, .pinned_keys = pinned_keys});
+      comparison.does_kernel_agree &= verify_messages(*verifier, messages) == comparison.expected_verdicts;
+    }
+  }
+  return comparison;
 }
 
 }  // namespace furrow::crypto

@@ -42,7 +42,7 @@ SignedMessage consume_signed_message(FuzzedDataProvider& input) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  if (!has_vector_kernels()) return -1;
+  if (!has_avx2()) return -1;
   FuzzedDataProvider input{data, size};
   std::vector<SignedMessage> messages;
   while (input.remaining_bytes() > 0 && messages.size() < kMaxCheckCount)

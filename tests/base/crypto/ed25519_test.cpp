@@ -44,7 +44,7 @@ TEST(Ed25519Test, MatchesRfc8032Vectors) {
 class Ed25519KernelTest : public testing::Test {
  protected:
   void SetUp() override {
-    if (!has_vector_kernels()) GTEST_SKIP() << "the processor lacks AVX-512 IFMA";
+    if (!has_avx2()) GTEST_SKIP() << "the processor lacks AVX2";
   }
 
   EncodedScalar generate_scalar() { return reduce_bytes(generate_bytes(random_, 64)); }

@@ -9,7 +9,7 @@
 
 // Random signatures never reach the limb bounds or the edges of a reduction, so these tests compare the arithmetic on
 // such inputs with arbitrary-precision integers.
-namespace furrow::crypto {
+namespace furrow::crypto::FURROW_KERNEL {
 namespace {
 
 using Integer = boost::multiprecision::number<boost::multiprecision::cpp_int_backend<1024, 1024>>;
@@ -17,25 +17,34 @@ using Integer = boost::multiprecision::number<boost::multiprecision::cpp_int_bac
 Integer get_field_modulus() { return (Integer{1} << 255) - 19; }
 Integer get_group_order() { return (Integer{1} << 252) + Integer{"27742317777372353535851937790883648493"}; }
 
-// Prefers the values next to 0, to 2^51 and to the exclusive `limit`.
-std::uint64_t generate_limb(std::mt19937_64& random, std::uint64_t limit) {
+// Prefers the values next to 0, to `mask` and to the exclusive `limit`.
+std::uint64_t generate_limb(std::mt19937_64& random, std::uint64_t mask, std::uint64_t limit) {
   const std::uint64_t distance = random() % 2 == 0 ? 0 : random() % 40;
-  const std::array<std::uint64_t, 5> choices{distance, kFieldLimbMask - distance, limit - 1 - distance, limit - 1,
+  const std::array<std::uint64_t, 5> choices{distance, mask - distance, limit - 1 - distance, limit - 1,
                                              random() % limit};
   return choices[random() % choices.size()];
 }
 
 }  // namespace
-}  // namespace furrow::crypto
+}  // namespace furrow::crypto::FURROW_KERNEL
 
-FURROW_BEGIN_AVX512
-namespace furrow::crypto {
+FURROW_BEGIN_KERNEL
+namespace furrow::crypto::FURROW_KERNEL {
 namespace {
 
 template <std::size_t Count>
 Integer read_lane(const Limbs<Count>& limbs, int radix_bits, std::size_t lane) {
   Integer value;
   for (std::size_t index = Count; index-- > 0;) value = (value << radix_bits) + std::uint64_t{limbs[index][lane]};
+  return value;
+}
+
+template <std::uint64_t Bound>
+Integer read_lane(const FieldElement<Bound>& element, std::size_t lane) {
+  Integer value;
+  for (std::size_t index = 0; index < kFieldLimbCount; ++index) {
+    value += Integer{std::uint64_t{element.limbs[index][lane]}} << get_limb_offset_bits(index);
+  }
   return value;
 }
 
@@ -49,15 +58,20 @@ Words256 broadcast_integer(const Integer& value) {
 template <std::uint64_t Bound>
 FieldElement<Bound> generate_element(std::mt19937_64& random) {
   FieldElement<Bound> element{};
-  for (Lanes& limb : element.limbs) {
-    for (std::size_t lane = 0; lane < kLaneCount; ++lane) limb[lane] = generate_limb(random, Bound << 52);
+  for (std::size_t index = 0; index < kFieldLimbCount; ++index) {
+    const std::uint64_t mask = (1ULL << (get_limb_offset_bits(index + 1) - get_limb_offset_bits(index))) - 1;
+    for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+      element.limbs[index][lane] = generate_limb(random, mask, Bound * get_limb_limit(index));
+    }
   }
   return element;
 }
 
 template <std::uint64_t Bound>
 void expect_element(const FieldElement<Bound>& actual, std::size_t lane, const Integer& expected) {
-  for (const Lanes& limb : actual.limbs) EXPECT_LT(limb[lane] >> 52, Bound);
+  for (std::size_t index = 0; index < kFieldLimbCount; ++index) {
+    EXPECT_LT(actual.limbs[index][lane] / get_limb_limit(index), Bound);
+  }
   const Integer modulus = get_field_modulus();
   EXPECT_EQ(read_lane(encode_element(actual), 64, lane), (expected % modulus + modulus) % modulus);
 }
@@ -65,13 +79,15 @@ void expect_element(const FieldElement<Bound>& actual, std::size_t lane, const I
 void check_field_operations(std::mt19937_64& random) {
   const Factor left = generate_element<1>(random);
   const Factor right = generate_element<1>(random);
-  const auto minuend = generate_element<2047>(random);
-  const auto subtrahend = generate_element<2048>(random);
+  const auto minuend = generate_element<kMaxFieldBound / 4>(random);
+  const auto subtrahend = generate_element<kMaxFieldBound / 8 * 5>(random);
+  const auto largest = generate_element<kMaxFieldBound - 1>(random);
   for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
-    const Integer left_value = read_lane(left.limbs, 51, lane);
-    const Integer minuend_value = read_lane(minuend.limbs, 51, lane);
-    const Integer subtrahend_value = read_lane(subtrahend.limbs, 51, lane);
-    expect_element(left * right, lane, left_value * read_lane(right.limbs, 51, lane));
+    expect_element(carry_limbs(largest), lane, read_lane(largest, lane));
+    const Integer left_value = read_lane(left, lane);
+    const Integer minuend_value = read_lane(minuend, lane);
+    const Integer subtrahend_value = read_lane(subtrahend, lane);
+    expect_element(left * right, lane, left_value * read_lane(right, lane));
     expect_element(square_element(left), lane, left_value * left_value);
     expect_element(minuend - subtrahend, lane, minuend_value - subtrahend_value);
     expect_element(carry_limbs(minuend + subtrahend), lane, minuend_value + subtrahend_value);
@@ -94,16 +110,23 @@ bool is_valid_key(const Integer& encoding) {
 }
 
 }  // namespace
-}  // namespace furrow::crypto
-FURROW_END_AVX512
+}  // namespace furrow::crypto::FURROW_KERNEL
+FURROW_END_KERNEL
 
-namespace furrow::crypto {
+namespace furrow::crypto::FURROW_KERNEL {
 namespace {
+
+#ifdef FURROW_KERNEL_AVX2
+#define LaneArithmeticTest Avx2LaneArithmeticTest
+constexpr auto kIsSupported = has_avx2;
+#else
+constexpr auto kIsSupported = has_avx512_ifma;
+#endif
 
 class LaneArithmeticTest : public testing::Test {
  protected:
   void SetUp() override {
-    if (!has_vector_kernels()) GTEST_SKIP() << "the processor lacks AVX-512 IFMA";
+    if (!kIsSupported()) GTEST_SKIP() << "the processor lacks " FURROW_KERNEL_TARGET;
   }
 
   std::mt19937_64 random_{1};
@@ -143,4 +166,4 @@ TEST_F(LaneArithmeticTest, RejectsNonCanonicalEncodingOfValidKey) {
 }
 
 }  // namespace
-}  // namespace furrow::crypto
+}  // namespace furrow::crypto::FURROW_KERNEL

@@ -41,7 +41,7 @@ TEST(Sha256Test, ManyMatchesSingleForEverySizeAndCount) {
 }
 
 TEST(Sha512Test, KernelMatchesLibsodiumForEverySize) {
-  if (!has_vector_kernels()) GTEST_SKIP() << "the processor lacks AVX-512 IFMA";
+  if (!has_avx512_ifma()) GTEST_SKIP() << "the processor lacks AVX-512 IFMA";
   std::mt19937_64 random{2};
   for (const std::size_t prefix_size : kPrefixSizes) {
     const auto messages = generate_messages(random);
