@@ -934,7 +934,7 @@ components:
     BlockContent:
       type: object
       additionalProperties: false
-      required: [rules_version, height, time_ms, proposer, parent_height, parent_id, batches]
+      required: [rules_version, height, time_ms, proposer, parent_height, parent_id, batches, self_demotion_term_count]
       properties:
         rules_version: {$ref: '#/components/schemas/u32'}
         height: {$ref: '#/components/schemas/u64'}
@@ -943,6 +943,7 @@ components:
         parent_height: {$ref: '#/components/schemas/u64'}
         parent_id: {$ref: '#/components/schemas/bytes32'}
         batches: {type: array, items: {$ref: '#/components/schemas/BatchReference'}}
+        self_demotion_term_count: {$ref: '#/components/schemas/u32'}
     BatchContent:
       type: object
       additionalProperties: false

@@ -1,6 +1,7 @@
 #include "cli/cluster_options.h"
 #include "cli/genesis_options.h"
 #include "common/log.h"
+#include "load/arrival_schedule.h"
 #include "load/benchmark.h"
 #include "load/lane.h"
 #include "load/report.h"
@@ -56,6 +57,9 @@ void add_workload_options(CLI::App& command, BenchArguments& arguments) {
       ->check(CLI::Range(1, 100'000'000));
   command.add_option("--oracle-interval-ms", benchmark.load.oracle_interval_ms, "The time between oracle updates")
       ->check(CLI::PositiveNumber);
+  command
+      .add_option("--price-swing-ticks", benchmark.load.price_swing_ticks, "How far the mid prices move up and down")
+      ->check(CLI::Range(0, 1'000));
   command.add_option("--price-drop", benchmark.load.price_drop_share, "The share by which prices drop, such as 0.2")
       ->check(make_real_range(0.0, 0.9));
   command.add_option("--price-drop-at-s", benchmark.load.price_drop_at_s, "When prices drop, after the warm-up")
@@ -69,6 +73,22 @@ void add_load_options(CLI::App& command, load::LoadOptions& load) {
   command.add_option("--rate", load.rate, "Orders per second, over all shards")->check(make_real_range(0.001, 1e8));
   command.add_option("--orders-per-request", load.orders_per_request, "Orders under one signature")
       ->check(CLI::Range(std::size_t{1}, exchange::kMaxActionsPerRequest));
+  command
+      .add_option("--large-request-share", load.large_request_share,
+                  "The share of requests with 2 to 100 orders instead")
+      ->check(make_real_range(0.0, 1.0));
+  command.add_option("--burst-factor", load.burst_factor, "The rate during bursts of 50 ms, relative to the mean")
+      ->check(make_real_range(1.0, 1 / load::ArrivalSchedule::kBurstShare));
+  command.add_option("--step-rate", load.step_rate, "Orders per second during a step; 0 for none")
+      ->check(make_real_range(0.0, 1e8));
+  command.add_option("--step-at-s", load.step_at_s, "When the step starts, after the warm-up")
+      ->check(make_real_range(0.0, kMaxDurationS));
+  command.add_option("--step-duration-s", load.step_duration_s, "How long the step lasts")
+      ->check(make_real_range(0.0, kMaxDurationS));
+  command
+      .add_option("--stream-connections", load.stream_connection_count,
+                  "Further connections, each following one account")
+      ->check(CLI::Range(0, 1'000'000));
   command.add_option("--duration-s", load.duration_s, "The measured time")
       ->check(make_real_range(0.001, kMaxDurationS));
   command.add_option("--warmup-s", load.warmup_s, "Unmeasured load before it")

@@ -48,6 +48,21 @@ def test_bench_starts_localnet_and_reports_contract_fields(tmp_path: Path) -> No
     assert record_kinds >= {0, 1, 2}
 
 
+def test_uneven_load_commits_with_stream_readers(localnet: Localnet, tmp_path: Path) -> None:
+    localnet.run_client(
+        *("bench", "--rate", 1000, "--burst-factor", 4, "--large-request-share", 0.05, "--price-swing-ticks", 30),
+        *("--step-rate", 3000, "--step-at-s", 1, "--duration-s", 2, "--stream-connections", 20),
+        *("--series-interval-ms", 1000, "--report", tmp_path / "report.json"),
+    )
+    report = json.loads((tmp_path / "report.json").read_text())
+
+    before, during = (row["offered_count"] for row in report["time_series"][:2])
+    assert during > before > 0
+    assert report["committed_count"] > 0
+    assert report["wrong_receipt_count"] == report["stream_disconnect_count"] == 0
+    assert report["stream_frame_count"] > 20
+
+
 def test_shards_share_preloaded_cluster_and_merge(localnet: Localnet, tmp_path: Path) -> None:
     localnet.run_client("bench", "--preload-only")
     assert localnet.validators[0].fetch_json("/v1/status")["totals"]["account_count"] > 0

@@ -41,6 +41,8 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     if (WatchFrame* frame = reserve_frame(WatchFrame{}, RequestId::size())) frame->request_ids.push_back(request_id);
   }
 
+  void subscribe_to_stream(const Stream& stream) override { reserve_frame(SubscribeFrame{stream}, sizeof stream); }
+
   void send_ping() override {
     if (is_pinging_ || is_closed_) return;
     is_pinging_ = true;

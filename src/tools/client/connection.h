@@ -29,6 +29,8 @@ class Connection {
   virtual void send_request(const Bytes& request, bool send_pending_results) = 0;
   // Requires an open connection. Asks for the final status without submitting.
   virtual void watch_request(const RequestId& request_id) = 0;
+  // Requires an open connection.
+  virtual void subscribe_to_stream(const Stream& stream) = 0;
   // Requires an open connection. Does nothing while an earlier ping is unwritten.
   virtual void send_ping() = 0;
   // Calls on_close later, never from within this call.

@@ -5,6 +5,7 @@
 
 #include "common/clock.h"
 #include "common/thread.h"
+#include "load/arrival_schedule.h"
 
 namespace furrow::load {
 namespace {
@@ -38,7 +39,8 @@ workload::GeneratorOptions make_generator_options(const LoadContext& context, st
   constexpr std::uint64_t kRunCount = 1'024;
   constexpr unsigned kRangeBits = 28;
   const std::uint64_t range_index = (1 + start_unix_ms / 1'000 % kRunCount) * Lane::kMaxLaneCount + lane_index;
-  return {seed, context.options.orders_per_request, range_index << kRangeBits};
+  return {seed, context.options.orders_per_request, range_index << kRangeBits, context.options.large_request_share,
+          context.options.price_swing_ticks};
 }
 
 }  // namespace
@@ -68,8 +70,7 @@ void Lane::start_threads(Instant measurement_start) {
       .start_unix_ms = measurement_start.unix_ms,
       .duration_ms = static_cast<std::uint32_t>(convert_to_milliseconds(context_.options.duration_s)),
       .interval_ms = context_.options.series_interval_ms};
-  recorder_.emplace(schedule, measurement_start.monotonic, context_.options.orders_per_request, context_.population,
-                    progress_);
+  recorder_.emplace(schedule, measurement_start.monotonic, context_.population, progress_);
   client_thread_ = std::jthread{&Lane::run_client, this};
   producer_thread_ = std::jthread{&Lane::run_producer, this, measurement_start};
 }
@@ -99,21 +100,23 @@ void Lane::run_client() {
   is_finished_ = true;
 }
 
-std::uint64_t Lane::count_requests_before(std::int64_t time_ms) const {
-  const LoadOptions& options = context_.options;
-  const auto elapsed_ms = static_cast<double>(time_ms + convert_to_milliseconds(options.warmup_s));
-  const auto shard_request_count = static_cast<std::uint64_t>(std::ceil(
-      elapsed_ms * options.rate * context_.population.get_shard_share() / (1e3 * options.orders_per_request)));
+std::uint64_t Lane::count_own_requests(double request_count) const {
+  // The tolerance keeps rounding errors from adding a request to an integral count.
+  const auto shard_request_count =
+      static_cast<std::uint64_t>(std::ceil(request_count * context_.population.get_shard_share() * (1 - 1e-14)));
   return (shard_request_count + lane_count_ - 1 - lane_index_) / lane_count_;
 }
 
 void Lane::run_producer(Instant measurement_start) {
   configure_current_thread("bench-signer", ThreadPriority::latency);
   const LoadOptions& options = context_.options;
-  workload::Generator generator{context_.population,
-                                make_generator_options(context_, lane_index_, measurement_start.unix_ms)};
+  const auto generator_options = make_generator_options(context_, lane_index_, measurement_start.unix_ms);
+  workload::Generator generator{context_.population, generator_options};
+  const double orders_per_request = generator_options.get_mean_action_count();
+  ArrivalSchedule schedule{options};
   const std::int64_t end_ms = convert_to_milliseconds(options.duration_s);
-  const std::uint64_t total_request_count = count_requests_before(end_ms);
+  const std::uint64_t total_request_count =
+      count_own_requests(ArrivalSchedule{options}.advance_to(end_ms) / orders_per_request);
   const double pending_key_limit = std::ldexp(options.pending_sample_share, 32);
   std::uint64_t request_count = 0;
   for (auto time_ms = -convert_to_milliseconds(options.warmup_s); time_ms < end_ms; ++time_ms) {
@@ -130,8 +133,8 @@ void Lane::run_producer(Instant measurement_start) {
     if (is_price_drop) generator.set_price_ratio(1 - options.price_drop_share);
     std::vector<client::Submission> batch;
     if (is_price_drop || time_ms % options.oracle_interval_ms == 0) append_oracle_updates(generator, unix_ms, batch);
-    for (const std::uint64_t due_count = count_requests_before(time_ms + 1); request_count < due_count;
-         ++request_count) {
+    const std::uint64_t due_count = count_own_requests(schedule.advance_to(time_ms + 1) / orders_per_request);
+    for (; request_count < due_count; ++request_count) {
       // The last requests complete the open pairs, so that the run leaves no slot vacant.
       const bool is_draining = total_request_count - request_count <= generator.get_follow_up_count();
       workload::PlannedRequest plan = is_draining ? generator.take_follow_up() : generator.generate_request(unix_ms);

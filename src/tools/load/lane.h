@@ -39,8 +39,8 @@ class Lane {
  private:
   void run_producer(Instant measurement_start);
   void run_client();
-  // The number of this lane's requests that are scheduled before `time_ms`, counted from the start of the warm-up.
-  [[nodiscard]] std::uint64_t count_requests_before(std::int64_t time_ms) const;
+  // This lane's share of the first `request_count` requests of all shards.
+  [[nodiscard]] std::uint64_t count_own_requests(double request_count) const;
   void append_oracle_updates(workload::Generator& generator, UnixTimeMs time_ms,
                              std::vector<client::Submission>& batch);
   [[nodiscard]] EncodedRequest sign_actions(const crypto::Signer& signer, std::vector<exchange::Action> actions,

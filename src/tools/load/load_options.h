@@ -9,6 +9,12 @@ namespace furrow::load {
 struct LoadOptions {
   double rate = 1'000;  // Orders per second, over all shards.
   std::uint32_t orders_per_request = 1;
+  double large_request_share = 0;  // See workload::GeneratorOptions.
+  double burst_factor = 1;         // The rate during a burst, relative to the mean. See ArrivalSchedule.
+  // If not 0, the rate for step_duration_s from step_at_s into the measurement.
+  double step_rate = 0;
+  double step_at_s = 5;
+  double step_duration_s = 5;
   double warmup_s = 0;
   double duration_s = 10;
   // When the warm-up starts, in seconds since the Unix epoch. 0 means as soon as the clients are connected.
@@ -22,12 +28,15 @@ struct LoadOptions {
   double pending_sample_share = 0.05;
   std::uint32_t oracle_interval_ms = 1'000;
   std::uint32_t series_interval_ms = 250;
+  std::uint32_t stream_connection_count = 0;  // Per shard.
+  std::uint32_t price_swing_ticks = 0;
   // At price_drop_at_s into the measurement, the oracles and all new orders move down by price_drop_share.
   double price_drop_share = 0;
   double price_drop_at_s = 5;
   FURROW_RECORD(LoadOptions, rate, orders_per_request, warmup_s, duration_s, start_at_s, seed, lane_count,
                 ingress_count, request_lifetime_ms, response_timeout_ms, resend_timeout_ms, pending_sample_share,
-                oracle_interval_ms, series_interval_ms, price_drop_share, price_drop_at_s)
+                oracle_interval_ms, series_interval_ms, price_drop_share, price_drop_at_s, large_request_share,
+                burst_factor, step_rate, step_at_s, step_duration_s, stream_connection_count, price_swing_ticks)
 };
 
 [[nodiscard]] constexpr std::int64_t convert_to_milliseconds(double seconds) {

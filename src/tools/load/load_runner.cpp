@@ -7,6 +7,7 @@
 #include "common/clock.h"
 #include "common/log.h"
 #include "common/thread.h"
+#include "load/stream_readers.h"
 
 namespace furrow::load {
 namespace {
@@ -81,6 +82,8 @@ void watch_lanes(const std::deque<Lane>& lanes, const Progress& progress, const 
 }  // namespace
 
 Result<Measurement> offer_load(const LoadContext& context, const LoadObserver& observer) {
+  StreamReaders stream_readers{context};
+  FURROW_RETURN_IF_ERROR(stream_readers.open_connections());
   Progress progress;
   std::deque<Lane> lanes;
   const std::uint32_t lane_count = choose_lane_count(context);
@@ -101,6 +104,7 @@ Result<Measurement> offer_load(const LoadContext& context, const LoadObserver& o
   for (std::size_t index = 1; index < lanes.size(); ++index) {
     FURROW_RETURN_IF_ERROR(merge_measurement(total, lanes[index].take_measurement()));
   }
+  stream_readers.add_counters(total);
   return total;
 }
 

@@ -3,6 +3,7 @@
 #include <boost/describe/enum_to_string.hpp>
 
 #include "common/log.h"
+#include "protocol/block.h"
 
 namespace furrow::load {
 namespace {
@@ -26,13 +27,9 @@ std::vector<exchange::Action> decode_actions(const client::Submission& submissio
 
 }  // namespace
 
-Recorder::Recorder(Measurement measurement, MonotonicTime start_time, std::uint32_t orders_per_request,
-                   workload::Population& population, Progress& progress)
-    : measurement_{std::move(measurement)},
-      start_time_{start_time},
-      orders_per_request_{orders_per_request},
-      population_{population},
-      progress_{progress} {}
+Recorder::Recorder(Measurement measurement, MonotonicTime start_time, workload::Population& population,
+                   Progress& progress)
+    : measurement_{std::move(measurement)}, start_time_{start_time}, population_{population}, progress_{progress} {}
 
 Duration Recorder::get_age(const client::Submission& submission, MonotonicTime now) const {
   return now - start_time_ - std::chrono::milliseconds{get_scheduled_ms(submission)};
@@ -40,15 +37,17 @@ Duration Recorder::get_age(const client::Submission& submission, MonotonicTime n
 
 void Recorder::record_submission(const client::Submission& submission, MonotonicTime now) {
   if (submission.tag == kOracleTag) return;
-  progress_.offered_count += orders_per_request_;
+  const std::uint32_t order_count = count_request_actions(submission.request.bytes);
+  progress_.offered_count += order_count;
   if (!is_measured(submission)) return;
-  measurement_.get_interval(get_scheduled_ms(submission)).offered_count += orders_per_request_;
-  record_duration(measurement_.send_lag, get_age(submission, now), orders_per_request_);
+  measurement_.get_interval(get_scheduled_ms(submission)).offered_count += order_count;
+  record_duration(measurement_.send_lag, get_age(submission, now), order_count);
 }
 
 void Recorder::record_pending_result(const client::Submission& submission, MonotonicTime now) {
   if (is_measured(submission)) {
-    record_duration(measurement_.pending_latency, get_age(submission, now), orders_per_request_);
+    record_duration(measurement_.pending_latency, get_age(submission, now),
+                    count_request_actions(submission.request.bytes));
   }
 }
 
@@ -69,11 +68,12 @@ void Recorder::record_outcome(const client::Submission& submission, const client
 
 void Recorder::record_commit(const client::Submission& submission, const client::Outcome& outcome, MonotonicTime now) {
   const Duration latency = get_age(submission, now);
-  progress_.committed_count += orders_per_request_;
-  progress_.latency_sum_us += latency.count() * orders_per_request_;
-  if (now >= start_time_) measurement_.get_interval((now - start_time_) / 1ms).arrived_count += orders_per_request_;
+  const std::uint32_t order_count = count_request_actions(submission.request.bytes);
+  progress_.committed_count += order_count;
+  progress_.latency_sum_us += latency.count() * order_count;
+  if (now >= start_time_) measurement_.get_interval((now - start_time_) / 1ms).arrived_count += order_count;
   if (is_measured(submission)) {
-    record_duration(measurement_.get_interval(get_scheduled_ms(submission)).latency, latency, orders_per_request_);
+    record_duration(measurement_.get_interval(get_scheduled_ms(submission)).latency, latency, order_count);
   }
   record_events(submission, outcome.encoded_events);
 }
@@ -92,24 +92,26 @@ void Recorder::record_events(const client::Submission& submission, ByteView enco
     if (actions.empty()) actions = decode_actions(submission);
     if (reject->action_index < actions.size()) population_.record_failed_action(actions[reject->action_index]);
   });
-  if (is_well_formed && is_in_order && outcome_count == orders_per_request_) return;
+  const std::uint32_t order_count = count_request_actions(submission.request.bytes);
+  if (is_well_formed && is_in_order && outcome_count == order_count) return;
   if (++measurement_.counters["wrong_receipt_count"] <= kMaxLoggedWrongAnswers) {
     log_message(LogLevel::error, "the certified receipt of request {} does not hold one outcome for each of {} actions",
-                submission.request.id, orders_per_request_);
+                submission.request.id, order_count);
   }
 }
 
 void Recorder::record_failure(const client::Submission& submission, const client::Outcome& outcome, MonotonicTime now) {
-  progress_.failed_count += orders_per_request_;
+  const std::uint32_t order_count = count_request_actions(submission.request.bytes);
+  progress_.failed_count += order_count;
   for (const exchange::Action& action : decode_actions(submission)) population_.record_failed_action(action);
   if (!is_measured(submission)) return;
   Interval& interval = measurement_.get_interval(get_scheduled_ms(submission));
-  if (outcome.status == FinalStatus::expired) interval.expired_count += orders_per_request_;
-  if (outcome.status == FinalStatus::unknown) interval.unknown_count += orders_per_request_;
+  if (outcome.status == FinalStatus::expired) interval.expired_count += order_count;
+  if (outcome.status == FinalStatus::unknown) interval.unknown_count += order_count;
   if (outcome.status != FinalStatus::refused) return;
-  interval.refused_count += orders_per_request_;
-  measurement_.refusals[enum_to_string(outcome.refusal_code, "")] += orders_per_request_;
-  record_duration(measurement_.refusal_latency, get_age(submission, now), orders_per_request_);
+  interval.refused_count += order_count;
+  measurement_.refusals[enum_to_string(outcome.refusal_code, "")] += order_count;
+  record_duration(measurement_.refusal_latency, get_age(submission, now), order_count);
 }
 
 void Recorder::record_wrong_answer(const Error& error) {

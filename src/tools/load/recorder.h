@@ -23,8 +23,7 @@ inline constexpr std::uint64_t kOracleTag = 1ULL << 63U;
 class Recorder {
  public:
   // `measurement` holds the schedule and no data. `start_time` is its time 0.
-  Recorder(Measurement measurement, MonotonicTime start_time, std::uint32_t orders_per_request,
-           workload::Population& population, Progress& progress);
+  Recorder(Measurement measurement, MonotonicTime start_time, workload::Population& population, Progress& progress);
 
   void record_submission(const client::Submission& submission, MonotonicTime now);
   void record_pending_result(const client::Submission& submission, MonotonicTime now);
@@ -40,7 +39,6 @@ class Recorder {
 
   Measurement measurement_;
   MonotonicTime start_time_;
-  std::uint32_t orders_per_request_;
   workload::Population& population_;
   Progress& progress_;
   std::array<std::uint64_t, std::variant_size_v<exchange::Event>> event_counts_{};

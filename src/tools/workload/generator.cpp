@@ -2,6 +2,7 @@
 
 #include <boost/random/uniform_int_distribution.hpp>
 #include <cmath>
+#include <numbers>
 
 namespace furrow::workload {
 namespace {
@@ -33,6 +34,8 @@ constexpr std::uint32_t kMaxTakerQuantity = 40;
 // A transient order expires by itself, so a lost cancel cannot grow the book.
 constexpr UnixTimeMs kTransientLifetimeMs = 20'000;
 constexpr std::uint32_t kMaxOracleOffset = 5;
+constexpr UnixTimeMs kSlowSwingPeriodMs = 37'000;
+constexpr UnixTimeMs kFastSwingPeriodMs = 2'300;
 
 exchange::Price clamp_price(std::int64_t price) {
   return {static_cast<std::uint32_t>(std::clamp<std::int64_t>(price, 1, exchange::kMaxPrice.value))};
@@ -44,7 +47,7 @@ Generator::Generator(Population& population, const GeneratorOptions& options)
     : population_{population},
       options_{options},
       random_{options.seed},
-      mid_prices_{population.get_initial_prices()},
+      center_prices_{population.get_initial_prices()},
       next_transient_order_id_{options.first_transient_order_id} {}
 
 PlannedRequest Generator::generate_request(UnixTimeMs now_ms) {
@@ -64,14 +67,19 @@ PlannedRequest Generator::generate_request(UnixTimeMs now_ms) {
 PlannedRequest Generator::take_follow_up() { return std::move(follow_ups_.extract(follow_ups_.begin()).mapped()); }
 
 void Generator::fill_request_pair(PlannedRequest& opening, PlannedRequest& follow_up, UnixTimeMs now_ms) {
-  opening.actions.reserve(options_.actions_per_request);
-  follow_up.actions.reserve(options_.actions_per_request);
+  const bool is_large =
+      options_.large_request_share > 0 && static_cast<double>(random_()) < std::ldexp(options_.large_request_share, 64);
+  const std::size_t action_count =
+      is_large ? draw_integer(GeneratorOptions::kMinLargeActionCount, GeneratorOptions::kMaxLargeActionCount)
+               : options_.actions_per_request;
+  opening.actions.reserve(action_count);
+  follow_up.actions.reserve(action_count);
   // Only makers requote, so they do it more often than the overall share.
   const double requote_share = population_.get_slot_count(opening.account) == 0
                                    ? 0
                                    : std::min(kMaxMakerRequoteShare, kRequotePairShare / population_.get_maker_share());
   std::size_t requote_count = 0;
-  for (std::size_t index = 0; index < options_.actions_per_request; ++index) {
+  for (std::size_t index = 0; index < action_count; ++index) {
     if (static_cast<double>(random_()) < std::ldexp(requote_share, 64)) {
       ++requote_count;
     } else if (draw_integer(1, kShortLivedPairWeight + kUncancelledPairWeight) <= kShortLivedPairWeight) {
@@ -84,7 +92,7 @@ void Generator::fill_request_pair(PlannedRequest& opening, PlannedRequest& follo
     }
   }
   const auto append_action = [&](exchange::Action action) {
-    (opening.actions.size() < options_.actions_per_request ? opening : follow_up).actions.push_back(std::move(action));
+    (opening.actions.size() < action_count ? opening : follow_up).actions.push_back(std::move(action));
   };
   for (std::size_t index = 0; index < requote_count; ++index) {
     const exchange::ClientOrderId slot = population_.take_next_slot(opening.account);
@@ -114,17 +122,29 @@ std::vector<PlannedRequest> Generator::generate_preload() {
 
 exchange::UpdateOraclePrices Generator::generate_oracle_update(UnixTimeMs now_ms) {
   exchange::UpdateOraclePrices update{.publish_time_ms = now_ms};
-  for (std::size_t market = 0; market < mid_prices_.size(); ++market) {
+  for (std::size_t market = 0; market < center_prices_.size(); ++market) {
     const std::int64_t offset = std::int64_t{draw_integer(0, 2 * kMaxOracleOffset)} - kMaxOracleOffset;
-    update.prices.push_back({{static_cast<std::uint16_t>(market)}, clamp_price(mid_prices_[market].value + offset)});
+    update.prices.push_back(
+        {{static_cast<std::uint16_t>(market)}, clamp_price(get_mid_price(market, now_ms) + offset)});
   }
   return update;
 }
 
 void Generator::set_price_ratio(double ratio) {
-  for (std::size_t market = 0; market < mid_prices_.size(); ++market) {
-    mid_prices_[market] = clamp_price(std::llround(population_.get_initial_prices()[market].value * ratio));
+  for (std::size_t market = 0; market < center_prices_.size(); ++market) {
+    center_prices_[market] = clamp_price(std::llround(population_.get_initial_prices()[market].value * ratio));
   }
+}
+
+// Two waves with unrelated periods and a phase for each market. Generators agree on it without communicating.
+std::int64_t Generator::get_mid_price(std::size_t market, UnixTimeMs now_ms) const {
+  if (options_.price_swing_ticks == 0) return center_prices_[market].value;
+  const auto compute_wave = [&](UnixTimeMs period_ms) {
+    const double turns = static_cast<double>(now_ms % period_ms) / static_cast<double>(period_ms);
+    return std::sin(2 * std::numbers::pi * turns + static_cast<double>(market));
+  };
+  const double swing = 0.8 * compute_wave(kSlowSwingPeriodMs) + 0.2 * compute_wave(kFastSwingPeriodMs);
+  return center_prices_[market].value + std::llround(swing * options_.price_swing_ticks);
 }
 
 std::uint32_t Generator::draw_integer(std::uint32_t minimum, std::uint32_t maximum) {
@@ -134,7 +154,7 @@ std::uint32_t Generator::draw_integer(std::uint32_t minimum, std::uint32_t maxim
 PlaceOrder Generator::make_order(exchange::ClientOrderId id, std::int32_t distance) {
   PlaceOrder order{.market = population_.draw_market(random_), .client_order_id = id};
   order.side = (random_() & 1U) == 0 ? exchange::Side::buy : exchange::Side::sell;
-  const std::int64_t mid_price = mid_prices_[order.market.value].value;
+  const std::int64_t mid_price = get_mid_price(order.market.value, burst_time_ms_);
   order.price = clamp_price(order.side == exchange::Side::buy ? mid_price - distance : mid_price + distance);
   order.quantity = {draw_integer(1, distance < 0 ? kMaxTakerQuantity : kMaxMakerQuantity)};
   return order;

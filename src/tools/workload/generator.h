@@ -14,11 +14,23 @@ struct PlannedRequest {
 };
 
 struct GeneratorOptions {
+  static constexpr std::uint32_t kMinLargeActionCount = 2;
+  static constexpr std::uint32_t kMaxLargeActionCount = 100;
+
   std::uint64_t seed = 1;
   std::size_t actions_per_request = 1;
   // Ids of transient orders count up from here. Generators that run within a minute of each other on one shard need
   // disjoint ranges above the slots.
   std::uint64_t first_transient_order_id = 1ULL << 32U;
+  // This share of the requests has kMinLargeActionCount to kMaxLargeActionCount actions instead.
+  double large_request_share = 0;
+  // Each market's mid price moves up to this far from its center, as a function of the time.
+  std::uint32_t price_swing_ticks = 0;
+
+  [[nodiscard]] double get_mean_action_count() const {
+    return (1 - large_request_share) * static_cast<double>(actions_per_request) +
+           large_request_share * (kMinLargeActionCount + kMaxLargeActionCount) / 2;
+  }
 };
 
 // Produces one stream of requests. Deterministic while it is the only user of its population. Not thread-safe; several
@@ -44,6 +56,7 @@ class Generator {
 
  private:
   [[nodiscard]] std::uint32_t draw_integer(std::uint32_t minimum, std::uint32_t maximum);
+  [[nodiscard]] std::int64_t get_mid_price(std::size_t market, UnixTimeMs now_ms) const;
   // A positive `distance` is in ticks behind the mid price; a negative one crosses it.
   [[nodiscard]] exchange::PlaceOrder make_order(exchange::ClientOrderId id, std::int32_t distance);
   [[nodiscard]] exchange::PlaceOrder make_standing_order(exchange::ClientOrderId slot);
@@ -54,7 +67,7 @@ class Generator {
   Population& population_;
   GeneratorOptions options_;
   Random random_;
-  std::vector<exchange::Price> mid_prices_;
+  std::vector<exchange::Price> center_prices_;
   std::uint64_t next_transient_order_id_;
   std::multimap<UnixTimeMs, PlannedRequest> follow_ups_;  // By due time.
   // Pairs that open in the same millisecond share a route and a delay, so a client can send them in one frame.

@@ -15,7 +15,7 @@ class ReportTest : public testing::Test {
  protected:
   void record_request(std::int64_t scheduled_ms, std::int64_t latency_ms, FinalStatus status = FinalStatus::committed,
                       const Bytes& events = encode_outcomes(0, 1)) {
-    const client::Submission submission{.request = {.bytes = encode(SignedRequest{})},
+    const client::Submission submission{.request = {.bytes = encode(SignedRequest{{.actions = std::vector<exchange::Action>(2)}})},
                                         .tag = static_cast<std::uint64_t>(scheduled_ms)};
     const ExecutionHeader header{.height = {++block_count_}, .time_ms = kStartUnixMs + scheduled_ms};
     recorder_.record_submission(submission, kStartTime + milliseconds{scheduled_ms + kSendLagMs});
@@ -36,7 +36,7 @@ class ReportTest : public testing::Test {
   std::uint64_t block_count_ = 0;
   workload::Population population_{{}, exchange::make_default_config(1, {}, {})};
   Progress progress_;
-  Recorder recorder_{{.start_unix_ms = kStartUnixMs, .duration_ms = 1'000}, kStartTime, 2, population_, progress_};
+  Recorder recorder_{{.start_unix_ms = kStartUnixMs, .duration_ms = 1'000}, kStartTime, population_, progress_};
 };
 
 TEST_F(ReportTest, MeasuresFromScheduledTimeAndOmitsWarmup) {
