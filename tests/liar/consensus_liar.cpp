@@ -87,6 +87,7 @@ void ConsensusLiar::handle_vote(PeerIndex peer, const Vote& vote) {
   if (!fork_ || fork_->tip.block.get_digest() != vote.data.block_id) {
     if (std::exchange(last_supported_block_id_, vote.data.block_id) == vote.data.block_id) return;
     for (const auto& [validator, signer] : context_.options.accomplices) {
+      if (signer == nullptr) continue;
       const Vote accomplice_vote{vote.data, signer->sign_message(digest.get_view())};
       context_.outbox.send<ConsensusInput>(FromPeer<ConsensusPeerMessage>{validator, accomplice_vote});
     }
@@ -96,6 +97,7 @@ void ConsensusLiar::handle_vote(PeerIndex peer, const Vote& vote) {
   if (signatures.empty()) {
     signatures[context_.self] = context_.sign_vote(vote.data).signature;
     for (const auto& [validator, signer] : context_.options.accomplices) {
+      if (signer == nullptr) continue;
       signatures[validator] = signer->sign_message(digest.get_view());
     }
   }

@@ -15,8 +15,9 @@ class ReportTest : public testing::Test {
  protected:
   void record_request(std::int64_t scheduled_ms, std::int64_t latency_ms, FinalStatus status = FinalStatus::committed,
                       const Bytes& events = encode_outcomes(0, 1)) {
-    const client::Submission submission{.request = {.bytes = encode(SignedRequest{{.actions = std::vector<exchange::Action>(2)}})},
-                                        .tag = static_cast<std::uint64_t>(scheduled_ms)};
+    const client::Submission submission{
+        .request = {.bytes = encode(SignedRequest{{.actions = std::vector<exchange::Action>(2)}})},
+        .tag = static_cast<std::uint64_t>(scheduled_ms)};
     const ExecutionHeader header{.height = {++block_count_}, .time_ms = kStartUnixMs + scheduled_ms};
     recorder_.record_submission(submission, kStartTime + milliseconds{scheduled_ms + kSendLagMs});
     recorder_.record_outcome(submission, {status, &header, events, ErrorCode::overloaded},
