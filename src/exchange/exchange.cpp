@@ -19,6 +19,15 @@ void start_period(BlockContext& block) {
   globals.needs_liquidation_pass = 1;
 }
 
+// The buffer is reused, and another thread may have read it last.
+void prefetch_events(const std::vector<Event>& events, std::size_t action_count, std::size_t& prefetched_count) {
+  constexpr std::size_t kPrefetchDistance = 8;
+  const std::size_t end = std::min(events.size() + action_count + kPrefetchDistance, events.capacity());
+  for (; prefetched_count < end; ++prefetched_count) {
+    state::prefetch_bytes_exclusively<sizeof(Event)>(events.data() + prefetched_count);
+  }
+}
+
 }  // namespace
 
 Exchange::Exchange(const ExchangeConfig& config, state::Store& store, std::uint64_t hash_seed)
@@ -40,9 +49,11 @@ void Exchange::begin_block(Height height, UnixTimeMs time_ms, std::vector<Event>
 void Exchange::execute_requests(std::span<const ResolvedRequest> requests, std::vector<Event>& events,
                                 std::vector<std::uint32_t>& event_end_offsets, std::size_t max_event_count) {
   BlockContext block{*state_, events};
+  std::size_t prefetched_event_count = events.size();
   while (!requests.empty() && events.size() < max_event_count) {
     const std::size_t request_count = prefetch_requests(*state_, requests);
     for (const auto& [body, account] : requests.first(request_count)) {
+      prefetch_events(events, body->actions.size(), prefetched_event_count);
       if (events.size() < max_event_count) execute_request(block, *body, account);
       event_end_offsets.push_back(static_cast<std::uint32_t>(events.size()));
     }

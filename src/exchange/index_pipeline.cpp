@@ -24,8 +24,10 @@ std::optional<ClientOrderId> find_client_order_id(const Action& action) {
 
 }  // namespace
 
-IndexPipeline::IndexPipeline(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher)
-    : client_ids_{store, limits},
+IndexPipeline::IndexPipeline(state::Store& store, const HashedPool<Order>& orders, const ExchangeLimits& limits,
+                             const SeededHasher& hasher)
+    : orders_{orders},
+      client_ids_{store, limits},
       order_ids_{store, limits, hasher},
       next_lookups_{0, KeyHash{hasher}},
       lookups_{0, KeyHash{hasher}} {}
@@ -109,12 +111,16 @@ OrderIdIndex& IndexPipeline::get_order_ids(NewestLayer /*source*/) {
 }
 
 void IndexPipeline::correct_lookup(const OrderChange& change) {
+  if (change.is_removal) return;
   const auto result = lookups_.find({change.account, change.client_order_id});
-  if (result != lookups_.end()) result->second = change.is_removal ? kNoSlot : change.slot;
+  if (result != lookups_.end()) result->second = change.slot;
 }
 
 void IndexPipeline::add_change(const OrderChange& change) {
   if (is_deferring_) {
+    constexpr std::size_t kPrefetchDistance = 16;
+    state::prefetch_bytes_exclusively<1>(changes_.data() +
+                                         std::min(changes_.size() + kPrefetchDistance, changes_.capacity()));
     changes_.push_back(change);
     correct_lookup(change);
   } else {
@@ -125,7 +131,10 @@ void IndexPipeline::add_change(const OrderChange& change) {
 
 Slot IndexPipeline::find_by_client_id(NewestLayer source, ClientOrderKey key) {
   if (is_deferring_) {
-    if (const auto result = lookups_.find(key); result != lookups_.end()) return result->second;
+    if (const auto result = lookups_.find(key); result != lookups_.end()) {
+      const Order& order = orders_.get(result->second);
+      return order.is_used() && ClientOrderKey{order.account, order.client_order_id} == key ? result->second : kNoSlot;
+    }
   }
   return get_client_ids(source).find_slot(source, key);
 }
@@ -143,10 +152,10 @@ PrefetchBatch<Slot> IndexPipeline::prefetch_lookups(const PrefetchBatch<ClientOr
   return slots;
 }
 
-void IndexPipeline::prefetch_removals(const HashedPool<Order>& orders, const PrefetchBatch<Slot>& slots) const {
+void IndexPipeline::prefetch_removals(const PrefetchBatch<Slot>& slots) const {
   if (is_deferring_) return;
   PrefetchBatch<OrderChange> changes;
-  for (const Slot slot : slots) changes.emplace_back(OrderChange::Kind::removal, slot, orders.get(slot));
+  for (const Slot slot : slots) changes.emplace_back(OrderChange::Kind::removal, slot, orders_.get(slot));
   order_ids_.prefetch_changes({changes.data(), changes.size()});
 }
 

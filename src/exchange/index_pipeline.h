@@ -15,11 +15,13 @@ namespace furrow::exchange {
 //   update_order_ids(), step n:     applies the changes of step n - 1
 //   update_client_ids(), step n:    the same, and then looks up the client order ids that step n + 1 will name
 //
-// Those lookups lack the changes of steps n and n + 1, so the rules' thread applies these to the results. Any other
-// read first brings its index up to date. Every answer is therefore that of a current index, whatever the timing.
+// Those lookups lack the changes of steps n and n + 1. The rules' thread applies the additions to the results, and
+// detects a removal by reading the slot. Any other read first brings its index up to date. Every answer is therefore
+// that of a current index, whatever the timing.
 class IndexPipeline {
  public:
-  IndexPipeline(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher);
+  IndexPipeline(state::Store& store, const HashedPool<Order>& orders, const ExchangeLimits& limits,
+                const SeededHasher& hasher);
 
   // The rules' thread calls these two while no update runs. `next_requests` are those of the step after this one, and
   // stay valid during this one. Call finish_steps() before the layer is sealed or discarded.
@@ -43,9 +45,9 @@ class IndexPipeline {
   [[nodiscard]] const ClientIdIndex& get_client_ids(const state::View& /*view*/) const { return client_ids_; }
   [[nodiscard]] const OrderIdIndex& get_order_ids(const state::View& /*view*/) const { return order_ids_; }
 
-  // Returns the slots of those orders that it finds.
+  // Returns the slots in which those orders probably are.
   PrefetchBatch<Slot> prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const;
-  void prefetch_removals(const HashedPool<Order>& orders, const PrefetchBatch<Slot>& slots) const;
+  void prefetch_removals(const PrefetchBatch<Slot>& slots) const;
   void prefetch_free_slots(const PrefetchBatch<Slot>& slots) const;
 
  private:
@@ -68,6 +70,7 @@ class IndexPipeline {
   void synchronize_order_ids();
   void correct_lookup(const OrderChange& change);
 
+  HashedPool<Order> orders_;  // Only the rules' thread reads it.
   ClientIdIndex client_ids_;
   OrderIdIndex order_ids_;
   bool is_deferring_ = false;

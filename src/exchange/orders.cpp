@@ -23,7 +23,7 @@ Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHa
       free_slot_hints_{store, kFreeSlotHintCount},
       books_{store, config},
       reduce_only_index_{store, count_account_trees(config.limits.max_accounts), config.limits.max_orders},
-      indexes_{std::make_unique<IndexPipeline>(store, config.limits, hasher)} {}
+      indexes_{std::make_unique<IndexPipeline>(store, orders_, config.limits, hasher)} {}
 
 void Orders::add_order(AccountHandle account, const Order& order) {
   FURROW_ASSERT(order.is_used() && order.resting_lots != 0, "order_id={} has no price or no quantity", order.id.value);
@@ -130,7 +130,7 @@ void Orders::prefetch_removals(const PrefetchBatch<Slot>& slots) const {
     levels.push_back({order.get_market(), order.get_side(), order.price});
   }
   books_.prefetch_removals(slots, levels);
-  indexes_->prefetch_removals(orders_, slots);
+  indexes_->prefetch_removals(slots);
 }
 
 }  // namespace furrow::exchange

@@ -32,4 +32,17 @@ void prefetch_bytes(const void* address) {
   }
 }
 
+// Also takes the lines from the caches of other cores, for which a store would otherwise wait.
+template <std::size_t Size>
+void prefetch_bytes_exclusively(const void* address) {
+  for (std::size_t offset = 0; offset < Size; offset += kCacheLineSize) {
+#ifdef __x86_64__
+    // The baseline instruction set has no write prefetch, so __builtin_prefetch would emit one for reading.
+    asm volatile("prefetchw (%0)" : : "r"(static_cast<const std::byte*>(address) + offset));
+#else
+    __builtin_prefetch(static_cast<const std::byte*>(address) + offset, 1);
+#endif
+  }
+}
+
 }  // namespace furrow::state

@@ -71,7 +71,7 @@ void PageMap::reserve_versions(std::span<PageHandle> handles) {
     FURROW_ASSERT(handle < kMaxVersionCount, "all {} page versions are in use", kMaxVersionCount);
   }
   for (const PageHandle handle : handles) {
-    prefetch_bytes<kPageSize>(get_page_data(handle));
+    prefetch_bytes_exclusively<kPageSize>(get_page_data(handle));
     __builtin_prefetch(links_.get_array<std::uint64_t>() + handle);
   }
 }
