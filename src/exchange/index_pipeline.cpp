@@ -132,6 +132,7 @@ void IndexPipeline::add_change(const OrderChange& change) {
 Slot IndexPipeline::find_by_client_id(NewestLayer source, ClientOrderKey key) {
   if (is_deferring_) {
     if (const auto result = lookups_.find(key); result != lookups_.end()) {
+      if (result->second == kNoSlot) return kNoSlot;
       const Order& order = orders_.get(result->second);
       return order.is_used() && ClientOrderKey{order.account, order.client_order_id} == key ? result->second : kNoSlot;
     }

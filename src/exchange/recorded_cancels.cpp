@@ -7,7 +7,8 @@ namespace furrow::exchange {
 RecordedCancels::RecordedCancels(state::Store& store, const ExchangeLimits& limits)
     : records_{store, limits.max_orders},
       client_id_index_{store, count_account_trees(limits.max_accounts), limits.max_orders},
-      expiry_queue_{store, 1, limits.max_orders} {}
+      expiry_queue_{store, 1, limits.max_orders},
+      id_bounds_{store, limits.max_accounts} {}
 
 UnixTimeMs RecordedCancels::add_record(AccountHandle account, ClientOrderId id, UnixTimeMs expiry_ms,
                                        std::uint64_t number) {
@@ -20,6 +21,8 @@ UnixTimeMs RecordedCancels::add_record(AccountHandle account, ClientOrderId id, 
   records_.prefetch_next_allocation();
   client_id_index_.insert_entry(get_account_tree(account.id), record.make_client_id_entry(slot));
   expiry_queue_.insert_entry(0, make_expiry_entry(expiry_ms, number, slot));
+  ClientOrderId& id_bound = id_bounds_.mutate(account.id.value);
+  id_bound = account->recorded_cancel_count == 0 ? id : std::max(id_bound, id);
   ++account->recorded_cancel_count;
   return expiry_ms;
 }
@@ -43,6 +46,10 @@ void RecordedCancels::remove_expired_records(Accounts& accounts, UnixTimeMs time
 }
 
 void RecordedCancels::rebuild_indexes() {
+  records_.visit_records([&](Slot /*slot*/, const Record& record) {
+    ClientOrderId& id_bound = id_bounds_.mutate(record.account.value);
+    id_bound = std::max(id_bound, record.client_order_id);
+  });
   client_id_index_.load_entries([&](const auto& add) {
     records_.visit_records([&](Slot slot, const Record& record) {
       add(get_account_tree(record.account), record.make_client_id_entry(slot));
@@ -57,8 +64,7 @@ void RecordedCancels::rebuild_indexes() {
 void RecordedCancels::prefetch_lookups(const Accounts& accounts, const PrefetchBatch<ClientOrderKey>& keys) const {
   PrefetchBatch<Forest::Search> searches;
   for (const ClientOrderKey& key : keys) {
-    if (accounts.get_account(kNewestLayer, key.account).recorded_cancel_count != 0)
-      searches.push_back(key.make_search());
+    if (may_have_record(accounts.get_account(kNewestLayer, key.account), key)) searches.push_back(key.make_search());
   }
   client_id_index_.prefetch_searches(searches);
 }

@@ -14,7 +14,7 @@ class RecordedCancels {
 
   [[nodiscard]] std::uint32_t get_count() const { return records_.get_used_count(); }
   [[nodiscard]] bool has_record(AccountHandle account, ClientOrderId id) const {
-    return account->recorded_cancel_count != 0 && find_slot(account.id, id) != kNoSlot;
+    return may_have_record(*account.record, {account.id, id}) && find_slot(account.id, id) != kNoSlot;
   }
   // Replaces the account's record for `id`, if it has one, and returns the later of the two expiry times. `number` is
   // the highest so far, and orders records with equal expiry times.
@@ -40,6 +40,9 @@ class RecordedCancels {
     }
   };
 
+  [[nodiscard]] bool may_have_record(const Account& account, ClientOrderKey key) const {
+    return account.recorded_cancel_count != 0 && key.id <= id_bounds_.get(key.account.value);
+  }
   [[nodiscard]] Slot find_slot(AccountId account, ClientOrderId id) const {
     return client_id_index_.find_slot(kNewestLayer, get_account_tree(account), {account.value, id.value});
   }
@@ -48,6 +51,8 @@ class RecordedCancels {
   HashedPool<Record> records_;
   Forest client_id_index_;
   Forest expiry_queue_;
+  // By account: at least the highest id of its records. It saves the search for an account whose ids ascend.
+  state::DerivedTable<ClientOrderId> id_bounds_;
 };
 
 }  // namespace furrow::exchange

@@ -35,7 +35,8 @@ void ThreadPool::run_tasks(std::size_t task_count, const std::function<void(std:
   for (std::size_t index = task_count - 1; index > 0; --index) unclaimed_tasks_.push_back(index);
   unfinished_count_ = unclaimed_tasks_.size();
   lock.unlock();
-  tasks_added_.notify_all();
+  // A wakeup costs its caller about 20 microseconds in a virtual machine, so the workers wake one another.
+  tasks_added_.notify_one();
 
   run_task(0);
   lock.lock();
@@ -63,7 +64,9 @@ void ThreadPool::run_unclaimed_tasks(std::unique_lock<std::mutex>& lock) {
     const auto task = std::find(unclaimed_tasks_.begin(), unclaimed_tasks_.end() - 1, thread_index);
     const std::size_t task_index = *task;
     unclaimed_tasks_.erase(task);
+    const bool wakes_next_worker = thread_index != 0 && !unclaimed_tasks_.empty();
     lock.unlock();
+    if (wakes_next_worker) tasks_added_.notify_one();
     (*run_task_)(task_index);
     lock.lock();
     if (--unfinished_count_ == 0) tasks_finished_.notify_one();

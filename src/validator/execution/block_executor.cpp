@@ -11,7 +11,7 @@ constexpr std::size_t kMaxSystemReceiptEventCount = 16;
 // A request executes only while the block's requests have fewer events than this times Genesis::max_block_actions.
 constexpr std::size_t kEventsPerBlockAction = 4;
 // The largest windows of a pipeline have this times Options::actions_per_window actions.
-constexpr std::size_t kMaxWindowGrowth = 4;
+constexpr std::size_t kMaxWindowGrowth = 8;
 // A reused body keeps at most this much unused capacity, in actions.
 constexpr std::size_t kMaxSpareActionCount = 16;
 // In requests.
@@ -111,22 +111,31 @@ std::size_t BlockExecutor::take_requests(Window& window) {
 void BlockExecutor::run_pipeline_step(const BlockInput& input) {
   exchange::IndexPipeline& indexes = exchange_.get_index_pipeline();
   indexes.begin_step(get_window(1).resolved_requests);
-  options_.executor_runner->run_functions([&] { execute_window(get_window(2)); },  //
-                                          [&] { indexes.update_client_ids(); },    //
-                                          [&] { record_window(get_window(3)); },   //
-                                          [&] { indexes.update_order_ids(); },     //
-                                          [&] { decode_window(input, get_window(0)); });
+  const auto execute = [&] { execute_window(get_window(2)); };
+  const auto prepare = [&] {
+    indexes.update_client_ids();
+    decode_window(input, get_window(0));
+  };
+  const auto record = [&] {
+    indexes.update_order_ids();
+    record_window(get_window(3));
+  };
+  options_.executor_runner->run_functions(execute, prepare, record);
   ++step_count_;
 }
 
 void BlockExecutor::decode_window(const BlockInput& input, Window& window) {
   const std::span<const BlockRequest> requests = window.requests;
   if (window.bodies.size() < requests.size()) window.bodies.resize(requests.size());
-  for (std::size_t index = 0; index < requests.size(); ++index) {
-    state::prefetch_bytes<2 * state::kCacheLineSize>(requests[index].get_bytes(input).data());
-    state::prefetch_bytes<1>(window.bodies[index].actions.data());
-  }
-  for (std::size_t index = 0; index < requests.size(); ++index) {
+  for (std::size_t index = 0, prefetched_count = 0; index < requests.size(); ++index) {
+    for (; prefetched_count < std::min(index + kPrefetchDistance, requests.size()); ++prefetched_count) {
+      state::prefetch_bytes<2 * state::kCacheLineSize>(requests[prefetched_count].get_bytes(input).data());
+      const std::size_t later_index = std::min(prefetched_count + kPrefetchDistance, requests.size() - 1);
+      state::prefetch_bytes_exclusively<sizeof(exchange::RequestBody)>(&window.bodies[later_index]);
+      for (const exchange::Action& action : window.bodies[prefetched_count].actions) {
+        state::prefetch_bytes_exclusively<2 * state::kCacheLineSize>(&action);
+      }
+    }
     exchange::RequestBody& body = window.bodies[index];
     requests[index].decode_body(input, body);
     if (body.actions.capacity() > (2 * body.actions.size()) + kMaxSpareActionCount) body.actions.shrink_to_fit();
@@ -194,8 +203,12 @@ void BlockExecutor::add_system_receipts(Window& window) {
 void BlockExecutor::record_window(Window& window) {
   for (const BlockRequest& request : window.requests) state::prefetch_array_element<true>(request.checked->id);
   std::size_t prefetched_count = 0;
+  std::size_t prefetched_event_count = 0;
   std::size_t event_offset = 0;
   for (const auto& [request, event_end_offset] : window.receipts) {
+    while (prefetched_event_count < std::min(event_end_offset + kPrefetchDistance, window.events.size())) {
+      state::prefetch_bytes<sizeof(exchange::Event)>(&window.events[prefetched_event_count++]);
+    }
     std::optional<RequestId> request_id;
     if (request != nullptr) {
       const auto index = static_cast<std::size_t>(request - window.requests.data());

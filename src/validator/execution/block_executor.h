@@ -8,16 +8,14 @@ namespace furrow::execution {
 // Executes one block at a time, in the store's open layer.
 //
 // The ordered requests are divided into windows, and each window is decoded, executed and recorded. A small block does
-// this window by window on the calling thread. For a large one the stages form a pipeline, whose step n is five
+// this window by window on the calling thread. For a large one the stages form a pipeline, whose step n is three
 // concurrent tasks:
 //
-//   decode window n
-//   look up the client order ids of window n - 1, and update that index with window n - 3  (see IndexPipeline)
-//   execute window n - 2
-//   update the order id indexes with window n - 3
-//   record window n - 3: encode its receipts, and add its requests to the replay filter
+//   prepare:  update the client order id index and look up the ids of window n - 1 (see IndexPipeline); decode window n
+//   execute:  window n - 2
+//   record:   update the order id indexes; encode the receipts of window n - 3 and add it to the replay filter
 //
-// Only the third task applies rules, in the block's order, so neither the windows nor the threads affect a result. No
+// Only the second task applies rules, in the block's order, so neither the windows nor the threads affect a result. No
 // task runs between two calls.
 class BlockExecutor {
  public:
