@@ -50,7 +50,7 @@ struct InlineRequests {
   FURROW_RECORD(InlineRequests, term, previous_digest, requests)
 };
 
-inline constexpr std::size_t kMaxInlineBytes = 128 * kKibibyte;
+inline constexpr std::size_t kMaxInlineBytes = 240 * kKibibyte;
 
 // A leader merges InlineRequests into the last batch of its block. It has no expiry, so no other block lists it.
 [[nodiscard]] inline bool is_inline_batch(const Batch& batch) {

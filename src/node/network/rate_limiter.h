@@ -15,7 +15,7 @@ class RateLimiter {
   // node is. Any more would multiply what f flooding peers can send.
   static constexpr double kFramesPerRound = 2;
   static constexpr double kFramesPerLedRound = 32;
-  static constexpr double kControlBytesPerRound = 64 * kKibibyte;
+  static constexpr double kControlBytesPerRound = 96 * kKibibyte;
   static constexpr double kBurstFrames = 600;
   static constexpr double kControlBurstBytes = 4 * kMaxControlMessageBytes;
 

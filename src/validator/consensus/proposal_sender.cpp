@@ -12,7 +12,7 @@ constexpr std::size_t kAssumedUploadBytesPerSecond = 125'000'000;
 constexpr Duration kFallbackSlack = 10ms;
 constexpr Duration kMaxFallbackSlack = 60ms;
 // A relay spends its own byte rate at each recipient, so a faulty leader must not be able to give it more.
-constexpr std::size_t kMaxRelayedBytes = 160 * kKibibyte;
+constexpr std::size_t kMaxRelayedBytes = 288 * kKibibyte;
 
 std::size_t estimate_size_bytes(const Proposal& proposal) {
   std::size_t size_bytes =

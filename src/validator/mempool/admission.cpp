@@ -20,6 +20,8 @@ constexpr std::size_t kPreferredWindowBytes = 6 * kMebibyte;
 constexpr Duration kMaxPreferredWindowDuration = 3s;
 // Keeps blocks large enough to measure the capacity with.
 constexpr std::size_t kMinWindowBytes = 3 * kMaxBatchBytes;
+// Without any queue: up to two to be listed, and three to commit.
+constexpr std::size_t kRoundsFromSealToCommit = 5;
 // One slow block, such as the large one after a view change, refuses nothing.
 constexpr std::size_t kLateBlocksBeforeShedding = 3;
 // A validator is behind if its blocks finish this long after their commit, for kMinLagDuration. After a pause, the
@@ -70,9 +72,11 @@ void Admission::update_status(const ConsensusStatus& status, MonotonicTime now) 
 void Admission::observe_commit(const Block& block, MonotonicTime now) {
   commit_time_ = now;
   if (!block) return;
+  recent_commit_times_.push_back(now);
+  if (recent_commit_times_.size() > kRoundsFromSealToCommit + 1) recent_commit_times_.pop_front();
   for (const auto& [batch, seal_time] : pool_.get_candidates(context_.self)) {
     if (std::ranges::count(block->batches, batch.get_digest(), &BatchReference::digest) > 0)
-      delay_limiter_.record_commit(batch.get_encoded_size(), now - seal_time, get_window_duration(), now);
+      delay_limiter_.record_commit(batch.get_encoded_size(), now - seal_time, get_max_batch_delay(), now);
   }
 }
 
@@ -96,6 +100,12 @@ bool Admission::was_executed_behind_quorum(const BlockProcessed& processed) cons
 Duration Admission::get_window_duration() const {
   return std::max(kMinWindowDuration, kWindowIntervals * context_.chain.get_block_interval()) +
          2 * links_.get_quorum_round_trip();
+}
+
+// Slow rounds are no queue: faulty validators can cause them, and admitting less would not shorten them.
+Duration Admission::get_max_batch_delay() const {
+  return get_window_duration() +
+         (recent_commit_times_.empty() ? Duration{} : recent_commit_times_.back() - recent_commit_times_.front());
 }
 
 std::size_t Admission::get_window_bytes() const {
@@ -129,7 +139,7 @@ bool Admission::has_room_in_window(RequestPriority priority, std::size_t open_by
   const bool is_normal = priority == RequestPriority::normal;
   const std::size_t own_bytes = open_bytes + pool_.get_candidate_bytes(context_.self);
   if (is_normal && (late_block_count_ >= kLateBlocksBeforeShedding ||
-                    delay_limiter_.is_exceeded(own_bytes, get_window_duration(), now)))
+                    delay_limiter_.is_exceeded(own_bytes, get_max_batch_delay(), now)))
     return false;
   const std::size_t limit_bytes = scale_size(get_window_bytes(), is_normal ? 1 : 1 + kPriorityWindowShare);
   if (open_bytes + pool_.get_total_candidate_bytes() < limit_bytes) return true;

@@ -50,6 +50,7 @@ class Admission {
  private:
   [[nodiscard]] bool was_executed_behind_quorum(const BlockProcessed& processed) const;
   [[nodiscard]] Duration get_window_duration() const;
+  [[nodiscard]] Duration get_max_batch_delay() const;
   [[nodiscard]] std::size_t get_window_bytes() const;
   [[nodiscard]] MonotonicTime get_stall_time() const { return commit_time_ + get_window_duration() + kMaxCommitDelay; }
   // The refusals that no reserve overrides.
@@ -65,6 +66,8 @@ class Admission {
   const CapacityEstimator& capacity_;
   const AuthorBudgets& budgets_;
   QueueDelayLimiter delay_limiter_;
+  // Of the commits that a batch normally waits through, oldest first.
+  std::deque<MonotonicTime> recent_commit_times_;
   ConsensusStatus consensus_;
   DiskStatus disk_;
   bool is_syncing_ = true;

@@ -50,7 +50,7 @@ class AuthorBudgets {
   static constexpr double kMaxBalanceBytes = 32 * kMebibyte;
   // For inline requests that do not execute. Only their leader knows the sender, so each of the n allows an nth of the
   // rate.
-  static constexpr double kInlineBurstBytes = kMaxInlineBytes;
+  static constexpr double kInlineBurstBytes = 128 * kKibibyte;
   static constexpr double kMaxInlineBalanceBytes = kMebibyte;
   // A leader answers for the batches in its blocks that did not come from their authors. Faulty authors can put such
   // batches into an honest leader's blocks, so this budget refills as fast as those of f + 1 authors.

@@ -12,9 +12,11 @@ constexpr Duration kMinLargeBatchAge = 20ms;
 // Most of an interval's requests leave in an earlier batch. If the last batch then misses its proposal, only requests
 // that have barely waited lose an interval, and the latency tail grows by this gap instead of a whole interval.
 constexpr Duration kEarlySealGap = 40ms;
-// Times n, the age of a batch between responsive rounds: each validator receives at most 2,500 a second.
-constexpr Duration kSealAgePerValidator = 400us;
-constexpr Duration kMinSealAge = 4ms;
+// Times n, the time between one author's batches with responsive rounds: each validator receives under 3,000 a second.
+constexpr Duration kSealSpacingPerValidator = 350us;
+constexpr Duration kMinSealSpacing = 4ms;
+// Lets requests that were sent together share a batch.
+constexpr Duration kMinSealAge = 1ms;
 
 }  // namespace
 
@@ -48,8 +50,10 @@ Duration BatchSealer::get_seal_age(MonotonicTime accept_time, MonotonicTime now)
   if (route_.is_inline()) return route_.get_inline_timeout(now);
   if (options_.fixed_seal_interval_ms != 0) return std::chrono::milliseconds{options_.fixed_seal_interval_ms};
   if (rounds_.is_responsive()) {
-    return std::max({kMinSealAge, kSealAgePerValidator * static_cast<int>(context_.chain.get_validator_count()),
-                     rounds_.get_processing_time() / 2});
+    const Duration spacing =
+        std::max({kMinSealSpacing, kSealSpacingPerValidator * static_cast<int>(context_.chain.get_validator_count()),
+                  rounds_.get_processing_time() / 2});
+    return std::max(kMinSealAge, seal_time_ + spacing - accept_time);
   }
   // The first time after the oldest request that lies one lead before a proposal, assuming the schedule continues.
   const Duration interval = context_.chain.get_min_block_interval();
@@ -71,7 +75,8 @@ bool BatchSealer::is_due(const DigestSet& listed_digests, NextDeadline& deadline
          !has_backlog(listed_digests, deadline);
 }
 
-Batch BatchSealer::seal_batch() {
+Batch BatchSealer::seal_batch(MonotonicTime now) {
+  seal_time_ = now;
   Writer writer;
   writer.reserve_bytes(requests_.get_size_bytes());
   UnixTimeMs expiry_ms = 0;

@@ -32,7 +32,7 @@ class BatchSealer {
   [[nodiscard]] bool is_due(const DigestSet& listed_digests, NextDeadline& deadline) const;
   // Takes every open request. Those that are listed inline are repeated, so that their order survives the loss of that
   // block.
-  [[nodiscard]] Batch seal_batch();
+  [[nodiscard]] Batch seal_batch(MonotonicTime now);
 
  private:
   [[nodiscard]] bool has_backlog(const DigestSet& listed_digests, NextDeadline& deadline) const;
@@ -46,6 +46,7 @@ class BatchSealer {
   const RouteChooser& route_;
   const BatchPool& pool_;
   OpenRequests& requests_;
+  MonotonicTime seal_time_;
 };
 
 }  // namespace furrow::mempool

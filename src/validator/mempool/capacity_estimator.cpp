@@ -11,6 +11,9 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMinSampleBytes = 64 * kKibibyte;
 constexpr Duration kMinServiceTime = 100us;
 constexpr double kDecayPerBlock = 0.85;
+constexpr std::chrono::duration<double> kRecoveryDoublingPeriod = 1s;
+// The estimate is at least this share of the recent throughput, which peaks just after each block.
+constexpr double kProvenRateShare = 0.6;
 // A report is a message to every peer, so a rate that has changed by less than this share is repeated less often.
 constexpr double kMinReportedChange = 0.15;
 constexpr Duration kMinReportPeriod = 1s;
@@ -38,7 +41,11 @@ void CapacityEstimator::observe_block(const BlockProcessed& processed, Duration 
     bytes_ = bytes_ * kDecayPerBlock + static_cast<double>(block_bytes);
     seconds_ = seconds_ * kDecayPerBlock + std::chrono::duration<double>{service_time}.count();
     if (service_time > kMinReportedUtilization * context_.chain.get_block_interval()) send_report(now);
+  } else if (seconds_ > bytes_ / kPriorBytesPerS) {
+    // Small blocks give no samples, so one block that met a pause would otherwise set the estimate for good.
+    seconds_ = std::max(bytes_ / kPriorBytesPerS, seconds_ / std::exp2(block_spacing / kRecoveryDoublingPeriod));
   }
+  processed_rate_.add_count(processed.block->get_payload_bytes(), now);
   update_quorum_rate(now);
 }
 
@@ -70,7 +77,7 @@ void CapacityEstimator::update_quorum_rate(MonotonicTime now) {
     rates.push_back(now < report.expiry_time ? report.bytes_per_s : bytes_ / seconds_);
   const auto quantile = rates.begin() + static_cast<std::ptrdiff_t>(context_.chain.get_max_faulty_count());
   std::ranges::nth_element(rates, quantile);
-  quorum_bytes_per_s_ = *quantile;
+  quorum_bytes_per_s_ = std::max(*quantile, kProvenRateShare * processed_rate_.get_rate(now));
 }
 
 }  // namespace furrow::mempool

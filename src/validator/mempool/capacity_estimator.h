@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mempool/rate_meter.h"
 #include "messages/component.h"
 #include "messages/link_table.h"
 
@@ -24,6 +25,8 @@ class CapacityEstimator {
   [[nodiscard]] double get_quorum_bytes_per_s() const { return std::min(quorum_bytes_per_s_, bottleneck_bytes_per_s_); }
 
  private:
+  static constexpr double kPriorBytesPerS = 16 * kMebibyte;
+
   struct Report {
     double bytes_per_s = 0;
     MonotonicTime expiry_time = MonotonicTime::min();
@@ -34,9 +37,10 @@ class CapacityEstimator {
 
   const ComponentContext& context_;
   const LinkTable& links_;
-  // Decaying sums. The prior is 16 MiB/s, with the weight of one small block.
-  double bytes_ = 0.25 * kMebibyte;
-  double seconds_ = 0.25 / 16;
+  // Decaying sums. The prior has the weight of one small block.
+  double bytes_ = kMaxBatchBytes;
+  double seconds_ = bytes_ / kPriorBytesPerS;
+  RateMeter processed_rate_;
   MonotonicTime previous_finish_time_;
   MonotonicTime send_time_ = MonotonicTime::min();
   double sent_bytes_per_s_ = 0;

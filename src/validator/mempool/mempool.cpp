@@ -258,7 +258,7 @@ class Mempool final : public Component<MempoolInput> {
   }
 
   void seal_batch(MonotonicTime now) {
-    const Batch batch = sealer_.seal_batch();
+    const Batch batch = sealer_.seal_batch(now);
     inline_sender_.restart_stream();
     collector_.drop_queue(context_.self);
     // The same requests may be submitted again, and then make a batch that is committed already.

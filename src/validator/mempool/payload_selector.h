@@ -17,7 +17,7 @@ class PayloadSelector {
   // A hint lists only this many of each author's oldest unlisted batches, so that authors that flood cannot bloat it.
   static constexpr std::size_t kMaxHintedBatchesPerAuthor = 48;
   // Per block. The leader can upload this much to a quorum within the view timeout.
-  static constexpr std::size_t kMaxTrustedBytes = 192 * kKibibyte;
+  static constexpr std::size_t kMaxTrustedBytes = kMaxInlineBytes;
 
   PayloadSelector(const ComponentContext& context, const LinkTable& links, const BatchPool& pool,
                   const AuthorBudgets& budgets);

@@ -28,14 +28,14 @@ class QueueDelayLimiter {
       ++late_batch_count_;
     }
     const bool has_standing_queue = late_batch_count_ >= kMinLateBatchCount && now >= timely_time_ + kMinLatePeriod;
-    const bool is_limit_in_use = now < limit_end_time_ && delay > target_delay / 2;
+    const bool is_limit_in_use = now < limit_end_time_ && delay > target_delay * 3 / 4;
     if (has_standing_queue || is_limit_in_use) limit_end_time_ = now + kLimitRetention;
   }
 
   [[nodiscard]] bool is_exceeded(std::size_t uncommitted_bytes, Duration target_delay, MonotonicTime now) const {
     return now < limit_end_time_ && uncommitted_bytes > kMaxRequestBytes &&
            static_cast<double>(uncommitted_bytes) >
-               commit_rate_.get_rate(now) * std::chrono::duration<double>{target_delay}.count();
+               commit_rate_.get_rate(commit_time_) * std::chrono::duration<double>{target_delay}.count();
   }
 
  private:

@@ -28,8 +28,10 @@ class RouteChooser {
   [[nodiscard]] std::size_t choose_relay_count(MonotonicTime now) const;
 
  private:
-  // The share that the present load takes of what the inline route can carry.
-  [[nodiscard]] double get_inline_utilization(MonotonicTime now) const;
+  // Both are the share that the present load takes of what the inline route can carry: on a 1 Gbit/s link, and in a
+  // block.
+  [[nodiscard]] double get_upload_utilization(MonotonicTime now) const;
+  [[nodiscard]] double get_block_utilization(MonotonicTime now) const;
 
   const Chain& chain_;
   Options options_;
@@ -40,6 +42,8 @@ class RouteChooser {
   RateMeter own_rate_;
   RateMeter total_rate_;
   bool is_inline_ = false;
+  // The round time when the upload was last within its limit.
+  Duration base_round_time_{};
   Metric& inline_gauge_;
 };
 

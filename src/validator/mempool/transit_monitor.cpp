@@ -14,7 +14,7 @@ void TransitMonitor::record_batch(PeerIndex peer, std::uint64_t send_time_us, st
   if (!state.is_delayed && !delay_start_time_) return;
   const auto delayed_count = static_cast<std::size_t>(std::ranges::count_if(
       peers_, [&](const Peer& other) { return other.is_delayed && now < other.sample_time + kSampleLifetime; }));
-  delay_start_time_ = delayed_count > max_faulty_count_ ? std::optional{delay_start_time_.value_or(now)} : std::nullopt;
+  delay_start_time_ = delayed_count > peers_.size() / 2 ? std::optional{delay_start_time_.value_or(now)} : std::nullopt;
 }
 
 }  // namespace furrow::mempool

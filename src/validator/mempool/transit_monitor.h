@@ -16,16 +16,15 @@ class TransitMonitor {
   // The fastest transit is forgotten at this rate, which exceeds any clock's drift.
   static constexpr double kDriftAllowance = 0.005;
 
-  explicit TransitMonitor(const Chain& chain)
-      : max_faulty_count_{chain.get_max_faulty_count()}, peers_(chain.get_validator_count()) {}
+  explicit TransitMonitor(const Chain& chain) : peers_(chain.get_validator_count()) {}
 
   // A restarted peer has another clock.
   void reset_peer(PeerIndex peer) { peers_[peer] = {}; }
   // `send_time_us` is on the peer's monotonic clock, and untrusted.
   void record_batch(PeerIndex peer, std::uint64_t send_time_us, std::size_t size_bytes, MonotonicTime now);
 
-  // Whether the batches of more than f peers were delayed at the last record_batch(), so that the faulty ones alone
-  // cannot pretend it.
+  // Whether the batches of most validators were delayed at the last record_batch(). Faulty ones cannot pretend that,
+  // even together with a few honest ones that have lost a packet.
   [[nodiscard]] bool is_congested(MonotonicTime now) const {
     return delay_start_time_ && now >= *delay_start_time_ + kMinCongestionPeriod;
   }
@@ -38,7 +37,6 @@ class TransitMonitor {
     bool is_delayed = false;
   };
 
-  std::size_t max_faulty_count_;
   std::vector<Peer> peers_;
   RateMeter byte_rate_;
   std::optional<MonotonicTime> delay_start_time_;

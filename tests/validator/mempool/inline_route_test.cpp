@@ -135,23 +135,29 @@ TEST_F(InlineRouteTest, ReportsAndThenBroadcastsWhatLeadersLeaveOut) {
 }
 
 TEST_F(InlineRouteTest, RouteFollowsTheLoadOfTheNetwork) {
-  const auto is_inline_at = [&](std::size_t requests_per_s) {
-    for (int round = 0; round < 40; ++round) {
-      commit_block(make_block(++counter, {receive_batch(make_batch(1, requests_per_s * 124 / 20))}));
-      driver.advance_time(50ms);
+  std::uint64_t height = 0;
+  const auto is_inline_at = [&](std::size_t requests_per_s, Duration round_time) {
+    for (int round = 0; round < 200; ++round) {
+      const Block block = make_block(++counter, {receive_batch(make_batch(1, requests_per_s * 124 * round_time / 1s))});
+      schedule_proposal(1, ++height, {block});
+      commit_block(block);
+      driver.advance_time(round_time);
     }
-    schedule_proposal(1, counter + 1);
-    submit_number(counter);
+    submit_number(height);
     driver.advance_time(40ms);
     const bool is_inline = !take_sent<InlineRequests>().empty();
     const auto broadcasts = take_sent<BatchMessage>();
     EXPECT_EQ(broadcasts.empty(), is_inline);
     for (const auto& sent : broadcasts) commit_block(make_block(++counter, {sent.message.batch}));
+    commit_block(receive_proposal(++counter, encode_requests({height})));
     return is_inline;
   };
-  EXPECT_TRUE(is_inline_at(20'000));
-  EXPECT_FALSE(is_inline_at(40'000));
-  EXPECT_TRUE(is_inline_at(20'000));
+  EXPECT_TRUE(is_inline_at(20'000, 10ms));
+  EXPECT_TRUE(is_inline_at(40'000, 11ms));
+  EXPECT_FALSE(is_inline_at(40'000, 20ms));
+  EXPECT_TRUE(is_inline_at(20'000, 10ms));
+  EXPECT_FALSE(is_inline_at(120'000, 10ms));
+  EXPECT_TRUE(is_inline_at(20'000, 10ms));
 }
 
 TEST_F(InlineRouteTest, IdleLeaderAnswersOnTheFirstRequestOrAtTheDeadline) {
@@ -182,7 +188,7 @@ TEST_F(InlineRouteTest, LeaderLetsNoRequestOvertakeAnEarlierOne) {
   receive_message(1, InlineRequests{{}, block->batches[0].digest, encode_requests({2})});
   EXPECT_TRUE(select_numbers(2).empty());
   EXPECT_EQ(select_numbers(2, {block}), Numbers{2});
-  for (const Bytes& dropped : {encode_requests(Numbers(9, 3), kMaxRequestBytes), Bytes(1000), Bytes{200}}) {
+  for (const Bytes& dropped : {encode_requests(Numbers(16, 3), kMaxRequestBytes), Bytes(1000), Bytes{200}}) {
     receive_first_message(1, {2});
     receive_message(1, InlineRequests{.requests = dropped});
     receive_message(1, InlineRequests{.requests = encode_requests({4})});

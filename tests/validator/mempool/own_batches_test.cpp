@@ -224,7 +224,7 @@ TEST_F(OwnBatchesTest, WindowShrinksAsSoonAsSignatureChecksQueue) {
   EXPECT_FALSE(submit_request());
 }
 
-TEST_F(OwnBatchesTest, WindowShrinksWhenTheBatchesOfMoreThanFPeersQueueInTheNetwork) {
+TEST_F(OwnBatchesTest, WindowShrinksWhenTheBatchesOfMostPeersQueueInTheNetwork) {
   const auto submit_after_batches = [&](PeerIndex delayed_peer_count) {
     for (int count = 0; count < 3; ++count) {
       driver.advance_time(100ms);
@@ -238,8 +238,19 @@ TEST_F(OwnBatchesTest, WindowShrinksWhenTheBatchesOfMoreThanFPeersQueueInTheNetw
   };
   for (int count = 0; count < 80; ++count) ASSERT_FALSE(submit_request(10'000));
   EXPECT_FALSE(submit_after_batches(0));
-  EXPECT_FALSE(submit_after_batches(2));
-  EXPECT_EQ(submit_after_batches(3), ErrorCode::overloaded);
+  EXPECT_FALSE(submit_after_batches(3));
+  EXPECT_EQ(submit_after_batches(4), ErrorCode::overloaded);
+}
+
+TEST_F(OwnBatchesTest, SlowRoundsWithoutAQueueRefuseNothing) {
+  std::deque<std::vector<Batch>> pipeline(4);
+  for (int round = 0; round < 30; ++round) {
+    for (int count = 0; count < 4; ++count) ASSERT_FALSE(submit_request(10'000)) << round;
+    driver.advance_time(round % 4 == 0 ? 1200ms : 300ms);
+    pipeline.push_back({take_sent<BatchMessage>().at(0).message.batch});
+    commit_block(make_block(++counter, pipeline.front()));
+    pipeline.pop_front();
+  }
 }
 
 TEST(QueueDelayLimiterTest, LimitsAStandingQueueButNotTheBacklogOfAStall) {
@@ -269,6 +280,19 @@ TEST_F(OwnBatchesTest, WindowOfASlowNetworkHoldsThreeSecondsOfWork) {
     driver.deliver_message(BlockProcessed{Block{BlockContent{.batches = {{{}, 150'000}}}}, 500ms});
   }
   EXPECT_NEAR(driver.metrics.get_gauge("mempool_admission_window_bytes", "").get(), 900'000, 1e3);
+}
+
+TEST_F(OwnBatchesTest, WindowRecoversFromOneSlowBlockWhileBlocksAreSmall) {
+  const Metric& window_bytes = driver.metrics.get_gauge("mempool_admission_window_bytes", "");
+  const auto process_block = [&](std::uint32_t size_bytes, Duration delay) {
+    driver.advance_time(delay);
+    driver.deliver_message(BlockProcessed{Block{BlockContent{.batches = {{{}, size_bytes}}}}, delay});
+    return window_bytes.get();
+  };
+  const std::int64_t initial_bytes = process_block(1'000, 10ms);
+  EXPECT_LT(process_block(70'000, 2s), initial_bytes);
+  for (int count = 0; count < 300; ++count) process_block(1'000, 10ms);
+  EXPECT_EQ(window_bytes.get(), initial_bytes);
 }
 
 TEST_F(OwnBatchesTest, ReportsCapacityWithoutTheTimeSpentQueuedBehindAnotherBlock) {
