@@ -25,6 +25,7 @@ Dispatcher::Dispatcher(MetricRegistry& metrics, ThreadPriority checker_priority,
   create_runner<HasherInput>("hasher", throughput, metrics);
   create_runner<SyncInput>("sync", throughput, metrics);
   create_runner<follower::IngressInput>("ingress", throughput, metrics);
+  create_runner<SnapshotReaderInput>("snapshot-reader", background, metrics);
   create_runner<HistoryReaderInput>("history-reader", background, metrics);
   create_runner<SnapshotWriterInput>("snapshot-writer", background, metrics);
   // The authenticator and the ingress forward peers' messages, so their leases move on with them.

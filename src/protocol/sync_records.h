@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/block.h"
+#include "protocol/bounded_vector.h"
 #include "protocol/proof.h"
 
 // The records that catching-up validators exchange with their peers. docs/sync.md states the rules.
@@ -27,8 +28,9 @@ inline constexpr std::size_t kMaxSyncResponseBytes = 2 * kMebibyte;
 // The most headers in one response, and so the most blocks that one certificate can prove to a peer.
 inline constexpr std::size_t kMaxHeadersPerResponse = 4096;
 inline constexpr std::size_t kMaxSpansPerRequest = 64;
+inline constexpr std::size_t kMaxFollowingResults = 512;
 
-// Asks for a CommitAnnouncement: one, or one for every commit until the link closes.
+// Asks for a CommitAnnouncement: one, or for a follower one for every commit until the link closes.
 struct CommitQuery {
   bool is_subscription = false;
   FURROW_RECORD(CommitQuery, is_subscription)
@@ -40,10 +42,25 @@ struct CommitAnnouncement {
   FURROW_RECORD(CommitAnnouncement, certificate)
 };
 
-// Asks the peer to keep the state of its first commit at or above `min_height` for download.
+// How often servers pin a state of this class, and so how long a requester may have to wait and can rely on the pin.
+BOOST_DEFINE_ENUM_CLASS(PinClass, seconds, minute, ten_minutes)
+
+// Asks the peer to keep the state of its next commit of `pin_class` for download. Answered by SnapshotOffer.
 struct SnapshotQuery {
-  Height min_height;
-  FURROW_RECORD(SnapshotQuery, min_height)
+  PinClass pin_class{};
+  FURROW_RECORD(SnapshotQuery, pin_class)
+};
+
+// The sender is still downloading the snapshot of `height`, from this peer or others.
+struct SnapshotRenewal {
+  Height height;
+  FURROW_RECORD(SnapshotRenewal, height)
+};
+
+// The answer to a SnapshotRenewal for a snapshot that the sender no longer has.
+struct SnapshotWithdrawal {
+  Height height;
+  FURROW_RECORD(SnapshotWithdrawal, height)
 };
 
 // The sender serves the snapshot of the block that `certificate` commits.
@@ -72,7 +89,7 @@ struct HeadersRequest {
 
 // Each proof covers the blocks that follow those of the proof before it.
 struct HeadersResponse {
-  std::vector<FinalityProof> proofs;
+  BoundedVector<FinalityProof, kMaxHeadersPerResponse> proofs;
   FURROW_RECORD(HeadersResponse, proofs)
 };
 
@@ -104,7 +121,7 @@ struct BatchSpan {
 
 // The batches must not exceed kMaxSyncResponseBytes. The response holds all of them, in order.
 struct BatchesRequest {
-  std::vector<BatchSpan> spans;
+  BoundedVector<BatchSpan, kMaxSpansPerRequest> spans;
   FURROW_RECORD(BatchesRequest, spans)
 };
 
@@ -114,16 +131,25 @@ struct BatchesResponse {
 };
 
 // Asks for the encoded ResultPages of a block: `size` bytes from `offset`, or all that remain if there are fewer.
+// What is left of `size` is filled with the whole, non-empty results of the next blocks up to `last_height`.
 struct ResultsRequest {
   Height height;
   std::uint64_t offset = 0;
   std::uint32_t size = 0;
-  FURROW_RECORD(ResultsRequest, height, offset, size)
+  Height last_height;
+  FURROW_RECORD(ResultsRequest, height, offset, size, last_height)
+};
+
+struct FollowingResults {
+  Height height;
+  ResultPages pages;
+  FURROW_RECORD(FollowingResults, height, pages)
 };
 
 struct ResultsResponse {
   Bytes bytes;
-  FURROW_RECORD(ResultsResponse, bytes)
+  BoundedVector<FollowingResults, kMaxFollowingResults> following;
+  FURROW_RECORD(ResultsResponse, bytes, following)
 };
 
 // Asks for a chunk of an offered snapshot, or without `chunk_index` for its manifest.
@@ -160,7 +186,7 @@ struct SyncResponse {
   FURROW_RECORD(SyncResponse, request_id, body)
 };
 
-using SyncPeerMessage =
-    std::variant<CommitQuery, CommitAnnouncement, SnapshotQuery, SnapshotOffer, SyncRequest, SyncResponse>;
+using SyncPeerMessage = std::variant<CommitQuery, CommitAnnouncement, SnapshotQuery, SnapshotOffer, SyncRequest,
+                                     SyncResponse, SnapshotRenewal, SnapshotWithdrawal>;
 
 }  // namespace furrow

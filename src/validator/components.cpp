@@ -15,6 +15,7 @@ Result<Components> make_components(const ComponentContext& context, const Option
                     execution::make_executor(context, options.execution),
                     execution::make_batch_checker(context),
                     execution::make_hasher(context, options.execution),
+                    execution::make_snapshot_reader(context),
                     std::move(storage->log_writer),
                     std::move(storage->history_reader),
                     std::move(storage->snapshot_writer),

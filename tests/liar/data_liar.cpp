@@ -13,6 +13,7 @@ constexpr Duration kMaxTrickleDelay = 5s;
 constexpr Duration kSnapshotPiecePeriod = 4s;
 constexpr Duration kSnapshotQueryPeriod = 1s;
 constexpr Duration kInlineCopyPeriod = 100ms;
+constexpr UnixTimeMs kPinPeriodMs = 2000;  // Of PinClass::seconds.
 
 // Reports every order and fill one tick higher.
 ResultPages falsify_results(const ResultPages& pages) {
@@ -86,12 +87,17 @@ void DataLiar::observe_commit(const BlockCommitted& committed) {
     next_flood_time_ = now + context_.chain.get_block_interval() * 4 / 5;
     send_flood(committed);
   }
+  const UnixTimeMs pin_period_index = committed.header.time_ms / kPinPeriodMs;
+  if (pin_period_index != pin_period_index_) pinned_heights_.push_back(committed.header.height);
+  pin_period_index_ = pin_period_index;
   if (now >= next_snapshot_query_time_ && context_.should_lie(Behavior::slow_snapshots)) {
     next_snapshot_query_time_ = now + kSnapshotQueryPeriod;
-    // Asks each server to pin another height, so that no two honest servers offer the same snapshot.
+    // Asks the servers for different pins and keeps them alive, so that they have no room for an honest requester's.
     for (const PeerIndex peer : context_.list_other_validators()) {
-      const Height height = context_.random.draw_one_of({Height{}, committed.header.height + peer % 4});
-      context_.outbox.send_to_peer(peer, SyncPeerMessage{SnapshotQuery{height}});
+      const PinClass pin_class = context_.random.draw_one_of({PinClass::seconds, PinClass::seconds, PinClass::minute});
+      context_.outbox.send_to_peer(peer, SyncPeerMessage{SnapshotQuery{pin_class}});
+      for (const Height height : pinned_heights_)
+        context_.outbox.send_to_peer(peer, SyncPeerMessage{SnapshotRenewal{height}});
     }
   }
 }

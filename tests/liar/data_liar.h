@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <deque>
 
 #include "liar/liar_context.h"
@@ -26,6 +27,8 @@ class DataLiar {
   std::deque<Bytes> recorded_requests_;
   MonotonicTime next_inline_copy_time_;
   MonotonicTime next_flood_time_;
+  boost::circular_buffer<Height> pinned_heights_{8};
+  UnixTimeMs pin_period_index_ = 0;
   MonotonicTime next_snapshot_query_time_;
   MonotonicTime last_snapshot_piece_time_;
 };

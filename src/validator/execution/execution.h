@@ -35,8 +35,9 @@ struct Options {
                                                                        const Options& options = {});
 // One for each thread of the pool.
 [[nodiscard]] std::unique_ptr<Component<BatchCheckerInput>> make_batch_checker(const ComponentContext& context);
-// Exactly one for each executor.
+// Each executor has exactly one of each of these two.
 [[nodiscard]] std::unique_ptr<Component<HasherInput>> make_hasher(const ComponentContext& context,
                                                                   const Options& options = {});
+[[nodiscard]] std::unique_ptr<Component<SnapshotReaderInput>> make_snapshot_reader(const ComponentContext& context);
 
 }  // namespace furrow::execution

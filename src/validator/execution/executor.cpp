@@ -25,6 +25,7 @@ class Executor final : public Component<ExecutionInput> {
                    [&](DiscardShadowStates& message) { chain_.discard_above(message.above_block_id); },
                    [&](CommitBlock& message) { chain_.commit_block(message.certificate); },
                    [&](ApplyCommittedBlocks& message) { chain_.apply_blocks(std::move(message), now.monotonic); },
+                   [&](PinSnapshot& message) { chain_.pin_snapshot(message); },
                    [&](BeginSnapshotRestore& message) { begin_restore(message); },
                    [&](RestoreSnapshotChunk& message) { add_chunk(std::move(message)); },
                    [&](std::shared_ptr<BatchCheckJob>& job) { checks_.finish_job(*job); },
@@ -43,12 +44,14 @@ class Executor final : public Component<ExecutionInput> {
 
  private:
   void begin_restore(const BeginSnapshotRestore& message) {
-    abandon_restore();
+    restore_chunks();
     const ExecutionHeader& header = *message.certificate->data.committed_header;
     SnapshotManifestChecked answer{header.height};
     if (auto manifest = state::verify_manifest(message.manifest, header.state_hash)) {
       answer.chunk_count = static_cast<std::uint32_t>(manifest->chunks.size());
-      restorer_.emplace(message.certificate, std::move(*manifest));
+      SnapshotRestorer restorer{message.certificate, std::move(*manifest)};
+      if (restorer_) answer.reused_indexes = restorer.reuse_chunks(std::move(*restorer_));
+      restorer_ = std::move(restorer);
     } else {
       log_message(LogLevel::warning, "snapshot at height {}: {}", header.height, manifest.error().message);
     }

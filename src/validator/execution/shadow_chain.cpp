@@ -46,8 +46,9 @@ void ShadowChain::reset_state(InitialState state, const ExecutionHeader& header,
   unstored_blocks_.clear();
   state_ = std::move(state.machine);
   committed_header_ = header;
-  context_.outbox.send<StorageInput>(
-      StoreRestoredState{certificate, state_->create_view(header, std::move(state.manifest))});
+  const SharedState view = state_->create_view(header, std::move(state.manifest));
+  publisher_.publish_state(view, certificate);
+  context_.outbox.send<StorageInput>(StoreRestoredState{certificate, view});
   announce_commit(context_.outbox, {.header = header, .certificate = std::move(certificate)});
   update_gauges();
 }
@@ -244,9 +245,9 @@ void ShadowChain::promote_oldest_block() {
       {{std::move(shadow.input.full_block), committed_header_, std::move(shadow.output.invalid_signature_indexes)},
        shadow.output.hashing_job->results});
   if (shadow.certificate) {
-    context_.outbox.send<StorageInput>(
-        StoreCommit{std::exchange(unstored_blocks_, {}), shadow.certificate,
-                    state_->create_view(committed_header_, std::move(shadow.output.hashing_job->manifest))});
+    const SharedState view = state_->create_view(committed_header_, std::move(shadow.output.hashing_job->manifest));
+    publisher_.publish_state(view, shadow.certificate);
+    context_.outbox.send<StorageInput>(StoreCommit{std::exchange(unstored_blocks_, {}), shadow.certificate, view});
   }
   if (!shadow.output.skipped_requests.empty()) {
     context_.outbox.send<MempoolInput>(RequestsSkipped{block->height, std::move(shadow.output.skipped_requests)});

@@ -4,6 +4,7 @@
 
 #include "execution/check_scheduler.h"
 #include "execution/state_machine.h"
+#include "execution/state_publisher.h"
 
 namespace furrow::execution {
 
@@ -21,6 +22,7 @@ class ShadowChain {
   void execute_block(FullBlock full_block, MonotonicTime now);
   void discard_above(const Hash& block_id);
   void commit_block(const std::shared_ptr<const QuorumCertificate>& certificate);
+  void pin_snapshot(PinSnapshot request) { publisher_.pin_snapshot(request); }
   void apply_blocks(ApplyCommittedBlocks message, MonotonicTime now);
 
   void finish_hashing(const std::shared_ptr<HashingJob>& job, MonotonicTime now);
@@ -70,6 +72,7 @@ class ShadowChain {
   DurationHistogram& execution_durations_;
 
   std::unique_ptr<StateMachine> state_;
+  StatePublisher publisher_{context_.outbox};
   ExecutionHeader committed_header_;
   std::vector<ExecutedBlock> unstored_blocks_;  // Committed, and waiting for the block that has the certificate.
 

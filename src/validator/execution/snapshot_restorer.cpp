@@ -19,6 +19,22 @@ std::vector<Result<void>> SnapshotRestorer::restore_chunks(std::span<const Resto
   return results;
 }
 
+std::vector<std::uint32_t> SnapshotRestorer::reuse_chunks(SnapshotRestorer previous) {
+  const state::LayerDelta previous_layer = previous.store_->store.seal_layer();
+  const std::vector<state::ChunkDescriptor>& previous_chunks = previous.manifest_.chunks;
+  std::vector<std::uint32_t> indexes;
+  for (std::uint32_t index = 0; index < manifest_.chunks.size(); ++index) {
+    const state::ChunkDescriptor& chunk = manifest_.chunks[index];
+    const auto found = std::ranges::lower_bound(previous_chunks, chunk.position, {}, &state::ChunkDescriptor::position);
+    if (found != previous_chunks.end() && *found == chunk &&
+        previous.chunk_states_[found - previous_chunks.begin()] == ChunkState::restored &&
+        restore_chunk(index, state::read_chunk(*previous_layer.pin, chunk.position))) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
 Result<void> SnapshotRestorer::restore_chunk(std::uint32_t index, ByteView encoded_chunk) {
   if (index >= chunk_states_.size()) return make_error("index={} exceeds chunk_count={}", index, chunk_states_.size());
   if (chunk_states_[index] == ChunkState::restored) return {};

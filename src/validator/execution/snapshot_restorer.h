@@ -15,6 +15,9 @@ class SnapshotRestorer {
   [[nodiscard]] std::vector<Result<void>> restore_chunks(std::span<const RestoreSnapshotChunk> chunks,
                                                          TaskRunner& runner);
 
+  // Restores the chunks that `previous` has with the same position and digest. Returns their indexes, ascending.
+  [[nodiscard]] std::vector<std::uint32_t> reuse_chunks(SnapshotRestorer previous);
+
   [[nodiscard]] bool is_complete() const { return std::ranges::count(chunk_states_, ChunkState::missing) == 0; }
   [[nodiscard]] const std::shared_ptr<const QuorumCertificate>& get_certificate() const { return certificate_; }
   [[nodiscard]] Height get_height() const { return certificate_->get_committed_height(); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "messages/notifications.h"
+#include "messages/snapshot.h"
 
 // Execution holds the committed state and one chain of shadow states above it. Consensus and sync both drive it, so
 // either one's message can be overtaken by a commit from the other; such a message is ignored as described below.
@@ -46,9 +47,10 @@ struct ApplyCommittedBlocks {
   std::shared_ptr<const QuorumCertificate> certificate;
 };
 
-// From sync: start building a separate state from a snapshot of certificate->data.committed_header, dropping any
-// unfinished one. Answered by SnapshotManifestChecked. When the last chunk has been added and the height is still above
-// the committed one, the new state replaces the committed state, and BlockCommitted and StoreRestoredState are sent.
+// From sync: start building a separate state from a snapshot of certificate->data.committed_header, reusing the
+// equal chunks of an unfinished one, which is dropped. Answered by SnapshotManifestChecked. When the last chunk has
+// been added and the height is still above the committed one, the new state replaces the committed state, and
+// BlockCommitted and StoreRestoredState are sent.
 struct BeginSnapshotRestore {
   std::shared_ptr<const QuorumCertificate> certificate;
   Bytes manifest;
@@ -72,7 +74,7 @@ using HasherInput = std::variant<std::shared_ptr<HashingJob>>;
 
 // A job that returns to execution is finished.
 using ExecutionInput = std::variant<PrepareBatch, ExecuteBlock, DiscardShadowStates, CommitBlock, ApplyCommittedBlocks,
-                                    BeginSnapshotRestore, RestoreSnapshotChunk, std::shared_ptr<BatchCheckJob>,
-                                    std::shared_ptr<HashingJob>>;
+                                    BeginSnapshotRestore, RestoreSnapshotChunk, PinSnapshot,
+                                    std::shared_ptr<BatchCheckJob>, std::shared_ptr<HashingJob>>;
 
 }  // namespace furrow

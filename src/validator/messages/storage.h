@@ -1,6 +1,7 @@
 #pragma once
 
 #include "messages/notifications.h"
+#include "messages/snapshot.h"
 #include "protocol/results.h"
 
 // Storage handles its input in order. A failed write or fsync stops the validator.
@@ -35,11 +36,14 @@ struct ExecutedBlock {
 };
 
 // From execution, in order: newly committed blocks, the last of which `certificate` commits. Storage writes what it
-// lacks (nothing but results during a replay of its own log), and after the fsync forwards it to the gateway.
+// lacks (nothing but results during a replay of its own log), and forwards it to the gateway once it would survive a
+// power loss.
 struct StoreCommit {
   std::vector<ExecutedBlock> blocks;
   std::shared_ptr<const QuorumCertificate> certificate;
   SharedState state;  // After the last block.
+
+  [[nodiscard]] const ExecutionHeader& get_header() const { return blocks.back().committed.header; }
 };
 
 // From execution: the committed state was replaced by a snapshot. At start it is sent for height 0, without a
@@ -52,18 +56,24 @@ struct StoreRestoredState {
 // From sync: execution refused the stored snapshot, or it could not be read.
 struct DiscardStoredSnapshot {};
 
+// From sync: peers need the blocks above `after_height`, so pruning spares them unless the disk is nearly full. It
+// replaces the previous one.
+struct RetainHistory {
+  std::optional<Height> after_height;
+};
+
 // From the snapshot writer: the answer to WriteSnapshot. `height` is absent if free space ran out first.
 struct SnapshotFinished {
   std::optional<Height> height;
 };
 
-using StorageInput = std::variant<StoreBatch, StoreBlock, PersistSafety, StoreEquivocation, StoreCommit,
-                                  StoreRestoredState, DiscardStoredSnapshot, SnapshotFinished>;
+using StorageInput =
+    std::variant<StoreBatch, StoreBlock, PersistSafety, StoreEquivocation, StoreCommit, StoreRestoredState,
+                 DiscardStoredSnapshot, RetainHistory, SnapshotPinned, SnapshotFinished>;
 
 // From sync: answer a peer's request for history. Answered by HistoryServed.
 struct ServeHistory {
-  PeerIndex peer = 0;
-  SyncRequest request;
+  SyncRequestBody request;
   std::uint64_t max_bytes = 0;
   Height executed_height;
 };
@@ -84,15 +94,15 @@ struct ReadStoredSnapshotChunk {
 // From sync. Answered by MissingHistoryFound.
 struct FindMissingHistory {
   ExecutionHeader committed_header;
+  Height last_height = committed_header.height;  // Higher gaps are ignored.
 };
 
 // Input of the history reader, which reads the log and snapshots for sync without delaying the log writer.
 using HistoryReaderInput = std::variant<ServeHistory, ReadStoredBlocks, ReadStoredSnapshotChunk, FindMissingHistory>;
 
-// From the log writer, one at a time. Answered by SnapshotFinished.
+// From the log writer, one at a time: write the snapshot and release it. Answered by SnapshotFinished.
 struct WriteSnapshot {
-  std::shared_ptr<const QuorumCertificate> certificate;
-  SharedState state;
+  SnapshotPinned pinned;
 };
 
 // From the log writer: nothing more is appended to this segment, so its index can be written.
@@ -100,9 +110,9 @@ struct SealSegment {
   std::uint64_t segment_number = 0;
 };
 
-// From the log writer: remove the segments that exceed the retention limits and that a restart does not need.
+// From the log writer: remove the segments that exceed the retention limits, and compact the others.
 struct PruneHistory {
-  Height snapshot_height;
+  Height max_height;  // A restart or a peer needs the blocks above it.
   UnixTimeMs committed_time_ms = 0;
   // Later commits may refer to batches in this log segment and those after it.
   std::uint64_t first_live_segment = 0;
@@ -116,6 +126,6 @@ struct StoreBackfill {
 };
 
 // Input of the snapshot writer, which does all the writing that no vote or commit waits for.
-using SnapshotWriterInput = std::variant<WriteSnapshot, SealSegment, PruneHistory, StoreBackfill>;
+using SnapshotWriterInput = std::variant<WriteSnapshot, SnapshotChunkRead, SealSegment, PruneHistory, StoreBackfill>;
 
 }  // namespace furrow

@@ -25,6 +25,7 @@ struct CommitSubmitted {
 struct SnapshotManifestChecked {
   Height height;
   std::optional<std::uint32_t> chunk_count;
+  std::vector<std::uint32_t> reused_indexes;  // Ascending: the chunks that execution already has.
 };
 
 // From execution.
@@ -44,13 +45,12 @@ struct StorageOpened {
 // From storage, for each StoreCommit and StoreRestoredState that it forwards to the gateway.
 struct CommitStored {
   std::shared_ptr<const QuorumCertificate> certificate;
-  SharedState state;
+  ExecutionHeader header;
 };
 
 // From the history reader. `read_bytes` is the cost to charge against the serving rate.
 struct HistoryServed {
-  PeerIndex peer = 0;
-  SyncResponse response;
+  SyncResponseBody response;
   std::uint64_t read_bytes = 0;
 };
 
@@ -74,9 +74,9 @@ struct MissingHistoryFound {
 // From the snapshot writer.
 struct BackfillStored {};
 
-using SyncInput =
-    std::variant<FromPeer<SyncPeerMessage>, LinkChanged, CommitCertified, CommitSubmitted, BlockCommitted,
-                 SnapshotManifestChecked, SnapshotChunkChecked, StorageOpened, CommitStored, HistoryServed,
-                 StoredBlocksRead, StoredSnapshotChunkRead, MissingHistoryFound, BackfillStored>;
+using SyncInput = std::variant<FromPeer<SyncPeerMessage>, LinkChanged, CommitCertified, CommitSubmitted, BlockCommitted,
+                               SnapshotManifestChecked, SnapshotChunkChecked, StorageOpened, CommitStored,
+                               HistoryServed, StoredBlocksRead, StoredSnapshotChunkRead, MissingHistoryFound,
+                               BackfillStored, SnapshotPinned, SnapshotChunkRead>;
 
 }  // namespace furrow

@@ -42,7 +42,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
   MissingHistoryFound answer_input(const FindMissingHistory& input) {
     is_scrub_enabled_ = true;
     snapshot_.reset();
-    return {find_missing_history(*history_, options_, input.committed_header)};
+    return {find_missing_history(*history_, options_, input)};
   }
 
   StoredBlocksRead answer_input(const ReadStoredBlocks& input) {

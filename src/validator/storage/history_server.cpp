@@ -4,6 +4,9 @@ namespace furrow::storage {
 namespace {
 
 constexpr std::uint64_t kGapCostBytes = 128 * kKibibyte;
+// Reading results also reads their commit record.
+constexpr std::uint64_t kResultsCostBytes = 8 * kKibibyte;
+static_assert(HistoryServer::kMaxReadBytes / kResultsCostBytes <= kMaxFollowingResults);
 
 // Upper bounds on encoded sizes.
 constexpr std::size_t kSummaryOverheadBytes = 8;
@@ -18,9 +21,9 @@ std::size_t estimate_summary_bytes(const BlockSummary& summary) {
 
 HistoryServed HistoryServer::serve_request(const ServeHistory& input) {
   read_bytes_ = 0;
-  auto body = std::visit([&](const auto& request) { return make_response(request, input); }, input.request.body);
+  auto body = std::visit([&](const auto& request) { return make_response(request, input); }, input.request);
   cached_commit_.reset();
-  return {input.peer, {input.request.request_id, std::move(body)}, read_bytes_};
+  return {std::move(body), read_bytes_};
 }
 
 const StoredCommit* HistoryServer::read_commit(Height height, ReadScope scope) {
@@ -133,8 +136,26 @@ SyncResponseBody HistoryServer::make_response(const ResultsRequest& request, con
   const ByteView slice = remainder.first(std::min<std::size_t>(remainder.size(), request.size));
   read_bytes_ = std::max<std::uint64_t>(read_bytes_, slice.size());
   ResultsResponse response{{slice.begin(), slice.end()}};
-  if (slice.size() < request.size) cached_results_ = Bytes{};
+  if (slice.size() < request.size) {
+    cached_results_ = Bytes{};
+    response.following = read_following_results({request.height, request.last_height}, request.size - slice.size());
+  }
   return response;
+}
+
+std::vector<FollowingResults> HistoryServer::read_following_results(HeightRange heights, std::size_t max_bytes) {
+  std::vector<FollowingResults> following;
+  for (std::size_t response_bytes = 0; heights.after < heights.last && read_bytes_ < kMaxReadBytes;) {
+    const auto proven = history_.read_results(heights.after + 1);
+    if (!proven) break;
+    const ResultPages& pages = proven->results->pages;
+    heights.after = proven->header.height;
+    read_bytes_ += kResultsCostBytes + pages.bytes.size();
+    response_bytes += pages.bytes.size() + std::span{pages.page_end_offsets}.size_bytes();
+    if (response_bytes > max_bytes) break;
+    if (pages.get_page_count() > 0) following.push_back({heights.after, pages});
+  }
+  return following;
 }
 
 }  // namespace furrow::storage

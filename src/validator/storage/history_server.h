@@ -27,10 +27,11 @@ class HistoryServer {
   [[nodiscard]] SyncResponseBody make_response(const SummariesRequest& request, const ServeHistory& input);
   [[nodiscard]] SyncResponseBody make_response(const BatchesRequest& request, const ServeHistory& input);
   [[nodiscard]] SyncResponseBody make_response(const ResultsRequest& request, const ServeHistory& input);
-  // Sync serves snapshots from memory.
+  // Snapshots are served from execution's pinned states.
   [[nodiscard]] static SyncResponseBody make_response(const SnapshotPieceRequest&, const ServeHistory&) {
     return UnavailableResponse{};
   }
+  [[nodiscard]] std::vector<FollowingResults> read_following_results(HeightRange heights, std::size_t max_bytes);
   // Returns null if the commit is unavailable. The pointer is valid until the next call.
   [[nodiscard]] const StoredCommit* read_commit(Height height, ReadScope scope);
 

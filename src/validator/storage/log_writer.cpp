@@ -126,6 +126,8 @@ class LogWriter final : public Component<StorageInput> {
 
   void handle_input(const StoreBlock& input) { log_.append_block(input.full_block); }
   void handle_input(DiscardStoredSnapshot /*input*/) { schedule_.discard_snapshot(); }
+  void handle_input(RetainHistory input) { retained_height_ = input.after_height; }
+  void handle_input(SnapshotPinned input) { pinned_snapshot_ = std::move(input); }
   void handle_input(const SnapshotFinished& input) { schedule_.finish_snapshot(input, now_); }
   void handle_input(const StoreEquivocation& input) { needs_sync_ |= log_.append_equivocation(input.equivocation); }
 
@@ -164,10 +166,19 @@ class LogWriter final : public Component<StorageInput> {
       FURROW_RETURN_IF_ERROR(log_.get_segment().flush());  // Evicts old pages.
       FURROW_RETURN_IF_ERROR(replace_full_segments());
     }
-    if (latest_commit_.certificate && schedule_.try_start_snapshot(latest_commit_.state->get_header().height, now_)) {
-      outbox_.send<SnapshotWriterInput>(WriteSnapshot{latest_commit_.certificate, latest_commit_.state});
-    }
+    advance_snapshot();
     return now_ >= next_maintenance_time_ ? run_maintenance() : Result<void>{};
+  }
+
+  void advance_snapshot() {
+    if (latest_commit_.certificate && schedule_.try_start_snapshot(latest_commit_.header.height, now_)) {
+      outbox_.send<ExecutionInput>(PinSnapshot{SnapshotOwner::storage});
+    }
+    // Execution may be ahead, and a restart does not recompute the results up to the snapshot.
+    if (pinned_snapshot_ && pinned_snapshot_->get_header().height <= latest_commit_.header.height) {
+      outbox_.send<SnapshotWriterInput>(WriteSnapshot{std::move(*pinned_snapshot_)});
+      pinned_snapshot_.reset();
+    }
   }
 
   Result<void> forward_message(StoreCommit commit) {
@@ -188,10 +199,10 @@ class LogWriter final : public Component<StorageInput> {
 
   template <typename Message>
   void announce_commit(Message message) {
-    latest_commit_ = {message.certificate, message.state};
+    latest_commit_ = {message.certificate, message.state->get_header()};
     outbox_.send<GatewayInput>(std::move(message));
     outbox_.send<SyncInput>(latest_commit_);
-    const Height height = latest_commit_.state->get_header().height;
+    const Height height = latest_commit_.header.height;
     if (height < next_progress_height_) return;
     next_progress_height_ = height + StorageProgress::kReportInterval;
     outbox_.send<ConsensusInput>(StorageProgress{height});
@@ -223,8 +234,10 @@ class LogWriter final : public Component<StorageInput> {
   Result<void> run_maintenance() {
     next_maintenance_time_ = now_ + kMaintenanceInterval;
     if (latest_commit_.certificate) {
-      outbox_.send<SnapshotWriterInput>(PruneHistory{
-          schedule_.get_snapshot_height(), latest_commit_.state->get_header().time_ms, log_.find_first_live_segment()});
+      Height max_height = schedule_.get_snapshot_height();
+      if (retained_height_ && !disk_space_.is_nearly_full()) max_height = std::min(max_height, *retained_height_);
+      outbox_.send<SnapshotWriterInput>(
+          PruneHistory{max_height, latest_commit_.header.time_ms, log_.find_first_live_segment()});
     }
     metrics_.disk_bytes.set(static_cast<std::int64_t>(catalog_.get_total_bytes()));
     metrics_.snapshot_height.set(static_cast<std::int64_t>(schedule_.get_snapshot_height().value));
@@ -249,6 +262,8 @@ class LogWriter final : public Component<StorageInput> {
   std::optional<std::uint64_t> unanswered_sequence_;
   std::vector<GatewayMessage> unforwarded_messages_;
   CommitStored latest_commit_;
+  std::optional<SnapshotPinned> pinned_snapshot_;
+  std::optional<Height> retained_height_;
   Height next_progress_height_;
   bool needs_sync_ = false;
   bool has_stopped_ = false;

@@ -61,7 +61,7 @@ Result<void> prune_history(Catalog& catalog, const Options& options, const Prune
   std::uint64_t total_bytes = catalog.get_total_bytes();
   for (const auto& [segment, needed_height] : list_candidates(segments, request)) {
     const bool is_too_large = options.retention_bytes != 0 && total_bytes > options.retention_bytes;
-    if (needed_height > request.snapshot_height) break;
+    if (needed_height > request.max_height) break;
     if (!is_too_large && !is_too_old(options, segment->summary.last_time_ms, request.committed_time_ms)) break;
     FURROW_RETURN_IF_ERROR(catalog.remove_segment(segment->id, needed_height));
     total_bytes -= segment->summary.size_bytes;
@@ -85,10 +85,11 @@ Result<void> prune_full_disk(const RecoveredDirectory& recovered, const Options&
 }
 
 std::optional<HeightRange> find_missing_history(const History& history, const Options& options,
-                                                const ExecutionHeader& committed_header) {
+                                                const FindMissingHistory& request) {
+  const auto& [committed_header, last_height] = request;
   const Catalog& catalog = history.get_catalog();
-  const HeightRange commit_gap = find_highest_gap(catalog.get_ranges(EntryKind::commit), committed_header.height);
-  const HeightRange results_gap = find_highest_gap(catalog.get_ranges(EntryKind::results), committed_header.height);
+  const HeightRange commit_gap = find_highest_gap(catalog.get_ranges(EntryKind::commit), last_height);
+  const HeightRange results_gap = find_highest_gap(catalog.get_ranges(EntryKind::results), last_height);
   HeightRange gap = commit_gap.last >= results_gap.last ? commit_gap : results_gap;
   gap.after = std::max(gap.after, catalog.get_pruned_height());
   if (gap.last <= gap.after) return std::nullopt;

@@ -13,8 +13,8 @@ namespace furrow::storage {
 // At a start on a nearly full disk, prunes before anything is written. The stored snapshot must be readable for that.
 [[nodiscard]] Result<void> prune_full_disk(const RecoveredDirectory& recovered, const Options& options);
 
-// The highest range up to `committed_header` that lacks blocks or results, unless pruning would remove it again.
+// The highest range up to `request.last_height` that lacks blocks or results, unless pruning would remove it again.
 [[nodiscard]] std::optional<HeightRange> find_missing_history(const History& history, const Options& options,
-                                                              const ExecutionHeader& committed_header);
+                                                              const FindMissingHistory& request);
 
 }  // namespace furrow::storage

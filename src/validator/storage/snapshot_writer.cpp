@@ -1,5 +1,6 @@
 #include "storage/snapshot_writer.h"
 
+#include "common/assert.h"
 #include "common/byte_pacer.h"
 #include "common/log.h"
 #include "storage/disk_space.h"
@@ -13,13 +14,16 @@ namespace {
 // A backfill segment that has had no input for this long is sealed, so that it can be pruned and needs no scan.
 constexpr Duration kBackfillIdleTimeout = std::chrono::seconds{10};
 
+// The time that reading a chunk takes does not lower the write rate, up to this much.
+constexpr Duration kChunkReadAllowance = std::chrono::milliseconds{20};
+
 class SnapshotWriter final : public Component<SnapshotWriterInput> {
  public:
   SnapshotWriter(const ComponentContext& context, const Options& options, std::shared_ptr<History> history)
       : outbox_{context.outbox},
         options_{options},
         history_{std::move(history)},
-        snapshot_pacer_{options.snapshot_write_bytes_per_s},
+        snapshot_pacer_{options.snapshot_write_bytes_per_s, kChunkReadAllowance},
         compactor_{*history_, options, context.metrics},
         compaction_pacer_{options.compaction_bytes_per_s} {}
 
@@ -32,13 +36,13 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
   std::optional<MonotonicTime> advance(Instant now) override {
     now_ = now.monotonic;
     if (!has_stopped_ && backfill_) stop_on_failure(advance_backfill());
-    if (!has_stopped_ && snapshot_ && now_ >= snapshot_pacer_.get_ready_time()) stop_on_failure(advance_snapshot());
+    if (!has_stopped_ && needs_chunk() && now_ >= snapshot_pacer_.get_ready_time()) stop_on_failure(advance_snapshot());
     if (!has_stopped_ && compactor_.has_work() && now_ >= compaction_pacer_.get_ready_time()) {
       stop_on_failure(advance_compaction());
     }
     if (has_stopped_) return std::nullopt;
     const MonotonicTime never = MonotonicTime::max();
-    const MonotonicTime time = std::min({snapshot_ ? snapshot_pacer_.get_ready_time() : never,
+    const MonotonicTime time = std::min({needs_chunk() ? snapshot_pacer_.get_ready_time() : never,
                                          compactor_.has_work() ? compaction_pacer_.get_ready_time() : never,
                                          backfill_ ? backfill_seal_time_ : never});
     return time == never ? std::nullopt : std::optional{std::max(time, now_)};
@@ -47,10 +51,13 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
  private:
   struct UnfinishedSnapshot {
     Height height;
-    std::shared_ptr<const Snapshot> content;
+    std::uint32_t chunk_count = 0;
     RecordWriter file;
     std::uint32_t next_chunk_index = 0;
+    bool is_read_pending = false;
   };
+
+  [[nodiscard]] bool needs_chunk() const { return snapshot_ && !snapshot_->is_read_pending; }
 
   void stop_on_failure(const Result<void>& result) {
     if (result) return;
@@ -68,10 +75,20 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
   Result<void> handle_input(const WriteSnapshot& input) {
     auto file = catalog_.get_directory().create_writer(kUnfinishedSnapshotFileName);
     if (!file) return file.error();
-    auto content = input.state->create_snapshot();
-    file->append_record(SnapshotHeader{*input.certificate, content->read_manifest(), content->get_chunk_count()});
-    snapshot_ = {input.state->get_header().height, std::move(content), std::move(*file)};
+    const auto& [certificate, manifest, chunk_count] = input.pinned;
+    file->append_record(SnapshotHeader{*certificate, manifest, chunk_count});
+    snapshot_ = {certificate->get_committed_height(), chunk_count, std::move(*file)};
     return {};
+  }
+
+  // Starts the chunk's write-back, so that dirty pages never accumulate in front of the log's fsync.
+  Result<void> handle_input(const SnapshotChunkRead& input) {
+    FURROW_ASSERT(snapshot_ && snapshot_->is_read_pending, "a chunk of {} bytes answers no read", input.chunk.size());
+    snapshot_->is_read_pending = false;
+    if (!has_space_for(file_system_, options_, 2 * input.chunk.size())) return abandon_snapshot();
+    snapshot_->file.append_parts<SnapshotChunk>(input.chunk);
+    snapshot_pacer_.charge_bytes(input.chunk.size(), now_);
+    return snapshot_->file.flush();
   }
 
   Result<void> handle_input(const StoreBackfill& input) {
@@ -107,18 +124,17 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
     return {};
   }
 
-  // Writes one chunk and starts its write-back, so that dirty pages never accumulate in front of the log's fsync.
   Result<void> advance_snapshot() {
-    if (snapshot_->next_chunk_index == snapshot_->content->get_chunk_count()) return finish_snapshot();
-    const SnapshotChunk chunk{snapshot_->content->read_chunk(snapshot_->next_chunk_index++)};
-    if (!has_space_for(file_system_, options_, 2 * chunk.bytes.size())) return abandon_snapshot();
-    snapshot_->file.append_record(chunk);
-    snapshot_pacer_.charge_bytes(chunk.bytes.size(), now_);
-    return snapshot_->file.flush();
+    if (snapshot_->next_chunk_index == snapshot_->chunk_count) return finish_snapshot();
+    outbox_.send<SnapshotReaderInput>(
+        ReadSnapshotChunk{SnapshotOwner::storage, snapshot_->height, snapshot_->next_chunk_index++});
+    snapshot_->is_read_pending = true;
+    return {};
   }
 
   Result<void> abandon_snapshot() {
     log_message(LogLevel::warning, "abandoning the snapshot of height {}: the disk is nearly full", snapshot_->height);
+    outbox_.send<SnapshotReaderInput>(ReleaseSnapshot{snapshot_->height});
     snapshot_.reset();
     outbox_.send<StorageInput>(SnapshotFinished{});
     return file_system_.remove_file(kUnfinishedSnapshotFileName);
@@ -126,6 +142,7 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
 
   Result<void> finish_snapshot() {
     const Height height = snapshot_->height;
+    outbox_.send<SnapshotReaderInput>(ReleaseSnapshot{height});
     RecordWriter file = std::move(std::exchange(snapshot_, {})->file);
     FURROW_RETURN_IF_ERROR(file.sync());
     file.get_reader().get_file().evict_from_page_cache(0, file.get_size());

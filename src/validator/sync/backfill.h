@@ -6,13 +6,14 @@
 namespace furrow::sync {
 
 // Downloads the blocks and results that the history lacks below the committed height, after a snapshot or damage.
-// It works in steps from the top of the highest gap, so recent history is available first.
+// It works in steps from the top of the highest gap, so recent history is available first. It reports a gap that no
+// peer can fill, and goes on to the gaps below it.
 class Backfill {
  public:
   static constexpr Duration kPollInterval = std::chrono::seconds{1};
   // A step that stalls for this long may start below what the peers retain, so it is retried with fewer heights.
   static constexpr Duration kStallTimeout = std::chrono::seconds{3};
-  // The pause once not even one height can be had.
+  // The pause after a pass that left a gap.
   static constexpr Duration kRetryInterval = std::chrono::seconds{20};
   static constexpr std::uint64_t kInitialStepHeights = 256;
   static constexpr std::uint64_t kMaxStepHeights = 4096;
@@ -27,18 +28,25 @@ class Backfill {
 
  private:
   void advance_download(NextDeadline& deadline);
+  void skip_unavailable_gap();
+  void finish_pass(MonotonicTime now);
 
   DownloadContext context_;
   Metric& stored_blocks_;
+  Metric& lost_heights_;
   std::uint64_t window_bytes_;
   BytePacer pacer_;
   std::optional<BlockDownload> download_;
+  HeightRange gap_;
+  // The gaps that could not be filled in this pass over the history, descending, and those of the last pass.
+  std::vector<HeightRange> unavailable_gaps_;
+  std::vector<HeightRange> reported_gaps_;
   std::uint64_t step_heights_ = kInitialStepHeights;
   std::deque<std::uint64_t> unstored_commit_bytes_;
   std::uint64_t unstored_bytes_ = 0;
   bool is_poll_pending_ = false;
   MonotonicTime next_poll_time_ = MonotonicTime::min();
-  // Time spent waiting for the rate limit or the disk does not count as a stall.
+  // Time spent waiting for the rate limit, the disk or a link does not count as a stall.
   MonotonicTime resume_time_;
   bool is_paused_ = true;
 };

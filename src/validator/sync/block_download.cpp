@@ -17,16 +17,21 @@ void BlockDownload::update_range(HeightRange heights) {
 void BlockDownload::send_requests(std::uint64_t window_bytes, NextDeadline& deadline) {
   schedule_blocks(window_bytes);
   const Height last_header_height = get_height_before(blocks_.size());
-  if (last_header_height < heights_.last && blocks_.size() - summarized_count_ < kMaxQueuedHeaders) {
+  const std::size_t queued_header_bytes = (blocks_.size() - summarized_count_) * sizeof(PendingBlock);
+  if (last_header_height < heights_.last && queued_header_bytes < kMaxQueuedHeaderBytes) {
     ensure_request(headers_request_id_, HeadersRequest{{last_header_height, heights_.last}}, deadline);
   }
-  if (summarized_count_ < blocks_.size() && summarized_count_ - scheduled_count_ < kMaxQueuedSummaries) {
+  if (summarized_count_ < blocks_.size() && queued_summary_bytes_ < kMaxQueuedSummaryBytes) {
     const HeightRange heights{blocks_[summarized_count_].get_height() - 1, last_header_height};
     ensure_request(summaries_request_id_, SummariesRequest{heights}, deadline);
   }
   if (content_ == Content::blocks_and_results) request_results(deadline);
-  for (BatchTask& task : batch_tasks_) {
-    if (!context_.pool.is_awaited(task.request_id) && !ensure_request(task.request_id, task.request, deadline)) break;
+  // An overdue response may be on its way over a slow link, so its request is repeated only if there is no new one.
+  for (const bool is_repetition : {false, true}) {
+    for (BatchTask& task : batch_tasks_) {
+      if (task.request_id.has_value() == is_repetition && !ensure_request(task.request_id, task.request, deadline))
+        return;
+    }
   }
 }
 
@@ -40,7 +45,10 @@ void BlockDownload::schedule_blocks(std::uint64_t window_bytes) {
     PendingBlock& block = blocks_[scheduled_count_];
     const std::uint64_t block_bytes = estimate_window_bytes(block.get_block());
     if (scheduled_commit_count_ > 0 && scheduled_bytes_ + block_bytes > window_bytes) return;
+    // Requests are sized shortly before they are sent, because the best size changes.
+    if (batch_tasks_.size() > 2 * RequestPool::kMaxAwaitedRequests) return;
     scheduled_bytes_ += block_bytes;
+    queued_summary_bytes_ -= block.get_summary_bytes();
     if (block.certificate) ++scheduled_commit_count_;
     schedule_batches(block);
     if (content_ == Content::blocks_and_results && block.executed.committed.header.result_page_count == 0) {
@@ -57,7 +65,7 @@ void BlockDownload::schedule_batches(PendingBlock& block) {
     const std::uint32_t size_bytes = references[index].size_bytes;
     if (batch_tasks_.empty() || batch_tasks_.back().request_id ||
         batch_tasks_.back().request.spans.size() == kMaxSpansPerRequest ||
-        batch_tasks_.back().size_bytes + size_bytes > get_response_bytes(context_.options)) {
+        batch_tasks_.back().size_bytes + size_bytes > choose_response_bytes()) {
       batch_tasks_.emplace_back();
     }
     BatchTask& task = batch_tasks_.back();
@@ -78,9 +86,27 @@ void BlockDownload::request_results(NextDeadline& deadline) {
       ++partial_count;
       continue;
     }
-    const ResultsRequest request{block.get_height(), 0, get_response_bytes(context_.options)};
-    if (!ensure_request(block.results_request_id, request, deadline)) return;
+    if (!context_.pool.is_awaited(block.results_request_id) && !request_results_from(index, deadline)) return;
   }
+}
+
+bool BlockDownload::request_results_from(std::size_t first_index, NextDeadline& deadline) {
+  constexpr std::size_t kEstimatedPageBytes = kResultPageTargetBytes * 5 / 4;
+  const std::uint32_t max_bytes = choose_response_bytes();
+  std::size_t end_index = first_index;
+  for (std::size_t size_bytes = 0; end_index < scheduled_count_; ++end_index) {
+    const PendingBlock& block = blocks_[end_index];
+    const std::size_t page_count = block.executed.committed.header.result_page_count;
+    size_bytes += page_count * kEstimatedPageBytes;
+    const bool is_needed =
+        !block.executed.results && !block.partial_results && !context_.pool.is_awaited(block.results_request_id);
+    if (end_index > first_index && (size_bytes > max_bytes || (page_count > 0 && !is_needed))) break;
+  }
+  const ResultsRequest request{blocks_[first_index].get_height(), 0, max_bytes, get_height_before(end_index)};
+  std::optional<SyncRequestId> request_id;
+  if (!ensure_request(request_id, request, deadline)) return false;
+  for (std::size_t index = first_index; index < end_index; ++index) blocks_[index].results_request_id = request_id;
+  return true;
 }
 
 void BlockDownload::continue_results(PendingBlock& block, NextDeadline& deadline) {
@@ -90,11 +116,12 @@ void BlockDownload::continue_results(PendingBlock& block, NextDeadline& deadline
     block.partial_results.reset();
     return;
   }
-  const ResultsRequest request{block.get_height(), partial.bytes.size(), get_response_bytes(context_.options)};
+  const ResultsRequest request{block.get_height(), partial.bytes.size(), choose_response_bytes()};
   context_.pool.ensure_request(partial.request_id, request, {&partial.peer, 1}, deadline);
 }
 
 ResponseQuality BlockDownload::handle_response(AnsweredRequest answered, MonotonicTime now) {
+  if (answered.get_presumed_quality() == ResponseQuality::unavailable) return ResponseQuality::unavailable;
   now_ = now;
   const auto add = [&](const auto& request, auto& response) {
     if constexpr (requires { this->add_response(answered.peer, request, response); }) {
@@ -122,7 +149,7 @@ ResponseQuality BlockDownload::add_response(PeerIndex peer, const HeadersRequest
     previous_height = proof.certificate.get_committed_height();
     const Height last_known_height = get_height_before(blocks_.size());
     if (previous_height <= last_known_height) continue;
-    if (!verify_certificate(context_.component.chain, context_.component.verifier, proof.certificate)) {
+    if (!context_.certificates.verify_certificate(proof.certificate)) {
       return ResponseQuality::invalid;
     }
     proof.headers.push_back(*proof.certificate.data.committed_header);
@@ -157,11 +184,12 @@ ResponseQuality BlockDownload::add_response(PeerIndex /*peer*/, const SummariesR
     committed.full_block.block = std::move(block);
     committed.invalid_signature_indexes = std::move(invalid_signature_indexes);
     if (!is_header_chain_usable(pending)) {
-      context_.pool.rate_response(pending.header_source, ResponseQuality::invalid, now_);
+      context_.pool.ban_peer(pending.header_source, now_);
       discard_blocks();
       break;
     }
     ++summarized_count_;
+    queued_summary_bytes_ += pending.get_summary_bytes();
     summaries_request_id_.reset();
     progress_time_ = now_;
   }
@@ -202,6 +230,11 @@ ResponseQuality BlockDownload::add_response(PeerIndex /*peer*/, const BatchesReq
 
 ResponseQuality BlockDownload::add_response(PeerIndex peer, const ResultsRequest& request, ResultsResponse& response) {
   if (response.bytes.size() > request.size || request.offset > kMaxResultsBytes) return ResponseQuality::invalid;
+  for (auto& [height, pages] : response.following) {
+    PendingBlock* const following = find_scheduled_block(height);
+    if (following == nullptr || following->executed.results) continue;
+    if (!following->add_results(std::move(pages))) return ResponseQuality::invalid;
+  }
   PendingBlock* const block = find_scheduled_block(request.height);
   if (block == nullptr || block->executed.results) return ResponseQuality::useful;
   std::optional<PartialResults>& partial = block->partial_results;
@@ -213,11 +246,13 @@ ResponseQuality BlockDownload::add_response(PeerIndex peer, const ResultsRequest
   if (response.bytes.size() == request.size) return ResponseQuality::useful;
 
   auto pages = decode<ResultPages>(std::exchange(partial, {})->bytes);
-  if (!pages) return ResponseQuality::invalid;
-  const auto results = verify_results(block->executed.committed.header, std::move(*pages));
-  if (!results) return ResponseQuality::invalid;
-  block->executed.results = *results;
-  return ResponseQuality::useful;
+  return pages && block->add_results(std::move(*pages)) ? ResponseQuality::useful : ResponseQuality::invalid;
+}
+
+bool BlockDownload::PendingBlock::add_results(ResultPages pages) {
+  const auto results = verify_results(executed.committed.header, std::move(pages));
+  if (results) executed.results = *results;
+  return results.has_value();
 }
 
 std::optional<StoreBackfill> BlockDownload::take_commit() {
@@ -259,6 +294,8 @@ void BlockDownload::remove_first_block() {
     --scheduled_count_;
     scheduled_bytes_ -= estimate_window_bytes(blocks_.front().get_block());
     if (blocks_.front().certificate) --scheduled_commit_count_;
+  } else if (summarized_count_ > 0) {
+    queued_summary_bytes_ -= blocks_.front().get_summary_bytes();
   }
   if (summarized_count_ > 0) --summarized_count_;
   blocks_.pop_front();

@@ -11,9 +11,9 @@ namespace furrow::sync {
 // can come from another peer: certificates prove headers, headers prove summaries and results, summaries prove batches.
 class BlockDownload {
  public:
-  // No further headers or summaries are requested while this many wait for the next stage.
-  static constexpr std::size_t kMaxQueuedHeaders = 256;
-  static constexpr std::size_t kMaxQueuedSummaries = 64;
+  // No further headers or summaries are requested while those that wait for the next stage take this much memory.
+  static constexpr std::size_t kMaxQueuedHeaderBytes = kMebibyte;
+  static constexpr std::size_t kMaxQueuedSummaryBytes = 2 * kMebibyte;
   // Further proofs in a response are ignored, which bounds its signature checks.
   static constexpr std::size_t kMaxProofsPerResponse = 64;
   // All blocks of a commit are held in memory, so a peer must not withhold the certificates between them. Honest
@@ -56,6 +56,12 @@ class BlockDownload {
 
     [[nodiscard]] Height get_height() const { return executed.committed.header.height; }
     [[nodiscard]] const BlockContent& get_block() const { return *executed.committed.full_block.block; }
+    [[nodiscard]] std::size_t get_summary_bytes() const {
+      return sizeof(PendingBlock) + executed.committed.full_block.block.get_encoded_size() +
+             std::span{executed.committed.invalid_signature_indexes}.size_bytes();
+    }
+    // Returns false if `pages` does not match the header.
+    [[nodiscard]] bool add_results(ResultPages pages);
   };
   struct BatchTask {
     BatchesRequest request;
@@ -66,6 +72,11 @@ class BlockDownload {
   void schedule_blocks(std::uint64_t window_bytes);
   void schedule_batches(PendingBlock& block);
   void request_results(NextDeadline& deadline);
+  // Requests the results of blocks_[first_index] and of as many later blocks as should fit. Returns false if it cannot.
+  [[nodiscard]] bool request_results_from(std::size_t first_index, NextDeadline& deadline);
+  [[nodiscard]] std::uint32_t choose_response_bytes() const {
+    return context_.pool.scale_response_bytes(get_response_bytes(context_.options));
+  }
   void continue_results(PendingBlock& block, NextDeadline& deadline);
   bool ensure_request(std::optional<SyncRequestId>& request_id, const SyncRequestBody& body, NextDeadline& deadline);
 
@@ -93,6 +104,7 @@ class BlockDownload {
   std::size_t scheduled_count_ = 0;
   std::size_t summarized_count_ = 0;
   std::uint64_t scheduled_bytes_ = 0;
+  std::size_t queued_summary_bytes_ = 0;
   std::size_t scheduled_commit_count_ = 0;
   // The payload of the summarized blocks after the last certificate among them.
   std::uint64_t uncertified_bytes_ = 0;

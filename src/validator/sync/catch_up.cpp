@@ -1,5 +1,7 @@
 #include "sync/catch_up.h"
 
+#include "common/log.h"
+
 namespace furrow::sync {
 namespace {
 
@@ -41,32 +43,41 @@ void CatchUp::handle_stored_chunk(StoredSnapshotChunkRead read) {
 }
 
 void CatchUp::remove_peer(PeerIndex peer) {
-  if (snapshot_download_ && context_.component.chain.is_validator(peer)) snapshot_download_->remove_peer(peer);
+  if (snapshot_download_ && context_.component.chain.is_validator(peer))
+    snapshot_download_->get_sources().note_link_loss(peer);
 }
 
 void CatchUp::handle_offer(PeerIndex peer, SnapshotOffer offer, MonotonicTime now) {
-  if (snapshot_download_) snapshot_download_->handle_offer(peer, std::move(offer), now);
+  if (snapshot_download_) snapshot_download_->get_sources().add_offer(peer, std::move(offer), now);
+}
+
+void CatchUp::handle_withdrawal(PeerIndex peer, SnapshotWithdrawal withdrawal) {
+  if (snapshot_download_) snapshot_download_->get_sources().withdraw_offer(peer, withdrawal.height);
 }
 
 ResponseQuality CatchUp::handle_response(AnsweredRequest answered, MonotonicTime now) {
   if (std::holds_alternative<SnapshotPieceRequest>(answered.request)) {
-    return snapshot_download_ ? snapshot_download_->handle_response(std::move(answered)) : ResponseQuality::useful;
+    return snapshot_download_ ? snapshot_download_->handle_response(std::move(answered))
+                              : answered.get_presumed_quality();
   }
-  return block_download_ ? block_download_->handle_response(std::move(answered), now) : ResponseQuality::useful;
+  return block_download_ ? block_download_->handle_response(std::move(answered), now) : answered.get_presumed_quality();
 }
 
 void CatchUp::advance(NextDeadline& deadline) {
   if (advance_snapshots(deadline)) return;
   if (!lag_.needs_blocks()) {
     block_download_.reset();
+    snapshot_download_.reset();
+    snapshot_attempts_ = {};
+    gap_poll_.set_snapshot_bytes(0);
     gap_poll_.clear_answers();
     progress_time_ = deadline.get_now();
     return;
   }
   if (block_download_) progress_time_ = std::max(progress_time_, block_download_->get_progress_time());
-  if (needs_snapshot(deadline)) {
+  if (needs_snapshot(deadline) && !snapshot_download_) {
     block_download_.reset();
-    snapshot_download_.emplace(context_, HeightRange{applied_height_, lag_.get_target_height()}, deadline.get_now());
+    snapshot_download_.emplace(context_, snapshot_attempts_, applied_height_, deadline.get_now());
     if (advance_snapshots(deadline)) return;
   }
   advance_blocks(deadline);
@@ -74,19 +85,38 @@ void CatchUp::advance(NextDeadline& deadline) {
 
 bool CatchUp::advance_snapshots(NextDeadline& deadline) {
   if (!candidate_snapshot_ && !stored_snapshot_ && !snapshot_download_) return false;
-  progress_time_ = deadline.get_now();
   if (candidate_snapshot_ && !snapshot_download_) choose_first_snapshot(deadline);
-  if (snapshot_download_ && !snapshot_download_->advance(executed_height_, deadline)) {
-    snapshot_download_.reset();
-    restored_height_ = executed_height_;
-    next_snapshot_time_ = deadline.get_now() + kStallTimeout;
-    if (candidate_snapshot_) choose_first_snapshot(deadline);
-  }
+  if (snapshot_download_) advance_snapshot_download(deadline);
   if (stored_snapshot_ && stored_snapshot_->is_finished(executed_height_)) {
     stored_snapshot_.reset();
     candidate_snapshot_.reset();
   }
-  return candidate_snapshot_ || stored_snapshot_ || snapshot_download_;
+  // Offers of a longer class take minutes, so blocks are downloaded meanwhile.
+  const bool is_downloading = snapshot_download_ && (!snapshot_download_->is_waiting_for_offers() ||
+                                                     snapshot_attempts_.pin_class == PinClass::seconds);
+  const bool is_restoring = candidate_snapshot_ || stored_snapshot_ || is_downloading;
+  if (is_restoring || !snapshot_download_) progress_time_ = deadline.get_now();
+  if (is_restoring) block_download_.reset();
+  return is_restoring;
+}
+
+void CatchUp::advance_snapshot_download(NextDeadline& deadline) {
+  const Result<bool> is_finished = snapshot_download_->advance(executed_height_, deadline);
+  if (is_finished.has_error()) {
+    log_message(LogLevel::warning, "sync: abandoning a download at \"{}\": {}", snapshot_download_->describe_progress(),
+                is_finished.error().message);
+    failed_snapshots_.add();
+    snapshot_download_->get_sources().record_failure(deadline.get_now());
+  } else if (*is_finished) {
+    gap_poll_.set_snapshot_bytes(snapshot_download_->get_verified_bytes());
+    gap_poll_.clear_answers();
+  } else {
+    return;
+  }
+  snapshot_download_.reset();
+  restored_height_ = executed_height_;
+  next_snapshot_time_ = deadline.get_now() + kStallTimeout;
+  if (candidate_snapshot_) choose_first_snapshot(deadline);
 }
 
 // Restoring the stored snapshot and then a downloaded one would take twice the time and the memory. So its chunks are
@@ -103,7 +133,7 @@ void CatchUp::choose_first_snapshot(NextDeadline& deadline) {
     if (*is_gap_large) {
       stored_snapshot_time_ = deadline.get_now();  // It is the fallback.
       stored_snapshot_.reset();
-      snapshot_download_.emplace(context_, HeightRange{height, lag_.get_target_height()}, deadline.get_now());
+      snapshot_download_.emplace(context_, snapshot_attempts_, height, deadline.get_now());
       return;
     }
   }
@@ -114,7 +144,9 @@ void CatchUp::choose_first_snapshot(NextDeadline& deadline) {
 bool CatchUp::check_stall(NextDeadline& deadline) {
   // The few peers that are ahead may all lack the blocks, and be outvoted in the poll by those that are behind too.
   const bool may_need_snapshot = applied_height_ == executed_height_ && gap_poll_.count_large_answers() > 0;
-  if (!deadline.poll_timer(progress_time_ + (may_need_snapshot ? GapPoll::kPollInterval : kStallTimeout))) return false;
+  if (!context_.pool.poll_stall_timer(progress_time_, may_need_snapshot ? GapPoll::kPollInterval : kStallTimeout,
+                                      deadline))
+    return false;
   progress_time_ = deadline.get_now();
   deadline.schedule_wakeup(progress_time_ + kStallTimeout);
   if (applied_height_ == executed_height_) return stored_height_ == executed_height_ && !is_log_read_pending_;

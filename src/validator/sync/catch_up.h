@@ -26,6 +26,7 @@ class CatchUp {
   void handle_stored_blocks(StoredBlocksRead read);
   void handle_stored_chunk(StoredSnapshotChunkRead read);
   void handle_offer(PeerIndex peer, SnapshotOffer offer, MonotonicTime now);
+  void handle_withdrawal(PeerIndex peer, SnapshotWithdrawal withdrawal);
   void remove_peer(PeerIndex peer);
   void handle_gap(PeerIndex peer, const GapResponse& response) { gap_poll_.add_answer(peer, response); }
   [[nodiscard]] ResponseQuality handle_response(AnsweredRequest answered, MonotonicTime now);
@@ -47,6 +48,7 @@ class CatchUp {
 
   // Returns whether a snapshot is being restored.
   bool advance_snapshots(NextDeadline& deadline);
+  void advance_snapshot_download(NextDeadline& deadline);
   void choose_first_snapshot(NextDeadline& deadline);
   // Returns whether the blocks seem to be unavailable.
   bool check_stall(NextDeadline& deadline);
@@ -58,6 +60,8 @@ class CatchUp {
   DownloadContext context_;
   const LagTracker& lag_;
   GapPoll gap_poll_;
+  Metric& failed_snapshots_ = context_.component.metrics.get_counter(
+      "sync_failed_snapshots_total", "Attempts to download a snapshot that were abandoned.");
 
   Height executed_height_;
   Height stored_height_;
@@ -81,6 +85,7 @@ class CatchUp {
   std::optional<BeginSnapshotRestore> candidate_snapshot_;
   MonotonicTime stored_snapshot_time_;
   std::optional<StoredSnapshotRestore> stored_snapshot_;
+  SnapshotAttemptHistory snapshot_attempts_;
   std::optional<SnapshotDownload> snapshot_download_;
   std::optional<BlockDownload> block_download_;
 };

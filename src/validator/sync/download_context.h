@@ -1,6 +1,7 @@
 #pragma once
 
 #include "messages/link_table.h"
+#include "sync/certificate_cache.h"
 #include "sync/options.h"
 #include "sync/request_pool.h"
 
@@ -11,6 +12,7 @@ struct DownloadContext {
   const ComponentContext& component;
   const Options& options;
   const LinkTable& links;
+  CertificateCache& certificates;
   RequestPool& pool;
 };
 
@@ -19,6 +21,12 @@ struct AnsweredRequest {
   PeerIndex peer = 0;
   SyncRequestBody request;
   SyncResponseBody response;
+
+  // The quality of a response that is not examined further.
+  [[nodiscard]] ResponseQuality get_presumed_quality() const {
+    return std::holds_alternative<UnavailableResponse>(response) ? ResponseQuality::unavailable
+                                                                 : ResponseQuality::useful;
+  }
 };
 
 [[nodiscard]] inline std::uint32_t get_response_bytes(const Options& options) {

@@ -14,6 +14,8 @@ class GapPoll {
   explicit GapPoll(const DownloadContext& context) : context_{context} {}
 
   void add_answer(PeerIndex peer, const GapResponse& response) { answers_[peer] = response.gap_bytes; }
+  // A gap below the size of a snapshot is not large. On a slow link, one download would otherwise lead to the next.
+  void set_snapshot_bytes(std::uint64_t size_bytes) { snapshot_bytes_ = size_bytes; }
   void clear_answers() { answers_.clear(); }
 
   // Polls periodically, and returns whether the answers exceed Options::snapshot_sync_gap_bytes, or nothing while
@@ -36,7 +38,9 @@ class GapPoll {
   }
 
   [[nodiscard]] std::size_t count_large_answers() const {
-    const auto is_large = [&](const auto& answer) { return answer.second > context_.options.snapshot_sync_gap_bytes; };
+    const auto is_large = [&](const auto& answer) {
+      return answer.second > std::max(context_.options.snapshot_sync_gap_bytes, snapshot_bytes_);
+    };
     return std::ranges::count_if(answers_, is_large);
   }
 
@@ -46,6 +50,7 @@ class GapPoll {
 
   DownloadContext context_;
   std::map<PeerIndex, std::uint64_t> answers_;
+  std::uint64_t snapshot_bytes_ = 0;
   MonotonicTime next_poll_time_ = MonotonicTime::min();
 };
 

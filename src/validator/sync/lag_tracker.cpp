@@ -13,7 +13,10 @@ LagTracker::LagTracker(const Chain& chain, PeerIndex self)
 void LagTracker::add_target(const ExecutionHeader& header, MonotonicTime now) {
   if (header.height <= target_.height) return;
   target_ = header;
-  if (unreached_targets_.size() < kMaxUnreachedTargets) unreached_targets_.push_back({.arrival_time = now});
+  if (unreached_targets_.empty() || (unreached_targets_.size() < kMaxUnreachedTargets &&
+                                     now >= unreached_targets_.back().arrival_time + kTargetResolution)) {
+    unreached_targets_.push_back({.arrival_time = now});
+  }
   unreached_targets_.back().height = header.height;
 }
 

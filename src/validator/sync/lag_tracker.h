@@ -31,7 +31,8 @@ class LagTracker {
     Height height;
     MonotonicTime arrival_time;
   };
-  // Later targets are merged into the last entry.
+  // A target that arrives within the resolution, or beyond the count, is merged into the last entry.
+  static constexpr Duration kTargetResolution = std::chrono::milliseconds{25};
   static constexpr std::size_t kMaxUnreachedTargets = 256;
 
   // Execution may have dropped blocks that consensus submitted, so they too are downloaded after this many grace

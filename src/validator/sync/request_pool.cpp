@@ -1,8 +1,18 @@
 #include "sync/request_pool.h"
 
+#include <set>
+
 #include "common/log.h"
 
 namespace furrow::sync {
+namespace {
+
+// Whether the response is large enough for its delay to show the capacity of the link.
+bool is_bulk_request(const SyncRequestBody& body) {
+  return !std::holds_alternative<HeadersRequest>(body) && !std::holds_alternative<SummariesRequest>(body);
+}
+
+}  // namespace
 
 RequestPool::RequestPool(const ComponentContext& context, SyncRequestId first_request_id)
     : outbox_{context.outbox},
@@ -14,10 +24,21 @@ RequestPool::RequestPool(const ComponentContext& context, SyncRequestId first_re
       next_request_id_{first_request_id},
       peers_(context.chain.get_validator_count()) {}
 
+bool RequestPool::is_link_congested() const {
+  std::set<PeerIndex> late_peers;
+  for (const auto& [request_id, request] : requests_) {
+    if (is_bulk_request(request.body) && request.send_time > answered_send_time_) late_peers.insert(request.peer);
+  }
+  return late_peers.size() >= kCongestionPeerCount;
+}
+
 void RequestPool::expire_requests(NextDeadline& deadline) {
+  const bool is_congested = is_link_congested();
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     SentRequest& request = entry->second;
-    if (!request.is_overdue && deadline.poll_timer(request.send_time + overdue_timeout_)) {
+    const Duration timeout = is_congested && is_bulk_request(request.body) ? ResponseTimer::kMaxTimeout : get_timer(request.body).get_timeout();
+    if (!request.is_overdue && deadline.poll_timer(request.send_time + timeout)) {
+      if (!request.is_superseded) get_timer(request.body).record_overdue_request();
       request.is_overdue = true;
       --awaited_count_;
       ++peers_[request.peer].overdue_count;
@@ -37,14 +58,14 @@ bool RequestPool::is_awaited(std::optional<SyncRequestId> request_id) const {
 bool RequestPool::ensure_request(std::optional<SyncRequestId>& request_id, const SyncRequestBody& body,
                                  std::span<const PeerIndex> candidates, NextDeadline& deadline) {
   if (is_awaited(request_id)) return true;
-  if (awaited_count_ >= kMaxAwaitedRequests) return false;
+  if (awaited_count_ >= max_awaited_count_) return false;
   const auto peer = select_peer(candidates, deadline);
   if (!peer) return false;
   request_id = next_request_id_++;
   requests_.emplace(*request_id, SentRequest{*peer, body, deadline.get_now()});
   ++awaited_count_;
   ++peers_[*peer].request_count;
-  deadline.schedule_wakeup(deadline.get_now() + overdue_timeout_);
+  deadline.schedule_wakeup(deadline.get_now() + get_timer(body).get_timeout());
   outbox_.send_to_peer(*peer, SyncPeerMessage{SyncRequest{*request_id, body}});
   return true;
 }
@@ -68,28 +89,51 @@ std::optional<PeerIndex> RequestPool::select_peer(std::span<const PeerIndex> can
   return peers[generator_() % peers.size()];
 }
 
-std::optional<SyncRequestBody> RequestPool::take_request(PeerIndex peer, SyncRequestId request_id, MonotonicTime now) {
-  const auto found = requests_.find(request_id);
-  if (found == requests_.end() || found->second.peer != peer) return std::nullopt;
-  last_response_time_ = now - found->second.send_time;
-  SyncRequestBody body = std::move(found->second.body);
-  erase_request(found);
-  return body;
+std::uint32_t RequestPool::scale_response_bytes(std::uint32_t max_bytes) const {
+  // Below this size, a response's delay is its round trip on any link.
+  constexpr std::uint32_t kMinScaledBytes = 64 * kKibibyte;
+  return std::max(static_cast<std::uint32_t>(max_bytes * max_awaited_count_ / kMaxAwaitedRequests),
+                  std::min(max_bytes, kMinScaledBytes));
 }
 
-void RequestPool::rate_response(PeerIndex peer, ResponseQuality quality, MonotonicTime now) {
+bool RequestPool::poll_stall_timer(MonotonicTime progress_time, Duration timeout, NextDeadline& deadline) const {
+  const bool may_be_in_transit = std::ranges::any_of(requests_, [&](const auto& entry) {
+    const SentRequest& request = entry.second;
+    if (request.is_superseded || !is_bulk_request(request.body)) return false;
+    return last_unavailable_time_ < progress_time ||
+           (!request.is_overdue && request.send_time < progress_time + timeout);
+  });
+  return deadline.poll_timer(progress_time + (may_be_in_transit ? ResponseTimer::kMaxTimeout : timeout));
+}
+
+bool RequestPool::finish_request(PeerIndex peer, SyncRequestId request_id, MonotonicTime now,
+                                 const std::function<ResponseQuality(const SyncRequestBody&)>& rate_response) {
+  const auto found = requests_.find(request_id);
+  if (found == requests_.end() || found->second.peer != peer) return false;
+  const SentRequest request = found->second;
+  erase_request(found);
   Peer& state = peers_[peer];
-  if (quality == ResponseQuality::useful) {
-    state.unavailable_backoff = kMinUnavailableBackoff;
-    record_response_time(last_response_time_);
-  } else if (quality == ResponseQuality::unavailable) {
-    state.retry_time = now + state.unavailable_backoff;
-    state.unavailable_backoff = std::min(2 * state.unavailable_backoff, kMaxUnavailableBackoff);
-  } else {
-    if (!is_banned(peer, now)) log_message(LogLevel::warning, "sync: validator {} sent invalid data", peer);
-    state.banned_until = now + kInvalidResponsePenalty;
-    invalid_responses_.add();
+  switch (rate_response(request.body)) {
+    case ResponseQuality::useful:
+      state.unavailable_backoff = kMinUnavailableBackoff;
+      if (!request.is_superseded) record_response_time(request, now);
+      break;
+    case ResponseQuality::unavailable:
+      last_unavailable_time_ = now;
+      state.retry_time = now + state.unavailable_backoff;
+      state.unavailable_backoff = std::min(2 * state.unavailable_backoff, kMaxUnavailableBackoff);
+      if (!is_bulk_request(request.body)) get_timer(request.body).record_response(now - request.send_time);
+      break;
+    case ResponseQuality::invalid:
+      ban_peer(peer, now);
   }
+  return true;
+}
+
+void RequestPool::ban_peer(PeerIndex peer, MonotonicTime now) {
+  if (!is_banned(peer, now)) log_message(LogLevel::warning, "sync: validator {} sent invalid data", peer);
+  peers_[peer].banned_until = now + kInvalidResponsePenalty;
+  invalid_responses_.add();
 }
 
 void RequestPool::cancel_requests(PeerIndex peer) {
@@ -105,14 +149,14 @@ RequestPool::Requests::iterator RequestPool::erase_request(Requests::iterator re
   return requests_.erase(request);
 }
 
-// The median, so that a minority of peers that trickle cannot raise the timeout.
-void RequestPool::record_response_time(Duration response_time) {
-  constexpr int kOverdueFactor = 3;
-  response_times_.push_back(response_time);
-  std::vector<Duration> sorted{response_times_.begin(), response_times_.end()};
-  std::ranges::sort(sorted);
-  overdue_timeout_ =
-      std::clamp(kOverdueFactor * sorted[(sorted.size() - 1) / 2], kMinOverdueTimeout, kMaxOverdueTimeout);
+void RequestPool::record_response_time(const SentRequest& request, MonotonicTime now) {
+  for (auto& [request_id, other] : requests_) other.is_superseded = other.is_superseded || other.body == request.body;
+  ResponseTimer& timer = get_timer(request.body);
+  timer.record_response(now - request.send_time);
+  if (!is_bulk_request(request.body)) return;
+  answered_send_time_ = std::max(answered_send_time_, request.send_time);
+  if (timer.get_median() < kTargetResponseTime && max_awaited_count_ < kMaxAwaitedRequests) ++max_awaited_count_;
+  if (timer.get_median() > 2 * kTargetResponseTime && max_awaited_count_ > kMinAwaitedRequests) --max_awaited_count_;
 }
 
 }  // namespace furrow::sync

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <boost/circular_buffer.hpp>
+#include <functional>
 #include <map>
 #include <random>
 
 #include "common/deadline.h"
 #include "messages/component.h"
+#include "sync/response_timer.h"
 
 namespace furrow::sync {
 
@@ -19,13 +20,21 @@ enum class ResponseQuality : std::uint8_t { useful, unavailable, invalid };
 // A request becomes overdue after a few times the recent response time. The caller then asks another peer, and the
 // first valid response wins. A peer with an overdue request gets no more, so a silent peer delays one round of
 // requests.
+//
+// The number of awaited requests and the size of their responses follow the capacity of the node's link: both grow
+// while responses take less than kTargetResponseTime, and shrink while they take more than twice as long.
 class RequestPool {
  public:
+  static constexpr std::size_t kMinAwaitedRequests = 2;
+  static constexpr std::size_t kInitialAwaitedRequests = 6;
   static constexpr std::size_t kMaxAwaitedRequests = 16;
   static constexpr std::size_t kMaxRequestsPerPeer = 4;
-  static constexpr Duration kMinOverdueTimeout = std::chrono::milliseconds{250};
-  static constexpr Duration kMaxOverdueTimeout = std::chrono::seconds{4};
-  static constexpr Duration kResponseTimeout = std::chrono::seconds{10};
+  static constexpr Duration kTargetResponseTime = std::chrono::seconds{1};
+  // If this many random peers are all late, the cause is the node's own link, and repeating their requests would only
+  // slow it further. With a third of the peers silent, that conclusion is wrong once in 6,561 times.
+  static constexpr std::size_t kCongestionPeerCount = 8;
+  // A later response is ignored.
+  static constexpr Duration kResponseTimeout = 2 * ResponseTimer::kMaxTimeout;
   // For this long after an overdue request, a peer is used only if no other one can be.
   static constexpr Duration kSlowPeerPenalty = std::chrono::seconds{10};
   static constexpr Duration kInvalidResponsePenalty = std::chrono::seconds{60};
@@ -35,7 +44,7 @@ class RequestPool {
   // Request ids count up from `first_request_id`.
   RequestPool(const ComponentContext& context, SyncRequestId first_request_id);
 
-  // Call it before the send_request() calls of each pass.
+  // Call it before the ensure_request() calls of each pass.
   void expire_requests(NextDeadline& deadline);
   // Unless `request_id` is awaited, sends `body` to one of `candidates` and stores the new id in `request_id`.
   // Returns false if it had to send and could not.
@@ -44,10 +53,17 @@ class RequestPool {
   // Whether the request is unanswered and not overdue.
   [[nodiscard]] bool is_awaited(std::optional<SyncRequestId> request_id) const;
 
-  // Returns the request that a response answers, or nothing if `peer` was not sent one with that id.
-  [[nodiscard]] std::optional<SyncRequestBody> take_request(PeerIndex peer, SyncRequestId request_id,
-                                                            MonotonicTime now);
-  void rate_response(PeerIndex peer, ResponseQuality quality, MonotonicTime now);
+  // The size of response to ask for: `max_bytes` on a fast link, and a fraction of it on a slow one.
+  [[nodiscard]] std::uint32_t scale_response_bytes(std::uint32_t max_bytes) const;
+  // Polls a timer that expires `timeout` after `progress_time`, or later while data may be on its way over a slow link.
+  [[nodiscard]] bool poll_stall_timer(MonotonicTime progress_time, Duration timeout, NextDeadline& deadline) const;
+
+  // Passes the request that a response answers to `rate_response`. Returns false if `peer` was not sent one with that
+  // id.
+  bool finish_request(PeerIndex peer, SyncRequestId request_id, MonotonicTime now,
+                      const std::function<ResponseQuality(const SyncRequestBody&)>& rate_response);
+  // The peer sent invalid data.
+  void ban_peer(PeerIndex peer, MonotonicTime now);
   [[nodiscard]] bool is_banned(PeerIndex peer, MonotonicTime now) const { return now < peers_[peer].banned_until; }
   void cancel_requests(PeerIndex peer);
 
@@ -57,6 +73,8 @@ class RequestPool {
     SyncRequestBody body;
     MonotonicTime send_time;
     bool is_overdue = false;
+    // Another peer has answered, so this one's delay says nothing about the node's link.
+    bool is_superseded = false;
   };
   struct Peer {
     std::size_t request_count = 0;
@@ -69,8 +87,10 @@ class RequestPool {
   using Requests = std::map<SyncRequestId, SentRequest>;
 
   [[nodiscard]] std::optional<PeerIndex> select_peer(std::span<const PeerIndex> candidates, NextDeadline& deadline);
+  [[nodiscard]] bool is_link_congested() const;
   Requests::iterator erase_request(Requests::iterator request);
-  void record_response_time(Duration response_time);
+  void record_response_time(const SentRequest& request, MonotonicTime now);
+  [[nodiscard]] ResponseTimer& get_timer(const SyncRequestBody& body) { return timers_.at(body.index()); }
 
   Outbox& outbox_;
   Metric& invalid_responses_;
@@ -80,9 +100,11 @@ class RequestPool {
   Requests requests_;
   std::size_t awaited_count_ = 0;
   std::vector<Peer> peers_;
-  boost::circular_buffer<Duration> response_times_{kMaxAwaitedRequests};
-  Duration overdue_timeout_ = 2 * kMinOverdueTimeout;
-  Duration last_response_time_{};
+  std::array<ResponseTimer, std::variant_size_v<SyncRequestBody>> timers_;
+  std::size_t max_awaited_count_ = kInitialAwaitedRequests;
+  // Of the answered requests for bulk data, when the latest was sent.
+  MonotonicTime answered_send_time_ = MonotonicTime::min();
+  MonotonicTime last_unavailable_time_ = MonotonicTime::min();
 };
 
 }  // namespace furrow::sync

@@ -1,114 +1,100 @@
 #include "sync/snapshot_download.h"
 
+#include <cmath>
+
 #include "common/log.h"
+#include "sync/pin_schedule.h"
 
 namespace furrow::sync {
-namespace {
 
-// The query names a commit at least this far ahead, so that it reaches the peers before they pass that commit.
-constexpr Duration kQueryLeadTime = std::chrono::milliseconds{250};
-constexpr Duration kOfferTransitTime = std::chrono::seconds{1};
-
-}  // namespace
-
-SnapshotDownload::SnapshotDownload(const DownloadContext& context, HeightRange missing_heights, MonotonicTime now)
-    : context_{context},
-      after_height_{missing_heights.after},
-      selection_time_{now + get_offer_timeout(context.component.chain) + kOfferTransitTime},
-      progress_time_{now},
-      is_queried_(context.component.chain.get_validator_count()),
-      has_offered_(is_queried_.size()) {
-  const auto lead_count = static_cast<std::uint64_t>(1 + kQueryLeadTime / context.component.chain.get_block_interval());
-  queried_height_ = missing_heights.last + lead_count;
-}
-
-void SnapshotDownload::query_new_peers() {
-  std::vector<PeerIndex> peers = context_.links.get_connected_peers();
-  std::erase_if(peers, [&](PeerIndex peer) { return bool{is_queried_[peer]}; });
-  if (peers.empty()) return;
-  for (const PeerIndex peer : peers) is_queried_[peer] = true;
-  context_.component.outbox.send_to_peers(peers, SyncPeerMessage{SnapshotQuery{height_.value_or(queried_height_)}});
-}
-
-void SnapshotDownload::remove_peer(PeerIndex peer) {
-  is_queried_[peer] = false;
-  has_offered_[peer] = false;
-  for (auto& [height, offer] : offers_) std::erase(offer.peers, peer);
-}
-
-void SnapshotDownload::handle_offer(PeerIndex peer, SnapshotOffer offer, MonotonicTime now) {
-  if (has_offered_[peer]) return;
-  has_offered_[peer] = true;
-  const Height height = offer.certificate.get_committed_height();
-  if (height <= after_height_ || context_.pool.is_banned(peer, now) || (height_ && height != height_)) return;
-  if (!offers_.contains(height)) {
-    if (!verify_certificate(context_.component.chain, context_.component.verifier, offer.certificate)) {
-      return context_.pool.rate_response(peer, ResponseQuality::invalid, now);
-    }
-    offers_[height].certificate = std::make_shared<const QuorumCertificate>(std::move(offer.certificate));
-  }
-  offers_[height].peers.push_back(peer);
-}
-
-// More than f offers include an honest one. After the timeout, fewer must do.
-void SnapshotDownload::select_offer(bool has_timed_out) {
-  const auto count_peers = [](const auto& entry) { return std::pair{entry.second.peers.size(), entry.first}; };
-  const auto best = std::ranges::max_element(offers_, {}, count_peers);
-  if (best == offers_.end()) return;
-  if (!has_timed_out && best->second.peers.size() <= context_.component.chain.get_max_faulty_count()) return;
-  height_ = best->first;
-  pieces_[std::nullopt] = {};
-  log_message(LogLevel::info, "sync: downloading the snapshot of height {}", *height_);
-}
-
-bool SnapshotDownload::advance(Height committed_height, NextDeadline& deadline) {
-  query_new_peers();
+Result<bool> SnapshotDownload::advance(Height committed_height, NextDeadline& deadline) {
+  if (!sources_.advance(deadline)) return make_error("no peer offered a newer state");
+  if (!sources_.get_certificate()) return false;
   if (!height_) {
-    const auto has_offered = [&](PeerIndex peer) { return bool{has_offered_[peer]}; };
-    const bool has_timed_out =
-        std::ranges::all_of(context_.links.get_connected_peers(), has_offered) || deadline.poll_timer(selection_time_);
-    select_offer(has_timed_out);
+    height_ = sources_.get_certificate()->get_committed_height();
+    pieces_[std::nullopt] = {};
     progress_time_ = deadline.get_now();
-    if (!height_) return !has_timed_out;
+    log_message(LogLevel::info, "sync: downloading the snapshot of height {} from {} peers", *height_,
+                sources_.list_sources(progress_time_).size());
   }
-  if (committed_height >= *height_) return false;
+  if (committed_height >= *height_) return true;
   request_pieces(deadline);
   const auto is_being_checked = [](const auto& entry) { return entry.second.source.has_value(); };
   const bool awaits_execution = pieces_.empty() || std::ranges::any_of(pieces_, is_being_checked);
-  const auto is_banned = [&](PeerIndex peer) { return context_.pool.is_banned(peer, deadline.get_now()); };
-  const bool has_source = !std::ranges::all_of(offers_.at(*height_).peers, is_banned);
-  return awaits_execution || (has_source && !deadline.poll_timer(progress_time_ + kStallTimeout));
+  if (!awaits_execution) FURROW_RETURN_IF_ERROR(check_progress(deadline));
+  return false;
+}
+
+Result<void> SnapshotDownload::check_progress(NextDeadline& deadline) {
+  const MonotonicTime now = deadline.get_now();
+  const std::vector<PeerIndex> sources = sources_.list_sources(now);
+  if (sources.empty()) return make_error("every source has released it or sent invalid data");
+  const bool is_connected = std::ranges::any_of(sources, [&](PeerIndex peer) { return context_.links.is_up(peer); });
+  const Duration timeout = is_connected ? kStallTimeout : kPinLease;
+  if (deadline.poll_timer(progress_time_ + timeout)) {
+    return make_error("no valid piece arrived for {} s", timeout / std::chrono::seconds{1});
+  }
+  if (!sources_.has_alternative(now)) {
+    rate_start_time_.reset();
+    return {};
+  }
+  if (!rate_start_time_) {
+    rate_start_time_ = now;
+    rate_start_bytes_ = verified_bytes_;
+  }
+  const unsigned failure_count = sources_.count_failures(now);
+  const double min_bytes_per_s = std::max(1.0, kMinBytesPerSecond / std::pow(kRateDivisor, failure_count));
+  const std::chrono::duration<double> earned_time{static_cast<double>(verified_bytes_ - rate_start_bytes_) /
+                                                  min_bytes_per_s};
+  const Duration allowed_time = (failure_count + 1) * kRateGracePeriod + std::chrono::ceil<Duration>(earned_time);
+  if (!deadline.poll_timer(*rate_start_time_ + allowed_time)) return {};
+  return make_error("validators {} sent less than {:.0f} bytes per second", fmt::join(sources, ", "), min_bytes_per_s);
 }
 
 void SnapshotDownload::request_pieces(NextDeadline& deadline) {
-  while (next_chunk_index_ < chunk_count_ && pieces_.size() < get_chunk_window(context_.options)) {
-    pieces_[next_chunk_index_++] = {};
+  for (; !unrequested_indexes_.empty() && pieces_.size() < get_chunk_window(context_.options);
+       unrequested_indexes_.pop_front()) {
+    pieces_[unrequested_indexes_.front()] = {};
   }
-  const std::vector<PeerIndex>& peers = offers_.at(*height_).peers;
-  for (auto& [index, piece] : pieces_) {
-    if (piece.source) continue;
-    if (!context_.pool.ensure_request(piece.request_id, SnapshotPieceRequest{*height_, index}, peers, deadline)) return;
+  std::vector<PeerIndex> peers = sources_.list_sources(deadline.get_now());
+  std::erase_if(peers, [&](PeerIndex peer) { return !context_.links.is_up(peer); });
+  // An overdue piece may be on its way over a slow link, so it is requested again only if no new one can be.
+  for (const bool is_repetition : {false, true}) {
+    for (auto& [index, piece] : pieces_) {
+      if (piece.source || piece.request_id.has_value() != is_repetition) continue;
+      if (!context_.pool.ensure_request(piece.request_id, SnapshotPieceRequest{*height_, index}, peers, deadline))
+        return;
+    }
   }
 }
 
 ResponseQuality SnapshotDownload::handle_response(AnsweredRequest answered) {
   const auto& request = std::get<SnapshotPieceRequest>(answered.request);
+  if (std::holds_alternative<UnavailableResponse>(answered.response)) {
+    sources_.withdraw_offer(answered.peer, request.height);
+    return ResponseQuality::unavailable;
+  }
   auto* const response = std::get_if<SnapshotPieceResponse>(&answered.response);
   if (response == nullptr || response->bytes.size() > kMaxSnapshotPieceBytes) return ResponseQuality::invalid;
   const auto piece = pieces_.find(request.chunk_index);
   if (request.height != height_ || piece == pieces_.end() || piece->second.source) return ResponseQuality::useful;
   piece->second.source = answered.peer;
+  piece->second.size_bytes = response->bytes.size();
   Outbox& outbox = context_.component.outbox;
   if (request.chunk_index) {
     outbox.send<ExecutionInput>(RestoreSnapshotChunk{*height_, *request.chunk_index, std::move(response->bytes)});
   } else {
-    outbox.send<ExecutionInput>(BeginSnapshotRestore{offers_.at(*height_).certificate, std::move(response->bytes)});
+    outbox.send<ExecutionInput>(BeginSnapshotRestore{sources_.get_certificate(), std::move(response->bytes)});
   }
   return ResponseQuality::useful;
 }
 
 void SnapshotDownload::handle_check(const SnapshotManifestChecked& check, MonotonicTime now) {
-  if (finish_check(check.height, std::nullopt, check.chunk_count.has_value(), now)) chunk_count_ = check.chunk_count;
+  if (!finish_check(check.height, std::nullopt, check.chunk_count.has_value(), now)) return;
+  chunk_count_ = check.chunk_count;
+  for (std::uint32_t index = 0; index < chunk_count_; ++index) {
+    if (!std::ranges::binary_search(check.reused_indexes, index)) unrequested_indexes_.push_back(index);
+  }
 }
 
 void SnapshotDownload::handle_check(const SnapshotChunkChecked& check, MonotonicTime now) {
@@ -119,9 +105,11 @@ bool SnapshotDownload::finish_check(Height height, PieceIndex index, bool is_val
   const auto piece = pieces_.find(index);
   if (height != height_ || piece == pieces_.end() || !piece->second.source) return false;
   if (!is_valid) {
-    context_.pool.rate_response(*std::exchange(piece->second, {}).source, ResponseQuality::invalid, now);
+    context_.pool.ban_peer(*piece->second.source, now);
+    piece->second = {};
     return false;
   }
+  verified_bytes_ += piece->second.size_bytes;
   pieces_.erase(piece);
   progress_time_ = now;
   return true;
@@ -129,7 +117,8 @@ bool SnapshotDownload::finish_check(Height height, PieceIndex index, bool is_val
 
 std::string SnapshotDownload::describe_progress() const {
   if (!chunk_count_) return "snapshot: waiting for peers";
-  return fmt::format("snapshot: {} of {} chunks", next_chunk_index_ - pieces_.size(), *chunk_count_);
+  return fmt::format("snapshot: {} of {} chunks", *chunk_count_ - unrequested_indexes_.size() - pieces_.size(),
+                     *chunk_count_);
 }
 
 }  // namespace furrow::sync

@@ -1,13 +1,10 @@
 #pragma once
 
-#include "sync/download_context.h"
+#include <deque>
+
+#include "sync/snapshot_sources.h"
 
 namespace furrow::sync {
-
-// How long a peer waits for the commit that a SnapshotQuery names before it offers its current state.
-[[nodiscard]] inline Duration get_offer_timeout(const Chain& chain) {
-  return std::chrono::milliseconds{500} + 4 * chain.get_block_interval();
-}
 
 // The number of snapshot chunks that may be requested or waiting for execution.
 [[nodiscard]] inline std::size_t get_chunk_window(const Options& options) {
@@ -16,58 +13,61 @@ namespace furrow::sync {
   return std::max<std::size_t>(kMinChunkCount, options.window_bytes / kMaxSnapshotPieceBytes);
 }
 
-// One attempt to download a snapshot. The peers are asked to keep the state of the same future commit; execution
-// verifies the manifest against the certified state hash and each chunk against the manifest.
+// One attempt to download a snapshot. Execution verifies the manifest against the certified state hash and each chunk
+// against the manifest, and keeps the chunks of an earlier attempt that have not changed.
 class SnapshotDownload {
  public:
-  // The attempt fails after this long without a valid piece, or when no peer that offered the snapshot is connected.
-  static constexpr Duration kStallTimeout = std::chrono::seconds{5};
+  // The attempt fails after this long without a valid piece.
+  static constexpr Duration kStallTimeout = std::chrono::seconds{60};
+  // Sources that may all be faulty must average this rate from the grace period on, if there is an alternative. The
+  // node's own link may be the limit, so each failure of the same sources divides the rate by kRateDivisor and adds one
+  // grace period.
+  static constexpr double kMinBytesPerSecond = 4.0 * kMebibyte;
+  static constexpr double kRateDivisor = 4;
+  static constexpr Duration kRateGracePeriod = std::chrono::seconds{3};
 
-  // `missing_heights.last` is the highest known commit. Offers at or below `missing_heights.after` are ignored.
-  SnapshotDownload(const DownloadContext& context, HeightRange missing_heights, MonotonicTime now);
+  // Offers at or below `after_height` are ignored. `history` outlives this object.
+  SnapshotDownload(const DownloadContext& context, SnapshotAttemptHistory& history, Height after_height,
+                   MonotonicTime now)
+      : context_{context}, sources_{context, history, after_height, now} {}
 
-  // The peer's link went down. It may have restarted and lost the state that it offered.
-  void remove_peer(PeerIndex peer);
-  void handle_offer(PeerIndex peer, SnapshotOffer offer, MonotonicTime now);
+  [[nodiscard]] SnapshotSources& get_sources() { return sources_; }
   [[nodiscard]] ResponseQuality handle_response(AnsweredRequest answered);
   void handle_check(const SnapshotManifestChecked& check, MonotonicTime now);
   void handle_check(const SnapshotChunkChecked& check, MonotonicTime now);
-  // Returns false once the attempt has failed or `committed_height` has reached the snapshot.
-  [[nodiscard]] bool advance(Height committed_height, NextDeadline& deadline);
+  // Returns whether `committed_height` has reached the snapshot, or why the attempt has failed.
+  [[nodiscard]] Result<bool> advance(Height committed_height, NextDeadline& deadline);
 
+  [[nodiscard]] bool is_waiting_for_offers() const { return !height_; }
+  [[nodiscard]] std::uint64_t get_verified_bytes() const { return verified_bytes_; }
   [[nodiscard]] std::string describe_progress() const;
 
  private:
-  struct Offer {
-    std::shared_ptr<const QuorumCertificate> certificate;
-    std::vector<PeerIndex> peers;
-  };
   struct Piece {
     std::optional<SyncRequestId> request_id;
     // Set while execution checks the piece.
     std::optional<PeerIndex> source;
+    std::size_t size_bytes = 0;
   };
   // The manifest has no index.
   using PieceIndex = std::optional<std::uint32_t>;
 
-  void query_new_peers();
-  void select_offer(bool has_timed_out);
   void request_pieces(NextDeadline& deadline);
+  [[nodiscard]] Result<void> check_progress(NextDeadline& deadline);
   // Returns whether the check was of a piece of this download and passed.
   bool finish_check(Height height, PieceIndex index, bool is_valid, MonotonicTime now);
 
   DownloadContext context_;
-  Height after_height_;
-  MonotonicTime selection_time_;
-  MonotonicTime progress_time_;
-  Height queried_height_;
-  std::vector<bool> is_queried_;
-  std::vector<bool> has_offered_;
-  std::map<Height, Offer> offers_;
+  SnapshotSources sources_;
   std::optional<Height> height_;
-  std::map<PieceIndex, Piece> pieces_;
   std::optional<std::uint32_t> chunk_count_;
-  std::uint32_t next_chunk_index_ = 0;
+  std::deque<std::uint32_t> unrequested_indexes_;
+  std::map<PieceIndex, Piece> pieces_;
+  MonotonicTime progress_time_;
+  std::uint64_t verified_bytes_ = 0;
+  // Since when the minimum rate applies, and verified_bytes_ at that time.
+  std::optional<MonotonicTime> rate_start_time_;
+  std::uint64_t rate_start_bytes_ = 0;
 };
 
 }  // namespace furrow::sync

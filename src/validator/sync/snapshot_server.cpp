@@ -1,68 +1,107 @@
 #include "sync/snapshot_server.h"
 
-#include "sync/snapshot_download.h"
-
 namespace furrow::sync {
 
 SnapshotServer::SnapshotServer(const ComponentContext& context)
-    : outbox_{context.outbox},
-      offer_timeout_{get_offer_timeout(context.chain)},
+    : chain_{context.chain},
+      outbox_{context.outbox},
       pin_count_{context.metrics.get_gauge("sync_pinned_states", "Committed states kept for peers to download.")} {}
 
 void SnapshotServer::handle_query(PeerIndex peer, SnapshotQuery query, MonotonicTime now) {
-  queries_[peer] = {query.min_height, now + offer_timeout_};
+  const std::chrono::milliseconds period = get_pin_period(query.pin_class);
+  const auto period_ms = static_cast<UnixTimeMs>(period.count());
+  queries_[peer] = {query.pin_class, (committed_header_.time_ms / period_ms + 1) * period_ms,
+                    now + period + get_commit_timeout(chain_, query.pin_class)};
 }
 
-// Queries are answered before the next commit replaces this one, so that all peers offer the same height.
-void SnapshotServer::handle_commit(CommitStored commit, MonotonicTime now) {
-  latest_commit_ = std::move(commit);
-  latest_commit_time_ = now;
-  NextDeadline deadline{now};
-  answer_queries(deadline);
+void SnapshotServer::renew_pin(PeerIndex peer, Height height, MonotonicTime now) {
+  const auto pin = pins_.find(height);
+  if (pin == pins_.end()) return outbox_.send_to_peer(peer, SyncPeerMessage{SnapshotWithdrawal{height}});
+  pin->second.expiry_time = std::min(now + kPinLease, pin->second.creation_time + kMaxPinLifetime);
 }
 
-SyncResponseBody SnapshotServer::read_piece(const SnapshotPieceRequest& request, MonotonicTime now) {
-  const auto pin = pins_.find(request.height);
-  if (pin == pins_.end()) return UnavailableResponse{};
-  pin->second.last_use_time = now;
-  const Snapshot& snapshot = *pin->second.snapshot;
-  if (!request.chunk_index) return SnapshotPieceResponse{snapshot.read_manifest()};
-  if (*request.chunk_index >= snapshot.get_chunk_count()) return UnavailableResponse{};
-  return SnapshotPieceResponse{snapshot.read_chunk(*request.chunk_index)};
+void SnapshotServer::note_commit(const ExecutionHeader& header, MonotonicTime now) {
+  committed_header_ = header;
+  commit_time_ = now;
+}
+
+void SnapshotServer::add_pin(SnapshotPinned pinned, MonotonicTime now) {
+  requested_time_ms_.reset();
+  const ExecutionHeader header = pinned.get_header();
+  const auto [entry, is_new] = pins_.try_emplace(header.height, Pin{std::move(pinned), now});
+  if (!is_new) outbox_.send<SnapshotReaderInput>(ReleaseSnapshot{header.height});
+  Pin& pin = entry->second;
+  pin.creation_time = now;
+  pin.expiry_time = std::max(pin.expiry_time, now + kMinPinLifetime);
+  std::vector<PeerIndex> peers;
+  for (const auto& [peer, query] : queries_) {
+    if (query.min_time_ms > header.time_ms) continue;
+    peers.push_back(peer);
+    if (query.pin_class != PinClass::seconds && query.min_time_ms != 0)
+      reserved_heights_[query.pin_class] = header.height;
+  }
+  for (const PeerIndex peer : peers) queries_.erase(peer);
+  if (!peers.empty()) outbox_.send_to_peers(peers, SyncPeerMessage{SnapshotOffer{*pin.content.certificate}});
+}
+
+const SnapshotPinned* SnapshotServer::find_pin(Height height) const {
+  const auto pin = pins_.find(height);
+  return pin == pins_.end() ? nullptr : &pin->second.content;
 }
 
 void SnapshotServer::advance(NextDeadline& deadline) {
-  answer_queries(deadline);
-  std::erase_if(pins_, [&](const auto& entry) {
-    const Pin& pin = entry.second;
-    return deadline.poll_timer(std::min(pin.last_use_time + kPinIdleTimeout, pin.creation_time + kMaxPinLifetime));
-  });
+  request_pin(deadline);
+  release_pins(deadline);
+  update_retained_height(deadline);
   pin_count_.set(std::ssize(pins_));
 }
 
-void SnapshotServer::answer_queries(NextDeadline& deadline) {
-  std::erase_if(queries_, [&](const auto& entry) {
-    const auto& [peer, query] = entry;
-    const bool is_reached = latest_commit_.state && latest_commit_.state->get_header().height >= query.min_height;
-    // A stalled chain may be waiting for this very peer.
-    const MonotonicTime stall_time = latest_commit_time_ + offer_timeout_;
-    if (!is_reached && !deadline.poll_timer(std::min(query.timeout_time, stall_time))) return false;
-    if (latest_commit_.certificate) send_offer(peer, query.min_height, deadline.get_now());
-    return true;
-  });
+void SnapshotServer::request_pin(NextDeadline& deadline) {
+  std::optional<UnixTimeMs> min_time_ms;
+  for (auto& [peer, query] : queries_) {
+    const MonotonicTime stall_time = commit_time_ + get_commit_timeout(chain_, query.pin_class);
+    if (deadline.poll_timer(std::min(query.timeout_time, stall_time))) query.min_time_ms = 0;
+    min_time_ms = std::min(query.min_time_ms, min_time_ms.value_or(query.min_time_ms));
+  }
+  if (!min_time_ms || (requested_time_ms_ && requested_time_ms_ <= min_time_ms)) return;
+  requested_time_ms_ = min_time_ms;
+  outbox_.send<ExecutionInput>(PinSnapshot{SnapshotOwner::sync, *min_time_ms});
 }
 
-void SnapshotServer::send_offer(PeerIndex peer, Height min_height, MonotonicTime now) {
-  auto pin = pins_.lower_bound(min_height);
-  if (pin == pins_.end()) {
-    if (pins_.size() < kMaxPins) {
-      const CommittedState& state = *latest_commit_.state;
-      pins_.try_emplace(state.get_header().height, Pin{latest_commit_.certificate, state.create_snapshot(), now});
+void SnapshotServer::release_pins(NextDeadline& deadline) {
+  std::vector<Height> released_heights;
+  std::vector<Height> old_heights;
+  for (const auto& [height, pin] : pins_) {
+    // The age is in block time, because a pin costs nothing while the state does not change.
+    const UnixTimeMs age_ms =
+        committed_header_.time_ms - std::min(committed_header_.time_ms, pin.content.get_header().time_ms);
+    if (deadline.poll_timer(pin.expiry_time)) {
+      released_heights.push_back(height);
+    } else if (std::chrono::milliseconds{age_ms} >= kMinPinLifetime) {
+      old_heights.push_back(height);
     }
-    pin = std::prev(pins_.end());
   }
-  pin->second.last_use_time = now;
-  outbox_.send_to_peer(peer, SyncPeerMessage{SnapshotOffer{*pin->second.certificate}});
+  // Of the unreserved pins the newest go first, because their downloads have the least to lose.
+  std::ranges::sort(old_heights, {}, [this](Height height) { return std::pair{!is_reserved(height), height}; });
+  for (; old_heights.size() > kMaxOldPins; old_heights.pop_back()) released_heights.push_back(old_heights.back());
+  for (const Height height : released_heights) {
+    retention_end_times_[height] = deadline.get_now() + (deadline.get_now() - pins_.at(height).creation_time);
+    pins_.erase(height);
+    outbox_.send<SnapshotReaderInput>(ReleaseSnapshot{height});
+  }
+}
+
+bool SnapshotServer::is_reserved(Height height) const {
+  return std::ranges::any_of(reserved_heights_, [&](const auto& entry) { return entry.second == height; });
+}
+
+void SnapshotServer::update_retained_height(NextDeadline& deadline) {
+  std::erase_if(retention_end_times_, [&](const auto& entry) { return deadline.poll_timer(entry.second); });
+  std::optional<Height> height;
+  if (!retention_end_times_.empty()) height = retention_end_times_.begin()->first;
+  if (!pins_.empty() && (!height || pins_.begin()->first < *height)) height = pins_.begin()->first;
+  if (height != retained_height_) outbox_.send<StorageInput>(RetainHistory{height});
+  retained_height_ = height;
 }
 
 }  // namespace furrow::sync

@@ -44,9 +44,11 @@ class Sync final : public Component<SyncInput> {
  private:
   void handle_input(FromPeer<SyncPeerMessage> input) {
     const PeerIndex peer = input.peer;
-    const auto handle = [&](auto& message) {
-      if constexpr (requires { server_.handle_message(peer, message, now_); }) {
-        server_.handle_message(peer, std::move(message), now_);
+    const auto handle = [&]<typename Message>(Message& message) {
+      if constexpr (std::is_constructible_v<ServingQueue::Message, Message>) {
+        server_.handle_message(peer, std::move(message));
+      } else if constexpr (std::is_same_v<Message, SnapshotRenewal>) {
+        server_.get_snapshot_server().renew_pin(peer, message.height, now_);
       } else if (context_.chain.is_validator(peer)) {  // Followers are never asked for anything.
         this->handle_answer(peer, std::move(message));
       }
@@ -58,14 +60,15 @@ class Sync final : public Component<SyncInput> {
     if (catch_up_pool_.is_banned(peer, now_)) return;
     const std::optional<QuorumCertificate>& certificate = announcement.certificate;
     if (certificate && certificate->get_committed_height() > lag_.get_target_height()) {
-      if (!verify_certificate(context_.chain, context_.verifier, *certificate)) {
-        return catch_up_pool_.rate_response(peer, ResponseQuality::invalid, now_);
+      if (!certificates_.verify_certificate(*certificate)) {
+        return catch_up_pool_.ban_peer(peer, now_);
       }
       lag_.add_target(*certificate->data.committed_header, now_);
     }
     lag_.add_startup_report(peer);
   }
 
+  void handle_answer(PeerIndex peer, SnapshotWithdrawal withdrawal) { catch_up_.handle_withdrawal(peer, withdrawal); }
   void handle_answer(PeerIndex peer, SnapshotOffer offer) { catch_up_.handle_offer(peer, std::move(offer), now_); }
 
   void handle_answer(PeerIndex peer, SyncResponse response) {
@@ -81,14 +84,9 @@ class Sync final : public Component<SyncInput> {
   // Returns whether the response answers a request of `pool`.
   template <typename Downloader>
   bool deliver_response(RequestPool& pool, Downloader& downloader, PeerIndex peer, SyncResponse& response) {
-    auto request = pool.take_request(peer, response.request_id, now_);
-    if (!request) return false;
-    const ResponseQuality quality =
-        std::holds_alternative<UnavailableResponse>(response.body)
-            ? ResponseQuality::unavailable
-            : downloader.handle_response({peer, std::move(*request), std::move(response.body)}, now_);
-    pool.rate_response(peer, quality, now_);
-    return true;
+    return pool.finish_request(peer, response.request_id, now_, [&](const SyncRequestBody& request) {
+      return downloader.handle_response({peer, request, std::move(response.body)}, now_);
+    });
   }
 
   void handle_input(LinkChanged change) {
@@ -112,14 +110,20 @@ class Sync final : public Component<SyncInput> {
   }
 
   void handle_input(const CommitStored& commit) {
-    stored_header_ = commit.state->get_header();
+    stored_header_ = commit.header;
     catch_up_.note_stored_height(stored_header_->height);
-    server_.handle_commit(commit, now_);
+    server_.handle_commit(commit);
+  }
+
+  void handle_input(const BlockCommitted& input) {
+    catch_up_.note_executed_height(input.header.height, now_);
+    if (input.certificate) server_.get_snapshot_server().note_commit(input.header, now_);
   }
 
   void handle_input(const CommitCertified& input) { lag_.add_target(*input.certificate->data.committed_header, now_); }
   void handle_input(CommitSubmitted input) { lag_.note_submitted_height(input.height); }
-  void handle_input(const BlockCommitted& input) { catch_up_.note_executed_height(input.header.height, now_); }
+  void handle_input(SnapshotPinned pinned) { server_.get_snapshot_server().add_pin(std::move(pinned), now_); }
+  void handle_input(SnapshotChunkRead read) { server_.handle_chunk(std::move(read), now_); }
   void handle_input(const SnapshotManifestChecked& check) { catch_up_.handle_check(check, now_); }
   void handle_input(const SnapshotChunkChecked& check) { catch_up_.handle_check(check, now_); }
   void handle_input(StoredBlocksRead read) { catch_up_.handle_stored_blocks(std::move(read)); }
@@ -153,12 +157,13 @@ class Sync final : public Component<SyncInput> {
   ComponentContext context_;
   Options options_;
   LinkTable links_{context_.chain};
+  CertificateCache certificates_{context_};
   LagTracker lag_{context_.chain, context_.self};
   // Separate pools, so that peers that have pruned old history are still asked for recent blocks.
   RequestPool catch_up_pool_{context_, make_first_request_id(context_, "catch-up requests")};
   RequestPool backfill_pool_{context_, make_first_request_id(context_, "backfill requests")};
-  CatchUp catch_up_{{context_, options_, links_, catch_up_pool_}, lag_};
-  Backfill backfill_{{context_, options_, links_, backfill_pool_}};
+  CatchUp catch_up_{{context_, options_, links_, certificates_, catch_up_pool_}, lag_};
+  Backfill backfill_{{context_, options_, links_, certificates_, backfill_pool_}};
   SyncServer server_{context_, options_};
 
   MonotonicTime now_;

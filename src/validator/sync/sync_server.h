@@ -1,57 +1,61 @@
 #pragma once
 
-#include <deque>
+#include <set>
 
 #include "common/byte_pacer.h"
 #include "sync/options.h"
-#include "sync/request_pool.h"
+#include "sync/serving_queue.h"
 #include "sync/snapshot_server.h"
 
 namespace furrow::sync {
 
-// Answers peers. Requests are served one at a time, round-robin over the peers, within Options::serve_bytes_per_s.
+// Answers peers, one message at a time, within Options::serve_bytes_per_s.
 class SyncServer {
  public:
-  // Catch-up's, backfill's and a few gap polls. A further request is answered as unavailable.
-  static constexpr std::size_t kMaxQueuedRequestsPerPeer = 3 * RequestPool::kMaxRequestsPerPeer;
-  // The least that a request is charged, which limits the rate of small requests.
+  // The least that a message is charged, which limits the rate of small ones.
   static constexpr std::uint64_t kMinRequestCostBytes = 4 * kKibibyte;
 
   SyncServer(const ComponentContext& context, const Options& options);
 
   void open_storage(std::shared_ptr<const QuorumCertificate> certificate);
-  void handle_commit(const CommitStored& commit, MonotonicTime now);
-  void handle_message(PeerIndex peer, CommitQuery query, MonotonicTime now);
-  void handle_message(PeerIndex peer, SnapshotQuery query, MonotonicTime now);
-  void handle_message(PeerIndex peer, SyncRequest request, MonotonicTime now);
+  void handle_commit(const CommitStored& commit);
+  void handle_message(PeerIndex peer, ServingQueue::Message message);
   void handle_served(HistoryServed served, MonotonicTime now);
+  void handle_chunk(SnapshotChunkRead read, MonotonicTime now);
   void remove_peer(PeerIndex peer);
   void advance(NextDeadline& deadline);
 
- private:
-  void announce_commit();
-  void serve_next_request(MonotonicTime now);
-  void send_response(PeerIndex peer, SyncResponse response, std::uint64_t cost_bytes, MonotonicTime now);
+  [[nodiscard]] SnapshotServer& get_snapshot_server() { return snapshots_; }
 
+ private:
+  struct PendingRead {
+    PeerIndex peer = 0;
+    std::uint64_t request_id = 0;
+  };
+
+  void serve_message(PeerIndex peer, CommitQuery query, MonotonicTime now);
+  void serve_message(PeerIndex peer, SnapshotQuery query, MonotonicTime now);
+  void serve_message(PeerIndex peer, SyncRequest request, MonotonicTime now);
+  void announce_commit(std::span<const PeerIndex> peers);
+  // Answers the request of pending_read_.
+  void finish_read(SyncResponseBody body, std::uint64_t cost_bytes, MonotonicTime now);
+  void charge_peer(PeerIndex peer, std::uint64_t cost_bytes, MonotonicTime now);
+
+  const Chain& chain_;
   Outbox& outbox_;
   std::uint64_t response_bytes_;
   Metric& served_bytes_;
   Metric& refused_requests_;
   BytePacer pacer_;
   SnapshotServer snapshots_;
+  ServingQueue queue_;
+  std::optional<PendingRead> pending_read_;
 
   bool is_storage_open_ = false;
   std::shared_ptr<const QuorumCertificate> certificate_;
   Height executed_height_;
-  struct CommitListener {
-    bool is_subscribed = false;
-    bool needs_announcement = true;
-  };
-  std::map<PeerIndex, CommitListener> commit_listeners_;
-
-  std::map<PeerIndex, std::deque<SyncRequest>> queues_;
-  PeerIndex last_served_peer_ = 0;
-  bool is_read_pending_ = false;
+  std::set<PeerIndex> subscribers_;
+  bool is_announcement_due_ = false;
 };
 
 }  // namespace furrow::sync

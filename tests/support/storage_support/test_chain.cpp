@@ -34,6 +34,7 @@ const StoreCommit& TestChain::append_commit(const Shape& shape) {
   const VoteData vote{.height = last_header_.height + 2, .committed_header = last_header_};
   execution_.process_message(CommitBlock{std::make_shared<const QuorumCertificate>(network.certify_vote(vote))});
   commits.push_back(execution_.list_messages<StorageInput, StoreCommit>().back());
+  states[last_header_.height] = execution_.get_state();
   execution_.sent.clear();
   return commits.back();
 }

@@ -32,6 +32,7 @@ class TestChain {
   TestNetwork network;
   StoreRestoredState genesis_state;
   std::vector<StoreCommit> commits;
+  std::map<Height, SharedState> states;  // After each commit.
 
  private:
   [[nodiscard]] FullBlock make_block(const Shape& shape);

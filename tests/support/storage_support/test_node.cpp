@@ -29,8 +29,8 @@ TestNode::TestNode(const TestNetwork& network, PeerIndex self, std::shared_ptr<s
   };
   using boost::mp11::mp_list;
   using boost::mp11::mp_transform;
-  boost::mp11::mp_for_each<
-      mp_transform<std::type_identity, mp_list<StorageInput, HistoryReaderInput, SnapshotWriterInput>>>(
+  boost::mp11::mp_for_each<mp_transform<
+      std::type_identity, mp_list<StorageInput, HistoryReaderInput, SnapshotWriterInput, SnapshotReaderInput>>>(
       start_component);
   if (parts == Parts::storage_sync_execution) {
     boost::mp11::mp_for_each<
@@ -43,6 +43,13 @@ TestNode::TestNode(const TestNetwork& network, PeerIndex self, std::shared_ptr<s
 void TestNode::send_envelope(Envelope envelope) {
   if (stop_error) return;
   sent.push_back(envelope);
+  if (state_source != nullptr) {
+    if (const auto* pin = std::get_if<PinSnapshot>(std::get_if<ExecutionInput>(&envelope)))
+      publisher_.pin_snapshot(*pin);
+    if (const auto* commit = std::get_if<StoreCommit>(std::get_if<StorageInput>(&envelope))) {
+      publisher_.publish_state(state_source->states.at(commit->get_header().height), commit->certificate);
+    }
+  }
   queues_.at(envelope.index()).push_back(std::move(envelope));
 }
 

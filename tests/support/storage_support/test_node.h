@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "execution/state_publisher.h"
 #include "simulated_disk/simulated_disk.h"
 #include "storage_support/test_chain.h"
 #include "validator/components.h"
@@ -38,6 +39,8 @@ class TestNode final : public Outbox {
   }
   [[nodiscard]] std::shared_ptr<const CommittedHistory> get_history() const;
 
+  // Without execution, snapshots are taken from the states of this chain.
+  const TestChain* state_source = nullptr;
   std::vector<Envelope> sent;
   std::vector<std::pair<PeerIndex, SyncPeerMessage>> peer_messages;
   std::optional<Error> stop_error;
@@ -56,6 +59,7 @@ class TestNode final : public Outbox {
   validator::Components components_;
   std::array<std::deque<Envelope>, kComponentCount> queues_;
   std::array<std::optional<MonotonicTime>, kComponentCount> deadlines_;
+  execution::StatePublisher publisher_{*this};
   std::optional<std::size_t> paused_index_;
   MonotonicTime now_;
 };

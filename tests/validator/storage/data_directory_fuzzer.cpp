@@ -56,7 +56,7 @@ const TestChain& get_chain() {
   return *chain;
 }
 
-// A valid directory with sealed and unsealed segments and a snapshot.
+// A valid directory with sealed, unsealed and archive segments and a snapshot.
 FuzzedFiles make_valid_files() {
   const TestChain& chain = get_chain();
   sim::SimulatedDisk disk;
@@ -66,6 +66,7 @@ FuzzedFiles make_valid_files() {
                 file_system,
                 {.storage = {.segment_bytes = 2000, .snapshot_interval_blocks = 8}},
                 TestNode::Parts::storage};
+  node.state_source = &chain;
   node.send<StorageInput>(PersistSafety{});
   node.send<StorageInput>(StoreEquivocation{});
   for (const StoreCommit& commit : chain.commits) {
@@ -145,8 +146,8 @@ void read_directory(const FuzzedFiles& files) {
   node.send<StorageInput>(chain.genesis_state);
   for (int index = 0; index < 3; ++index) node.send<HistoryReaderInput>(ReadStoredSnapshotChunk{});
   node.send<HistoryReaderInput>(ReadStoredBlocks{{}, kMebibyte});
-  node.send<HistoryReaderInput>(ServeHistory{1, {1, HeadersRequest{inspect::kAllHeights}}, kMebibyte});
-  node.send<HistoryReaderInput>(FindMissingHistory{chain.commits.back().state->get_header()});
+  node.send<HistoryReaderInput>(ServeHistory{HeadersRequest{inspect::kAllHeights}, kMebibyte});
+  node.send<HistoryReaderInput>(FindMissingHistory{chain.commits.back().get_header()});
   node.run_for(std::chrono::seconds{1});
   if (node.stop_error) return;
   for (Height height; height <= chain.get_height(); height = height + 1) {

@@ -10,8 +10,8 @@ using ::testing::SizeIs;
 class HistoryServerTest : public StorageFixture {
  protected:
   SyncResponseBody serve_request(SyncRequestBody body, std::uint64_t max_bytes = kMebibyte) {
-    node->process_message<HistoryReaderInput>(ServeHistory{1, {7, std::move(body)}, max_bytes, chain.get_height()});
-    return node->list_messages<SyncInput, HistoryServed>().back().response.body;
+    node->process_message<HistoryReaderInput>(ServeHistory{std::move(body), max_bytes, chain.get_height()});
+    return node->list_messages<SyncInput, HistoryServed>().back().response;
   }
 };
 

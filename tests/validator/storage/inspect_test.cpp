@@ -86,9 +86,9 @@ TEST_F(InspectTest, StateAtEveryHeightHasTheCommittedHeader) {
 }
 
 TEST_F(InspectTest, StateExportListsEveryAccount) {
-  inspect::export_state(*chain.commits.back().state, collect_line);
+  inspect::export_state(*chain.states.at(chain.get_height()), collect_line);
   EXPECT_EQ(std::ranges::count_if(lines, [](const json::Value& line) { return line.at("type") == "account"; }),
-            chain.commits.back().state->get_exchange().get_totals().account_count);
+            chain.states.at(chain.get_height())->get_exchange().get_totals().account_count);
 }
 
 TEST_F(InspectTest, ExportsCoverCommittedAndUncommittedBlocksAndEachVoteOnce) {

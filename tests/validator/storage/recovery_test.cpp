@@ -58,12 +58,12 @@ TEST_F(RecoveryTest, PowerLossAtEveryOperationKeepsWhatWasAcknowledged) {
     restart_node();
     expect_voted_blocks_present();
     EXPECT_TRUE(votes.empty() || get_loaded_safety().record->last_voted_height.value >= votes.back().sequence);
-    EXPECT_TRUE(commits.empty() || get_stored_height() >= commits.back().state->get_header().height);
+    EXPECT_TRUE(commits.empty() || get_stored_height() >= commits.back().get_header().height);
 
     // Results up to the snapshot are not recomputed, so they must have survived.
     const auto snapshot = get_opened().snapshot;
     for (const StoreCommit& commit : chain.commits) {
-      if (!snapshot || commit.state->get_header().height > snapshot->certificate->get_committed_height()) {
+      if (!snapshot || commit.get_header().height > snapshot->certificate->get_committed_height()) {
         node->process_message<StorageInput>(commit);
       }
     }

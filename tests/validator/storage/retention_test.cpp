@@ -21,7 +21,7 @@ class RetentionTest : public StorageFixture {
   }
 
   [[nodiscard]] std::optional<HeightRange> find_missing_history() {
-    node->process_message<HistoryReaderInput>(FindMissingHistory{chain.commits.back().state->get_header()});
+    node->process_message<HistoryReaderInput>(FindMissingHistory{chain.commits.back().get_header()});
     return node->list_messages<SyncInput, MissingHistoryFound>().back().heights;
   }
 };
@@ -57,6 +57,18 @@ TEST_F(RetentionTest, BlocksAboveTheSnapshotAreKeptBeyondTheLimit) {
   ASSERT_EQ(get_opened().snapshot->certificate->get_committed_height(), Height{55});
   EXPECT_EQ(find_difference(list_last_blocks(45)), "");
   EXPECT_FALSE(node->get_history()->read_block({45}));
+}
+
+TEST_F(RetentionTest, BlocksThatAPeerNeedsAreKeptUnlessTheDiskIsNearlyFull) {
+  options.storage.retention_bytes = 1;
+  restart_node();
+  node->send<StorageInput>(RetainHistory{Height{30}});
+  store_commits(chain.commits);
+  EXPECT_FALSE(node->get_history()->read_block({20}));
+  EXPECT_EQ(find_difference(list_last_blocks(70)), "");
+  disk.set_capacity(options.storage.nearly_full_free_bytes);
+  node->run_for(3s);
+  EXPECT_FALSE(node->get_history()->read_block({60}));
 }
 
 TEST_F(RetentionTest, BatchesOfAnUncommittedBlockAreKept) {

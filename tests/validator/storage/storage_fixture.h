@@ -19,6 +19,7 @@ class StorageFixture : public ::testing::Test {
     node.reset();
     disk.crash_process();
     node.emplace(chain.network, 0, disk.open_file_system(), options, TestNode::Parts::storage);
+    node->state_source = &chain;
     node->process_message<StorageInput>(chain.genesis_state);
   }
 

@@ -231,6 +231,56 @@ TEST_F(CatchUpTest, PrunedPeersServeASnapshotAndWhatHistoryTheyKeep) {
   run_for(40s);
   const std::vector<ExecutedBlock> blocks = chain.list_blocks();
   EXPECT_EQ(find_history_difference(*client->get_history(), chain.network, std::span{blocks}.last(40)), "");
+  const auto lost_height_count = client->metrics.get_gauge("sync_lost_heights", "").get();
+  EXPECT_GT(lost_height_count, 0);
+  EXPECT_EQ(
+      find_history_difference(*client->get_history(), chain.network, std::span{blocks}.subspan(lost_height_count)), "");
+}
+
+TEST_F(CatchUpTest, LostHistoryIsReportedUntilAPeerHasItAndDoesNotBlockOlderGaps) {
+  options.storage = {.segment_bytes = 1, .snapshot_interval_blocks = 2, .min_compaction_gain_percent = 100};
+  server_options.storage = options.storage;
+  chain.append_commits(60, {});
+  connect_and_catch_up();
+  run_for(1s);
+  const auto damage_block = [&](sim::SimulatedDisk& target, std::size_t index) {
+    auto image = target.copy_image();
+    flip_bit_within(image, encode(chain.commits[index].blocks[0].results->pages));
+    target.restore_image(image);
+  };
+  const auto intact_image = server_disk.copy_image();
+  damage_block(server_disk, 30);
+  damage_block(disk, 30);
+  damage_block(disk, 3);
+  for (const std::int64_t expected_count : {1, 0}) {
+    server.emplace(chain.network, 0, server_disk.open_file_system(), server_options,
+                   TestNode::Parts::storage_sync_execution, now);
+    if (expected_count == 1) restart_client();
+    set_links(true);
+    run_for(30s);
+    EXPECT_EQ(client->metrics.get_gauge("sync_lost_heights", "").get(), expected_count);
+    EXPECT_TRUE(client->get_history()->read_results({4}));
+    set_links(false);
+    server_disk.restore_image(intact_image);
+  }
+  EXPECT_EQ(find_difference(), "");
+}
+
+TEST_F(CatchUpTest, ManySmallCompactedBlocksTakeFewRequests) {
+  server_options.storage.segment_bytes = 200'000;
+  chain.append_commits(2000, {.batch_count = 1});
+  start_server();
+  restart_client();
+  run_for(3s);
+  ASSERT_THAT(list_file_names(server_disk.copy_image(), ".archive"), ::testing::Not(IsEmpty()));
+  for (const std::uint64_t gap_bytes : {Options{}.snapshot_sync_gap_bytes, std::uint64_t{1}}) {
+    options.sync.snapshot_sync_gap_bytes = gap_bytes;
+    disk.restore_image({});
+    requests.clear();
+    connect_and_catch_up();
+    wait_for_backfill();
+    EXPECT_LT(requests.size(), 2000U / 16);
+  }
 }
 
 TEST_F(CatchUpTest, DamagedLogIsRepairedByDownloadingTheGapOnly) {

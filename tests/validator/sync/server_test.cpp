@@ -6,7 +6,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using ::testing::ElementsAre;
-using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
 class ServerTest : public SyncFixture {
@@ -31,6 +30,11 @@ class ServerTest : public SyncFixture {
     return heights;
   }
 
+  void commit_next_block() {
+    server->run_for(chain.network.chain.get_block_interval());
+    apply_commit(*server, chain.append_commit({.batch_count = 0}));
+  }
+
   std::int64_t count_pins() { return server->metrics.get_gauge("sync_pinned_states", "").get(); }
 };
 
@@ -42,50 +46,96 @@ TEST_F(ServerTest, FloodIsLimitedInRateAndQueueAndDoesNotStarveOtherPeers) {
   for (int index = 0; index < 100; ++index) send_message(1, request);
   send_message(2, request);
   server->run_for(1500ms);
-  EXPECT_EQ(count_responses<UnavailableResponse>(1), 100 - SyncServer::kMaxQueuedRequestsPerPeer);
+  EXPECT_EQ(count_responses<UnavailableResponse>(1), 100 - ServingQueue::kMaxMessagesPerPeer);
   EXPECT_EQ(count_responses<BatchesResponse>(1), 1U);
   EXPECT_EQ(count_responses<BatchesResponse>(2), 1U);
 }
 
-TEST_F(ServerTest, RequestWithTooManySpansIsRefused) {
-  chain.append_commit({});
-  start_server();
-  send_message(1, SyncRequest{1, BatchesRequest{std::vector<BatchSpan>(kMaxSpansPerRequest + 1, {{1}, 0, 1})}});
-  server->run_for(1s);
-  EXPECT_EQ(count_responses<UnavailableResponse>(1), 1U);
+TEST_F(ServerTest, RequestWithTooManySpansDoesNotDecode) {
+  EXPECT_TRUE(decode<BatchesRequest>(encode(std::vector<BatchSpan>(kMaxSpansPerRequest))));
+  EXPECT_FALSE(decode<BatchesRequest>(encode(std::vector<BatchSpan>(kMaxSpansPerRequest + 1))));
 }
 
-TEST_F(ServerTest, OfferWaitsForTheNamedCommitOrItsTimeout) {
-  chain.append_commit({});
+TEST_F(ServerTest, LargeRequestsOfManyPeersDelayASmallOneByOneResponse) {
+  server_options.sync.serve_bytes_per_s = 1'000'000;
+  chain.append_commit({.batch_count = 1, .padding_bytes = 100'000});
   start_server();
-  send_message(1, SnapshotQuery{{3}});
-  send_message(2, SnapshotQuery{{1000}});
-  server->run_for(100ms);
-  EXPECT_THAT(take_offered_heights(), IsEmpty());
-  for (int index = 0; index < 3; ++index) apply_commit(*server, chain.append_commit({}));
-  EXPECT_THAT(take_offered_heights(), ElementsAre(3));
-  server->run_for(2s);
-  EXPECT_THAT(take_offered_heights(), ElementsAre(4));
-}
-
-TEST_F(ServerTest, PinsAreLimitedInCountAndLifetime) {
-  start_server();
-  for (std::uint64_t height = 1; height <= 4; ++height) {
-    send_message(1, SnapshotQuery{{height}});
-    apply_commit(*server, chain.append_commit({}));
+  for (PeerIndex peer = 2; peer < 35; ++peer) {
+    for (int index = 0; index < 10; ++index) send_message(peer, SyncRequest{1, BatchesRequest{{{{1}, 0, 1}}}});
   }
-  EXPECT_THAT(take_offered_heights(), ElementsAre(1, 2, 2, 2));
-  for (Duration age{}; age < SnapshotServer::kMaxPinLifetime; age += 2s) {
-    EXPECT_EQ(count_pins(), age < SnapshotServer::kPinIdleTimeout ? 2 : 1);
-    send_message(1, SyncRequest{1, SnapshotPieceRequest{{1}, UINT32_MAX}});
-    server->run_for(2s);
+  server->run_for(4s);
+  for (std::size_t count = 1; count <= 20; ++count) {
+    send_message(1, SyncRequest{1, HeadersRequest{{{0}, {1}}}});
+    server->run_for(110ms);
+    ASSERT_EQ(count_responses<HeadersResponse>(1), count);
+  }
+}
+
+TEST_F(ServerTest, QueriesCountAgainstTheServingRate) {
+  server_options.sync.serve_bytes_per_s = 10 * SyncServer::kMinRequestCostBytes;
+  chain.append_commit({});
+  start_server();
+  for (int index = 0; index < 1000; ++index) {
+    send_message(1, CommitQuery{});
+    send_message(1, SnapshotQuery{});
+    server->run_for(5ms);
+  }
+  EXPECT_LE(server->peer_messages.size(), 52U);
+}
+
+TEST_F(ServerTest, OfferIsOfTheFirstCommitOfTheNextPeriodOrOfTheLastOneAfterAStall) {
+  chain.append_commit({});
+  start_server();
+  while (chain.get_height() < Height{18}) {
+    send_message(static_cast<PeerIndex>(chain.get_height().value % 2), SnapshotQuery{});
+    commit_next_block();
+  }
+  EXPECT_THAT(take_offered_heights(), ElementsAre(8, 8, 16, 16));
+  server->run_for(2s);
+  EXPECT_THAT(take_offered_heights(), ElementsAre(18, 18));
+  server->run_for(kMinPinLifetime);
+  EXPECT_EQ(count_pins(), 0);
+  EXPECT_EQ((server->list_messages<SnapshotReaderInput, ReleaseSnapshot>().size()),
+            (server->list_messages<SnapshotReaderInput, HoldSnapshot>().size()));
+}
+
+TEST_F(ServerTest, GreedyPeerNeitherExceedsThePinLimitNorEvictsAReservedPin) {
+  constexpr Height kFirstOfMinute{240};
+  chain.append_commit({});
+  start_server();
+  send_message(2, SnapshotQuery{PinClass::minute});
+  while (chain.get_height() < kFirstOfMinute + 239) {
+    send_message(1, SnapshotQuery{});
+    for (Height height; height <= chain.get_height(); height = height + 8) send_message(1, SnapshotRenewal{height});
+    commit_next_block();
+    ASSERT_LE(count_pins(), SnapshotServer::kMaxOldPins + kMinPinLifetime / get_pin_period(PinClass::seconds));
+  }
+  send_message(2, SyncRequest{1, SnapshotPieceRequest{kFirstOfMinute, 0}});
+  send_message(2, SyncRequest{2, SnapshotPieceRequest{kFirstOfMinute, UINT32_MAX}});
+  server->run_for(10ms);
+  EXPECT_EQ(count_responses<SnapshotPieceResponse>(2), 1U);
+  EXPECT_EQ(count_responses<UnavailableResponse>(2), 1U);
+}
+
+TEST_F(ServerTest, RenewalsKeepAPinAndTheHistoryAboveItForALimitedTime) {
+  chain.append_commit({});
+  start_server();
+  send_message(1, SnapshotQuery{});
+  server->run_for(2s);
+  for (Duration age{}; age < SnapshotServer::kMaxPinLifetime; age += 5s) {
+    ASSERT_EQ(count_pins(), 1);
+    send_message(1, SnapshotRenewal{{1}});
+    server->run_for(5s);
   }
   EXPECT_EQ(count_pins(), 0);
+  EXPECT_EQ((server->list_messages<StorageInput, RetainHistory>().back().after_height), Height{1});
+  server->run_for(SnapshotServer::kMaxPinLifetime);
+  EXPECT_EQ((server->list_messages<StorageInput, RetainHistory>().back().after_height), std::nullopt);
 }
 
-TEST_F(ServerTest, SubscriptionEndsWithTheLink) {
+TEST_F(ServerTest, SubscriptionIsForFollowersAndEndsWithTheLink) {
   start_server();
-  send_message(1, CommitQuery{false});
+  send_message(1, CommitQuery{true});
   send_message(4, CommitQuery{true});
   server->run_for(1ms);
   apply_commit(*server, chain.append_commit({}));

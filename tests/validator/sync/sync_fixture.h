@@ -36,9 +36,10 @@ class SyncFixture : public ::testing::Test {
 
   void set_links(bool is_up) {
     in_flight_.clear();
+    transfers_.clear();
     for (PeerIndex peer = 1; chain.network.chain.is_validator(peer); ++peer) {
       client->send<SyncInput>(LinkChanged{peer, is_up});
-      if (!is_up && server) server->send<SyncInput>(LinkChanged{peer, false});
+      if (!is_up && server) server->send<SyncInput>(LinkChanged{static_cast<PeerIndex>(peer + client_index), false});
     }
   }
 
@@ -88,9 +89,7 @@ class SyncFixture : public ::testing::Test {
   }
   [[nodiscard]] SyncStatus get_status() const { return get_last_message<GatewayInput, SyncStatus>(); }
   [[nodiscard]] bool is_syncing() const { return get_status().is_syncing; }
-  [[nodiscard]] Height get_client_height() const {
-    return get_last_message<SyncInput, CommitStored>().state->get_header().height;
-  }
+  [[nodiscard]] Height get_client_height() const { return get_last_message<SyncInput, CommitStored>().header.height; }
   [[nodiscard]] std::size_t count_restored_snapshots() const {
     return client->list_messages<GatewayInput, StoreRestoredState>().size() - 1;
   }
@@ -118,33 +117,67 @@ class SyncFixture : public ::testing::Test {
   std::optional<TestNode> client;
   std::optional<TestNode> server;
   std::map<PeerIndex, Behavior> behaviors;
+  std::size_t link_bytes_per_s = std::numeric_limits<std::size_t>::max();
+  // Each snapshot piece after the first manifest occupies the link for this many bytes, as those of a large state do.
+  std::size_t min_chunk_bytes = 0;
+  std::function<void()> on_block_interval;
   std::vector<SyncRequest> requests;
   MonotonicTime now;
 
  private:
   static constexpr TestNode::Parts kAllParts = TestNode::Parts::storage_sync_execution;
 
+  struct Transfer {
+    std::size_t remaining_bytes = 0;
+    FromPeer<SyncPeerMessage> message;
+  };
+
+  // The peers' connections share the client's link equally.
+  void advance_transfers() {
+    for (auto& [peer, queue] : transfers_) {
+      std::size_t share_bytes = link_bytes_per_s / (std::chrono::seconds{1} / kTick) / transfers_.size();
+      for (; !queue.empty() && queue.front().remaining_bytes <= share_bytes; queue.pop_front()) {
+        share_bytes -= queue.front().remaining_bytes;
+        client->send<SyncInput>(std::move(queue.front().message));
+      }
+      if (!queue.empty()) queue.front().remaining_bytes -= share_bytes;
+    }
+    std::erase_if(transfers_, [](const auto& entry) { return entry.second.empty(); });
+  }
+
   void run_tick() {
     now += kTick;
+    if (on_block_interval && now.time_since_epoch() % chain.network.chain.get_block_interval() == Duration{}) {
+      on_block_interval();
+    }
     for (auto& [peer, message] : std::exchange(client->peer_messages, {})) {
       if (const auto* request = std::get_if<SyncRequest>(&message)) requests.push_back(*request);
-      server->send<SyncInput>(FromPeer<SyncPeerMessage>{peer, std::move(message)});
+      server->send<SyncInput>(
+          FromPeer<SyncPeerMessage>{static_cast<PeerIndex>(peer + client_index), std::move(message)});
     }
     server->run_until(now);
     server->sent.clear();
-    for (auto& [peer, message] : std::exchange(server->peer_messages, {})) {
+    for (auto& [requester, message] : std::exchange(server->peer_messages, {})) {
+      const auto peer = static_cast<PeerIndex>(requester - client_index);
+      if (!chain.network.chain.is_validator(peer)) continue;  // Another requester.
       const std::optional<Duration> delay = behaviors.contains(peer) ? behaviors[peer](message) : Duration{};
       EXPECT_LE(encode(message).size(), kMaxBulkMessageBytes);
       if (delay) in_flight_.emplace(now + *delay, FromPeer<SyncPeerMessage>{peer, std::move(message)});
     }
     while (!in_flight_.empty() && in_flight_.begin()->first <= now) {
-      client->send<SyncInput>(std::move(in_flight_.extract(in_flight_.begin()).mapped()));
+      FromPeer<SyncPeerMessage> message = std::move(in_flight_.extract(in_flight_.begin()).mapped());
+      std::deque<Transfer>& queue = transfers_[message.peer];
+      const bool is_chunk = find_response_body<SnapshotPieceResponse>(message.message) != nullptr &&
+                            !client->list_messages<SyncInput, SnapshotManifestChecked>().empty();
+      queue.push_back({std::max(encode(message.message).size(), is_chunk ? min_chunk_bytes : 0), std::move(message)});
     }
+    advance_transfers();
     client->run_until(now);
     ASSERT_FALSE(client->stop_error) << client->stop_error->message;
   }
 
   std::multimap<MonotonicTime, FromPeer<SyncPeerMessage>> in_flight_;
+  std::map<PeerIndex, std::deque<Transfer>> transfers_;
 };
 
 }  // namespace furrow::sync
