@@ -27,8 +27,8 @@ void ChainChecker::observe_envelope(Host& host, const Envelope& envelope) {
   if (const auto* commit = find_message<StorageInput, StoreCommit>(envelope)) return check_commit(host, *commit);
   if (const auto* restored = find_message<StorageInput, StoreRestoredState>(envelope)) {
     statistics_.snapshot_restores += restored->certificate ? 1 : 0;
-    check_header(host, restored->state->get_header());
-    return settle_pending_blocks(host, restored->state->get_header().height);
+    check_header(host, restored->header);
+    return settle_pending_blocks(host, restored->header.height);
   }
   if (const auto* opened = find_message<SyncInput, StorageOpened>(envelope)) return check_opened_storage(host, *opened);
   const auto* input = std::get_if<GatewayInput>(&envelope);
@@ -57,8 +57,7 @@ void ChainChecker::check_commit(Host& host, const StoreCommit& commit) {
     }
     check_header(host, block.committed.header);
   }
-  check_header(host, commit.state->get_header());
-  settle_pending_blocks(host, commit.state->get_header().height);
+  settle_pending_blocks(host, commit.get_header().height);
 }
 
 void ChainChecker::append_block(const ExecutedBlock& block, std::shared_ptr<const QuorumCertificate> certificate) {

@@ -219,7 +219,7 @@ void Host::update_view(const Envelope& envelope) {
                         [&](const SyncStatus& status) { view.sync = status; },
                         [&](const AdmissionChanged& change) { view.refusal = change.refusal; },
                         [&](const HistoryOpened& opened) { view.history = opened.history; },
-                        [&](const StoreCommit& commit) { view.reported_height = commit.state->get_header().height; },
+                        [&](const StoreCommit& commit) { view.reported_height = commit.get_header().height; },
                         [](const auto&) {}},
              *input);
 }

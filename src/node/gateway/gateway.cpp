@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "common/assert.h"
 #include "common/clock.h"
 #include "common/log.h"
 #include "gateway/index_updater.h"
@@ -130,10 +131,20 @@ class ThreadedGateway final : public Gateway {
     return {&io_thread_, &verifier_threads_, &query_threads_, &scan_thread_, &parser_thread_, &index_thread_};
   }
 
+  void handle_input(const StateCommitted& committed) { unstored_states_.push_back(committed.state); }
+
+  void expose_stored_state(const ExecutionHeader& header) {
+    FURROW_ASSERT(!unstored_states_.empty() && unstored_states_.front()->get_header() == header,
+                  "the state of height {} is not the first of {} unstored ones", header.height,
+                  unstored_states_.size());
+    environment_.state = std::move(unstored_states_.front());
+    unstored_states_.pop_front();
+  }
+
   void handle_input(const StoreCommit& commit) {
     const Height previous_height = environment_.get_committed_height();
     const MonotonicTime now = environment_.last_message_time;
-    environment_.state = commit.state;
+    expose_stored_state(commit.get_header());
     environment_.certificate = commit.certificate;
     // Submitters are answered first.
     std::vector<ProvenResults> blocks;
@@ -146,14 +157,14 @@ class ThreadedGateway final : public Gateway {
     streams_.handle_committed_blocks(blocks, previous_height);
     index_updater_.handle_committed_blocks(blocks);
     const bool is_live = !environment_.sync.is_syncing;
-    monitor_.record_totals(commit, is_live, now);
-    environment_.commit_clock.record_commit(commit.state->get_header().time_ms, is_live, {now, read_unix_time_ms()});
+    monitor_.record_totals(commit, environment_.state->get_exchange().get_totals(), is_live, now);
+    environment_.commit_clock.record_commit(commit.get_header().time_ms, is_live, {now, read_unix_time_ms()});
   }
 
   void handle_input(const StoreRestoredState& restored) {
-    environment_.state = restored.state;
+    expose_stored_state(restored.header);
     environment_.certificate = restored.certificate;
-    pending_blocks_.handle_commit(restored.state->get_header());
+    pending_blocks_.handle_commit(restored.header);
     tracker_.handle_restored_state();
     streams_.handle_restored_state();
   }
@@ -203,6 +214,8 @@ class ThreadedGateway final : public Gateway {
   IoScheduler admin_scheduler_{io_thread_.get_context(), admin_share_};
   Environment environment_;
   IndexUpdater index_updater_{environment_, index_, {io_thread_, index_thread_}};
+  // Consensus and sync limit the commits that wait for storage.
+  std::deque<SharedState> unstored_states_;
   PendingBlocks pending_blocks_;
   PipelineMonitor monitor_;
   RequestTracker tracker_;

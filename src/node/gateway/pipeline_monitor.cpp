@@ -54,8 +54,8 @@ void PipelineMonitor::record_commit(const Block& block, MonotonicTime now) {
   if (block->proposer < peers_.size()) peers_[block->proposer].last_committed_proposal = block->height;
 }
 
-void PipelineMonitor::record_totals(const StoreCommit& commit, bool is_live, MonotonicTime now) {
-  const exchange::ExchangeTotals totals = commit.state->get_exchange().get_totals();
+void PipelineMonitor::record_totals(const StoreCommit& commit, const exchange::ExchangeTotals& totals, bool is_live,
+                                    MonotonicTime now) {
   if (is_live && totals_) {
     recent_commits_.emplace_back(now,
                                  ChainRates{.block_count = commit.blocks.size(),

@@ -71,7 +71,8 @@ class PipelineMonitor {
   void record_shadow_state(Height height, const Hash& block_id, bool exists);
   void record_commit(const Block& block, MonotonicTime now);
   // A commit that is not `is_live` belongs to a catch-up, and does not count towards the rates.
-  void record_totals(const StoreCommit& commit, bool is_live, MonotonicTime now);
+  void record_totals(const StoreCommit& commit, const exchange::ExchangeTotals& totals, bool is_live,
+                     MonotonicTime now);
   void record_leader(const ConsensusStatus& status);
   void record_link(const LinkChanged& change, MonotonicTime now);
   void record_round_trips(const RoundTripsMeasured& measurement);

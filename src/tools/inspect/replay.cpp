@@ -33,16 +33,15 @@ class OfflineExecution final : public Outbox {
       std::visit(Overloaded{[&](ExecutionInput& input) { executor_->handle_message(std::move(input), {}); },
                             [&](BatchCheckerInput& input) { batch_checker_->handle_message(std::move(input), {}); },
                             [&](HasherInput& input) { hasher_->handle_message(std::move(input), {}); },
-                            [&](StorageInput& input) { keep_state(input); }, [](auto& /*input*/) {}},
+                            [&](GatewayInput& input) { keep_state(input); }, [](auto& /*input*/) {}},
                  envelope);
       batch_checker_->advance({});
       hasher_->advance({});
     }
   }
 
-  void keep_state(const StorageInput& input) {
-    if (const auto* commit = std::get_if<StoreCommit>(&input)) state_ = commit->state;
-    if (const auto* restored = std::get_if<StoreRestoredState>(&input)) state_ = restored->state;
+  void keep_state(const GatewayInput& input) {
+    if (const auto* committed = std::get_if<StateCommitted>(&input)) state_ = committed->state;
   }
 
   void send_envelope(Envelope envelope) override { queue_.push_back(std::move(envelope)); }

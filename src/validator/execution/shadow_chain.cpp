@@ -46,9 +46,8 @@ void ShadowChain::reset_state(InitialState state, const ExecutionHeader& header,
   unstored_blocks_.clear();
   state_ = std::move(state.machine);
   committed_header_ = header;
-  const SharedState view = state_->create_view(header, std::move(state.manifest));
-  publisher_.publish_state(view, certificate);
-  context_.outbox.send<StorageInput>(StoreRestoredState{certificate, view});
+  publisher_.publish_state(state_->create_view(header, std::move(state.manifest)), certificate);
+  context_.outbox.send<StorageInput>(StoreRestoredState{certificate, header});
   announce_commit(context_.outbox, {.header = header, .certificate = std::move(certificate)});
   update_gauges();
 }
@@ -245,9 +244,9 @@ void ShadowChain::promote_oldest_block() {
       {{std::move(shadow.input.full_block), committed_header_, std::move(shadow.output.invalid_signature_indexes)},
        shadow.output.hashing_job->results});
   if (shadow.certificate) {
-    const SharedState view = state_->create_view(committed_header_, std::move(shadow.output.hashing_job->manifest));
-    publisher_.publish_state(view, shadow.certificate);
-    context_.outbox.send<StorageInput>(StoreCommit{std::exchange(unstored_blocks_, {}), shadow.certificate, view});
+    publisher_.publish_state(state_->create_view(committed_header_, std::move(shadow.output.hashing_job->manifest)),
+                             shadow.certificate);
+    context_.outbox.send<StorageInput>(StoreCommit{std::exchange(unstored_blocks_, {}), shadow.certificate});
   }
   if (!shadow.output.skipped_requests.empty()) {
     context_.outbox.send<MempoolInput>(RequestsSkipped{block->height, std::move(shadow.output.skipped_requests)});

@@ -4,7 +4,7 @@
 
 namespace furrow::execution {
 
-// Hands views of the committed state to those who may read it outside the executor's thread.
+// Hands views of the committed state to its readers outside the executor's thread: the gateway and the snapshot reader.
 class StatePublisher {
  public:
   explicit StatePublisher(Outbox& outbox) : outbox_{outbox} {}
@@ -13,6 +13,7 @@ class StatePublisher {
   void publish_state(SharedState state, std::shared_ptr<const QuorumCertificate> certificate) {
     state_ = std::move(state);
     certificate_ = std::move(certificate);
+    outbox_.send<GatewayInput>(StateCommitted{state_});
     answer_requests();
   }
 

@@ -17,7 +17,7 @@ class Snapshot {
 };
 
 // An immutable view of the whole state after one committed block. Thread-safe, and reading never blocks execution.
-// Holding it retains the old page versions that it needs, so drop it promptly.
+// Only execution and the gateway hold one. Holding it retains the old page versions that it needs, so drop it promptly.
 class CommittedState {
  public:
   virtual ~CommittedState() = default;

@@ -32,6 +32,12 @@ struct ShadowDiscarded {
   Hash block_id;
 };
 
+// From execution, before each StoreCommit or StoreRestoredState that it sends to storage: the state after it. Clients
+// see that state only once storage has forwarded that message.
+struct StateCommitted {
+  SharedState state;
+};
+
 // From storage, once at start.
 struct HistoryOpened {
   std::shared_ptr<const CommittedHistory> history;
@@ -44,8 +50,8 @@ struct BlockProposed {
 
 // StoreCommit and StoreRestoredState come from storage; a commit is durable and readable in the history by then.
 // StoreEquivocation comes from consensus, and at start from storage for the evidence that it holds.
-using GatewayInput = std::variant<RequestsAdmitted, AdmissionChanged, ShadowExecuted, ShadowDiscarded, StoreCommit,
-                                  StoreRestoredState, HistoryOpened, BlockProposed, StoreEquivocation, ConsensusStatus,
-                                  SyncStatus, LinkChanged, RoundTripsMeasured>;
+using GatewayInput = std::variant<RequestsAdmitted, AdmissionChanged, ShadowExecuted, ShadowDiscarded, StateCommitted,
+                                  StoreCommit, StoreRestoredState, HistoryOpened, BlockProposed, StoreEquivocation,
+                                  ConsensusStatus, SyncStatus, LinkChanged, RoundTripsMeasured>;
 
 }  // namespace furrow

@@ -41,7 +41,6 @@ struct ExecutedBlock {
 struct StoreCommit {
   std::vector<ExecutedBlock> blocks;
   std::shared_ptr<const QuorumCertificate> certificate;
-  SharedState state;  // After the last block.
 
   [[nodiscard]] const ExecutionHeader& get_header() const { return blocks.back().committed.header; }
 };
@@ -50,7 +49,7 @@ struct StoreCommit {
 // certificate. Storage forwards it to the gateway.
 struct StoreRestoredState {
   std::shared_ptr<const QuorumCertificate> certificate;
-  SharedState state;
+  ExecutionHeader header;
 };
 
 // From sync: execution refused the stored snapshot, or it could not be read.

@@ -145,8 +145,8 @@ class LogWriter final : public Component<StorageInput> {
   }
 
   void handle_input(StoreRestoredState input) {
-    history_->add_base_header(input.state->get_header());
-    log_.remove_blocks_up_to(input.state->get_header().height);
+    history_->add_base_header(input.header);
+    log_.remove_blocks_up_to(input.header.height);
     unforwarded_messages_.emplace_back(std::move(input));
   }
 
@@ -187,19 +187,19 @@ class LogWriter final : public Component<StorageInput> {
       if (!catalog_.contains_range(EntryKind::results, get_heights({&block, 1}))) results_->append_results(block);
     }
     FURROW_RETURN_IF_ERROR(results_->flush_and_publish());
+    latest_commit_ = {commit.certificate, commit.get_header()};
     announce_commit(std::move(commit));
     return {};
   }
 
   Result<void> forward_message(StoreRestoredState restored) {
-    schedule_.note_restored_state(restored.state->get_header().height);
+    schedule_.note_restored_state(restored.header.height);
+    latest_commit_ = {restored.certificate, restored.header};
     announce_commit(std::move(restored));
     return {};
   }
 
-  template <typename Message>
-  void announce_commit(Message message) {
-    latest_commit_ = {message.certificate, message.state->get_header()};
+  void announce_commit(GatewayInput message) {
     outbox_.send<GatewayInput>(std::move(message));
     outbox_.send<SyncInput>(latest_commit_);
     const Height height = latest_commit_.header.height;

@@ -36,7 +36,8 @@ void RequestPool::expire_requests(NextDeadline& deadline) {
   const bool is_congested = is_link_congested();
   for (auto entry = requests_.begin(); entry != requests_.end();) {
     SentRequest& request = entry->second;
-    const Duration timeout = is_congested && is_bulk_request(request.body) ? ResponseTimer::kMaxTimeout : get_timer(request.body).get_timeout();
+    const Duration timeout = is_congested && is_bulk_request(request.body) ? ResponseTimer::kMaxTimeout
+                                                                           : get_timer(request.body).get_timeout();
     if (!request.is_overdue && deadline.poll_timer(request.send_time + timeout)) {
       if (!request.is_superseded) get_timer(request.body).record_overdue_request();
       request.is_overdue = true;

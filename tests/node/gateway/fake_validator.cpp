@@ -267,14 +267,15 @@ ExecutionHeader FakeValidator::append_block(const std::vector<TestReceipt>& rece
 }
 
 void FakeValidator::announce_commit() {
+  deliver_message(StateCommitted{make_state()});
   deliver_message(StoreCommit{std::exchange(unannounced_blocks_, {}),
-                              std::make_shared<const QuorumCertificate>(certify_header(chain_, header_)),
-                              make_state()});
+                              std::make_shared<const QuorumCertificate>(certify_header(chain_, header_))});
 }
 
 void FakeValidator::announce_restored_state() {
   unannounced_blocks_.clear();
-  deliver_message(StoreRestoredState{.state = make_state()});
+  deliver_message(StateCommitted{make_state()});
+  deliver_message(StoreRestoredState{.header = header_});
 }
 
 ExecutionHeader FakeValidator::commit_block(const std::vector<TestReceipt>& receipts) {

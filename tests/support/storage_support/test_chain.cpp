@@ -4,8 +4,8 @@ namespace furrow {
 
 TestChain::TestChain(std::size_t validator_count) : network{validator_count} {
   execution_.run_until_idle();
-  genesis_state = {nullptr, execution_.get_state()};
-  last_header_ = genesis_state.state->get_header();
+  last_header_ = execution_.get_state()->get_header();
+  genesis_state = {nullptr, last_header_};
 }
 
 FullBlock TestChain::make_block(const Shape& shape) {

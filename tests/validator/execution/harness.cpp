@@ -82,9 +82,8 @@ void Harness::send_envelope(Envelope envelope) {
   if (auto* input = std::get_if<ExecutionInput>(&envelope)) return executor_queue_.push_back(std::move(*input));
   if (auto* job = std::get_if<BatchCheckerInput>(&envelope)) return batch_checker_queue_.push_back(std::move(*job));
   if (auto* job = std::get_if<HasherInput>(&envelope)) return hasher_queue_.push_back(std::move(*job));
-  if (const auto* commit = std::get_if<StoreCommit>(std::get_if<StorageInput>(&envelope))) state_ = commit->state;
-  if (const auto* restored = std::get_if<StoreRestoredState>(std::get_if<StorageInput>(&envelope))) {
-    state_ = restored->state;
+  if (const auto* committed = std::get_if<StateCommitted>(std::get_if<GatewayInput>(&envelope))) {
+    state_ = committed->state;
   }
   sent.push_back(std::move(envelope));
 }

@@ -72,7 +72,7 @@ TEST_F(LogTest, FindsTheFirstHeightAtEveryTime) {
 TEST_F(LogTest, TimeBeforeARestoredSnapshotIsNotFound) {
   chain.append_commits(6, {});
   restart_node();
-  node->process_message<StorageInput>(StoreRestoredState{chain.commits[2].certificate, chain.commits[2].state});
+  node->process_message<StorageInput>(StoreRestoredState{chain.commits[2].certificate, chain.commits[2].get_header()});
   const UnixTimeMs time_ms = chain.commits[2].get_header().time_ms;
   for (const std::size_t stored_count : {0, 3}) {
     store_commits(std::span{chain.commits}.subspan(3, stored_count));

@@ -162,7 +162,7 @@ TEST_F(CatchUpTest, OldStoredSnapshotIsUsedOnlyIfPeersOfferNone) {
     disk.restore_image(image);
     connect_and_catch_up();
     ASSERT_EQ(count_restored_snapshots(), 1U);
-    EXPECT_EQ((get_last_message<GatewayInput, StoreRestoredState>().state->get_header().height), expected_height);
+    EXPECT_EQ((get_last_message<GatewayInput, StoreRestoredState>().header.height), expected_height);
     for (const PeerIndex peer : {1, 2, 3}) {
       behaviors[peer] = [](SyncPeerMessage& message) {
         return std::holds_alternative<SnapshotOffer>(message) ? std::nullopt : std::optional{Duration{}};
