@@ -75,7 +75,7 @@ void CatchUp::advance(NextDeadline& deadline) {
     return;
   }
   if (block_download_) progress_time_ = std::max(progress_time_, block_download_->get_progress_time());
-  if (needs_snapshot(deadline) && !snapshot_download_) {
+  if (needs_snapshot(deadline) && !snapshot_download_ && !context_.links.get_connected_peers().empty()) {
     block_download_.reset();
     snapshot_download_.emplace(context_, snapshot_attempts_, applied_height_, deadline.get_now());
     if (advance_snapshots(deadline)) return;

@@ -6,6 +6,8 @@ namespace furrow::sync {
 namespace {
 
 constexpr Duration kOfferTransitTime = std::chrono::seconds{1};
+// Each offer carries a certificate, so on a slow link they take this much longer together.
+constexpr Duration kSlowLinkAllowance = std::chrono::seconds{5};
 
 }  // namespace
 
@@ -36,10 +38,9 @@ bool SnapshotSources::advance(NextDeadline& deadline) {
   if (!certificate_) {
     query_new_peers();
     const auto has_offered = [&](PeerIndex peer) { return peers_[peer].has_offered; };
-    const bool has_timed_out =
-        std::ranges::all_of(context_.links.get_connected_peers(), has_offered) || deadline.poll_timer(selection_time_);
-    select_offer(has_timed_out, deadline.get_now());
-    if (!certificate_) return !has_timed_out;
+    const bool have_all_offered = std::ranges::all_of(context_.links.get_connected_peers(), has_offered);
+    select_offer(have_all_offered || deadline.poll_timer(selection_time_), deadline.get_now());
+    if (!certificate_) return !have_all_offered && !deadline.poll_timer(selection_time_ + kSlowLinkAllowance);
   }
   if (deadline.consume_period(next_renewal_time_, kPinRenewalInterval)) {
     const SnapshotRenewal renewal{certificate_->get_committed_height()};
