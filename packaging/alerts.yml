@@ -132,3 +132,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The data directory has less than 10 GiB of free space."
+      - alert: FurrowHistoryLost
+        expr: furrow_sync_lost_heights > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The history lacks heights that no connected validator serves."

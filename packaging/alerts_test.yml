@@ -31,6 +31,7 @@ tests:
       - {series: 'furrow_chain_validators', values: 100x60}
       - {series: 'furrow_peer_link_closures_total', values: 0+1x60}
       - {series: 'furrow_follower_usable_upstreams', values: 2x60}
+      - {series: 'furrow_sync_lost_heights', values: 0x50 9x10}
       - {series: 'furrow_storage_free_bytes', values: 1900000000000-100000000x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -65,6 +66,7 @@ tests:
       - {series: 'furrow_chain_validators', values: 100x60}
       - {series: 'furrow_peer_link_closures_total', values: 0+50x60}
       - {series: 'furrow_follower_usable_upstreams', values: 1x60}
+      - {series: 'furrow_sync_lost_heights', values: 101x60}
       - {series: 'furrow_storage_free_bytes', values: 9000000000-100000000x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -89,6 +91,7 @@ tests:
           - {labels: '{alertname="FurrowDiskFilling"}', value: 1}
           - {labels: '{alertname="FurrowDiskFillingFast"}', value: 1}
           - {labels: '{alertname="FurrowDiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="FurrowHistoryLost"}', value: 1}
   - name: six days of disk space
     interval: 1m
     input_series:

@@ -69,7 +69,7 @@ class DirectoryVerifier {
     const auto scan = reader ? reader->scan_records() : reader.error();
     if (!scan) return report_.damage.push_back({name, 0, segment.summary.size_bytes});
     for (const auto& [begin, end] : scan->damaged_ranges) report_.damage.push_back({name, begin, end});
-    const std::uint64_t size_bytes = std::max(scan->file_size, segment.summary.size_bytes);
+    const std::uint64_t size_bytes = std::max(scan->used_size, segment.summary.size_bytes);
     if (scan->intact_size == size_bytes) return;
     (segment.is_sealed ? report_.damage : report_.torn_tails).push_back({name, scan->intact_size, size_bytes});
   }

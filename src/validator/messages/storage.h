@@ -66,9 +66,14 @@ struct SnapshotFinished {
   std::optional<Height> height;
 };
 
+// From the snapshot writer: the answer to PrepareSpareSegment. It is not ready if free space is short.
+struct SpareSegmentPrepared {
+  bool is_ready = false;
+};
+
 using StorageInput =
     std::variant<StoreBatch, StoreBlock, PersistSafety, StoreEquivocation, StoreCommit, StoreRestoredState,
-                 DiscardStoredSnapshot, RetainHistory, SnapshotPinned, SnapshotFinished>;
+                 DiscardStoredSnapshot, RetainHistory, SnapshotPinned, SnapshotFinished, SpareSegmentPrepared>;
 
 // From sync: answer a peer's request for history. Answered by HistoryServed.
 struct ServeHistory {
@@ -104,6 +109,12 @@ struct WriteSnapshot {
   SnapshotPinned pinned;
 };
 
+// From the log writer, one at a time: write a file of zeros for the log to overwrite. Answered by SpareSegmentPrepared.
+struct PrepareSpareSegment {
+  std::uint64_t size_bytes = 0;
+  std::uint64_t bytes_per_s = 0;
+};
+
 // From the log writer: nothing more is appended to this segment, so its index can be written.
 struct SealSegment {
   std::uint64_t segment_number = 0;
@@ -125,6 +136,7 @@ struct StoreBackfill {
 };
 
 // Input of the snapshot writer, which does all the writing that no vote or commit waits for.
-using SnapshotWriterInput = std::variant<WriteSnapshot, SnapshotChunkRead, SealSegment, PruneHistory, StoreBackfill>;
+using SnapshotWriterInput =
+    std::variant<WriteSnapshot, SnapshotChunkRead, PrepareSpareSegment, SealSegment, PruneHistory, StoreBackfill>;
 
 }  // namespace furrow

@@ -9,7 +9,14 @@
 namespace furrow::storage {
 
 Result<RecordWriter> DataDirectory::create_writer(const std::string& name) const {
-  return RecordWriter::create(*file_system, name, chain_id, derive_secret(secret_seed, name));
+  const auto file = file_system->create_file(name);
+  return file ? RecordWriter::create(*file, name, chain_id, derive_secret(secret_seed, name)) : file.error();
+}
+
+Result<RecordWriter> DataDirectory::create_writer_from_spare(const std::string& name) const {
+  FURROW_RETURN_IF_ERROR(file_system->rename_file(kSpareSegmentFileName, name));
+  const auto file = file_system->open_file(name);
+  return file ? RecordWriter::create(*file, name, chain_id, derive_secret(secret_seed, name)) : file.error();
 }
 
 Result<RecordReader> DataDirectory::open_reader(const std::string& name) const {
@@ -54,6 +61,10 @@ Result<void> Catalog::seal_segment(SegmentNumber segment) {
   lock.unlock();
 
   File& file = unsealed.reader->get_file();
+  const auto file_size = file.get_size();
+  if (!file_size) return file_size.error();
+  const std::uint64_t used_size = std::max(unsealed.summary.size_bytes, kFirstRecordOffset);
+  if (*file_size > used_size) FURROW_RETURN_IF_ERROR(file.truncate(used_size));
   FURROW_RETURN_IF_ERROR(file.sync_data());
   file.evict_from_page_cache(0, unsealed.summary.size_bytes);
   auto writer = directory_.create_writer(format_index_name(unsealed.id));

@@ -16,6 +16,8 @@ struct DataDirectory {
   std::uint64_t secret_seed = 0;
 
   [[nodiscard]] Result<RecordWriter> create_writer(const std::string& name) const;
+  // Renames the spare segment, and overwrites its zeros.
+  [[nodiscard]] Result<RecordWriter> create_writer_from_spare(const std::string& name) const;
   // Unlike RecordReader::open, it also fails for a damaged file header.
   [[nodiscard]] Result<RecordReader> open_reader(const std::string& name) const;
 };
@@ -49,7 +51,7 @@ class Catalog {
   void add_sealed_segment(SegmentId id, SegmentSummary summary);
   void add_unsealed_segment(SegmentId id, RecordReader reader);
   void add_entries(SegmentNumber segment, std::span<const IndexEntry> entries, std::uint64_t size_bytes);
-  // Fsyncs the segment and writes its index file.
+  // Cuts unused zeros from the segment, fsyncs it and writes its index file.
   [[nodiscard]] Result<void> seal_segment(SegmentNumber segment);
   [[nodiscard]] Result<void> sync_results_segments();
   // `needed_height` is the highest commit that becomes unreadable.

@@ -15,6 +15,7 @@ struct SegmentId {
 
 inline constexpr const char* kSnapshotFileName = "snapshot";
 inline constexpr const char* kUnfinishedSnapshotFileName = "snapshot.tmp";
+inline constexpr const char* kSpareSegmentFileName = "segment.spare";
 inline constexpr std::string_view kIndexSuffix = ".index";
 
 // Example: "0000000012.log".

@@ -19,10 +19,16 @@ class File {
   [[nodiscard]] virtual Result<std::uint64_t> get_size() const = 0;
   // Fills `destination`. Reaching the end of the file first is an error.
   [[nodiscard]] virtual Result<void> read_at(std::uint64_t offset, std::span<std::uint8_t> destination) const = 0;
-  // Writes the concatenation of `buffers` at the end of the file. After an error, any prefix may have been written.
-  [[nodiscard]] virtual Result<void> append(std::span<const ByteView> buffers) = 0;
+  // Writes the concatenation of `buffers`. The file must hold only zeros from `offset` on, which must not exceed its
+  // size. After an error, any prefix may have been written.
+  [[nodiscard]] virtual Result<void> write_at(std::uint64_t offset, std::span<const ByteView> buffers) = 0;
+  // Requires that no other thread writes the file.
+  [[nodiscard]] Result<void> append(std::span<const ByteView> buffers) {
+    const auto size = get_size();
+    return size ? write_at(*size, buffers) : size.error();
+  }
   [[nodiscard]] virtual Result<void> truncate(std::uint64_t size) = 0;
-  // Makes the content and size durable, but not the name. Until then, a power loss may keep any part of the appended
+  // Makes the content and size durable, but not the name. Until then, a power loss may keep any part of the written
   // bytes and replace the others with zeros. After an error those bytes may stay readable from the page cache, although
   // no later call writes them.
   [[nodiscard]] virtual Result<void> sync_data() = 0;

@@ -2,8 +2,8 @@
 
 namespace furrow::storage {
 
-Result<void> LogAppender::start_segment() {
-  auto segment = SegmentWriter::create(catalog_, Stream::log);
+Result<void> LogAppender::start_segment(bool uses_spare) {
+  auto segment = SegmentWriter::create(catalog_, Stream::log, uses_spare);
   if (!segment) return segment.error();
   previous_segment_number_ = segment_ ? segment_->get_number() : segment->get_number();
   segment_ = std::move(*segment);

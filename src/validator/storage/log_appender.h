@@ -17,7 +17,7 @@ class LogAppender {
   LogAppender(Catalog& catalog, Checkpoint checkpoint) : catalog_{catalog}, checkpoint_{std::move(checkpoint)} {}
 
   // Starts a segment with a durable checkpoint. Required before any append; the previous segment must be synced.
-  [[nodiscard]] Result<void> start_segment();
+  [[nodiscard]] Result<void> start_segment(bool uses_spare = false);
   // At a start: writes the record of a commit that may have been reported before its record was durable.
   [[nodiscard]] Result<void> restore_derived_commit(const History& history);
   // Makes everything that was appended durable and readable.

@@ -5,6 +5,7 @@
 #include "storage/disk_space.h"
 #include "storage/log_appender.h"
 #include "storage/snapshot_schedule.h"
+#include "storage/spare_schedule.h"
 
 namespace furrow::storage {
 namespace {
@@ -126,6 +127,7 @@ class LogWriter final : public Component<StorageInput> {
 
   void handle_input(const StoreBlock& input) { log_.append_block(input.full_block); }
   void handle_input(DiscardStoredSnapshot /*input*/) { schedule_.discard_snapshot(); }
+  void handle_input(SpareSegmentPrepared input) { spares_.finish_spare(input); }
   void handle_input(RetainHistory input) { retained_height_ = input.after_height; }
   void handle_input(SnapshotPinned input) { pinned_snapshot_ = std::move(input); }
   void handle_input(const SnapshotFinished& input) { schedule_.finish_snapshot(input, now_); }
@@ -216,11 +218,12 @@ class LogWriter final : public Component<StorageInput> {
   }
 
   Result<void> replace_full_segments() {
-    const bool is_log_full = log_.get_segment().is_full(options_.segment_bytes);
+    const bool is_log_full =
+        log_.get_segment().is_full(options_.segment_bytes) || spares_.should_replace(log_.get_segment());
     const bool is_results_full = results_->is_full(options_.segment_bytes);
     if (is_log_full) {
       const SegmentNumber full_segment = log_.get_segment().get_number();
-      FURROW_RETURN_IF_ERROR(log_.start_segment());
+      FURROW_RETURN_IF_ERROR(log_.start_segment(spares_.take_spare()));
       outbox_.send<SnapshotWriterInput>(SealSegment{full_segment});
     }
     if (is_results_full) {
@@ -239,6 +242,7 @@ class LogWriter final : public Component<StorageInput> {
       outbox_.send<SnapshotWriterInput>(
           PruneHistory{max_height, latest_commit_.header.time_ms, log_.find_first_live_segment()});
     }
+    if (const auto request = spares_.plan_spare(log_.get_segment(), now_)) outbox_.send<SnapshotWriterInput>(*request);
     metrics_.disk_bytes.set(static_cast<std::int64_t>(catalog_.get_total_bytes()));
     metrics_.snapshot_height.set(static_cast<std::int64_t>(schedule_.get_snapshot_height().value));
     return disk_space_.update_status();
@@ -254,6 +258,7 @@ class LogWriter final : public Component<StorageInput> {
   LogAppender log_;
   std::optional<SegmentWriter> results_;
   SnapshotSchedule schedule_;
+  SpareSchedule spares_{options_};
   DiskSpaceMonitor disk_space_;
 
   MonotonicTime now_;

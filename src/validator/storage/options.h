@@ -8,6 +8,9 @@ namespace furrow::storage {
 struct Options {
   // A log segment is closed at the first fsync after it reaches this size.
   std::uint64_t segment_bytes = 256 * kMebibyte;
+  // While the log grows more slowly, it overwrites files that were filled with zeros, which shortens its fsyncs and
+  // doubles its writes. 0 always appends.
+  std::uint64_t max_prezeroed_bytes_per_s = 16 * kMebibyte;
 
   // A snapshot is due once the blocks that a restart would replay reach either limit. For the limit in bytes
   // it also waits for this validator's next slot in a period, so that heavy load does not cause continuous snapshots.

@@ -66,16 +66,17 @@ class PosixFile final : public File {
     return {};
   }
 
-  Result<void> append(std::span<const ByteView> buffers) override {
+  Result<void> write_at(std::uint64_t offset, std::span<const ByteView> buffers) override {
     std::vector<iovec> vectors;
     for (const ByteView buffer : buffers) {
       if (!buffer.empty()) vectors.push_back({const_cast<std::uint8_t*>(buffer.data()), buffer.size()});
     }
     for (std::span<iovec> remaining{vectors}; !remaining.empty();) {
       const int vector_count = static_cast<int>(std::min<std::size_t>(remaining.size(), IOV_MAX));
-      const ssize_t count = ::writev(file_.get_number(), remaining.data(), vector_count);
+      const ssize_t count = ::pwritev(file_.get_number(), remaining.data(), vector_count, static_cast<off_t>(offset));
       if (count < 0 && errno == EINTR) continue;
       if (count < 0) return make_system_error("write", file_.get_path());
+      offset += static_cast<std::uint64_t>(count);
       remaining = skip_bytes(remaining, static_cast<std::size_t>(count));
     }
     return {};
@@ -171,7 +172,7 @@ class PosixFileSystem final : public FileSystem {
   Result<std::shared_ptr<File>> open_with_flags(const std::string& name, int flags) {
     constexpr mode_t kPermissions = 0644;
     std::filesystem::path path = directory_.get_path() / name;
-    const int access = mode_ == AccessMode::read_write ? O_RDWR | O_APPEND : O_RDONLY;
+    const int access = mode_ == AccessMode::read_write ? O_RDWR : O_RDONLY;
     const int number = ::openat(directory_.get_number(), name.c_str(), flags | access | O_CLOEXEC, kPermissions);
     if (number < 0) return make_system_error("open", path);
     return std::make_shared<PosixFile>(number, std::move(path), sync_durations_);

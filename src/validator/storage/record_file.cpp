@@ -63,19 +63,31 @@ std::optional<Frame> parse_frame(ByteView bytes, std::uint64_t salt, std::uint64
   return frame;
 }
 
-// Serves ascending reads from large reads of the file.
+// Serves mostly ascending reads from large reads of the file.
 class ScanWindow {
  public:
   ScanWindow(const File& file, std::uint64_t file_size) : file_{file}, file_size_{file_size} {}
 
   // The range must lie within the file. The view is valid until the next call.
   Result<ByteView> read_range(std::uint64_t offset, std::uint64_t size) {
-    if (offset + size > begin_ + buffer_.size()) {
+    if (offset < begin_ || offset + size > begin_ + buffer_.size()) {
       begin_ = offset;
       buffer_.resize(std::min(std::max<std::uint64_t>(size, kScanWindowBytes), file_size_ - offset));
       FURROW_RETURN_IF_ERROR(file_.read_at(begin_, buffer_));
     }
     return ByteView{buffer_}.subspan(offset - begin_, size);
+  }
+
+  // The offset of the first nonzero byte from `offset` on, or the file size.
+  Result<std::uint64_t> find_nonzero_byte(std::uint64_t offset) {
+    while (offset < file_size_) {
+      const auto bytes = read_range(offset, std::min(kPageBytes, file_size_ - offset));
+      if (!bytes) return bytes.error();
+      const auto found = std::ranges::find_if(*bytes, [](std::uint8_t byte) { return byte != 0; });
+      offset += found - bytes->begin();
+      if (found != bytes->end()) break;
+    }
+    return offset;
   }
 
  private:
@@ -147,13 +159,22 @@ Result<FileScan> RecordReader::scan_records() const {
         if (frame->follows_sync != 0) synced_size = offset;
         scan.records.push_back({frame->type, location});
         offset = get_end_offset(location);
+        scan.used_size = offset;
         continue;
       }
     }
-    add_damaged_range(scan, {offset, offset + 1});
-    ++offset;
+    // A frame is never all zeros, so the next one ends after the next nonzero byte.
+    const auto nonzero_offset = window.find_nonzero_byte(offset);
+    if (!nonzero_offset) return nonzero_offset.error();
+    if (*nonzero_offset < *file_size) scan.used_size = *nonzero_offset + 1;
+    const std::uint64_t next_offset = std::max(offset, *nonzero_offset - kFrameBytes) + 1;
+    add_damaged_range(scan, {offset, next_offset});
+    offset = next_offset;
   }
   if (offset < *file_size) add_damaged_range(scan, {offset, *file_size});
+  const auto nonzero_offset = window.find_nonzero_byte(offset);
+  if (!nonzero_offset) return nonzero_offset.error();
+  if (*nonzero_offset < *file_size) scan.used_size = *file_size;
   cut_torn_tail(scan, synced_size);
   return scan;
 }
@@ -185,15 +206,15 @@ Error RecordReader::describe_damage(std::uint64_t offset) const {
   return make_error("the record at offset {} of {} is damaged", offset, name_);
 }
 
-Result<RecordWriter> RecordWriter::create(FileSystem& file_system, const std::string& name, const Hash& chain_id,
+Result<RecordWriter> RecordWriter::create(std::shared_ptr<File> file, const std::string& name, const Hash& chain_id,
                                           std::uint64_t salt) {
-  const auto file = file_system.create_file(name);
-  if (!file) return file.error();
+  const auto zeroed_size = file->get_size();
+  if (!zeroed_size) return zeroed_size.error();
   FileHeader header{kMagic, little_uint32_buf_t{kDiskFormatVersion}, chain_id.bytes, little_uint64_buf_t{salt}};
   header.checksum = compute_checksum(header);
   const auto bytes = std::bit_cast<std::array<std::uint8_t, kFileHeaderBytes>>(header);
-  FURROW_RETURN_IF_ERROR((*file)->append(std::array<ByteView, 2>{bytes, bytes}));
-  return RecordWriter{RecordReader{*file, name, salt}};
+  FURROW_RETURN_IF_ERROR(file->write_at(0, std::array<ByteView, 2>{bytes, bytes}));
+  return RecordWriter{RecordReader{std::move(file), name, salt}, *zeroed_size};
 }
 
 RecordLocation RecordWriter::finish_record(std::uint8_t type, std::size_t payload_begin) {
@@ -219,7 +240,12 @@ void RecordWriter::write_buffered_records() {
     buffers.insert(buffers.end(), {ByteView{frame}, payloads.first(payload_size)});
     payloads = payloads.subspan(payload_size);
   }
-  if (status_ && !buffers.empty()) status_ = reader_.file_->append(buffers);
+  if (buffers.empty()) return;
+  // The kernel would read a page from the device before it overwrites only a part of it.
+  static constexpr std::array<std::uint8_t, kPageBytes> kZeroPage{};
+  if (size_ + kPageBytes <= zeroed_size_) buffers.push_back(ByteView{kZeroPage}.subspan((size_ - 1) % kPageBytes + 1));
+  const std::uint64_t offset = size_ - payloads_.size() - buffered_records_.size() * kFrameBytes;
+  if (status_) status_ = reader_.file_->write_at(offset, buffers);
   buffered_records_.clear();
   payloads_.clear();
 }

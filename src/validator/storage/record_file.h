@@ -30,6 +30,8 @@ struct FileScan {
   // Where the torn tail begins: the first invalid byte that no later record shows to have been fsynced.
   std::uint64_t intact_size = 0;
   std::uint64_t file_size = 0;
+  // Where the zeros at the end of the file begin that belong to no record.
+  std::uint64_t used_size = kFirstRecordOffset;
 };
 
 // Thread-safe and cheap to copy.
@@ -95,8 +97,9 @@ class RecordReader {
 // Appends records to a new file. After a failure, every later flush() and sync() returns the same error.
 class RecordWriter {
  public:
-  // `salt` seeds the checksums. It must be secret, or a client could embed a valid record in a request.
-  [[nodiscard]] static Result<RecordWriter> create(FileSystem& file_system, const std::string& name,
+  // `salt` seeds the checksums. It must be secret, or a client could embed a valid record in a request. `file` must be
+  // empty or hold only zeros.
+  [[nodiscard]] static Result<RecordWriter> create(std::shared_ptr<File> file, const std::string& name,
                                                    const Hash& chain_id, std::uint64_t salt);
 
   // Buffers a record of type T whose encoding is that of `parts`.
@@ -116,6 +119,8 @@ class RecordWriter {
   [[nodiscard]] Result<void> sync();
 
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
+  // The size of the file before its header was written.
+  [[nodiscard]] std::uint64_t get_zeroed_size() const { return zeroed_size_; }
   [[nodiscard]] const RecordReader& get_reader() const { return reader_; }
 
  private:
@@ -124,12 +129,14 @@ class RecordWriter {
     std::size_t payload_size;
   };
 
-  explicit RecordWriter(RecordReader reader) : reader_{std::move(reader)} {}
+  RecordWriter(RecordReader reader, std::uint64_t zeroed_size)
+      : reader_{std::move(reader)}, zeroed_size_{zeroed_size} {}
   RecordLocation finish_record(std::uint8_t type, std::size_t payload_begin);
   void write_buffered_records();
   void start_write_back();
 
   RecordReader reader_;
+  std::uint64_t zeroed_size_;
   Writer payloads_;
   std::vector<BufferedRecord> buffered_records_;
   Result<void> status_;

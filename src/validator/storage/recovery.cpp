@@ -38,7 +38,7 @@ class Recovery {
 
  private:
   [[nodiscard]] bool is_leftover(const std::string& name) const {
-    if (!name.ends_with(kIndexSuffix)) return name == kUnfinishedSnapshotFileName;
+    if (!name.ends_with(kIndexSuffix)) return name == kUnfinishedSnapshotFileName || name == kSpareSegmentFileName;
     const std::string segment_name = name.substr(0, name.size() - kIndexSuffix.size());
     return parse_segment_name(segment_name) && !names_.contains(segment_name);
   }
@@ -112,8 +112,10 @@ class Recovery {
 
   static Result<void> cut_torn_tail(const RecordReader& reader, const FileScan& scan) {
     if (scan.intact_size == scan.file_size) return {};
-    log_message(LogLevel::info, "cutting a torn tail of {} bytes from {}", scan.file_size - scan.intact_size,
-                reader.get_name());
+    if (scan.intact_size < scan.used_size) {
+      log_message(LogLevel::info, "cutting a torn tail of {} bytes from {}", scan.used_size - scan.intact_size,
+                  reader.get_name());
+    }
     FURROW_RETURN_IF_ERROR(reader.get_file().truncate(scan.intact_size));
     return reader.get_file().sync_data();
   }

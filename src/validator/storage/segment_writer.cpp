@@ -5,9 +5,11 @@
 
 namespace furrow::storage {
 
-Result<SegmentWriter> SegmentWriter::create(Catalog& catalog, Stream stream) {
+Result<SegmentWriter> SegmentWriter::create(Catalog& catalog, Stream stream, bool uses_spare) {
   const SegmentId id = catalog.allocate_segment_id(stream);
-  auto records = catalog.get_directory().create_writer(format_segment_name(id));
+  const std::string name = format_segment_name(id);
+  auto records =
+      uses_spare ? catalog.get_directory().create_writer_from_spare(name) : catalog.get_directory().create_writer(name);
   if (!records) return records.error();
   FURROW_RETURN_IF_ERROR(catalog.get_directory().file_system->sync_directory());
   catalog.add_unsealed_segment(id, records->get_reader());

@@ -12,7 +12,7 @@ class SegmentWriter {
   static constexpr std::size_t kMaxEntryCount = 8192;
 
   // The new file's name is durable on return.
-  [[nodiscard]] static Result<SegmentWriter> create(Catalog& catalog, Stream stream);
+  [[nodiscard]] static Result<SegmentWriter> create(Catalog& catalog, Stream stream, bool uses_spare = false);
 
   template <typename T>
   void append_record(const T& record) {
@@ -32,6 +32,10 @@ class SegmentWriter {
 
   [[nodiscard]] SegmentNumber get_number() const { return number_; }
   [[nodiscard]] std::uint64_t get_size() const { return records_.get_size(); }
+  [[nodiscard]] std::uint64_t get_zeroed_size() const { return records_.get_zeroed_size(); }
+  [[nodiscard]] bool is_half_full(std::uint64_t segment_bytes) const {
+    return 2 * entry_count_ >= kMaxEntryCount || 2 * get_size() >= segment_bytes;
+  }
   [[nodiscard]] bool is_full(std::uint64_t segment_bytes) const {
     return entry_count_ >= kMaxEntryCount || (entry_count_ > 0 && get_size() >= segment_bytes);
   }

@@ -7,6 +7,7 @@
 #include "storage/log_compactor.h"
 #include "storage/retention.h"
 #include "storage/segment_writer.h"
+#include "storage/spare_segment.h"
 
 namespace furrow::storage {
 namespace {
@@ -40,11 +41,13 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
     if (!has_stopped_ && compactor_.has_work() && now_ >= compaction_pacer_.get_ready_time()) {
       stop_on_failure(advance_compaction());
     }
+    if (!has_stopped_ && spare_ && now_ >= spare_->get_ready_time()) stop_on_failure(advance_spare());
     if (has_stopped_) return std::nullopt;
     const MonotonicTime never = MonotonicTime::max();
-    const MonotonicTime time = std::min({needs_chunk() ? snapshot_pacer_.get_ready_time() : never,
-                                         compactor_.has_work() ? compaction_pacer_.get_ready_time() : never,
-                                         backfill_ ? backfill_seal_time_ : never});
+    const MonotonicTime time =
+        std::min({needs_chunk() ? snapshot_pacer_.get_ready_time() : never,
+                  compactor_.has_work() ? compaction_pacer_.get_ready_time() : never,
+                  spare_ ? spare_->get_ready_time() : never, backfill_ ? backfill_seal_time_ : never});
     return time == never ? std::nullopt : std::optional{std::max(time, now_)};
   }
 
@@ -70,6 +73,26 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
   Result<void> handle_input(const PruneHistory& input) {
     compactor_.allow_segments_below(input.first_live_segment);
     return prune_history(catalog_, options_, input);
+  }
+
+  Result<void> handle_input(PrepareSpareSegment input) {
+    if (!has_space_for(file_system_, options_, options_.nearly_full_free_bytes + input.size_bytes)) {
+      outbox_.send<StorageInput>(SpareSegmentPrepared{.is_ready = false});
+      return {};
+    }
+    auto spare = SpareSegmentWriter::create(file_system_, input);
+    if (!spare) return spare.error();
+    spare_ = std::move(*spare);
+    return {};
+  }
+
+  Result<void> advance_spare() {
+    const Result<bool> is_finished = spare_->run_step(now_);
+    if (is_finished.has_error()) return is_finished.error();
+    if (!*is_finished) return {};
+    spare_.reset();
+    outbox_.send<StorageInput>(SpareSegmentPrepared{.is_ready = true});
+    return {};
   }
 
   Result<void> handle_input(const WriteSnapshot& input) {
@@ -166,6 +189,7 @@ class SnapshotWriter final : public Component<SnapshotWriterInput> {
   std::optional<UnfinishedSnapshot> snapshot_;
   BytePacer snapshot_pacer_;
 
+  std::optional<SpareSegmentWriter> spare_;
   LogCompactor compactor_;
   BytePacer compaction_pacer_;
 

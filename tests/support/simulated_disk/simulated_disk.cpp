@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "common/assert.h"
+
 namespace furrow::sim {
 namespace {
 
@@ -14,6 +16,11 @@ bool contains_bytes(ByteView content, ByteView bytes) {
     if (!window.empty() && memmem(window.data(), window.size(), bytes.data(), bytes.size()) != nullptr) return true;
     if (window.size() == content.size()) return false;
   }
+}
+
+void overwrite_bytes(Bytes& content, std::size_t offset, const Bytes& bytes) {
+  content.resize(std::max(content.size(), offset + bytes.size()));
+  std::ranges::copy(bytes, content.begin() + offset);
 }
 
 void fill_with_zeros(Bytes& content, std::size_t begin, std::size_t end) {
@@ -39,17 +46,24 @@ class SimulatedDisk::OpenFile final : public storage::File {
     return {};
   }
 
-  Result<void> append(std::span<const ByteView> buffers) override {
+  Result<void> write_at(std::uint64_t offset, std::span<const ByteView> buffers) override {
     Bytes bytes;
     for (const ByteView buffer : buffers) bytes.insert(bytes.end(), buffer.begin(), buffer.end());
     const std::uint64_t free_bytes = disk_.capacity_bytes_ - std::min(disk_.capacity_bytes_, disk_.get_used_bytes());
-    const bool is_full = bytes.size() > free_bytes;
-    if (is_full) bytes.resize(free_bytes);
-    auto issued = disk_.issue_operation(generation_, false, [inode = inode_, bytes] {
-      inode->written.insert(inode->written.end(), bytes.begin(), bytes.end());
+    const std::size_t size = inode_->visible.size();
+    FURROW_ASSERT(offset <= size, "offset={} size={}", offset, size);
+    const ByteView overwritten = ByteView{inode_->visible}.subspan(offset, std::min(bytes.size(), size - offset));
+    FURROW_ASSERT(std::ranges::count(overwritten, 0) == std::ssize(overwritten), "offset {} holds data", offset);
+    const bool is_full = bytes.size() > overwritten.size() + free_bytes;
+    if (is_full) bytes.resize(overwritten.size() + free_bytes);
+    auto issued = disk_.issue_operation(generation_, false, [inode = inode_, offset, bytes] {
+      if (offset < inode->synced_size) inode->zeroed_size = std::max(inode->zeroed_size, inode->synced_size);
+      inode->synced_size = std::min(inode->synced_size, offset);
+      overwrite_bytes(inode->written, offset, bytes);
     });
     if (!issued) return issued;
-    inode_->visible.insert(inode_->visible.end(), bytes.begin(), bytes.end());
+    overwrite_bytes(inode_->visible, offset, bytes);
+    inode_->clean_size = std::min(inode_->clean_size, offset);
     if (is_full) return make_error("no space left on the simulated disk");
     return {};
   }
@@ -62,6 +76,7 @@ class SimulatedDisk::OpenFile final : public storage::File {
         }
         inode->synced_size = size;
       }
+      inode->zeroed_size = std::min(inode->zeroed_size, size);
       inode->written.resize(size);
     });
     if (!issued) return issued;
@@ -256,6 +271,7 @@ void SimulatedDisk::drop_unsynced_data(Inode& inode) {
   Bytes& content = inode.written;
   const std::size_t torn_size = random_.draw_between(inode.synced_size, content.size());
   content.resize(random_.draw_one_of({inode.synced_size, torn_size, content.size()}));
+  content.resize(std::max(content.size(), inode.zeroed_size));
   if (random_.draw_chance(50)) return;
   for (std::size_t begin = inode.synced_size; begin < content.size();) {
     const std::size_t end = std::min(content.size(), (begin / kSectorSize + 1) * kSectorSize);

@@ -39,7 +39,7 @@ class SimulatedDisk {
   // As on Linux, the bytes of a failed File::sync_data() never reach the device, which holds zeros there, but they stay
   // readable until they are evicted from the page cache.
   void fail_operations_from(std::uint64_t count) { first_failing_operation_ = count; }
-  // An append that would exceed the capacity writes a prefix and fails.
+  // A write that would exceed the capacity writes a prefix and fails.
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   [[nodiscard]] std::uint64_t get_used_bytes() const;
 
@@ -63,6 +63,8 @@ class SimulatedDisk {
     Bytes visible;
     Bytes written;  // After the completed operations.
     std::size_t synced_size = 0;
+    // The synced size of the file, if zeros at its end are being overwritten.
+    std::size_t zeroed_size = 0;
     // The synced content, if a truncation that cut into it has not been synced.
     std::optional<Bytes> content_before_truncation;
     // The bytes of `visible` from this offset on are dirty in the page cache.

@@ -146,6 +146,23 @@ TEST_F(LogTest, EvidenceAgainstOneValidatorIsLimited) {
               SizeIs(Checkpoint::kMaxEquivocationsPerValidator));
 }
 
+TEST_F(LogTest, SlowLogOverwritesZerosAndFastLogAppends) {
+  chain.append_commits(60, {.padding_bytes = 50'000});
+  for (const bool is_slow : {true, false}) {
+    options.storage.max_prezeroed_bytes_per_s = is_slow ? kMebibyte : 100'000;
+    restart_from_image({});
+    store_commits(std::span{chain.commits}.first(59));
+    const std::uint64_t used_bytes = disk.get_used_bytes();
+    vote_for_block(chain.commits.back().blocks[0].committed.full_block);
+    EXPECT_EQ(disk.get_used_bytes() == used_bytes, is_slow);
+    disk.lose_power();
+    restart_node();
+    EXPECT_EQ(get_loaded_safety().record->last_voted_height, chain.get_height());
+    EXPECT_EQ(get_stored_height(), Height{59});
+    EXPECT_LT(disk.get_used_bytes(), 62 * 100'000U);
+  }
+}
+
 TEST_F(LogTest, SecondProcessIsRefused) {
   restart_node();
   const TestNode second{chain.network, 0, disk.open_file_system(), options, TestNode::Parts::storage};

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "storage/options.h"
+#include "storage/segment_writer.h"
+
+namespace furrow::storage {
+
+// Decides when a zeroed spare segment is prepared for the log, and how large. The sizes double after a start, so that a
+// node that logs little takes little space.
+class SpareSchedule {
+ public:
+  explicit SpareSchedule(const Options& options) : options_{options} {}
+
+  // Call it about once a second. The caller sends the result to the snapshot writer.
+  [[nodiscard]] std::optional<PrepareSpareSegment> plan_spare(const SegmentWriter& log, MonotonicTime now) {
+    const std::uint64_t logged_bytes = log.get_size() - (log.get_number() == sampled_segment_ ? sampled_size_ : 0);
+    const Duration elapsed = std::max<Duration>(now - sample_time_, std::chrono::seconds{1});
+    const std::uint64_t bytes_per_s = logged_bytes * Duration::period::den / elapsed.count();
+    sampled_segment_ = log.get_number();
+    sampled_size_ = log.get_size();
+    sample_time_ = now;
+    const std::uint64_t planned_bytes =
+        std::min(options_.segment_bytes, std::max(log.get_zeroed_size(), kFirstSegmentBytes));
+    if (spare_bytes_ != 0 || bytes_per_s >= options_.max_prezeroed_bytes_per_s || !log.is_half_full(planned_bytes)) {
+      return std::nullopt;
+    }
+    spare_bytes_ = std::min(options_.segment_bytes, kLeadFactor * log.get_size());
+    return PrepareSpareSegment{spare_bytes_, std::max(kMinZeroingBytesPerSecond, kLeadFactor * bytes_per_s)};
+  }
+
+  void finish_spare(SpareSegmentPrepared prepared) {
+    is_ready_ = prepared.is_ready;
+    if (!is_ready_) spare_bytes_ = 0;
+  }
+
+  // Whether the log would append although a spare is ready.
+  [[nodiscard]] bool should_replace(const SegmentWriter& log) const {
+    return is_ready_ && log.get_size() >= log.get_zeroed_size();
+  }
+
+  // Returns whether a spare is ready, which the caller must then use.
+  [[nodiscard]] bool take_spare() {
+    if (!is_ready_) return false;
+    finish_spare({.is_ready = false});
+    return true;
+  }
+
+ private:
+  static constexpr std::uint64_t kFirstSegmentBytes = 2 * kMebibyte;
+  // A spare of twice the segment's size is written while the log fills the segment's second half.
+  static constexpr std::uint64_t kLeadFactor = 4;
+  static constexpr std::uint64_t kMinZeroingBytesPerSecond = 32 * kMebibyte;
+
+  Options options_;
+  std::uint64_t spare_bytes_ = 0;  // Of the spare that is ready or being written.
+  bool is_ready_ = false;
+  SegmentNumber sampled_segment_ = 0;
+  std::uint64_t sampled_size_ = 0;
+  MonotonicTime sample_time_;
+};
+
+}  // namespace furrow::storage
