@@ -123,7 +123,7 @@ TEST(RecoveryTest, ContinuesFromASnapshotWhileAThirdOfThePeersLie) {
   // The empty disk is the fifth fault.
   for (PeerIndex liar = 1; liar <= 4; ++liar) options.liars[liar] = {.behaviors = {liar::Behavior::false_sync_data}};
   RunningCluster run{options};
-  run.simulator.run_for(15s);
+  run.simulator.run_for(45s);
   run.cluster.get_host(0).replace_disk({});
   run.expect_recovery();
   EXPECT_GT(run.cluster.get_statistics().snapshot_restores, 0);

@@ -59,7 +59,7 @@ bool RequestPool::is_awaited(std::optional<SyncRequestId> request_id) const {
 bool RequestPool::ensure_request(std::optional<SyncRequestId>& request_id, const SyncRequestBody& body,
                                  std::span<const PeerIndex> candidates, NextDeadline& deadline) {
   if (is_awaited(request_id)) return true;
-  if (awaited_count_ >= max_awaited_count_) return false;
+  if (awaited_count_ >= max_awaited_count_ && is_bulk_request(body)) return false;
   const auto peer = select_peer(candidates, deadline);
   if (!peer) return false;
   request_id = next_request_id_++;
@@ -100,9 +100,9 @@ std::uint32_t RequestPool::scale_response_bytes(std::uint32_t max_bytes) const {
 bool RequestPool::poll_stall_timer(MonotonicTime progress_time, Duration timeout, NextDeadline& deadline) const {
   const bool may_be_in_transit = std::ranges::any_of(requests_, [&](const auto& entry) {
     const SentRequest& request = entry.second;
-    if (request.is_superseded || !is_bulk_request(request.body)) return false;
-    return last_unavailable_time_ < progress_time ||
-           (!request.is_overdue && request.send_time < progress_time + timeout);
+    if (request.is_superseded) return false;
+    if (last_unavailable_time_ < progress_time) return true;
+    return is_bulk_request(request.body) && !request.is_overdue && request.send_time < progress_time + timeout;
   });
   return deadline.poll_timer(progress_time + (may_be_in_transit ? ResponseTimer::kMaxTimeout : timeout));
 }

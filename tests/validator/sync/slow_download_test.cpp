@@ -22,7 +22,6 @@ class SlowDownloadTest : public SyncFixture, public ::testing::WithParamInterfac
   // Returns the size of the snapshot.
   std::size_t prepare_snapshot_download() {
     chain.append_commits(5, {.batch_count = 600});
-    options.sync.snapshot_sync_gap_bytes = 500'000;
     const auto snapshot = chain.states.at(chain.get_height())->create_snapshot();
     std::size_t size_bytes = 0;
     for (std::uint32_t index = 0; index < snapshot->get_chunk_count(); ++index) {
