@@ -23,8 +23,8 @@ void SignatureChecker::observe_envelope(Host& host, const Envelope& envelope) {
     reservations.push_front(record);
     if (reservations.size() > kMaxReservationCount) reservations.pop_back();
     if (record.statement && std::holds_alternative<Vote>(*record.statement)) {
-      records_[host.get_index()].committed_heights_at_vote.emplace(record.last_voted_height,
-                                                                   host.get_view().committed_height);
+      records_[host.get_index()].signing_states.emplace(
+          record.last_voted_height, SigningState{host.get_view().committed_height, host.get_disk_generation()});
     }
   }
   if (const auto* stored = find_message<StorageInput, StoreBlock>(envelope)) {
@@ -85,15 +85,20 @@ void SignatureChecker::check_vote(Host& host, const VoteData& data, const Signat
   }
   if (!is_new) return;
   compare_vote_with_proposal(host, data.height);
+  // A leader's own vote can first leave after a restart, and even after damage to the disk on which it was durable.
+  const SigningState& signing_state =
+      records_[host.get_index()]
+          .signing_states.try_emplace(data.height, SigningState{{}, host.get_disk_generation()})
+          .first->second;
+  if (signing_state.disk_generation != host.get_disk_generation()) return;
   const FullBlock* voted_block = find_block(data.block_id);
   if (voted_block == nullptr || !host.get_disk().contains_durably(signature.get_view())) {
     return simulator_.report_violation("signature before fsync: vote of host {} at height {}", host.get_index(),
                                        data.height);
   }
   check_voting_rules(host, voted_block->block);
-  // A leader's own vote can first leave after a restart, before the host has replayed what it had committed.
-  const Height committed_height =
-      std::max(host.get_view().committed_height, records_[host.get_index()].committed_heights_at_vote[data.height]);
+  // After a restart the host may not have replayed what it had committed.
+  const Height committed_height = std::max(host.get_view().committed_height, signing_state.committed_height);
   for (const FullBlock* ancestor = voted_block; ancestor != nullptr && ancestor->block->height > committed_height;
        ancestor = find_block(ancestor->block->parent_id)) {
     if (!is_block_durable(host, *ancestor)) {

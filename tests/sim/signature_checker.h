@@ -32,12 +32,16 @@ class SignatureChecker final : public HostObserver {
     Height parent_height;
     Height grandparent_height;
   };
+  struct SigningState {
+    Height committed_height;
+    std::uint64_t disk_generation = 0;
+  };
   struct HostRecord {
     std::map<Height, Hash> proposals;
     std::map<Height, VoteData> votes;
     std::vector<VotedBlock> voted_blocks;
-    std::map<Height, Height> committed_heights_at_vote;
-    std::deque<SafetyRecord> reservations;  // The latest safety records, newest first.
+    std::map<Height, SigningState> signing_states;  // By the height of the vote.
+    std::deque<SafetyRecord> reservations;          // The latest safety records, newest first.
     std::optional<Term> last_timeout_term;
     boost::unordered_flat_set<Hash> durable_block_ids;  // A cache for the running process.
   };
