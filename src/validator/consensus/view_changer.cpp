@@ -87,6 +87,11 @@ std::optional<SuspicionReason> ViewChanger::find_suspicion_reason(NextDeadline& 
       deadline.poll_timer(*quorum_links_start_time_ + kRedialPeriod + 3 * replica_.links.get_quorum_round_trip())) {
     return SuspicionReason::leader_link_down;
   }
+  // Faulty validators may vote despite their timeouts, so the leader still gets the allowance.
+  if (quorum_links_start_time_ && count_possible_voters() < replica_.chain.get_quorum_size() &&
+      deadline.poll_timer(replica_.timer.get_allowance_end_time())) {
+    return SuspicionReason::too_few_voters;
+  }
   return std::nullopt;
 }
 
@@ -110,6 +115,12 @@ std::size_t ViewChanger::count_suspicions() const {
     count += suspected_heights_[validator] == height || timeouts_.has_timeout(term, validator) ? 1 : 0;
   }
   return count;
+}
+
+std::size_t ViewChanger::count_possible_voters() const {
+  const Term term = replica_.safety.get_current_term();
+  return 1 + std::ranges::count_if(replica_.links.get_connected_peers(),
+                                   [&](PeerIndex peer) { return !timeouts_.has_timeout(term, peer); });
 }
 
 void ViewChanger::announce_suspicion(SuspicionReason reason, MonotonicTime now) {
@@ -149,8 +160,10 @@ std::optional<ConsensusPeerMessage> ViewChanger::find_announcement() const {
 void ViewChanger::broadcast_announcement(MonotonicTime now) {
   next_repeat_time_.reset();
   if (auto announcement = find_announcement()) {
+    // The answers to its suspicions are all that a validator hears while the leader has a quorum without it.
+    const Duration period = replica_.timer.get_idle_timeout();
+    next_repeat_time_ = now + (std::holds_alternative<Suspicion>(*announcement) ? period : 2 * period);
     replica_.broadcast_message(std::move(*announcement));
-    next_repeat_time_ = now + 2 * replica_.timer.get_idle_timeout();
   }
 }
 

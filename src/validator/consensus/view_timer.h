@@ -36,6 +36,7 @@ class ViewTimer {
   [[nodiscard]] Duration get_round_time() const;
   // What the fastest third of the recent rounds took at most.
   [[nodiscard]] std::optional<Duration> get_typical_round() const { return typical_round_; }
+  [[nodiscard]] MonotonicTime get_allowance_end_time() const;
   [[nodiscard]] MonotonicTime get_expiry_time() const;
   // How long a leader without work may stay silent at the start of its term.
   [[nodiscard]] Duration get_idle_timeout() const;
@@ -51,7 +52,6 @@ class ViewTimer {
 
   [[nodiscard]] Duration get_round_trip_bound() const;
   [[nodiscard]] Duration get_allowance(Duration pacing_delay) const;
-  [[nodiscard]] MonotonicTime get_allowance_end_time() const;
   [[nodiscard]] Duration get_base_reserve() const;
   [[nodiscard]] Duration get_reserve() const;
 

@@ -24,11 +24,20 @@ TEST_F(ConsensusTest, SuspectsAtOnceOnADeadLink) {
   EXPECT_EQ(get_count("consensus_suspicions_total", "leader_link_down"), 1);
 }
 
+TEST_F(ConsensusTest, GrantsNoReserveWhenFewerThanAQuorumCanVote) {
+  enter_first_voting_term();
+  for (const std::size_t index : {0, 1}) driver.deliver_message(LinkChanged{list_voters()[index], false});
+  receive_message(list_voters()[2], Timeout{{2}, certificates});
+  EXPECT_EQ(count_suspicions_after(20ms), 0U);
+  EXPECT_EQ(count_suspicions_after(60ms), 1U);
+  EXPECT_EQ(get_count("consensus_suspicions_total", "too_few_voters"), 1);
+}
+
 TEST_F(ConsensusTest, KeepsVotingAfterItsOwnTimerAndFTimeouts) {
   enter_first_voting_term();
   for (const std::size_t index : {0, 1, 2}) receive_message(list_voters()[index], Timeout{{2}, certificates});
   EXPECT_EQ(count_timeouts_after(900ms), 0U);
-  EXPECT_EQ(take_sent<Suspicion>().size(), 1U);
+  EXPECT_EQ(take_sent<Suspicion>().size(), 2U);  // The second is a repeat.
   propose_block(9);
   EXPECT_EQ(count_votes_after_fsync(), 1U);
 }
