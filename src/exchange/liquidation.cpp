@@ -8,6 +8,10 @@
 namespace furrow::exchange {
 namespace {
 
+// A position may wait for liquidity only if it needs this multiple of min_position_margin. Each pass retries it without
+// spending budget, so its capital has to bound that work.
+constexpr Int128 kMinWaitingMarginMultiple = 100;
+
 // The liquidation of one account.
 class Liquidation {
  public:
@@ -88,12 +92,13 @@ class Liquidation {
       const Int128 slippage = compute_share(risk.equity, closing.values.maintenance_margin, risk.maintenance_margin);
       close_on_book(closing, slippage, get_liquidation_fee_ppm(closing));
     }
-    // Below half of the maintenance margin, one funding payment could make the equity negative.
     for (const Closing& closing : closings_) {
       const AccountRisk risk = compute_risk();
       FURROW_ASSERT(risk.equity >= 0, "liquidation left account={} with equity={}", account_.id.value, risk.equity);
-      if (2 * risk.equity >= risk.maintenance_margin) return;
-      deleverager_.close_position(closing.taker, 0);
+      if (risk.equity >= risk.maintenance_margin) return;
+      const bool is_small = closing.maintenance_margin < kMinWaitingMarginMultiple * closing.values.min_position_margin;
+      // Below half of the maintenance margin, one funding payment could make the equity negative.
+      if (is_small || 2 * risk.equity < risk.maintenance_margin) deleverager_.close_position(closing.taker, 0);
     }
   }
 

@@ -103,6 +103,13 @@ TEST_F(LiquidationTest, BankruptAccountKeepsSurplusFromBidAboveMarkPrice) {
   EXPECT_EQ(get_account(1).collateral, 5'090 * kDollar);
 }
 
+TEST_F(LiquidationTest, SmallPositionIsNotRetriedInEveryPass) {
+  start_with_dollars({1'000'000, 101});
+  execute_trade(1, 0, kLots / 100);
+  EXPECT_EQ(select_events<Fill>(set_mark_price(94'000)).at(0).price.value, 94'000);
+  EXPECT_THAT(get_account(1).positions, IsEmpty());
+}
+
 TEST_F(LiquidationTest, LargestRiskGoesBeforeManySmallAccounts) {
   constexpr std::uint32_t kLargeAccount = 50;
   config_.limits.max_liquidation_steps_per_second = 40;
