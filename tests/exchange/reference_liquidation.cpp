@@ -56,6 +56,7 @@ void ReferenceModel::liquidate_account(AccountId id) {
 }
 
 void ReferenceModel::close_solvent_positions(AccountId id, std::vector<OrderInfo>& takers) {
+  const Integer small_margin = 100 * convert_to_units(config_.resource_prices.min_position_margin_micros);
   for (OrderInfo& taker : takers) {
     if (get_equity(id) >= get_maintenance_margin(id)) break;
     if (is_stale(taker.market)) continue;
@@ -63,8 +64,9 @@ void ReferenceModel::close_solvent_positions(AccountId id, std::vector<OrderInfo
                   config_.markets[taker.market.value].liquidation_fee_ppm);
   }
   for (OrderInfo& taker : takers) {
-    if (2 * get_equity(id) >= get_maintenance_margin(id)) break;
-    deleverage_position(taker, 0);
+    const bool is_small =
+        (taker.resting_quantity.value + taker.filled_quantity.value) * get_lot_maintenance(taker.market) < small_margin;
+    if ((is_small ? 1 : 2) * get_equity(id) < get_maintenance_margin(id)) deleverage_position(taker, 0);
   }
 }
 

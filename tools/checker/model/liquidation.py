@@ -4,6 +4,8 @@ from ..codec import Record
 from .matching import DELEVERAGE, LIQUIDATION, Match, Matching
 from .state import BUY, EVENT, PPM, SELL, SIGNS, Account, Order, Position, apply_rate, encode_amount
 
+SMALL_POSITION_FACTOR = 100
+
 
 def _get_move(taker: Order) -> int:
     return max(0, SIGNS[taker.side] * (taker.market.mark - taker.market.reference_price))
@@ -71,7 +73,9 @@ class Liquidation(Matching):
                 slippage = equity * taker.market.get_lot_maintenance() // margin
                 self.close_on_book(taker, slippage, taker.market.config["liquidation_fee_ppm"])
         for taker in takers:
-            if 2 * self.compute_equity(account) < self.compute_maintenance_margin(account):
+            margin = (taker.open_quantity + taker.filled_quantity) * taker.market.get_lot_maintenance()
+            is_small = margin < SMALL_POSITION_FACTOR * self.min_position_margin
+            if (1 if is_small else 2) * self.compute_equity(account) < self.compute_maintenance_margin(account):
                 self.deleverage_position(taker, 0)
 
     def close_bankrupt_positions(self, deficit: int, takers: list[Order]) -> int:
