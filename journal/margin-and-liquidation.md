@@ -1,5 +1,7 @@
 # Constant-time margin checks and bounded liquidation
 
+[solvent-exchange.md](solvent-exchange.md) later replaced the cyclic scan, the match budget and the decision against a price band.
+
 ## Problem
 
 Cross margin sums over all of an account's positions, up to 400, and every mark price change invalidates that sum for

@@ -1,0 +1,77 @@
+# Risk and resource rules that keep the exchange solvent
+
+## Problem
+
+Under the first rules a trader deposited $100,000 and withdrew $239,464 without a price change, $8 filled the account table,
+and an account with no money added 2.7 TB of history a day. The reference model agreed with all of it, because it followed
+the same rules. So the rules needed properties of their own, which [docs/exchange.md](../docs/exchange.md#properties) states.
+This entry replaces the cyclic scan, the match budget and the missing price band of
+[margin-and-liquidation.md](margin-and-liquidation.md). The drift-bounded valuation cache of that entry stays.
+
+The design rests on one argument. Only a mark price can make an equity negative. A complete liquidation pass follows each
+change of a mark price, before any withdrawal. A withdrawal is paid only if the fund covers every negative equity.
+
+## Sources
+
+- dYdX v4, `IsValidStateTransitionForUndercollateralizedSubaccount`: an account below its initial margin may change only
+  if its ratio of collateral to maintenance margin does not fall. Its `withdrawal_gating_test.go` blocks withdrawals after
+  an account with negative collateral is seen.
+- [Hyperliquid's auto-deleveraging](https://hyperliquid.gitbook.io/hyperliquid-docs/trading/auto-deleveraging) ranks by
+  unrealized profit and leverage, closes at the previous oracle price, and never charges an account without positions.
+
+## Risk rules
+
+| Question | Options | Choice |
+|---|---|---|
+| Which accounts are checked | A cyclic scan with a budget; all of them | All. With a partial scan the deficit is unknown when a withdrawal runs. The slowest block after a 20% drop with 1 million accounts takes 38 to 47 ms, against 14 to 19 ms with the cyclic scan and smaller positions. |
+| The fill check | The ratio must not fall; the closed lots lose at most their share of equity | The share. The two are equal without a minimum margin per position. With one, the ratio rule refuses a partial close of a small position because of its fee. |
+| Fill-or-kill with fill checks | Undo a partial match; count conservatively; predict | Predict with the same step function over a map of changed accounts. The store has no savepoints, and a conservative count rejects orders that would fill. |
+| Which market caused a deficit | Exposure; loss since entry; loss since the last complete pass | The last. The account was solvent then, so these losses add up to at least the deficit, and a counterparty returns only what it gained in that move. |
+| Slippage that the fund pays | The maintenance margin (5%); none; the liquidation fee (0.5%) | 0.5%, and only for a bankrupt account. 5% is a prize for an accomplice's bid. None makes nearly every bankruptcy a deleveraging. |
+| A solvent account without liquidity | Wait; deleverage at the mark | Wait until half of the maintenance margin. Waiting longer lets funding make it bankrupt at constant prices. |
+| A deficit that nobody can pay | Charge all accounts; charge the winners of other markets; suspend withdrawals | Suspend, with `fund_insurance` to end it. The first breaks isolation. The second misses winners who have closed, so it still needs the third. Not built. |
+| Withdrawals against a stale position | Allow; forbid; full initial margin | Full initial margin, which also covers transfers and losing trades in other markets. |
+| Funding for each account as an event | Emit one per position; derive it | Derive it from `funding_applied`. Events would be up to 25 million per interval. |
+
+## Resource rules
+
+| Question | Options | Choice |
+|---|---|---|
+| Small orders | A minimum notional; capital per order | $1 of equity per order, and dust fills do not count as matches. A minimum rejects orders that existing programs and the Bitstamp capture send, and does not stop the attacks at $20 an order. |
+| New accounts | A minimum deposit; a locked balance; a fee | A fee, because the other two can be withdrawn or traded away and used again. Deposits are exempt in the first quarter of the table, so a deposit still credits its whole amount on ordinary chains. |
+| Allowance | Usage per second; a bucket that collateral fills | The bucket. With usage per second, one sum of capital moved from account to account gets a full allowance each time. It fits in the 8 bytes of the old counter. |
+| Cancels beyond the allowance | Exempt if one action removes an order; if half do | Half. One in 256 would multiply an account's history by 256. |
+| Cancel-all by market | An index by account and market; a scan | A scan that costs allowance. Order indexes are already a third of execution. |
+
+## What was wrong in the first version
+
+The reference models and the colluding search were written separately from the specification. They, and runs on a localnet,
+found these:
+
+- **The band applied to resting orders too.** After a 20% gap, 1 million old bids were unfillable and the first takers
+  cancelled them all. Commits paused for 1.8 s and 10 to 13% of orders were refused. A budget for those cancels would be
+  shared between markets again, and would keep sellers from closing for 5 s. The maker's fill check already makes such a
+  fill safe, so the band now binds incoming orders only.
+- **Failed liquidation attempts were free and unlimited.** 1.6 million positions of $20 in empty markets cost each pass
+  404 ms. Charging budget would let them delay real liquidations. Positions under $2,000 are now deleveraged instead.
+- **The premium was sampled before the takers.** An order placed and cancelled in one block set funding without risk. Only
+  orders that have rested through a whole block count now.
+- **Disagreeing oracles left the old mark fresh** for up to a minute, even when all of them contradicted it.
+- **An emptied account kept its base allowance**, so 2 million free accounts had 200,000 actions a second.
+- **Cancels began to count** towards `max_actions_per_second`, which halved a maker's limit. The default doubled.
+
+## Cost
+
+`exchange_benchmark`, 1 million accounts, 400 markets, 2 million resting orders, 250 ms blocks. Instructions are callgrind's
+count inside `Exchange` over the 6 million actions of the flow. Both programs were linked with smaller address reservations,
+which valgrind needs. Times are medians of five simultaneous pairs on a loaded 32-core machine; single runs differ by up to
+60%, so the instruction counts are the evidence, and they leave out cache misses.
+
+| Actions per block; per request | Instructions before | After | Change | ns before | After |
+|---|---|---|---|---|---|
+| 5,000; 1 | 3,481 | 3,757 | +7.9% | 1,170 | 1,253 |
+| 100,000; 1 | | | | 1,190 | 1,221 |
+| 100,000; 10 | 2,873 | 3,060 | +6.5% | 687 | 786 |
+
+The state's size and the hashed pages per action are unchanged. Ranking counterparties on demand removed an index update
+from most fills; its gain was not measured by itself.
