@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "common/thread.h"
+#include "common/thread_pool.h"
 #include "config/genesis_file.h"
 #include "config/json_file.h"
 #include "config/key_file.h"
@@ -79,6 +79,12 @@ void publish_key_cache_metrics(const crypto::Verifier& verifier, MetricRegistry&
       .set(static_cast<std::int64_t>(statistics.table_bytes));
 }
 
+std::size_t choose_executor_thread_count(const NodeConfig& config) {
+  constexpr std::size_t kMaxAutomaticCount = 4;
+  if (config.executor_thread_count != 0) return config.executor_thread_count;
+  return std::clamp<std::size_t>(count_available_cores() / 2, 1, kMaxAutomaticCount);
+}
+
 std::size_t choose_checker_thread_count(const NodeConfig& config) {
   constexpr std::size_t kMaxAutomaticCount = 8;
   if (config.checker_thread_count != 0) return config.checker_thread_count;
@@ -88,6 +94,11 @@ std::size_t choose_checker_thread_count(const NodeConfig& config) {
 // libsodium's checks take too long to wait for their block at any rate. See journal/single-machine.md.
 validator::Options choose_component_options(const NodeConfig& config) {
   validator::Options options = config.components;
+  const std::size_t thread_count = choose_executor_thread_count(config);
+  options.execution.executor_runner =
+      std::make_shared<ThreadPool>(thread_count, "executor", ThreadPriority::throughput);
+  options.execution.hasher_runner =
+      std::make_shared<ThreadPool>((thread_count + 1) / 2, "hasher", ThreadPriority::throughput);
   if (!config.verifier.use_vector_kernel || !crypto::has_avx2()) options.mempool.early_check_threshold_per_s = 0;
   return options;
 }

@@ -24,6 +24,7 @@ struct NodeConfig {
   follower::Options follower;
   validator::Options components;
   crypto::Ed25519VerifierOptions verifier;
+  std::size_t executor_thread_count = 0;
   std::size_t checker_thread_count = 0;
   // Keeps votes from waiting behind other validators' signature checks, which shortens p99 by about 50 ms with 100
   // validators on 32 cores. It is off because any other busy program could then starve the checks. Turn it on where

@@ -103,6 +103,10 @@ std::vector<Setting> list_mempool_settings(mempool::Options& mempool) {
 std::vector<Setting> list_execution_settings(NodeConfig& config) {
   execution::Options& execution = config.components.execution;
   return {
+      {"execution.executor_thread_count",
+       IntegerReference{&config.executor_thread_count, 0, TaskRunner::kMaxThreadCount},
+       "Threads that execute a large block or restore a snapshot. Half as many hash the state. 0 means half of the "
+       "cores, and at most 4."},
       {"execution.checker_thread_count", IntegerReference{&config.checker_thread_count, 0, kMaxThreadCount},
        "Threads that check the signatures in batches. 0 means half of the cores, and at most 8."},
       {"execution.use_idle_checker_priority", &config.use_idle_checker_priority,

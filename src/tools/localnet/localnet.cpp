@@ -27,14 +27,17 @@ TestNetworkOptions add_checker_settings(TestNetworkOptions options) {
   constexpr std::size_t kMaxCheckerCount = 8;
   constexpr std::size_t kMaxValidatorCountAtNormalPriority = 16;
   const std::size_t core_count = count_available_cores();
+  constexpr std::size_t kMaxExecutorThreadCount = 4;
   const std::size_t checker_count =
       std::clamp<std::size_t>(core_count / options.validator_count / 2, 1, kMaxCheckerCount);
   const bool is_oversubscribed = options.validator_count > std::max(core_count, kMaxValidatorCountAtNormalPriority);
   // With libsodium the checks can take every core, and would then starve at idle priority.
   const bool use_idle_priority = is_oversubscribed && crypto::has_avx2();
-  options.node_settings.insert(options.node_settings.begin(),
-                               {fmt::format("execution.checker_thread_count={}", checker_count),
-                                fmt::format("execution.use_idle_checker_priority={}", use_idle_priority)});
+  options.node_settings.insert(
+      options.node_settings.begin(),
+      {fmt::format("execution.checker_thread_count={}", checker_count),
+       fmt::format("execution.executor_thread_count={}", std::min(checker_count, kMaxExecutorThreadCount)),
+       fmt::format("execution.use_idle_checker_priority={}", use_idle_priority)});
   return options;
 }
 
