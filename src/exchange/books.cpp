@@ -1,6 +1,33 @@
 #include "exchange/books.h"
 
+#include <mutex>
+
 namespace furrow::exchange {
+namespace {
+
+constexpr std::size_t kRebuildTaskCount = 3;
+
+// `entries` are the orders of one side, by price and then by id.
+std::vector<Books::Level> compute_levels(const HashedPool<Order>& orders, std::span<const TreeEntry> entries) {
+  std::vector<Books::Level> levels;
+  while (!entries.empty()) {
+    const auto batch = entries.first(std::min(kPrefetchActionCount, entries.size()));
+    prefetch_reads(orders, batch, &TreeEntry::get_slot);
+    for (const TreeEntry entry : batch) {
+      const Order& order = orders.get(entry.get_slot());
+      if (levels.empty() || levels.back().price != order.price) {
+        levels.push_back({.price = order.price, .first_order = entry.get_slot()});
+      }
+      levels.back().quantity.value += order.resting_lots;
+      ++levels.back().order_count;
+      levels.back().last_order = entry.get_slot();
+    }
+    entries = entries.subspan(batch.size());
+  }
+  return levels;
+}
+
+}  // namespace
 
 Books::Books(state::Store& store, const ExchangeConfig& config)
     : levels_{store, config.limits.max_orders},
@@ -90,25 +117,43 @@ void Books::prefetch_removals(const PrefetchBatch<Slot>& orders, const PrefetchB
   levels_by_price_.prefetch_searches(emptied_levels);
 }
 
-// Appends the orders by side, price and id, so that only their own records miss the cache.
-void Books::rebuild_books(const HashedPool<Order>& orders) {
-  const auto enumerate = [&](const auto& add) {
-    orders.visit_records([&](Slot slot, const Order& order) {
-      add(get_side_index(order.get_market(), order.get_side()), TreeEntry{order.price.value, order.id.value, slot});
+// `levels` is the result of compute_levels() for `entries`.
+void Books::load_side(TreeIndex side_index, const std::vector<Level>& levels, std::span<const TreeEntry> entries) {
+  constexpr std::size_t kPrefetchDistance = 32;
+  const auto side = static_cast<Side>(side_index % 2);
+  std::size_t index = 0;
+  for (const Level& level : levels) {
+    const Slot level_slot = levels_.add_record(level);
+    levels_by_price_.insert_entry(side_index, make_level_entry(side, level.price, level_slot));
+    for (const std::size_t end = index + level.order_count; index < end; ++index) {
+      links_.prefetch_for_write(entries[std::min(index + kPrefetchDistance, entries.size() - 1)].get_slot());
+      const Slot order = entries[index].get_slot();
+      links_.mutate(order) = {order == level.first_order ? kNoSlot : entries[index - 1].get_slot(),
+                              order == level.last_order ? kNoSlot : entries[index + 1].get_slot(), level_slot};
+    }
+  }
+  update_best_level(side_index);
+}
+
+// Each task sorts and sums a share of the sides. All sides are in the same tables, so one task writes at a time.
+std::vector<std::function<void()>> Books::list_rebuild_tasks(const HashedPool<Order>& orders) {
+  const auto rebuild_sides = [this, &orders, mutex = std::make_shared<std::mutex>()](std::size_t task_index) {
+    const auto enumerate = [&](const auto& add) {
+      orders.visit_records([&](Slot slot, const Order& order) {
+        const TreeIndex side_index = get_side_index(order.get_market(), order.get_side());
+        if (side_index % kRebuildTaskCount == task_index)
+          add(side_index, TreeEntry{order.price.value, order.id.value, slot});
+      });
+    };
+    visit_sorted_entries(enumerate, [&](TreeIndex side_index, std::span<const TreeEntry> entries) {
+      const std::vector<Level> levels = compute_levels(orders, entries);
+      const std::lock_guard lock{*mutex};
+      load_side(side_index, levels, entries);
     });
   };
-  visit_sorted_entries(enumerate, [&](TreeIndex /*side_index*/, std::span<const TreeEntry> entries) {
-    while (!entries.empty()) {
-      const auto batch = entries.first(std::min(kPrefetchActionCount, entries.size()));
-      prefetch_reads(orders, batch, &TreeEntry::get_slot);
-      prefetch_writes(links_, batch, &TreeEntry::get_slot);
-      for (const TreeEntry entry : batch) {
-        const Order& order = orders.get(entry.get_slot());
-        append_order(entry.get_slot(), order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
-      }
-      entries = entries.subspan(batch.size());
-    }
-  });
+  std::vector<std::function<void()>> tasks(kRebuildTaskCount);
+  for (std::size_t index = 0; index < tasks.size(); ++index) tasks[index] = std::bind_front(rebuild_sides, index);
+  return tasks;
 }
 
 }  // namespace furrow::exchange

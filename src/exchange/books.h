@@ -75,7 +75,8 @@ class Books {
   void prefetch_removals(const PrefetchBatch<Slot>& orders, const PrefetchBatch<LevelKey>& keys) const;
   void prefetch_links(const PrefetchBatch<Slot>& orders) const { prefetch_writes(links_, orders); }
 
-  void rebuild_books(const HashedPool<Order>& orders);
+  // The tasks fill empty books, and can run concurrently. `orders` outlives them.
+  [[nodiscard]] std::vector<std::function<void()>> list_rebuild_tasks(const HashedPool<Order>& orders);
 
  private:
   struct OrderLinks {
@@ -92,6 +93,7 @@ class Books {
     return {make_level_entry(key.side, key.price), get_side_index(key.market, key.side)};
   }
   void update_best_level(TreeIndex side_index);
+  void load_side(TreeIndex side_index, const std::vector<Level>& levels, std::span<const TreeEntry> entries);
 
   DerivedPool<Level> levels_;
   state::DerivedTable<OrderLinks> links_;  // By order slot.

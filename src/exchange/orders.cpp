@@ -93,10 +93,11 @@ std::vector<Slot> Orders::list_market_orders(AccountId account, MarketId market)
 }
 
 std::vector<std::function<void()>> Orders::list_rebuild_tasks() {
-  return {[this] { books_.rebuild_books(orders_); },
-          [this] { indexes_->get_client_ids(kNewestLayer).rebuild_index(orders_); },
-          [this] { indexes_->get_order_ids(kNewestLayer).rebuild_index(orders_); },
-          [this] { rebuild_reduce_only_index(); }};
+  std::vector<std::function<void()>> tasks{[this] { indexes_->get_client_ids(kNewestLayer).rebuild_index(orders_); },
+                                           [this] { indexes_->get_order_ids(kNewestLayer).rebuild_index(orders_); }};
+  std::ranges::move(books_.list_rebuild_tasks(orders_), std::back_inserter(tasks));
+  tasks.emplace_back([this] { rebuild_reduce_only_index(); });
+  return tasks;
 }
 
 void Orders::rebuild_reduce_only_index() {
