@@ -21,9 +21,9 @@ using boost::asio::ip::tcp;
 constexpr const char* kHost = "127.0.0.1";
 constexpr std::chrono::milliseconds kPollInterval{20};
 
-// The validators share this machine's cores, so each gets its share of signature checkers. The caller's settings come
+// The validators share this machine's cores, so each gets its share of worker threads. The caller's settings come
 // last and override these.
-TestNetworkOptions add_checker_settings(TestNetworkOptions options) {
+TestNetworkOptions add_thread_settings(TestNetworkOptions options) {
   constexpr std::size_t kMaxCheckerCount = 8;
   constexpr std::size_t kMaxValidatorCountAtNormalPriority = 16;
   const std::size_t core_count = count_available_cores();
@@ -95,7 +95,7 @@ Result<std::unique_ptr<Localnet>> Localnet::start_network(const LocalnetOptions&
   if (!directory) return directory.error();
   localnet->locked_directory_ = *directory;
   FURROW_RETURN_IF_ERROR(localnet->locked_directory_->lock_directory());
-  const auto network = write_test_network(add_checker_settings(options.network), *addresses, kHost);
+  const auto network = write_test_network(add_thread_settings(options.network), *addresses, kHost);
   if (!network) return network.error();
 
   localnet->description_file_ = options.network.directory / "localnet.json";
