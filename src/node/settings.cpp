@@ -88,15 +88,13 @@ std::vector<Setting> list_mempool_settings(mempool::Options& mempool) {
       {"mempool.capacity_bytes", refer_to_integer(mempool.capacity_bytes, kMaxBatchBytes),
        "Batches of all authors that no block lists yet."},
       {"mempool.seal_margin_ms", IntegerReference{&mempool.seal_margin_ms, 0, kMaxIntervalMs},
-       "A batch is sealed this long, plus the round trip to a quorum, before a proposal is due."},
+       "At a fixed cadence, a batch is sealed this long, plus the round trip to a quorum, before a proposal is due."},
       {"mempool.fixed_seal_interval_ms", IntegerReference{&mempool.fixed_seal_interval_ms, 0, kMaxIntervalMs},
-       "If not 0, batches are sealed at this age instead. It sends more messages; use it only to compare."},
+       "If not 0, every request is broadcast, in batches that are sealed at this age. Use it to compare the routes."},
       {"mempool.relay_threshold_bytes_per_s", refer_to_integer(mempool.relay_threshold_bytes_per_s, 0),
        "The upload rate above which a popular validator sends its batches through relays. 0 turns relaying off."},
-      {"mempool.early_check_threshold_per_s", refer_to_integer(mempool.early_check_threshold_per_s, 0),
-       "The network's request rate from which the vector kernel checks a batch on arrival, instead of with its block."},
       {"mempool.shared_check_threshold_per_s", refer_to_integer(mempool.shared_check_threshold_per_s, 0),
-       "The network's request rate above which validators divide the signature checks. 0 checks everything locally."},
+       "The request rate above which checks are shared even if this machine keeps up. 0 checks everything locally."},
   };
 }
 
