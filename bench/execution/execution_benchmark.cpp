@@ -16,7 +16,8 @@ constexpr std::size_t kSetupRequestsPerBlock = 100;
 constexpr std::size_t kWarmUpActionCount = 1'000'000;
 
 Options make_thread_options(std::int64_t thread_count) {
-  return {.executor_runner = std::make_shared<ThreadPool>(thread_count, "executor"),
+  return {.min_parallel_actions_per_s = 0,
+          .executor_runner = std::make_shared<ThreadPool>(thread_count, "executor"),
           .hasher_runner = std::make_shared<ThreadPool>((thread_count + 1) / 2, "hasher")};
 }
 
@@ -151,8 +152,9 @@ void register_case(std::int64_t actions_per_block, std::int64_t actions_per_requ
 }
 
 [[maybe_unused]] const bool kAreCasesRegistered = [] {
-  for (const std::int64_t thread_count : {1, 2, 3, 4, 5}) {
+  for (const std::int64_t thread_count : {1, 2, 3, 4}) {
     register_case(250, 1, 12, thread_count);
+    register_case(500, 1, 25, thread_count);
     for (const std::int64_t actions_per_request : {1, 10}) {
       register_case(5'000, actions_per_request, 250, thread_count);
       register_case(20'000, actions_per_request, 100, thread_count);

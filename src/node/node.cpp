@@ -91,7 +91,6 @@ std::size_t choose_checker_thread_count(const NodeConfig& config) {
   return std::clamp<std::size_t>(count_available_cores() / 2, 1, kMaxAutomaticCount);
 }
 
-// libsodium's checks take too long to wait for their block at any rate. See journal/single-machine.md.
 validator::Options choose_component_options(const NodeConfig& config) {
   validator::Options options = config.components;
   const std::size_t thread_count = choose_executor_thread_count(config);
@@ -99,7 +98,6 @@ validator::Options choose_component_options(const NodeConfig& config) {
       std::make_shared<ThreadPool>(thread_count, "executor", ThreadPriority::throughput);
   options.execution.hasher_runner =
       std::make_shared<ThreadPool>((thread_count + 1) / 2, "hasher", ThreadPriority::throughput);
-  if (!config.verifier.use_vector_kernel || !crypto::has_avx2()) options.mempool.early_check_threshold_per_s = 0;
   return options;
 }
 

@@ -83,9 +83,8 @@ void BlockExecutor::order_requests(const BlockInput& input) {
     request_count += check->requests.size();
   }
   TaskRunner serial_runner;
-  TaskRunner& runner = *options_.executor_runner;
-  is_parallel_ = runner.get_thread_count() > 1 && action_count_ >= options_.min_parallel_action_count;
-  requests_ = order_.order_requests(input, is_parallel_ ? runner : serial_runner);
+  is_parallel_ = input.is_parallel;
+  requests_ = order_.order_requests(input, is_parallel_ ? *options_.executor_runner : serial_runner);
   is_ordered_ = true;
   taken_request_count_ = 0;
   taken_action_count_ = 0;

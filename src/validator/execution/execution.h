@@ -24,8 +24,10 @@ struct Options {
   std::size_t actions_per_step = 2048;
   // About this many actions are decoded, executed and recorded at a time, so that their buffers stay in the cache.
   std::size_t actions_per_window = 256;
-  // A smaller block runs on the executor's thread alone. See journal/parallel-execution.md.
+  // Several threads take more processor time in total, so a block uses them only if it has this many actions, and
+  // either arrives at this rate or has blocks waiting behind it. See journal/parallel-execution.md.
   std::size_t min_parallel_action_count = 4096;
+  std::size_t min_parallel_actions_per_s = 400'000;
   // The threads of the executor and of the hasher. The defaults start none.
   std::shared_ptr<TaskRunner> executor_runner = std::make_shared<TaskRunner>();
   std::shared_ptr<TaskRunner> hasher_runner = std::make_shared<TaskRunner>();

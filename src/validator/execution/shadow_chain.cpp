@@ -37,6 +37,8 @@ ShadowChain::ShadowChain(const ComponentContext& context, const Options& options
                                                     "Executed blocks whose shadow state was discarded.")},
       dropped_blocks_{context.metrics.get_counter("execution_blocks_dropped_total",
                                                   "Blocks ignored because the execution backlog was full.")},
+      parallel_blocks_{
+          context.metrics.get_counter("execution_parallel_blocks_total", "Blocks executed on several threads.")},
       execution_durations_{context.metrics.get_histogram(
           "block_execution_seconds", "Time from a block's arrival at execution to its execution header.")} {}
 
@@ -166,6 +168,19 @@ bool ShadowChain::ShadowBlock::take_ready_checks() {
   return ready_check_count == input.checks.size();
 }
 
+bool ShadowChain::should_parallelize_next_block() const {
+  constexpr std::size_t kMillisecondsPerSecond = 1'000;
+  const Block& block = blocks_[executed_count_].get_block();
+  const std::size_t action_count = block->get_action_count();
+  if (options_.executor_runner->get_thread_count() == 1 || action_count < options_.min_parallel_action_count)
+    return false;
+  const UnixTimeMs parent_time_ms =
+      executed_count_ == 0 ? committed_header_.time_ms : blocks_[executed_count_ - 1].get_block()->time_ms;
+  const UnixTimeMs interval_ms = std::max<UnixTimeMs>(block->time_ms - parent_time_ms, 1);
+  return executed_count_ + 1 < blocks_.size() ||
+         action_count * kMillisecondsPerSecond / interval_ms >= options_.min_parallel_actions_per_s;
+}
+
 // A block begins while its batches are being checked. Its requests wait for the last check, which affects their order.
 bool ShadowChain::execute_step() {
   if (executed_count_ == blocks_.size()) return false;
@@ -174,6 +189,8 @@ bool ShadowChain::execute_step() {
     if (hashing_job_count_ >= options_.max_hashing_block_count) return false;
     state_->begin_block(*shadow.get_block());
     is_block_open_ = true;
+    shadow.input.is_parallel = should_parallelize_next_block();
+    if (shadow.input.is_parallel) parallel_blocks_.add();
   }
   if (!shadow.take_ready_checks()) return false;
   if (!state_->execute_step(shadow.input, options_.actions_per_step)) return true;

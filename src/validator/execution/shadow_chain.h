@@ -55,6 +55,7 @@ class ShadowChain {
   [[nodiscard]] ShadowBlock* append_block(FullBlock full_block, std::size_t parent_depth, bool needs_signature_check,
                                           MonotonicTime now);
   [[nodiscard]] bool is_backlog_full() const;
+  [[nodiscard]] bool should_parallelize_next_block() const;
   void truncate_chain(std::size_t depth);
   void promote_certified_blocks();
   void promote_oldest_block();
@@ -69,6 +70,7 @@ class ShadowChain {
   Metric& state_bytes_gauge_;
   Metric& discarded_blocks_;
   Metric& dropped_blocks_;
+  Metric& parallel_blocks_;
   DurationHistogram& execution_durations_;
 
   std::unique_ptr<StateMachine> state_;

@@ -11,6 +11,7 @@ struct BlockInput {
   FullBlock full_block;
   std::vector<std::shared_ptr<const CheckedBatch>> checks;  // One for each batch.
   std::vector<std::uint32_t> invalid_signature_indexes;     // See hash_invalid_signatures().
+  bool is_parallel = false;  // Whether to use Options::executor_runner. It affects no result.
 };
 
 struct BlockOutput {

@@ -58,6 +58,7 @@ class Harness final : public Outbox {
   void commit_block(const ExecutionHeader& header) { process_message(CommitBlock{make_certificate(header)}); }
   [[nodiscard]] const SharedState& get_state() const { return state_; }
   [[nodiscard]] std::int64_t get_gauge(std::string_view name) { return metrics_.get_gauge(name, "").get(); }
+  [[nodiscard]] std::int64_t get_counter(std::string_view name) { return metrics_.get_counter(name, "").get(); }
 
   template <typename Input, typename Message>
   [[nodiscard]] std::vector<Message> list_messages() const {

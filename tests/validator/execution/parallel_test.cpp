@@ -58,6 +58,7 @@ class ParallelTest : public ExecutionFixture, public testing::WithParamInterface
     Harness peer = make_peer({.actions_per_step = 64,
                               .actions_per_window = actions_per_window,
                               .min_parallel_action_count = 300,
+                              .min_parallel_actions_per_s = 0,
                               .executor_runner = runner,
                               .hasher_runner = runner});
     for (int round = 0; round < 12; ++round) {
@@ -73,6 +74,7 @@ class ParallelTest : public ExecutionFixture, public testing::WithParamInterface
       ASSERT_EQ(peer.execute_block(block), expected_header) << "round " << round;
       peer.commit_block(expected_header);
     }
+    EXPECT_EQ(peer.get_counter("execution_parallel_blocks_total") > 0, runner->get_thread_count() > 1);
   }
 
  private:
@@ -121,6 +123,30 @@ TEST_P(ParallelTest, ThreadPoolGivesTheHeadersOfOneThread) {
 
 TEST_P(ParallelTest, AnyTaskOrderGivesTheHeadersOfOneThread) {
   expect_equal_results(std::make_shared<ShufflingRunner>(GetParam()), GetParam());
+}
+
+using ParallelThresholdTest = ExecutionFixture;
+
+TEST_F(ParallelThresholdTest, OnlyLargeBlocksAtAHighRateOrInABacklogUseSeveralThreads) {
+  // Blocks are 250 ms apart, so the rate is that of 400 actions in a block.
+  Harness peer = make_peer({.min_parallel_action_count = 100,
+                            .min_parallel_actions_per_s = 1'600,
+                            .executor_runner = std::make_shared<ShufflingRunner>(2)});
+  peer.process_message(get_history());
+  const auto count_parallel_blocks = [&](std::size_t block_count, std::size_t action_count) {
+    const std::int64_t old_count = peer.get_counter("execution_parallel_blocks_total");
+    for (; block_count > 0; --block_count) {
+      const FullBlock block = factory_.generate_flow_block(tip_, action_count);
+      tip_ = block.block;
+      peer.deliver_message(ExecuteBlock{block});
+    }
+    peer.run_until_idle();
+    return peer.get_counter("execution_parallel_blocks_total") - old_count;
+  };
+  EXPECT_EQ(count_parallel_blocks(3, 60), 0);
+  EXPECT_EQ(count_parallel_blocks(1, 300), 0);
+  EXPECT_EQ(count_parallel_blocks(3, 300), 2);
+  EXPECT_EQ(count_parallel_blocks(1, 450), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(ThreadCounts, ParallelTest, testing::Range(std::size_t{1}, TaskRunner::kMaxThreadCount + 1));
