@@ -1,1 +1,1 @@
-furrow_add_benchmark(storage DEPENDS furrow_component_support furrow_storage)
+furrow_add_benchmark(storage DEPENDS furrow_storage_support)
