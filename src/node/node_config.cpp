@@ -166,7 +166,8 @@ std::string format_node_config(const NodeConfig& config) {
   std::string_view current_section;
   for (std::size_t index = 0; index < settings.size(); ++index) {
     const auto [section, name] = split_key(settings[index].key);
-    if (section != std::exchange(current_section, section)) text += fmt::format("\n[{}]\n", section);
+    if (section != current_section) text += fmt::format("\n[{}]\n", section);
+    current_section = section;
     const std::string value = format_target(settings[index]);
     text += fmt::format("\n# {}\n{}{} = {}\n", settings[index].description,
                         value == format_target(defaults[index]) ? "# " : "", name, value);

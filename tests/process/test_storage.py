@@ -28,6 +28,13 @@ def test_empty_disk_restores_a_snapshot_from_peers_that_have_pruned(start_localn
     assert load.stop_load()["state_hash_check"]["agreeing_count"] == 4
 
 
+def test_sighup_does_not_stop_a_validator(localnet: Localnet) -> None:
+    validator = localnet.validators[0]
+    validator.send_signal(signal.SIGHUP)
+    validator.wait_until_ready(validator.get_committed_height() + 5)
+    assert validator.is_running()
+
+
 def test_directory_without_data_does_not_verify(tmp_path: Path) -> None:
     run_furrow("genesis", "--directory", tmp_path, "--hosts", "a.invalid")
     arguments = ("inspect", "verify", "--data-directory", tmp_path, "--genesis", tmp_path / "genesis.json")

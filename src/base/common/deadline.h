@@ -22,9 +22,6 @@ class NextDeadline {
     return time <= now_;
   }
 
-  // Deprecated: use poll_timer() or schedule_wakeup().
-  bool has_reached(MonotonicTime time) { return poll_timer(time); }
-
   // Polls a timer that expires at `next_time`. If it has expired, restarts it for one `period`.
   bool consume_period(MonotonicTime& next_time, Duration period) {
     if (!poll_timer(next_time)) return false;

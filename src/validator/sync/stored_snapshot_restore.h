@@ -49,7 +49,8 @@ class StoredSnapshotRestore {
   }
 
   void fail_restore() {
-    if (!std::exchange(has_failed_, true)) outbox_.send<StorageInput>(DiscardStoredSnapshot{});
+    if (!has_failed_) outbox_.send<StorageInput>(DiscardStoredSnapshot{});
+    has_failed_ = true;
   }
 
   Outbox& outbox_;
