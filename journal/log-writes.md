@@ -64,3 +64,35 @@ aligned buffers and a cache of its own for queries and peers, and was worse with
   reports its progress to consensus, which stops at 24 heights.
 - **Snapshot interval.** The first default, 512 MiB, allowed over 30 s of replay after a restart of the whole cluster with 10-order
   requests. 128 MiB alone would mean a snapshot every 3 s at capacity, so the limit is checked once per 45 s, at a phase for each validator.
+
+## One short fsync per round
+
+With responsive rounds the fsync took 4.3 to 5.4 ms of a 13 to 15 ms round on 100 validators, and an order passes through four rounds.
+The choice above was made for 250 ms blocks, where 2 ms did not matter. Measured again with three writers of 40 kB every 12 ms, the
+median `fdatasync` on three of those machines was:
+
+| Method | ms |
+|---|---|
+| Append | 5.7, 2.3, 2.8 |
+| `fallocate` | 5.0, 2.0, 2.3 |
+| Overwrite of zeroed and synced blocks | 1.9, 0.8, 1.0 |
+
+`O_DIRECT` added nothing. So the log now overwrites zeros while it is slow enough for twice the writes, and appends above 16 MiB/s.
+
+| Source of the zeros | Verdict |
+|---|---|
+| Extending the open segment ahead of the writer | Not built. Each extension puts a journal commit and the zeros into the next vote's fsync. |
+| Recycling compacted segments | Not built. It would save the zeroing, but the scan would have to tell old records from a torn tail, byte by byte. |
+| A spare file, written in the background | Chosen. Its size doubles from 4 MiB, so that small test networks do not take 512 MiB per node. Writes are padded to a whole page, because the kernel would otherwise read the page first. |
+
+A round also used to take two fsyncs, one for the commit and one for the vote, and either could queue behind the other.
+
+| Option | Verdict |
+|---|---|
+| Report every commit before its fsync | Not built. The result would survive, because 67 validators hold the block and its lock. But after a power loss everywhere, no node could prove it until the chain commits again. |
+| Always hold the commit for the next vote | Not built. A commit that arrives just after the vote would wait a whole round. |
+| Hold it for at most 1 ms, and skip its fsync if the durable safety record has its certificate | Chosen. A start rebuilds the commit record from the stored block and that certificate, so each node can still prove at once whatever it has reported. |
+
+The certificate holds only the hash of the block's invalid-signature list, so a block with an invalid signature still needs its own
+fsync. So does a commit whose parent is not yet in the log: rebuilding that one would leave a gap. A node whose execution lags by a whole
+round therefore takes two fsyncs per round, as before.

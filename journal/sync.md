@@ -58,3 +58,39 @@ those 4.2 s, so the length of the replay matters most.
 | Read the stored snapshot during the gap poll, and hold back only its last chunk | Chosen. The poll takes its whole 500 ms when all validators start together and no quorum is linked yet. |
 | Read only the prefix of each results record after the scan has verified it | Chosen. The second read and the decoding were redundant. The gain was not measured alone. |
 | Smaller segments, or a new segment at each snapshot | Not built. Either shortens the scan by about 0.3 s, but triples the sealed segments, which cost 0.1 ms each at every start. |
+
+## Pins that faulty peers cannot occupy
+
+A server held two pins, at heights that requesters named. Faulty peers took both, at different heights on each server, so theirs was the
+only height with many offers. They then served one chunk every 4 s, and a catch-up of 5 s took 40 to 80 s.
+
+| Option | Verdict |
+|---|---|
+| A pin for each peer | Not built. 33 peers could retain 33 copies of the state. |
+| Standing pins at agreed heights | Not built. Every validator would pay up to two copies of the state all the time. |
+| Requesters probe other offers and switch to the fastest | Not built. A probe cannot be verified without restoring a second snapshot, so a liar wins it with garbage. |
+| Pins on demand, but only at the first commit of a period of block time | Chosen. Honest servers agree whatever else is asked of them. It adds 1 s of waiting on average, against 0.25 to 0.5 s. |
+
+A bounded number of pins cannot give every requester a fresh, long-lived one. So every pin lasts 8 s, which is enough on a fast link, and
+two may grow older. A slow requester that loses its pin waits for the start of a minute, or of ten. Those pins have priority, and there is
+only one of each, so faulty peers can share them but not take them.
+
+## Slow links
+
+A 19 MB snapshot over 5 Mbit/s never finished: 12 chunks shared the link, none arrived within the 5 s stall timeout, and pins that were idle
+for 5 s expired. Longer timeouts alone were not enough, as a test with a shared link and 100 peers showed in three steps.
+
+- Each overdue request went to another peer, which slowed the link further. With a link that takes 3.3 s per chunk, no chunk arrived in
+  60 s, even with a timeout that doubled. A node cannot see a response in transit, but it can count: 8 random peers that are all late are
+  not all faulty. It now stops repeating at that point.
+- After the snapshot, the last repeated chunks filled the request window, no headers were requested, and the stall led to a second
+  snapshot. Headers now bypass the window, and silence alone no longer means that peers lack the blocks.
+- Honest servers that had dropped a pin were noticed only when asked for a chunk, so faulty sources looked like a majority. A server now
+  answers the renewal of a pin that it no longer has.
+
+Two more loops were found by reading. Peers with a short retention could prune the blocks above a snapshot during its download, so a pin
+now holds them back. And a download that lasted longer than 128 MiB of blocks always called for another, so the gap must now also exceed the
+snapshot's size.
+
+Round-robin serving was fair in requests but not in bytes: 33 peers that ask for 4 MiB each delayed a follower's 4 KiB request by 2 s, by
+calculation. Start-time fair queueing limits that to one response.
