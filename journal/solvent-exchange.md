@@ -60,6 +60,17 @@ found these:
 - **An emptied account kept its base allowance**, so 2 million free accounts had 200,000 actions a second.
 - **Cancels began to count** towards `max_actions_per_second`, which halved a maker's limit. The default doubled.
 
+A separate review then traded against these rules on a four-validator localnet. Its times are single runs on a loaded machine.
+
+| Finding | Observed | Fix, and the rejected options |
+|---|---|---|
+| One-lot bids ended each liquidation's match and used up the budget | 60,000 bids worth $5,500 made an uninvolved short lose 74% of its position to deleveraging, beside a full-size bid | Matching repeats, and 16 book events cost one unit. Making them free would leave a block's events unbounded. |
+| A taker could spend the margin of its own resting orders | $10 of equity kept a $10,000 bid that no taker could fill, and that held funding at its cap | An opening taker fill must cover `order_margin`. Checking makers in each premium sample costs account reads in every block and market. |
+| Orders that fail the fill check rejected post-only orders | The same bid | A post-only order removes what a taker would remove. |
+| A rejected fill-or-kill order was charged after its scan, at 16 steps per action | 2,000 accounts of $3 kept the chain busy for 10 s | The allowance limits the scan, at one step per action. A shared budget would let one account reject others' orders. |
+| An account with a position and under $1 of collateral earned no allowance | With $30 of equity it could not close once its reserve was spent | A position earns the base rate. |
+| An imported account could exceed 32 reduce-only orders, and each fill visited all | With 100,000 of them, one order took 21 s | Visit the first 32. Cancelling the others at the upgrade would lose resting orders. |
+
 ## Cost
 
 `exchange_benchmark`, 1 million accounts, 400 markets, 2 million resting orders, 250 ms blocks. Instructions are callgrind's

@@ -20,7 +20,8 @@ struct Account {
   std::uint32_t allowance_period;  // Of the last refill, modulo 2^32.
   std::int32_t allowance_points;
   Slot portfolio;  // kNoSlot until the first fill.
-  std::uint32_t trade_key_count : 31;
+  std::uint32_t trade_key_count : 30;
+  std::uint32_t has_position : 1;
   std::uint32_t has_unfinished_cancel_all : 1;
 
   // While this is true the account's orders cannot fill, and it cannot place or replace any.

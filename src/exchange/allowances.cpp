@@ -47,8 +47,8 @@ std::int64_t Allowances::compute_earnings(Int128 collateral) const {
 }
 
 std::int64_t Allowances::compute_refill(const Account& account) const {
-  // An emptied account may have cost nothing. One with negative collateral has positions to manage.
-  const bool is_emptied = account.collateral >= 0 && account.collateral < entry_fee_;
+  // An emptied account may have cost nothing. One with a position must be able to close it.
+  const bool is_emptied = account.has_position == 0 && account.collateral < entry_fee_;
   return std::min((is_emptied ? 0 : kBaseRefill) + compute_earnings(account.collateral),
                   max_capacity_ / kPeriodsPerSecond);
 }

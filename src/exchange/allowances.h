@@ -21,6 +21,9 @@ class Allowances {
   // Adds what `amount`, which the collateral already includes, would have saved up.
   void credit_deposit(Account& account, Amount amount) const;
 
+  [[nodiscard]] static std::uint32_t count_available_actions(const Account& account) {
+    return static_cast<std::uint32_t>(std::max(account.allowance_points, 0) / kPointsPerAction);
+  }
   static void charge_actions(Account& account, std::size_t action_count) {
     const std::int64_t points = account.allowance_points - (static_cast<std::int64_t>(action_count) * kPointsPerAction);
     account.allowance_points = static_cast<std::int32_t>(std::max<std::int64_t>(points, INT32_MIN));

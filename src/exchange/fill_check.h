@@ -10,7 +10,8 @@ namespace furrow::exchange {
 struct FillTerms {
   Side side{};
   Quantity quantity;
-  Int128 loss = 0;  // The decrease of its equity: the fee plus the loss against the mark price.
+  Int128 loss = 0;             // The decrease of its equity: the fee plus the loss against the mark price.
+  Amount reserved_margin = 0;  // Equity that only a reducing fill may use.
 };
 
 // An account's equity and margins, and its position in the fill's market.
@@ -33,7 +34,7 @@ struct PartyRisk {
     if (values.is_stale && !is_reducing) return CancelReason::market_stale;
     if (risk.equity < 0) return CancelReason::insufficient_margin;
     const AccountRisk new_risk = compute_risk_after(terms, values).risk;
-    if (new_risk.equity >= new_risk.initial_margin) return std::nullopt;
+    if (new_risk.equity >= new_risk.initial_margin + (is_reducing ? 0 : terms.reserved_margin)) return std::nullopt;
     // The closed lots may lose their share of the equity, which leaves the leverage of the others as it was.
     const Int128 released_margin = Int128{terms.quantity.value} * values.maintenance_margin;
     if (is_reducing && terms.loss <= compute_share(risk.equity, released_margin, risk.maintenance_margin))

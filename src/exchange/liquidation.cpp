@@ -12,6 +12,10 @@ namespace {
 // spending budget, so its capital has to bound that work.
 constexpr Int128 kMinWaitingMarginMultiple = 100;
 
+// Placing a resting order took allowance, so its event costs less budget. Otherwise a few thousand small orders at the
+// best price would delay all other liquidations.
+constexpr std::int64_t kBookEventsPerBudgetUnit = 16;
+
 // The liquidation of one account.
 class Liquidation {
  public:
@@ -41,7 +45,8 @@ class Liquidation {
                                                    saturate_amount(insurance_payment)});
     }
     // An attempt without effect is free, so accounts that wait for liquidity cannot delay the others.
-    block_.globals.liquidation_budget -= static_cast<std::int64_t>(block_.events.size() - first_step_index);
+    block_.globals.liquidation_budget -=
+        static_cast<std::int64_t>(block_.events.size() - first_step_index) - book_event_count_;
   }
 
  private:
@@ -75,12 +80,21 @@ class Liquidation {
   }
 
   void close_on_book(Closing& closing, Int128 slippage, std::int32_t fee_ppm) {
-    const std::size_t first_event_index = block_.events.size();
+    std::int64_t& budget = block_.globals.liquidation_budget;
     Taker& taker = closing.taker;
     taker.limit_price = clamp_price(closing.values.mark_price + (get_sign(taker.side) * slippage));
     taker.fee_ppm = fee_ppm;
-    match_taker(block_, taker);
-    review_parties(block_, taker, first_event_index);
+    // Small orders can end a match before it reaches the liquidity behind them.
+    while (taker.remaining_quantity.value != 0 &&
+           is_crossing(state_.orders.get_books(), taker.market, taker.side, taker.limit_price)) {
+      const std::size_t first_event_index = block_.events.size();
+      match_taker(block_, taker);
+      review_parties(block_, taker, first_event_index);
+      const auto event_count = static_cast<std::int64_t>(block_.events.size() - first_event_index);
+      book_event_count_ += event_count;
+      budget -= divide_rounding_up(event_count, kBookEventsPerBudgetUnit);
+      if (budget <= 0) return;
+    }
   }
 
   // For an account whose equity is not negative. It pays for its own liquidation.
@@ -138,6 +152,7 @@ class Liquidation {
   Deleverager& deleverager_;
   AccountHandle account_;
   std::vector<Closing> closings_;
+  std::int64_t book_event_count_ = 0;  // Already charged to the budget.
 };
 
 }  // namespace

@@ -21,7 +21,7 @@ class CurrentParties {
 
   [[nodiscard]] std::optional<CancelReason> check_fill(AccountId id, const FillTerms& terms) const {
     // Most accounts could afford the fill as a new position, which needs neither their size nor an exact valuation.
-    const Int128 max_cost = std::max<Int128>(terms.loss, 0) +
+    const Int128 max_cost = std::max<Int128>(terms.loss, 0) + terms.reserved_margin +
                             values_.compute_initial_margin(static_cast<SignedQuantity>(terms.quantity.value));
     const Account& account = state_.accounts.get_account(kNewestLayer, id);
     if (!values_.is_stale && state_.portfolios.has_free_equity(account, MarginLevel::initial, max_cost))
@@ -86,7 +86,8 @@ struct MatchStep {
 // Decides and counts the steps of one taker.
 class StepPlanner {
  public:
-  StepPlanner(const BlockContext& block, const Taker& taker) : block_{block}, taker_{taker} {}
+  StepPlanner(const BlockContext& block, const Taker& taker)
+      : block_{block}, taker_{taker}, order_margin_{taker.account->order_margin} {}
 
   [[nodiscard]] std::uint32_t get_step_count() const { return step_count_; }
   [[nodiscard]] bool can_continue() const {
@@ -107,7 +108,7 @@ class StepPlanner {
     const Int128 taker_loss =
         Int128{quantity.value} * (get_sign(taker_.side) * (order.price.value - parties.get_values().mark_price));
     MatchStep step{.maker = {order.get_side(), quantity, fees.maker_fee - taker_loss},
-                   .taker = {taker_.side, quantity, fees.taker_fee + taker_loss}};
+                   .taker = {taker_.side, quantity, fees.taker_fee + taker_loss, order_margin_}};
     step.maker_reason = parties.check_fill(order.account, step.maker);
     if (step.maker_reason) return step;
     if (taker_.kind == FillKind::trade) step.taker_reason = parties.check_fill(taker_.account.id, step.taker);
@@ -118,6 +119,7 @@ class StepPlanner {
  private:
   const BlockContext& block_;
   const Taker& taker_;
+  Amount order_margin_;  // The taker's, before the first step.
   std::uint32_t step_count_ = 0;
   std::uint32_t match_count_ = 0;
 };
@@ -158,7 +160,7 @@ std::optional<CancelReason> match_taker(BlockContext& block, Taker& taker) {
   return std::nullopt;
 }
 
-MatchPrediction predict_match(BlockContext& block, Taker taker) {
+MatchPrediction predict_match(BlockContext& block, Taker taker, std::uint32_t max_step_count) {
   const Orders& orders = block.state.orders;
   PredictedParties parties{block.state, taker.market};
   StepPlanner planner{block, taker};
@@ -166,6 +168,7 @@ MatchPrediction predict_match(BlockContext& block, Taker taker) {
     // A reduce-only order that outlasts its position takes a second step.
     for (Order order = orders.get_order(kNewestLayer, slot); order.resting_lots != 0;) {
       if (!planner.can_continue() || is_more_aggressive(taker.side, order.price, taker.limit_price)) return false;
+      if (planner.get_step_count() == max_step_count) return false;
       const MatchStep step = planner.plan_step(parties, order);
       if (step.maker_reason || step.taker_reason) return !step.taker_reason;
       parties.apply_fill(order.account, step.maker);
@@ -178,15 +181,14 @@ MatchPrediction predict_match(BlockContext& block, Taker taker) {
   return {taker.remaining_quantity.value == 0, planner.get_step_count()};
 }
 
-void cancel_unfillable_orders(BlockContext& block, MarketId market, Side side, Price price) {
+void cancel_unfillable_orders(BlockContext& block, const Taker& taker) {
   const Orders& orders = block.state.orders;
-  const CurrentParties parties{block.state, market};
-  for (std::uint32_t step_count = 0;
-       step_count < get_max_step_count(block.limits) && is_crossing(orders.get_books(), market, side, price);
-       ++step_count) {
-    const Slot slot = get_first_maker(block.state, market, side);
-    const auto reason = find_unfillable_reason(block, parties, orders.get_order(kNewestLayer, slot));
-    if (!reason) return;
+  const CurrentParties parties{block.state, taker.market};
+  for (StepPlanner planner{block, taker};
+       planner.can_continue() && is_crossing(orders.get_books(), taker.market, taker.side, taker.limit_price);) {
+    const Slot slot = get_first_maker(block.state, taker.market, taker.side);
+    const auto reason = planner.plan_step(parties, orders.get_order(kNewestLayer, slot)).maker_reason;
+    if (!reason || reason == CancelReason::self_trade) return;
     cancel_order(block, slot, *reason);
   }
 }

@@ -25,10 +25,10 @@ struct MatchPrediction {
   bool is_complete = false;
   std::uint32_t step_count = 0;
 };
-// Returns exactly what match_taker() would do, and changes only cached valuations.
-[[nodiscard]] MatchPrediction predict_match(BlockContext& block, Taker taker);
+// Returns exactly what match_taker() would do in its first `max_step_count` steps, and changes only cached valuations.
+[[nodiscard]] MatchPrediction predict_match(BlockContext& block, Taker taker, std::uint32_t max_step_count);
 
-// Cancels the best opposite orders while they are unfillable and an order on `side` at `price` would cross them.
-void cancel_unfillable_orders(BlockContext& block, MarketId market, Side side, Price price);
+// Cancels the best opposite orders while `taker` crosses them and they are unfillable or fail the fill check.
+void cancel_unfillable_orders(BlockContext& block, const Taker& taker);
 
 }  // namespace furrow::exchange

@@ -48,7 +48,7 @@ class IncomingOrder {
       }
     }
     if (is_post_only && is_crossing_at(order_.price)) {
-      cancel_unfillable_orders(block_, market_, side_, order_.price);
+      cancel_unfillable_orders(block_, make_taker());
       if (is_crossing_at(order_.price)) return RejectReason::post_only_would_cross;
     }
     return std::nullopt;
@@ -77,9 +77,6 @@ class IncomingOrder {
   }
 
  private:
-  // Bounds the work of limiting them to the position after each fill.
-  static constexpr std::size_t kMaxReduceOnlyOrdersPerPosition = 32;
-
   [[nodiscard]] bool is_crossing_at(Price price) const {
     return is_crossing(state_.orders.get_books(), market_, side_, price);
   }
@@ -153,6 +150,16 @@ Rejection check_new_order(BlockContext& block, AccountHandle account, const Plac
   return std::nullopt;
 }
 
+// A rejected order emits one event, so only its account's allowance bounds the steps that a block spends on it.
+Rejection check_fill_or_kill(BlockContext& block, const Taker& taker) {
+  constexpr std::uint32_t kFreeStepCount = 16;
+  const std::uint32_t max_step_count = kFreeStepCount + Allowances::count_available_actions(*taker.account.record);
+  const auto [is_complete, step_count] = predict_match(block, taker, max_step_count + 1);
+  if (is_complete && step_count <= max_step_count) return std::nullopt;
+  Allowances::charge_actions(*taker.account.record, step_count - std::min(step_count, kFreeStepCount));
+  return step_count > max_step_count ? RejectReason::rate_limited : RejectReason::fill_or_kill_unfilled;
+}
+
 }  // namespace
 
 Order make_order(AccountId account, const PlaceOrder& action) {
@@ -185,11 +192,7 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   IncomingOrder incoming{block, account, order, can_rest(action.time_in_force)};
   if (const Rejection rejection = incoming.admit_order(kNoSlot, 0)) return rejection;
   if (action.time_in_force == TimeInForce::fill_or_kill) {
-    const MatchPrediction prediction = predict_match(block, incoming.make_taker());
-    if (!prediction.is_complete) {
-      Allowances::charge_scan(*account.record, prediction.step_count);
-      return RejectReason::fill_or_kill_unfilled;
-    }
+    if (const Rejection rejection = check_fill_or_kill(block, incoming.make_taker())) return rejection;
   }
   incoming.submit_order();
   block.events.emplace_back(OrderPlaced{context.index, account.allocate_stamp(), order.id, action.client_order_id,

@@ -68,7 +68,7 @@ std::vector<Slot> Orders::list_reduce_only_orders(AccountId account, MarketId ma
   reduce_only_index_.visit_entries(kNewestLayer, get_account_tree(account), first_key, [&](TreeEntry entry) {
     if (entry.get_group() != account.value || entry.get_rank() >> kOrderIdBitCount != market.value) return false;
     slots.push_back(entry.get_slot());
-    return true;
+    return slots.size() < kMaxReduceOnlyOrdersPerPosition;
   });
   return slots;
 }

@@ -5,6 +5,10 @@
 
 namespace furrow::exchange {
 
+// Bounds the work of limiting them to the position after each fill. An imported account can have more, so
+// list_reduce_only_orders() stops at this count too.
+inline constexpr std::size_t kMaxReduceOnlyOrdersPerPosition = 32;
+
 // The resting orders and their indexes. It keeps each account's order_count and order_margin current.
 class Orders {
  public:

@@ -45,6 +45,7 @@ void Portfolios::record_change(AccountHandle account, const PositionChange& chan
   cached.valuation.add_position(change.new_position, values);
   if (lots > old_lots) cached.add_exposure(Int128{lots - old_lots} * values.mark_price);
   portfolios_.mutate(account->portfolio).position_count += (lots != 0 ? 1 : 0) - (old_lots != 0 ? 1 : 0);
+  account->has_position = portfolios_.get(account->portfolio).position_count != 0 ? 1 : 0;
 }
 
 Height Portfolios::record_fill(AccountHandle account, const PositionChange& change, const LotValues& values,

@@ -83,6 +83,13 @@ std::vector<Event> Chain::execute_block(const TestBlock& block) {
   return events;
 }
 
+void Chain::import_records(const StateRecords& records) {
+  store_.open_layer();
+  exchange_.import_records(records);
+  state_hash_ = hasher_.apply_delta(store_.seal_layer());
+  commit_block();
+}
+
 std::unique_ptr<Chain> Chain::restore_snapshot(std::uint64_t hash_seed) const {
   auto chain = std::make_unique<Chain>(config_, hash_seed);
   const state::View view = store_.create_view();

@@ -29,6 +29,8 @@ class Chain {
 
   // Executes `block` in a new shadow layer.
   std::vector<Event> execute_block(const TestBlock& block);
+  // Commits `records` as the first state.
+  void import_records(const StateRecords& records);
   void commit_block() { store_.promote_layer(); }
   void discard_block() { store_.discard_layer(); }
 

@@ -46,6 +46,29 @@ TEST_F(FillRulesTest, UnfillableOrdersDoNotRejectPostOnlyOrder) {
   EXPECT_EQ(get_account(1).open_order_count, 1);
 }
 
+TEST_F(FillRulesTest, OrdersThatFailFillCheckDoNotRejectPostOnlyOrder) {
+  start_with_dollars({10'100, 1'000'000, 1'000'000});
+  execute_trade(1, 2);
+  add_request(0, {make_order(1, Side::buy, kMarkPrice, kLots)});
+  execute_request(2, {make_order(1, Side::buy, 90'000, kLots)});
+  set_mark_price(92'000);
+  const auto place_ask = [&](std::uint32_t price) {
+    return execute_request(1, {make_order(price, Side::sell, price, kLots, TimeInForce::post_only)});
+  };
+  EXPECT_THAT(list_cancel_reasons<OrderCancelled>(place_ask(93'000)), ElementsAre(CancelReason::insufficient_margin));
+  EXPECT_THAT(list_rejections(place_ask(90'000)), ElementsAre(RejectReason::post_only_would_cross));
+  EXPECT_EQ(get_account(1).open_order_count, 1);
+}
+
+TEST_F(FillRulesTest, TakerCannotSpendMarginOfItsRestingOrders) {
+  start_with_dollars({24'000, 1'000'000});
+  add_request(0, {set_market(1, make_order(1, Side::buy, 100'500, kLots))});
+  add_request(1, {make_order(1, Side::sell, 110'000, kLots)});
+  const auto events = execute_request(0, {make_taker(Side::buy, 110'000)});
+  EXPECT_THAT(list_cancel_reasons<RemainderCancelled>(events), ElementsAre(CancelReason::insufficient_margin));
+  EXPECT_EQ(count_filled_lots(execute_request(1, {set_market(1, make_taker(Side::sell, 100'500))})), kLots);
+}
+
 TEST_F(FillRulesTest, TradeKeyCannotBuyBeyondBand) {
   start_with_dollars({100'000, 100'000});
   add_request(0, {AddTradeKey{make_key(100)}});

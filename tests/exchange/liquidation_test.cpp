@@ -124,6 +124,17 @@ TEST_F(LiquidationTest, LargestRiskGoesBeforeManySmallAccounts) {
   EXPECT_EQ(select_events<AccountLiquidated>(set_mark_price(94'000)).at(0).account.id.value, kLargeAccount);
 }
 
+TEST_F(LiquidationTest, OneLotBidsNeitherDelayLiquidationsNorForceDeleveraging) {
+  start_with_dollars({1'000'000, 10'100, 10'100, 100'000});
+  execute_trade(1, 0);
+  execute_trade(2, 0);
+  for (std::uint64_t id = 1; id <= 40'000; ++id) add_request(3, {make_order(id, Side::buy, 92'001, 1)});
+  execute_request(0, {make_order(1, Side::buy, 92'000, 2 * kLots)});
+  const auto events = set_mark_price(92'000);
+  EXPECT_EQ(count_filled_lots(events), 2 * kLots);
+  EXPECT_EQ(std::ranges::count(select_events<Fill>(events), FillKind::deleverage, &Fill::kind), 0);
+}
+
 TEST_F(LiquidationTest, AccountThatWaitsForLiquidityUsesNoBudget) {
   config_.limits.max_liquidation_steps_per_second = 1;
   start_with_dollars({1'000'000, 101'000, 10'100});

@@ -49,9 +49,11 @@ ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const PlaceOr
   if (action.time_in_force == TimeInForce::fill_or_kill) {
     OrderInfo taker = clamp_to_band(order);
     const MatchResult trial = ReferenceModel{*this}.match_order(taker, get_trade_terms(order.market));
-    if (taker.resting_quantity.value > 0) {
-      charge_scan(id, trial.step_count);
-      return RejectReason::fill_or_kill_unfilled;
+    const std::size_t cost = std::max<std::size_t>(trial.step_count, 16) - 16;
+    const std::size_t available = std::max<std::int64_t>(0, accounts_[id.value].allowance) / 40;
+    if (cost > available || taker.resting_quantity.value > 0) {
+      charge_actions(id, std::min(cost, available + 1));
+      return cost > available ? RejectReason::rate_limited : RejectReason::fill_or_kill_unfilled;
     }
   }
   submit_order(order, can_rest);

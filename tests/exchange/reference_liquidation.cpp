@@ -28,7 +28,7 @@ void ReferenceModel::liquidate_account(AccountId id) {
   AccountLiquidated event{{}, saturate_amount(get_equity(id)), saturate_amount(get_maintenance_margin(id))};
   const std::size_t initial_event_count = events_.size();
   cancel_in_bulk(id, CancelReason::liquidation);
-  const std::size_t uncharged_event_count = events_.size();
+  exempt_event_count_ = events_.size();
 
   std::vector<OrderInfo> takers;
   for (const auto& [market, position] : accounts_[id.value].positions) {
@@ -52,7 +52,7 @@ void ReferenceModel::liquidate_account(AccountId id) {
   if (events_.size() == initial_event_count && event.equity >= 0) return;
   event.account = stamp_account(id);
   events_.emplace_back(event);
-  liquidation_budget_ -= static_cast<std::int64_t>(events_.size() - uncharged_event_count);
+  liquidation_budget_ -= static_cast<std::int64_t>(events_.size() - exempt_event_count_);
 }
 
 void ReferenceModel::close_solvent_positions(AccountId id, std::vector<OrderInfo>& takers) {
@@ -98,7 +98,14 @@ ReferenceModel::Integer ReferenceModel::close_bankrupt_positions(AccountId id, s
 void ReferenceModel::close_on_book(OrderInfo& taker, const Integer& slippage, std::int32_t fee_ppm) {
   taker.price = offset_mark(taker.market, get_sign(taker.side) * slippage);
   const std::int32_t maker_fee_ppm = std::max(0, config_.markets[taker.market.value].maker_fee_ppm);
-  review_parties(taker, match_order(taker, {FillKind::liquidation, maker_fee_ppm, fee_ppm}).makers);
+  while (true) {
+    const std::size_t initial_event_count = events_.size();
+    review_parties(taker, match_order(taker, {FillKind::liquidation, maker_fee_ppm, fee_ppm}).makers);
+    const std::size_t event_count = events_.size() - initial_event_count;
+    exempt_event_count_ += event_count;
+    liquidation_budget_ -= static_cast<std::int64_t>((event_count + 15) / 16);
+    if (event_count == 0 || liquidation_budget_ <= 0) return;
+  }
 }
 
 ReferenceModel::Integer ReferenceModel::get_move(const OrderInfo& taker) const {

@@ -12,7 +12,9 @@ ReferenceModel::Outcome ReferenceModel::admit_order(ModelOrder& order, bool can_
   if (!order.is_post_only) return {};
   std::size_t step_count = 0;
   for (const ModelOrder& maker : list_crossing_orders(order)) {
-    const std::optional<CancelReason> reason = check_fillable(maker);
+    std::optional<CancelReason> reason = check_fillable(maker);
+    if (!reason && maker.account != order.account)
+      reason = check_fill(maker, maker.price, get_fill_lots(maker, order), get_trade_terms(order.market).maker_fee_ppm);
     if (!reason || step_count++ == get_max_steps()) return RejectReason::post_only_would_cross;
     cancel_order(maker.order_id, *reason);
   }
@@ -79,8 +81,14 @@ ReferenceModel::FillTerms ReferenceModel::get_trade_terms(MarketId market) const
   return {FillKind::trade, config_.markets[market.value].maker_fee_ppm, config_.markets[market.value].taker_fee_ppm};
 }
 
+std::uint64_t ReferenceModel::get_fill_lots(const OrderInfo& maker, const OrderInfo& taker) const {
+  const std::uint64_t lots = std::min(maker.resting_quantity, taker.resting_quantity).value;
+  return maker.is_reduce_only ? std::min(lots, get_reducible_lots(maker.account, maker.market, maker.side)) : lots;
+}
+
 ReferenceModel::MatchResult ReferenceModel::match_order(OrderInfo& taker, const FillTerms& terms) {
   MatchResult result;
+  const Integer order_margin = get_order_margin(taker.account);
   std::size_t counted_fill_count = 0;
   while (taker.resting_quantity.value > 0 && result.step_count < get_max_steps() &&
          counted_fill_count < config_.limits.max_matches_per_order) {
@@ -88,8 +96,7 @@ ReferenceModel::MatchResult ReferenceModel::match_order(OrderInfo& taker, const 
     if (makers.empty()) break;
     const ModelOrder& maker = makers.front();
     ++result.step_count;
-    std::uint64_t lots = std::min(maker.resting_quantity, taker.resting_quantity).value;
-    if (maker.is_reduce_only) lots = std::min(lots, get_reducible_lots(maker.account, maker.market, maker.side));
+    const std::uint64_t lots = get_fill_lots(maker, taker);
     std::optional<CancelReason> reason = check_fillable(maker);
     if (!reason && maker.account == taker.account) reason = CancelReason::self_trade;
     if (!reason) reason = check_fill(maker, maker.price, lots, terms.maker_fee_ppm);
@@ -97,7 +104,8 @@ ReferenceModel::MatchResult ReferenceModel::match_order(OrderInfo& taker, const 
       cancel_order(maker.order_id, *reason);
       continue;
     }
-    if (terms.kind == FillKind::trade) result.taker_failure = check_fill(taker, maker.price, lots, terms.taker_fee_ppm);
+    if (terms.kind == FillKind::trade)
+      result.taker_failure = check_fill(taker, maker.price, lots, terms.taker_fee_ppm, order_margin);
     if (result.taker_failure) break;
     apply_fill(orders_[maker.order_id], taker, lots, terms);
     if (lots == maker.resting_quantity.value) orders_.erase(maker.order_id);
@@ -117,7 +125,7 @@ std::optional<CancelReason> ReferenceModel::check_fillable(const OrderInfo& orde
 }
 
 std::optional<CancelReason> ReferenceModel::check_fill(const OrderInfo& order, Price price, std::uint64_t lots,
-                                                       std::int32_t fee_ppm) const {
+                                                       std::int32_t fee_ppm, const Integer& order_margin) const {
   const bool is_reducing = lots <= get_reducible_lots(order.account, order.market, order.side);
   if (is_stale(order.market) && !is_reducing) return CancelReason::market_stale;
   const Integer equity = get_equity(order.account);
@@ -128,7 +136,8 @@ std::optional<CancelReason> ReferenceModel::check_fill(const OrderInfo& order, P
   if (positions[order.market].size == 0) positions.erase(order.market);
   const bool keeps_leverage =
       is_reducing && loss * get_maintenance_margin(order.account) <= equity * lots * get_lot_maintenance(order.market);
-  if (equity >= 0 && (equity - loss >= sum_initial_margin(positions) || keeps_leverage)) return std::nullopt;
+  const Integer required = sum_initial_margin(positions) + (is_reducing ? Integer{0} : order_margin);
+  if (equity >= 0 && (equity - loss >= required || keeps_leverage)) return std::nullopt;
   return CancelReason::insufficient_margin;
 }
 

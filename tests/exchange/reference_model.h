@@ -162,9 +162,10 @@ class ReferenceModel {
   void submit_order(ModelOrder& order, bool can_rest);
   [[nodiscard]] FillTerms get_trade_terms(MarketId market) const;
   MatchResult match_order(OrderInfo& taker, const FillTerms& terms);
+  [[nodiscard]] std::uint64_t get_fill_lots(const OrderInfo& maker, const OrderInfo& taker) const;
   [[nodiscard]] std::optional<CancelReason> check_fillable(const OrderInfo& order) const;
   [[nodiscard]] std::optional<CancelReason> check_fill(const OrderInfo& order, Price price, std::uint64_t lots,
-                                                       std::int32_t fee_ppm) const;
+                                                       std::int32_t fee_ppm, const Integer& order_margin = 0) const;
   void review_parties(const OrderInfo& taker, std::vector<AccountId> accounts);
 
   // reference_blocks.cpp
@@ -210,6 +211,7 @@ class ReferenceModel {
   std::uint32_t cancel_budget_ = 0;
   std::uint32_t record_budget_ = 0;
   std::int64_t liquidation_budget_ = 0;
+  std::size_t exempt_event_count_ = 0;  // The events for which the current liquidation takes no whole unit.
   bool is_pass_due_ = false;
   bool is_pass_pending_ = false;
   OrderId last_earlier_order_id_;

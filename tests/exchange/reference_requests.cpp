@@ -87,7 +87,7 @@ std::int64_t ReferenceModel::get_earned_points(const Integer& amount) const {
 
 std::int64_t ReferenceModel::get_refill(AccountId id) const {
   const Integer& collateral = accounts_[id.value].collateral;
-  const std::int64_t base = 0 <= collateral && collateral < get_entry_fee() ? 0 : 1;
+  const std::int64_t base = accounts_[id.value].positions.empty() && collateral < get_entry_fee() ? 0 : 1;
   return std::min<std::int64_t>(10LL * config_.limits.max_actions_per_second, base + get_earned_points(collateral));
 }
 

@@ -125,6 +125,7 @@ std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_reduce_only_orders(
   std::vector<ModelOrder> orders;
   for (const auto& [order_id, order] : orders_) {
     if (order.account == id && order.market == market && order.is_reduce_only) orders.push_back(order);
+    if (orders.size() == 32) break;
   }
   return orders;
 }

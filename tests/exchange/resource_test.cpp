@@ -83,8 +83,43 @@ TEST_F(ResourceTest, RejectedFillOrKillOrdersUseOnlyTheirSendersAllowance) {
                      256, set_market(1, make_order(1, Side::buy, kMarkPrice, 200'200, TimeInForce::fill_or_kill))));
   const auto events = execute_request(1, {make_order(1, Side::buy, kMarkPrice, 10'000)});
   EXPECT_EQ(count_filled_lots(events), 10'000);
-  // Each costs 1 + 1,000 / 16 of the 4,000 actions that $5,000 saves up.
-  EXPECT_EQ(std::ranges::count(list_rejections(events), RejectReason::fill_or_kill_unfilled), 64);
+  // Each costs 1 + 1,000 - 16 of the 4,000 actions that $5,000 saves up.
+  EXPECT_EQ(std::ranges::count(list_rejections(events), RejectReason::fill_or_kill_unfilled), 4);
+}
+
+TEST_F(ResourceTest, FillOrKillOrderTakesOnlyTheStepsThatItsAllowanceCovers) {
+  start_with_dollars({10'000, 100, 10'000});
+  add_asks(0, 2'000, 1);
+  const PlaceOrder order = make_order(1, Side::buy, kMarkPrice, 2'000, TimeInForce::fill_or_kill);
+  EXPECT_THAT(list_rejections(execute_request(1, {order, Withdraw{1}})),
+              ElementsAre(RejectReason::rate_limited, RejectReason::rate_limited));
+  EXPECT_EQ(count_filled_lots(execute_request(2, {order})), 2'000);
+}
+
+TEST_F(ResourceTest, ReviewVisitsAtMost32ImportedReduceOnlyOrdersAndTheOthersCannotOpenPosition) {
+  constexpr std::uint64_t kOrderCount = 100;
+  StateRecords records{.net_deposits = 2'000 * kDollar, .last_order_id = {kOrderCount}};
+  records.markets.resize(config_.markets.size());
+  for (const std::uint32_t account : {0, 1}) {
+    records.accounts.push_back({make_key(account), 1'000 * kDollar});
+    records.positions.push_back({{account}, {0}, account == 0 ? 1 : -1, kMarkPrice});
+  }
+  for (std::uint64_t id = 1; id <= kOrderCount; ++id) {
+    OrderInfo& order = records.orders.emplace_back(
+        OrderInfo{.side = Side::sell, .price = {kMarkPrice + 1}, .resting_quantity = {1}, .is_reduce_only = true});
+    order.order_id = {id};
+    order.client_order_id = {id};
+  }
+  chain_ = std::make_unique<Chain>(config_, 1);
+  chain_->import_records(records);
+  // The invariants that execute_block() checks exclude reduce-only orders beyond a position.
+  add_trade(1, 0, 1);
+  add_request(1, {make_taker(Side::buy, kMarkPrice + 1, kOrderCount)});
+  const auto requests = std::exchange(block_.requests, {});
+  EXPECT_THAT(select_events<OrderCancelled>(chain_->execute_block({{1}, 1, {requests[0], requests[1]}})), SizeIs(32));
+  const auto events = chain_->execute_block({{2}, 2, {requests[2]}});
+  EXPECT_THAT(select_events<OrderCancelled>(events), SizeIs(kOrderCount - 32));
+  EXPECT_EQ(count_filled_lots(events), 0);
 }
 
 TEST_F(ResourceTest, DustOrdersDoNotCountTowardsMatchLimit) {
@@ -134,6 +169,17 @@ TEST_F(ResourceTest, RateLimitedAccountStillClosesItsPosition) {
   EXPECT_THAT(list_rejections(execute_request(0, {order, make_reduce_only(order)})),
               ElementsAre(RejectReason::rate_limited));
   EXPECT_THAT(get_account(0).positions, IsEmpty());
+}
+
+TEST_F(ResourceTest, AccountWithPositionAndNoCollateralEarnsAllowanceToClose) {
+  start_with_dollars({20, 1'000});
+  execute_trade(0, 1, 1'000);
+  add_request(0, {Withdraw{get_account(0).collateral}});
+  add_request(1, {make_order(1, Side::buy, 130'000, 1'000)});
+  ASSERT_THAT(list_rejections(set_mark_price(130'000)), IsEmpty());
+  EXPECT_LT(send_flood(0, 5'000), 5'000);
+  block_.time_ms += 10'000;
+  EXPECT_EQ(count_filled_lots(execute_request(0, {make_reduce_only(make_taker(Side::sell, 130'000))})), 1'000);
 }
 
 TEST_F(ResourceTest, RefusalCountsPendingRequestsAndNamesTimeToWait) {

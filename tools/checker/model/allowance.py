@@ -24,7 +24,7 @@ class Allowances(State):
         return min(max_points, 10 * max(0, amount) // price) if price else max_points
 
     def get_refill(self, account: Account) -> int:
-        base = 0 if 0 <= account.collateral < self.resource_prices["entry_fee"] else 1
+        base = 0 if not account.positions and account.collateral < self.resource_prices["entry_fee"] else 1
         return min(10 * self.limits["max_actions_per_second"], base + self.get_earned_points(account.collateral))
 
     def get_capacity(self, refill: int) -> int:

@@ -10,6 +10,7 @@ from .state import CANCEL_REASON, EVENT, SIGNS, Account, Event, Market, Order
 MAX_TIME_MS = 2**47
 FREE_RECORDED_CANCEL_COUNT = 16
 CANCELS_PER_TURN = 128
+MAX_REDUCE_ONLY_ORDER_COUNT = 32
 
 
 def describe_order(order: Order) -> Event:
@@ -76,7 +77,7 @@ class Book(Allowances):
         self.events.append(start + describe_order(order) + (order.open_quantity, CANCEL_REASON[reason]))
 
     def list_reduce_only_orders(self, account: Account, market: Market) -> list[Order]:
-        return list(self.reduce_only_orders.get((account.id, market.index), ()))
+        return list(self.reduce_only_orders.get((account.id, market.index), ()))[:MAX_REDUCE_ONLY_ORDER_COUNT]
 
     def check_fillable(self, order: Order) -> str | None:
         if self.is_cancelling(order.account):

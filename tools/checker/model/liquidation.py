@@ -5,6 +5,7 @@ from .matching import DELEVERAGE, LIQUIDATION, Match, Matching
 from .state import BUY, EVENT, PPM, SELL, SIGNS, Account, Order, Position, apply_rate, encode_amount
 
 SMALL_POSITION_FACTOR = 100
+BOOK_EVENTS_PER_BUDGET_UNIT = 16
 
 
 def _get_move(taker: Order) -> int:
@@ -15,6 +16,7 @@ class Liquidation(Matching):
     def __init__(self, config: Record) -> None:
         super().__init__(config)
         self.liquidation_budget = 0
+        self.exempt_event_count = 0  # The events for which the current liquidation takes no whole unit.
         self.liquidation_count = 0
         self.has_backlog = False
         self.pending_deficit = 0
@@ -46,7 +48,7 @@ class Liquidation(Matching):
         equity, margin = self.compute_equity(account), self.compute_maintenance_margin(account)
         initial_event_count = len(self.events)
         self.cancel_in_bulk(account, "liquidation")
-        uncharged_event_count = len(self.events)
+        self.exempt_event_count = len(self.events)
         takers = [
             Order(account, 0, 0, self.markets[index], SELL if position.size > 0 else BUY, 0, abs(position.size))
             for index, position in account.positions.items()
@@ -64,7 +66,7 @@ class Liquidation(Matching):
             self.liquidation_count += 1
             amounts = map(encode_amount, (equity, margin, payment))
             self.events.append((EVENT["AccountLiquidated"], *account.stamp_event(), *amounts))
-            self.liquidation_budget -= len(self.events) - uncharged_event_count
+            self.liquidation_budget -= len(self.events) - self.exempt_event_count
 
     def close_solvent_positions(self, account: Account, takers: list[Order]) -> None:
         for taker in takers:
@@ -97,9 +99,16 @@ class Liquidation(Matching):
 
     def close_on_book(self, taker: Order, slippage: int, fee_ppm: int) -> None:
         price = taker.market.offset_mark(SIGNS[taker.side] * slippage)
-        match = Match(taker, price, LIQUIDATION, max(0, taker.market.config["maker_fee_ppm"]), fee_ppm)
-        self.match_order(match)
-        self.review_parties(taker, match.makers)
+        while True:
+            initial_event_count = len(self.events)
+            match = Match(taker, price, LIQUIDATION, max(0, taker.market.config["maker_fee_ppm"]), fee_ppm)
+            self.match_order(match)
+            self.review_parties(taker, match.makers)
+            event_count = len(self.events) - initial_event_count
+            self.exempt_event_count += event_count
+            self.liquidation_budget -= -(-event_count // BOOK_EVENTS_PER_BUDGET_UNIT)
+            if event_count == 0 or self.liquidation_budget <= 0:
+                return
 
     def rank_counterparties(self, taker: Order) -> list[Account]:
         def get_rank(position: Position) -> tuple[bool, int, int]:

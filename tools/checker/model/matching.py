@@ -19,6 +19,7 @@ class Match:
     kind: int
     maker_fee_ppm: int
     taker_fee_ppm: int
+    order_margin: int = 0  # The taker's, before the first step.
     step_count: int = 0
     taker_failure: str | None = None
     makers: list[Account] = field(default_factory=list)  # Of each fill.
@@ -26,7 +27,13 @@ class Match:
 
 def start_trade(taker: Order) -> Match:
     config = taker.market.config
-    return Match(taker, taker.get_effective_price(), TRADE, config["maker_fee_ppm"], config["taker_fee_ppm"])
+    fees_ppm = config["maker_fee_ppm"], config["taker_fee_ppm"]
+    return Match(taker, taker.get_effective_price(), TRADE, *fees_ppm, taker.account.order_margin)
+
+
+def get_fill_lots(maker: Order, taker: Order) -> int:
+    lots = min(maker.open_quantity, taker.open_quantity)
+    return min(lots, maker.account.get_reducible(maker.market, maker.side)) if maker.is_reduce_only else lots
 
 
 def _iterate_best_orders(match: Match) -> Iterator[Order]:
@@ -45,18 +52,22 @@ def _copy_order(order: Order, accounts: dict[int, Account]) -> Order:
 
 
 class Matching(Book):
-    def check_fill(self, order: Order, price: int, lots: int, fee_ppm: int) -> str | None:
+    def check_fill(self, order: Order, price: int, lots: int, fee_ppm: int, order_margin: int = 0) -> str | None:
         account, market, sign = order.account, order.market, SIGNS[order.side]
         is_reducing = lots <= account.get_reducible(market, order.side)
         if market.is_stale and not is_reducing:
             return "market_stale"
         loss = sign * (price - market.mark) * lots + apply_rate(lots * price, fee_ppm)
-        if self.get_margin_bound(account) >= max(0, loss) + lots * market.mark + 2 * self.min_position_margin:
+        reserved = 0 if is_reducing else order_margin
+        if (
+            self.get_margin_bound(account) - reserved
+            >= max(0, loss) + lots * market.mark + 2 * self.min_position_margin
+        ):
             return None
         equity = self.compute_equity(account)
         sizes = {index: position.size for index, position in account.positions.items()}
         sizes[market.index] = sizes.get(market.index, 0) + sign * lots
-        has_margin = equity - loss >= self.sum_initial_margin(sizes)
+        has_margin = equity - loss >= self.sum_initial_margin(sizes) + reserved
         max_scaled_loss = equity * lots * market.get_lot_maintenance()
         keeps_leverage = is_reducing and loss * self.compute_maintenance_margin(account) <= max_scaled_loss
         return None if equity >= 0 and (has_margin or keeps_leverage) else "insufficient_margin"
@@ -69,14 +80,14 @@ class Matching(Book):
             if (maker := next(makers, None)) is None:
                 return
             match.step_count += 1
-            lots = min(maker.open_quantity, taker.open_quantity)
-            if maker.is_reduce_only:
-                lots = min(lots, maker.account.get_reducible(maker.market, maker.side))
+            lots = get_fill_lots(maker, taker)
             reason = self.check_fillable(maker) or ("self_trade" if maker.account is taker.account else None)
             if reason := reason or self.check_fill(maker, maker.price, lots, match.maker_fee_ppm):
                 yield maker, 0, reason
                 continue
-            if match.kind == TRADE and (failure := self.check_fill(taker, maker.price, lots, match.taker_fee_ppm)):
+            if match.kind == TRADE and (
+                failure := self.check_fill(taker, maker.price, lots, match.taker_fee_ppm, match.order_margin)
+            ):
                 match.taker_failure = failure
                 return
             remaining_fill_count -= lots * maker.price >= self.resource_prices["dust_notional"]

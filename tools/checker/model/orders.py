@@ -1,14 +1,14 @@
 """Placing and replacing orders. An action's method returns the name of its RejectReason, or None on success."""
 
-from .allowance import charge_scan
-from .book import describe_order
-from .matching import Matching, start_trade
+from .allowance import ACTION_POINTS, charge_actions
+from .book import MAX_REDUCE_ONLY_ORDER_COUNT, describe_order
+from .matching import Matching, get_fill_lots, start_trade
 from .state import CANCEL_REASON, EVENT, MAX_PRICE, SIGNS, Account, Order, apply_rate
 
 GOOD_TILL_CANCEL, IMMEDIATE_OR_CANCEL, FILL_OR_KILL, POST_ONLY = range(4)
 MAX_QUANTITY = 2**48 - 1
 MAX_OPEN_INTEREST = 2**60
-MAX_REDUCE_ONLY_ORDER_COUNT = 32
+FREE_STEP_COUNT = 16
 
 
 class Orders(Matching):
@@ -56,11 +56,23 @@ class Orders(Matching):
         step_count = 0
         while order.is_post_only and market.is_crossed_by(order.side, price):
             maker = market.get_best_order(1 - order.side)
-            if step_count == self.max_steps or not (reason := self.check_fillable(maker)):
+            reason = self.check_fillable(maker)
+            if not reason and maker.account is not order.account:
+                fee_ppm = market.config["maker_fee_ppm"]
+                reason = self.check_fill(maker, maker.price, get_fill_lots(maker, order), fee_ppm)
+            if step_count == self.max_steps or not reason:
                 return "post_only_would_cross"
             step_count += 1
             self.cancel_open_order(maker, reason)
         return None
+
+    def check_fill_or_kill(self, order: Order) -> str | None:
+        trial = self.simulate_trade(order)
+        cost, available = max(0, trial.step_count - FREE_STEP_COUNT), max(0, order.account.allowance) // ACTION_POINTS
+        if cost <= available and not trial.taker.open_quantity:
+            return None
+        charge_actions(order.account, min(cost, available + 1))
+        return "rate_limited" if cost > available else "fill_or_kill_unfilled"
 
     def submit_order(self, order: Order, can_rest: bool) -> None:
         """Assigns the id, matches, and leaves the resting quantity in `order.open_quantity`."""
@@ -114,9 +126,8 @@ class Orders(Matching):
         )
         if reason := self.admit_order(order, can_rest, 0):
             return reason
-        if time_in_force == FILL_OR_KILL and (trial := self.simulate_trade(order)).taker.open_quantity:
-            charge_scan(account, trial.step_count)
-            return "fill_or_kill_unfilled"
+        if time_in_force == FILL_OR_KILL and (reason := self.check_fill_or_kill(order)):
+            return reason
         self.submit_order(order, can_rest)
         quantities = (order.filled_quantity, order.open_quantity)
         self.events.append((EVENT["OrderPlaced"], action_index) + describe_order(order) + quantities)
