@@ -10,7 +10,7 @@ $239,464. The models followed the same faulty rules, and the conservation check 
 | Option | Result |
 |---|---|
 | A scripted test for each known exploit | Kept, but it finds nothing new. |
-| Assert only that a colluding group has no profit at constant prices | Kept. It says nothing once a price moves, and four of the seven planted faults need a move. |
+| Assert only that a colluding group has no profit at constant prices | Kept. It says nothing once a price moves, and five of the seven planted faults need a move. |
 | Assert for each block that the sum of positive equities, plus what deleveraging took, minus net deposits, rises only at a change of a mark price | Chosen. It needs no choice of group, and reports the block that creates a loss instead of the later one that collects it. |
 
 The accounts know no margin rule. Each order and withdrawal is a series of halving sizes, so the exchange itself finds the
