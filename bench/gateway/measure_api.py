@@ -14,7 +14,8 @@ from typing import Any
 import aiohttp
 
 BINARY_SUBPROTOCOL = "furrow.binary.v1"
-RESUME_BLOCK_COUNT = 240
+RESUME_AGE_S = 60
+FAILOVER_AGE_S = 10
 RESUME_TIMEOUT_S = 20
 MAX_LIVE_AGE_MS = 2000
 
@@ -34,6 +35,11 @@ class Target:
 
     async def fetch_json(self, path: str) -> Any:
         return json.loads(await self.fetch_bytes(path))
+
+    async def count_blocks(self, duration_s: int) -> int:
+        """Returns how many blocks commit in `duration_s` at the current rate."""
+        rates = (await self.fetch_json("/v1/pipeline"))["rates"]
+        return int(1000 * duration_s * rates["block_count"] // rates["window_ms"])
 
     async def collect_keys(self, min_count: int) -> None:
         """Reads signers from the latest blocks. A batch holds length-prefixed requests that start with the signer."""
@@ -92,10 +98,14 @@ async def time_queries(target: Target) -> None:
         *("/v1/markets/0/book?depth=10000", "{account}", "{account}/positions", "{account}/orders?limit=1000"),
         *("{account}/orders/{client_order_id}", "/v1/orders/{order_id}", "{account}/fills"),
         *("{account}/fills?limit=1000&proofs=true", "/v1/requests/{expired_id}"),
+        *("/v1/orders/{closed_order_id}", "{account}/orders/{unused_id}"),
+        *("/v1/markets/0/trades", "/v1/markets/300/trades", "/v1/markets/0/mark-prices"),
         *(f"/v1/blocks/{{height}}{suffix}" for suffix in ("", "/finality", "/requests", "/results")),
         "/v1/blocks/{height}/results?format=binary",
     ]
     values = {**order, "account": account, "expired_id": f"{expiry_ms:048x}"}
+    trades = await target.fetch_json(f"/v1/markets/0/trades?limit=1&cursor={target.height // 2}")
+    values |= {"closed_order_id": trades["blocks"][0]["events"][0]["maker"]["order_id"], "unused_id": 2**64 - 1}
     print("| Query | Median ms | Worst ms | KiB |\n|---|---|---|---|")
     for path in paths:
 
@@ -105,7 +115,7 @@ async def time_queries(target: Target) -> None:
                 await target.fetch_bytes(path.format(**values, height=target.height - index, request_id=request_id))
             )
 
-        await print_timing(f"`{path}`", run_query, 5 if "expired_id" in path else 50)
+        await print_timing(f"`{path}`", run_query, 50)
 
 
 async def time_streams(target: Target) -> None:
@@ -120,10 +130,11 @@ async def time_streams(target: Target) -> None:
         "book": {"type": "book", "market": 0},
         "all trades": {"type": "trades"},
     }
+    block_count = await target.count_blocks(RESUME_AGE_S)
     for name, stream in streams.items():
 
         async def resume_stream(_index: int, stream: dict[str, Any] = stream) -> int:
-            byte_count, cursor = 0, max(1, target.height - RESUME_BLOCK_COUNT)
+            byte_count, cursor = 0, max(1, target.height - block_count)
             async with target.open_stream(stream=stream, from_height=cursor) as socket:
                 await socket.receive_str()
                 while cursor < target.height:
@@ -132,7 +143,7 @@ async def time_streams(target: Target) -> None:
                     byte_count += len(text)
             return byte_count
 
-        await print_timing(f"resume {name} over {RESUME_BLOCK_COUNT} blocks", resume_stream, 3)
+        await print_timing(f"resume {name} over {block_count} blocks", resume_stream, 3)
 
 
 def read_gateway_cpu_s(pid: int) -> float:
@@ -153,6 +164,7 @@ async def hold_connections(targets: list[Target], pid: int, arguments: argparse.
         stream = {"type": "account", "key": keys[index % len(keys)]}
         async with targets[index % len(targets)].open_stream(arguments.binary, stream=stream) as socket:
             if index // len(targets) % 10 == 0:
+                await socket.send_json({"type": "configure", "book_interval_ms": 250})
                 await socket.send_json({"type": "subscribe", "stream": {"type": "book", "market": index % 100}})
             is_open.set()
             async for _ in socket:
@@ -173,15 +185,16 @@ async def hold_connections(targets: list[Target], pid: int, arguments: argparse.
 
 
 async def resume_connections(target: Target, connection_count: int) -> None:
-    """Every connection resumes an account stream from a cursor in the last 40 blocks, as after a failover."""
+    """Every connection resumes an account stream from a cursor in the last FAILOVER_AGE_S, as after a failover."""
     await target.collect_keys(connection_count + 100)
     keys = target.keys[100:]
+    block_count = await target.count_blocks(FAILOVER_AGE_S)
     handshake_limit = asyncio.Semaphore(200)
 
     async def resume_stream(index: int) -> bool:
         stream = {"type": "account", "key": keys[index % len(keys)]}
         await handshake_limit.acquire()
-        async with target.open_stream(stream=stream, from_height=target.height - index % 40) as socket:
+        async with target.open_stream(stream=stream, from_height=target.height - index % block_count) as socket:
             handshake_limit.release()
             async for message in socket:
                 frame = message.json()

@@ -1,5 +1,7 @@
 #include "gateway/server.h"
 
+#include <netinet/tcp.h>
+
 #include <boost/asio/steady_timer.hpp>
 
 #include "common/log.h"
@@ -14,6 +16,8 @@ using boost::system::error_code;
 
 // An accept fails when the process has no file descriptor left, which an immediate retry would not change.
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds{250};
+// By default the kernel would hold megabytes for a slow reader, which no limit counts and no stream can conflate.
+constexpr int kMaxKernelUnsentBytes = 128 * kKibibyte;
 
 class Listener : public std::enable_shared_from_this<Listener> {
  public:
@@ -56,6 +60,8 @@ class Listener : public std::enable_shared_from_this<Listener> {
   void serve_connection(Socket socket) {
     error_code ignored;
     std::ignore = socket.set_option(tcp::no_delay{true}, ignored);
+    setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxKernelUnsentBytes,
+               sizeof kMaxKernelUnsentBytes);
     SharePointer share = server_->share->add_connection(get_address_key(socket.remote_endpoint(ignored).address()));
     if (is_full()) {
       Share& largest_user = server_->share->find_largest_user(Resource::connections);

@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kMaxDeliveriesPerSubscription = 64;
 constexpr Duration kMaxBacklogAge = std::chrono::seconds{2};
 constexpr std::chrono::milliseconds kMaxBookInterval{1'000};
-// With more conflated changes than this, they are sent before the interval has passed.
+// Beyond this size, conflated changes are summed by level, and sent at once unless that halves them.
 constexpr std::size_t kMaxConflatedBytes = kMebibyte;
 
 }  // namespace
@@ -115,7 +115,11 @@ void Subscriber::conflate_changes(const StreamBlock& block, const SharedSubscrip
   const bool has_capacity = client_->get_share()->can_acquire(Resource::output_bytes, changes.size_bytes(),
                                                               environment_.options.max_total_output_bytes);
   conflated_bytes_.set_amount(conflated_bytes_.get_amount() + changes.size_bytes());
-  if (!has_capacity || conflated_bytes_.get_amount() > kMaxConflatedBytes) return send_conflated_frames();
+  if (!has_capacity) return send_conflated_frames();
+  if (conflated_bytes_.get_amount() > kMaxConflatedBytes) {
+    sum_conflated_changes();
+    if (conflated_bytes_.get_amount() > kMaxConflatedBytes / 2) return send_conflated_frames();
+  }
 
   if (is_conflation_timer_set_) return;
   is_conflation_timer_set_ = true;
@@ -131,13 +135,24 @@ void Subscriber::conflate_changes(const StreamBlock& block, const SharedSubscrip
       [client = client_, send_frames](boost::system::error_code) { client->wait_until_drained(send_frames); });
 }
 
+void Subscriber::sum_conflated_changes() {
+  std::size_t size_bytes = 0;
+  for (const SharedSubscription& subscription : subscriptions_) {
+    if (!subscription->conflated_frame) continue;
+    std::vector<BookChange>& changes = subscription->conflated_frame->book_changes;
+    changes = sum_by_level(std::move(changes));
+    size_bytes += std::span{changes}.size_bytes();
+  }
+  conflated_bytes_.set_amount(size_bytes);
+}
+
 void Subscriber::send_conflated_frames() {
+  sum_conflated_changes();
   conflated_bytes_.set_amount(0);
   conflated_send_time_ = read_monotonic_time();
   for (const SharedSubscription& subscription : subscriptions_) {
     const std::unique_ptr<StreamFrame> conflated = std::move(subscription->conflated_frame);
     if (!conflated) continue;
-    conflated->book_changes = sum_by_level(std::move(conflated->book_changes));
     OutgoingFrame frame{std::move(*conflated)};
     send_stream_frame(*subscription, frame);
   }

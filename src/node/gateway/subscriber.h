@@ -60,6 +60,7 @@ class Subscriber : public std::enable_shared_from_this<Subscriber> {
   void send_heartbeats(StreamBlock& block);
   [[nodiscard]] bool should_conflate(const Subscription& subscription) const;
   void conflate_changes(const StreamBlock& block, const SharedSubscription& subscription);
+  void sum_conflated_changes();
   void send_conflated_frames();
 
   SharedClient client_;

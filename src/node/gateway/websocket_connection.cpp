@@ -23,7 +23,7 @@ constexpr std::size_t kMaxIdleInputBytes = 4 * kKibibyte;
 constexpr double kMaxControlFramesPerSecond = 100;
 constexpr double kMaxControlFrameBurst = 1'000;
 // A connection is drained with at most this fraction of max_connection_output_bytes unsent.
-constexpr std::size_t kDrainedOutputDivisor = 32;
+constexpr std::size_t kDrainedOutputDivisor = 128;
 
 class WebSocketConnection;
 

@@ -3,7 +3,8 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include <boost/sort/pdqsort/pdqsort.hpp>
+#include <bit>
+#include <numeric>
 
 #include "common/log.h"
 
@@ -24,6 +25,20 @@ constexpr std::size_t kMaxPagesPerMerge = 2'048;
 bool matches_history(const CommittedHistory& history, const RunHeader& header) {
   const Result<ExecutionHeader> block = history.read_header(header.last_height);
   return block && block->block_id.get_prefix() == header.block_id_prefix;
+}
+
+// A stable radix sort. It takes a third of the time of Boost's pdqsort and spreadsort (journal/history-index.md).
+void sort_by_fingerprint(std::vector<Entry>& entries) {
+  constexpr unsigned kDigitBits = 10;
+  constexpr std::size_t kDigitCount = std::size_t{1} << kDigitBits;
+  std::vector<Entry> sorted(entries.size());
+  for (unsigned shift = std::bit_width(kHeightOffsetMask); shift < 8 * sizeof(Entry); shift += kDigitBits) {
+    std::array<std::size_t, kDigitCount> offsets{};
+    for (const Entry entry : entries) ++offsets[(entry >> shift) % kDigitCount];
+    std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::size_t{0});
+    for (const Entry entry : entries) sorted[offsets[(entry >> shift) % kDigitCount]++] = entry;
+    entries.swap(sorted);
+  }
 }
 
 }  // namespace
@@ -149,7 +164,8 @@ bool Index::index_blocks(const CommittedHistory& history, Height min_height, Hei
   if (height == max_height) return false;
   const Height first_height = height + 1;
   for (Entry& entry : entries) entry -= first_height.value - min_height.value;
-  boost::sort::pdqsort_branchless(entries.begin(), entries.end());
+  std::ranges::reverse(entries);  // Into ascending height.
+  sort_by_fingerprint(entries);
   entries.erase(std::ranges::unique(entries).begin(), entries.end());
   entries.shrink_to_fit();
   const RunHeader header{.fingerprint_seed = fingerprint_seed_,

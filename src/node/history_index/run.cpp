@@ -109,7 +109,7 @@ RunMerger::RunMerger(storage::FileSystem& directory, std::vector<Run*> inputs, s
     : directory_{directory},
       inputs_{std::move(inputs)},
       header_{inputs_.back()->header},
-      next_entries_(inputs_.size()) {
+      tournament_(2 * inputs_.size()) {
   header_.first_height = inputs_.front()->header.first_height;
   header_.level = level;
   header_.entry_count = 0;
@@ -128,7 +128,16 @@ inline Result<void> RunMerger::advance_cursor(std::size_t index) {
     if (!entries) return entries.error();
     cursor.entries = *entries;
   }
-  next_entries_[index] = cursor.entries.empty() ? kMaxEntry : cursor.entries.front() + cursor.height_offset;
+  Entry entry = cursor.entries.empty() ? kMaxEntry : cursor.entries.front() + cursor.height_offset;
+  std::size_t node = cursors_.size() + index;
+  for (; node > 1; node /= 2) {
+    tournament_[node] = {entry, index};
+    // Without a branch, which random entries would mispredict half of the time.
+    const Candidate& sibling = tournament_[node ^ 1U];
+    index += static_cast<std::size_t>(sibling.entry < entry) * (sibling.cursor_index - index);
+    entry = std::min(entry, sibling.entry);
+  }
+  tournament_[node] = {entry, index};
   return {};
 }
 
@@ -146,10 +155,8 @@ Result<void> RunMerger::start_file() {
 Result<void> RunMerger::fill_page(Page& page) {
   const std::size_t entry_count = std::min(Page::kEntryCount, header_.entry_count - written_entry_count_);
   for (Entry& entry : std::span{page.entries}.first(entry_count)) {
-    // A scan of the few inputs has no branch to mispredict, unlike a heap.
-    const auto lowest = std::ranges::min_element(next_entries_);
-    entry = *lowest;
-    FURROW_RETURN_IF_ERROR(advance_cursor(lowest - next_entries_.begin()));
+    entry = tournament_[1].entry;
+    FURROW_RETURN_IF_ERROR(advance_cursor(tournament_[1].cursor_index));
   }
   page.checksum = compute_checksum(header_, 1 + written_entry_count_ / Page::kEntryCount, page);
   written_entry_count_ += entry_count;

@@ -83,6 +83,11 @@ class RunMerger {
     std::span<const Entry> entries;
   };
 
+  struct Candidate {
+    Entry entry = 0;
+    std::size_t cursor_index = 0;
+  };
+
   [[nodiscard]] Result<void> start_file();
   [[nodiscard]] Result<void> advance_cursor(std::size_t index);
   [[nodiscard]] Result<void> fill_page(Page& page);
@@ -92,7 +97,9 @@ class RunMerger {
   std::vector<Run*> inputs_;
   RunHeader header_;
   std::vector<Cursor> cursors_;
-  std::vector<Entry> next_entries_;  // Of each cursor.
+  // A tournament tree: node i is the lower of nodes 2i and 2i + 1, and the second half has the next entry of each
+  // cursor.
+  std::vector<Candidate> tournament_;
   std::shared_ptr<storage::File> file_;
   std::uint64_t written_entry_count_ = 0;
   std::uint64_t written_bytes_ = 0;

@@ -1,0 +1,44 @@
+# An index of the history
+
+## The problem
+
+The status of an expired request read every block of its lifetime: 109 ms at 20,000 orders/s, for any id that a client cared to
+invent. A filled order could not be found at all, nor could a market's past trades, mark prices or funding. Every validator
+would have to index about three keys per order.
+
+## Options
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Keep closed orders in the state | Hashed and snapshotted by everyone, and bounded only by forgetting them | Not built |
+| RocksDB, with a record per key | 7.7 µs per key in an earlier measurement, so about 23 µs per order; the whole validator takes 8.8 | Not built |
+| A Bloom filter per block | A miss probes every block: 8.6 million a day at 100 blocks a second | Not built |
+| Sorted runs of 8-byte fingerprints that only name the block | 0.35 to 0.45 µs per order; 28 of 574 MiB in a data directory | Chosen |
+
+The figures of the last row are the thread's processor time on four local validators at 20,000 orders/s with one signature each.
+
+The index stores no answers. That costs a block read per query, and in return every answer comes with its proof, collisions are
+harmless, and the files need no fsync. "Not indexed" and "may have the key" are the same reply, so there is one query path for
+new blocks, for history from before the upgrade, and for a damaged file.
+
+A cancel event does not say how much had been filled, so a closed order also needs its placement. A key per placement would add a
+third to the index. Order ids are consecutive, so one key for 256 of them does the same.
+
+## Making it cheaper
+
+A profile showed 40% in decoding events, 27% in sorting and 17 to 29% in merging. Two runs of a micro-benchmark with 100,000 random
+entries gave, per entry:
+
+| Sort | ns |
+|---|---|
+| Boost's branchless pdqsort | 28 to 29 |
+| Boost's spreadsort | 29 to 30 |
+| Two radix passes, then pdqsort | 11 |
+| Four radix passes | 10 |
+
+The first merge scanned its 16 inputs for the minimum, on the guess that this beats a heap's branches. It took 33 to 36 ns per
+entry, and 31 to 33 with conditional moves. A branchless tournament tree replaced it. The two changes were measured only together:
+the thread fell from 0.16 to 0.11 of the executor's time at 80,000 orders/s (two runs each, on a saturated machine).
+
+Decoding remains. The executor could hand over the keys while it has the events, but that would put the work on the critical
+thread, and history that sync downloads would still need the decoder.
