@@ -160,6 +160,14 @@ std::optional<CancelReason> match_taker(BlockContext& block, Taker& taker) {
   return std::nullopt;
 }
 
+std::optional<CancelReason> check_resting_fill(BlockContext& block, const Taker& order) {
+  const CurrentParties parties{block.state, order.market};
+  const Quantity quantity = order.remaining_quantity;
+  const Int128 lot_loss = get_sign(order.side) * (Int128{order.limit_price.value} - parties.get_values().mark_price);
+  const Int128 fee = compute_fees(block.state, order, order.limit_price, quantity).maker_fee;
+  return parties.check_fill(order.account.id, {order.side, quantity, (lot_loss * quantity.value) + fee});
+}
+
 MatchPrediction predict_match(BlockContext& block, Taker taker, std::uint32_t max_step_count) {
   const Orders& orders = block.state.orders;
   PredictedParties parties{block.state, taker.market};

@@ -21,6 +21,9 @@ namespace furrow::exchange {
 // Fills or cancels crossing orders. Returns the reason if it stopped because the taker failed a fill check.
 std::optional<CancelReason> match_taker(BlockContext& block, Taker& taker);
 
+// Returns why the remaining quantity of `order` could not fill as a maker at its limit price.
+[[nodiscard]] std::optional<CancelReason> check_resting_fill(BlockContext& block, const Taker& order);
+
 struct MatchPrediction {
   bool is_complete = false;
   std::uint32_t step_count = 0;

@@ -112,6 +112,9 @@ class IncomingOrder {
   }
 
   void place_remainder(std::optional<CancelReason> cancel_reason) {
+    // A reduce-only order reserves no margin. One that cannot fill would set the funding premium without risk.
+    if (can_rest_ && !cancel_reason && order_.is_reduce_only != 0)
+      cancel_reason = check_resting_fill(block_, make_taker());
     if (can_rest_ && !cancel_reason) return state_.orders.add_order(account_, order_);
     if (cancel_reason) {
       block_.events.emplace_back(RemainderCancelled{account_.allocate_stamp(), order_.id, order_.client_order_id,

@@ -69,6 +69,16 @@ TEST_F(FillRulesTest, TakerCannotSpendMarginOfItsRestingOrders) {
   EXPECT_EQ(count_filled_lots(execute_request(1, {set_market(1, make_taker(Side::sell, 100'500))})), kLots);
 }
 
+TEST_F(FillRulesTest, ReduceOnlyOrderRestsOnlyAtPriceThatItsAccountCanAfford) {
+  start_with_dollars({1'000'000, 10'100});
+  execute_trade(0, 1);
+  add_request(1, {make_reduce_only(make_order(1, Side::buy, 113'000, kLots, TimeInForce::post_only)),
+                  make_reduce_only(make_order(2, Side::buy, 110'000, kLots))});
+  EXPECT_THAT(list_cancel_reasons<RemainderCancelled>(set_mark_price(103'000)),
+              ElementsAre(CancelReason::insufficient_margin));
+  EXPECT_EQ(count_filled_lots(execute_request(0, {make_taker(Side::sell, 110'000)})), kLots);
+}
+
 TEST_F(FillRulesTest, TradeKeyCannotBuyBeyondBand) {
   start_with_dollars({100'000, 100'000});
   add_request(0, {AddTradeKey{make_key(100)}});

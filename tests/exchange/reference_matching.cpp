@@ -67,6 +67,8 @@ void ReferenceModel::submit_order(ModelOrder& order, bool can_rest) {
   if (!reason && !list_crossing_orders(taker).empty()) reason = CancelReason::match_limit;
   if (!reason && is_beyond_band(order) && (can_rest || !list_crossing_orders(order).empty()))
     reason = CancelReason::price_outside_band;
+  if (!reason && can_rest && order.is_reduce_only)
+    reason = check_fill(order, order.price, taker.resting_quantity.value, get_trade_terms(order.market).maker_fee_ppm);
   if (reason && taker.resting_quantity.value > 0) {
     events_.emplace_back(RemainderCancelled{stamp_account(order.account), order.order_id, order.client_order_id,
                                             order.market, taker.resting_quantity, *reason});

@@ -90,6 +90,8 @@ class Orders(Matching):
                 and (can_rest or market.is_crossed_by(order.side, order.price))
             ):
                 reason = "price_outside_band"
+        if not reason and can_rest and order.is_reduce_only and order.open_quantity:
+            reason = self.check_fill(order, order.price, order.open_quantity, market.config["maker_fee_ppm"])
         if reason and order.open_quantity:
             fields = (order.id, order.client_order_id, market.index, order.open_quantity, CANCEL_REASON[reason])
             self.events.append((EVENT["RemainderCancelled"], *order.account.stamp_event(), *fields))
