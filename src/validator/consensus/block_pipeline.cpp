@@ -7,6 +7,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kBlockRetryDelay = 50ms;
 constexpr Duration kExecutionRetryDelay = 1s;
+// Below the view timer's reserve, because the leader may need this validator's vote.
+constexpr Duration kExecutionRetryDelayAfterCommit = 100ms;
 constexpr std::size_t kBlockResponseTargetBytes = 16 * kKibibyte;
 constexpr Duration kRecentCommitPeriod = 2s;
 constexpr std::size_t kMinRecentCommitCount = 32;
@@ -144,10 +146,12 @@ void BlockPipeline::extend_shadow_chain(const BlockTree::Branch& branch, const Q
 void BlockPipeline::repeat_unanswered_executions(const BlockTree::Branch& branch, NextDeadline& deadline) {
   const std::span shadow_nodes = std::span{branch.nodes}.first(shadow_chain_.size());
   const auto first = std::ranges::find_if(shadow_nodes, [](const BlockTree::Node* node) { return !node->header; });
-  if (first == shadow_nodes.end() || !deadline.poll_timer((*first)->execution_request_time + kExecutionRetryDelay))
-    return;
+  if (first == shadow_nodes.end()) return;
   // Once everything that execution answered has committed, it has room again.
-  if (first == shadow_nodes.begin() && has_commit_since_retry_) next_execution_retry_time_ = deadline.get_now();
+  const bool has_room = first == shadow_nodes.begin() && has_commit_since_retry_;
+  const Duration delay = has_room ? kExecutionRetryDelayAfterCommit : kExecutionRetryDelay;
+  if (!deadline.poll_timer((*first)->execution_request_time + delay)) return;
+  if (has_room) next_execution_retry_time_ = deadline.get_now();
   if (!deadline.consume_period(next_execution_retry_time_, kExecutionRetryDelay)) return;
   has_commit_since_retry_ = false;
   submitted_commit_height_ = {};  // The commits of ignored blocks were ignored too.
