@@ -198,8 +198,13 @@ void Host::deliver_envelope(Envelope envelope) {
   for (HostObserver* observer : environment_.observers) observer->observe_envelope(*this, envelope);
   if (component_index == kGatewayIndex) return;
   Slot& slot = process_->slots[component_index];
+  const auto* execution = find_message<ExecutionInput, ExecuteBlock>(envelope);
+  const bool is_repeat =
+      execution != nullptr && !process_->executed_block_ids.insert(execution->full_block.block.get_digest()).second;
   // The adversary's machines are arbitrarily fast.
-  if (!is_byzantine_) slot.unpaid_cost += environment_.costs.compute_cost(envelope, environment_.request_weight);
+  if (!is_byzantine_ && !is_repeat) {
+    slot.unpaid_cost += environment_.costs.compute_cost(envelope, environment_.request_weight);
+  }
   std::deque<Envelope>& inbox = slot.inbox;
   inbox.push_back(std::move(envelope));
   if (inbox.size() > kMaxInboxLength) {

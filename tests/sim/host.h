@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "sim/cost_model.h"
 #include "sim/heap_account.h"
@@ -118,6 +119,7 @@ class Host final : private Outbox, private NetworkEndpoint {
     validator::Components components;
     std::array<Slot, kComponentCount> slots;
     ProcessView view;
+    std::set<Hash> executed_block_ids;
     Duration monotonic_offset{};
     bool is_paused = false;
     bool is_stopping = false;
