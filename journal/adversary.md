@@ -1,0 +1,72 @@
+# One adversary in the simulator
+
+## Problem
+
+Commit `a11e3c2` passed 100,000 seeds. Yet 33 colluding validators stopped a real wide-area cluster for as long as they stayed, and
+small scripts showed a double signature, a 70 s halt, and two ways to demote honest leaders. The simulator could not see these:
+its liveness clock stopped under Byzantine leaders, an empty block counted as progress, liars drew their behaviors independently,
+links and processors were infinitely fast, and nothing checked demotions, allocated memory, or votes against proposals.
+
+## Decisions
+
+**One strategy at 100%.** Independent liars at 50% almost always supply the one vote that an honest leader lacks. The adversary gives
+all f the same behaviors. They coordinate only through the list of accomplices, so `furrow-liar` processes do the same without a channel.
+
+**Allocated memory.**
+
+| Option | Verdict |
+|---|---|
+| The components' gauges | Kept, but a block that understates its sizes understates the gauge too. |
+| `mallinfo2` | One figure for all hosts, disks and checkers. |
+| A 16-byte header in `operator new` that names the host | Chosen. The two operators take about 2% of the CPU time. |
+
+**Load.** 20,000 orders/s on 100 validators would be 2 million executions and 500 MB of simulated disk per simulated second. Each of
+460 requests a second therefore counts as 43 in bandwidth and processing time. That misled the mempool once: it saw a low rate, sent the
+weighted requests through the leader's uplink, and stalled. The scenario now selects the broadcast route, as the full rate would.
+
+**The liveness limit.** A plain 5 s for a new order failed in 4 of 1,000 seeds on the corrected protocol. At a 200 ms round trip a faulty
+leader can hold a term of eight heights for 4 s, and schedules do put two in a row. Stopping the clock was the old mistake, so the limit
+grows instead by the documented longest term for each Byzantine term, and the summary counts every wait over 5 s. The wide-area scenario
+and the scripted tests keep the plain limit.
+
+## What it finds in the old logic
+
+The simulator of commit `68bffc2`, built on the components of `a11e3c2`, failed 115 of the seeds 1 to 2,000 of `--scenario mixed`.
+Failures are attributed by the violated check and the strategy in force; only a few traces of each kind were read.
+
+| Fault | Failed seeds | First seeds | Check |
+|---|---|---|---|
+| A vote and a proposal for different blocks at one height | 22 | 112, 123, 311 | Signatures |
+| A predecessor's withheld payload demotes honest leaders | 8 | 10, 58, 72 | Demotions |
+| Fetches of nonexistent batches fill the control lane | 54 | 3, 54, 136 | New order, demotions |
+| A QC revealed after the TC, with `two_chain` | 5 | 563, 1056, 1116 | Demotions |
+| Blocks of `cancel_all` actions, which the cost model then overcharged | 16 | 175, 239 | New order |
+| Others, mostly demotions at a 200 ms round trip | 10 | 360, 833 | |
+| The wide-area stall, with `--scenario wide_area --ignore demotion` | 6 of 6 | 1 to 6 | Order gap |
+
+**The cause of the wide-area stall.** The trace has the real run's symptoms: single QCs, and a timeout every 1.1 s. The central site's
+nearest quorum, liars included, is 80 ms away, so its timer allowed 740 ms for the three rounds after a TC. Each round needed the slowest of
+66 honest votes and took 300 to 430 ms. That site's 17 honest validators timed out before the third block, which got 49 votes, in every term.
+Both fallbacks of the timer needed a commit or 34 expired terms. The real run's full matrix of round trips is not known, so these were tried:
+
+| Network | Seeds with a gap over 5 s |
+|---|---|
+| Two sites within 160 ms of all others, and lanes that share no queue | 0 of 4; the longest gap was 4.7 s |
+| Each site 170 ms or more from its farthest, a shared queue, 1 Gbit/s per validator | 1 of 4 |
+| The same with a third of that bandwidth | 6 of 6 |
+| The same without resends of batches, which were the first suspect | 5 of 6 |
+
+## What it found in the new logic
+
+| Finding | Fix |
+|---|---|
+| Nobody answered a suspicion at a lower height, so a leader could keep f honest validators without certificates for its term | Answer it, and repeat suspicions before a stall is reported |
+| A faulty successor showed the last QC of a term to half of the validators, which doubled its stall | The previous leader broadcasts that QC |
+| A hidden first QC of a term appointed a leader who never knew it, and who was then demoted | Such a parent demotes only its own proposer |
+| Certified, uncommitted blocks filled every execution backlog, which then ignored the blocks that would commit them: a permanent halt | The limit applies only while a commit is pending |
+| Batches that got no validity claims held votes for 250 ms, beyond an honest leader's reserve | A listed batch waits less |
+| With exactly a quorum, a restarted validator's two terms of abstention each ran the whole timer | The `too_few_voters` suspicion |
+| A block that execution had ignored was sent again only after 1 s, which demoted an honest leader | 100 ms once a commit has made room |
+
+False alarms: probe orders of unfunded accounts, which blocks now skip; a `cancel_all` charged as much as an order; and a leader's vote
+that first left inside its QC after a bit had flipped on its disk.
