@@ -67,6 +67,7 @@ A separate review then traded against these rules on a four-validator localnet. 
 | One-lot bids ended each liquidation's match and used up the budget | 60,000 bids worth $5,500 made an uninvolved short lose 74% of its position to deleveraging, beside a full-size bid | Matching repeats, and 16 book events cost one unit. Making them free would leave a block's events unbounded. |
 | A taker could spend the margin of its own resting orders | $10 of equity kept a $10,000 bid that no taker could fill, and that held funding at its cap | An opening taker fill must cover `order_margin`. Checking makers in each premium sample costs account reads in every block and market. |
 | A reduce-only order could rest at a price that its account cannot afford | $1,005 set funding in a book without asks, and no taker could fill the bid | It rests only if it passes the fill check. Rejecting it at admission would refuse a close with a wide price bound. |
+| A withdrawal after placing that order had the same effect | $1,000 held funding at its cap | The premium ignores prices beyond half of the initial margin. A check at each debit would miss the other ways to lower equity. |
 | Orders that fail the fill check rejected post-only orders | Seen with the bid that $10 backed | A post-only order removes what a taker would remove. |
 | A rejected fill-or-kill order was charged after its scan, at 16 steps per action | 2,000 accounts of $3 kept the chain busy for 10 s | The allowance limits the scan, at one step per action. A shared budget would let one account reject others' orders. |
 | An account with a position and under $1 of collateral earned no allowance | With $30 of equity it could not close once its reserve was spent | A position earns the base rate. |

@@ -52,8 +52,12 @@ std::int64_t Markets::compute_premium_ppm(const Orders& orders, OrderId last_ord
   for (const Side side : {Side::buy, Side::sell}) {
     const Price best_price = books.get_best_level(id, side).price;
     if (best_price.value == 0 || !is_more_aggressive(side, best_price, mark_price)) continue;
+    // A withdrawal can leave a reduce-only order unable to fill, but not if it loses at most half of its initial
+    // margin.
+    const std::int64_t max_distance = get_lot_values(kNewestLayer, id).initial_margin / 2;
+    const Price first_price = clamp_price(mark_price.value + (get_sign(side) * max_distance));
     const auto find_price = [&](const auto& get_lots) {
-      return find_impact_price(books, {id, side, best_price}, mark_price, impact_notionals_[id.value], get_lots);
+      return find_impact_price(books, {id, side, first_price}, mark_price, impact_notionals_[id.value], get_lots);
     };
     // This first search reads no order, and usually decides.
     if (find_price([](const Books::Level& level) { return level.quantity.value; }) == mark_price) return 0;

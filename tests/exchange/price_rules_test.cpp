@@ -52,6 +52,14 @@ TEST_F(PriceRulesTest, BidThatNeverRestsForWholeBlockSetsNoFunding) {
   EXPECT_EQ(run_until_funding({CancelAll{}, make_order(1, Side::buy, 100'500, kLots)}), 0);
 }
 
+TEST_F(PriceRulesTest, BidBeyondHalfOfInitialMarginNeitherSetsNorHidesPremium) {
+  execute_request(0, {CancelAll{}, make_order(3, Side::buy, 105'001, kLots)});
+  EXPECT_EQ(run_until_funding(), 0);
+  add_request(1, {make_order(1, Side::buy, 105'000, kLots)});
+  run_until_funding();
+  EXPECT_EQ(run_until_funding(), config_.markets[0].max_funding_rate_ppm);
+}
+
 TEST_F(PriceRulesTest, PremiumIsWeightedByTimeAndNotByBlocks) {
   run_until_funding();
   block_interval_ms_ = 10;

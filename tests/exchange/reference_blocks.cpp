@@ -115,6 +115,8 @@ std::optional<std::int64_t> ReferenceModel::find_impact_price(MarketId market, S
   Integer notional;
   for (const ModelOrder& order :
        list_crossing_orders({.market = market, .side = get_opposite_side(side), .price = any_price})) {
+    const Integer lot_initial = apply_rate(get_mark(market), config_.markets[market.value].initial_margin_ppm);
+    if (get_sign(side) * (order.price.value - get_mark(market)) > lot_initial / 2) continue;
     levels.insert(order.price);
     if (levels.size() > 128) break;
     if (order.order_id <= last_earlier_order_id_) notional += Integer{order.resting_quantity.value} * order.price.value;

@@ -73,7 +73,9 @@ class Prices(State):
     def compute_impact_distance(self, market: Market, side: int, max_order_id: int) -> int:
         """Returns how far the side's impact price is beyond the mark price, or 0."""
         missing_notional = self.convert_micros(market.config["impact_notional_micros"])
-        for key in islice(reversed(market.level_keys[side]), MAX_IMPACT_LEVEL_COUNT):
+        max_key = SIGNS[side] * market.mark + market.get_lot_initial() // 2
+        keys = (key for key in reversed(market.level_keys[side]) if key <= max_key)
+        for key in islice(keys, MAX_IMPACT_LEVEL_COUNT):
             if (distance := key - SIGNS[side] * market.mark) <= 0:
                 break
             orders = market.levels[key].values()
