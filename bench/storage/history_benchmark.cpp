@@ -12,6 +12,7 @@ namespace furrow::storage {
 namespace {
 
 constexpr std::size_t kValidatorCount = 100;
+constexpr PeerIndex kQuorumSize = 67;
 constexpr std::size_t kOrdersPerSecond = 20'000;
 constexpr std::size_t kDurationS = 20;
 
@@ -68,7 +69,7 @@ class RoundSource {
     tip_ = full_block.block;
     QuorumCertificate certificate{
         {.height = tip_->height + 2, .committed_header = execution_.execute_block(full_block)}};
-    for (PeerIndex signer = 0; signer <= 2 * kValidatorCount / 3; ++signer) {
+    for (PeerIndex signer = 0; signer < kQuorumSize; ++signer) {
       certificate.signatures.push_back({signer, draw_signature()});
     }
     execution_.process_message(CommitBlock{std::make_shared<const QuorumCertificate>(std::move(certificate))});

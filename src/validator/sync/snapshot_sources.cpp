@@ -77,7 +77,7 @@ void SnapshotSources::record_failure(MonotonicTime now) {
   std::size_t offer_count = 0;
   std::size_t source_count = 0;
   std::size_t withdrawn_count = 0;
-  for (PeerIndex index = 0; index < peers_.size(); ++index) {
+  for (PeerIndex index = 0; context_.component.chain.is_validator(index); ++index) {
     if (peers_[index].height) ++offer_count;
     if (peers_[index].height != certificate_->get_committed_height()) continue;
     ++history_.failure_counts[index];
@@ -102,7 +102,7 @@ bool SnapshotSources::has_alternative(MonotonicTime now) const {
 
 std::vector<PeerIndex> SnapshotSources::list_peers(Height height, MonotonicTime now) const {
   std::vector<PeerIndex> peers;
-  for (PeerIndex index = 0; index < peers_.size(); ++index) {
+  for (PeerIndex index = 0; context_.component.chain.is_validator(index); ++index) {
     const Peer& peer = peers_[index];
     if (peer.height == height && !peer.has_withdrawn && !context_.pool.is_banned(index, now)) peers.push_back(index);
   }
