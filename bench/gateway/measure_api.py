@@ -103,7 +103,7 @@ async def time_queries(target: Target) -> None:
         *(f"/v1/blocks/{{height}}{suffix}" for suffix in ("", "/finality", "/requests", "/results")),
         "/v1/blocks/{height}/results?format=binary",
     ]
-    values = {**order, "account": account, "expired_id": f"{expiry_ms:048x}"}
+    values: dict[str, Any] = {**order, "account": account, "expired_id": f"{expiry_ms:048x}"}
     trades = await target.fetch_json(f"/v1/markets/0/trades?limit=1&cursor={target.height // 2}")
     values |= {"closed_order_id": trades["blocks"][0]["events"][0]["maker"]["order_id"], "unused_id": 2**64 - 1}
     print("| Query | Median ms | Worst ms | KiB |\n|---|---|---|---|")

@@ -23,7 +23,7 @@ class JobQueue {
             auto result = work();
             return std::pair{std::move(result), std::chrono::steady_clock::now() - start_time};
           },
-          [this, share = std::move(share), finish = std::move(finish)](auto timed_result) mutable {
+          [this, share, finish = std::move(finish)](auto timed_result) mutable {
             queue_.charge_cost(*share, timed_result.second.count());
             finish(std::move(timed_result.first));
             start_jobs();

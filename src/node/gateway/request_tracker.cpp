@@ -60,6 +60,7 @@ bool RequestTracker::submit_requests(const SharedClient& client, SubmitFrame& fr
   const std::span<Bytes> part = progress.take_part(std::span{frame.requests});
   submissions.reserve(part.size());
   for (Bytes& request : part) {
+    const auto index = &request - frame.requests.data();
     const std::size_t size_bytes = request.size();
     RefusalOr<Submission> submission = parse_request(std::move(request));
     if (submission) {
@@ -70,7 +71,7 @@ bool RequestTracker::submit_requests(const SharedClient& client, SubmitFrame& fr
     }
     client->get_share()->charge_invalid_input(size_bytes, read_monotonic_time());
     RefusedFrame refusal = submission.error();
-    refusal.message = fmt::format("requests[{}]: {}", &request - frame.requests.data(), refusal.message);
+    refusal.message = fmt::format("requests[{}]: {}", index, refusal.message);
     const bool is_last_refusal = ++progress.malformed_count == kMaxMalformedRequestsPerFrame;
     if (is_last_refusal) refusal.message += "; the rest of the frame is ignored";
     client->send_frame(std::move(refusal));

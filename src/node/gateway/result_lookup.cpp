@@ -39,20 +39,19 @@ std::vector<ServerFrame> ResultLookup::read_next_blocks() {
     }
     budget.charge_reads();
     const Result<std::optional<Height>> height = find_next_height(request, budget);
-    if (!height) {
-      resolve_as(unknown, request.id);
-    } else if (!*height) {
+    if (height && !*height) {
       resolve_as(expired, request.id);
-    } else if (const Result<ProvenResults> block = reader_->read_results(**height)) {
+      continue;
+    }
+    const Result<ProvenResults> block = height ? reader_->read_results(**height) : height.error();
+    if (block) {
       budget.charge_block(*block);
       collect_receipts(*block, frames);
-      if (request.height) resolve_as(unknown, request.id);
       if (**height + 1 != first_read_height_) last_read_height_ = **height;
       first_read_height_ = **height;
       search_height_ = **height - 1;
-    } else {
-      resolve_as(unknown, request.id);
     }
+    if (!block || request.height) resolve_as(unknown, request.id);
   }
   if (!expired.request_ids.empty()) frames.emplace_back(std::move(expired));
   if (!unknown.request_ids.empty()) frames.emplace_back(std::move(unknown));
