@@ -90,9 +90,9 @@ void SignatureChecker::check_vote(Host& host, const VoteData& data, const Signat
       records_[host.get_index()]
           .signing_states.try_emplace(data.height, SigningState{{}, host.get_disk_generation()})
           .first->second;
-  if (signing_state.disk_generation != host.get_disk_generation()) return;
+  const bool is_same_disk = signing_state.disk_generation == host.get_disk_generation();
   const FullBlock* voted_block = find_block(data.block_id);
-  if (voted_block == nullptr || !host.get_disk().contains_durably(signature.get_view())) {
+  if (voted_block == nullptr || (is_same_disk && !host.get_disk().contains_durably(signature.get_view()))) {
     return simulator_.report_violation("signature before fsync: vote of host {} at height {}", host.get_index(),
                                        data.height);
   }
@@ -101,7 +101,7 @@ void SignatureChecker::check_vote(Host& host, const VoteData& data, const Signat
   const Height committed_height = std::max(host.get_view().committed_height, signing_state.committed_height);
   for (const FullBlock* ancestor = voted_block; ancestor != nullptr && ancestor->block->height > committed_height;
        ancestor = find_block(ancestor->block->parent_id)) {
-    if (!is_block_durable(host, *ancestor)) {
+    if (is_same_disk && !is_block_durable(host, *ancestor)) {
       simulator_.report_violation("vote before fsync: host {} voted at height {} without the block of height {}",
                                   host.get_index(), data.height, ancestor->block->height);
     }

@@ -2,7 +2,28 @@
 
 #include <set>
 
+#include "protocol/peer_message.h"
+
 namespace furrow::consensus {
+namespace {
+
+// Keeps the listed batches that are new, up to the size of one proposal.
+void add_inline_batches(BlockTree::Node& node, const std::vector<Batch>& batches) {
+  std::size_t total_bytes = 0;
+  for (const Batch& batch : node.inline_batches) total_bytes += batch.get_encoded_size();
+  for (const Batch& batch : std::span{batches}.first(std::min(batches.size(), BlockTree::kMaxInlineBatchCount))) {
+    if (std::ranges::count(node.block->batches, batch.get_digest(), &BatchReference::digest) == 0 ||
+        std::ranges::count(node.inline_batches, batch) > 0) {
+      continue;
+    }
+    total_bytes += batch.get_encoded_size();
+    if (total_bytes > kMaxControlMessageBytes) return;
+    node.inline_batches.push_back(batch);
+    node.is_payload_requested = false;
+  }
+}
+
+}  // namespace
 
 std::vector<Block> BlockTree::Branch::list_blocks() const {
   std::vector<Block> blocks;
@@ -22,10 +43,7 @@ void BlockTree::move_root(const ExecutionHeader& header, const Block& block) {
 void BlockTree::add_block(const Block& block, const std::vector<Batch>& inline_batches) {
   if (block->height <= root_.height) return;
   Node& added = nodes_.try_emplace({block->height, block.get_digest()}, Node{.block = block}).first->second;
-  if (!added.batches && !inline_batches.empty() && nodes_.size() <= kInlineBatchNodeCapacity) {
-    added.inline_batches = inline_batches;
-    added.is_payload_requested = false;
-  }
+  if (!added.batches && nodes_.size() <= kInlineBatchNodeCapacity) add_inline_batches(added, inline_batches);
   if (nodes_.size() <= kCapacity) return;
   std::set<BlockKey> parents;
   for (const auto& [key, node] : nodes_) parents.insert({node.block->parent_height, node.block->parent_id});

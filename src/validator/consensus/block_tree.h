@@ -17,6 +17,8 @@ class BlockTree {
   static constexpr std::size_t kCapacity = 512;
   // Past this count, a new block's inline batches are dropped. The mempool fetches them if the block is needed.
   static constexpr std::size_t kInlineBatchNodeCapacity = 64;
+  // Further inline batches of one proposal are ignored. An honest leader merges its requests into one.
+  static constexpr std::size_t kMaxInlineBatchCount = 8;
 
   // `recent_commit_capacity` committed blocks are kept for peers that are slightly behind.
   explicit BlockTree(std::size_t recent_commit_capacity) : recent_commit_capacity_{recent_commit_capacity} {}

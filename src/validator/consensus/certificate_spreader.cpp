@@ -8,7 +8,10 @@ constexpr Duration kProposalWait = std::chrono::milliseconds{25};
 }  // namespace
 
 void CertificateSpreader::schedule_broadcast(bool is_proposal_imminent, MonotonicTime now) {
-  broadcast_ = {replica_.safety.get_current_height(), is_proposal_imminent ? now + kProposalWait : now};
+  const Height height = replica_.safety.get_current_height();
+  if (scheduled_height_ == height) return;
+  scheduled_height_ = height;
+  broadcast_ = {height, is_proposal_imminent ? now + kProposalWait : now};
 }
 
 void CertificateSpreader::advance(NextDeadline& deadline) {

@@ -9,7 +9,7 @@ class CertificateSpreader {
  public:
   explicit CertificateSpreader(const Replica& replica) : replica_{replica} {}
 
-  // This validator formed the QC that opened the current height.
+  // Peers may lack the QC that opened the current height. Only the first call at each height counts.
   void schedule_broadcast(bool is_proposal_imminent, MonotonicTime now);
   void advance(NextDeadline& deadline);
 
@@ -21,6 +21,7 @@ class CertificateSpreader {
 
   const Replica& replica_;
   std::optional<Broadcast> broadcast_;
+  Height scheduled_height_;
   Height broadcast_qc_height_;
   Height forwarded_height_;
 };

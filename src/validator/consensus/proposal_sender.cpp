@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMinValidatorCountForRelays = 7;
 constexpr std::size_t kAssumedUploadBytesPerSecond = 125'000'000;
 constexpr Duration kFallbackSlack = 10ms;
+// Faulty relays can make each round last until the fallback, so an unlimited estimate would feed on itself.
+constexpr Duration kMaxExpectedProcessingTime = 25ms;
 constexpr Duration kMaxFallbackSlack = 60ms;
 // A relay spends its own byte rate at each recipient, so a faulty leader must not be able to give it more.
 constexpr std::size_t kMaxRelayedBytes = 288 * kKibibyte;
@@ -33,6 +35,11 @@ ProposalSender::ProposalSender(const Replica& replica)
       generator_{derive_secret(replica.context.random_seed, "proposal relays")},
       fallback_count_{replica.context.metrics.get_counter(
           "consensus_relay_fallbacks_total", "Relayed proposals that this validator had to send again directly.")} {}
+
+Duration ProposalSender::get_expected_round_time() const {
+  return std::min(replica_.timer.get_round_time(),
+                  2 * replica_.links.get_quorum_round_trip() + kMaxExpectedProcessingTime);
+}
 
 std::vector<PeerIndex> ProposalSender::choose_relays(const Proposal& proposal) {
   const std::size_t validator_count = replica_.chain.get_validator_count();
@@ -71,13 +78,14 @@ void ProposalSender::send_proposal(Proposal proposal, MonotonicTime now) {
     outbox.send_to_peer(relays[relay_index], std::move(copy));
   }
   if (needs_direct_copy) outbox.send_to_peer(next_leader, proposal);
-  const MonotonicTime latest_time = now + replica_.timer.get_round_time() * 3 / 2 +
-                                    estimate_upload_time(proposal, 2 * relay_count_) + kMaxFallbackSlack;
+  const MonotonicTime latest_time =
+      now + get_expected_round_time() * 3 / 2 + estimate_upload_time(proposal, 2 * relay_count_) + kMaxFallbackSlack;
   fallback_ = {std::move(proposal), latest_time, latest_time, replica_.links.get_connected_peers().size()};
 }
 
 void ProposalSender::handle_received_proposal(PeerIndex peer, const Proposal& proposal) {
-  if (peer != proposal.block->proposer) return;
+  if (peer != proposal.block->proposer || proposal.block->height <= relayed_height_) return;
+  relayed_height_ = proposal.block->height;
   if (proposal.recipients.empty() || proposal.recipients.size() > relay_count_) return;
   if (estimate_size_bytes(proposal) > kMaxRelayedBytes) return;
   Proposal copy = proposal;
@@ -98,8 +106,7 @@ void ProposalSender::advance(const VoteCollector& votes, NextDeadline& deadline)
   // While votes keep arriving, the delay may be this validator's own uplink, which direct copies would only load more.
   if (peers.size() < fallback_->missing_vote_count) {
     fallback_->missing_vote_count = peers.size();
-    fallback_->time =
-        std::min(fallback_->latest_time, deadline.get_now() + replica_.timer.get_round_time() + kFallbackSlack);
+    fallback_->time = std::min(fallback_->latest_time, deadline.get_now() + get_expected_round_time() + kFallbackSlack);
   }
   if (!deadline.poll_timer(fallback_->time)) return;
   replica_.context.outbox.send_to_peers(peers, std::move(fallback_->proposal));

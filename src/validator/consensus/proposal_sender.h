@@ -15,7 +15,7 @@ class ProposalSender {
   explicit ProposalSender(const Replica& replica);
 
   void send_proposal(Proposal proposal, MonotonicTime now);
-  // `proposal` came from `peer`, and is the first valid one of the current height.
+  // `proposal` came from `peer`, and is of the first valid block of the current height. It is relayed at most once.
   void handle_received_proposal(PeerIndex peer, const Proposal& proposal);
   void advance(const VoteCollector& votes, NextDeadline& deadline);
 
@@ -27,6 +27,7 @@ class ProposalSender {
     std::size_t missing_vote_count = 0;
   };
 
+  [[nodiscard]] Duration get_expected_round_time() const;
   [[nodiscard]] std::vector<PeerIndex> choose_relays(const Proposal& proposal);
 
   const Replica& replica_;
@@ -34,6 +35,7 @@ class ProposalSender {
   std::mt19937_64 generator_;
   Metric& fallback_count_;
   std::optional<Fallback> fallback_;
+  Height relayed_height_;
 };
 
 }  // namespace furrow::consensus

@@ -59,6 +59,8 @@ std::optional<VerifiedProposal> Proposer::advance(Instant now, NextDeadline& dea
   const VoteData& parent = replica_.get_certified_block();
   BlockTree& tree = replica_.pipeline.get_tree();
   const BlockTree::Branch branch = tree.find_branch({parent.height, parent.block_id});
+  // The previous leader may have hidden the block from other validators too. They can fetch it at the same time.
+  if (branch.missing_block) spreader_.schedule_broadcast(true, now.monotonic);
   if (!branch.is_complete) return std::nullopt;
   auto payload = take_payload(branch, deadline);
   if (!payload) return std::nullopt;

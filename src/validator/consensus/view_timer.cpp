@@ -55,7 +55,7 @@ void ViewTimer::record_round(Duration duration) {
   recent_rounds_.push_back(duration);
   if (recent_rounds_.size() > kMaxRoundSampleCount) recent_rounds_.pop_front();
   if (recent_rounds_.size() < kMinRoundSampleCount) return;
-  // The lower tercile, which faulty leaders cannot raise unless they lead two thirds of the terms.
+  // The lower tercile, which excludes faulty leaders' rounds unless they lead two thirds of the terms.
   std::vector<Duration> rounds{recent_rounds_.begin(), recent_rounds_.end()};
   const auto tercile = rounds.begin() + std::ssize(rounds) / 3;
   std::ranges::nth_element(rounds, tercile);

@@ -13,8 +13,9 @@ Voter::Voter(Replica& replica, ProposalSender& sender, VoteHandler on_durable_vo
 
 void Voter::handle_peer_proposal(PeerIndex peer, Proposal proposal, Instant now) {
   const Block block = proposal.block;
+  if (replica_.equivocations.has_observed(proposal)) return complete_proposal(peer, proposal);
   const bool is_outdated = block->height < replica_.get_next_proposal_height();
-  if (replica_.equivocations.has_observed(proposal) || invalid_budget_.is_exhausted(peer, now.monotonic) ||
+  if (invalid_budget_.is_exhausted(peer, now.monotonic) ||
       (is_outdated && outdated_budget_.is_exhausted(peer, now.monotonic))) {
     return;
   }
@@ -24,6 +25,17 @@ void Voter::handle_peer_proposal(PeerIndex peer, Proposal proposal, Instant now)
   if (verified) return accept_proposal(peer, std::move(*verified), now.monotonic);
   invalid_budget_.charge_checks(peer, check_count, now.monotonic);
   report_refusal(*block, verified.error(), now.monotonic);
+}
+
+// Inline batches and recipients are not signed, so the first copy of a proposal may come from a relay that removed
+// them.
+void Voter::complete_proposal(PeerIndex peer, const Proposal& copy) {
+  if (!candidate_ || candidate_->proposal->block != copy.block) return;
+  replica_.pipeline.get_tree().add_block(copy.block, copy.inline_batches);
+  Proposal completed = *candidate_->proposal;
+  completed.inline_batches = copy.inline_batches;
+  completed.recipients = copy.recipients;
+  sender_.handle_received_proposal(peer, completed);
 }
 
 void Voter::accept_proposal(PeerIndex peer, VerifiedProposal proposal, MonotonicTime now) {

@@ -27,6 +27,7 @@ class Voter {
     bool is_decided = false;  // The vote is signed or refused. The block is still executed.
   };
 
+  void complete_proposal(PeerIndex peer, const Proposal& copy);
   void vote_when_executed(const BlockTree::Branch& branch, const Ancestry& ancestry, Instant now,
                           NextDeadline& deadline);
   void report_refusal(const BlockContent& block, const VoteRefusal& refusal, MonotonicTime now);

@@ -95,6 +95,23 @@ TEST_F(ConsensusTest, RelaysOnlyTheLeadersFirstValidProposalAndOncePerRecipient)
   EXPECT_EQ(count_relayed(make_proposal(9, {}, 1)), 0U);
 }
 
+TEST_F(ConsensusTest, CopyWithoutInlineBatchesHidesNeitherThemNorTheRecipients) {
+  enter_first_voting_term();
+  const Batch batch{BatchContent{.requests = Bytes(100)}};
+  Proposal proposal = make_proposal(9, {make_batch_reference(batch)});
+  proposal.inline_batches = {Batch{BatchContent{}}};
+  receive_message(list_voters()[0], proposal);
+  EXPECT_TRUE((driver.take_messages<MempoolInput, FetchPayload>().at(0).inline_batches.empty()));
+
+  proposal.inline_batches = {batch};
+  proposal.recipients = {list_voters()[1]};
+  for (int count = 0; count < 2; ++count) receive_message(leader, proposal);
+  EXPECT_EQ((driver.take_messages<MempoolInput, FetchPayload>().at(0).inline_batches), std::vector{batch});
+  const auto relayed = take_sent<Proposal>();
+  ASSERT_EQ(relayed.size(), 1U);
+  EXPECT_EQ(relayed[0].message.inline_batches, std::vector{batch});
+}
+
 TEST_F(ConsensusTest, FloodOfForgedProposalsDoesNotHideTheRelayedOne) {
   enter_first_voting_term();
   Proposal forged = make_proposal(9);

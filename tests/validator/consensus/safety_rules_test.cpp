@@ -89,6 +89,7 @@ TEST_P(SafetyRulesTest, SignsNothingBeforeRecovery) {
   const Certificates certificates = open_term(find_own_term(), genesis);
   fresh.adopt_certificates(certificates);
   EXPECT_FALSE(fresh.may_propose());
+  EXPECT_DEATH(std::ignore = fresh.sign_timeout(), "during recovery");
   const auto proposal = fresh.verify_proposal(make_proposal(certificates), kNowMs);
   EXPECT_EQ(fresh.sign_vote(*proposal, {committed}, {}, kNowMs).error().reason, recovering);
 }
@@ -185,10 +186,12 @@ TEST_P(SafetyRulesTest, VoteReservesTheNextTermAndARestartForfeitsIt) {
   const SafetyRecord durable = rules.get_record();
   rules.adopt_certificates(open_term(term, genesis));
   EXPECT_FALSE(rules.is_term_reserved());
+  EXPECT_DEATH(std::ignore = rules.sign_proposal({}, {}), "not open for a proposal");
   rules.confirm_reservation(durable.last_proposed_height);
   ASSERT_TRUE(rules.is_term_reserved() && rules.may_propose());
   EXPECT_EQ(request_vote(*rules.sign_proposal({.time_ms = kNowMs}, {})), std::nullopt);
   EXPECT_FALSE(rules.may_propose());
+  EXPECT_DEATH(std::ignore = rules.sign_proposal({}, {}), "not open for a proposal");
 
   SafetyRules restarted{network.chain, 0, network.signers[0], *network.verifier};
   restarted.load_record(durable);
