@@ -39,7 +39,7 @@ Price find_impact_price(const Books& books, const LevelKey& first_level, Price m
 
 }  // namespace
 
-// A liquidation pass leaves each account at least half of its maintenance margin, so no payment makes one bankrupt.
+// A liquidation pass leaves each account its maintenance margin, so no payment makes one bankrupt.
 std::int64_t Markets::clamp_funding_rate(MarketId id, std::int64_t rate_ppm) const {
   const MarketConfig& config = config_->markets[id.value];
   const std::int64_t max_rate_ppm = std::min(config.max_funding_rate_ppm, config.maintenance_margin_ppm / 2);
@@ -86,7 +86,7 @@ bool Markets::apply_due_funding(UnixTimeMs time_ms, std::vector<Event>& events) 
   funding_clock_.mutate(0) = {interval_number + 1, 0};
   if (clock.next_interval_number == 0) return false;
 
-  Drift drift = 0;
+  std::vector<MarketChange> changes;
   for (MarketId id{0}; id < config_->get_end_market(); ++id.value) {
     const LotValues old_values = get_lot_values(kNewestLayer, id);
     const std::int64_t premium_sum = std::exchange(premium_sums_.mutate(id.value), 0);
@@ -94,12 +94,12 @@ bool Markets::apply_due_funding(UnixTimeMs time_ms, std::vector<Event>& events) 
     Market& market = markets_.mutate(id.value);
     market.funding_rate_ppm = old_values.is_stale ? 0 : rate_ppm;
     if (old_values.is_stale) continue;
+    if (rate_ppm != 0) changes.push_back({market, id.value});
     market.funding_index =
         std::clamp(market.funding_index + (rate_ppm * old_values.mark_price), -kMaxFundingIndex, kMaxFundingIndex);
-    drift = std::max(drift, compute_drift(id, old_values));
     events.emplace_back(FundingApplied{id, rate_ppm, market.funding_index});
   }
-  drift_.mutate(0) += drift;
+  add_drift_step(changes);
   return true;
 }
 

@@ -23,7 +23,9 @@ Markets::Markets(state::Store& store, const ExchangeConfig& config, const Resour
       price_schedule_{store, 1},
       premium_sums_{store, config.markets.size()},
       funding_clock_{store, 1},
-      drift_{store, 1} {
+      drift_{store, 1},
+      drift_step_{store, 1},
+      changes_{store, config.markets.size()} {
   for (const MarketConfig& market : config.markets)
     impact_notionals_.push_back(convert_micros(config, market.impact_notional_micros));
 }
@@ -110,7 +112,9 @@ std::optional<Price> Markets::evaluate_reports(MarketId id, UnixTimeMs time_ms) 
   return std::nullopt;
 }
 
-Drift Markets::compute_drift(MarketId id, const LotValues& old_values) const {
+Drift Markets::compute_drift(const MarketChange& change) const {
+  const MarketId id = change.get_market();
+  const LotValues old_values = compute_lot_values(id, change.old_market);
   const LotValues values = get_lot_values(kNewestLayer, id);
   const std::uint64_t change_per_lot =
       get_magnitude(values.mark_price - old_values.mark_price) +
@@ -121,11 +125,20 @@ Drift Markets::compute_drift(MarketId id, const LotValues& old_values) const {
   return std::min(divide_rounding_up(change_per_lot * kUnitDrift, old_values.mark_price), kUnitDrift);
 }
 
+void Markets::add_drift_step(std::span<const MarketChange> changes) {
+  Drift drift = 0;
+  for (const MarketChange& change : changes) drift = std::max(drift, compute_drift(change));
+  if (drift == 0) return;
+  for (std::size_t index = 0; index < changes.size(); ++index) changes_.mutate(index) = changes[index];
+  drift_step_.mutate(0) = {get_drift(), changes.size()};
+  drift_.mutate(0) += drift;
+}
+
 void Markets::update_mark_prices(UnixTimeMs time_ms, std::vector<Event>& events) {
   if (time_ms < price_schedule_.get(0).next_update_ms) return;
   PriceSchedule& schedule = price_schedule_.mutate(0);
   schedule.next_update_ms = UINT64_MAX;
-  Drift drift = 0;
+  std::vector<MarketChange> changes;
   for (MarketId id{0}; id < config_->get_end_market(); ++id.value) {
     const Price old_price = get_mark_price(kNewestLayer, id);
     const bool has_new_report = price_statuses_.get(id.value).has_new_report != 0;
@@ -134,15 +147,14 @@ void Markets::update_mark_prices(UnixTimeMs time_ms, std::vector<Event>& events)
     const bool is_fresh = valid_until_ms != 0 && time_ms <= valid_until_ms;
     if (is_fresh) schedule.next_update_ms = std::min(schedule.next_update_ms, valid_until_ms + 1);
     if (price == old_price && is_fresh == (markets_.get(id.value).is_fresh != 0)) continue;
-    const LotValues old_values = get_lot_values(kNewestLayer, id);
     Market& market = markets_.mutate(id.value);
+    changes.push_back({market, id.value});
     market.oracle_price = price;
     market.is_fresh = is_fresh ? 1 : 0;
     schedule.has_outdated_reference_price = 1;
-    drift = std::max(drift, compute_drift(id, old_values));
     events.emplace_back(MarkPriceUpdated{id, price, !is_fresh});
   }
-  if (drift != 0) drift_.mutate(0) += drift;
+  add_drift_step(changes);
 }
 
 void Markets::update_reference_prices() {

@@ -40,6 +40,20 @@ struct LotValues {
 using Drift = std::uint64_t;
 inline constexpr Drift kUnitDrift = 1U << 24U;  // 100%.
 
+// A market whose lot values changed, with its record before that.
+struct MarketChange {
+  Market old_market;
+  std::uint64_t market_index;
+
+  [[nodiscard]] MarketId get_market() const { return MarketId{static_cast<std::uint16_t>(market_index)}; }
+};
+
+// The latest increase of the drift.
+struct DriftStep {
+  Drift old_drift;
+  std::uint64_t change_count;
+};
+
 // Oracle prices and mark prices (markets.cpp), and funding (funding.cpp).
 class Markets {
  public:
@@ -59,8 +73,10 @@ class Markets {
   }
   template <typename Source>
   [[nodiscard]] LotValues get_lot_values(const Source& source, MarketId id) const {
+    return compute_lot_values(id, get_market(source, id));
+  }
+  [[nodiscard]] LotValues compute_lot_values(MarketId id, const Market& market) const {
     const MarketConfig& config = config_->markets[id.value];
-    const Market& market = get_market(source, id);
     const std::int64_t mark_price = get_price_or_initial(id, market.oracle_price).value;
     const std::int64_t initial_margin_ppm = is_stale(market) ? kPartsPerMillion : config.initial_margin_ppm;
     return {mark_price,
@@ -81,6 +97,9 @@ class Markets {
   // Returns what one lot of a position on `side` has gained since the reference price, or 0 if it has lost.
   [[nodiscard]] std::int64_t get_recent_gain(MarketId id, Side side) const;
   [[nodiscard]] Drift get_drift() const { return drift_.get(0); }
+  [[nodiscard]] const DriftStep& get_drift_step() const { return drift_step_.get(0); }
+  // `index` is less than get_drift_step().change_count.
+  [[nodiscard]] const MarketChange& get_change(std::uint64_t index) const { return changes_.get(index); }
 
   void add_open_interest(MarketId id, SignedQuantity change) {
     if (change != 0) markets_.mutate(id.value).open_interest += static_cast<std::uint64_t>(change);
@@ -133,7 +152,8 @@ class Markets {
   [[nodiscard]] std::optional<Price> evaluate_reports(MarketId id, UnixTimeMs time_ms);
   [[nodiscard]] std::int64_t compute_premium_ppm(const Orders& orders, OrderId last_order_id, MarketId id) const;
   [[nodiscard]] std::int64_t clamp_funding_rate(MarketId id, std::int64_t rate_ppm) const;
-  [[nodiscard]] Drift compute_drift(MarketId id, const LotValues& old_values) const;
+  [[nodiscard]] Drift compute_drift(const MarketChange& change) const;
+  void add_drift_step(std::span<const MarketChange> changes);
 
   const ExchangeConfig* config_;
   Amount min_position_margin_;
@@ -146,6 +166,8 @@ class Markets {
   state::HashedTable<std::int64_t> premium_sums_;  // In ppm times ms, over the current funding interval.
   state::HashedTable<FundingClock> funding_clock_;
   state::DerivedTable<Drift> drift_;
+  state::DerivedTable<DriftStep> drift_step_;
+  state::DerivedTable<MarketChange> changes_;  // Of drift_step_.
 };
 
 }  // namespace furrow::exchange

@@ -7,6 +7,8 @@ namespace {
 // by at most 2 * exposure * d.
 constexpr Drift kMaxBoundedDrift = kUnitDrift / 2;
 constexpr int kMaxExposureGrowth = 2;
+// Finding one position by its market takes about as long as visiting this many in order.
+constexpr std::uint64_t kVisitsPerLookup = 4;
 
 Int128 get_free_value(const Valuation& valuation, MarginLevel level) {
   if (level == MarginLevel::none) return valuation.profit;
@@ -41,6 +43,7 @@ void Portfolios::record_change(AccountHandle account, const PositionChange& chan
   const std::uint64_t old_lots = get_magnitude(change.old_position.size);
   const std::uint64_t lots = get_magnitude(change.new_position.size);
   CachedValuation& cached = valuations_.mutate(account->portfolio);
+  cached.has_fills = 1;
   cached.valuation.add_position(change.old_position, values, -1);
   cached.valuation.add_position(change.new_position, values);
   if (lots > old_lots) cached.add_exposure(Int128{lots - old_lots} * values.mark_price);
@@ -58,11 +61,34 @@ Height Portfolios::record_fill(AccountHandle account, const PositionChange& chan
   return portfolio.previous_fill_height;
 }
 
+bool Portfolios::try_apply_drift_step(const Portfolio& portfolio, CachedValuation& cached) const {
+  const DriftStep& step = markets_->get_drift_step();
+  if (step.change_count * kVisitsPerLookup >= portfolio.position_count || cached.is_valid == 0 ||
+      cached.has_fills != 0 || cached.drift != step.old_drift || cached.exposure == UINT64_MAX) {
+    return false;
+  }
+  Int128 exposure_change = 0;
+  for (std::uint64_t index = 0; index < step.change_count; ++index) {
+    const MarketChange& change = markets_->get_change(index);
+    const Position& position = positions_->get_position(portfolio.account, change.get_market());
+    if (!position.is_used()) continue;
+    const LotValues old_values = markets_->compute_lot_values(change.get_market(), change.old_market);
+    const LotValues values = markets_->get_lot_values(kNewestLayer, change.get_market());
+    cached.valuation.add_position(position, old_values, -1);
+    cached.valuation.add_position(position, values);
+    exposure_change += Int128{get_magnitude(position.size)} * (values.mark_price - old_values.mark_price);
+  }
+  cached.add_exposure(exposure_change);
+  cached.drift = markets_->get_drift();
+  return true;
+}
+
 const Portfolios::CachedValuation& Portfolios::refresh_valuation(Slot slot) {
   const Drift drift = markets_->get_drift();
   if (const CachedValuation& cached = valuations_.get(slot); cached.is_valid != 0 && cached.drift == drift)
     return cached;
   CachedValuation& cached = valuations_.mutate(slot);
+  if (try_apply_drift_step(portfolios_.get(slot), cached)) return cached;
   cached = {.drift = drift, .is_valid = 1};
   positions_->visit_positions(kNewestLayer, portfolios_.get(slot).account, [&](const Position& position) {
     const LotValues values = markets_->get_lot_values(kNewestLayer, position.get_market());

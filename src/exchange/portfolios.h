@@ -88,8 +88,9 @@ class Portfolios {
     Valuation valuation;
     // At least the sum of |size| * mark price at `drift`, plus that of each lot opened since. Saturates.
     std::uint64_t exposure;
-    Drift drift : 63;
+    Drift drift : 62;
     std::uint64_t is_valid : 1;
+    std::uint64_t has_fills : 1;  // Since `drift`. A fill is valued at the mark price of its own block.
 
     void add_exposure(Int128 notional) {
       exposure = static_cast<std::uint64_t>(std::min<Int128>(exposure + notional, UINT64_MAX));
@@ -97,6 +98,9 @@ class Portfolios {
   };
 
   void add_portfolio(AccountHandle account);
+  // Revalues only the markets of the latest drift step. Returns false, without a change, if that would be inexact or
+  // slower than visiting all positions.
+  [[nodiscard]] bool try_apply_drift_step(const Portfolio& portfolio, CachedValuation& cached) const;
   [[nodiscard]] const CachedValuation& refresh_valuation(Slot slot);
   [[nodiscard]] Int128 compute_surplus(Slot slot, MarginLevel level, Int128 collateral);
   void check_margin(const Accounts& accounts, Slot slot, std::vector<Shortfall>& shortfalls);
