@@ -8,9 +8,9 @@
 namespace furrow::exchange {
 namespace {
 
-// A position may wait for liquidity only if it needs this multiple of min_position_margin. Each pass retries it without
-// spending budget, so its capital has to bound that work.
-constexpr Int128 kMinWaitingMarginMultiple = 100;
+// Deleveraging leaves a part of a position only if that part needs this multiple of min_position_margin. Each further
+// price move can liquidate it again, so its capital has to bound that work.
+constexpr Int128 kMinRemainingMarginMultiple = 100;
 
 // Placing a resting order took allowance, so its event costs less budget. Otherwise a few thousand small orders at the
 // best price would delay all other liquidations.
@@ -25,7 +25,6 @@ class Liquidation {
   void liquidate_account() {
     const AccountRisk risk = compute_risk();
     if (risk.equity >= risk.maintenance_margin) return;
-    const std::size_t first_event_index = block_.events.size();
     cancel_all_orders(block_, account_, CancelReason::liquidation);
     const std::size_t first_step_index = block_.events.size();
     list_closings();
@@ -39,12 +38,9 @@ class Liquidation {
       account_->collateral += insurance_payment;
       block_.globals.insurance_fund_change -= insurance_payment;
     }
-    if (block_.events.size() != first_event_index || risk.equity < 0) {
-      block_.events.emplace_back(AccountLiquidated{account_.allocate_stamp(), saturate_amount(risk.equity),
-                                                   saturate_amount(risk.maintenance_margin),
-                                                   saturate_amount(insurance_payment)});
-    }
-    // An attempt without effect is free, so accounts that wait for liquidity cannot delay the others.
+    block_.events.emplace_back(AccountLiquidated{account_.allocate_stamp(), saturate_amount(risk.equity),
+                                                 saturate_amount(risk.maintenance_margin),
+                                                 saturate_amount(insurance_payment)});
     block_.globals.liquidation_budget -=
         static_cast<std::int64_t>(block_.events.size() - first_step_index) - book_event_count_;
   }
@@ -110,10 +106,20 @@ class Liquidation {
       const AccountRisk risk = compute_risk();
       FURROW_ASSERT(risk.equity >= 0, "liquidation left account={} with equity={}", account_.id.value, risk.equity);
       if (risk.equity >= risk.maintenance_margin) return;
-      const bool is_small = closing.maintenance_margin < kMinWaitingMarginMultiple * closing.values.min_position_margin;
-      // Below half of the maintenance margin, one funding payment could make the equity negative.
-      if (is_small || 2 * risk.equity < risk.maintenance_margin) deleverager_.close_position(closing.taker, 0);
+      deleverage_shortfall(closing, risk.maintenance_margin - risk.equity);
     }
+  }
+
+  // Closes, at the mark price, the lots whose maintenance margin covers `shortfall`.
+  void deleverage_shortfall(const Closing& closing, Int128 shortfall) {
+    Taker taker = closing.taker;
+    const Int128 lot_margin = closing.values.maintenance_margin;
+    const Int128 lots = divide_rounding_up(shortfall, lot_margin);
+    const Int128 remaining_margin = (taker.remaining_quantity.value - lots) * lot_margin;
+    if (remaining_margin >= kMinRemainingMarginMultiple * closing.values.min_position_margin) {
+      taker.remaining_quantity.value = static_cast<std::uint64_t>(lots);
+    }
+    deleverager_.close_position(taker, 0);
   }
 
   // For a bankrupt account. Each market gets a share of `deficit` in proportion to the loss that it caused.

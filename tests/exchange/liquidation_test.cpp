@@ -82,16 +82,48 @@ TEST_F(LiquidationTest, WithdrawalsWaitForBankruptAccountsInBacklogAndBudgetCoun
   EXPECT_THAT(withdraw_one_dollar(0), IsEmpty());
 }
 
-TEST_F(LiquidationTest, SolventAccountCostsFundNothingAndIsDeleveragedBelowHalfOfItsMargin) {
+TEST_F(LiquidationTest, SolventAccountCostsFundNothingAndIsDeleveragedOnlyToItsMaintenanceMargin) {
   config_.initial_insurance_fund = 50'000 * kDollar;
   start_with_dollars({1'000'000, 10'100});
   execute_trade(1, 0);
   execute_request(0, {make_order(1, Side::buy, 89'000, kLots)});  // Below the bankruptcy price of 89,910.
   const Amount fund = get_totals().insurance_fund;
-  EXPECT_THAT(select_events<Fill>(set_mark_price(93'000)), IsEmpty());
-  const Fill fill = select_events<Fill>(set_mark_price(92'000)).at(0);
-  EXPECT_EQ(std::tuple(fill.kind, fill.price.value), std::tuple(FillKind::deleverage, 92'000));
+  const Fill fill = select_events<Fill>(set_mark_price(94'000)).at(0);
+  EXPECT_EQ(std::tuple(fill.kind, fill.price.value), std::tuple(FillKind::deleverage, 94'000));
+  EXPECT_EQ(fill.taker.position, 4'090 * kDollar / 4'700);  // The equity divided by one lot's maintenance margin.
   EXPECT_EQ(get_totals().insurance_fund, fund);
+}
+
+TEST_F(LiquidationTest, GapWithinMaintenanceMarginAfterDeclineInEmptyBookCostsFundNothing) {
+  config_.initial_insurance_fund = 50'000 * kDollar;
+  start_with_dollars({10'100, 10'100});
+  execute_trade(1, 0);
+  const Amount fund = get_totals().insurance_fund;
+  set_mark_price(92'300);
+  set_mark_price(87'685);
+  EXPECT_EQ(get_totals().insurance_fund, fund);
+  EXPECT_EQ(get_account(0).equity + get_account(1).equity, 20'150 * kDollar);  // The deposits minus $50 of fees.
+}
+
+TEST_F(LiquidationTest, AccountWithManyPositionsIsLiquidatedAtExactPriceWhenOneMarketMovesPerBlock) {
+  constexpr std::uint16_t kPositionCount = 20;
+  config_.markets = make_default_config(kPositionCount + 1, kBridgeKey, kOracleKeys).markets;
+  start_with_dollars({10'000'000, 202'000});
+  for (std::uint16_t market = 0; market < kPositionCount; ++market) execute_trade(1, 0, kLots, market);
+  const auto move_market = [&](std::uint16_t market, std::uint32_t price) {
+    add_oracle_prices({price, price}, market);
+    return select_events<AccountLiquidated>(execute_block());
+  };
+  // At 94,700 the equity exceeds the maintenance margin by $1,100. One tick in one market changes that by $0.95.
+  for (std::uint16_t market = 0; market <= kPositionCount; ++market)
+    EXPECT_THAT(move_market(market, 94'700), IsEmpty());
+  EXPECT_THAT(move_market(kPositionCount, 50'000), IsEmpty());
+  EXPECT_THAT(move_market(3, 95'700), IsEmpty());
+  EXPECT_THAT(move_market(7, 92'543), IsEmpty());
+  const auto liquidations = move_market(7, 92'542);
+  ASSERT_THAT(liquidations, SizeIs(1));
+  EXPECT_EQ(liquidations[0].equity, 94'642 * kDollar);
+  EXPECT_EQ(liquidations[0].maintenance_margin, 94'643 * kDollar);
 }
 
 TEST_F(LiquidationTest, BankruptAccountKeepsSurplusFromBidAboveMarkPrice) {
@@ -103,7 +135,7 @@ TEST_F(LiquidationTest, BankruptAccountKeepsSurplusFromBidAboveMarkPrice) {
   EXPECT_EQ(get_account(1).collateral, 5'090 * kDollar);
 }
 
-TEST_F(LiquidationTest, SmallPositionIsNotRetriedInEveryPass) {
+TEST_F(LiquidationTest, SmallPositionIsDeleveragedCompletely) {
   start_with_dollars({1'000'000, 101});
   execute_trade(1, 0, kLots / 100);
   EXPECT_EQ(select_events<Fill>(set_mark_price(94'000)).at(0).price.value, 94'000);
@@ -133,16 +165,6 @@ TEST_F(LiquidationTest, OneLotBidsNeitherDelayLiquidationsNorForceDeleveraging) 
   const auto events = set_mark_price(92'000);
   EXPECT_EQ(count_filled_lots(events), 2 * kLots);
   EXPECT_EQ(std::ranges::count(select_events<Fill>(events), FillKind::deleverage, &Fill::kind), 0);
-}
-
-TEST_F(LiquidationTest, AccountThatWaitsForLiquidityUsesNoBudget) {
-  config_.limits.max_liquidation_steps_per_second = 1;
-  start_with_dollars({1'000'000, 101'000, 10'100});
-  execute_trade(1, 0, 10 * kLots, 1);
-  execute_trade(2, 0);
-  execute_request(0, {make_order(1, Side::buy, 94'000, kLots)});
-  add_oracle_prices({94'000, 94'000}, 1);
-  EXPECT_EQ(select_events<AccountLiquidated>(set_mark_price(94'000)).at(0).account.id.value, 2);
 }
 
 }  // namespace

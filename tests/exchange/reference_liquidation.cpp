@@ -26,7 +26,6 @@ void ReferenceModel::run_liquidation_pass() {
 
 void ReferenceModel::liquidate_account(AccountId id) {
   AccountLiquidated event{{}, saturate_amount(get_equity(id)), saturate_amount(get_maintenance_margin(id))};
-  const std::size_t initial_event_count = events_.size();
   cancel_in_bulk(id, CancelReason::liquidation);
   exempt_event_count_ = events_.size();
 
@@ -49,7 +48,6 @@ void ReferenceModel::liquidate_account(AccountId id) {
     insurance_fund_ -= payment;
     event.insurance_payment = saturate_amount(payment);
   }
-  if (events_.size() == initial_event_count && event.equity >= 0) return;
   event.account = stamp_account(id);
   events_.emplace_back(event);
   liquidation_budget_ -= static_cast<std::int64_t>(events_.size() - exempt_event_count_);
@@ -64,9 +62,13 @@ void ReferenceModel::close_solvent_positions(AccountId id, std::vector<OrderInfo
                   config_.markets[taker.market.value].liquidation_fee_ppm);
   }
   for (OrderInfo& taker : takers) {
-    const bool is_small =
-        (taker.resting_quantity.value + taker.filled_quantity.value) * get_lot_maintenance(taker.market) < small_margin;
-    if ((is_small ? 1 : 2) * get_equity(id) < get_maintenance_margin(id)) deleverage_position(taker, 0);
+    const Integer shortfall = get_maintenance_margin(id) - get_equity(id);
+    if (shortfall <= 0) break;
+    const Integer lots = divide_up(shortfall, get_lot_maintenance(taker.market));
+    if ((taker.resting_quantity.value - lots) * get_lot_maintenance(taker.market) >= small_margin) {
+      taker.resting_quantity.value = static_cast<std::uint64_t>(lots);
+    }
+    deleverage_position(taker, 0);
   }
 }
 

@@ -46,7 +46,6 @@ class Liquidation(Matching):
 
     def liquidate_account(self, account: Account) -> None:
         equity, margin = self.compute_equity(account), self.compute_maintenance_margin(account)
-        initial_event_count = len(self.events)
         self.cancel_in_bulk(account, "liquidation")
         self.exempt_event_count = len(self.events)
         takers = [
@@ -62,11 +61,10 @@ class Liquidation(Matching):
             payment = -min(account.collateral, charged)
             account.collateral += payment
             self.insurance_fund -= payment
-        if equity < 0 or len(self.events) > initial_event_count:
-            self.liquidation_count += 1
-            amounts = map(encode_amount, (equity, margin, payment))
-            self.events.append((EVENT["AccountLiquidated"], *account.stamp_event(), *amounts))
-            self.liquidation_budget -= len(self.events) - self.exempt_event_count
+        self.liquidation_count += 1
+        amounts = map(encode_amount, (equity, margin, payment))
+        self.events.append((EVENT["AccountLiquidated"], *account.stamp_event(), *amounts))
+        self.liquidation_budget -= len(self.events) - self.exempt_event_count
 
     def close_solvent_positions(self, account: Account, takers: list[Order]) -> None:
         for taker in takers:
@@ -75,10 +73,13 @@ class Liquidation(Matching):
                 slippage = equity * taker.market.get_lot_maintenance() // margin
                 self.close_on_book(taker, slippage, taker.market.config["liquidation_fee_ppm"])
         for taker in takers:
-            margin = (taker.open_quantity + taker.filled_quantity) * taker.market.get_lot_maintenance()
-            is_small = margin < SMALL_POSITION_FACTOR * self.min_position_margin
-            if (1 if is_small else 2) * self.compute_equity(account) < self.compute_maintenance_margin(account):
-                self.deleverage_position(taker, 0)
+            if (shortfall := self.compute_shortfall(account)) <= 0:
+                return
+            lot_margin = taker.market.get_lot_maintenance()
+            lots = -(-shortfall // lot_margin)
+            if (taker.open_quantity - lots) * lot_margin >= SMALL_POSITION_FACTOR * self.min_position_margin:
+                taker.open_quantity = lots
+            self.deleverage_position(taker, 0)
 
     def close_bankrupt_positions(self, deficit: int, takers: list[Order]) -> int:
         """Returns what the counterparties were charged."""
