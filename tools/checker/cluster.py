@@ -4,6 +4,7 @@ import http.client
 import json
 import multiprocessing
 import os
+import sys
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -144,7 +145,14 @@ def get_worker_cluster() -> Cluster:
 def start_workers(cluster: Cluster, worker_count: int) -> Iterator[Pool]:
     _worker_state.cluster = cluster
     with multiprocessing.get_context("fork").Pool(worker_count) as pool:
-        yield pool
+        try:
+            yield pool
+        finally:
+            # Pool.terminate deadlocks if it kills a worker that holds the result queue's lock, so pending tasks finish
+            # first. SIGINT also ends the workers, whose tasks then never finish.
+            if not isinstance(sys.exception(), KeyboardInterrupt):
+                pool.close()
+                pool.join()
 
 
 def _fetch_header(height: int, validators: list[int]) -> tuple[Record | None, Summary]:
