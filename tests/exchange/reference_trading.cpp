@@ -187,7 +187,8 @@ void ReferenceModel::cancel_within_budget(AccountId id, CancelReason reason, std
                                           std::size_t max_count) {
   std::size_t count = 0;
   for (const auto& [client_order_id, order_id] : list_account_orders(id)) {
-    if (++count > max_count || (count > free_count && cancel_budget_ == 0)) break;
+    ++count;
+    if (count > max_count || (count > free_count && cancel_budget_ == 0)) break;
     if (count > free_count) --cancel_budget_;
     cancel_order(order_id, reason);
   }

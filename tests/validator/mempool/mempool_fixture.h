@@ -18,7 +18,9 @@ class MempoolFixture : public testing::Test {
                   genesis.min_block_interval_ms = min_block_interval_ms;
                   genesis.max_block_actions = 100'000;
                 }} {
-    for (PeerIndex peer = 1; peer < validator_count; ++peer) driver.deliver_message(LinkChanged{peer, true});
+    for (std::size_t peer = 1; peer < validator_count; ++peer) {
+      driver.deliver_message(LinkChanged{static_cast<PeerIndex>(peer), true});
+    }
     driver.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = true});
     driver.deliver_message(SyncStatus{.is_syncing = false});
   }
