@@ -20,8 +20,6 @@ constexpr std::size_t kPreferredWindowBytes = 6 * kMebibyte;
 constexpr Duration kMaxPreferredWindowDuration = 3s;
 // Keeps blocks large enough to measure the capacity with.
 constexpr std::size_t kMinWindowBytes = 3 * kMaxBatchBytes;
-// Without any queue: up to two to be listed, and three to commit.
-constexpr std::size_t kRoundsFromSealToCommit = 5;
 // One slow block, such as the large one after a view change, refuses nothing.
 constexpr std::size_t kLateBlocksBeforeShedding = 3;
 // A validator is behind if its blocks finish this long after their commit, for kMinLagDuration. After a pause, the
@@ -69,17 +67,6 @@ void Admission::update_status(const ConsensusStatus& status, MonotonicTime now) 
   consensus_ = status;
 }
 
-void Admission::observe_commit(const Block& block, MonotonicTime now) {
-  commit_time_ = now;
-  if (!block) return;
-  recent_commit_times_.push_back(now);
-  if (recent_commit_times_.size() > kRoundsFromSealToCommit + 1) recent_commit_times_.pop_front();
-  for (const auto& [batch, seal_time] : pool_.get_candidates(context_.self)) {
-    if (std::ranges::count(block->batches, batch.get_digest(), &BatchReference::digest) > 0)
-      delay_limiter_.record_commit(batch.get_encoded_size(), now - seal_time, get_max_batch_delay(), now);
-  }
-}
-
 void Admission::observe_block(const BlockProcessed& processed, MonotonicTime now) {
   late_block_count_ = processed.execution_delay > get_window_duration() ? late_block_count_ + 1 : 0;
   lag_start_time_ = was_executed_behind_quorum(processed) ? std::optional{lag_start_time_.value_or(now)} : std::nullopt;
@@ -100,12 +87,6 @@ bool Admission::was_executed_behind_quorum(const BlockProcessed& processed) cons
 Duration Admission::get_window_duration() const {
   return std::max(kMinWindowDuration, kWindowIntervals * context_.chain.get_block_interval()) +
          2 * links_.get_quorum_round_trip();
-}
-
-// Slow rounds are no queue: faulty validators can cause them, and admitting less would not shorten them.
-Duration Admission::get_max_batch_delay() const {
-  return get_window_duration() +
-         (recent_commit_times_.empty() ? Duration{} : recent_commit_times_.back() - recent_commit_times_.front());
 }
 
 std::size_t Admission::get_window_bytes() const {
@@ -135,15 +116,13 @@ bool Admission::has_room_at_peers(RequestPriority priority, std::size_t open_byt
          budgets_.get_unexecuted_balance(context_.self, now) > (1 - share) * AuthorBudgets::kUnexecutedBurstBytes;
 }
 
-bool Admission::has_room_in_window(RequestPriority priority, std::size_t open_bytes, MonotonicTime now) const {
+bool Admission::has_room_in_window(RequestPriority priority, std::size_t open_bytes) const {
   const bool is_normal = priority == RequestPriority::normal;
-  const std::size_t own_bytes = open_bytes + pool_.get_candidate_bytes(context_.self);
-  if (is_normal && (late_block_count_ >= kLateBlocksBeforeShedding ||
-                    delay_limiter_.is_exceeded(own_bytes, get_max_batch_delay(), now)))
-    return false;
+  if (is_normal && late_block_count_ >= kLateBlocksBeforeShedding) return false;
   const std::size_t limit_bytes = scale_size(get_window_bytes(), is_normal ? 1 : 1 + kPriorityWindowShare);
   if (open_bytes + pool_.get_total_candidate_bytes() < limit_bytes) return true;
   // No author counts for more than this validator does, which is max-min fairness: a flood cannot take its share.
+  const std::size_t own_bytes = open_bytes + pool_.get_candidate_bytes(context_.self);
   std::size_t total_bytes = open_bytes;
   for (PeerIndex author = 0; context_.chain.is_validator(author); ++author) {
     total_bytes += std::min(own_bytes, pool_.get_candidate_bytes(author));
@@ -166,7 +145,7 @@ std::optional<ErrorCode> Admission::find_refusal(RequestPriority priority, std::
 std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& entry, std::size_t open_bytes,
                                                   MonotonicTime now) {
   if (const auto refusal = find_refusal(entry.priority, open_bytes, now)) return refusal;
-  if (has_room_in_window(entry.priority, open_bytes, now)) return std::nullopt;
+  if (has_room_in_window(entry.priority, open_bytes)) return std::nullopt;
   if (entry.priority == RequestPriority::normal) return ErrorCode::overloaded;
   TokenBucket& reserve = entry.priority == RequestPriority::oracle ? oracle_reserve_ : cancel_reserve_;
   if (reserve.take_tokens(entry.request.bytes.size(), now)) return std::nullopt;
@@ -176,8 +155,7 @@ std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& e
 void Admission::report_change(std::size_t open_bytes, NextDeadline& deadline) {
   if (deadline.get_now() < get_stall_time()) deadline.schedule_wakeup(get_stall_time());
   std::optional<ErrorCode> refusal = find_refusal(RequestPriority::normal, open_bytes, deadline.get_now());
-  if (!refusal && !has_room_in_window(RequestPriority::normal, open_bytes, deadline.get_now()))
-    refusal = ErrorCode::overloaded;
+  if (!refusal && !has_room_in_window(RequestPriority::normal, open_bytes)) refusal = ErrorCode::overloaded;
   const std::optional<ErrorCode> previous_refusal = std::exchange(reported_refusal_, refusal);
   if (previous_refusal == refusal) return;
   context_.outbox.send<GatewayInput>(AdmissionChanged{refusal});

@@ -5,7 +5,6 @@
 #include "mempool/author_budgets.h"
 #include "mempool/batch_pool.h"
 #include "mempool/capacity_estimator.h"
-#include "mempool/queue_delay_limiter.h"
 #include "messages/link_table.h"
 
 namespace furrow::mempool {
@@ -31,8 +30,7 @@ class Admission {
   void update_follower_link(LinkChanged change);
   [[nodiscard]] bool is_syncing() const { return is_syncing_; }
   void observe_block(const BlockProcessed& processed, MonotonicTime now);
-  // Call it before the pool commits `block`, which may be empty.
-  void observe_commit(const Block& block, MonotonicTime now);
+  void observe_commit(MonotonicTime now) { commit_time_ = now; }
 
   // The most that this validator puts in a block as leader.
   [[nodiscard]] std::size_t get_block_budget_bytes(MonotonicTime now) const;
@@ -50,14 +48,13 @@ class Admission {
  private:
   [[nodiscard]] bool was_executed_behind_quorum(const BlockProcessed& processed) const;
   [[nodiscard]] Duration get_window_duration() const;
-  [[nodiscard]] Duration get_max_batch_delay() const;
   [[nodiscard]] std::size_t get_window_bytes() const;
   [[nodiscard]] MonotonicTime get_stall_time() const { return commit_time_ + get_window_duration() + kMaxCommitDelay; }
   // The refusals that no reserve overrides.
   [[nodiscard]] std::optional<ErrorCode> find_refusal(RequestPriority priority, std::size_t open_bytes,
                                                       MonotonicTime now) const;
   [[nodiscard]] bool has_room_at_peers(RequestPriority priority, std::size_t open_bytes, MonotonicTime now) const;
-  [[nodiscard]] bool has_room_in_window(RequestPriority priority, std::size_t open_bytes, MonotonicTime now) const;
+  [[nodiscard]] bool has_room_in_window(RequestPriority priority, std::size_t open_bytes) const;
 
   const ComponentContext& context_;
   Options options_;
@@ -65,9 +62,6 @@ class Admission {
   const BatchPool& pool_;
   const CapacityEstimator& capacity_;
   const AuthorBudgets& budgets_;
-  QueueDelayLimiter delay_limiter_;
-  // Of the commits that a batch normally waits through, oldest first.
-  std::deque<MonotonicTime> recent_commit_times_;
   ConsensusStatus consensus_;
   DiskStatus disk_;
   bool is_syncing_ = true;

@@ -15,6 +15,8 @@ constexpr Duration kEarlySealGap = 40ms;
 // Times n, the time between one author's batches with responsive rounds: each validator receives under 3,000 a second.
 constexpr Duration kSealSpacingPerValidator = 350us;
 constexpr Duration kMinSealSpacing = 4ms;
+// Keeps an author's uncommitted batches far below BatchPool::kMaxCandidatesPerAuthor on a wide-area network.
+constexpr int kMaxSealsPerRoundTrip = 5;
 // Lets requests that were sent together share a batch.
 constexpr Duration kMinSealAge = 1ms;
 
@@ -52,7 +54,7 @@ Duration BatchSealer::get_seal_age(MonotonicTime accept_time, MonotonicTime now)
   if (rounds_.is_responsive()) {
     const Duration spacing =
         std::max({kMinSealSpacing, kSealSpacingPerValidator * static_cast<int>(context_.chain.get_validator_count()),
-                  rounds_.get_processing_time() / 2});
+                  rounds_.get_processing_time() / 2, links_.get_quorum_round_trip() / kMaxSealsPerRoundTrip});
     return std::max(kMinSealAge, seal_time_ + spacing - accept_time);
   }
   // The first time after the oldest request that lies one lead before a proposal, assuming the schedule continues.

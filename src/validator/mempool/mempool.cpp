@@ -127,7 +127,7 @@ class Mempool final : public Component<MempoolInput> {
   }
 
   void handle_input(const BlockCommitted& commit, Instant now) {
-    admission_.observe_commit(commit.block, now.monotonic);
+    admission_.observe_commit(now.monotonic);
     if (commit.block) {
       accountant_.charge_block(*commit.block, admission_.is_syncing(), now.monotonic);
       inline_sender_.remove_committed_requests(commit.block);

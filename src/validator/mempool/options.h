@@ -20,15 +20,12 @@ struct Options {
   // A validator with far more than its share of the traffic sends batches through relays once sending them to every
   // peer would take more than this. 0 turns relaying off.
   std::size_t relay_threshold_bytes_per_s = 24 * kMebibyte;
-  // Above this many requests per second in the whole network, a batch's signature checks start when it arrives. Below
-  // it they start with its block, so that they do not compete with sending batches. See journal/single-machine.md.
-  std::size_t early_check_threshold_per_s = 30'000;
   // Above this many requests per second in the whole network, validators divide the signature checks between them.
   // A validator whose checkers saturate starts earlier. 0 makes it check everything itself. See
   // journal/shared-signature-checks.md.
   std::size_t shared_check_threshold_per_s = 160'000;
   FURROW_RECORD(Options, author_quota_bytes, capacity_bytes, seal_margin_ms, fixed_seal_interval_ms,
-                relay_threshold_bytes_per_s, early_check_threshold_per_s, shared_check_threshold_per_s)
+                relay_threshold_bytes_per_s, shared_check_threshold_per_s)
 };
 
 }  // namespace furrow::mempool

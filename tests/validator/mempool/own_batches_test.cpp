@@ -118,6 +118,21 @@ TEST_F(OwnBatchesTest, RefusedRequestNeverLeaves) {
   EXPECT_EQ(count_batches_after(5s), 0U);
 }
 
+class SmallWideAreaNetworkTest : public MempoolFixture {
+ protected:
+  SmallWideAreaNetworkTest() : MempoolFixture{7, 10} {}
+};
+
+TEST_F(SmallWideAreaNetworkTest, BatchesInFlightStayWithinTheQuota) {
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 500ms)});
+  for (const PeerIndex peer : {1, 2, 3}) receive_message(peer, ClaimRequest{});
+  for (int count = 0; count < 2000; ++count) {
+    ASSERT_FALSE(submit_request()) << count;
+    driver.advance_time(1ms);
+  }
+  EXPECT_FALSE(take_sent<BatchMessage>().empty());
+}
+
 class OverdueCertificateTest : public OwnBatchesTest {
  protected:
   OverdueCertificateTest() { report_status(true, false); }
@@ -251,27 +266,6 @@ TEST_F(OwnBatchesTest, SlowRoundsWithoutAQueueRefuseNothing) {
     commit_block(make_block(++counter, pipeline.front()));
     pipeline.pop_front();
   }
-}
-
-TEST(QueueDelayLimiterTest, LimitsAStandingQueueButNotTheBacklogOfAStall) {
-  QueueDelayLimiter limiter;
-  MonotonicTime now{1h};
-  const auto commit_batches = [&](int count, Duration spacing, Duration delay) {
-    for (int index = 0; index < count; ++index) {
-      now += spacing;
-      limiter.record_commit(10'000, delay, 1s, now);
-    }
-  };
-  for (int stall_count = 0; stall_count < 3; ++stall_count) {
-    now += 4s;
-    commit_batches(20, 20ms, 3s);
-    EXPECT_FALSE(limiter.is_exceeded(10 * kMebibyte, 1s, now));
-  }
-  commit_batches(40, 100ms, 3s);
-  EXPECT_TRUE(limiter.is_exceeded(120'000, 1s, now));
-  EXPECT_FALSE(limiter.is_exceeded(90'000, 1s, now));
-  commit_batches(20, 100ms, 100ms);
-  EXPECT_FALSE(limiter.is_exceeded(10 * kMebibyte, 1s, now));
 }
 
 TEST_F(OwnBatchesTest, WindowOfASlowNetworkHoldsThreeSecondsOfWork) {
