@@ -34,3 +34,29 @@ A validator that is slower than the quorum falls behind under overload and its o
 of the committed orders in design 3 (4.2 s). It refuses orders after three late blocks, but those already accepted are late;
 [capacity-tail.md](capacity-tail.md) has the later remedy.
 Junk batches are cheap to execute and inflate the capacity estimate, so under a flood the window sits at its cap.
+
+## Sudden overload with responsive rounds
+
+Small blocks give no capacity samples, so an overload meets a window of 16 MiB, and the first large block is measured seconds later. These runs are
+from the simulator: 16 validators, a step to 80,000 orders/s for 8 s, one run each.
+
+| Bottleneck | Design | Committed per second | p50 of committed, by second |
+|---|---|---|---|
+| Signatures, 18,000/s | Block times only; blocks of 400 ms of work | 0 to 33,000, in waves | 2.0 to 2.8 s |
+| | Checks on arrival; blocks of 100 ms | Almost none for 4 s | Up to 4.2 s |
+| | The window also follows the checkers' queue | 14,000 to 19,000 from the second second | 0.8 to 1.1 s |
+| | Checks are also shared by need | 8,000 to 34,000, and 22,000 on average | 0.2 to 1.1 s |
+| Uplinks, 21,000/s | Block times and the delay of own batches | Almost none for 5 s, then waves | Up to 10 s |
+| | The window also follows batches' transit times | 10,000 to 27,000 from the third second | 3 to 7 s |
+| | The same without the delay of own batches, and with a larger inline batch (kept) | 8,000 to 32,000 from the third second | 2.5 to 8 s |
+
+Checks on arrival made things worse at first, because a block's checks queued behind those of unlisted batches. With shared checks the throughput still
+oscillates with a period of 2 s, and the cause was not found. The same runs showed that smallest-first selection kept a large batch out of full blocks
+for up to 9 s, and that a batch could overtake its predecessor after 1 s. Both are fixed.
+
+The limit on the delay of own batches first took slow rounds for a queue. With 33 liars on a wide-area network of real machines, it refused a quarter of the
+orders. Allowing for five measured rounds still refused 0.25% in one simulated run, so it was removed; commit 024cb75 has it last. Saturated uplinks
+thus no longer stop commits, but their latency is far above the aim of 1.5 s.
+
+Seven real validators on three shared cores with libsodium committed 4,700/s of 12,000 offered (p50 1.4 s, p99 2.4 s), and 3,300/s of 60,000 (p50 2.7 s,
+p99 7.5 s). At that rate the gateways' own checks of requests that are then refused need more than those three cores.
