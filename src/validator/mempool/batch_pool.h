@@ -51,6 +51,10 @@ class BatchPool {
   [[nodiscard]] bool is_listed_or_committed(const Hash& digest, const DigestSet& listed_digests) const {
     return digest == Hash{} || listed_digests.contains(digest) || is_committed(digest);
   }
+  // An offer does not state sizes, and a quota can be smaller than the largest batch.
+  [[nodiscard]] bool has_room_for_offers(PeerIndex author) const {
+    return has_room_for(author, std::min(kMaxBatchBytes, options_.author_quota_bytes / 4));
+  }
   // Zero if the author has no candidate.
   [[nodiscard]] Hash get_newest_digest(PeerIndex author) const {
     return authors_[author].candidates.empty() ? Hash{} : authors_[author].candidates.back().batch.get_digest();

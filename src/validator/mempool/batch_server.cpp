@@ -42,8 +42,7 @@ bool BatchServer::answer_request(PeerIndex peer, const BatchRequest& request, Mo
 }
 
 void BatchServer::answer_offer(PeerIndex author, const BatchOffer& offer, MonotonicTime now) {
-  if (!pool_.has_room_for(author, kMaxBatchBytes) || !take_tokens(limits_[author].lookups, offer.digests.size(), now))
-    return;
+  if (!pool_.has_room_for_offers(author) || !take_tokens(limits_[author].lookups, offer.digests.size(), now)) return;
   BatchRequest request;
   for (const Hash& digest : offer.digests) {
     if (pool_.is_new(digest)) request.digests.push_back(digest);
