@@ -30,6 +30,9 @@ Result<void> SnapshotDownload::check_progress(NextDeadline& deadline) {
   const std::vector<PeerIndex> sources = sources_.list_sources(now);
   if (sources.empty()) return make_error("every source has released it or sent invalid data");
   const bool is_connected = std::ranges::any_of(sources, [&](PeerIndex peer) { return context_.links.is_up(peer); });
+  // With nothing to lose, waiting for a source to return would only delay a quorum that needs this validator.
+  if (!is_connected && context_.links.has_quorum() && get_verified_bytes() == 0)
+    return make_error("no source is connected");
   const Duration timeout = is_connected ? kStallTimeout : kPinLease;
   if (deadline.poll_timer(progress_time_ + timeout)) {
     return make_error("no valid piece arrived for {} s", timeout / std::chrono::seconds{1});
