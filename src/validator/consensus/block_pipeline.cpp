@@ -6,6 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kBlockRetryDelay = 50ms;
+constexpr std::size_t kMaxShortBranchLength = 16;
 constexpr Duration kExecutionRetryDelay = 1s;
 // Below the view timer's reserve, because the leader may need this validator's vote.
 constexpr Duration kExecutionRetryDelayAfterCommit = 100ms;
@@ -76,7 +77,12 @@ void BlockPipeline::add_commit_certificate(std::shared_ptr<const QuorumCertifica
   if (commit_certificates_.size() > BlockTree::kCapacity) commit_certificates_.erase(commit_certificates_.begin());
 }
 
-bool BlockPipeline::is_far_behind() const { return tree_.is_below_recent_commits(tree_.get_root().height); }
+bool BlockPipeline::is_far_behind() const {
+  // View changes skip heights, so a few blocks that are already being executed can span many.
+  const bool is_branch_short = shadow_chain_.size() <= kMaxShortBranchLength;
+  return tree_.is_below_recent_commits(
+      std::max(tree_.get_root().height, is_branch_short ? submitted_commit_height_ : Height{}));
+}
 
 bool BlockPipeline::follow_branch(const BlockTree::Branch& branch, const QuorumCertificate& certificate,
                                   NextDeadline& deadline) {
