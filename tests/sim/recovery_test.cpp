@@ -207,6 +207,30 @@ TEST(RecoveryTest, AValidatorThatTheLeadersIgnoreKeepsAcceptingOrders) {
   EXPECT_FALSE(run.simulator.run_until([&] { return run.cluster.get_host(0).get_view().refusal.has_value(); }, 20s));
 }
 
+TEST(RecoveryTest, ALostBatchIsFetchedFromItsOfferUnderASmallQuota) {
+  ClusterOptions options;
+  use_small_memory_limits(options.validator);
+  RunningCluster run{options};
+  run.cluster.get_network().set_filter([](HostIndex sender, HostIndex, const PeerMessage& message) {
+    return sender != 0 || find_message<MempoolPeerMessage, BatchMessage>(message) == nullptr;
+  });
+  run.cluster.expect_new_commit({&run.cluster.get_host(0)});
+}
+
+TEST(RecoveryTest, TheLeaderAfterManyTimedOutTermsFinishesItsTerm) {
+  RunningCluster run{{.term_length = 8}};
+  run.cluster.get_network().set_filter([](HostIndex, HostIndex, const PeerMessage& message) {
+    return find_message<ConsensusPeerMessage, Proposal>(message) == nullptr;
+  });
+  for (const auto& host : run.cluster.get_hosts()) host->get_disk().set_sync_latency(40ms);
+  run.simulator.run_for(10s);
+  run.cluster.get_network().set_filter(nullptr);
+  run.expect_recovery();
+  for (const auto& host : run.cluster.get_hosts()) {
+    EXPECT_EQ(host->get_metrics().get_counter("consensus_timeouts_total", "", R"(reason="far_behind")").get(), 0);
+  }
+}
+
 TEST(RecoveryTest, RequestsSentToThreeValidatorsInAnyOrderExecuteOnce) {
   RunningCluster run;
   Clients& clients = run.cluster.get_clients();

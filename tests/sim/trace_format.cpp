@@ -7,9 +7,10 @@ namespace furrow::sim {
 namespace {
 
 constexpr std::size_t kMaxListedElementCount = 8;
-constexpr std::array<std::string_view, std::variant_size_v<Envelope>> kComponentNames{
-    "authenticator", "consensus",      "mempool",         "executor", "batch_checker", "hasher",
-    "log_writer",    "history_reader", "snapshot_writer", "sync",     "gateway"};
+constexpr auto kComponentNames = std::to_array<std::string_view>(
+    {"authenticator", "consensus", "mempool", "executor", "batch_checker", "hasher", "snapshot_reader", "log_writer",
+     "history_reader", "snapshot_writer", "sync", "gateway"});
+static_assert(kComponentNames.size() == std::variant_size_v<Envelope>);
 
 template <typename T>
 std::string get_type_name() {
