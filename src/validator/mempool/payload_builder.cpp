@@ -1,5 +1,7 @@
 #include "mempool/payload_builder.h"
 
+#include "mempool/round_tracker.h"
+
 namespace furrow::mempool {
 namespace {
 
@@ -24,7 +26,11 @@ void PayloadBuilder::advance(Instant now, NextDeadline& deadline) {
   attempt_time_ = now.monotonic;
   is_outdated_ = false;
   PayloadSelected payload = build_payload(*request_, now);
-  if (payload.batches.empty() && now.monotonic < request_->deadline) {
+  // Authors whose batches are not eligible yet expect a prompt block, and more than f of them can end the term.
+  const auto is_block_expected = [&] {
+    return has_responsive_rounds(context_.chain) && selector_.are_authors_waiting(listed_digests_, kMaxRetryDelay, now);
+  };
+  if (payload.batches.empty() && now.monotonic < request_->deadline && !is_block_expected()) {
     return deadline.schedule_wakeup(std::min(request_->deadline, now.monotonic + kMaxRetryDelay));
   }
   request_.reset();

@@ -132,6 +132,15 @@ std::vector<BatchReference> PayloadSelector::list_eligible_batches(PeerIndex aut
   return batches;
 }
 
+bool PayloadSelector::are_authors_waiting(const DigestSet& listed_digests, Duration delay, Instant now) const {
+  std::size_t author_count = 0;
+  for (PeerIndex author = 0; context_.chain.is_validator(author); ++author) {
+    const auto arrival_time = pool_.find_oldest_unlisted_time(author, listed_digests, now.unix_ms);
+    if (arrival_time && *arrival_time + delay <= now.monotonic) ++author_count;
+  }
+  return author_count > context_.chain.get_max_faulty_count();
+}
+
 std::vector<BatchReference> PayloadSelector::select_batches(DigestSet listed_digests, const BlockSpace& limit,
                                                             std::mt19937_64& generator, Instant now) {
   if (pool_.get_total_candidate_bytes() == 0) return {};

@@ -32,6 +32,9 @@ class PayloadSelector {
   [[nodiscard]] std::vector<BatchReference> select_batches(DigestSet listed_digests, const BlockSpace& limit,
                                                            std::mt19937_64& generator, Instant now);
 
+  // Whether more than f authors have a batch that has waited for `delay` and is not in `listed_digests`.
+  [[nodiscard]] bool are_authors_waiting(const DigestSet& listed_digests, Duration delay, Instant now) const;
+
  private:
   using HolderCounts = boost::unordered_flat_map<std::uint64_t, std::size_t>;
 
