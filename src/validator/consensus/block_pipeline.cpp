@@ -14,7 +14,8 @@ constexpr std::size_t kBlockResponseTargetBytes = 16 * kKibibyte;
 constexpr Duration kRecentCommitPeriod = 2s;
 constexpr std::size_t kMinRecentCommitCount = 32;
 constexpr std::size_t kMaxRecentCommitCount = BlockTree::kCapacity / 2;
-constexpr std::size_t kPeersPerBlockRequest = 3;
+// A faulty leader can give a certified block to only f + 1 honest validators. A retry asks every peer.
+constexpr std::size_t kPeersPerFirstBlockRequest = 8;
 
 }  // namespace
 
@@ -98,11 +99,13 @@ bool BlockPipeline::follow_branch(const BlockTree::Branch& branch, const QuorumC
 
 void BlockPipeline::request_block(const BlockTree::BlockKey& key, NextDeadline& deadline) {
   if (tree_.is_below_recent_commits(key.height)) return;
-  if (requested_block_id_ != key.id) next_request_time_ = deadline.get_now();
+  const bool is_first = requested_block_id_ != key.id;
+  if (is_first) next_request_time_ = deadline.get_now();
   requested_block_id_ = key.id;
   if (!deadline.consume_period(next_request_time_, kBlockRetryDelay + links_.get_quorum_round_trip())) return;
-  context_.outbox.send_to_peers(links_.sample_peers(kPeersPerBlockRequest, generator_),
-                                BlockRequest{key.id, tree_.get_root().height});
+  context_.outbox.send_to_peers(
+      is_first ? links_.sample_peers(kPeersPerFirstBlockRequest, generator_) : links_.get_connected_peers(),
+      BlockRequest{key.id, tree_.get_root().height});
 }
 
 void BlockPipeline::discard_other_branch(const BlockTree::Branch& branch) {
