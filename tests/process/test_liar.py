@@ -16,7 +16,7 @@ def test_honest_validators_agree_while_two_of_seven_lie(
     localnet = start_localnet(validator_count=7)
     liars, honest = localnet.validators[:LIAR_COUNT], localnet.validators[LIAR_COUNT:]
     for liar in liars:
-        liar.restart_as_liar("--lie-percent", 50)
+        liar.restart_as_liar("--lie-percent", 50, "--accomplices", ",".join(map(str, range(LIAR_COUNT))))
     first_height = honest[0].get_committed_height()
     for liar in liars:
         liar.wait_until_ready(first_height)
