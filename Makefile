@@ -2,6 +2,8 @@
 PRESET ?= release
 BUILD_DIRECTORY := build/$(PRESET)
 JOBS ?= $(shell nproc)
+# Each pytest worker runs a localnet, so it gets 4 cores. With 0 workers pytest runs the tests in its own process.
+PYTEST_WORKERS ?= $(shell echo $$(($(JOBS) / 4)))
 # Debian's interpreter, which sees the python3-* packages.
 PYTHON := /usr/bin/python3
 PROMTOOL := build/tools/promtool
@@ -35,7 +37,8 @@ test-native: build
 test-process: build
 	@scripts/install-packages scripts/test-packages.txt
 	@$(MAKE) --no-print-directory --silent $(PROMTOOL)
-	FURROW_BINARY=$(abspath $(BUILD_DIRECTORY))/furrow $(PYTHON) -m pytest $(PYTEST_OPTIONS)
+	FURROW_BINARY=$(abspath $(BUILD_DIRECTORY))/furrow $(PYTHON) -m pytest \
+	  --numprocesses $(PYTEST_WORKERS) --dist loadfile $(PYTEST_OPTIONS)
 
 lint: tidy
 	scripts/lint
