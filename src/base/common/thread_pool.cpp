@@ -24,7 +24,7 @@ ThreadPool::ThreadPool(std::size_t thread_count, const std::string& name, Thread
 ThreadPool::~ThreadPool() {
   const std::lock_guard lock{mutex_};
   is_stopping_ = true;
-  tasks_added_.notify_all();
+  for (std::condition_variable& condition : tasks_added_) condition.notify_one();
 }
 
 void ThreadPool::run_tasks(std::size_t task_count, const std::function<void(std::size_t)>& run_task) {
@@ -35,8 +35,8 @@ void ThreadPool::run_tasks(std::size_t task_count, const std::function<void(std:
   for (std::size_t index = task_count - 1; index > 0; --index) unclaimed_tasks_.push_back(index);
   unfinished_count_ = unclaimed_tasks_.size();
   lock.unlock();
-  // A wakeup costs its caller about 20 microseconds in a virtual machine, so the workers wake one another.
-  tasks_added_.notify_one();
+  // A wakeup costs its caller about 20 microseconds in a virtual machine, so each worker wakes the next.
+  tasks_added_[1].notify_one();
 
   run_task(0);
   lock.lock();
@@ -53,7 +53,7 @@ void ThreadPool::run_tasks(std::size_t task_count, const std::function<void(std:
 void ThreadPool::run_worker() {
   std::unique_lock lock{mutex_};
   while (!is_stopping_) {
-    tasks_added_.wait(lock, [this] { return is_stopping_ || !unclaimed_tasks_.empty(); });
+    tasks_added_[thread_index].wait(lock, [this] { return is_stopping_ || !unclaimed_tasks_.empty(); });
     run_unclaimed_tasks(lock);
   }
 }
@@ -64,9 +64,9 @@ void ThreadPool::run_unclaimed_tasks(std::unique_lock<std::mutex>& lock) {
     const auto task = std::find(unclaimed_tasks_.begin(), unclaimed_tasks_.end() - 1, thread_index);
     const std::size_t task_index = *task;
     unclaimed_tasks_.erase(task);
-    const bool wakes_next_worker = thread_index != 0 && !unclaimed_tasks_.empty();
+    const bool wakes_next_worker = thread_index != 0 && thread_index < workers_.size() && !unclaimed_tasks_.empty();
     lock.unlock();
-    if (wakes_next_worker) tasks_added_.notify_one();
+    if (wakes_next_worker) tasks_added_[thread_index + 1].notify_one();
     (*run_task_)(task_index);
     lock.lock();
     if (--unfinished_count_ == 0) tasks_finished_.notify_one();

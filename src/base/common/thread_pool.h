@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
@@ -30,8 +31,8 @@ class ThreadPool final : public TaskRunner {
   void run_worker();
   void run_unclaimed_tasks(std::unique_lock<std::mutex>& lock);
 
-  std::mutex mutex_;  // Guards the members below.
-  std::condition_variable tasks_added_;
+  std::mutex mutex_;                                                  // Guards the members below.
+  std::array<std::condition_variable, kMaxThreadCount> tasks_added_;  // By thread index.
   std::condition_variable tasks_finished_;
   const std::function<void(std::size_t)>* run_task_ = nullptr;
   std::vector<std::size_t> unclaimed_tasks_;  // Descending.

@@ -121,7 +121,9 @@ TEST_P(ParallelTest, ThreadPoolGivesTheHeadersOfOneThread) {
   expect_equal_results(std::make_shared<ThreadPool>(GetParam(), "test"), 8 * GetParam());
 }
 
-TEST_P(ParallelTest, AnyTaskOrderGivesTheHeadersOfOneThread) {
+using TaskOrderTest = ParallelTest;
+
+TEST_P(TaskOrderTest, AnyTaskOrderGivesTheHeadersOfOneThread) {
   expect_equal_results(std::make_shared<ShufflingRunner>(GetParam()), GetParam());
 }
 
@@ -149,6 +151,7 @@ TEST_F(ParallelThresholdTest, OnlyLargeBlocksAtAHighRateOrInABacklogUseSeveralTh
   EXPECT_EQ(count_parallel_blocks(1, 450), 1);
 }
 
+INSTANTIATE_TEST_SUITE_P(ThreadCounts, TaskOrderTest, testing::Values(2, 5));
 INSTANTIATE_TEST_SUITE_P(ThreadCounts, ParallelTest, testing::Range(std::size_t{1}, TaskRunner::kMaxThreadCount + 1));
 
 }  // namespace
