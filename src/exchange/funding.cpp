@@ -7,6 +7,7 @@ namespace {
 constexpr UnixTimeMs kMaxSampleWeightMs = 1'000;
 // Bounds the work of a sample, which each block takes in each market.
 constexpr int kMaxImpactLevelCount = 128;
+static_assert(kMaxImpactLevelCount <= kMaxPrefetchBatchSize);
 
 // Returns the quantity of the level's orders up to `last_order_id`.
 std::uint64_t count_earlier_lots(const Orders& orders, const Books::Level& level, OrderId last_order_id) {
@@ -37,6 +38,24 @@ Price find_impact_price(const Books& books, const LevelKey& first_level, Price m
   return impact_price;
 }
 
+// For the samples of the next kPrefetchActionCount markets from `first_id`.
+void prefetch_samples(const Markets& markets, const Books& books, MarketId first_id, MarketId end_id) {
+  PrefetchBatch<MarketId> ids;
+  for (MarketId id = first_id; id < end_id && ids.size() < kPrefetchActionCount; ++id.value) ids.push_back(id);
+  markets.prefetch_markets(ids);
+  books.prefetch_best_levels(ids);
+  PrefetchBatch<LevelKey> first_levels;
+  for (const MarketId id : ids) {
+    for (const Side side : {Side::buy, Side::sell}) {
+      const Price price = books.get_best_level(id, side).price;
+      if (price.value != 0 && is_more_aggressive(side, price, markets.get_mark_price(kNewestLayer, id))) {
+        first_levels.push_back({id, side, price});
+      }
+    }
+  }
+  books.prefetch_appends(first_levels);
+}
+
 }  // namespace
 
 // A liquidation pass leaves each account its maintenance margin, so no payment makes one bankrupt.
@@ -60,7 +79,13 @@ std::int64_t Markets::compute_premium_ppm(const Orders& orders, OrderId last_ord
       return find_impact_price(books, {id, side, first_price}, mark_price, impact_notionals_[id.value], get_lots);
     };
     // This first search reads no order, and usually decides.
-    if (find_price([](const Books::Level& level) { return level.quantity.value; }) == mark_price) return 0;
+    PrefetchBatch<Slot> last_orders;
+    const auto get_all_lots = [&](const Books::Level& level) {
+      last_orders.push_back(level.last_order);
+      return level.quantity.value;
+    };
+    if (find_price(get_all_lots) == mark_price) return 0;
+    orders.prefetch_queue_entries(last_orders);
     // An order of this block may be cancelled before any taker can reach it.
     const std::int64_t price =
         find_price([&](const Books::Level& level) { return count_earlier_lots(orders, level, last_order_id); }).value;
@@ -73,6 +98,8 @@ void Markets::sample_premiums(const Orders& orders, OrderId last_order_id, UnixT
   const auto weight_ms = static_cast<std::int64_t>(std::min(elapsed_ms, kMaxSampleWeightMs));
   funding_clock_.mutate(0).total_weight_ms += weight_ms;
   for (MarketId id{0}; id < config_->get_end_market(); ++id.value) {
+    if (id.value % kPrefetchActionCount == 0)
+      prefetch_samples(*this, orders.get_books(), id, config_->get_end_market());
     if (is_stale(markets_.get(id.value))) continue;
     const std::int64_t premium_ppm = compute_premium_ppm(orders, last_order_id, id);
     if (premium_ppm != 0) premium_sums_.mutate(id.value) += weight_ms * premium_ppm;
