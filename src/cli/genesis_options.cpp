@@ -11,11 +11,16 @@ void add_genesis_options(CLI::App& command, localnet::TestNetworkOptions& option
   // CLI11 applies options in the order in which they are added, so the others override this file.
   command.add_option_function<std::string>(
       "--parameters",
-      [&genesis](const std::string& path) {
+      [&genesis, &options](const std::string& path) {
         const std::string default_name = genesis.chain_name;
         genesis = unwrap_or_fail(config::read_json_file<Genesis>(path, json::MissingFields::keep_default),
                                  ExitCode::configuration_error);
         if (genesis.chain_name.empty()) genesis.chain_name = default_name;
+        const auto parameters =
+            unwrap_or_fail(config::read_json_file<json::Value>(path), ExitCode::configuration_error);
+        if (std::error_code error; parameters.find_pointer("/exchange/is_initial_price_tradable", error) != nullptr) {
+          options.is_initial_price_tradable = genesis.exchange.is_initial_price_tradable;
+        }
       },
       "A JSON file with any members of genesis.json; the others keep their defaults");
   command.add_option("--chain-name", genesis.chain_name, "A name that becomes part of the chain id");

@@ -22,7 +22,7 @@ from localnet import (
     wait_until,
 )
 
-BRIDGE_KEY = "ab" * 32
+BRIDGE_KEY = "3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29"
 
 
 @pytest.fixture
@@ -131,6 +131,14 @@ def test_genesis_spreads_a_test_network_over_hosts(tmp_path: Path) -> None:
     genesis = json.loads((tmp_path / "genesis.json").read_text())
     assert (genesis["term_length"], genesis["block_interval_ms"]) == (8, 25)
     assert (genesis["exchange"]["funding_interval_ms"], len(genesis["exchange"]["markets"])) == (9000, 3)
+    assert genesis["exchange"]["is_initial_price_tradable"] is True
+
+
+def test_test_network_keeps_is_initial_price_tradable_of_parameters_file(tmp_path: Path) -> None:
+    parameters_file = tmp_path / "parameters.json"
+    parameters_file.write_text('{"exchange": {"is_initial_price_tradable": false}}')
+    run_furrow("genesis", "--directory", tmp_path, "--hosts", "a.invalid", "--parameters", parameters_file)
+    assert json.loads((tmp_path / "genesis.json").read_text())["exchange"]["is_initial_price_tradable"] is False
 
 
 @pytest.mark.parametrize(

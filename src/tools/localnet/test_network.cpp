@@ -98,8 +98,7 @@ Result<TestNetwork> write_test_network(const TestNetworkOptions& options,
   }
 
   Genesis genesis = add_default_markets(options.genesis, options.market_count);
-  // Nothing publishes prices on a new test network.
-  genesis.exchange.is_initial_price_tradable = true;
+  genesis.exchange.is_initial_price_tradable = options.is_initial_price_tradable;
   FURROW_RETURN_IF_ERROR(write_exchange_keys(options, directory, genesis.exchange, network));
   FURROW_RETURN_IF_ERROR(config::write_chain_files(directory, std::move(genesis), peers));
   for (std::size_t index = 0; index < config_texts.size(); ++index) {
