@@ -4,11 +4,17 @@ namespace furrow::exchange {
 namespace {
 
 constexpr std::int64_t kBaseRefill = 1;
-constexpr std::int64_t kBaseCapacity = 1'000 * Allowances::kPointsPerAction;
+// Small, because a new account gets it for at most the entry fee.
+constexpr std::int64_t kBaseCapacity = 50 * Allowances::kPointsPerAction;
+// The capacity that each earned point per period adds for bursts, and the limit on their sum.
+constexpr std::int64_t kBurstPerEarnedPoint = 100 * Allowances::kPointsPerAction;
+constexpr std::int64_t kMaxBurst = 950 * Allowances::kPointsPerAction;
 constexpr std::int64_t kSavedPeriodCount = 60 * kPeriodsPerSecond;
 // The points per period that equal one action per second.
 constexpr std::int64_t kUnitRefill = Allowances::kPointsPerAction / kPeriodsPerSecond;
 static_assert(kMaxLimit * Allowances::kPointsPerAction <= INT32_MAX);
+
+std::int64_t compute_burst(std::int64_t earnings) { return std::min(kBurstPerEarnedPoint * earnings, kMaxBurst); }
 
 }  // namespace
 
@@ -28,7 +34,8 @@ void Allowances::refill_account(Account& account, UnixTimeMs time_ms) const {
 }
 
 void Allowances::credit_deposit(Account& account, Amount amount) const {
-  const std::int64_t points = account.allowance_points + (kSavedPeriodCount * compute_earnings(amount));
+  const std::int64_t earnings = compute_earnings(amount);
+  const std::int64_t points = account.allowance_points + compute_burst(earnings) + (kSavedPeriodCount * earnings);
   account.allowance_points = static_cast<std::int32_t>(std::min(compute_capacity(compute_refill(account)), points));
 }
 
@@ -54,7 +61,8 @@ std::int64_t Allowances::compute_refill(const Account& account) const {
 }
 
 std::int64_t Allowances::compute_capacity(std::int64_t refill) const {
-  return std::min(kBaseCapacity + (kSavedPeriodCount * refill), max_capacity_);
+  const std::int64_t burst = compute_burst(std::max<std::int64_t>(refill - kBaseRefill, 0));
+  return std::min(kBaseCapacity + burst + (kSavedPeriodCount * refill), max_capacity_);
 }
 
 }  // namespace furrow::exchange

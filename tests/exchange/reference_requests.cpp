@@ -5,7 +5,7 @@ namespace {
 
 constexpr std::int64_t kActionPoints = 40;
 constexpr std::int64_t kPeriodsPerMinute = 240;
-constexpr std::int64_t kBaseCapacity = 40'000;
+constexpr std::int64_t kBaseCapacity = 2'000;
 
 template <typename... Alternatives>
 bool is_one_of(const Action& action) {
@@ -21,6 +21,8 @@ bool is_closing_order(const Action& action) {
   const auto* order = std::get_if<PlaceOrder>(&action);
   return order != nullptr && order->is_reduce_only && order->time_in_force == TimeInForce::immediate_or_cancel;
 }
+
+std::int64_t get_burst_points(std::int64_t points) { return std::clamp<std::int64_t>(4'000 * points, 0, 38'000); }
 
 }  // namespace
 
@@ -93,7 +95,7 @@ std::int64_t ReferenceModel::get_refill(AccountId id) const {
 
 std::int64_t ReferenceModel::get_capacity(AccountId id) const {
   return std::min(kActionPoints * config_.limits.max_actions_per_second,
-                  kBaseCapacity + (kPeriodsPerMinute * get_refill(id)));
+                  kBaseCapacity + get_burst_points(get_refill(id) - 1) + (kPeriodsPerMinute * get_refill(id)));
 }
 
 std::int64_t ReferenceModel::get_refilled_allowance(AccountId id) const {
@@ -111,7 +113,8 @@ void ReferenceModel::refill_allowance(AccountId id) {
 
 void ReferenceModel::grant_deposit_allowance(AccountId id, Amount amount) {
   std::int64_t& allowance = accounts_[id.value].allowance;
-  allowance = std::min(get_capacity(id), allowance + (kPeriodsPerMinute * get_earned_points(amount)));
+  const std::int64_t points = get_earned_points(amount);
+  allowance = std::min(get_capacity(id), allowance + get_burst_points(points) + (kPeriodsPerMinute * points));
 }
 
 void ReferenceModel::charge_actions(AccountId id, std::size_t action_count) {

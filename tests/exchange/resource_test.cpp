@@ -30,7 +30,7 @@ class ResourceTest : public DefaultRulesTest {
 
 TEST_F(ResourceTest, TransferThatCreatesAccountPaysEntryFee) {
   start_with_dollars({8});
-  for (std::uint64_t number = 1; number <= 100; ++number) add_request(0, {Transfer{make_key(number), 1}});
+  for (std::uint64_t number = 1; number <= 20; ++number) add_request(0, {Transfer{make_key(number), 1}});
   EXPECT_THAT(select_events<EntryFeePaid>(execute_block()), SizeIs(7));
   EXPECT_EQ(get_totals().account_count, 8);
   EXPECT_EQ(get_totals().insurance_fund, 7 * kDollar);
@@ -134,13 +134,23 @@ TEST_F(ResourceTest, DustOrdersDoNotCountTowardsMatchLimit) {
 TEST_F(ResourceTest, EmptiedAccountAddsNoHistoryOnceItsAllowanceIsSpent) {
   start_with_dollars({1'000});
   execute_request(0, {Withdraw{1'000 * kDollar}});
-  EXPECT_EQ(send_flood(0, 5'000), 2'000);
+  EXPECT_EQ(send_flood(0, 5'000), 100);
   block_.time_ms += 600'000;
   EXPECT_EQ(send_flood(0, 10), 0);
   EXPECT_EQ(send_flood(0, 10, Deposit{make_key(0), 1}), 0);
   EXPECT_EQ(send_flood(1, 10), 0);
   EXPECT_EQ(check_request({.signer = make_key(0), .actions = {CancelOrder{{1}}}}).refusal, RejectReason::rate_limited);
   EXPECT_FALSE(check_request({.signer = kOracleKeys[0], .actions = {UpdateOraclePrices{}}}).refusal);
+}
+
+TEST_F(ResourceTest, NewAccountGetsLargeAllowanceOnlyWithCollateral) {
+  block_interval_ms_ = 1;
+  start_with_dollars({1, 100, 100});
+  execute_request(2, {Transfer{make_key(3), 1}});
+  // Each sum is the initial allowance plus the reserve.
+  EXPECT_EQ(send_flood(0, 5'000), 50 + 56);
+  EXPECT_EQ(send_flood(3, 5'000), 50 + 50);
+  EXPECT_EQ(send_flood(1, 5'000), 1'060 + 1'066);
 }
 
 TEST_F(ResourceTest, AccountWithoutAllowanceStillCancelsOrdersAndRevokesKeys) {
@@ -199,7 +209,7 @@ TEST_F(ResourceTest, TransferredCollateralEarnsNoAllowanceForThePast) {
   block_.time_ms += 600'000;
   add_request(0, {Transfer{make_key(1), 1'000'000 * kDollar}});
   for (int count = 0; count < 2'000; ++count) add_request(1, {Withdraw{1}});
-  EXPECT_THAT(select_events<Withdrawn>(execute_block()), SizeIs(1'006));
+  EXPECT_THAT(select_events<Withdrawn>(execute_block()), SizeIs(56));
 }
 
 TEST_F(ResourceTest, TenMillionDollarsSustain100000ActionsPerSecond) {

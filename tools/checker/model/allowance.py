@@ -3,10 +3,16 @@
 from .state import PERIOD_MS, Account, State
 
 ACTION_POINTS = 40
-BASE_CAPACITY = 40_000
+BASE_CAPACITY = 2_000
+BURST_PER_EARNED_POINT = 4_000
+MAX_BURST = 38_000
 PERIODS_PER_MINUTE = 240
 ORDERS_PER_SCAN_ACTION = 16
 MIN_ALLOWANCE = -(2**31)
+
+
+def compute_burst(points: int) -> int:
+    return min(MAX_BURST, BURST_PER_EARNED_POINT * max(0, points))
 
 
 def charge_actions(account: Account, action_count: int) -> None:
@@ -28,7 +34,8 @@ class Allowances(State):
         return min(10 * self.limits["max_actions_per_second"], base + self.get_earned_points(account.collateral))
 
     def get_capacity(self, refill: int) -> int:
-        return min(ACTION_POINTS * self.limits["max_actions_per_second"], BASE_CAPACITY + PERIODS_PER_MINUTE * refill)
+        points = BASE_CAPACITY + compute_burst(refill - 1) + PERIODS_PER_MINUTE * refill
+        return min(ACTION_POINTS * self.limits["max_actions_per_second"], points)
 
     def get_refilled_allowance(self, account: Account) -> int:
         if period_count := self.now_ms // PERIOD_MS - account.refill_time_ms // PERIOD_MS:
@@ -45,5 +52,6 @@ class Allowances(State):
         account.allowance, account.refill_time_ms = self.get_refilled_allowance(account), self.now_ms
 
     def grant_deposit_allowance(self, account: Account, amount: int) -> None:
-        allowance = account.allowance + PERIODS_PER_MINUTE * self.get_earned_points(amount)
+        points = self.get_earned_points(amount)
+        allowance = account.allowance + compute_burst(points) + PERIODS_PER_MINUTE * points
         account.allowance = min(self.get_capacity(self.get_refill(account)), allowance)
