@@ -34,7 +34,7 @@ run, including liquidation and deleveraging. The only mismatch was the division 
 a rule that had changed while the model was being written.
 
 The encodings of the history file and of the disk records had no page yet, so they were taken from the declarations in
-`src/client` and `src/storage`.
+`src/tools/client` and `src/validator/storage`.
 
 One reported violation was the checker's own error. A fault run lost the quorum again 0.85 s after a heal, for 30 s, and the
 verdict charged those 30 s to the first heal. A heal that the next loss ends within 5 s, before any new commit, is now
@@ -78,7 +78,26 @@ stalled for 8.2 s in the same seconds, which points to CPU starvation. The time 
 
 ## The campaign on 100 validators
 
-[docs/testing.md](../docs/testing.md#results-on-100-validators) has the results. A rehearsal on 10 validators, three to a four-core
+Two campaigns ran before release 0.1.0, with 250 ms blocks, at 20,000 orders/s on 34 eight-core machines. Neither found a violation.
+
+| Fault | Measure | Bound | `419e93f` | `db546bb` |
+|---|---|---|---|---|
+| All | Requests sent; committed | | 16.5 M; 10.0 M | 5.6 M; 4.0 M |
+| Leader killed, or paused for 3 s | Count; longest gap between commits | 5 s | 12; 0.7 s | 7; 0.6 s |
+| The next 33 leaders killed at once | Gap between commits | 5 s | 1.1 s | 3.0 s |
+| 30 s without a quorum | Partitions; one-way; healed with exactly 67 | | 10; 4; 5 | 2; 1; 1 |
+| | Last order accepted | 1 s | 0.7 s | 0.7 s |
+| | Largest memory growth, until 6 s after the heal | 128 MiB | 17 MiB | 12 MiB |
+| | Heal to the commit of a new order | 5 s | 0.8 to 1.9 s | 0.7 and 1.3 s |
+| Power loss on every machine | Disks with each block that a client had heard | 67 | 100 | 100 |
+| | Process start to the commit of a new order | 5 s | 4.4 s | 4.0 s |
+| Restarts after kills and the power loss | Count; slowest rejoin | 30 s | 139; 5.9 s | 137; 5.1 s |
+| Old, empty and damaged disks, 9 at a time, while 24 lie | Count; slowest rejoin | 30 s | 18; 11.7 s | 9; 8.6 s |
+| 33 lie, with every behavior | Duration; longest gap between commits | 5 s | 100 s; 1.2 s | 30 s; 0.9 s |
+| | Most memory of an honest validator on that chain | | 935 MiB | 886 MiB |
+| | Double signatures on that chain: honest; lying | 0; any | 0; 14 | 0; 6 |
+
+A rehearsal on 10 validators, three to a four-core
 machine, needed 7.3 s from the process start after a power loss to the first new commit. 4 to 6 s of it was the snapshot restore,
 which was then made about twice as fast. The rehearsal's machines had half the cores, so the later 4.4 s is not that change's gain alone.
 

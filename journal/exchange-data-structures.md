@@ -33,7 +33,7 @@ inflated absolute times. Rows below use that method unless they say otherwise; e
 | One record for an order's queue links and hash chain link | 1981, 1875; 1786, 1667 | 6%, and 27 MiB |
 | Prefetch the next free slot, emptied price levels and the predicted new rank of a position | 1592, 1471; 1334, 1255 | 7% |
 | Batches of 64 actions instead of 128 (not kept) | 1471, 1511; 1255, 1304 | -3% |
-| Derived tables updated in place with an undo log (a change in `src/state`) | 1172, 922; 1413, 1068 | 23% |
+| Derived tables updated in place with an undo log (a change in `src/exchange/state`) | 1172, 922; 1413, 1068 | 23% |
 | Tree nodes of 15 entries, which fit 4 cache lines with the store's link | 922, 890; 1068, 957 | 3 to 10%, and 19 MiB |
 
 Prefetching in the rebuild of the indexes cut a snapshot restore from 3.7 s to 2.2 s (one run each, different cores).

@@ -55,3 +55,23 @@ that too little for short block intervals, and a limit on the whole timeout repl
 - The restart check required a block that retention had pruned below the snapshot.
 - The hour without a quorum showed 2.8 MB of growth, all of it the simulated clients' records of refused requests.
 - The fuzzer replayed messages recorded later in the same run, and so held honest signatures from the future.
+
+## The campaign before release 0.1.0
+
+`furrow-sim --first-seed 1 --seed-count 100000 --jobs 22` at commit `db546bb`, on a shared 32-core machine:
+
+| Measure | Value |
+|---|---|
+| Seeds passed | 100,000 of 100,000, of which 200 at 100 validators |
+| CPU time, wall time | 125 core-minutes, 6 minutes |
+| Simulated time, events | 265 hours, 1.52 billion |
+| Committed blocks, discarded shadow states | 3,892,819; 1,465,965 |
+| Process starts, lost disks, snapshot restores | 1,201,187; 64,579; 191,867 |
+| Executed requests, fills, liquidations | 11,595,310; 2,728,685; 15,970 |
+| Heals without Byzantine validators | 96,646; the slowest new commit took 4,320 ms |
+| Heals with Byzantine validators | 103,365; 6 took over 5 s, the slowest 6,045 ms |
+
+The 5 s bound has the least margin at a 200 ms round trip with exactly a quorum, one member of which must catch up first.
+
+All 28 planted bugs were caught at that commit. At `79fa848`, `peer_message_fuzzer` ran 1,956 inputs in 7 minutes
+without a failure; it is slow because each input starts a cluster.

@@ -18,7 +18,7 @@ therefore merge up to 16 blocks under one certificate.
 
 Peers are chosen at random, and a request is repeated elsewhere after 3 times the median response time. Ranking peers by measured
 speed was considered and dropped: a liar can be fast until it is chosen, whereas a random choice gives it a third of the requests
-until its first failure. `tests/sync` runs 13 kinds of faulty peer, 33 at a time.
+until its first failure. `tests/validator/sync` runs 13 kinds of faulty peer, 33 at a time.
 
 Measured with 4 validators on a shared 32-core machine, 2 million resting orders and 20,000 orders/s, after a pause of 30 s: 2.6 to
 2.9 s with 250 ms blocks, and 1.8, 3.1, 3.5 and 6.3 s with 25 ms blocks. The 6.3 s run suggested a limit in the sequential header

@@ -40,11 +40,12 @@ std::vector<Setting> list_network_settings(NodeConfig& config) {
       {"network.max_total_queue_bytes", refer_to_integer(network.max_total_queue_bytes, 2 * kMaxBulkMessageBytes),
        "Unsent messages of one lane for all peers. Beyond it the link with the longest queue is closed."},
       {"network.control_messages_per_s", refer_to_integer(network.control_messages_per_s),
-       "Consensus messages and hints from one peer, plus 16 for each block. Beyond it the peer is read more slowly."},
+       "Consensus messages and hints from one peer, plus an allowance for each block. Beyond it the peer is read more "
+       "slowly."},
       {"network.control_bytes_per_s", refer_to_integer(network.control_bytes_per_s),
-       "The same in bytes, plus 32 KiB for each block."},
+       "The same in bytes, plus 96 KiB for each min_block_interval_ms."},
       {"network.bulk_messages_per_s", refer_to_integer(network.bulk_messages_per_s),
-       "Batches and sync messages from one peer, plus 4 for each block."},
+       "Batches and sync messages from one peer, plus an allowance for each block."},
       {"network.max_unauthenticated_connections", refer_to_integer(network.max_unauthenticated_connections),
        "Unfinished handshakes, in addition to two for each peer."},
   };
@@ -117,7 +118,7 @@ std::vector<Setting> list_execution_settings(NodeConfig& config) {
       {"execution.max_backlog_bytes", refer_to_integer(execution.max_backlog_bytes),
        "Blocks that wait for execution, in addition to the genesis max_uncommitted_bytes."},
       {"signatures.use_vector_kernel", &config.verifier.use_vector_kernel,
-       "false verifies with libsodium even where the processor has AVX-512 IFMA."},
+       "false verifies with libsodium, and disables both the AVX-512 IFMA and the AVX2 kernel."},
       {"signatures.key_cache_capacity_bytes", refer_to_integer(config.verifier.key_cache_capacity_bytes, 0),
        "Precomputed tables for the public keys that sign most often."},
   };
