@@ -227,11 +227,14 @@ void SimulatedDisk::restore_image(const Image& image) {
 }
 
 bool SimulatedDisk::contains_durably(ByteView bytes) const {
-  // A first pass over the tails avoids scanning old files for a recent write.
-  for (const std::size_t max_size : {4 * kKibibyte, std::numeric_limits<std::size_t>::max()}) {
+  // The searched tails grow geometrically, so the cost depends on the age of the write and not on the file size.
+  bool has_unsearched_bytes = true;
+  for (std::size_t max_size = 4 * kKibibyte; has_unsearched_bytes; max_size *= 4) {
+    has_unsearched_bytes = false;
     for (const auto& [name, inode] : synced_directory_ | std::views::reverse) {
       const ByteView synced = ByteView{inode->written}.first(inode->synced_size);
       if (contains_bytes(synced.last(std::min(max_size, synced.size())), bytes)) return true;
+      has_unsearched_bytes |= synced.size() > max_size;
     }
   }
   return false;
