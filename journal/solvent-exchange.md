@@ -28,8 +28,8 @@ change of a mark price, before any withdrawal. A withdrawal is paid only if the 
 | Fill-or-kill with fill checks | Undo a partial match; count conservatively; predict | Predict with the same step function over a map of changed accounts. The store has no savepoints, and a conservative count rejects orders that would fill. |
 | Which market caused a deficit | Exposure; loss since entry; loss since the last complete pass | The last. The account was solvent then, so these losses add up to at least the deficit, and a counterparty returns only what it gained in that move. |
 | Slippage that the fund pays | The maintenance margin (5%); none; the liquidation fee (0.5%) | 0.5%, and only for a bankrupt account. 5% is a prize for an accomplice's bid. None makes nearly every bankruptcy a deleveraging. |
-| A solvent account without liquidity | Wait; deleverage at the mark | Wait until half of the maintenance margin. Waiting longer lets funding make it bankrupt at constant prices. |
-| A deficit that nobody can pay | Charge all accounts; charge the winners of other markets; suspend withdrawals | Suspend, with `fund_insurance` to end it. The first breaks isolation. The second misses winners who have closed, so it still needs the third. Not built. |
+| A solvent account without liquidity | Wait; deleverage all; deleverage the missing part | The missing part, at the mark. Waiting until half of the maintenance margin let a pair turn $20,200 into $22,360 with a 7.7% decline and a 5% gap. Deleveraging all takes more from counterparties than solvency needs. |
+| A deficit that nobody can pay | Charge all accounts; charge the winners of other markets; suspend withdrawals | Suspend, with `fund_insurance` to end it. The first breaks isolation. The second misses winners who have closed, so it still needs the third. Accounts without a position since before the deficit are exempt, and cannot receive transfers from the others. |
 | Withdrawals against a stale position | Allow; forbid; full initial margin | Full initial margin, which also covers transfers and losing trades in other markets. |
 | Funding for each account as an event | Emit one per position; derive it | Derive it from `funding_applied`. Events would be up to 25 million per interval. |
 
@@ -72,6 +72,8 @@ A separate review then traded against these rules on a four-validator localnet. 
 | A rejected fill-or-kill order was charged after its scan, at 16 steps per action | 2,000 accounts of $3 kept the chain busy for 10 s | The allowance limits the scan, at one step per action. A shared budget would let one account reject others' orders. |
 | An account with a position and under $1 of collateral earned no allowance | With $30 of equity it could not close once its reserve was spent | A position earns the base rate. |
 | An imported account could exceed 32 reduce-only orders, and each fill visited all | With 100,000 of them, one order took 21 s | Visit the first 32. Cancelling the others at the upgrade would lose resting orders. |
+| An account near its maintenance margin was revalued whenever any market moved | 1.6 million positions added 20 ms to each such block | Revalue only the markets that moved: 2 to 3 ms of CPU time for one market, and still about 40 ms for all 400. A budget would leave the deficit unknown. |
+| Each new account had 2,000 actions for at most $1 | Calculated: 18,000 accounts fill the request log | 100 actions, and the former amount from $100 of collateral. A lower limit for all would break ordinary traders' bursts. |
 
 ## Cost
 

@@ -39,6 +39,21 @@ Rejection check_debit(BlockContext& block, AccountHandle account, Amount amount,
   return std::nullopt;
 }
 
+bool are_withdrawals_suspended(const BlockContext& block) {
+  // Between new mark prices and their liquidation pass, the deficit is unknown.
+  const bool is_pass_due =
+      block.globals.block_step == BlockStep::mark_prices && block.globals.needs_liquidation_pass != 0;
+  return is_pass_due || block.state.get_uncovered_deficit(block.globals) != 0;
+}
+
+// Returns whether the account has had no position since covered_height, when the exchange could pay every account.
+bool is_idle(const BlockContext& block, const Account& account) {
+  const Height covered_height = block.globals.covered_height;
+  if (covered_height.value == 0 || account.has_position != 0) return false;
+  return account.portfolio == kNoSlot ||
+         block.state.portfolios.get_portfolio(kNewestLayer, account.portfolio).last_fill_height <= covered_height;
+}
+
 void debit_account(BlockContext& block, AccountHandle account, Amount amount) {
   account->collateral -= amount;
   block.state.portfolios.request_margin_check(*account.record);
@@ -55,10 +70,9 @@ void pay_entry_fee(BlockContext& block, AccountHandle account, Amount fee) {
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const Withdraw& action) {
   if (const Rejection rejection = check_debit(block, context.account, action.amount)) return rejection;
-  // Between new mark prices and their liquidation pass, the deficit is unknown.
-  const bool is_pass_due =
-      block.globals.block_step == BlockStep::mark_prices && block.globals.needs_liquidation_pass != 0;
-  if (is_pass_due || block.state.get_uncovered_deficit(block.globals) != 0) return RejectReason::withdrawals_suspended;
+  if (are_withdrawals_suspended(block) && !is_idle(block, *context.account.record)) {
+    return RejectReason::withdrawals_suspended;
+  }
   debit_account(block, context.account, action.amount);
   block.globals.net_deposits -= action.amount;
   block.events.emplace_back(Withdrawn{context.index, context.account.allocate_stamp(), action.amount});
@@ -71,6 +85,11 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   if (recipient_id == account.id) return RejectReason::self_transfer;
   const Amount fee = recipient_id ? 0 : block.state.amounts.entry_fee;
   if (const Rejection rejection = check_debit(block, account, action.amount, fee)) return rejection;
+  // An idle recipient could withdraw the amount. A new account is idle.
+  if (are_withdrawals_suspended(block) && !is_idle(block, *account.record) &&
+      is_idle(block, recipient_id ? block.state.accounts.get_account(kNewestLayer, *recipient_id) : Account{})) {
+    return RejectReason::withdrawals_suspended;
+  }
   if (!recipient_id && is_account_table_full(block)) return RejectReason::account_limit;
   pay_entry_fee(block, account, fee);
   debit_account(block, account, action.amount);

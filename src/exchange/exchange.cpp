@@ -101,7 +101,8 @@ void Exchange::apply_liquidations(std::vector<Event>& events) {
 
 void Exchange::end_block(std::vector<Event>& events) {
   apply_liquidations(events);
-  const Globals& globals = state_->globals.get(0);
+  Globals& globals = state_->globals.mutate(0);
+  if (state_->get_uncovered_deficit(globals) == 0) globals.covered_height = globals.height;
   state_->markets.sample_premiums(state_->orders, globals.previous_block_order_id, globals.elapsed_ms);
 }
 

@@ -71,6 +71,35 @@ TEST_F(LiquidationTest, CounterpartyStaysSolventAndWithdrawalsWaitUntilDeficitIs
   EXPECT_THAT(withdraw_one_dollar(2), IsEmpty());
 }
 
+TEST_F(LiquidationTest, IdleAccountWithdrawsDuringDeficitAndReceivesNoSuspendedCollateral) {
+  start_with_dollars({10'100, 20'200, 100'000, 1'000, 1'000});
+  execute_trade(3, 2, 100);
+  execute_trade(2, 3, 100);
+  execute_trade(0, 1, kLots, 0);
+  execute_trade(1, 2, kLots, 1);
+  add_oracle_prices({50'000, 50'000}, 1);
+  set_mark_price(50'000);
+  execute_block();  // Deleverages account 1 against account 2.
+  ASSERT_GT(get_totals().uncovered_deficit, 0);
+  ASSERT_THAT(get_account(2).positions, IsEmpty());
+  const auto events =
+      execute_request(2, {Withdraw{1}, Transfer{make_key(3), 1}, Transfer{make_key(100), 1}, Transfer{make_key(1), 1}});
+  EXPECT_EQ(list_rejections(events), std::vector(3, RejectReason::withdrawals_suspended));
+  EXPECT_EQ(select_events<Transferred>(events).at(0).recipient.id, AccountId{1});
+  for (const std::uint32_t account : {3, 4}) add_request(account, {Withdraw{get_account(account).collateral}});
+  EXPECT_THAT(select_events<Withdrawn>(execute_block()), SizeIs(2));
+}
+
+TEST_F(LiquidationTest, ImportedBadDebtSuspendsWithdrawalsOfAllAccounts) {
+  StateRecords records{.net_deposits = 10 * kDollar};
+  records.markets.resize(config_.markets.size());
+  records.accounts = {{make_key(0), 100 * kDollar}, {make_key(1), -90 * kDollar}};
+  chain_ = std::make_unique<Chain>(config_, 1);
+  chain_->import_records(records);
+  execute_block();
+  EXPECT_THAT(withdraw_one_dollar(0), ElementsAre(RejectReason::withdrawals_suspended));
+}
+
 TEST_F(LiquidationTest, WithdrawalsWaitForBankruptAccountsInBacklogAndBudgetCountsTime) {
   config_.limits.max_liquidation_steps_per_second = 4;
   start_with_dollars({1'000'000, 10'100, 10'100});

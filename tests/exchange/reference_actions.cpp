@@ -193,9 +193,15 @@ ReferenceModel::Outcome ReferenceModel::check_debit(AccountId id, const Integer&
   return {};
 }
 
+bool ReferenceModel::is_withdrawal_suspended(const ModelAccount& account) const {
+  if (!is_pass_pending_ && pending_deficit_ <= insurance_fund_) return false;
+  return covered_height_.value == 0 || !account.positions.empty() ||
+         account.fill_heights.upper_bound(covered_height_) != account.fill_heights.end();
+}
+
 ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const Withdraw& action) {
   if (const Outcome outcome = check_debit(id, action.amount)) return outcome;
-  if (is_pass_pending_ || pending_deficit_ > insurance_fund_) return RejectReason::withdrawals_suspended;
+  if (is_withdrawal_suspended(accounts_[id.value])) return RejectReason::withdrawals_suspended;
   accounts_[id.value].collateral -= action.amount;
   net_deposits_ -= action.amount;
   events_.emplace_back(Withdrawn{action_index_, stamp_account(id), action.amount});
@@ -216,6 +222,10 @@ ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const Transfe
   const bool is_new = !find_account(action.recipient);
   const Integer fee = is_new ? get_entry_fee() : 0;
   if (const Outcome outcome = check_debit(id, action.amount + fee)) return outcome;
+  if (is_withdrawal_suspended(accounts_[id.value]) &&
+      !is_withdrawal_suspended(is_new ? ModelAccount{} : accounts_[find_account(action.recipient).value().value])) {
+    return RejectReason::withdrawals_suspended;
+  }
   if (is_new && accounts_.size() == config_.limits.max_accounts) return RejectReason::account_limit;
   accounts_[id.value].collateral -= action.amount;
   const AccountId recipient = credit_account(action.recipient, action.amount);

@@ -33,6 +33,7 @@ std::vector<Event> ReferenceModel::execute_block(const TestBlock& block) {
   if (is_pass_due_) run_liquidation_pass();
   is_pass_pending_ = false;
   for (const RequestBody& request : block.requests) execute_request(request);
+  if (pending_deficit_ <= insurance_fund_) covered_height_ = height_;
   sample_premiums(static_cast<std::int64_t>(std::min<UnixTimeMs>(now_ms_ - previous_time_ms, 1'000)));
   return std::exchange(events_, {});
 }

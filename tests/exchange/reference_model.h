@@ -108,6 +108,7 @@ class ReferenceModel {
   Outcome apply_action(AccountId id, const FundInsurance& action);
   [[nodiscard]] Integer get_entry_fee() const { return convert_to_units(config_.resource_prices.entry_fee_micros); }
   void pay_entry_fee(AccountId id, const Integer& fee);
+  [[nodiscard]] bool is_withdrawal_suspended(const ModelAccount& account) const;
   [[nodiscard]] Outcome check_debit(AccountId id, const Integer& amount) const;
   // Negative while the account has free recorded cancels left.
   [[nodiscard]] std::int64_t count_paid_cancels(AccountId id) const;
@@ -200,6 +201,7 @@ class ReferenceModel {
   UnixTimeMs funding_time_ms_ = 0;
   bool has_backlog_ = false;
   Integer pending_deficit_;
+  Height covered_height_;
   OrderId last_order_id_;
   TradeId last_trade_id_;
   Integer net_deposits_;

@@ -22,11 +22,15 @@ void SolvencyAuditor::audit_block(const std::vector<Event>& events) {
       if (order->resting_quantity.value > 0) audit_order_price(order->market, order->side, order->price);
     } else if (const auto* funding = std::get_if<FundingApplied>(&event)) {
       audit_funding(*funding);
+    } else if (const auto* transfer = std::get_if<Transferred>(&event)) {
+      if (!is_idle(transfer->account.id)) involved_accounts_.insert(transfer->recipient.id);
+      ledger_.apply_event(event);
     } else {
       ledger_.apply_event(event);
       if (std::holds_alternative<AccountLiquidated>(event)) liquidated_equity_.reset();
     }
   }
+  if (ledger_.get_total_claims() <= get_assets()) involved_accounts_.clear();
   has_recent_price_loss_ = deleveraging_loss_ > previous_deleveraging_loss;
   check_property(get_total_gain() <= max_total_gain_, "riskless profit: the accounts gained {} without a price change",
                  get_total_gain() - max_total_gain_);
@@ -46,6 +50,7 @@ Amount SolvencyAuditor::get_total_gain() const {
 
 void SolvencyAuditor::audit_fill(const Fill& fill) {
   const AccountId taker = fill.taker.account.id;
+  involved_accounts_.insert({taker, fill.maker.account.id});
   if (fill.kind != FillKind::trade && !liquidated_equity_) {
     liquidated_equity_ = ledger_.get_equity(taker);
     chargeable_deficit_ = std::max<Amount>(0, -*liquidated_equity_);
@@ -105,9 +110,12 @@ void SolvencyAuditor::audit_funding(const FundingApplied& funding) {
 
 void SolvencyAuditor::audit_withdrawal(const Withdrawn& withdrawal) {
   ledger_.apply_event(withdrawal);
-  const Amount assets = ledger_.get_net_deposits() + config_->initial_insurance_fund;
-  check_property(ledger_.get_total_claims() <= assets, "solvency: account {} withdrew {}, leaving {} for claims of {}",
-                 withdrawal.account.id, withdrawal.amount, assets, ledger_.get_total_claims());
+  Amount claims = 0;
+  for (AccountId id; id.value < ledger_.get_account_count(); ++id.value) {
+    if (is_idle(id) || !is_idle(withdrawal.account.id)) claims += std::max<Amount>(0, ledger_.get_equity(id));
+  }
+  check_property(claims <= get_assets(), "solvency: account {} withdrew {}, leaving {} for claims of {}",
+                 withdrawal.account.id, withdrawal.amount, get_assets(), claims);
 }
 
 void SolvencyAuditor::audit_mark_price(const MarkPriceUpdated& update) {

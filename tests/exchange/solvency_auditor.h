@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "event_ledger.h"
@@ -10,6 +11,7 @@ namespace furrow::exchange {
 // Checks the properties of docs/exchange.md on the events of a chain. A copy is a fork.
 //
 // - solvency: a withdrawal is paid only if the money that remains covers every account's positive equity.
+//   For an idle account, it has to cover that of all idle accounts.
 // - riskless profit: all accounts together gain only from a change of a mark price, and across an oracle outage only
 //   on positions that they held before it. What deleveraging takes from a counterparty counts as a gain. The fund
 //   may add the documented slippage for a bankrupt account.
@@ -31,6 +33,10 @@ class SolvencyAuditor {
 
  private:
   [[nodiscard]] Amount get_total_gain() const;
+  [[nodiscard]] Amount get_assets() const { return ledger_.get_net_deposits() + config_->initial_insurance_fund; }
+  [[nodiscard]] bool is_idle(AccountId id) const {
+    return !involved_accounts_.contains(id) && ledger_.get_maintenance_margin(id) == 0;
+  }
   void audit_order_price(MarketId market, Side side, Price price);
   // These apply their event to the ledger.
   void audit_fill(const Fill& fill);
@@ -47,6 +53,8 @@ class SolvencyAuditor {
 
   const ExchangeConfig* config_;
   EventLedger ledger_;
+  // Since the last block that ended solvent, each had a fill or a transfer from an account that was not idle.
+  std::set<AccountId> involved_accounts_;
   std::vector<SignedQuantity> open_interests_before_outage_;
   std::vector<std::pair<Price, Price>> mark_ranges_;
   std::optional<Amount> liquidated_equity_;  // At the start of the liquidation in progress.

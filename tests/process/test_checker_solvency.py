@@ -76,6 +76,17 @@ def test_solvency_verdict(events: list[Record], expected_message: str | None) ->
         assert expected_message in summary.examples["solvency"][0]
 
 
+@pytest.mark.parametrize("has_transfer", [False, True])
+def test_idle_account_withdraws_during_deficit_unless_it_received_a_gain(has_transfer: bool) -> None:
+    summary, idle_account = Summary(), 2
+    ledger = Ledger({"markets": [{"initial_price": 100}], "initial_insurance_fund": INITIAL_FUND}, summary)
+    deposits = [make_payment("Deposited", account, 1000) for account in (LONG, SHORT, idle_account)]
+    ledger.apply_block(1, True, [*deposits, make_fill(LONG, SHORT, 100, 100) | {"trade_id": 1}])
+    transfers = [make_payment("Transferred", SHORT, 1) | {"recipient": {"id": idle_account}}] if has_transfer else []
+    ledger.apply_block(2, True, [make_mark(50), *transfers, make_payment("Withdrawn", idle_account, 1000)])
+    assert len(summary.examples["solvency"]) == int(has_transfer)
+
+
 @pytest.mark.parametrize(
     ("blocks", "is_gapless"), [([[1, 2], [3]], True), ([[2]], False), ([[1, 3]], False), ([[1, 2], [2]], False)]
 )

@@ -35,6 +35,9 @@ class Ledger:
         self.exposed_balances: set[_Balance] = set()
         self.deficits: dict[_Balance, int] = {}
         self.are_deficits_current = True
+        # Since the last block that ended solvent, each had a fill or a transfer from an account that was not idle.
+        self.involved_account_ids: set[int] = set()
+        self.has_been_solvent = False  # At the end of an enforced block.
         self.height = 0
         self.is_enforced = False
 
@@ -61,6 +64,10 @@ class Ledger:
                 self.update_deficit(balance)
         return sum(self.deficits.values())
 
+    def is_idle(self, account_id: int) -> bool:
+        is_involved = account_id in self.involved_account_ids or self.balances[account_id].positions
+        return self.has_been_solvent and not is_involved
+
     def check_solvency(self, holds: bool, message: str) -> None:
         if self.is_enforced:
             self.summary.check_promise(Promise.SOLVENCY, holds, f"height {self.height}: {message}")
@@ -82,6 +89,7 @@ class Ledger:
         taker_lots = -fill["quantity"] if fill["taker_side"] else fill["quantity"]
         for role, lots in (("maker", -taker_lots), ("taker", taker_lots)):
             party = fill[role]
+            self.involved_account_ids.add(party["account"]["id"])
             self.fund += party["fee"]
             cash = -lots * fill["price"] - party["fee"] - party["funding_payment"]
             growth = self.change_balance(party["account"]["id"], cash, (fill["market"], lots))
@@ -92,6 +100,8 @@ class Ledger:
         account_id, amount = event["account"]["id"], event["amount"]
         if event["type"] == "Transferred":
             self.change_balance(event["recipient"]["id"], amount)
+            if not self.is_idle(account_id):
+                self.involved_account_ids.add(event["recipient"]["id"])
             account_sign = -1
         else:
             account_sign, fund_sign = PAYMENT_SIGNS[event["type"]]
@@ -103,7 +113,7 @@ class Ledger:
         if event["type"] == "Withdrawn":
             deficit = self.sum_deficits()
             message = f"account {account_id} withdrew {amount} with a fund of {self.fund} for deficits of {deficit}"
-            self.check_solvency(deficit <= self.fund and self.assets >= 0, message)
+            self.check_solvency((deficit <= self.fund or self.is_idle(account_id)) and self.assets >= 0, message)
 
     def apply_price(self, event: Record) -> None:
         market = event["market"]
@@ -127,6 +137,9 @@ class Ledger:
                 self.apply_payment(event)
             else:
                 self.apply_price(event)
+        if is_enforced and self.sum_deficits() <= self.fund:
+            self.has_been_solvent = True
+            self.involved_account_ids.clear()
 
     def check_total_equity(self) -> None:
         total = sum(map(self.compute_equity, self.balances.values())) + self.fund

@@ -16,6 +16,16 @@ class Collateral(Liquidation):
         self.total_collateral: int = config["initial_insurance_fund"]
         self.deposit_ids: OrderedDict[int, None] = OrderedDict()
         self.highest_evicted_deposit_id = -1
+        self.covered_height = 0
+
+    def has_uncovered_deficit(self) -> bool:
+        return self.pending_deficit > self.insurance_fund
+
+    def is_idle(self, account: Account | None) -> bool:
+        """`account` is None for one that a transfer would create."""
+        if self.covered_height == 0:
+            return False
+        return account is None or (not account.positions and account.last_fill_height <= self.covered_height)
 
     def get_table_fee(self, entry_count: int) -> int:
         return self.entry_fee if 4 * entry_count >= self.limits["max_accounts"] else 0
@@ -85,7 +95,7 @@ class Collateral(Liquidation):
     def withdraw_collateral(self, account: Account, action_index: int, amount: int) -> str | None:
         if reason := self.check_debit(account, amount):
             return reason
-        if self.pending_deficit > self.insurance_fund:
+        if self.has_uncovered_deficit() and not self.is_idle(account):
             return "withdrawals_suspended"
         self.debit_account(account, amount)
         self.total_collateral -= amount
@@ -106,6 +116,12 @@ class Collateral(Liquidation):
         fee = 0 if recipient_key in self.accounts else self.entry_fee
         if reason := self.check_debit(account, amount, fee):
             return reason
+        if (
+            self.has_uncovered_deficit()
+            and not self.is_idle(account)
+            and self.is_idle(self.accounts.get(recipient_key))
+        ):
+            return "withdrawals_suspended"
         if (recipient := self.credit_account(recipient_key, amount)) is None:
             return "account_limit"
         self.debit_account(account, amount)

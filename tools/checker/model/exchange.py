@@ -107,6 +107,8 @@ class Exchange(Collateral, Orders, Prices):
         if is_pass_due:
             self.run_liquidation_pass()
         receipts += _split_events(self.take_events()) + self.execute_requests(taking_requests)
+        if not self.has_uncovered_deficit():
+            self.covered_height = self.height
         self.sample_premiums(elapsed_ms, previous_order_id)
         return receipts
 
