@@ -59,9 +59,14 @@ std::vector<PeerIndex> ProposalSender::choose_relays(const Proposal& proposal) {
   return relays;
 }
 
-void ProposalSender::send_proposal(Proposal proposal, MonotonicTime now) {
+Duration ProposalSender::send_proposal(Proposal proposal, MonotonicTime now) {
   const std::vector<PeerIndex> relays = choose_relays(proposal);
-  if (relays.empty()) return replica_.broadcast_message(std::move(proposal));
+  const Duration upload_time =
+      estimate_upload_time(proposal, relays.empty() ? replica_.links.get_connected_peers().size() : relays.size() + 1);
+  if (relays.empty()) {
+    replica_.broadcast_message(std::move(proposal));
+    return upload_time;
+  }
 
   Outbox& outbox = replica_.context.outbox;
   std::vector<PeerIndex> others = replica_.links.get_connected_peers();
@@ -81,6 +86,7 @@ void ProposalSender::send_proposal(Proposal proposal, MonotonicTime now) {
   const MonotonicTime latest_time =
       now + get_expected_round_time() * 3 / 2 + estimate_upload_time(proposal, 2 * relay_count_) + kMaxFallbackSlack;
   fallback_ = {std::move(proposal), latest_time, latest_time, replica_.links.get_connected_peers().size()};
+  return upload_time;
 }
 
 void ProposalSender::handle_received_proposal(PeerIndex peer, const Proposal& proposal) {

@@ -14,7 +14,8 @@ class ProposalSender {
  public:
   explicit ProposalSender(const Replica& replica);
 
-  void send_proposal(Proposal proposal, MonotonicTime now);
+  // Returns how long the upload takes at 1 Gbit/s.
+  [[nodiscard]] Duration send_proposal(Proposal proposal, MonotonicTime now);
   // `proposal` came from `peer`, and is of the first valid block of the current height. It is relayed at most once.
   void handle_received_proposal(PeerIndex peer, const Proposal& proposal);
   void advance(const VoteCollector& votes, NextDeadline& deadline);

@@ -79,12 +79,12 @@ std::optional<VerifiedProposal> Proposer::advance(Instant now, NextDeadline& dea
   proposed_height_ = proposal->block->height;
   std::size_t action_count = 0;
   for (const BlockTree::Node* node : branch.nodes) action_count += node->block->get_action_count();
-  slow_leader_detector_.start_round(action_count, now.monotonic);
   Proposal message = *proposal;
   if (!is_unpaced_block(message.block->height, parent)) {
     message.lateness_us = static_cast<std::uint32_t>(replica_.pacer.record_own_proposal(now.monotonic).count());
   }
-  sender_.send_proposal(std::move(message), now.monotonic);
+  const Duration upload_time = sender_.send_proposal(std::move(message), now.monotonic);
+  slow_leader_detector_.start_round(action_count, now.monotonic + upload_time);
   sender_.advance(votes_, deadline);
   // For audits only: nothing waits for it.
   replica_.safety_log.persist_record(now.monotonic);

@@ -30,17 +30,18 @@ void apply_self_demotion(const Chain& chain, const LeaderSchedule& schedule, con
   data.demotions.push_back({block.proposer, term + term_count});
 }
 
-void SlowLeaderDetector::start_round(std::size_t action_count, MonotonicTime now) {
-  proposal_time_ = action_count <= kMaxJudgedActionCount ? std::optional{now} : std::nullopt;
+void SlowLeaderDetector::start_round(std::size_t action_count, MonotonicTime upload_end_time) {
+  upload_end_time_ = action_count <= kMaxJudgedActionCount ? std::optional{upload_end_time} : std::nullopt;
   vote_count_ = 0;
 }
 
 void SlowLeaderDetector::record_vote(std::optional<Duration> typical_round, MonotonicTime now) {
   ++vote_count_;
-  if (vote_count_ != std::min(kEarlyVoteCount, chain_.get_max_faulty_count()) || !typical_round || !proposal_time_)
+  if (vote_count_ != std::min(kEarlyVoteCount, chain_.get_max_faulty_count()) || !typical_round || !upload_end_time_)
     return;
   slow_rounds_ <<= 1;
-  slow_rounds_[0] = now - *proposal_time_ > std::max(*typical_round, chain_.get_min_block_interval()) + kSlowRoundSlack;
+  slow_rounds_[0] =
+      now - *upload_end_time_ > std::max(*typical_round, chain_.get_min_block_interval()) + kSlowRoundSlack;
 }
 
 std::uint32_t SlowLeaderDetector::choose_term_count(Term term) {

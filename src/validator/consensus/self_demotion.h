@@ -17,8 +17,9 @@ class SlowLeaderDetector {
  public:
   explicit SlowLeaderDetector(const Chain& chain) : chain_{chain} {}
 
-  // `action_count` is that of the block's uncommitted ancestors.
-  void start_round(std::size_t action_count, MonotonicTime now);
+  // `action_count` is that of the block's uncommitted ancestors. A healthy validator has sent the proposal by
+  // `upload_end_time`.
+  void start_round(std::size_t action_count, MonotonicTime upload_end_time);
   // Call it for each peer's vote on the latest proposal. `typical_round` is absent until it has been measured.
   void record_vote(std::optional<Duration> typical_round, MonotonicTime now);
   // BlockContent::self_demotion_term_count for a block in `term`.
@@ -28,7 +29,7 @@ class SlowLeaderDetector {
   static constexpr std::size_t kRememberedRoundCount = 4;
 
   const Chain& chain_;
-  std::optional<MonotonicTime> proposal_time_;  // Absent if the round is not judged.
+  std::optional<MonotonicTime> upload_end_time_;  // Absent if the round is not judged.
   std::size_t vote_count_ = 0;
   std::bitset<kRememberedRoundCount> slow_rounds_;
   // The latest request.
