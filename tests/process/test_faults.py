@@ -4,6 +4,7 @@ import json
 import shutil
 import signal
 import time
+from collections.abc import Callable
 from typing import Any
 
 import pytest
@@ -20,9 +21,9 @@ def list_blocks_in_flight(validator: Validator) -> list[Any]:
     return [block for block in blocks if block["stage"] not in ("committed", "discarded") and block["has_shadow_state"]]
 
 
-def try_kill_leader_with_full_pipeline(localnet: Localnet) -> tuple[Validator, list[Any]] | None:
+def try_kill_leader_with_full_pipeline(localnet: Localnet) -> Validator | None:
     """Pauses two voters so that the newest proposal gets no certificate. If three blocks with orders are then in
-    flight, kills their leader and returns it with the blocks."""
+    flight, kills their leader. Returns the leader if the newest block is discarded."""
     leader_index = localnet.validators[0].fetch_json("/v1/status")["leader"]
     leader = localnet.validators[leader_index]
     observer, *paused_voters = (validator for validator in localnet.validators if validator is not leader)
@@ -36,18 +37,28 @@ def try_kill_leader_with_full_pipeline(localnet: Localnet) -> tuple[Validator, l
         leader.kill_process()
     for voter in paused_voters:
         voter.resume_process()
-    return (leader, blocks) if is_full else None
+    if not is_full:
+        return None
+    newest_height = blocks[-1]["height"]
+    localnet.wait_until_ready(min_height=newest_height + 1)
+    if observer.fetch_json(f"/v1/blocks/{newest_height}")["block_id"] is None:
+        return leader
+    # The block was certified before the pause, and its successor took longer than PROPOSAL_WAIT_S.
+    leader.restart_process()
+    leader.wait_until_ready(observer.get_committed_height())
+    return None
 
 
-def test_leader_killed_with_three_blocks_in_flight_leaves_state_equal_to_replay(localnet: Localnet) -> None:
+def test_leader_killed_with_three_blocks_in_flight_leaves_state_equal_to_replay(
+    start_localnet: Callable[..., Localnet],
+) -> None:
+    localnet = start_localnet("--min-block-interval-ms", 50, block_interval_ms=50)
     load = BackgroundLoad(localnet)
-    leader, blocks = wait_until(lambda: try_kill_leader_with_full_pipeline(localnet), "three blocks are in flight")
+    leader = wait_until(lambda: try_kill_leader_with_full_pipeline(localnet), "the third block in flight is discarded")
     survivors = localnet.list_running_validators()
-    localnet.wait_until_ready(min_height=blocks[-1]["height"] + 1)
     wait_for_new_trade(survivors[0])
     report = load.stop_load()
 
-    assert survivors[0].fetch_json(f"/v1/blocks/{blocks[-1]['height']}")["block_id"] is None
     assert report["state_hash_check"]["agreeing_count"] == 3
     assert report["state_hash_check"]["unreachable"] == [leader.api_url]
     for validator in survivors:
