@@ -73,6 +73,19 @@ The new rules and block order may cost 15% more per action. On the idle machine,
 
 Before the funding samples were prefetched, the first row was 2152, 2019, 2432 against 3361, 2533, 2993 on the slower instance, or +39%.
 
+## The snapshot restore
+
+Chunks that arrive together, the indexes and the hash are tasks of the same runner. The books were the longest index, so three tasks share
+them. Elapsed ms on the idle machine:
+
+| Resting orders | a11e3c2 | 1 thread | 4 threads |
+|---|---|---|---|
+| 2 million | 1510, 1154, 1150 | 1517, 1245, 1160 | 1221, 845, 812 |
+| 20 million | | | 6740, 5266, 5341 |
+
+The benchmark delivers one chunk at a time, so the gain of restoring chunks in parallel is not measured. Without it, the restore alone
+misses the target of 5 s from a restart to a commit at 20 million.
+
 ## Not done
 
 Reaching 2,000,000/s needs parallel rules. The cancel and passive phases make no fills, so equity is constant in them and they are
