@@ -28,7 +28,8 @@ class HistoryQueryTest : public GatewayTest, public testing::WithParamInterface<
                         .taker_side = is_taker ? exchange::Side::sell : exchange::Side::buy,
                         .price = {100},
                         .quantity = {quantity}};
-    (is_taker ? fill.taker : fill.maker) = {{kTrader}, {id}, {id / 10}, {remaining}};
+    exchange::FillParty& party = is_taker ? fill.taker : fill.maker;
+    party = {{kTrader}, {id}, {id / 10}, {remaining}};
     return fill;
   }
 
