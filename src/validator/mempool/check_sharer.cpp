@@ -135,6 +135,8 @@ void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now
     const auto entry = claims_.find(digest);
     if (entry != claims_.end() && entry->second.is_assigned) check_delay_ = now - entry->second.creation_time;
   }
+  // Without a queue, the delay was the wait of a small batch for its block, which a faulty leader can lengthen.
+  if (checked.queued_bytes == 0) check_delay_ = {};
   if (claim_requests_.empty()) return;
   if (unsent_claim_.digests.empty()) oldest_unsent_time_ = now;
   for (const Hash& digest : checked.valid_digests) {

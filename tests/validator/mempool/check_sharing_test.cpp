@@ -82,7 +82,8 @@ TEST_F(CheckSharingTest, WaitsLongerForClaimsWhileOwnChecksAreSlow) {
   report_heavy_load();
   const Batch assigned_batch = receive_batch(make_batch_with_first_checker(0));
   driver.advance_time(200ms);
-  driver.deliver_message(BatchesChecked{{assigned_batch.get_digest()}, 1});
+  driver.deliver_message(
+      BatchesChecked{.valid_digests = {assigned_batch.get_digest()}, .request_count = 1, .queued_bytes = 1});
   receive_batch(make_batch_with_first_checker(1));
   driver.advance_time(649ms);
   EXPECT_EQ(take_modes(), (std::vector{Mode::check, Mode::defer}));
