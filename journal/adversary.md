@@ -31,7 +31,7 @@ and the scripted tests keep the plain limit.
 
 ## What it finds in the old logic
 
-The simulator of commit `68bffc2`, built on the components of `a11e3c2`, failed 115 of the seeds 1 to 2,000 of `--scenario mixed`.
+The first version of the adversary, on the components of `a11e3c2`, failed 115 of the seeds 1 to 2,000 of `--scenario mixed`.
 Failures are attributed by the violated check and the strategy in force; only a few traces of each kind were read.
 
 | Fault | Failed seeds | First seeds | Check |
@@ -67,6 +67,11 @@ Both fallbacks of the timer needed a commit or 34 expired terms. The real run's 
 | Batches that got no validity claims held votes for 250 ms, beyond an honest leader's reserve | A listed batch waits less |
 | With exactly a quorum, a restarted validator's two terms of abstention each ran the whole timer | The `too_few_voters` suspicion |
 | A block that execution had ignored was sent again only after 1 s, which demoted an honest leader | 100 ms once a commit has made room |
+| Under a quota smaller than the largest batch, every offer was ignored, so a lost batch blocked its author | Require room for a quarter of the quota |
+| A snapshot download waited 15 s for a disconnected source while the quorum needed the validator | Abandon it if it has no data yet |
+| After several timed-out terms, the skipped heights made the leader time out as far behind | A short branch that is being committed does not count |
+| A leader idled while the batches of more than f deferred authors were overdue, and they ended its term | It proposes an empty block |
+| A faulty leader's stall counted as queueing at the signature checkers, and lengthened the wait for claims in the next term | The delay counts only while a queue exists |
 
 False alarms: probe orders of unfunded accounts, which blocks now skip; a `cancel_all` charged as much as an order; and a leader's vote
 that first left inside its QC after a bit had flipped on its disk.

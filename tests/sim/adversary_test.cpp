@@ -90,8 +90,14 @@ TEST_P(AdversaryTest, UnderstatedBatchSizesStayWithinTheMemoryLimits) {
   use_small_memory_limits(options.validator);
   RunningCluster run = start_cluster(options, {.flood_batch_bytes = 128 * kKibibyte, .invented_batch_count = 64});
   run.adversary.set_strategy({understated_sizes});
-  ASSERT_TRUE(run.simulator.run_until([&] { return !run.get_leader().is_byzantine(); }, 10s));
-  ASSERT_TRUE(run.simulator.run_until([&] { return run.get_leader().is_byzantine(); }, 20s));
+  // Without a QC for its sibling, host 3 follows the block until all 8 MiB have arrived.
+  run.cluster.get_network().set_filter([](HostIndex, HostIndex, const PeerMessage& message) {
+    const auto* vote = find_message<ConsensusPeerMessage, Vote>(message);
+    return vote == nullptr || vote->data.proposer != 0;
+  });
+  const Metric& rejected_count =
+      run.cluster.get_host(3).get_metrics().get_counter("mempool_misdeclared_blocks_total", "");
+  EXPECT_TRUE(run.simulator.run_until([&] { return rejected_count.get() > 0; }, 20s));
   run.cluster.expect_stable_service(1s);
 }
 

@@ -23,7 +23,7 @@ TEST(RandomRunTest, EqualSeedsGiveEqualTraces) {
 TEST(RandomRunTest, FormerFailuresPass) {
   set_log_level(LogLevel::off);
   for (const std::uint64_t seed :
-       {1204, 2003, 4107, 4724, 5876, 17217, 17479, 18428, 22389, 24181, 25064, 25455, 31228, 34130}) {
+       {1204, 2003, 4107, 4724, 5876, 17217, 17479, 18428, 22389, 22981, 24181, 25064, 25455, 31228, 34130}) {
     EXPECT_EQ(run_seed({.seed = seed}).violation, std::nullopt) << "seed " << seed;
   }
 }
