@@ -94,7 +94,8 @@ ClusterOptions make_wide_area_options(std::size_t validator_count, bool is_respo
   return {.validator_count = validator_count,
           .min_block_interval_ms = is_responsive ? kDefaultMinBlockIntervalMs : Genesis{}.block_interval_ms,
           .term_length = Genesis{}.term_length,
-          .validator = {.mempool = mempool},
+          // The durability check would search the zeroed end of each log for every batch.
+          .validator = {.mempool = mempool, .storage = {.max_prezeroed_bytes_per_s = 0}},
           .links = {.site_round_trips = {{2ms, 70ms, 80ms, 200ms},
                                          {70ms, 2ms, 150ms, 170ms},
                                          {80ms, 150ms, 2ms, 215ms},
