@@ -65,7 +65,7 @@ A separate review then traded against these rules on a four-validator localnet. 
 | Finding | Observed | Fix, and the rejected options |
 |---|---|---|
 | One-lot bids ended each liquidation's match and used up the budget | 60,000 bids worth $5,500 made an uninvolved short lose 74% of its position to deleveraging, beside a full-size bid | Matching repeats, and 16 book events cost one unit. Making them free would leave a block's events unbounded. |
-| A taker could spend the margin of its own resting orders | $10 of equity kept a $10,000 bid that no taker could fill, and that held funding at its cap | An opening taker fill must cover `order_margin`. Checking makers in each premium sample costs account reads in every block and market. |
+| A taker could spend the margin of its own resting orders | $10 of equity kept a $10,000 bid that no taker could fill, and that held funding at its cap | An opening taker fill must cover `order_margin`. |
 | A reduce-only order could rest at a price that its account cannot afford | $1,005 set funding in a book without asks, and no taker could fill the bid | It rests only if it passes the fill check. Rejecting it at admission would refuse a close with a wide price bound. |
 | A withdrawal after placing that order had the same effect | $1,000 held funding at its cap | The premium ignores prices beyond half of the initial margin. A check at each debit would miss the other ways to lower equity. |
 | Orders that fail the fill check rejected post-only orders | Seen with the bid that $10 backed | A post-only order removes what a taker would remove. |
@@ -74,6 +74,7 @@ A separate review then traded against these rules on a four-validator localnet. 
 | An imported account could exceed 32 reduce-only orders, and each fill visited all | With 100,000 of them, one order took 21 s | Visit the first 32. Cancelling the others at the upgrade would lose resting orders. |
 | An account near its maintenance margin was revalued whenever any market moved | 1.6 million positions added 20 ms to each such block | Revalue only the markets that moved: 2 to 3 ms of CPU time for one market, and still about 40 ms for all 400. A budget would leave the deficit unknown. |
 | Each new account had 2,000 actions for at most $1 | Calculated: 18,000 accounts fill the request log | 100 actions, and the former amount from $100 of collateral. A lower limit for all would break ordinary traders' bursts. |
+| 128 one-lot levels made the premium 0, and orders without margin counted in it | $128 of equity hid any premium | Visit the orders and check their accounts, but only if the levels show a premium or over 128 orders. Longer scans share one budget per block; a budget per market would allow 400 times the work. |
 
 ## Cost
 

@@ -2,6 +2,7 @@
 
 #include "common/assert.h"
 #include "exchange/cancel_actions.h"
+#include "exchange/impact_prices.h"
 #include "exchange/liquidation.h"
 #include "exchange/prefetcher.h"
 #include "exchange/reader.h"
@@ -103,7 +104,8 @@ void Exchange::end_block(std::vector<Event>& events) {
   apply_liquidations(events);
   Globals& globals = state_->globals.mutate(0);
   if (state_->get_uncovered_deficit(globals) == 0) globals.covered_height = globals.height;
-  state_->markets.sample_premiums(state_->orders, globals.previous_block_order_id, globals.elapsed_ms);
+  ImpactPriceFinder finder{*state_};
+  state_->markets.sample_premiums(state_->orders.get_books(), finder, globals.elapsed_ms);
 }
 
 IndexPipeline& Exchange::get_index_pipeline() { return state_->orders.get_index_pipeline(); }

@@ -8,6 +8,8 @@
 
 namespace furrow::exchange {
 
+class ImpactPriceFinder;
+
 struct Market {
   std::int64_t funding_index;
   std::uint64_t open_interest;
@@ -96,6 +98,7 @@ class Markets {
   }
   // Returns what one lot of a position on `side` has gained since the reference price, or 0 if it has lost.
   [[nodiscard]] std::int64_t get_recent_gain(MarketId id, Side side) const;
+  [[nodiscard]] Amount get_impact_notional(MarketId id) const { return impact_notionals_[id.value]; }
   [[nodiscard]] Drift get_drift() const { return drift_.get(0); }
   [[nodiscard]] const DriftStep& get_drift_step() const { return drift_step_.get(0); }
   // `index` is less than get_drift_step().change_count.
@@ -110,8 +113,8 @@ class Markets {
   // Makes the mark prices the reference prices.
   void update_reference_prices();
 
-  // `elapsed_ms` is the time since the previous block, whose last order was `last_order_id`.
-  void sample_premiums(const Orders& orders, OrderId last_order_id, UnixTimeMs elapsed_ms);
+  // `elapsed_ms` is the time since the previous block.
+  void sample_premiums(const Books& books, ImpactPriceFinder& finder, UnixTimeMs elapsed_ms);
   // Applies funding if a new interval has begun, and returns whether it did. The first call only notes the interval.
   [[nodiscard]] bool apply_due_funding(UnixTimeMs time_ms, std::vector<Event>& events);
 
@@ -150,7 +153,6 @@ class Markets {
   // Returns the last time at which `reports` include current ones of a majority of all oracles, or 0 if they never do.
   [[nodiscard]] UnixTimeMs compute_majority_end_ms(OracleReports reports) const;
   [[nodiscard]] std::optional<Price> evaluate_reports(MarketId id, UnixTimeMs time_ms);
-  [[nodiscard]] std::int64_t compute_premium_ppm(const Orders& orders, OrderId last_order_id, MarketId id) const;
   [[nodiscard]] std::int64_t clamp_funding_rate(MarketId id, std::int64_t rate_ppm) const;
   [[nodiscard]] Drift compute_drift(const MarketChange& change) const;
   void add_drift_step(std::span<const MarketChange> changes);

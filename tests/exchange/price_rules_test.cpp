@@ -60,6 +60,28 @@ TEST_F(PriceRulesTest, BidBeyondHalfOfInitialMarginNeitherSetsNorHidesPremium) {
   EXPECT_EQ(run_until_funding(), config_.markets[0].max_funding_rate_ppm);
 }
 
+TEST_F(PriceRulesTest, OneLotLevelsNeitherSetNorHidePremium) {
+  for (std::uint32_t index = 1; index <= 400; ++index)
+    add_request(1, {make_order(index, Side::buy, 100'100 + index, 1)});
+  EXPECT_EQ(run_until_funding(), 0);
+  add_request(0, {make_order(3, Side::buy, 100'100, kLots)});
+  run_until_funding();
+  EXPECT_EQ(run_until_funding(), 1'000);
+}
+
+TEST_F(PriceRulesTest, BidsWithoutMarginAfterPriceMoveSetNoPremium) {
+  // The remaining $1,010 cover the ten bids at a mark price of 100,000, but not their loss at 98,000.
+  for (std::uint32_t index = 1; index <= 10; ++index)
+    add_request(1, {make_order(index, Side::buy, kMarkPrice, kLots / 100)});
+  add_request(1, {Withdraw{998'990 * kDollar}});
+  execute_request(0, {CancelAll{}});
+  set_mark_price(98'000);
+  EXPECT_EQ(run_until_funding(), 0);
+  add_request(0, {Transfer{make_key(1), 200 * kDollar}});
+  run_until_funding();
+  EXPECT_EQ(run_until_funding(), config_.markets[0].max_funding_rate_ppm);
+}
+
 TEST_F(PriceRulesTest, PremiumIsWeightedByTimeAndNotByBlocks) {
   run_until_funding();
   block_interval_ms_ = 10;

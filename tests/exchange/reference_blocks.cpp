@@ -110,17 +110,25 @@ void ReferenceModel::evaluate_reports(ModelMarket& market) const {
   market.valid_until_ms = end_times_ms[majority - 1];
 }
 
-std::optional<std::int64_t> ReferenceModel::find_impact_price(MarketId market, Side side) const {
+std::optional<std::int64_t> ReferenceModel::find_impact_price(MarketId market, Side side, int& order_budget) const {
   const Price any_price = side == Side::buy ? Price{1} : kMaxPrice;
-  std::set<Price> levels;
+  int order_count = 0;
   Integer notional;
   for (const ModelOrder& order :
        list_crossing_orders({.market = market, .side = get_opposite_side(side), .price = any_price})) {
     const Integer lot_initial = apply_rate(get_mark(market), config_.markets[market.value].initial_margin_ppm);
-    if (get_sign(side) * (order.price.value - get_mark(market)) > lot_initial / 2) continue;
-    levels.insert(order.price);
-    if (levels.size() > 128) break;
-    if (order.order_id <= last_earlier_order_id_) notional += Integer{order.resting_quantity.value} * order.price.value;
+    const std::int64_t distance = get_sign(side) * (order.price.value - get_mark(market));
+    if (distance > lot_initial / 2) continue;
+    if (distance <= 0) break;
+    if (++order_count > 128) {
+      if (order_budget == 0) break;
+      --order_budget;
+    }
+    if (order.order_id > last_earlier_order_id_ || check_fillable(order)) continue;
+    const Integer free_equity = get_equity(order.account) - get_initial_margin(order.account);
+    if (order.is_reduce_only ||
+        free_equity * order.margin_per_lot >= get_order_margin(order.account) * (distance + lot_initial))
+      notional += Integer{order.resting_quantity.value} * order.price.value;
     if (notional >= convert_to_units(config_.markets[market.value].impact_notional_micros)) return order.price.value;
   }
   return std::nullopt;
@@ -128,12 +136,14 @@ std::optional<std::int64_t> ReferenceModel::find_impact_price(MarketId market, S
 
 void ReferenceModel::sample_premiums(std::int64_t weight) {
   total_weight_ += weight;
+  int order_budget = 16'000;
   for (ModelMarket& market : markets_) {
     if (market.info.is_stale) continue;
     const MarketId id = market.info.market;
     const std::int64_t mark = get_mark(id);
-    const std::int64_t difference = std::max(mark, find_impact_price(id, Side::buy).value_or(mark)) +
-                                    std::min(mark, find_impact_price(id, Side::sell).value_or(mark)) - (2 * mark);
+    const std::int64_t difference = std::max(mark, find_impact_price(id, Side::buy, order_budget).value_or(mark)) +
+                                    std::min(mark, find_impact_price(id, Side::sell, order_budget).value_or(mark)) -
+                                    (2 * mark);
     const std::int64_t max_rate =
         std::min(config_.markets[id.value].max_funding_rate_ppm, config_.markets[id.value].maintenance_margin_ppm / 2);
     market.premium_sum += weight * std::clamp(difference * kPartsPerMillion / mark, -max_rate, max_rate);

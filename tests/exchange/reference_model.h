@@ -174,7 +174,7 @@ class ReferenceModel {
   void run_expiry();
   void update_mark_price(ModelMarket& market);
   void evaluate_reports(ModelMarket& market) const;
-  [[nodiscard]] std::optional<std::int64_t> find_impact_price(MarketId market, Side side) const;
+  [[nodiscard]] std::optional<std::int64_t> find_impact_price(MarketId market, Side side, int& order_budget) const;
   void sample_premiums(std::int64_t weight);
   void apply_funding();
 

@@ -1,13 +1,13 @@
 """Oracle reports, mark prices and funding."""
 
-from itertools import islice
-
 from ..codec import Record
-from .state import BUY, EVENT, MAX_PRICE, PPM, SELL, SIGNS, Market, State, apply_rate, clamp_value, encode_amount
+from .book import Book
+from .state import BUY, EVENT, MAX_PRICE, PPM, SELL, SIGNS, Market, Order, apply_rate, clamp_value, encode_amount
 
 MAX_FUNDING_INDEX = 2**61
 ORACLE_TOLERANCE_PPM = 20_000
-MAX_IMPACT_LEVEL_COUNT = 128
+SAMPLE_ORDERS_PER_MARKET = 128
+SAMPLE_BUDGET_PER_BLOCK = 16_000
 MAX_SAMPLE_WEIGHT = 1000
 
 
@@ -19,10 +19,11 @@ def _agrees_with(price: int, reference_price: int) -> bool:
     return abs(price - reference_price) <= apply_rate(reference_price, ORACLE_TOLERANCE_PPM)
 
 
-class Prices(State):
+class Prices(Book):
     def __init__(self, config: Record) -> None:
         super().__init__(config)
         self.total_weight = 0
+        self.sample_budget = 0
         self.funding_time_ms = 0
 
     def update_oracle_prices(
@@ -70,23 +71,36 @@ class Prices(State):
                 self.update_lot_risk_bound(market)
                 self.events.append((EVENT["MarkPriceUpdated"], market.index, market.mark, int(market.is_stale)))
 
+    def has_margin(self, order: Order, distance: int) -> bool:
+        """`distance` is how far the order's price is beyond the mark price."""
+        required = order.account.order_margin * (distance + order.market.get_lot_initial())
+        return bool(order.is_reduce_only) or self.compute_free_margin(order.account) * order.margin_per_lot >= required
+
     def compute_impact_distance(self, market: Market, side: int, max_order_id: int) -> int:
         """Returns how far the side's impact price is beyond the mark price, or 0."""
         missing_notional = self.convert_micros(market.config["impact_notional_micros"])
         max_key = SIGNS[side] * market.mark + market.get_lot_initial() // 2
         keys = (key for key in reversed(market.level_keys[side]) if key <= max_key)
-        for key in islice(keys, MAX_IMPACT_LEVEL_COUNT):
+        order_count = 0
+        for key in keys:
             if (distance := key - SIGNS[side] * market.mark) <= 0:
                 break
-            orders = market.levels[key].values()
-            missing_notional -= abs(key) * sum(order.open_quantity for order in orders if order.id <= max_order_id)
-            if missing_notional <= 0:
-                return distance
+            for order in market.levels[key].values():
+                order_count += 1
+                if order_count > SAMPLE_ORDERS_PER_MARKET:
+                    if self.sample_budget == 0:
+                        return 0
+                    self.sample_budget -= 1
+                if order.id <= max_order_id and not self.check_fillable(order) and self.has_margin(order, distance):
+                    missing_notional -= order.price * order.open_quantity
+                if missing_notional <= 0:
+                    return distance
         return 0
 
     def sample_premiums(self, elapsed_ms: int, max_order_id: int) -> None:
         weight = min(elapsed_ms, MAX_SAMPLE_WEIGHT)
         self.total_weight += weight
+        self.sample_budget = SAMPLE_BUDGET_PER_BLOCK
         for market in self.markets:
             for side in (BUY, SELL):
                 if not market.is_stale and market.is_crossed_by(1 - side, market.mark):
