@@ -74,6 +74,7 @@ A separate review then traded against these rules on a four-validator localnet. 
 | An imported account could exceed 32 reduce-only orders, and each fill visited all | With 100,000 of them, one order took 21 s | Visit the first 32. Cancelling the others at the upgrade would lose resting orders. |
 | An account near its maintenance margin was revalued whenever any market moved | 1.6 million positions added 20 ms to each such block | Revalue only the markets that moved: 2 to 3 ms of CPU time for one market, and still about 40 ms for all 400. A budget would leave the deficit unknown. |
 | Each new account had 2,000 actions for at most $1 | Calculated: 18,000 accounts fill the request log | 100 actions, and the former amount from $100 of collateral. A lower limit for all would break ordinary traders' bursts. |
+| A request cost the same allowance whatever its lifetime | Calculated: 17,000 accounts of $100 fill the request log | Once a quarter of the log is in use, each second beyond 20 s costs an action. Skipping long lifetimes instead would make such floods free. |
 | 128 one-lot levels made the premium 0, and orders without margin counted in it | $128 of equity hid any premium | Visit the orders and check their accounts, but only if the levels show a premium or over 128 orders. Longer scans share one budget per block; a budget per market would allow 400 times the work. |
 
 ## Cost

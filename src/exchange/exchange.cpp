@@ -34,12 +34,14 @@ void prefetch_events(const std::vector<Event>& events, std::size_t action_count,
 Exchange::Exchange(const ExchangeConfig& config, state::Store& store, std::uint64_t hash_seed)
     : state_{std::make_shared<State>(config, store, SeededHasher{hash_seed})} {}
 
-void Exchange::begin_block(Height height, UnixTimeMs time_ms, std::vector<Event>& events) {
+void Exchange::begin_block(Height height, UnixTimeMs time_ms, std::vector<Event>& events,
+                           bool is_request_log_congested) {
   BlockContext block{*state_, events};
   Globals& globals = block.globals;
   FURROW_ASSERT(height > globals.height, "height={} follows height={}", height.value, globals.height.value);
   globals.elapsed_ms = globals.height.value == 0 ? 0 : time_ms - std::min(time_ms, globals.time_ms);
   globals.previous_block_order_id = globals.last_order_id;
+  globals.is_request_log_congested = is_request_log_congested ? 1 : 0;
   globals.height = height;
   globals.time_ms = time_ms;
   globals.block_step = BlockStep::timed_cancels;

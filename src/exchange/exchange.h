@@ -29,8 +29,10 @@ class Exchange {
   // that protects the lookup indexes against hash flooding.
   Exchange(const ExchangeConfig& config, state::Store& store, std::uint64_t hash_seed);
 
-  // `height` and `time_ms` increase along a chain.
-  void begin_block(Height height, UnixTimeMs time_ms, std::vector<Event>& events);
+  // `height` and `time_ms` increase along a chain. If `is_request_log_congested`, long request lifetimes cost
+  // allowance.
+  void begin_block(Height height, UnixTimeMs time_ms, std::vector<Event>& events,
+                   bool is_request_log_congested = false);
   // Executes `requests` in order, and appends events.size() to `event_end_offsets` after each one. The caller has
   // checked signatures, expiry and duplicates. Memory is prefetched across requests, so pass 128 or more actions at a
   // time. A request without events was skipped and changed nothing. That includes each request that starts when

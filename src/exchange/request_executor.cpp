@@ -30,6 +30,19 @@ std::optional<AccountHandle> admit_request(BlockContext& block, const RequestBod
   return account;
 }
 
+// Returns the actions that the request pays for its entry in a congested request log. An account whose reserve is spent
+// can only release resources, and pays nothing, which bounds its negative allowance.
+std::size_t compute_lifetime_cost(const BlockContext& block, const Account& account, UnixTimeMs expiry_ms) {
+  constexpr UnixTimeMs kFreeLifetimeMs = 20'000;
+  constexpr UnixTimeMs kLifetimeMsPerAction = 1'000;
+  constexpr std::size_t kMaxLifetimeCost = 256;
+  if (block.globals.is_request_log_congested == 0) return 0;
+  const UnixTimeMs free_expiry_ms = block.globals.time_ms + kFreeLifetimeMs;
+  if (expiry_ms <= free_expiry_ms || account.allowance_points <= block.state.allowances.get_reserve_floor(account))
+    return 0;
+  return std::min<std::size_t>((expiry_ms - free_expiry_ms) / kLifetimeMsPerAction, kMaxLifetimeCost);
+}
+
 Rejection charge_allowance(Account& account, const Action& action) {
   const bool is_allowed = account.allowance_points > 0 || can_use_reserve(action);
   Allowances::charge_actions(account, get_action_cost(action));
@@ -57,10 +70,12 @@ void execute_request(BlockContext& block, const RequestBody& request, std::optio
   if (request.actions.size() > kMaxActionsPerRequest) return;
   ActionContext context{.request_expiry_ms = request.expiry_ms};
   const bool needs_account = !is_system_request(block.state.config, request);
+  std::size_t lifetime_cost = 0;
   if (needs_account) {
     const std::optional<AccountHandle> account = admit_request(block, request, known_account);
     if (!account) return;
     context.account = *account;
+    lifetime_cost = compute_lifetime_cost(block, *account->record, request.expiry_ms);
   }
   for (const Action& action : request.actions) {
     Rejection rejection = needs_account ? charge_allowance(*context.account.record, action) : std::nullopt;
@@ -72,6 +87,7 @@ void execute_request(BlockContext& block, const RequestBody& request, std::optio
     }
     ++context.index;
   }
+  if (lifetime_cost != 0) Allowances::charge_actions(*context.account.record, lifetime_cost);
 }
 
 }  // namespace furrow::exchange

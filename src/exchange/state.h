@@ -22,7 +22,7 @@ struct Globals {
   std::uint64_t recorded_cancel_number;
   Height height;
   Height covered_height;  // Of the latest block that ended without an uncovered deficit, or 0.
-  std::uint64_t padding;
+  std::uint64_t is_request_log_congested;
   UnixTimeMs time_ms;
   UnixTimeMs elapsed_ms;      // Since the previous block.
   std::uint64_t next_period;  // The first one that renews the three budgets.

@@ -14,6 +14,7 @@ struct TestBlock {
   std::vector<RequestBody> requests;         // They execute last, after the liquidations.
   std::vector<RequestBody> system_requests;  // Before the mark prices change.
   std::vector<RequestBody> maker_requests;   // Between the mark prices and the liquidations.
+  bool is_request_log_congested = false;
 };
 
 [[nodiscard]] PublicKey make_key(std::uint64_t number);

@@ -165,6 +165,7 @@ TestBlock RandomFlow::generate_block(OrderId last_order_id) {
   time_ms_ += draw_flag(0.03) ? 5'000 : draw_element({25U, 125U, 250U, 375U});
   move_prices();
   TestBlock block{height_, time_ms_};
+  block.is_request_log_congested = height_.value % 16 == 0;
   for (std::uint64_t count = draw_integer(0, 30); count > 0; --count) {
     RequestBody request = draw_request(last_order_id);
     const bool is_early = draw_flag(0.3);

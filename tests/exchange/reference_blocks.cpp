@@ -16,6 +16,7 @@ std::vector<Event> ReferenceModel::execute_block(const TestBlock& block) {
   const UnixTimeMs previous_time_ms = is_first_block ? block.time_ms : now_ms_;
   height_ = block.height;
   now_ms_ = block.time_ms;
+  is_request_log_congested_ = block.is_request_log_congested;
   last_earlier_order_id_ = last_order_id_;
   if (is_first_block) funding_time_ms_ = now_ms_;
   is_pass_due_ = is_first_block || now_ms_ / kPeriodMs != previous_time_ms / kPeriodMs;

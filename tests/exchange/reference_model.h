@@ -210,6 +210,7 @@ class ReferenceModel {
 
   Height height_;
   UnixTimeMs now_ms_ = 0;
+  bool is_request_log_congested_ = false;
   std::uint32_t cancel_budget_ = 0;
   std::uint32_t record_budget_ = 0;
   std::int64_t liquidation_budget_ = 0;

@@ -36,6 +36,9 @@ void ReferenceModel::execute_request(const RequestBody& request) {
   });
   const std::optional<AccountId> id = is_system_request ? AccountId{} : admit_request(request);
   if (!id) return;
+  const bool pays_for_lifetime = is_request_log_congested_ && !is_system_request &&
+                                 request.expiry_ms > now_ms_ + 20'000 &&
+                                 accounts_[id->value].allowance > -get_capacity(*id);
   for (const Action& action : request.actions) {
     action_index_ = static_cast<ActionIndex>(&action - request.actions.data());
     Outcome outcome = is_system_request ? Outcome{} : check_permission(*id, action);
@@ -45,6 +48,7 @@ void ReferenceModel::execute_request(const RequestBody& request) {
     if (!is_one_of<Deposit, DepositOnce, UpdateOraclePrices>(action)) rejected.account = stamp_account(*id);
     events_.emplace_back(rejected);
   }
+  if (pays_for_lifetime) charge_actions(*id, std::min<std::size_t>(((request.expiry_ms - now_ms_) / 1'000) - 20, 256));
 }
 
 std::optional<AccountId> ReferenceModel::admit_request(const RequestBody& request) {

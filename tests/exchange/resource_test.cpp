@@ -153,6 +153,22 @@ TEST_F(ResourceTest, NewAccountGetsLargeAllowanceOnlyWithCollateral) {
   EXPECT_EQ(send_flood(1, 5'000), 1'060 + 1'066);
 }
 
+TEST_F(ResourceTest, LifetimeBeyond20SecondsCostsAllowanceOnlyWhileRequestLogIsCongested) {
+  block_interval_ms_ = 1;
+  start_with_dollars({100, 100, 100, 100});
+  const auto count_executed_requests = [&](std::uint32_t account, UnixTimeMs lifetime_ms, bool is_congested) {
+    block_.is_request_log_congested = is_congested;
+    block_.requests.assign(
+        5'000,
+        {.signer = make_key(account), .expiry_ms = block_.time_ms + lifetime_ms, .actions = {CancelOrderById{}}});
+    return list_rejections(execute_block()).size();
+  };
+  EXPECT_EQ(count_executed_requests(0, 60'000, false), 2'126);
+  EXPECT_EQ(count_executed_requests(1, 20'999, true), 2'126);
+  EXPECT_EQ(count_executed_requests(2, 21'000, true), 2'126 / 2);
+  EXPECT_EQ(count_executed_requests(3, 60'000, true), 52);  // ceil(2,126 / 41)
+}
+
 TEST_F(ResourceTest, AccountWithoutAllowanceStillCancelsOrdersAndRevokesKeys) {
   block_interval_ms_ = 1;
   start_with_dollars({100});

@@ -145,20 +145,29 @@ def _prefetch_blocks(pool: Pool, headers: list[Record], window: int) -> Iterator
 
 
 class _RequestLog:
-    """The ids of executed requests that have not expired, by the second of their expiry."""
+    """The ids of executed requests that may be unexpired, in the node's buckets by expiry."""
 
-    def __init__(self) -> None:
+    BUCKET_COUNT = 64
+    IDS_PER_PAGE = 10
+    PAGE_CAPACITY = 2**22
+
+    def __init__(self, max_lifetime_ms: int) -> None:
+        self._bucket_width_ms = max_lifetime_ms // (self.BUCKET_COUNT - 1) + 1
         self._ids: defaultdict[int, set[bytes]] = defaultdict(set)
 
     def remove_duplicates(self, requests: list[Request], time_ms: int) -> list[Request]:
-        for second in [second for second in self._ids if second < time_ms // 1000]:
-            del self._ids[second]
-        return [request for request in requests if request[0] not in self._ids[request[1] // 1000]]
+        for bucket in [bucket for bucket in self._ids if bucket < time_ms // self._bucket_width_ms]:
+            del self._ids[bucket]
+        return [request for request in requests if request[0] not in self._ids[request[1] // self._bucket_width_ms]]
+
+    def is_congested(self) -> bool:
+        page_count = sum(-(-len(ids) // self.IDS_PER_PAGE) for ids in self._ids.values())
+        return 1 + self.BUCKET_COUNT + page_count > self.PAGE_CAPACITY // 4
 
     def add_receipts(self, receipts: list[Receipt]) -> None:
         for request_id, _ in receipts:
             if request_id:
-                self._ids[get_expiry_ms(request_id) // 1000].add(request_id)
+                self._ids[get_expiry_ms(request_id) // self._bucket_width_ms].add(request_id)
 
 
 def _create_model(genesis: Record) -> Exchange | None:
@@ -173,7 +182,7 @@ def _replay_blocks(chain: Chain, pool: Pool, headers: list[Record], window: int,
     exchange = _create_model(chain.genesis)
     ledger = Ledger(chain.genesis["exchange"], summary)
     last_numbers: dict[int, int] = {}
-    request_log = _RequestLog()
+    request_log = _RequestLog(chain.genesis["max_request_lifetime_ms"])
     comparisons = []
     for header, (block, evidence) in zip(headers, _prefetch_blocks(pool, headers, window), strict=True):
         summary.merge_evidence(evidence)
@@ -187,7 +196,7 @@ def _replay_blocks(chain: Chain, pool: Pool, headers: list[Record], window: int,
             continue
         requests = request_log.remove_duplicates(candidates, header["time_ms"])
         summary.counters["chain_duplicates"] += len(candidates) - len(requests)
-        receipts = exchange.execute_block(header["height"], header["time_ms"], requests)
+        receipts = exchange.execute_block(header["height"], header["time_ms"], requests, request_log.is_congested())
         request_log.add_receipts(receipts)
         comparisons.append(pool.apply_async(_compare_results, (header, marshal.dumps(receipts))))
     ledger.check_total_equity()

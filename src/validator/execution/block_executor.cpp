@@ -33,7 +33,7 @@ void BlockExecutor::begin_block(const BlockContent& block) {
   remaining_event_count_ = max_request_event_count_;
   filter_.begin_block(block.height, block.time_ms);
   Window& window = get_window(0);
-  exchange_.begin_block(block.height, block.time_ms, window.events);
+  exchange_.begin_block(block.height, block.time_ms, window.events, filter_.is_congested());
   add_system_receipts(window);
   record_window(window);
 }

@@ -97,6 +97,12 @@ void ReplayFilter::prefetch_request(const RequestId& request_id) const {
   }
 }
 
+bool ReplayFilter::is_congested() const {
+  constexpr std::uint64_t kCongestionDivisor = 4;
+  const std::uint64_t capacity = finder_.log_.get_entry_capacity();
+  return capacity - finder_.log_.count_free_entries() > capacity / kCongestionDivisor;
+}
+
 std::optional<Phase> ReplayFilter::find_last_admitted_phase(std::size_t request_count) const {
   const std::uint64_t free_count = finder_.log_.count_free_entries();
   const std::uint64_t capacity = finder_.log_.get_entry_capacity();

@@ -44,6 +44,8 @@ class ReplayFilter {
   // Returns the last phase whose requests may execute in a block of `request_count` requests, or nothing if the log
   // cannot hold them. The end of the log is reserved for cancels, and the end of that for oracle prices and deposits.
   [[nodiscard]] std::optional<Phase> find_last_admitted_phase(std::size_t request_count) const;
+  // Returns whether more than a quarter of the log is in use.
+  [[nodiscard]] bool is_congested() const;
   // Returns whether the open block's time is within the request's lifetime.
   [[nodiscard]] bool is_current(const RequestId& request_id) const {
     return is_within_lifetime(get_expiry_ms(request_id), blocks_.back().time_ms, max_lifetime_ms_);

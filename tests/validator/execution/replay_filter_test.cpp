@@ -6,6 +6,8 @@
 #include <random>
 
 #include "crypto/sha256.h"
+#include "exchange/resource_amounts.h"
+#include "execution/block_executor.h"
 
 namespace furrow::execution {
 namespace {
@@ -100,6 +102,47 @@ TEST(ReplayFilterTest, OldFinderIsUnaffectedWhenExpiredIndexesAreRecycled) {
   for (Height height{90}; height <= Height{100}; height = height + 1) {
     EXPECT_EQ(old_reader->first.find_request_height(old_reader->second, make_block_request(height, 7)), height);
   }
+}
+
+TEST(ReplayFilterTest, AccountsWithLongLifetimesSpendTheirAllowanceBeforeTheLogReachesItsReserve) {
+  constexpr std::size_t kRequestsPerBlock = 100;
+  constexpr std::uint64_t kAccountCount = 10;  // Their allowance of 21,260 actions is twice the log's capacity.
+  const auto make_key = [](std::uint64_t number) {
+    return std::bit_cast<PublicKey>(crypto::compute_sha256(encode(number)));
+  };
+  Genesis genesis;
+  genesis.exchange = exchange::make_default_config(1, make_key(kAccountCount), {});
+  state::Store store;
+  ReplayFilter filter{store, genesis.max_request_lifetime_ms, 1, 1'000};
+  exchange::Exchange exchange{genesis.exchange, store, 1};
+  BlockExecutor executor{genesis, exchange, filter, 1, {}};
+  std::uint64_t nonce = 0;
+  const auto execute_request = [&](const PublicKey& signer, const exchange::Action& action) {
+    const exchange::RequestBody body{
+        .signer = signer, .expiry_ms = genesis.max_request_lifetime_ms, .actions = {action}};
+    std::vector<exchange::Event> events;
+    std::vector<std::uint32_t> offsets;
+    exchange.execute_requests(std::array{&body}, events, offsets);
+    if (!events.empty()) filter.record_request(make_id(++nonce, body.expiry_ms));
+  };
+  BlockContent block;
+  for (std::uint64_t height = 1; height <= 240; ++height) {
+    block.height = Height{height};
+    block.time_ms = height;
+    store.open_layer();
+    executor.begin_block(block);
+    ASSERT_EQ(filter.find_last_admitted_phase(kRequestsPerBlock), Phase::taking) << "height=" << height;
+    const PublicKey owner = make_key(height % kAccountCount);
+    if (height <= kAccountCount) {
+      execute_request(genesis.exchange.bridge_key,
+                      exchange::Deposit{owner, exchange::convert_micros(genesis.exchange, 100'000'000)});
+    }
+    for (std::size_t count = 0; count < kRequestsPerBlock; ++count) execute_request(owner, exchange::CancelAll{});
+    store.seal_layer();
+    store.promote_layer();
+    filter.promote_block();
+  }
+  EXPECT_TRUE(filter.is_congested());
 }
 
 TEST(ReplayFilterTest, ReservesTheEndOfTheLogForCancelsAndThenForOraclePrices) {

@@ -1,6 +1,6 @@
 """Each account's allowance of actions, in points."""
 
-from .state import PERIOD_MS, Account, State
+from .state import PERIOD_MS, Account, State, clamp_value
 
 ACTION_POINTS = 40
 BASE_CAPACITY = 2_000
@@ -8,6 +8,8 @@ BURST_PER_EARNED_POINT = 4_000
 MAX_BURST = 38_000
 PERIODS_PER_MINUTE = 240
 ORDERS_PER_SCAN_ACTION = 16
+FREE_LIFETIME_S = 20
+MAX_LIFETIME_COST = 256
 MIN_ALLOWANCE = -(2**31)
 
 
@@ -21,6 +23,10 @@ def charge_actions(account: Account, action_count: int) -> None:
 
 def charge_scan(account: Account, order_count: int) -> None:
     charge_actions(account, order_count // ORDERS_PER_SCAN_ACTION)
+
+
+def charge_lifetime(account: Account, lifetime_ms: int) -> None:
+    charge_actions(account, clamp_value(lifetime_ms // 1000 - FREE_LIFETIME_S, 0, MAX_LIFETIME_COST))
 
 
 class Allowances(State):

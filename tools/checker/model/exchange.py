@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from ..codec import Record
-from .allowance import charge_actions
+from .allowance import charge_actions, charge_lifetime
 from .block_order import (
     CANCEL_ACTIONS,
     IS_REDUCE_ONLY_FIELD,
@@ -64,6 +64,7 @@ class Exchange(Collateral, Orders, Prices):
         self.request_event_count = 0  # In this block.
         self.executed_ids: set[bytes] = set()  # In this block.
         self.action_count = 0
+        self.is_request_log_congested = False  # At the start of this block.
         self.signer_actions: dict[str, Callable[..., str | None]] = {
             "Deposit": self.deposit_collateral,
             "DepositOnce": self.deposit_once,
@@ -84,8 +85,11 @@ class Exchange(Collateral, Orders, Prices):
             "RevokeTradeKey": self.revoke_trade_key,
         }
 
-    def execute_block(self, height: int, time_ms: int, requests: list[Request]) -> list[Receipt]:
+    def execute_block(
+        self, height: int, time_ms: int, requests: list[Request], is_request_log_congested: bool
+    ) -> list[Receipt]:
         """No request has executed in an earlier block."""
+        self.is_request_log_congested = is_request_log_congested
         is_pass_due = self.height == 0 or time_ms // PERIOD_MS > self.now_ms // PERIOD_MS
         if self.height == 0:
             self.now_ms = self.funding_time_ms = time_ms
@@ -137,7 +141,7 @@ class Exchange(Collateral, Orders, Prices):
         return name in self.signer_actions and signer == self.config["bridge_key"]
 
     def execute_request(self, signer: bytes, owner: bytes, actions: list[Action]) -> None:
-        account = None
+        account, pays_for_lifetime = None, False
         if not all(self.is_system_action(signer, name) for name, _ in actions):
             account = self.accounts.get(owner)
             if account is None or not is_authorized(account, signer, owner):
@@ -145,6 +149,7 @@ class Exchange(Collateral, Orders, Prices):
             if self.is_reserve_spent(account) and not _releases_resources(account, signer == owner, actions):
                 return
             self.refill_allowance(account)
+            pays_for_lifetime = self.is_request_log_congested and not self.is_reserve_spent(account)
         for action_index, (name, fields) in enumerate(actions):
             reason = _check_permission(account, signer == owner, (name, fields)) if account else None
             if name in self.signer_actions:
@@ -152,6 +157,8 @@ class Exchange(Collateral, Orders, Prices):
                     self.emit_rejection(action_index, None, reason)
             elif reason := reason or self.account_actions[name](account, action_index, *fields):
                 self.emit_rejection(action_index, account, reason)
+        if account and pays_for_lifetime:
+            charge_lifetime(account, self.request_expiry_ms - self.now_ms)
 
     def emit_rejection(self, action_index: int, account: Account | None, reason: str) -> None:
         stamp = (1, *account.stamp_event()) if account else (0,)
