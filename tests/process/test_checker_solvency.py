@@ -87,6 +87,14 @@ def test_idle_account_withdraws_during_deficit_unless_it_received_a_gain(has_tra
     assert len(summary.examples["solvency"]) == int(has_transfer)
 
 
+def test_idle_withdrawal_must_leave_assets_for_other_idle_accounts() -> None:
+    summary = Summary()
+    ledger = Ledger({"markets": [{"initial_price": 100}], "initial_insurance_fund": INITIAL_FUND}, summary)
+    ledger.apply_block(1, True, [make_payment("Deposited", account, 1000) for account in (LONG, SHORT)])
+    ledger.apply_block(2, True, [make_insurance_payment(INITIAL_FUND + 1), WITHDRAWAL])
+    assert "withdrew 1 with a fund of -1" in summary.examples["solvency"][0]
+
+
 @pytest.mark.parametrize(
     ("blocks", "is_gapless"), [([[1, 2], [3]], True), ([[2]], False), ([[1, 3]], False), ([[1, 2], [2]], False)]
 )

@@ -68,6 +68,10 @@ class Ledger:
         is_involved = account_id in self.involved_account_ids or self.balances[account_id].positions
         return self.has_been_solvent and not is_involved
 
+    def sum_idle_claims(self) -> int:
+        balances = (balance for account_id, balance in self.balances.items() if self.is_idle(account_id))
+        return sum(max(0, self.compute_equity(balance)) for balance in balances)
+
     def check_solvency(self, holds: bool, message: str) -> None:
         if self.is_enforced:
             self.summary.check_promise(Promise.SOLVENCY, holds, f"height {self.height}: {message}")
@@ -113,7 +117,8 @@ class Ledger:
         if event["type"] == "Withdrawn":
             deficit = self.sum_deficits()
             message = f"account {account_id} withdrew {amount} with a fund of {self.fund} for deficits of {deficit}"
-            self.check_solvency((deficit <= self.fund or self.is_idle(account_id)) and self.assets >= 0, message)
+            is_covered = deficit <= self.fund or (self.is_idle(account_id) and self.sum_idle_claims() <= self.assets)
+            self.check_solvency(is_covered and self.assets >= 0, message)
 
     def apply_price(self, event: Record) -> None:
         market = event["market"]
