@@ -39,18 +39,27 @@ std::int64_t Markets::clamp_funding_rate(MarketId id, std::int64_t rate_ppm) con
   return std::clamp(rate_ppm, -max_rate_ppm, max_rate_ppm);
 }
 
+void Markets::update_premiums(const Books& books, ImpactPriceFinder& finder) {
+  for (MarketId id{0}; id < config_->get_end_market(); ++id.value) {
+    if (id.value % kPrefetchActionCount == 0) prefetch_samples(*this, books, id, config_->get_end_market());
+    const Price mark_price = get_mark_price(kNewestLayer, id);
+    const std::optional<Side> side = find_side_beyond_mark(books, id, mark_price);
+    std::int64_t premium_ppm = 0;
+    if (side && !is_stale(markets_.get(id.value))) {
+      const std::int64_t price = finder.find_impact_price(id, *side).value_or(mark_price).value;
+      premium_ppm = clamp_funding_rate(id, (price - mark_price.value) * kPartsPerMillion / mark_price.value);
+    }
+    if (premiums_ppm_.get(id.value) != premium_ppm) premiums_ppm_.mutate(id.value) = premium_ppm;
+  }
+  are_premiums_current_.mutate(0) = 1;
+}
+
 void Markets::sample_premiums(const Books& books, ImpactPriceFinder& finder, UnixTimeMs elapsed_ms) {
+  if (are_premiums_current_.get(0) == 0) update_premiums(books, finder);
   const auto weight_ms = static_cast<std::int64_t>(std::min(elapsed_ms, kMaxSampleWeightMs));
   funding_clock_.mutate(0).total_weight_ms += weight_ms;
   for (MarketId id{0}; id < config_->get_end_market(); ++id.value) {
-    if (id.value % kPrefetchActionCount == 0) prefetch_samples(*this, books, id, config_->get_end_market());
-    if (is_stale(markets_.get(id.value))) continue;
-    const Price mark_price = get_mark_price(kNewestLayer, id);
-    const std::optional<Side> side = find_side_beyond_mark(books, id, mark_price);
-    if (!side) continue;
-    const std::int64_t price = finder.find_impact_price(id, *side).value_or(mark_price).value;
-    const std::int64_t premium_ppm =
-        clamp_funding_rate(id, (price - mark_price.value) * kPartsPerMillion / mark_price.value);
+    const std::int64_t premium_ppm = premiums_ppm_.get(id.value);
     if (premium_ppm != 0) premium_sums_.mutate(id.value) += weight_ms * premium_ppm;
   }
 }

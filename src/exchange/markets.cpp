@@ -25,7 +25,9 @@ Markets::Markets(state::Store& store, const ExchangeConfig& config, const Resour
       funding_clock_{store, 1},
       drift_{store, 1},
       drift_step_{store, 1},
-      changes_{store, config.markets.size()} {
+      changes_{store, config.markets.size()},
+      premiums_ppm_{store, config.markets.size()},
+      are_premiums_current_{store, 1} {
   for (const MarketConfig& market : config.markets)
     impact_notionals_.push_back(convert_micros(config, market.impact_notional_micros));
 }

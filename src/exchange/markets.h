@@ -115,6 +115,8 @@ class Markets {
 
   // `elapsed_ms` is the time since the previous block.
   void sample_premiums(const Books& books, ImpactPriceFinder& finder, UnixTimeMs elapsed_ms);
+  // sample_premiums() reuses the last premiums until this is called. Call it when any of their inputs may have changed.
+  void invalidate_premiums() { are_premiums_current_.mutate(0) = 0; }
   // Applies funding if a new interval has begun, and returns whether it did. The first call only notes the interval.
   [[nodiscard]] bool apply_due_funding(UnixTimeMs time_ms, std::vector<Event>& events);
 
@@ -153,6 +155,7 @@ class Markets {
   // Returns the last time at which `reports` include current ones of a majority of all oracles, or 0 if they never do.
   [[nodiscard]] UnixTimeMs compute_majority_end_ms(OracleReports reports) const;
   [[nodiscard]] std::optional<Price> evaluate_reports(MarketId id, UnixTimeMs time_ms);
+  void update_premiums(const Books& books, ImpactPriceFinder& finder);
   [[nodiscard]] std::int64_t clamp_funding_rate(MarketId id, std::int64_t rate_ppm) const;
   [[nodiscard]] Drift compute_drift(const MarketChange& change) const;
   void add_drift_step(std::span<const MarketChange> changes);
@@ -170,6 +173,8 @@ class Markets {
   state::DerivedTable<Drift> drift_;
   state::DerivedTable<DriftStep> drift_step_;
   state::DerivedTable<MarketChange> changes_;  // Of drift_step_.
+  state::DerivedTable<std::int64_t> premiums_ppm_;
+  state::DerivedTable<std::uint64_t> are_premiums_current_;
 };
 
 }  // namespace furrow::exchange

@@ -82,6 +82,14 @@ TEST_F(PriceRulesTest, BidsWithoutMarginAfterPriceMoveSetNoPremium) {
   EXPECT_EQ(run_until_funding(), config_.markets[0].max_funding_rate_ppm);
 }
 
+TEST_F(PriceRulesTest, PremiumBeginsAndEndsInEmptyBlocks) {
+  run_until_funding();
+  // block_ is the next block, so the bid counts in the three blocks between that one and the deadline.
+  execute_request(1, {make_order(1, Side::buy, 100'400, kLots), ScheduleCancelAll{block_.time_ms + 1'000}});
+  for (int count = 0; count < 10; ++count) execute_block();
+  EXPECT_EQ(run_until_funding(), 300);  // 4,000 ppm for 750 ms of 10 s.
+}
+
 TEST_F(PriceRulesTest, PremiumIsWeightedByTimeAndNotByBlocks) {
   run_until_funding();
   block_interval_ms_ = 10;
