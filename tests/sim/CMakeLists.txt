@@ -12,4 +12,4 @@ furrow_add_test(sim DEPENDS furrow_sim)
 
 add_executable(furrow-sim main.cpp)
 target_link_libraries(furrow-sim PRIVATE furrow_sim)
-add_test(NAME sim.random_seeds COMMAND furrow-sim --first-seed 1 --seed-count 150 --jobs 2)
+add_test(NAME sim.random_seeds COMMAND furrow-sim --first-seed 1 --seed-count 150 --jobs 8)
