@@ -1,5 +1,7 @@
 #include "simulated_disk/simulated_disk.h"
 
+#include <array>
+#include <cstring>
 #include <ranges>
 
 #include "common/assert.h"
@@ -26,6 +28,16 @@ void overwrite_bytes(Bytes& content, std::size_t offset, const Bytes& bytes) {
 void fill_with_zeros(Bytes& content, std::size_t begin, std::size_t end) {
   end = std::min(end, content.size());
   if (begin < end) std::fill(content.begin() + begin, content.begin() + end, 0);
+}
+
+// Removes zeroed blocks from the end of `content`, but keeps at least `kept_size` of the trailing zeros.
+ByteView trim_trailing_zeros(ByteView content, std::size_t kept_size) {
+  static constexpr std::array<char, kKibibyte> kZeros{};
+  std::size_t size = content.size();
+  while (size >= kZeros.size() && std::memcmp(&content[size - kZeros.size()], kZeros.data(), kZeros.size()) == 0) {
+    size -= kZeros.size();
+  }
+  return content.first(std::min(content.size(), size + kept_size));
 }
 
 }  // namespace
@@ -232,7 +244,7 @@ bool SimulatedDisk::contains_durably(ByteView bytes) const {
   for (std::size_t max_size = 4 * kKibibyte; has_unsearched_bytes; max_size *= 4) {
     has_unsearched_bytes = false;
     for (const auto& [name, inode] : synced_directory_ | std::views::reverse) {
-      const ByteView synced = ByteView{inode->written}.first(inode->synced_size);
+      const ByteView synced = trim_trailing_zeros(ByteView{inode->written}.first(inode->synced_size), bytes.size());
       if (contains_bytes(synced.last(std::min(max_size, synced.size())), bytes)) return true;
       has_unsearched_bytes |= synced.size() > max_size;
     }
