@@ -132,6 +132,21 @@ Adversary::Strategy get_behavior_pair(std::uint64_t seed) {
   return {static_cast<liar::Behavior>(first), static_cast<liar::Behavior>(second)};
 }
 
+// A link that a fault broke can stay down or half-open after the heal, until its heartbeat timeout and the next dial.
+void expect_honest_links(Cluster& cluster) {
+  const std::vector<Host*> hosts = cluster.list_honest_hosts();
+  const auto are_links_up = [&] {
+    return std::ranges::all_of(hosts, [&](const Host* host) {
+      return std::ranges::all_of(hosts, [&](const Host* peer) {
+        return peer == host || cluster.get_network().is_link_up(host->get_index(), peer->get_validator());
+      });
+    });
+  };
+  Simulator& simulator = cluster.get_simulator();
+  if (simulator.run_until(are_links_up, kResumeTimeout)) return;
+  simulator.report_violation("liveness: reconnecting the honest validators took over {} ms", kResumeTimeout / 1ms);
+}
+
 // Starts the cluster. `prepare_phase` is called before each fault phase.
 void run_fault_phases(Cluster& cluster, FaultInjector& injector, std::size_t phase_count,
                       const std::function<void()>& prepare_phase) {
@@ -148,6 +163,7 @@ void run_fault_phases(Cluster& cluster, FaultInjector& injector, std::size_t pha
   }
   injector.heal_cluster(false);
   cluster.expect_convergence();
+  expect_honest_links(cluster);
 }
 
 void run_faults(Cluster& cluster) {

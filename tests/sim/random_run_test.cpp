@@ -22,8 +22,8 @@ TEST(RandomRunTest, EqualSeedsGiveEqualTraces) {
 // Runs that once failed. A change to any component changes what a seed does, so RecoveryTest pins the main causes.
 TEST(RandomRunTest, FormerFailuresPass) {
   set_log_level(LogLevel::off);
-  for (const std::uint64_t seed :
-       {1204, 2003, 4107, 4724, 5876, 17217, 17479, 18428, 22389, 22981, 24181, 25064, 25455, 31228, 34130}) {
+  for (const std::uint64_t seed : {1204, 2003, 4107, 4724, 5876, 17217, 17479, 18428, 22389, 22981, 24181, 25064, 25455,
+                                   31228, 34130, 43070, 57881, 96614, 97504}) {
     EXPECT_EQ(run_seed({.seed = seed}).violation, std::nullopt) << "seed " << seed;
   }
 }

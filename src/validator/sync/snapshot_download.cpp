@@ -13,7 +13,8 @@ Result<bool> SnapshotDownload::advance(Height committed_height, NextDeadline& de
   if (!height_) {
     height_ = sources_.get_certificate()->get_committed_height();
     pieces_[std::nullopt] = {};
-    progress_time_ = deadline.get_now();
+    start_time_ = deadline.get_now();
+    progress_time_ = start_time_;
     log_message(LogLevel::info, "sync: downloading the snapshot of height {} from {} peers", *height_,
                 sources_.list_sources(progress_time_).size());
   }
@@ -30,8 +31,9 @@ Result<void> SnapshotDownload::check_progress(NextDeadline& deadline) {
   const std::vector<PeerIndex> sources = sources_.list_sources(now);
   if (sources.empty()) return make_error("every source has released it or sent invalid data");
   const bool is_connected = std::ranges::any_of(sources, [&](PeerIndex peer) { return context_.links.is_up(peer); });
-  // With nothing to lose, waiting for a source to return would only delay a quorum that needs this validator.
-  if (!is_connected && context_.links.has_quorum() && get_verified_bytes() == 0)
+  // A quorum may need this validator, so it waits for a source no longer than repeating the download would take.
+  const Duration download_duration = progress_time_ - start_time_;
+  if (!is_connected && context_.links.has_quorum() && deadline.poll_timer(progress_time_ + download_duration))
     return make_error("no source is connected");
   const Duration timeout = is_connected ? kStallTimeout : kPinLease;
   if (deadline.poll_timer(progress_time_ + timeout)) {

@@ -63,6 +63,7 @@ class SnapshotDownload {
   std::optional<std::uint32_t> chunk_count_;
   std::deque<std::uint32_t> unrequested_indexes_;
   std::map<PieceIndex, Piece> pieces_;
+  MonotonicTime start_time_;
   MonotonicTime progress_time_;
   std::uint64_t verified_bytes_ = 0;
   // Since when the minimum rate applies, and verified_bytes_ at that time.

@@ -16,8 +16,8 @@ SnapshotSources::SnapshotSources(const DownloadContext& context, SnapshotAttempt
     : context_{context},
       history_{history},
       after_height_{after_height},
-      selection_time_{now + get_pin_period(history.pin_class) +
-                      get_commit_timeout(context.component.chain, history.pin_class) + kOfferTransitTime},
+      offer_due_time_{now + get_pin_period(history.pin_class) + kOfferTransitTime},
+      selection_time_{offer_due_time_ + get_commit_timeout(context.component.chain, history.pin_class)},
       peers_(context.component.chain.get_validator_count()) {}
 
 void SnapshotSources::add_offer(PeerIndex peer, SnapshotOffer offer, MonotonicTime now) {
@@ -39,7 +39,7 @@ bool SnapshotSources::advance(NextDeadline& deadline) {
     query_new_peers();
     const auto has_offered = [&](PeerIndex peer) { return peers_[peer].has_offered; };
     const bool have_all_offered = std::ranges::all_of(context_.links.get_connected_peers(), has_offered);
-    select_offer(have_all_offered || deadline.poll_timer(selection_time_), deadline.get_now());
+    select_offer(have_all_offered || deadline.poll_timer(get_offer_deadline()), deadline.get_now());
     if (!certificate_) return !have_all_offered && !deadline.poll_timer(selection_time_ + kSlowLinkAllowance);
   }
   if (deadline.consume_period(next_renewal_time_, kPinRenewalInterval)) {
@@ -55,6 +55,14 @@ void SnapshotSources::query_new_peers() {
   if (peers.empty()) return;
   for (const PeerIndex peer : peers) peers_[peer].is_queried = true;
   context_.component.outbox.send_to_peers(peers, SyncPeerMessage{SnapshotQuery{history_.pin_class}});
+}
+
+// Validators without a state never offer, and a stalled chain may need them all. Once more than f peers have offered,
+// the first attempt therefore does not wait for the other peers' commit timeouts.
+MonotonicTime SnapshotSources::get_offer_deadline() const {
+  const auto offer_count = static_cast<std::size_t>(std::ranges::count_if(peers_, &Peer::has_offered));
+  const bool has_honest_offer = offer_count > context_.component.chain.get_max_faulty_count();
+  return has_honest_offer && history_.failure_counts.empty() ? offer_due_time_ : selection_time_;
 }
 
 // More than f offers include an honest one. After the timeout fewer must do, and the peers take turns.

@@ -49,6 +49,7 @@ class SnapshotSources {
   };
 
   void query_new_peers();
+  [[nodiscard]] MonotonicTime get_offer_deadline() const;
   void select_offer(bool has_timed_out, MonotonicTime now);
   [[nodiscard]] std::vector<PeerIndex> list_peers(Height height, MonotonicTime now) const;
   [[nodiscard]] unsigned count_failures(const std::vector<PeerIndex>& peers) const;
@@ -56,6 +57,8 @@ class SnapshotSources {
   DownloadContext context_;
   SnapshotAttemptHistory& history_;
   Height after_height_;
+  // While the chain commits, every honest offer arrives before this time.
+  MonotonicTime offer_due_time_;
   MonotonicTime selection_time_;
   MonotonicTime next_renewal_time_;
   std::vector<Peer> peers_;
