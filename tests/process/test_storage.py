@@ -9,7 +9,8 @@ from pathlib import Path
 from background_load import BackgroundLoad
 from localnet import ExitCode, Localnet, run_furrow, wait_until
 
-BLOCK_COUNT_BEYOND_CONSENSUS_CACHE = 40
+# Consensus serves the last 2 s of committed blocks from memory, which is 200 blocks at the default interval of 10 ms.
+BLOCK_COUNT_BEYOND_CONSENSUS_CACHE = 250
 
 
 def test_empty_disk_restores_a_snapshot_from_peers_that_have_pruned(start_localnet: Callable[..., Localnet]) -> None:
