@@ -93,3 +93,12 @@ key's canonical encoding, no sign bit in the encoding, and `h + L` in place of t
 for 300 s (over 50,000 inputs of up to 20 signatures) under ASan and UBSan without a difference. The tests also pass
 under Valgrind, whose processor has no AVX-512, which exercises the fallback; the disassembly shows AVX instructions only
 in the kernels' own functions.
+
+## AVX2
+
+The AVX2 kernel replaces only the field arithmetic, with four lanes of ten limbs; the tables, the cache and the acceptance rule
+are the same sources compiled a second time. On Zipf keys it takes 9.4 to 10.2 µs, against 2.2 with IFMA and 57 with libsodium. A
+field multiplication needs 100 limb products for four lanes, where IFMA needs 50 instructions for eight, which explains the factor of four.
+
+Batch verification was not built. It needs the cofactored equation, which accepts signatures that the released rule rejects, and
+the profile on 100 machines shows the executor as the first limit.

@@ -17,7 +17,7 @@ def compute_offered_rate(report: Report) -> float:
 
 
 def plot_against_load(axes: Any, reports: dict[Path, Report]) -> None:
-    """Draws one pair of lines for each directory of reports, and marks the runs that refused over 0.1%."""
+    """Draws one pair of lines for each directory of reports, and marks the runs in which over 0.1% failed."""
     groups: dict[str, list[Report]] = defaultdict(list)
     for path, report in reports.items():
         groups[path.parent.name].append(report)
@@ -31,7 +31,7 @@ def plot_against_load(axes: Any, reports: dict[Path, Report]) -> None:
             failed_share = 1 - report["committed_count"] / report["offered_count"]
             if failed_share > 0.001:
                 position = (rate, report["committed_p99_ms"])
-                axes.annotate(f"{failed_share:.1%} refused", position, xytext=(-30, 7), textcoords="offset points")
+                axes.annotate(f"{failed_share:.1%} failed", position, xytext=(-30, 7), textcoords="offset points")
     axes.set_xlabel("Offered load, thousand orders/s")
 
 
@@ -58,7 +58,7 @@ def main() -> None:
     axes.margins(x=0.1, y=0.12)
     axes.set_ylim(bottom=0)
     axes.grid(alpha=0.3)
-    axes.legend(loc="lower right", ncol=2)
+    axes.legend(loc="upper left", ncol=2)
     figure.savefig(arguments.output, dpi=100)
 
 

@@ -7,6 +7,7 @@ books       Whether one process keeps up with the books of all markets.
 
 import argparse
 import asyncio
+import gc
 import json
 import multiprocessing
 import time
@@ -206,6 +207,9 @@ async def run_measurement(arguments: argparse.Namespace) -> Report:
     key = furrow.load_key(arguments.bridge_key) if arguments.bridge_key else None
     async with furrow.Client(arguments.endpoints, arguments.genesis, key) as client:
         first = await client.fetch_status()
+        if arguments.gc_freeze:
+            gc.collect()
+            gc.freeze()
         report = await MEASUREMENTS[arguments.measurement](client, arguments)
         last = await client.fetch_status()
     block_rate = (
@@ -225,6 +229,7 @@ def main() -> None:
     parser.add_argument("--bridge-key", help="the key file that funds the accounts; `books` needs none")
     parser.add_argument("--rate", type=float, default=100, help="requests per second")
     parser.add_argument("--duration-s", type=float, default=20)
+    parser.add_argument("--gc-freeze", action="store_true", help="exclude start-up objects from garbage collection")
     print(json.dumps(asyncio.run(run_measurement(parser.parse_args()))))
 
 

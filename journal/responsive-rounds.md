@@ -1,0 +1,55 @@
+# Responsive rounds
+
+All runs had 100 validators on 34 eight-core machines, 2 million resting orders and 20,000 orders/s. Pairs are p50 / p99 in ms.
+
+## Against a11e3c2
+
+Alternating runs of 10 s at a steady rate, each on a new chain:
+
+| | Run 1 | Run 2 | Run 3 | Pending p99 |
+|---|---|---|---|---|
+| a11e3c2 | 689 / 816 | 688 / 814 | 691 / 818 | 311 to 322 |
+| Responsive rounds | 65 / 130 | 71 / 147 | 69 / 119 | 59 to 87 |
+
+## The steps
+
+These are single runs on different hosts, not alternating ones, so only the large differences mean anything.
+
+| Build | Result | What the traces showed |
+|---|---|---|
+| Responsive rounds with inline requests | 115 / 619 | A round took 19 ms, of which two serial fsyncs took 6.9. A leader that had fallen back to direct sends took 50 to 270 ms a round. |
+| The same with terms of 16 blocks | 123 / 559 | The tail is slow leaders, not hand-overs. Not kept. |
+| One fsync per block; always relay; a slow leader demotes itself | 71 / 139 | An fsync took 3.7 to 4.5 ms. |
+| The same with CUBIC in place of BBR | 65 / 107 | Most of the difference was a faster fsync in that run. |
+| Pre-zeroed log segments | 65 / 130 to 71 / 147 | An fsync takes 1.6 ms. |
+
+In a microbenchmark on three of the machines, an append with fsync took 5.7, 2.3 and 2.8 ms, and a write into a zeroed file 1.9, 0.8
+and 1.0 ms. One later cluster run without zeroing gave 70 / 129, so its gain from end to end is not shown.
+
+On hosts that lost up to 3.8 vCPUs to other tenants, intermediate builds gave 62 / 221, 67 / 236 and 67 / 142.
+
+On one set of machines, in consecutive runs: inline requests 61 / 103, broadcast batches 103 / 163, and the two-chain rule 49 / 96.
+The two routes were not compared under faults on real machines.
+
+## Bursts
+
+With `--burst-factor 4`, p99 is 167 to 216 in short runs. The slow rounds are those with full proposals: 242 kB took about 20 ms to reach
+the relays, and the round 45 ms.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Allow for the upload time before a leader judges itself slow | Removed 25 to 29 false self-demotions per run | Yes |
+| Limit inline requests to 128 KiB | 90 / 223: the burst waits instead | No |
+| Reno on the control lane, to rule out BBR's pacing | No change; the sender is limited to about 100 MB/s | No |
+
+Not tried: a tree of three levels, which would halve the leader's upload; broadcasting only what a burst leaves over; and smaller
+blocks from a leader that measures itself as slow.
+
+The five daily runs gave 93 / 423, 88 / 487, 78 / 169, 74 / 206 and 74 / 180. The first two had gaps of over 300 ms between
+commits, whose cause was not traced. The runs with overloaded machines and with censoring validators used the build with Reno.
+
+## Capacity
+
+With three validators per machine, 600,000 and 700,000 orders/s at ten per signature committed about 508,000/s and 455,000/s on
+intermediate builds, from one load machine. a11e3c2 held 600,000/s. The new rules cost 12% more per action, which does not explain all of
+it. The cause has not been found.
