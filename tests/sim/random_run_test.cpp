@@ -26,6 +26,8 @@ TEST(RandomRunTest, FormerFailuresPass) {
                                    31228, 34130, 43070, 57881, 96614, 97504}) {
     EXPECT_EQ(run_seed({.seed = seed}).violation, std::nullopt) << "seed " << seed;
   }
+  EXPECT_EQ(run_seed({.seed = 68072, .validator_count = 6}).violation, std::nullopt);
+  EXPECT_EQ(run_seed({.seed = 17170, .validator_count = 7}).violation, std::nullopt);
 }
 
 }  // namespace

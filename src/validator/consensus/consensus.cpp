@@ -175,7 +175,10 @@ class Consensus final : public Component<ConsensusInput> {
 
   void report_status(NextDeadline& deadline) {
     const SafetyRules& safety = replica_.safety;
-    if (deadline.poll_timer(replica_.height_start_time + 2 * replica_.timer.get_idle_timeout())) {
+    // A view change waits for the timers of a quorum, which can be much longer than this validator's.
+    constexpr Duration kMinStallTimeout = std::chrono::seconds{1};
+    const Duration stall_timeout = std::max(kMinStallTimeout, 2 * replica_.timer.get_idle_timeout());
+    if (deadline.poll_timer(replica_.height_start_time + stall_timeout)) {
       stalled_start_time_ = replica_.height_start_time;
     }
     // Faulty peers can lengthen the view timeout and keep a link up for a while, but cannot move this time.

@@ -146,6 +146,10 @@ void ViewChanger::sign_timeout(TimeoutReason reason, MonotonicTime now) {
   replica_.safety_log.persist_record(now, [this, timeout](MonotonicTime durable_time) {
     durable_timeout_ = timeout;
     broadcast_announcement(durable_time);
+    // The first repeat is early, so that its answers deliver a missed TC before this validator reports a stall.
+    if (timeout.term == replica_.safety.get_current_term()) {
+      next_repeat_time_ = durable_time + replica_.timer.get_idle_timeout() / 2;
+    }
     handle_timeout(replica_.context.self, timeout, durable_time);
   });
 }
