@@ -186,6 +186,8 @@ FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms)
 
 FakeValidator::~FakeValidator() = default;
 
+void FakeValidator::set_block_time_to_now() { block_time_ms_ = read_unix_time_ms(); }
+
 EncodedRequest FakeValidator::make_request(std::int64_t lifetime_ms, std::uint8_t signer_index,
                                            std::vector<exchange::Action> actions) {
   const crypto::Signer& signer = get_test_signer(signer_index);

@@ -66,6 +66,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   void update_index();
 
   void advance_block_time(UnixTimeMs duration_ms) { block_time_ms_ += duration_ms; }
+  void set_block_time_to_now();
   // In actions. It applies from the next commit.
   void set_allowance(std::uint32_t allowance) { allowance_ = allowance; }
   void prune_history_below(Height height);
