@@ -258,6 +258,17 @@ def test_detects_block_on_fewer_disks_than_a_quorum(run: RecordedRun, tmp_path: 
     assert verdict.violation_counts == {"quorum_of_disks": 1}
 
 
+def test_reads_the_archive_that_replaces_a_segment_during_the_scan(run: RecordedRun, tmp_path: Path) -> None:
+    first, compacted, archive = (tmp_path / name for name in ("01.log", "02.log", "03.archive"))
+    first.touch()
+    compacted.touch()
+    segments = disk.iterate_segments(tmp_path)
+    assert next(segments) == first
+    compacted.rename(archive)
+    assert list(segments) == [compacted, archive]
+    assert list(disk.read_records(compacted, run.chain)) == []
+
+
 def list_violations_with_vote(run: RecordedRun, directory: Path, data: Record) -> set[str]:
     record = {
         **dict.fromkeys(("last_proposed_height", "last_voted_height", "locked_height", "first_signing_term"), 0),

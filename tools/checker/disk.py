@@ -1,6 +1,5 @@
 """Reduces a data directory to the blocks that it holds and the statements that were signed in it."""
 
-import mmap
 import re
 import struct
 import time
@@ -22,7 +21,7 @@ ARCHIVED_BLOCKS_TYPE, ARCHIVED_COMMIT_TYPE, ARCHIVED_STATEMENTS_TYPE = range(10,
 FRAME_CANDIDATE = re.compile(rb"(?!\x00{4})...[\x00-\x0f][\x00-\x0f][\x00\x01]", re.DOTALL)
 
 
-def _read_salt(path: Path, content: mmap.mmap, chain: Chain) -> int | None:
+def _read_salt(path: Path, content: bytes, chain: Chain) -> int | None:
     for offset in (0, FILE_HEADER.size):
         _, version, chain_id, salt, checksum = FILE_HEADER.unpack_from(content, offset)
         if checksum == compute_xxh3(content[offset : offset + FILE_HEADER.size - 8], 0):
@@ -35,22 +34,31 @@ def _read_salt(path: Path, content: mmap.mmap, chain: Chain) -> int | None:
 def read_records(path: Path, chain: Chain) -> Iterator[tuple[int, bytes]]:
     """Yields the type and payload of each record with valid checksums, and skips everything else."""
     offset = 2 * FILE_HEADER.size
-    if path.stat().st_size < offset:
+    try:
+        content = path.read_bytes()
+    except FileNotFoundError:  # A running validator has compacted or pruned the segment.
         return
-    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
-        salt = _read_salt(path, content, chain)
-        while salt is not None and offset + FRAME.size <= len(content):
-            size, record_type, _, payload_checksum, checksum = FRAME.unpack_from(content, offset)
-            if checksum == compute_xxh3(content[offset : offset + FRAME.size - 4], salt + offset) % 2**32:
-                payload = content[offset + FRAME.size : offset + FRAME.size + size]
-                offset += FRAME.size + size
-                if payload_checksum == compute_xxh3(payload, salt):
-                    yield record_type, payload
-            elif candidate := FRAME_CANDIDATE.search(content, offset + 1):
-                offset = candidate.start()
-                del candidate  # A match holds a buffer export, which would prevent closing the mapping.
-            else:
-                break
+    if len(content) < offset:
+        return
+    salt = _read_salt(path, content, chain)
+    while salt is not None and offset + FRAME.size <= len(content):
+        size, record_type, _, payload_checksum, checksum = FRAME.unpack_from(content, offset)
+        if checksum == compute_xxh3(content[offset : offset + FRAME.size - 4], salt + offset) % 2**32:
+            payload = content[offset + FRAME.size : offset + FRAME.size + size]
+            offset += FRAME.size + size
+            if payload_checksum == compute_xxh3(payload, salt):
+                yield record_type, payload
+        elif candidate := FRAME_CANDIDATE.search(content, offset + 1):
+            offset = candidate.start()
+        else:
+            break
+
+
+def iterate_segments(data_directory: Path) -> Iterator[Path]:
+    """Yields the present segments, and then the archives that may have replaced some of them meanwhile."""
+    paths = {path for path in data_directory.iterdir() if path.suffix in (".log", ".backfill", ".archive")}
+    yield from sorted(paths)
+    yield from sorted(set(data_directory.glob("*.archive")) - paths)
 
 
 class _DiskScan:
@@ -158,7 +166,7 @@ def summarize_disk(chain: Chain, label: str, validator: int, data_directory: Pat
     require(data_directory.is_dir(), f"{data_directory} is not a directory")
     start_s = time.time()
     scan = _DiskScan(chain, validator)
-    for path in sorted(path for path in data_directory.iterdir() if path.suffix in (".log", ".backfill", ".archive")):
+    for path in iterate_segments(data_directory):
         for record_type, payload in read_records(path, chain):
             try:
                 scan.add_record(record_type, payload)
