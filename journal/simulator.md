@@ -75,3 +75,15 @@ The 5 s bound has the least margin at a 200 ms round trip with exactly a quorum,
 
 All 28 planted bugs were caught at that commit. At `79fa848`, `peer_message_fuzzer` ran 1,956 inputs in 7 minutes
 without a failure; it is slow because each input starts a cluster.
+
+## Six seeds in 100,000
+
+Seeds 1 to 100,008 at `3f70160` had six failures, none of safety. All six are in `FormerFailuresPass`.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 97504 | The quorum needed a validator that waited 15 s for its only snapshot source, which had disconnected. | That wait is at most as long as the download so far. |
+| 43070 | Two validators without state waited 4.5 s for each other's snapshot offers. | The first attempt selects after 3 s, once more than f peers have offered. |
+| 68072 | A validator declared a stall after 530 ms and refused orders. Longer timers at its peers probably delayed the view change. | A stall needs at least 1 s. |
+| 17170 | A validator missed a TC, and declared a stall before it repeated its timeout. | The first repeat comes after half a view timeout. |
+| 96614, 57881 | The simulator began the stable phase while links between honest validators were still down or half-open. | It waits for them. |
