@@ -51,5 +51,5 @@ commits, whose cause was not traced. The runs with overloaded machines and with 
 ## Capacity
 
 With three validators per machine, 600,000 and 700,000 orders/s at ten per signature committed about 508,000/s and 455,000/s on
-intermediate builds, from one load machine. a11e3c2 held 600,000/s. The new rules cost 12% more per action, which does not explain all of
+intermediate builds, from one load machine. a11e3c2 held 600,000/s. The new rules cost 5 to 12% more per action in such requests, which does not explain all of
 it. The cause has not been found.

@@ -92,3 +92,16 @@ which valgrind needs. Times are medians of five simultaneous pairs on a loaded 3
 
 The state's size and the hashed pages per action are unchanged. Ranking counterparties on demand removed an index update
 from most fills; its gain was not measured by itself.
+
+## Cost per action against a11e3c2
+
+`execution_benchmark` on one thread, five alternating runs on an idle machine. The table gives the executor's median CPU time in ns.
+
+| Actions per block; per request | a11e3c2 | 07a610d | Change | Change in an earlier comparison |
+|---|---|---|---|---|
+| 500; 1 | 1,786 | 2,480 | +39% | +9% |
+| 5,000; 1 | 1,318 | 1,604 | +22% | +5% |
+| 5,000; 10 | 976 | 1,026 | +5% | +12% |
+
+The budget is 15%. The increase is largest in small blocks, which suggests a cost per block. The premium's margin checks were added
+between the two comparisons and are the first suspect; no profile confirms that.
