@@ -52,6 +52,10 @@ or proof covers those.
 The threads are kept. The p99 measures the machine's run queue, not the code. Checking only `f + 1` signatures would halve the work
 but is unsound: one honest vote does not show that a certificate formed.
 
+On 100 real validators at 20,000 orders/s, the result came 11, 31 and 48 ms after the binary frame at p99. A trace of the event loop
+showed one full garbage collection of 40 ms. With `gc.freeze()` after start-up, p99 was 4.6, 5.0 and 5.4 ms. More threads did not help.
+In runs of 6 s without other load, p50 / p99 was 3.4 / 5.5 ms on two threads, 2.7 / 4.6 to 5.4 on three, and 3.4 to 4.0 / 7.4 to 8.4 on six.
+
 ## Speed
 
 `clients/python/benchmarks/measure_client.py`, 20,000 orders, four local validators with 50 ms blocks, on a 32-core machine

@@ -53,3 +53,15 @@ commits, whose cause was not traced. The runs with overloaded machines and with 
 With three validators per machine, 600,000 and 700,000 orders/s at ten per signature committed about 508,000/s and 455,000/s on
 intermediate builds, from one load machine. a11e3c2 held 600,000/s. The new rules cost 5 to 12% more per action in such requests, which does not explain all of
 it. The cause has not been found.
+
+## Colluding validators on four sites
+
+Longest gap between commits, and share of the orders committed, in one run each:
+
+| Liars | An intermediate build, 30 s | 3f70160, 40 s |
+|---|---|---|
+| Withheld votes and certificates, partial proposals | 3.0 s, 99.95% | 2.6 s, 99.5% |
+| Withheld payloads | 0.84 s, 100% | 2.8 s, 98.8% |
+| Unavailable payloads | 2.5 s, 99.5% | 3.1 s, 99.98% |
+
+Whether the second row is a regression or a different leader schedule was not examined. No cluster run includes cbfd4c2 or 10b11db.
