@@ -18,6 +18,7 @@ struct NodeConfig {
   std::filesystem::path data_directory = "data";
   LogLevel log_level = LogLevel::info;
   network::Options network{.listen_address = {"0.0.0.0", 7400}};
+  std::uint64_t uplink_bytes_per_s = kDefaultUplinkBytesPerS;
   network::Address api_address{"127.0.0.1", 7401};
   network::Address admin_address{"127.0.0.1", 7402};
   gateway::Options gateway;

@@ -26,6 +26,9 @@ std::vector<Setting> list_network_settings(NodeConfig& config) {
   network::Options& network = config.network;
   return {
       {"network.listen_address", &network.listen_address, "Where peers connect."},
+      {"network.uplink_bytes_per_s", refer_to_integer(config.uplink_bytes_per_s, 100'000),
+       "The speed of the link to the peers. It sets the size of proposals, the use of relays and the transfer "
+       "timeouts."},
       {"network.follower_keys", &network.follower_keys, "The public keys of the followers that may connect."},
       {"network.follower_bytes_per_s",
        refer_to_integer(config.follower.forwarded_bytes_per_s, ForwardedRequests::kMaxBytes),
