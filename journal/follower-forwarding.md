@@ -1,5 +1,7 @@
 # Forwarding a follower's requests
 
+Status: current.
+
 **Problem.** A follower has no mempool, but must give the same answers as a validator: `refused` only for a request that
 never executes, and an account's requests in order. Its upstream can fail at any point, and must not have to trust it.
 
@@ -30,3 +32,9 @@ validators' consensus lane.
 gained its rate limit of 164 control frames a second. The answers then queued, and only 48,070 of 160,000 requests committed.
 Combining the submissions of 10 ms into one message gave the figures above. For the same reason a validator does not report
 the start and end of overload to followers.
+
+**A wrong answer timeout.** One deadline covered all unanswered forwardings, and every answer renewed it. The review of deliveries
+stopped at the first unanswered forwarding. An upstream that omitted one answer and acknowledged the rest could therefore drop
+58,884 requests over 98 minutes in a component test. The deadline now belongs to the oldest unanswered forwarding, which also covers
+answers that arrive in order but fall behind, and the failover takes 3 s. Requests that expired before their review escaped it in
+the same way, so they are now kept until it.

@@ -1,5 +1,6 @@
 #include <boost/describe/enum_to_string.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <set>
 
 #include "follower/follower.h"
 #include "follower/upstream_selector.h"
@@ -11,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 using Entry = SubmitRequests::Entry;
 
-// An upstream that does not answer within kAnswerTimeout is not used for kSilenceSuspension.
+// An upstream that leaves any one forwarding unanswered for kAnswerTimeout is not used for kSilenceSuspension.
 constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kSilenceSuspension = 2s;
 // The same for one that calls a request invalid which this node's gateway has checked.
@@ -32,9 +33,8 @@ struct Forwarding {
   UnixTimeMs expiry_ms = 0;
   // In the order of `entries`. Empty once the gateway has them.
   std::vector<DeferredAnswer> answers;
-  // Both refer to the active upstream.
+  // When it was last sent.
   MonotonicTime send_time;
-  bool is_acknowledged = false;
 
   [[nodiscard]] std::size_t get_size_bytes() const {
     std::size_t size_bytes = sizeof *this + std::span{entries}.size_bytes();
@@ -68,12 +68,12 @@ class Forwarder final : public Component<MempoolInput> {
 
   std::optional<MonotonicTime> advance(Instant now) override {
     NextDeadline deadline{now.monotonic};
-    if (awaited_count_ > 0 && deadline.poll_timer(answer_deadline_)) {
+    if (!unanswered_ids_.empty() && deadline.poll_timer(get_answer_deadline())) {
       upstreams_.suspend_active(kSilenceSuspension, ErrorCode::no_quorum, "it does not answer", now.monotonic);
     }
     select_upstream(deadline);
     if (!open_.entries.empty() && deadline.poll_timer(next_send_time_)) send_open_forwarding(now.monotonic);
-    if (awaited_count_ > 0) deadline.schedule_wakeup(answer_deadline_);
+    if (!unanswered_ids_.empty()) deadline.schedule_wakeup(get_answer_deadline());
     const std::optional<ErrorCode> refusal = find_refusal(RequestPriority::normal);
     if (reported_refusal_ != refusal) context_.outbox.send<GatewayInput>(AdmissionChanged{refusal});
     reported_refusal_ = refusal;
@@ -83,6 +83,15 @@ class Forwarder final : public Component<MempoolInput> {
 
  private:
   using Forwardings = std::map<std::uint64_t, Forwarding>;
+
+  // The oldest unanswered forwarding sets it, so answers to later ones cannot postpone it.
+  [[nodiscard]] MonotonicTime get_answer_deadline() const {
+    return forwardings_.at(*unanswered_ids_.begin()).send_time + kAnswerTimeout;
+  }
+
+  [[nodiscard]] bool awaits_answer(Forwardings::const_iterator position) const {
+    return unanswered_ids_.contains(position->first);
+  }
 
   [[nodiscard]] std::optional<ErrorCode> find_refusal(RequestPriority priority) const {
     if (!upstreams_.get_active_peer()) return upstreams_.find_refusal();
@@ -121,7 +130,7 @@ class Forwarder final : public Component<MempoolInput> {
   bool reclaim_capacity() {
     constexpr std::size_t kThresholdBytes = kMaxRetainedBytes - ForwardedRequests::kMaxBytes - sizeof(Forwarding) -
                                             ForwardedRequests::kMaxCount * sizeof(Entry);
-    while (retained_bytes_ > kThresholdBytes && forwardings_.begin()->second.is_acknowledged)
+    while (retained_bytes_ > kThresholdBytes && !awaits_answer(forwardings_.begin()))
       forget_forwarding(forwardings_.begin());
     return retained_bytes_ <= kThresholdBytes;
   }
@@ -156,9 +165,8 @@ class Forwarder final : public Component<MempoolInput> {
 
   void send_forwarding(Forwardings::value_type& retained, MonotonicTime now) {
     auto& [forwarding_id, forwarding] = retained;
-    if (awaited_count_++ == 0) answer_deadline_ = now + kAnswerTimeout;
+    unanswered_ids_.insert(forwarding_id);
     forwarding.send_time = now;
-    forwarding.is_acknowledged = false;
     ForwardedRequests message{forwarding_id};
     for (const Entry& entry : forwarding.entries) {
       if (entry.priority != RequestPriority::normal) message.priority_indexes.push_back(message.requests.size());
@@ -173,10 +181,9 @@ class Forwarder final : public Component<MempoolInput> {
     }
     const auto* const result = std::get_if<ForwardingResult>(&input.message);
     if (result == nullptr || input.peer != upstreams_.get_active_peer()) return;
-    const auto position = forwardings_.find(result->forwarding_id);
-    if (position == forwardings_.end()) return;
-    Forwarding& forwarding = position->second;
-    if (forwarding.is_acknowledged || result->refusals.size() != forwarding.entries.size()) return;
+    if (!unanswered_ids_.contains(result->forwarding_id)) return;
+    Forwarding& forwarding = forwardings_.at(result->forwarding_id);
+    if (result->refusals.size() != forwarding.entries.size()) return;
     if (const auto code = std::ranges::find_if(result->refusals, is_permanent); code != result->refusals.end()) {
       const bool is_clock_wrong = *code == ErrorCode::expiry_too_late || *code == ErrorCode::expiry_too_soon;
       const std::string reason =
@@ -185,9 +192,7 @@ class Forwarder final : public Component<MempoolInput> {
       return upstreams_.suspend_active(kDisagreementSuspension,
                                        is_clock_wrong ? ErrorCode::clock_skew : ErrorCode::no_quorum, reason, now);
     }
-    forwarding.is_acknowledged = true;
-    --awaited_count_;
-    answer_deadline_ = now + kAnswerTimeout;
+    unanswered_ids_.erase(result->forwarding_id);
     report_result(forwarding, *result);
   }
 
@@ -219,7 +224,7 @@ class Forwarder final : public Component<MempoolInput> {
     const bool has_new_upstream = upstreams_.select_upstream(deadline);
     if (!has_new_upstream && upstreams_.get_active_peer()) return;
     // Unanswered requests may be in the former upstream's mempool, so they count as accepted.
-    awaited_count_ = 0;
+    unanswered_ids_.clear();
     if (!open_.entries.empty()) retain_open_forwarding();
     for (auto& [forwarding_id, forwarding] : forwardings_) send_answers(forwarding);
     if (!has_new_upstream) return;
@@ -230,28 +235,37 @@ class Forwarder final : public Component<MempoolInput> {
     first_unreviewed_id_ = 0;
   }
 
-  // A request is late if it takes more than one block interval plus twice the time in which a block commits.
-  void review_deliveries(const ExecutionHeader& header, Instant now) {
+  // A request is late if it takes more than one block interval plus twice the time in which `header` committed.
+  // Returns the time before which the late ones were sent.
+  [[nodiscard]] MonotonicTime compute_late_send_time(const ExecutionHeader& header, Instant now) const {
     const UnixTimeMs commit_delay_ms = now.unix_ms - std::min(now.unix_ms, header.time_ms);
-    const std::chrono::milliseconds max_delay{context_.chain.get_genesis().block_interval_ms + 2 * commit_delay_ms};
+    return now.monotonic -
+           std::chrono::milliseconds{context_.chain.get_genesis().block_interval_ms + 2 * commit_delay_ms};
+  }
+
+  [[nodiscard]] bool is_reviewable(Forwardings::const_iterator position, MonotonicTime late_send_time) const {
+    return position != forwardings_.end() && !awaits_answer(position) && position->second.send_time < late_send_time;
+  }
+
+  void review_deliveries(MonotonicTime late_send_time, MonotonicTime now) {
     auto position = forwardings_.lower_bound(first_unreviewed_id_);
-    while (position != forwardings_.end() && position->second.is_acknowledged &&
-           now.monotonic - position->second.send_time > max_delay) {
+    while (is_reviewable(position, late_send_time)) {
       const std::vector<Entry>& entries = position->second.entries;
       const auto has_failed = [this](const Entry& entry) { return entry.refusal || is_undecided(entry); };
       upstreams_.record_deliveries(entries.size(), std::ranges::count_if(entries, has_failed));
       first_unreviewed_id_ = position->first + 1;
       position = forget_decided_requests(position);
     }
-    upstreams_.review_deliveries(now.monotonic);
+    upstreams_.review_deliveries(now);
   }
 
   void handle_commit(const ExecutionHeader& header, Instant now) {
-    if (upstreams_.get_active_peer() && !is_syncing_) review_deliveries(header, now);
-    const auto is_obsolete = [&](const Forwarding& forwarding) {
-      return forwarding.expiry_ms < header.time_ms && (forwarding.is_acknowledged || awaited_count_ == 0);
-    };
-    while (!forwardings_.empty() && is_obsolete(forwardings_.begin()->second)) forget_forwarding(forwardings_.begin());
+    const MonotonicTime late_send_time = compute_late_send_time(header, now);
+    if (upstreams_.get_active_peer() && !is_syncing_) review_deliveries(late_send_time, now.monotonic);
+    // An expired forwarding stays until its review, or an upstream could drop short-lived requests unnoticed.
+    auto position = forwardings_.begin();
+    while (is_reviewable(position, late_send_time) && position->second.expiry_ms < header.time_ms)
+      position = forget_forwarding(position);
     context_.outbox.send<GatewayInput>(ConsensusStatus{.current_height = header.height,
                                                        .certified_height = header.height,
                                                        .locked_height = header.height,
@@ -269,9 +283,8 @@ class Forwarder final : public Component<MempoolInput> {
   std::uint64_t next_forwarding_id_ = 0;
   std::uint64_t first_unreviewed_id_ = 0;
   std::size_t retained_bytes_ = 0;
-  // The forwardings that the active upstream has not acknowledged.
-  std::size_t awaited_count_ = 0;
-  MonotonicTime answer_deadline_;
+  // The forwardings that the active upstream has not answered. All are in forwardings_.
+  std::set<std::uint64_t> unanswered_ids_;
   bool is_syncing_ = true;
   DiskStatus disk_;
   std::optional<ErrorCode> reported_refusal_ = ErrorCode::recovering;

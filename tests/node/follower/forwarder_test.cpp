@@ -143,6 +143,30 @@ TEST_F(ForwarderTest, FailsOverWhenTheUpstreamGivesNoValidAnswer) {
   EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{1}));
 }
 
+TEST_F(ForwarderTest, AnswersToLaterForwardingsDoNotPostponeTheAnswerTimeout) {
+  submit_requests({{++request_count}});
+  take_forwardings(2);
+  EXPECT_EQ(trade_for(3s, {1}), 1);
+  EXPECT_EQ(delivered_count, request_count);
+}
+
+TEST_F(ForwarderTest, FailsOverWhenAnswersArriveInOrderButFallBehind) {
+  for (std::uint8_t index = 0; index < 3; ++index) submit_requests({{index}});
+  const std::vector<ForwardedRequests> forwardings = take_forwardings(2);
+  driver.advance_time(2s);
+  receive_message(2, ForwardingResult{forwardings.at(0).forwarding_id, Refusals(1)});
+  driver.advance_time(1s);
+  EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{0}, Bytes{1}, Bytes{2}));
+}
+
+TEST_F(ForwarderTest, LeavesAnUpstreamThatDropsRequestsWhichExpireBeforeTheyAreLate) {
+  for (int count = 0; count < 20; ++count) {
+    expiry_ms = driver.now.unix_ms + 150;
+    trade_for(100ms, {1});
+  }
+  EXPECT_EQ(trade_for(100ms, {1}), 1);
+}
+
 TEST_F(ForwarderTest, KeepsItsUpstreamWhenThePreferredOneReturns) {
   driver.deliver_message(LinkChanged{2, false});
   receive_message(2, AdmissionReport{});
@@ -195,7 +219,7 @@ TEST_F(ForwarderTest, LeavesAnUpstreamThatWithholdsRequestsOnceAnotherReturns) {
   EXPECT_EQ(driver.metrics.get_counter("follower_failovers_total", "").get(), 1);
 }
 
-TEST_F(ForwarderTest, DoesNotBlameItsUpstreamForASlowChain) {
+TEST_F(ForwarderTest, KeepsItsUpstreamWhileCommitsAreSlow) {
   trade_for(5s, {}, 4'000);
   EXPECT_EQ(driver.metrics.get_counter("follower_failovers_total", "").get(), 0);
 }
