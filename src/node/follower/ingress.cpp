@@ -1,6 +1,6 @@
 #include "common/token_bucket.h"
 #include "follower/follower.h"
-#include "gateway/admission_policy.h"
+#include "gateway/requests/admission_policy.h"
 
 namespace furrow::follower {
 namespace {

@@ -1,4 +1,6 @@
 furrow_add_library(gateway DEPENDS furrow_history_index furrow_json)
+file(GLOB part_sources CONFIGURE_DEPENDS */*.cpp)
+target_sources(furrow_gateway PRIVATE ${part_sources})
 
 # Embeds the files of web/ as initializers of WebFile, for page_routes.cpp.
 file(GLOB web_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/web/*)

@@ -2,9 +2,9 @@
 
 #include "gateway/commit_clock.h"
 #include "gateway/gateway.h"
-#include "gateway/io_scheduler.h"
-#include "gateway/job_queue.h"
-#include "gateway/results_reader.h"
+#include "gateway/queries/results_reader.h"
+#include "gateway/transport/io_scheduler.h"
+#include "gateway/transport/job_queue.h"
 
 namespace furrow::gateway {
 

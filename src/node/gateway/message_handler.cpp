@@ -1,7 +1,7 @@
 #include "gateway/message_handler.h"
 
 #include "common/clock.h"
-#include "gateway/frame_json.h"
+#include "gateway/transport/frame_json.h"
 
 namespace furrow::gateway {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "gateway/request_tracker.h"
-#include "gateway/server.h"
-#include "gateway/stream_hub.h"
+#include "gateway/requests/request_tracker.h"
+#include "gateway/streams/stream_hub.h"
+#include "gateway/transport/server.h"
 
 namespace furrow::gateway {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "gateway/client.h"
+#include "gateway/transport/client.h"
 
 namespace furrow::gateway {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gateway/environment.h"
-#include "gateway/router.h"
+#include "gateway/transport/router.h"
 
 // The HTTP endpoints. The arguments must outlive `router`.
 namespace furrow::gateway {

@@ -1,7 +1,7 @@
 #include "common/assert.h"
-#include "gateway/frame_json.h"
-#include "gateway/http.h"
-#include "gateway/request_verifier.h"
+#include "gateway/requests/request_verifier.h"
+#include "gateway/transport/frame_json.h"
+#include "gateway/transport/http.h"
 
 // Parses the input as each kind of client input: a binary frame, a JSON frame and an HTTP target.
 namespace furrow::gateway {

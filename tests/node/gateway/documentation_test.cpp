@@ -6,7 +6,7 @@
 #include <sstream>
 #include <typeindex>
 
-#include "gateway/frame_json.h"
+#include "gateway/transport/frame_json.h"
 #include "gateway_test_fixture.h"
 
 namespace furrow::gateway {

@@ -3,7 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <thread>
 
-#include "gateway/connection.h"
+#include "gateway/transport/connection.h"
 
 namespace furrow::gateway {
 namespace {

@@ -1,5 +1,5 @@
 #include "gateway/commit_clock.h"
-#include "gateway/request_metrics.h"
+#include "gateway/requests/request_metrics.h"
 #include "gateway_test_fixture.h"
 
 namespace furrow::gateway {

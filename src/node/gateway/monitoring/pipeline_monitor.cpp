@@ -1,0 +1,135 @@
+#include "gateway/monitoring/pipeline_monitor.h"
+
+namespace furrow::gateway {
+
+PipelineMonitor::PipelineMonitor(const Chain& chain) : chain_{chain} {
+  for (const GenesisValidator& validator : chain.get_genesis().validators) peers_.push_back({validator.name});
+}
+
+PipelineMonitor::Entry& PipelineMonitor::add_block(const Block& block) {
+  const std::pair key{block->height, block.get_digest()};
+  if (entries_.size() >= kMaxBlockCount && !entries_.contains(key)) entries_.erase(entries_.begin());
+  const PipelineBlock description{block->height,  block.get_digest(),    block->parent_id,          block->proposer,
+                                  block->time_ms, block->batches.size(), block->get_payload_bytes()};
+  return entries_.try_emplace(key, Entry{description}).first->second;
+}
+
+void PipelineMonitor::record_proposal(const Block& block, MonotonicTime now) {
+  Entry& entry = add_block(block);
+  if (!entry.proposal_time) entry.proposal_time = now;
+}
+
+void PipelineMonitor::record_shadow_state(Height height, const Hash& block_id, bool exists) {
+  const auto entry = entries_.find({height, block_id});
+  if (entry == entries_.end()) return;
+  entry->second.block.has_shadow_state = exists;
+  entry->second.block.stage = exists ? BlockStage::proposed : BlockStage::discarded;
+}
+
+void PipelineMonitor::record_incidents(const Block& block) {
+  for (auto entry = entries_.lower_bound({block->parent_height + 1, {}});
+       entry != entries_.end() && entry->first.first <= block->height; ++entry) {
+    PipelineBlock& other = entry->second.block;
+    if (other.block_id == block.get_digest()) continue;
+    other.stage = BlockStage::discarded;
+    other.has_shadow_state = false;
+    discarded_blocks_.push_back(other);
+  }
+  if (block->height == block->parent_height + 1 || block->parent_height != committed_height_ || committed_time_ms_ == 0)
+    return;
+  const auto leader = leaders_.find(chain_.get_term(block->height - 1));
+  view_changes_.push_back({block->parent_height + 1, block->height - 1, block->time_ms,
+                           block->time_ms - committed_time_ms_,
+                           leader == leaders_.end() ? std::nullopt : std::optional{leader->second}, block->proposer});
+}
+
+void PipelineMonitor::record_commit(const Block& block, MonotonicTime now) {
+  record_incidents(block);
+  Entry& entry = add_block(block);
+  entry.block.stage = BlockStage::committed;
+  entry.block.has_shadow_state = false;
+  if (entry.proposal_time) entry.block.commit_latency_us = (now - *entry.proposal_time).count();
+  committed_height_ = block->height;
+  committed_time_ms_ = block->time_ms;
+  if (block->proposer < peers_.size()) peers_[block->proposer].last_committed_proposal = block->height;
+}
+
+void PipelineMonitor::record_totals(const StoreCommit& commit, const exchange::ExchangeTotals& totals, bool is_live,
+                                    MonotonicTime now) {
+  if (is_live && totals_) {
+    recent_commits_.emplace_back(now,
+                                 ChainRates{.block_count = commit.blocks.size(),
+                                            .order_count = totals.last_order_id.value - totals_->last_order_id.value,
+                                            .trade_count = totals.last_trade_id.value - totals_->last_trade_id.value});
+    while (now - recent_commits_.front().first >= kRateWindow) recent_commits_.pop_front();
+  }
+  totals_ = is_live ? std::optional{totals} : std::nullopt;
+  certificate_ = commit.certificate;
+}
+
+ChainRates PipelineMonitor::sum_rates(MonotonicTime now) const {
+  ChainRates sum{kRateWindow.count()};
+  for (const auto& [commit_time, counts] : recent_commits_) {
+    if (now - commit_time >= kRateWindow) continue;
+    sum.block_count += counts.block_count;
+    sum.order_count += counts.order_count;
+    sum.trade_count += counts.trade_count;
+  }
+  return sum;
+}
+
+void PipelineMonitor::record_leader(const ConsensusStatus& status) {
+  if (!status.has_quorum_links) return;
+  leaders_[chain_.get_term(status.current_height)] = status.leader;
+  if (leaders_.size() > kMaxBlockCount) leaders_.erase(leaders_.begin());
+}
+
+void PipelineMonitor::record_link(const LinkChanged& change, MonotonicTime now) {
+  if (change.peer >= peers_.size()) return;
+  peers_[change.peer].is_link_up = change.is_up;
+  link_change_times_[change.peer] = now;
+}
+
+std::vector<PeerHealth> PipelineMonitor::list_peers(MonotonicTime now) const {
+  std::vector<PeerHealth> peers = peers_;
+  for (const auto& [peer, time] : link_change_times_)
+    peers[peer].link_state_age_ms = (now - time) / std::chrono::milliseconds{1};
+  if (!certificate_) return peers;
+  for (const Demotion& demotion : certificate_->data.demotions) peers.at(demotion.validator).is_demoted = true;
+  return peers;
+}
+
+void PipelineMonitor::record_round_trips(const RoundTripsMeasured& measurement) {
+  for (std::size_t peer = 0; peer < std::min(peers_.size(), measurement.round_trips.size()); ++peer) {
+    peers_[peer].round_trip_us = measurement.round_trips[peer].count();
+  }
+}
+
+void PipelineMonitor::record_equivocation(const Equivocation& equivocation) {
+  const std::size_t known_count = std::ranges::count(equivocations_, equivocation.validator, &Equivocation::validator);
+  if (known_count < kMaxEquivocationsPerValidator && std::ranges::count(equivocations_, equivocation) == 0) {
+    equivocations_.push_back(equivocation);
+  }
+}
+
+std::vector<PipelineBlock> PipelineMonitor::list_blocks(const ConsensusStatus& status) const {
+  std::vector<PipelineBlock> blocks;
+  // Downwards from the highest certified block, whose ancestors are certified too.
+  std::optional<Hash> next_certified_id;
+  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+    PipelineBlock& block = blocks.emplace_back(entry->second.block);
+    const bool is_certified =
+        next_certified_id ? block.block_id == *next_certified_id : block.height == status.certified_height;
+    if (is_certified) next_certified_id = block.parent_id;
+    if (block.stage == BlockStage::committed) continue;
+    if (block.height <= committed_height_) {
+      block.stage = BlockStage::discarded;
+    } else if (is_certified) {
+      block.stage = block.height < status.certified_height ? BlockStage::locked : BlockStage::certified;
+    }
+  }
+  std::ranges::reverse(blocks);
+  return blocks;
+}
+
+}  // namespace furrow::gateway

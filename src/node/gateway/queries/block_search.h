@@ -1,0 +1,25 @@
+#pragma once
+
+#include "gateway/queries/results_reader.h"
+
+namespace furrow::gateway {
+
+// Reads, from the latest to the earliest, the blocks that may have one of some keys. Blocks on the disk.
+class BlockSearch {
+ public:
+  BlockSearch(ResultsReader& reader, std::vector<history_index::Key> keys, Height max_height)
+      : reader_{reader}, keys_{std::move(keys)}, cursor_{max_height} {}
+
+  // Returns nothing once no block is left. Fails if the next block is unavailable or the query's budget is used up.
+  [[nodiscard]] Result<std::optional<ProvenResults>> read_previous_block();
+  // Every block above it has been returned or has none of the keys.
+  [[nodiscard]] Height get_cursor() const { return cursor_; }
+
+ private:
+  ResultsReader& reader_;
+  std::vector<history_index::Key> keys_;
+  Height cursor_;
+  ReadBudget budget_{ReadBudget::kQueryBytes};
+};
+
+}  // namespace furrow::gateway

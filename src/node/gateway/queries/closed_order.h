@@ -1,0 +1,39 @@
+#pragma once
+
+#include "gateway/queries/results_reader.h"
+#include "protocol/client_frames.h"
+
+// Reconstructs an order that is no longer open from its events. The functions block on the disk.
+namespace furrow::gateway {
+
+BOOST_DEFINE_ENUM_CLASS(OrderStatus, open, filled, cancelled, replaced)
+
+struct ClosedOrder {
+  OrderStatus status{};
+  exchange::AccountId account;
+  exchange::OrderId order_id;
+  exchange::ClientOrderId client_order_id;
+  exchange::MarketId market;
+  exchange::Side side{};
+  exchange::Price price;
+  std::optional<exchange::Quantity> filled_quantity;  // Absent if the history does not reach back to the placement.
+  exchange::Quantity resting_quantity;                // Always 0. An open order has the same field.
+  std::optional<exchange::CancelReason> cancel_reason;
+  std::optional<exchange::OrderId> next_order_id;
+  Height closed_height;
+  UnixTimeMs closed_time_ms = 0;
+  std::optional<EventProof> proof;  // Of the event that closed the order.
+  FURROW_RECORD(ClosedOrder, status, account, order_id, client_order_id, market, side, price, filled_quantity,
+                resting_quantity, cancel_reason, next_order_id, closed_height, closed_time_ms, proof)
+};
+
+// The order has been closed at or below `height`. An error means that this node's history does not show how.
+[[nodiscard]] Result<ClosedOrder> read_closed_order(ResultsReader& reader, exchange::OrderId order_id, Height height);
+
+// The last order with these ids that was closed at or below `height`, or nothing if the whole history has none.
+[[nodiscard]] Result<std::optional<exchange::OrderId>> find_closed_order_id(ResultsReader& reader,
+                                                                            exchange::AccountId account,
+                                                                            exchange::ClientOrderId client_order_id,
+                                                                            Height height);
+
+}  // namespace furrow::gateway

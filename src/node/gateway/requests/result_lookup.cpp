@@ -1,0 +1,101 @@
+#include "gateway/requests/result_lookup.h"
+
+#include "gateway/committed_frames.h"
+
+namespace furrow::gateway {
+
+namespace {
+
+// Lifetimes are widened to multiples of this, so that requests share the searches for their first and last heights.
+constexpr UnixTimeMs kTimeResolutionMs = 1'000;
+constexpr std::size_t kReadsPerTimeSearch = 32;
+
+}  // namespace
+
+ResultLookup::ResultLookup(std::shared_ptr<ResultsReader> reader, const ExecutionHeader& committed_header,
+                           std::uint32_t max_request_lifetime_ms, std::vector<DecidedRequest> requests)
+    : reader_{std::move(reader)},
+      committed_header_{committed_header},
+      max_request_lifetime_ms_{max_request_lifetime_ms},
+      requests_{std::move(requests)},
+      search_height_{committed_header.height} {
+  std::ranges::sort(requests_, std::greater{}, [](const DecidedRequest& request) { return get_expiry_ms(request.id); });
+  for (const DecidedRequest& request : requests_) unresolved_ids_.insert(request.id);
+}
+
+std::vector<ServerFrame> ResultLookup::read_next_blocks() {
+  std::vector<ServerFrame> frames;
+  ExpiredFrame expired;
+  UnknownFrame unknown;
+  const auto resolve_as = [&](auto& frame, const RequestId& request_id) {
+    if (unresolved_ids_.erase(request_id) != 0) frame.request_ids.push_back(request_id);
+  };
+  for (ReadBudget budget; !is_finished() && !budget.is_exhausted();) {
+    const DecidedRequest& request = requests_[next_index_];
+    if (!unresolved_ids_.contains(request.id)) {
+      ++next_index_;
+      search_height_ = committed_header_.height;
+      continue;
+    }
+    budget.charge_reads();
+    const Result<std::optional<Height>> height = find_next_height(request, budget);
+    if (height && !*height) {
+      resolve_as(expired, request.id);
+      continue;
+    }
+    const Result<ProvenResults> block = height ? reader_->read_results(**height) : height.error();
+    if (block) {
+      budget.charge_block(*block);
+      collect_receipts(*block, frames);
+      if (**height + 1 != first_read_height_) last_read_height_ = **height;
+      first_read_height_ = **height;
+      search_height_ = **height - 1;
+    }
+    if (!block || request.height) resolve_as(unknown, request.id);
+  }
+  if (!expired.request_ids.empty()) frames.emplace_back(std::move(expired));
+  if (!unknown.request_ids.empty()) frames.emplace_back(std::move(unknown));
+  return frames;
+}
+
+Result<std::optional<Height>> ResultLookup::find_next_height(const DecidedRequest& request, ReadBudget& budget) {
+  if (request.height) return request.height;
+  const auto round_down = [](UnixTimeMs time_ms) { return time_ms - time_ms % kTimeResolutionMs; };
+  const UnixTimeMs expiry_ms = get_expiry_ms(request.id);
+  if (const UnixTimeMs end_ms = round_down(expiry_ms) + kTimeResolutionMs; end_ms <= committed_header_.time_ms) {
+    const Result<Height>& end_height = find_height_at_time(end_ms, budget);
+    if (!end_height) return end_height.error();
+    search_height_ = std::min(search_height_, *end_height - 1);
+  }
+  const UnixTimeMs start_ms = round_down(expiry_ms - std::min<UnixTimeMs>(expiry_ms, max_request_lifetime_ms_));
+  const Result<Height>& start_height = find_height_at_time(start_ms, budget);
+  const auto find_candidate = [&] {
+    // If the lifetime starts before the stored history, the search ends at the first block that cannot be read.
+    return reader_->get_index().find_candidate(history_index::make_request_key(request.id),
+                                               start_height ? *start_height : Height{1}, search_height_);
+  };
+  const std::optional<Height> height = find_candidate();
+  if (!height || *height < first_read_height_ || *height > last_read_height_) return height;
+  search_height_ = first_read_height_ - 1;
+  return find_candidate();
+}
+
+const Result<Height>& ResultLookup::find_height_at_time(UnixTimeMs time_ms, ReadBudget& budget) {
+  if (!heights_by_time_.contains(time_ms)) {
+    budget.charge_reads(kReadsPerTimeSearch);
+    heights_by_time_.emplace(time_ms, reader_->get_history().find_height_at_time(time_ms));
+  }
+  return heights_by_time_.at(time_ms);
+}
+
+void ResultLookup::collect_receipts(const ProvenResults& block, std::vector<ServerFrame>& frames) {
+  CommittedFrameBuilder builder;
+  for_each_receipt(block.results->pages, [&](const Receipt& receipt, std::uint32_t page_index) {
+    if (receipt.request_id && unresolved_ids_.erase(*receipt.request_id) != 0) {
+      builder.add_receipt(block, *receipt.request_id, page_index);
+    }
+  });
+  std::ranges::move(builder.take_frames(), std::back_inserter(frames));
+}
+
+}  // namespace furrow::gateway

@@ -1,0 +1,95 @@
+#include "gateway/streams/event_filter.h"
+
+#include "gateway/committed_frames.h"
+
+namespace furrow::gateway {
+namespace {
+
+using Kind = StreamKey::Kind;
+
+void route_event(const exchange::Event& event, std::uint32_t page_index, const KeySelector& is_selected,
+                 StreamContents& contents) {
+  const auto select_content = [&](StreamKey key) -> StreamContent* {
+    if (!is_selected(key)) return nullptr;
+    StreamContent& content = contents[key];
+    content.add_page(page_index);
+    return &content;
+  };
+  const auto add_event = [&](StreamKey key) {
+    if (StreamContent* content = select_content(key)) content->events.push_back(event);
+  };
+  exchange::for_each_account(event, [&](exchange::AccountId account, exchange::AccountSequence /*sequence*/) {
+    add_event({Kind::account, account.value});
+  });
+  exchange::for_each_book_change(event, [&](exchange::MarketId market, exchange::Side side, exchange::Price price,
+                                            exchange::SignedQuantity change) {
+    if (StreamContent* content = select_content({Kind::book, market.value})) {
+      content->book_changes.push_back({side, price, change});
+    }
+  });
+  if (const auto* fill = std::get_if<exchange::Fill>(&event)) {
+    add_event({Kind::market_trades, fill->market.value});
+    add_event({Kind::all_trades});
+    add_event({Kind::account_fills, fill->maker.account.id.value});
+    add_event({Kind::account_fills, fill->taker.account.id.value});
+  }
+  const auto add_price_event = [&](exchange::MarketId market) {
+    add_event({Kind::market_prices, market.value});
+    add_event({Kind::all_prices});
+  };
+  if (const auto* mark = std::get_if<exchange::MarkPriceUpdated>(&event)) add_price_event(mark->market);
+  if (const auto* funding = std::get_if<exchange::FundingApplied>(&event)) add_price_event(funding->market);
+}
+
+}  // namespace
+
+std::vector<BookChange> sum_by_level(std::vector<BookChange> changes) {
+  const auto get_level = [](const BookChange& change) { return std::pair{change.side, change.price}; };
+  // Execution order within a level keeps each partial sum a difference of two level quantities, which cannot overflow.
+  std::ranges::stable_sort(changes, {}, get_level);
+  std::vector<BookChange> sums;
+  for (const BookChange& change : changes) {
+    if (sums.empty() || get_level(sums.back()) != get_level(change)) sums.push_back({change.side, change.price});
+    sums.back().quantity_change += change.quantity_change;
+  }
+  std::erase_if(sums, [](const BookChange& sum) { return sum.quantity_change == 0; });
+  return sums;
+}
+
+StreamKey resolve_stream(const Stream& stream, const exchange::ExchangeReader& exchange) {
+  const auto select_key = [](const auto& id, Kind present_kind, Kind absent_kind) {
+    return id ? StreamKey{present_kind, id->value} : StreamKey{absent_kind};
+  };
+  return std::visit(
+      Overloaded{
+          [&](const AccountStream& account) {
+            return select_key(exchange.find_account_id(account.key), Kind::account, Kind::missing_account);
+          },
+          [](const BookStream& book) { return StreamKey{Kind::book, book.market.value}; },
+          [&](const TradeStream& trades) { return select_key(trades.market, Kind::market_trades, Kind::all_trades); },
+          [&](const PriceStream& prices) { return select_key(prices.market, Kind::market_prices, Kind::all_prices); }},
+      stream);
+}
+
+StreamContents filter_events(const ResultPages& pages, const KeySelector& is_selected) {
+  StreamContents contents;
+  for_each_event(pages, [&](const exchange::Event& event, std::uint32_t page_index) {
+    route_event(event, page_index, is_selected, contents);
+  });
+  for (auto& [key, content] : contents) content.book_changes = sum_by_level(std::move(content.book_changes));
+  std::erase_if(contents, [](const auto& entry) { return entry.second.is_empty(); });
+  return contents;
+}
+
+StreamContent filter_events(const ResultPages& pages, StreamKey key) {
+  return std::move(filter_events(pages, [key](StreamKey candidate) { return candidate == key; })[key]);
+}
+
+EventProof make_event_proof(const ProvenResults& block, const StreamContent& content) {
+  EventProof proof{block.finality};
+  proof.pages.reserve(content.page_indexes.size());
+  for (const std::uint32_t index : content.page_indexes) proof.pages.push_back(make_page_proof(*block.results, index));
+  return proof;
+}
+
+}  // namespace furrow::gateway

@@ -1,0 +1,78 @@
+#include "gateway/streams/stream_frames.h"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+namespace furrow::gateway {
+namespace {
+
+// A subscription without content in `block` gets a frame only if `is_last`, to report its new cursor.
+void advance_catch_up(StreamBlock& block, bool is_last, CatchUp& catch_up, ReadBudget& budget) {
+  StreamPosition& position = catch_up.position;
+  const Height height = block.get_header().height;
+  if (position.cursor > height || !(is_last || block.get_contents().contains(position.key))) return;
+  const SharedFrame& frame = catch_up.frames.emplace_back(block.get_committed_frame(position));
+  budget.charge_bytes(frame->get_encoding(catch_up.format).size());
+  position.cursor = height + 1;
+}
+
+}  // namespace
+
+SharedFrame& StreamBlock::find_frame(const StreamPosition& position) {
+  CachedFrame& cached = frames_[{position.key, position.send_proofs}];
+  if (cached.position != position) cached = {position};
+  return cached.frame;
+}
+
+SharedFrame StreamBlock::get_committed_frame(const StreamPosition& position) {
+  SharedFrame& shared = find_frame(position);
+  if (shared) return shared;
+  StreamFrame frame{position.stream, position.cursor, block_.header.height, block_.header.time_ms};
+  if (position.key.kind == StreamKey::Kind::account) frame.account = {position.key.id};
+  if (const auto content = contents_.find(position.key); content != contents_.end()) {
+    frame.events = content->second.events;
+    frame.book_changes = content->second.book_changes;
+    if (position.send_proofs) frame.proof = make_event_proof(block_, content->second);
+  }
+  return shared = std::make_shared<OutgoingFrame>(std::move(frame));
+}
+
+SharedFrame StreamBlock::get_pending_frame(const StreamPosition& position) {
+  SharedFrame& shared = find_frame({position.stream, position.key});
+  if (shared) return shared;
+  const StreamContent& content = contents_.at(position.key);
+  PendingStreamFrame frame{position.stream, block_.header.height, block_.header.block_id, content.events,
+                           content.book_changes};
+  std::ranges::for_each(frame.events, exchange::clear_sequence_numbers);
+  return shared = std::make_shared<OutgoingFrame>(std::move(frame));
+}
+
+OutgoingFrame& StreamBlock::get_finality_frame() {
+  return finality_frame_ ? *finality_frame_ : finality_frame_.emplace(FinalityFrame{block_.finality});
+}
+
+void read_history_slice(ResultsReader& reader, Height last_height, std::span<CatchUp> catch_ups) {
+  if (catch_ups.empty()) return;
+  boost::unordered_flat_set<StreamKey> keys;
+  for (const CatchUp& catch_up : catch_ups) keys.insert(catch_up.position.key);
+  CatchUp& owner = catch_ups.front();
+  ReadBudget budget;
+  ReadBudget shared_budget;
+  for (Height height = owner.position.cursor; height <= last_height && !budget.is_exhausted();) {
+    const Result<ProvenResults> results = reader.read_results(height);
+    if (!results) {
+      owner.error = results.error();
+      return;
+    }
+    budget.charge_block(*results);
+    height = results->header.height + 1;
+    const bool is_last = height > last_height || budget.is_exhausted();
+    StreamBlock block{*results,
+                      filter_events(results->results->pages, [&](StreamKey key) { return keys.contains(key); })};
+    advance_catch_up(block, is_last, owner, budget);
+    for (CatchUp& other : catch_ups.subspan(1)) {
+      if (!shared_budget.is_exhausted()) advance_catch_up(block, is_last, other, shared_budget);
+    }
+  }
+}
+
+}  // namespace furrow::gateway

@@ -1,0 +1,161 @@
+#include "gateway/streams/subscriber.h"
+
+#include "common/assert.h"
+#include "common/clock.h"
+
+namespace furrow::gateway {
+namespace {
+
+// The backlog retains the results of its blocks.
+constexpr std::size_t kMaxDeliveriesPerSubscription = 64;
+constexpr Duration kMaxBacklogAge = std::chrono::seconds{2};
+constexpr std::chrono::milliseconds kMaxBookInterval{1'000};
+// Beyond this size, conflated changes are summed by level, and sent at once unless that halves them.
+constexpr std::size_t kMaxConflatedBytes = kMebibyte;
+
+}  // namespace
+
+Subscriber::Subscriber(SharedClient client, Environment& environment, PendingBlocks& pending_blocks,
+                       std::function<void(const SharedSubscription&)> restart_subscription)
+    : client_{std::move(client)},
+      environment_{environment},
+      pending_blocks_{pending_blocks},
+      restart_subscription_{std::move(restart_subscription)},
+      conflated_bytes_{client_->get_share(), Resource::output_bytes},
+      conflation_timer_{environment.scheduler.get_context()} {}
+
+void Subscriber::queue_block(std::shared_ptr<StreamBlock> block, SharedSubscription subscription) {
+  backlog_.push_back({std::move(block), std::move(subscription), environment_.last_message_time});
+}
+
+void Subscriber::send_backlog() {
+  if (backlog_.empty()) return;
+  if (backlog_.size() > kMaxDeliveriesPerSubscription * (subscriptions_.size() + 1) ||
+      backlog_.back().queue_time - backlog_.front().queue_time > kMaxBacklogAge) {
+    backlog_.clear();
+    for (const SharedSubscription& subscription : subscriptions_) {
+      if (subscription->route) restart_subscription_(subscription);
+    }
+  }
+  if (is_sending_) return;
+  is_sending_ = true;
+  environment_.scheduler.run_steps(client_->get_share(), [self = shared_from_this()] {
+    if (!self->client_->is_open()) self->backlog_.clear();
+    if (!self->backlog_.empty()) self->send_next_delivery();
+    self->is_sending_ = !self->backlog_.empty();
+    return !self->is_sending_;
+  });
+}
+
+void Subscriber::send_next_delivery() {
+  const auto [block, subscription, queue_time] = std::move(backlog_.front());
+  backlog_.pop_front();
+  if (!subscription) return send_heartbeats(*block);
+  const ExecutionHeader& header = block->get_header();
+  if (!subscription->route || subscription->position.cursor > header.height) return;
+  if (!block->is_committed()) {
+    if (!pending_blocks_.add_recipient(header.height, header.block_id, client_)) return;
+    return client_->send_shared_frame(*block->get_pending_frame(subscription->position));
+  }
+  if (should_conflate(*subscription)) return conflate_changes(*block, subscription);
+  send_stream_frame(*subscription, *block->get_committed_frame(subscription->position));
+}
+
+void Subscriber::send_heartbeats(StreamBlock& block) {
+  const ExecutionHeader& header = block.get_header();
+  if (client_->get_settings().finality_interval_ms != 0 && header.height > proven_height_) {
+    proven_height_ = header.height;
+    client_->send_shared_frame(block.get_finality_frame());
+  }
+  for (const SharedSubscription& subscription : subscriptions_) {
+    const StreamPosition& position = subscription->position;
+    const bool is_due = header.time_ms >= subscription->last_frame_time_ms + kHeartbeatIntervalMs;
+    if (!is_due || !subscription->route || subscription->conflated_frame || position.cursor > header.height) continue;
+    if (position.key.kind == StreamKey::Kind::missing_account &&
+        resolve_stream(position.stream, environment_.state->get_exchange()) != position.key) {
+      restart_subscription_(subscription);
+    } else {
+      send_stream_frame(*subscription, *block.get_committed_frame(position));
+    }
+  }
+}
+
+void Subscriber::prove_height(Height height) {
+  if (client_->get_settings().finality_interval_ms == 0 || height <= proven_height_ || !environment_.certificate)
+    return;
+  proven_height_ = environment_.get_committed_height();
+  client_->send_frame(FinalityFrame{{{}, *environment_.certificate}});
+}
+
+void Subscriber::send_stream_frame(Subscription& subscription, OutgoingFrame& frame) {
+  const auto& content = std::get<StreamFrame>(frame.get_frame());
+  FURROW_ASSERT(content.from_height == subscription.position.cursor, "from_height {} is not the cursor {}",
+                content.from_height, subscription.position.cursor);
+  if (content.events.empty() && content.book_changes.empty()) prove_height(content.height);
+  client_->send_shared_frame(frame);
+  subscription.position.cursor = content.height + 1;
+  subscription.last_frame_time_ms = content.time_ms;
+}
+
+bool Subscriber::should_conflate(const Subscription& subscription) const {
+  const StreamPosition& position = subscription.position;
+  if (position.key.kind != StreamKey::Kind::book || position.send_proofs || subscription.send_pending_results)
+    return false;
+  return subscription.conflated_frame || client_->get_settings().book_interval_ms != 0 || !client_->is_drained();
+}
+
+void Subscriber::conflate_changes(const StreamBlock& block, const SharedSubscription& subscription) {
+  const StreamPosition& position = subscription->position;
+  std::unique_ptr<StreamFrame>& frame = subscription->conflated_frame;
+  if (!frame) frame = std::make_unique<StreamFrame>(StreamFrame{position.stream, position.cursor});
+  frame->height = block.get_header().height;
+  frame->time_ms = block.get_header().time_ms;
+  const std::span changes{block.get_contents().at(position.key).book_changes};
+  frame->book_changes.insert(frame->book_changes.end(), changes.begin(), changes.end());
+  const bool has_capacity = client_->get_share()->can_acquire(Resource::output_bytes, changes.size_bytes(),
+                                                              environment_.options.max_total_output_bytes);
+  conflated_bytes_.set_amount(conflated_bytes_.get_amount() + changes.size_bytes());
+  if (!has_capacity) return send_conflated_frames();
+  if (conflated_bytes_.get_amount() > kMaxConflatedBytes) {
+    sum_conflated_changes();
+    if (conflated_bytes_.get_amount() > kMaxConflatedBytes / 2) return send_conflated_frames();
+  }
+
+  if (is_conflation_timer_set_) return;
+  is_conflation_timer_set_ = true;
+  const std::chrono::milliseconds interval{client_->get_settings().book_interval_ms};
+  conflation_timer_.expires_at(conflated_send_time_ + std::min(interval, kMaxBookInterval));
+  const auto send_frames = [subscriber = weak_from_this()] {
+    const auto self = subscriber.lock();
+    if (!self) return;
+    self->is_conflation_timer_set_ = false;
+    self->environment_.scheduler.run_function(self->client_->get_share(), [self] { self->send_conflated_frames(); });
+  };
+  conflation_timer_.async_wait(
+      [client = client_, send_frames](boost::system::error_code) { client->wait_until_drained(send_frames); });
+}
+
+void Subscriber::sum_conflated_changes() {
+  std::size_t size_bytes = 0;
+  for (const SharedSubscription& subscription : subscriptions_) {
+    if (!subscription->conflated_frame) continue;
+    std::vector<BookChange>& changes = subscription->conflated_frame->book_changes;
+    changes = sum_by_level(std::move(changes));
+    size_bytes += std::span{changes}.size_bytes();
+  }
+  conflated_bytes_.set_amount(size_bytes);
+}
+
+void Subscriber::send_conflated_frames() {
+  sum_conflated_changes();
+  conflated_bytes_.set_amount(0);
+  conflated_send_time_ = read_monotonic_time();
+  for (const SharedSubscription& subscription : subscriptions_) {
+    const std::unique_ptr<StreamFrame> conflated = std::move(subscription->conflated_frame);
+    if (!conflated) continue;
+    OutgoingFrame frame{std::move(*conflated)};
+    send_stream_frame(*subscription, frame);
+  }
+}
+
+}  // namespace furrow::gateway

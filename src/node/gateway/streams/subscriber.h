@@ -1,0 +1,81 @@
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+
+#include "gateway/environment.h"
+#include "gateway/pending_blocks.h"
+#include "gateway/streams/stream_frames.h"
+
+namespace furrow::gateway {
+
+class Subscriber;
+
+struct Subscription {
+  std::shared_ptr<Subscriber> subscriber;  // Null once the subscription has ended.
+  Reservation reservation;
+  StreamPosition position;  // Its cursor is 0 while the book snapshot is being read.
+  bool send_pending_results = false;
+  UnixTimeMs last_frame_time_ms = 0;
+  // Present while the subscription is live: the content of each committed block from the cursor on has been sent, or is
+  // in the subscriber's backlog or in `conflated_frame`.
+  std::optional<std::list<std::shared_ptr<Subscription>>::iterator> route;
+  std::unique_ptr<StreamFrame> conflated_frame;
+  Height resolved_height;  // Of the state in which position.key was resolved.
+};
+using SharedSubscription = std::shared_ptr<Subscription>;
+
+// Sends one connection the frames of its live subscriptions, within its share of the I/O thread. For that thread only.
+class Subscriber : public std::enable_shared_from_this<Subscriber> {
+ public:
+  // A stream without content gets a frame once per this much block time, so that its cursor stays recent.
+  static constexpr UnixTimeMs kHeartbeatIntervalMs = 2'000;
+
+  // `restart_subscription` must continue a live subscription from its cursor, by reading the history.
+  Subscriber(SharedClient client, Environment& environment, PendingBlocks& pending_blocks,
+             std::function<void(const SharedSubscription&)> restart_subscription);
+
+  [[nodiscard]] const SharedClient& get_client() const { return client_; }
+  [[nodiscard]] std::vector<SharedSubscription>& get_subscriptions() { return subscriptions_; }
+
+  // Adds the subscription's content in `block` to the backlog. A null `subscription` stands for the connection's
+  // finality frame and heartbeats.
+  void queue_block(std::shared_ptr<StreamBlock> block, SharedSubscription subscription);
+  // Starts sending the backlog. If it has grown too large, the subscriptions continue from the history instead.
+  void send_backlog();
+
+  // Sends the latest finality frame, if the client wants them and has none at or above `height`.
+  void prove_height(Height height);
+  // `frame` is a StreamFrame that starts at the subscription's cursor.
+  void send_stream_frame(Subscription& subscription, OutgoingFrame& frame);
+
+ private:
+  struct Delivery {
+    std::shared_ptr<StreamBlock> block;
+    SharedSubscription subscription;
+    MonotonicTime queue_time;
+  };
+
+  void send_next_delivery();
+  void send_heartbeats(StreamBlock& block);
+  [[nodiscard]] bool should_conflate(const Subscription& subscription) const;
+  void conflate_changes(const StreamBlock& block, const SharedSubscription& subscription);
+  void sum_conflated_changes();
+  void send_conflated_frames();
+
+  SharedClient client_;
+  Environment& environment_;
+  PendingBlocks& pending_blocks_;
+  std::function<void(const SharedSubscription&)> restart_subscription_;
+  std::vector<SharedSubscription> subscriptions_;
+  std::deque<Delivery> backlog_;
+  bool is_sending_ = false;
+  Height proven_height_;
+
+  Reservation conflated_bytes_;
+  boost::asio::steady_timer conflation_timer_;
+  bool is_conflation_timer_set_ = false;
+  MonotonicTime conflated_send_time_;
+};
+
+}  // namespace furrow::gateway

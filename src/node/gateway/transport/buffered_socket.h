@@ -1,0 +1,92 @@
+#pragma once
+
+#include <boost/asio/post.hpp>
+#include <boost/beast/core/bind_handler.hpp>
+#include <boost/beast/core/buffers_range.hpp>
+#include <boost/beast/core/role.hpp>
+#include <list>
+
+#include "gateway/transport/connection.h"
+
+namespace furrow::gateway {
+
+// A stream layer whose writes only append to a queue, so that they never block or stop halfway, and one system call can
+// send many WebSocket messages. The owner moves the queue to the socket. The member names are those that Asio requires.
+class BufferedSocket {
+ public:
+  using executor_type = Socket::executor_type;  // NOLINT(readability-identifier-naming)
+
+  // `handle_output` is called after each write.
+  BufferedSocket(Socket socket, std::function<void()> handle_output)
+      : socket_{std::move(socket)}, handle_output_{std::move(handle_output)} {}
+
+  [[nodiscard]] executor_type get_executor() { return socket_.get_executor(); }
+  [[nodiscard]] Socket& next_layer() { return socket_; }
+
+  template <typename Buffers, typename Handler>
+  void async_read_some(const Buffers& buffers, Handler&& handler) {
+    socket_.async_read_some(buffers, std::forward<Handler>(handler));
+  }
+
+  // Beast requires these declarations of a stream that is written synchronously, and never calls them.
+  template <typename Buffers>
+  std::size_t read_some(const Buffers& buffers);
+  template <typename Buffers>
+  std::size_t read_some(const Buffers& buffers, boost::system::error_code& error);
+
+  template <typename Buffers>
+  std::size_t write_some(const Buffers& buffers) {
+    const std::size_t size_bytes = boost::asio::buffer_size(buffers);
+    if (chunks_.empty() || chunks_.back().size() + size_bytes > kChunkBytes) chunks_.emplace_back().reserve(size_bytes);
+    for (const boost::asio::const_buffer buffer : boost::beast::buffers_range_ref(buffers)) {
+      chunks_.back().append(static_cast<const char*>(buffer.data()), buffer.size());
+    }
+    queued_bytes_ += size_bytes;
+    handle_output_();
+    return size_bytes;
+  }
+
+  template <typename Buffers>
+  std::size_t write_some(const Buffers& buffers, boost::system::error_code& error) {
+    error = {};
+    return write_some(buffers);
+  }
+
+  template <typename Buffers, typename Handler>
+  void async_write_some(const Buffers& buffers, Handler&& handler) {
+    const std::size_t size_bytes = write_some(buffers);
+    post_completion(std::forward<Handler>(handler), size_bytes);
+  }
+
+  // The owner closes the socket, once it has sent the queued close frame.
+  template <typename Handler>
+  friend void async_teardown(boost::beast::role_type /*role*/, BufferedSocket& socket, Handler&& handler) {
+    socket.post_completion(std::forward<Handler>(handler));
+  }
+
+  [[nodiscard]] std::size_t get_queued_bytes() const { return queued_bytes_; }
+
+  // Requires queued bytes.
+  [[nodiscard]] std::string take_chunk() {
+    std::string chunk = std::move(chunks_.front());
+    chunks_.pop_front();
+    queued_bytes_ -= chunk.size();
+    return chunk;
+  }
+
+ private:
+  static constexpr std::size_t kChunkBytes = 64 * kKibibyte;
+
+  template <typename Handler, typename... Results>
+  void post_completion(Handler&& handler, Results... results) {
+    boost::asio::post(get_executor(), boost::beast::bind_front_handler(std::forward<Handler>(handler),
+                                                                       boost::system::error_code{}, results...));
+  }
+
+  Socket socket_;
+  std::function<void()> handle_output_;
+  std::list<std::string> chunks_;
+  std::size_t queued_bytes_ = 0;
+};
+
+}  // namespace furrow::gateway

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
+
+#include "gateway/transport/server.h"
+
+// What the listener and the two kinds of connection share.
+namespace furrow::gateway {
+
+using Socket = boost::asio::basic_stream_socket<boost::asio::ip::tcp, boost::asio::io_context::executor_type>;
+
+struct ServerState {
+  ServerOptions options;
+  ServerHandlers handlers;
+  SharePointer share;
+  IoScheduler& scheduler;
+  Metric& dropped_connection_count;
+  Metric& read_pause_count;
+};
+
+// The key under which clients at `address` have one share. An IPv6 host can use a whole /64 network.
+[[nodiscard]] std::string get_address_key(const boost::asio::ip::address& address);
+
+// A connection's use of its server's resources.
+class Connection {
+ public:
+  Connection(std::shared_ptr<ServerState> server, SharePointer share);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  virtual ~Connection() { release_resources(); }
+
+ protected:
+  // Closes the socket, which ends the pending operations, and calls release_resources().
+  virtual void close_socket() = 0;
+  void release_resources();
+
+  [[nodiscard]] const std::shared_ptr<ServerState>& get_server() const { return server_; }
+  [[nodiscard]] const SharePointer& get_share() const { return share_; }
+  // While the server's total exceeds its limit, both close the connection that holds the most, which can be this one.
+  void set_input_bytes(std::size_t size_bytes);
+  void set_output_bytes(std::size_t size_bytes);
+  // Calls `read`, which owns the connection, at once or after the pause that its invalid input has earned.
+  void resume_reading(std::function<void()> read);
+
+ private:
+  void enforce_limit(Resource resource, std::size_t limit);
+
+  std::shared_ptr<ServerState> server_;
+  SharePointer share_;
+  Reservation connection_count_{share_, Resource::connections, 1};
+  Reservation input_bytes_{share_, Resource::input_bytes};
+  Reservation output_bytes_{share_, Resource::output_bytes};
+  std::optional<boost::asio::steady_timer> pause_timer_;
+  bool is_released_ = false;
+};
+
+// Both serve the connection until it ends.
+void serve_http(std::shared_ptr<ServerState> server, SharePointer share, Socket socket);
+void serve_websocket(std::shared_ptr<ServerState> server, SharePointer share, Socket socket,
+                     const boost::beast::http::request<boost::beast::http::string_body>& upgrade);
+
+}  // namespace furrow::gateway

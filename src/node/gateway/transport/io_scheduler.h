@@ -1,0 +1,43 @@
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+
+#include "gateway/transport/fair_queue.h"
+
+namespace furrow::gateway {
+
+// Shares the I/O thread's time among connections. Work runs at once while there is little of it. Otherwise it waits in
+// a fair queue, and the thread serves its sockets and the validator's messages after each time slice.
+class IoScheduler {
+ public:
+  // Does a bounded amount of work, and returns whether the task is finished.
+  using Step = std::function<bool()>;
+
+  IoScheduler(boost::asio::io_context& context, SharePointer listener_share)
+      : context_{context}, queue_{std::move(listener_share), QueueId::io_thread} {}
+
+  // Calls `step` until it returns true, possibly before this returns, but never from within another step.
+  void run_steps(const SharePointer& share, Step step);
+
+  template <typename Function>
+  void run_function(const SharePointer& share, Function function) {
+    run_steps(share, [function = std::move(function)]() mutable {
+      function();
+      return true;
+    });
+  }
+
+  [[nodiscard]] boost::asio::io_context& get_context() const { return context_; }
+
+ private:
+  bool run_step(Share& share, const Step& step);
+  void post_time_slice();
+
+  boost::asio::io_context& context_;
+  FairQueue<Step> queue_;
+  std::chrono::nanoseconds used_time_{};  // Of the current time slice.
+  bool is_running_step_ = false;
+  bool is_slice_posted_ = false;
+};
+
+}  // namespace furrow::gateway

@@ -1,0 +1,182 @@
+#include "gateway/transport/share.h"
+
+#include "common/assert.h"
+#include "common/bytes.h"
+
+namespace furrow::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How many times the free amount a connection, its account, its forwarded address and its peer may use. Alone, that is
+// 2/3, 4/5, 7/8 and 14/15 of the limit.
+constexpr std::array<std::size_t, 4> kFreeMultiples{2, 4, 7, 14};
+// The same for a connection that uses at most 1/1024 of the limit, so that large ones leave some for it. Each stays
+// below the multiple of the next level, so that many small connections leave some for the next node.
+constexpr std::array<std::size_t, 4> kSmallUserFreeMultiples{2, 5, 9, 19};
+constexpr std::size_t kSmallUsageDivisor = 1024;
+
+// A peer's invalid input is free of charge up to this rate. Beyond it, each offending connection is slowed at most to
+// the second rate, so that one mistake of an honest client behind the same proxy costs it little.
+constexpr std::size_t kPeerInvalidBytesPerSecond = kMebibyte;
+constexpr std::size_t kConnectionInvalidBytesPerSecond = 4 * kKibibyte;
+constexpr Duration kInvalidInputBurst = 4s;
+constexpr Duration kMaxReadPause = 10s;
+// A refusal has a cost however short its input is.
+constexpr std::size_t kMinInvalidInputBytes = 128;
+
+Duration get_transfer_time(std::size_t size_bytes, std::size_t bytes_per_s) {
+  return Duration{1s} * static_cast<std::int64_t>(size_bytes) / static_cast<std::int64_t>(bytes_per_s);
+}
+
+}  // namespace
+
+Share::Share(SharePointer parent, std::string key)
+    : parent_{std::move(parent)}, root_{parent_ ? parent_->root_ : this}, key_{std::move(key)} {
+  if (parent_) parent_->children_.emplace(key_, this);
+  record_activity();
+}
+
+Share::~Share() {
+  if (!parent_) return;
+  for (std::size_t index = 0; index < kQueueCount; ++index) set_waiting(static_cast<QueueId>(index), false);
+  parent_->children_.erase(key_);
+}
+
+SharePointer Share::get_child(const std::string& key) {
+  const auto child = children_.find(key);
+  return child == children_.end() ? std::make_shared<Share>(shared_from_this(), key)
+                                  : child->second->shared_from_this();
+}
+
+SharePointer Share::add_connection(const std::string& peer_address) {
+  const std::string unique_key = std::to_string(activity_sequence_);
+  return get_child(peer_address)->get_child({})->get_child({})->get_child(unique_key);
+}
+
+void Share::set_forwarded_address(const std::string& address) {
+  if (parent_->parent_->key_ != address) move_to(get_peer_node().get_child(address)->get_child({}));
+}
+
+void Share::set_account(std::uint64_t account) {
+  if (parent_->key_.empty()) move_to(parent_->parent_->get_child(std::to_string(account)));
+}
+
+void Share::move_to(SharePointer parent) {
+  std::array<bool, kQueueCount> was_waiting{};
+  for (std::size_t index = 0; index < kQueueCount; ++index) {
+    was_waiting[index] = schedules_[index].position.has_value();
+    set_waiting(static_cast<QueueId>(index), false);
+    schedules_[index].service = 0;
+  }
+  for (std::size_t index = 0; index < kResourceCount; ++index) {
+    parent_->add_usage(static_cast<Resource>(index), -static_cast<std::int64_t>(usage_[index]));
+    parent->add_usage(static_cast<Resource>(index), static_cast<std::int64_t>(usage_[index]));
+  }
+  parent->children_.insert(parent_->children_.extract(key_));
+  parent_ = std::move(parent);
+  for (std::size_t index = 0; index < kQueueCount; ++index)
+    set_waiting(static_cast<QueueId>(index), was_waiting[index]);
+}
+
+void Share::add_usage(Resource resource, std::int64_t amount) {
+  const auto index = static_cast<std::size_t>(resource);
+  for (Share* node = this; node != nullptr; node = node->parent_.get()) {
+    node->usage_[index] += static_cast<std::size_t>(amount);
+  }
+  if (Metric* const gauge = root_->gauges_[index]) gauge->set(static_cast<std::int64_t>(root_->usage_[index]));
+}
+
+bool Share::can_acquire(Resource resource, std::size_t amount, std::size_t limit) const {
+  const std::size_t total = root_->get_usage(resource);
+  if (total + amount > limit) return false;
+  // The rule applies to the last unit of `amount`.
+  const std::size_t earlier_amount = std::max<std::size_t>(amount, 1) - 1;
+  const std::size_t free_amount = limit - total - earlier_amount;
+  const bool is_small = get_usage(resource) + earlier_amount <= limit / kSmallUsageDivisor;
+  const Share* node = this;
+  for (const std::size_t multiple : is_small ? kSmallUserFreeMultiples : kFreeMultiples) {
+    if (node->get_usage(resource) + earlier_amount > multiple * free_amount) return false;
+    node = node->parent_.get();
+  }
+  return true;
+}
+
+Share& Share::find_largest_user(Resource resource) {
+  FURROW_ASSERT(get_usage(resource) > 0, "no connection uses resource {}", static_cast<int>(resource));
+  Share* node = this;
+  while (!node->children_.empty()) {
+    node = std::ranges::max_element(node->children_, {}, [&](const auto& child) {
+             return std::pair{child.second->get_usage(resource), ~child.second->activity_sequence_};
+           })->second;
+  }
+  return *node;
+}
+
+bool Share::should_yield_to(const Share& newcomer) const {
+  const Share* own_branch = parent_.get();
+  const Share* other_branch = newcomer.parent_.get();
+  if (own_branch->get_usage(Resource::connections) > 1) return true;
+  while (own_branch->parent_ != other_branch->parent_) {
+    own_branch = own_branch->parent_.get();
+    other_branch = other_branch->parent_.get();
+  }
+  return own_branch->get_usage(Resource::connections) > other_branch->get_usage(Resource::connections) + 1;
+}
+
+bool Share::close_connection() {
+  if (!close_) return false;
+  std::exchange(close_, nullptr)();
+  return true;
+}
+
+void Share::set_waiting(QueueId queue, bool is_waiting) {
+  for (Share* node = this; node != root_; node = node->parent_.get()) {
+    Schedule& schedule = node->get_schedule(queue);
+    Schedule& parent_schedule = node->parent_->get_schedule(queue);
+    if (schedule.position.has_value() == is_waiting) return;
+    if (is_waiting) {
+      schedule.service = std::max(schedule.service, parent_schedule.virtual_time);
+      schedule.position = parent_schedule.waiting_children.emplace(schedule.service, node);
+    } else if (schedule.position && schedule.waiting_children.empty()) {
+      parent_schedule.waiting_children.erase(*schedule.position);
+      schedule.position.reset();
+    }
+  }
+}
+
+Share& Share::select_waiting_connection(QueueId queue) {
+  Share* node = this;
+  while (!node->get_schedule(queue).waiting_children.empty()) {
+    Schedule& schedule = node->get_schedule(queue);
+    std::tie(schedule.virtual_time, node) = *schedule.waiting_children.begin();
+  }
+  FURROW_ASSERT(node != this, "no connection waits in queue {}", static_cast<int>(queue));
+  return *node;
+}
+
+void Share::charge_service(QueueId queue, std::uint64_t cost) {
+  for (Share* node = this; node != root_; node = node->parent_.get()) {
+    Schedule& schedule = node->get_schedule(queue);
+    Schedule& parent_schedule = node->parent_->get_schedule(queue);
+    schedule.service = std::max(schedule.service, parent_schedule.virtual_time);
+    // Service that delays no sibling does not accumulate.
+    if (parent_schedule.waiting_children.empty()) parent_schedule.virtual_time = schedule.service;
+    schedule.service += cost;
+    if (!schedule.position) continue;
+    auto entry = parent_schedule.waiting_children.extract(*schedule.position);
+    entry.key() = schedule.service;
+    schedule.position = parent_schedule.waiting_children.insert(std::move(entry));
+  }
+}
+
+void Share::charge_invalid_input(std::size_t size_bytes, MonotonicTime now) {
+  size_bytes = std::max(size_bytes, kMinInvalidInputBytes);
+  MonotonicTime& peer_time = get_peer_node().resume_time_;
+  peer_time = std::max(peer_time, now - kInvalidInputBurst) + get_transfer_time(size_bytes, kPeerInvalidBytesPerSecond);
+  peer_time = std::min(peer_time, now + kMaxReadPause);
+  resume_time_ = std::max(resume_time_, now) + get_transfer_time(size_bytes, kConnectionInvalidBytesPerSecond);
+  resume_time_ = std::min(resume_time_, peer_time);
+}
+
+}  // namespace furrow::gateway

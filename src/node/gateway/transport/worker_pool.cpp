@@ -1,0 +1,25 @@
+#include "gateway/transport/worker_pool.h"
+
+namespace furrow::gateway {
+
+WorkerPool::WorkerPool(std::string name, std::size_t thread_count, ThreadPriority priority)
+    : name_{std::move(name)},
+      thread_count_{std::max<std::size_t>(thread_count, 1)},
+      priority_{priority},
+      context_{static_cast<int>(thread_count_)} {}
+
+void WorkerPool::start_threads() {
+  while (threads_.size() < thread_count_) {
+    threads_.emplace_back([this] {
+      configure_current_thread(name_, priority_);
+      context_.run();
+    });
+  }
+}
+
+void WorkerPool::stop_threads() {
+  context_.stop();
+  threads_.clear();
+}
+
+}  // namespace furrow::gateway
