@@ -21,7 +21,7 @@ void CertificateSpreader::advance(NextDeadline& deadline) {
   const PeerIndex self = replica_.context.self;
   if (certified.proposer == self && certified.height + 1 == height && broadcast_qc_height_ < certified.height &&
       replica_.get_current_leader() != self &&
-      deadline.poll_timer(replica_.height_start_time + replica_.timer.get_round_time() + 2 * kProposalWait)) {
+      deadline.poll_timer(replica_.height_start_time + replica_.rounds.get_round_bound() + 2 * kProposalWait)) {
     broadcast_qc_height_ = certified.height;
     replica_.broadcast_message(replica_.safety.get_certificates());
   }

@@ -8,12 +8,7 @@ using namespace std::chrono_literals;
 constexpr Duration kHeightSlack = 40ms;
 constexpr Duration kReserveSlack = 200ms;
 constexpr Duration kMaxLocalWait = 2s;
-// A faulty peer can inflate its own round trip, and so give a local network the timers of a global one, but no more.
-constexpr Duration kMaxDistantPeerRoundTrip = 250ms;
 constexpr std::size_t kAssumedFetchBytesPerSecond = 32 * kMebibyte;
-constexpr std::size_t kMinRoundSampleCount = 12;
-constexpr std::size_t kMaxRoundSampleCount = 63;
-constexpr Duration kMaxProcessingTime = 500ms;
 // Round trips and processing are measured, so growth is only a fallback. A grown reserve delays the recovery after a
 // heal.
 constexpr int kMaxGrowthStepCount = 8;
@@ -51,22 +46,6 @@ void ViewTimer::start_next_height(MonotonicTime now) {
   height_ = {now};
 }
 
-void ViewTimer::record_round(Duration duration) {
-  recent_rounds_.push_back(duration);
-  if (recent_rounds_.size() > kMaxRoundSampleCount) recent_rounds_.pop_front();
-  if (recent_rounds_.size() < kMinRoundSampleCount) return;
-  // The lower tercile, which excludes faulty leaders' rounds unless they lead two thirds of the terms.
-  std::vector<Duration> rounds{recent_rounds_.begin(), recent_rounds_.end()};
-  const auto tercile = rounds.begin() + std::ssize(rounds) / 3;
-  std::ranges::nth_element(rounds, tercile);
-  typical_round_ = *tercile;
-}
-
-Duration ViewTimer::get_round_time() const {
-  const Duration round_trip = get_round_trip_bound();
-  return std::clamp(typical_round_.value_or(round_trip), round_trip, round_trip + kMaxProcessingTime);
-}
-
 void ViewTimer::expect_prompt_block(MonotonicTime now) {
   if (!height_.work_start_time) height_.work_start_time = now;
 }
@@ -85,14 +64,9 @@ void ViewTimer::end_local_wait(MonotonicTime now) {
   height_.local_wait_start_time.reset();
 }
 
-// Nearby faulty validators can withhold their votes, and the farthest peer's vote is then needed.
-Duration ViewTimer::get_round_trip_bound() const {
-  return std::max(links_.get_quorum_round_trip(), std::min(links_.get_max_round_trip(), kMaxDistantPeerRoundTrip));
-}
-
 // One round trip for the vote, and one to fetch a batch that a faulty author withheld.
 Duration ViewTimer::get_allowance(Duration pacing_delay) const {
-  return std::max(pacing_delay, 2 * get_round_time()) + kHeightSlack;
+  return std::max(pacing_delay, 2 * rounds_.get_round_bound()) + kHeightSlack;
 }
 
 MonotonicTime ViewTimer::get_allowance_end_time() const {
@@ -105,7 +79,7 @@ MonotonicTime ViewTimer::get_allowance_end_time() const {
 }
 
 // Two round trips let a voter fetch a block and its batches that the previous leader withheld.
-Duration ViewTimer::get_base_reserve() const { return kReserveSlack + 2 * get_round_time(); }
+Duration ViewTimer::get_base_reserve() const { return kReserveSlack + 2 * rounds_.get_round_bound(); }
 
 Duration ViewTimer::get_reserve() const { return get_base_reserve() + get_base_reserve() * growth_step_count_ / 2; }
 

@@ -24,6 +24,10 @@ void LinkTable::apply_measurement(RoundTripsMeasured measurement) {
   quorum_round_trip_ = measured[std::min(chain_.get_quorum_size() - 1, measured.size()) - 1];
 }
 
+Duration LinkTable::get_round_trip_bound() const {
+  return std::max(quorum_round_trip_, std::min<Duration>(max_round_trip_, std::chrono::milliseconds{250}));
+}
+
 std::vector<PeerIndex> LinkTable::sample_peers(std::size_t count, std::mt19937_64& generator) const {
   std::vector<PeerIndex> peers;
   std::sample(connected_peers_.begin(), connected_peers_.end(), std::back_inserter(peers), count, generator);

@@ -25,7 +25,9 @@ class LinkTable {
   // The time within which a quorum answers. Faulty validators cannot raise it above an honest one's round trip, as long
   // as the honest ones are connected.
   [[nodiscard]] Duration get_quorum_round_trip() const { return quorum_round_trip_; }
-  [[nodiscard]] Duration get_max_round_trip() const { return max_round_trip_; }
+  // The time within which every honest peer is assumed to answer. Nearby faulty validators can withhold their answers,
+  // and the farthest peer's is then needed. One faulty peer can raise it to the genesis's cap.
+  [[nodiscard]] Duration get_round_trip_bound() const;
 
   // Up to `count` connected peers, drawn at random.
   [[nodiscard]] std::vector<PeerIndex> sample_peers(std::size_t count, std::mt19937_64& generator) const;

@@ -46,6 +46,15 @@ struct SyncStatus {
   bool operator==(const SyncStatus&) const = default;
 };
 
+// Whether the chain commits, as far as this validator can tell from its links and from certificates. It does not depend
+// on how far this validator's own execution is. The first state that applies counts.
+BOOST_DEFINE_ENUM_CLASS(ChainHealth,
+                        no_quorum,   // This validator and its connected peers are fewer than a quorum.
+                        recovering,  // The start-up query has not finished.
+                        stalled,     // Certificates have stopped forming, or commit nothing.
+                        uncertain,   // A certificate is overdue. Within two view timeouts another state follows.
+                        healthy)
+
 // From consensus to mempool and gateway, on each change.
 struct ConsensusStatus {
   Height current_height;
@@ -57,6 +66,7 @@ struct ConsensusStatus {
   bool has_quorum_links = false;
   bool is_certificate_overdue = false;  // It may be a faulty leader or a loss of quorum.
   bool is_stalled = false;              // Certificates have stopped forming.
+  ChainHealth health = ChainHealth::no_quorum;
   bool operator==(const ConsensusStatus&) const = default;
 };
 

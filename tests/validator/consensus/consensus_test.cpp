@@ -149,23 +149,32 @@ TEST_F(ConsensusTest, ReportsAnOverdueCertificateHoweverLongTheRoundTripsAre) {
   enter_first_voting_term();
   driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 3s)});
   driver.advance_time(840ms);
-  EXPECT_FALSE(get_last_status().is_certificate_overdue);
+  EXPECT_EQ(get_last_status().health, ChainHealth::healthy);
   driver.advance_time(20ms);
-  const ConsensusStatus status = get_last_status();
-  EXPECT_TRUE(status.is_certificate_overdue);
-  EXPECT_FALSE(status.is_stalled);
+  EXPECT_EQ(get_last_status().health, ChainHealth::uncertain);
 }
 
 TEST_F(ConsensusTest, StaysStalledUntilACertificateFormsEvenIfTheTimeoutGrows) {
   const auto list_statuses = [&] { return driver.take_messages<GatewayInput, ConsensusStatus>(); };
   enter_first_voting_term();
   driver.advance_time(1100ms);
-  ASSERT_TRUE(list_statuses().back().is_stalled);
+  ASSERT_EQ(list_statuses().back().health, ChainHealth::stalled);
   driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 3s)});
   EXPECT_TRUE(list_statuses().empty());
   certificates.highest_tc = network.certify_timeout({2}, {0});
   receive_message(leader, certificates);
-  EXPECT_FALSE(list_statuses().at(0).is_stalled);
+  EXPECT_EQ(list_statuses().at(0).health, ChainHealth::healthy);
+}
+
+TEST_F(ConsensusTest, ReportsAStallIfCertificatesFormAndCommitNothing) {
+  enter_first_voting_term();
+  for (std::uint64_t term = 2; term <= 12; ++term) {
+    EXPECT_EQ((driver.take_messages<GatewayInput, ConsensusStatus>().back().health), ChainHealth::healthy);
+    driver.advance_time(500ms);
+    certificates.highest_tc = network.certify_timeout({term}, {0});
+    receive_message(leader, certificates);
+  }
+  EXPECT_EQ((driver.take_messages<GatewayInput, ConsensusStatus>().back().health), ChainHealth::stalled);
 }
 
 }  // namespace

@@ -29,7 +29,8 @@ class ViewTimerTest : public testing::Test {
 
   TestNetwork network{100};
   LinkTable links{network.chain};
-  ViewTimer timer{network.chain, links};
+  RoundEstimator rounds{links};
+  ViewTimer timer{network.chain, rounds};
   MonotonicTime now;
   const Duration base = timer.get_idle_timeout();
 };
@@ -63,9 +64,9 @@ TEST_F(ViewTimerTest, LateWorkDoesNotExpireTheTimerRetroactively) {
 }
 
 TEST_F(ViewTimerTest, FollowsSlowRoundsOnlyIfMostAreSlow) {
-  for (int count = 0; count < 100; ++count) timer.record_round(count % 2 == 0 ? 300ms : 0ms);
+  for (int count = 0; count < 100; ++count) rounds.record_round(count % 2 == 0 ? 300ms : 0ms);
   EXPECT_EQ(timer.get_idle_timeout(), base);
-  for (int count = 0; count < 100; ++count) timer.record_round(300ms);
+  for (int count = 0; count < 100; ++count) rounds.record_round(300ms);
   EXPECT_GT(timer.get_idle_timeout(), 4 * 300ms);
 }
 

@@ -1,0 +1,18 @@
+#include "consensus/health_monitor.h"
+
+namespace furrow::consensus {
+
+ChainHealth HealthMonitor::poll_health(NextDeadline& deadline) {
+  if (!replica_.links.has_quorum()) return ChainHealth::no_quorum;
+  if (replica_.safety.is_recovering()) return ChainHealth::recovering;
+  const MonotonicTime start_time = replica_.height_start_time;
+  const Duration stall_timeout = std::max(kMinStallTimeout, 2 * replica_.timer.get_idle_timeout());
+  if (deadline.poll_timer(std::min(start_time, replica_.commit_time + kMaxCommitDelay) + stall_timeout)) {
+    stalled_height_start_time_ = start_time;
+  }
+  if (stalled_height_start_time_ == start_time) return ChainHealth::stalled;
+  const bool is_overdue = deadline.poll_timer(start_time + replica_.chain.get_block_interval() + kMaxCertificateDelay);
+  return is_overdue ? ChainHealth::uncertain : ChainHealth::healthy;
+}
+
+}  // namespace furrow::consensus

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "consensus/replica.h"
+
+namespace furrow::consensus {
+
+// The validator's one judgement of whether the chain commits.
+class HealthMonitor {
+ public:
+  // Beyond the block interval. Faulty peers can lengthen the view timeout, but cannot move this time.
+  static constexpr Duration kMaxCertificateDelay = std::chrono::milliseconds{600};
+  // A view change waits for the timers of a quorum, which can be much longer than this validator's.
+  static constexpr Duration kMinStallTimeout = std::chrono::seconds{1};
+  // Beyond the stall timeout. It ends a run of view changes, in which certificates form and commit nothing.
+  static constexpr Duration kMaxCommitDelay = std::chrono::seconds{4};
+
+  explicit HealthMonitor(const Replica& replica) : replica_{replica} {}
+
+  // Schedules a wakeup for the next change that needs no input.
+  [[nodiscard]] ChainHealth poll_health(NextDeadline& deadline);
+
+ private:
+  const Replica& replica_;
+  // Only a certificate ends a stall; a timeout that has grown does not.
+  std::optional<MonotonicTime> stalled_height_start_time_;
+};
+
+}  // namespace furrow::consensus
