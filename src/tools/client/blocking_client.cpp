@@ -10,11 +10,15 @@ namespace {
 
 // A command does not wait for the connection to a paused validator.
 constexpr std::chrono::milliseconds kMaxExtraConnectWait{100};
+constexpr Duration kOrderLifetime = std::chrono::seconds{3};
+constexpr Duration kRequestLifetime = std::chrono::seconds{20};
+constexpr int kMinLifetimeIntervalCount = 4;
 
 std::string describe_outcome(const RequestId& id, const Outcome& outcome) {
   using boost::describe::enum_to_string;
   if (outcome.status == FinalStatus::refused) {
-    return fmt::format("was refused: {}", enum_to_string(outcome.refusal_code, ""));
+    return fmt::format("was refused: {}{}", enum_to_string(outcome.refusal_code, ""),
+                       outcome.retry_after_ms > 0 ? fmt::format("; retry after {} ms", outcome.retry_after_ms) : "");
   }
   if (outcome.status != FinalStatus::expired) {
     return fmt::format("has the status {}: it may have executed", enum_to_string(outcome.status, ""));
@@ -26,6 +30,14 @@ std::string describe_outcome(const RequestId& id, const Outcome& outcome) {
 }
 
 }  // namespace
+
+Duration get_default_lifetime(const Chain& chain, std::span<const exchange::Action> actions) {
+  const Duration order_lifetime =
+      std::max<Duration>(kOrderLifetime, kMinLifetimeIntervalCount * chain.get_block_interval());
+  // Half of the chain's limit allows for the difference between the clocks.
+  const Duration max_lifetime = std::chrono::milliseconds{chain.get_genesis().max_request_lifetime_ms / 2};
+  return std::min(contains_order(actions) ? order_lifetime : std::max(order_lifetime, kRequestLifetime), max_lifetime);
+}
 
 EncodedRequest sign_actions(const Chain& chain, const crypto::Signer& signer, std::vector<exchange::Action> actions,
                             Duration lifetime, const std::optional<PublicKey>& owner) {

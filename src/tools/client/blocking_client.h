@@ -4,6 +4,9 @@
 
 namespace furrow::client {
 
+// It is short if `actions` contain an order, whose price must not execute long after it was chosen.
+[[nodiscard]] Duration get_default_lifetime(const Chain& chain, std::span<const exchange::Action> actions);
+
 // Signs `actions` with a fresh nonce. The request expires `lifetime` from now. `owner` is the account of a trade key.
 [[nodiscard]] EncodedRequest sign_actions(const Chain& chain, const crypto::Signer& signer,
                                           std::vector<exchange::Action> actions, Duration lifetime,

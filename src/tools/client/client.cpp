@@ -32,6 +32,7 @@ Client::Client(ProofVerifier& verifier, ClientOptions options, ClientHandlers ha
       pool_{io_context_, options_.endpoints, options_.response_timeout, options_.history,
             PoolHandlers{std::bind_front(&Client::handle_message, this),
                          std::bind_front(&Client::handle_disconnect, this)}} {
+  if (options_.retry_refusals) options_.retry_policy = RetryPolicy::all;
   run_maintenance(true);
 }
 
@@ -43,8 +44,12 @@ Result<void> Client::connect_endpoints(std::optional<Duration> max_extra_wait) {
 }
 
 void Client::submit_request(Submission submission) {
-  if (requests_.size() >= options_.max_open_requests) {
-    return handlers_.on_outcome(submission, {.status = FinalStatus::refused, .refusal_code = ErrorCode::overloaded});
+  if (requests_.size() >= options_.max_open_requests &&
+      (requests_.size() / 2 >= options_.max_open_requests || !is_cancel_only(submission.request))) {
+    return handlers_.on_outcome(submission, {.status = FinalStatus::refused,
+                                             .refusal_code = ErrorCode::overloaded,
+                                             .retry_after_ms = kRetryDelay / 1ms,
+                                             .first_refusal_code = ErrorCode::overloaded});
   }
   const auto [entry, is_new_request] = requests_.try_emplace(submission.request.id, std::make_unique<OpenRequest>());
   FURROW_ASSERT(is_new_request, "request {} is already open", entry->first);
@@ -58,9 +63,13 @@ void Client::submit_request(Submission submission) {
     route.attempt_time = now;
   }
   route.requests.push_back(request);
-  if (!route.endpoint || route.has_declined_request) return;
-  route.set_answer(request, Answer::awaited);
-  send_request(request, *route.endpoint, now);
+  if (route.endpoint && !route.has_declined_request) {
+    route.set_answer(request, Answer::awaited);
+    send_request(request, *route.endpoint, now);
+  } else if (!route.has_unsent_cancel && is_cancel_only(request.submission.request)) {
+    route.has_unsent_cancel = true;
+    if (!route.endpoint && route.is_cancel_due()) start_attempt(request.submission.route_key, now);
+  }
 }
 
 void Client::send_request(OpenRequest& request, EndpointIndex endpoint, MonotonicTime now) {
@@ -75,13 +84,15 @@ void Client::move_route(std::uint32_t route_key, MonotonicTime now) {
   const auto entry = routes_.find(route_key);
   if (entry == routes_.end()) return;
   Route& route = entry->second;
-  const std::vector<OpenRequest*> overtaken_requests = route.list_overtaken_requests(options_.retry_refusals);
+  const std::vector<OpenRequest*> overtaken_requests =
+      route.list_overtaken_requests(options_.retry_policy != RetryPolicy::none);
   for (OpenRequest& request : route.requests) route.set_answer(request, Answer::unsent);
   Duration delay{};
   if (route.has_declined_request) {
     increment_backoff(route.decline_count);
     delay = std::clamp((route.decline_count - kMaxImmediateRetryCount) * kRetryDelay, Duration{}, kMaxRetryDelay);
     if (!route.requests.front().confirming_endpoints.empty()) delay = kMaxRetryDelay;
+    if (route.is_cancel_due()) delay = {};
   }
   route.has_declined_request = false;
   route.previous_endpoint = route.endpoint;
@@ -91,23 +102,32 @@ void Client::move_route(std::uint32_t route_key, MonotonicTime now) {
     if (request->may_execute()) {
       watch_request(*request, now);
     } else {
-      finish_request(*request, {.status = FinalStatus::refused, .refusal_code = *request->refusal});
+      finish_request(*request, {.status = FinalStatus::refused});
     }
   }
-  if (delay == Duration{}) start_attempt(route_key, now);
+  if (delay == Duration{}) return start_attempt(route_key, now);
+  for (OpenRequest* request : select_requests(route_key, std::bind_front(&Client::fails_before_delay, this))) {
+    finish_request(*request, {.status = FinalStatus::refused});
+  }
+}
+
+std::vector<OpenRequest*> Client::select_requests(std::uint32_t route_key,
+                                                  const std::function<bool(const OpenRequest&)>& predicate) {
+  std::vector<OpenRequest*> selected;
+  if (const auto entry = routes_.find(route_key); entry != routes_.end()) {
+    for (OpenRequest& request : entry->second.requests) {
+      if (predicate(request)) selected.push_back(&request);
+    }
+  }
+  return selected;
 }
 
 void Client::start_attempt(std::uint32_t route_key, MonotonicTime now) {
-  std::vector<OpenRequest*> unsendable_requests;
-  if (const auto entry = routes_.find(route_key); entry != routes_.end()) {
-    const UnixTimeMs cutoff_ms = read_unix_time_ms() - options_.expiry_grace / 1ms;
-    for (OpenRequest& request : entry->second.requests) {
-      if (request.send_count > 0 ? is_near_expiry(request) : get_expiry_ms(request.get_id()) <= cutoff_ms) {
-        unsendable_requests.push_back(&request);
-      }
-    }
-  }
-  for (OpenRequest* request : unsendable_requests) watch_request(*request, now);
+  const UnixTimeMs cutoff_ms = read_unix_time_ms() - options_.expiry_grace / 1ms;
+  const auto is_unsendable = [&](const OpenRequest& request) {
+    return request.send_count > 0 ? is_near_expiry(request) : get_expiry_ms(request.get_id()) <= cutoff_ms;
+  };
+  for (OpenRequest* request : select_requests(route_key, is_unsendable)) watch_request(*request, now);
 
   const auto entry = routes_.find(route_key);
   if (entry == routes_.end()) return;
@@ -118,6 +138,7 @@ void Client::start_attempt(std::uint32_t route_key, MonotonicTime now) {
   route.endpoint = pool_.choose_endpoint(route_key, now, excluded);
   if (!route.endpoint) return;
   route.attempt_time = now;
+  route.has_unsent_cancel = route.has_refused_cancel = false;
   for (OpenRequest& request : route.requests) {
     route.set_answer(request, Answer::awaited);
     send_request(request, *route.endpoint, now);
@@ -161,7 +182,10 @@ void Client::remove_from_route(OpenRequest& request) {
   if (entry->second.requests.empty()) routes_.erase(entry);
 }
 
-void Client::finish_request(OpenRequest& request, const Outcome& outcome) {
+void Client::finish_request(OpenRequest& request, Outcome outcome) {
+  outcome.refusal_code = request.refusal.value_or(ErrorCode{});
+  outcome.retry_after_ms = request.retry_after_ms;
+  outcome.first_refusal_code = request.first_refusal;
   if (request.watch_round_count == 0) {
     remove_from_route(request);
   } else {
@@ -234,7 +258,7 @@ void Client::check_watched_requests(MonotonicTime now) {
     if (get_expiry_ms(request.get_id()) > cutoff_ms) {
       if (now >= request.send_time + kMaxRetryDelay * (1 << request.watch_round_count)) watch_request(request, now);
     } else if (request.refusal && !request.may_execute()) {
-      finish_request(request, {.status = FinalStatus::refused, .refusal_code = *request.refusal});
+      finish_request(request, {.status = FinalStatus::refused});
     } else {
       finish_request(request, {.status = request.is_unknown ? FinalStatus::unknown : FinalStatus::unanswered});
     }

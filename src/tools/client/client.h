@@ -22,6 +22,11 @@ struct ClientHandlers {
   std::function<void(const Endpoint&, const RefusedFrame&)> on_refusal;
 };
 
+// The requests that are resent until they expire while validators refuse them for a temporary cause, such as
+// `rate_limited` or `no_quorum`. Any other request tries the next endpoints at once, but never waits: it ends as
+// refused.
+enum class RetryPolicy : std::uint8_t { none, all_but_orders, all };
+
 struct ClientOptions {
   std::vector<Endpoint> endpoints;  // At least one, each of another validator.
   // A connection that is silent for this long, pings included, is closed.
@@ -32,12 +37,11 @@ struct ClientOptions {
   Duration resend_timeout = std::chrono::seconds{3};
   // How long after its expiry a request ends as unanswered.
   Duration expiry_grace = std::chrono::seconds{5};
-  // Whether to resend a request until it expires while validators refuse it for their own condition. Otherwise such a
-  // refusal ends it as any other does, once enough endpoints agree.
-  bool retry_refusals = false;
+  RetryPolicy retry_policy = RetryPolicy::all_but_orders;
+  bool retry_refusals = false;  // Selects RetryPolicy::all.
   // A refusal or an expiry needs one endpoint more than this. The default is the chain's f.
   std::optional<std::size_t> max_faulty_endpoints;
-  // Submissions beyond this many without an outcome are refused locally as `overloaded`.
+  // Submissions beyond this many without an outcome are refused locally as `overloaded`. Cancels get twice as many.
   std::size_t max_open_requests = 4'000'000;
   HistoryWriter* history = nullptr;
 };
@@ -74,7 +78,9 @@ class Client {
   void move_route(std::uint32_t route_key, MonotonicTime now);
   void remove_from_route(OpenRequest& request);
   void watch_request(OpenRequest& request, MonotonicTime now);
-  void finish_request(OpenRequest& request, const Outcome& outcome);
+  void finish_request(OpenRequest& request, Outcome outcome);
+  [[nodiscard]] std::vector<OpenRequest*> select_requests(std::uint32_t route_key,
+                                                          const std::function<bool(const OpenRequest&)>& predicate);
   void collect_confirmations(OpenRequest& request, EndpointIndex current_endpoint, MonotonicTime now);
   void run_maintenance(bool was_delayed);
   void check_routes(MonotonicTime now);
@@ -94,9 +100,12 @@ class Client {
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const CommittedFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const ExpiredFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const UnknownFrame& frame);
-  void handle_refusal(OpenRequest& request, EndpointIndex endpoint, ErrorCode code, MonotonicTime now);
+  void handle_refusal(OpenRequest& request, EndpointIndex endpoint, const RefusedFrame& frame, MonotonicTime now);
   void handle_other_chain(EndpointIndex endpoint);
   void record_answer(OpenRequest& request, EndpointIndex endpoint, Answer answer);
+  [[nodiscard]] bool is_retried(const OpenRequest& request) const;
+  // Whether `request` ends as refused instead of waiting for a later attempt.
+  [[nodiscard]] bool fails_before_delay(const OpenRequest& request) const;
   [[nodiscard]] bool is_decisive_refusal(const OpenRequest& request, ErrorCode code, MonotonicTime now) const;
 
   ProofVerifier& verifier_;

@@ -85,7 +85,7 @@ Result<void> Client::handle_frame(EndpointIndex endpoint, const RefusedFrame& fr
   if (frame.code == ErrorCode::overloaded) pool_.avoid_endpoint(endpoint, now + kOverloadAvoidance);
   for (const RequestId& id : frame.request_ids) {
     if (OpenRequest* request = find_request(id)) {
-      handle_refusal(*request, endpoint, frame.code, now);
+      handle_refusal(*request, endpoint, frame, now);
     } else if (frame.code == ErrorCode::invalid_signature) {
       handle_other_chain(endpoint);
       break;
@@ -103,37 +103,53 @@ void Client::handle_other_chain(EndpointIndex endpoint) {
   std::vector<OpenRequest*> requests;
   for (const auto& [id, request] : requests_) requests.push_back(request.get());
   for (OpenRequest* request : requests) {
-    finish_request(*request, {.status = request->is_accepted ? FinalStatus::unknown : FinalStatus::refused,
-                              .refusal_code = ErrorCode::invalid_signature});
+    request->record_refusal(ErrorCode::invalid_signature, 0);
+    finish_request(*request, {.status = request->is_accepted ? FinalStatus::unknown : FinalStatus::refused});
   }
 }
 
+bool Client::is_retried(const OpenRequest& request) const {
+  return options_.retry_policy == RetryPolicy::all ||
+         (options_.retry_policy == RetryPolicy::all_but_orders && !contains_order(request.submission.request));
+}
+
+bool Client::fails_before_delay(const OpenRequest& request) const {
+  return request.refusal && !is_about_request(*request.refusal) && !request.may_execute() && !is_retried(request);
+}
+
 bool Client::is_decisive_refusal(const OpenRequest& request, ErrorCode code, MonotonicTime now) const {
-  if (!is_about_request(code)) return !options_.retry_refusals;
+  if (!is_about_request(code)) return !is_retried(request);
   if (code != ErrorCode::unknown_account || confirmation_count_ == 1) return true;
   return now >= request.start_time + std::max(kMinAccountGrace, get_max_commit_latency());
 }
 
-void Client::handle_refusal(OpenRequest& request, EndpointIndex endpoint, ErrorCode code, MonotonicTime now) {
-  const bool is_awaited = request.answer == Answer::awaited && find_route(request, endpoint) != nullptr;
+void Client::handle_refusal(OpenRequest& request, EndpointIndex endpoint, const RefusedFrame& frame,
+                            MonotonicTime now) {
+  const ErrorCode code = frame.code;
+  const std::uint32_t route_key = request.submission.route_key;
+  Route* route = find_route(request, endpoint);
+  const bool is_awaited = request.answer == Answer::awaited && route != nullptr;
   const bool is_new_report =
       is_decisive_refusal(request, code, now) && insert_endpoint(request.refusing_endpoints, endpoint);
   // A refusal offsets a send only if that send went to its endpoint.
   if (is_awaited || std::erase(request.confirming_endpoints, endpoint) > 0) ++request.refusal_count;
-  // Every refused request gets expiry_too_soon in the end, which would hide the cause.
-  if (!request.refusal || code != ErrorCode::expiry_too_soon) request.refusal = code;
+  request.record_refusal(code, frame.retry_after_ms);
   const bool is_confirmed = request.refusing_endpoints.size() >= agreement_count_;
   const bool can_fail_over =
       is_outage(code) && request.send_count < kMinOutageSendCount && pool_.has_usable_endpoint(now);
   if (is_confirmed && !can_fail_over && !request.may_execute()) {
-    finish_request(request, {.status = FinalStatus::refused, .refusal_code = *request.refusal});
+    finish_request(request, {.status = FinalStatus::refused});
   } else if (is_confirmed && is_new_report && is_about_request(code) && code != ErrorCode::expiry_too_soon) {
     finish_request(request, {.status = FinalStatus::unknown});
   } else {
     // The missing confirmations are collected without a delay.
-    if (is_awaited && is_new_report && !is_confirmed) find_route(request, endpoint)->decline_count = 0;
+    if (is_awaited && is_new_report && !is_confirmed) route->decline_count = 0;
+    if (is_awaited && is_cancel_only(request.submission.request)) route->has_refused_cancel = true;
     record_answer(request, endpoint, Answer::declined);
   }
+  // The route may have waited only for the answer to a request that has now left it.
+  if (const auto entry = routes_.find(route_key); entry != routes_.end() && entry->second.is_declined())
+    move_route(route_key, now);
 }
 
 Result<void> Client::handle_frame(EndpointIndex /*endpoint*/, const PendingFrame& frame) {

@@ -34,6 +34,31 @@ struct Footprint {
 
 }  // namespace
 
+bool contains_order(std::span<const exchange::Action> actions) {
+  return std::ranges::any_of(actions, [](const exchange::Action& action) {
+    return std::holds_alternative<exchange::PlaceOrder>(action) ||
+           std::holds_alternative<exchange::ReplaceOrder>(action);
+  });
+}
+
+bool contains_order(const EncodedRequest& request) {
+  const auto decoded = decode<SignedRequest>(request.bytes);
+  return decoded && contains_order(decoded->body.actions);
+}
+
+bool is_cancel_only(const EncodedRequest& request) {
+  const auto decoded = decode<SignedRequest>(request.bytes);
+  return decoded && exchange::is_cancel_only(decoded->body);
+}
+
+void OpenRequest::record_refusal(ErrorCode code, std::uint32_t delay_ms) {
+  // Every refused request gets expiry_too_soon in the end, which would hide the cause.
+  if (refusal && code == ErrorCode::expiry_too_soon) return;
+  first_refusal = first_refusal.value_or(code);
+  refusal = code;
+  retry_after_ms = delay_ms;
+}
+
 std::vector<EndpointIndex> OpenRequest::list_reporting_endpoints() const {
   std::vector<EndpointIndex> endpoints = refusing_endpoints;
   endpoints.insert(endpoints.end(), expired_endpoints.begin(), expired_endpoints.end());
@@ -50,7 +75,13 @@ void Route::set_answer(OpenRequest& request, Answer answer) {
 void Route::remove_request(OpenRequest& request) {
   set_answer(request, Answer::unsent);
   requests.erase(requests.iterator_to(request));
-  if (endpoint && !requests.empty()) attempt_time = std::max(attempt_time, requests.front().send_time);
+  if (requests.empty()) return;
+  const OpenRequest& oldest = requests.front();
+  if (endpoint) {
+    attempt_time = std::max(attempt_time, oldest.send_time);
+  } else if (oldest.send_count == 0) {
+    attempt_time = oldest.start_time;  // The delay ends with the requests that caused it.
+  }
 }
 
 std::vector<OpenRequest*> Route::list_overtaken_requests(bool only_dependent) {

@@ -11,6 +11,12 @@ namespace furrow::client {
 // What the route's current endpoint has said about a request. `declined` is `refused`, `expired` or `unknown`.
 enum class Answer : std::uint8_t { unsent, awaited, accepted, declined };
 
+// Whether any of `actions` places or replaces an order.
+[[nodiscard]] bool contains_order(std::span<const exchange::Action> actions);
+// Both decode `request`, so they are called only after a refusal or at a limit.
+[[nodiscard]] bool contains_order(const EncodedRequest& request);
+[[nodiscard]] bool is_cancel_only(const EncodedRequest& request);
+
 struct OpenRequest : boost::intrusive::list_base_hook<> {
   Submission submission;
   MonotonicTime start_time;
@@ -19,6 +25,8 @@ struct OpenRequest : boost::intrusive::list_base_hook<> {
   std::vector<EndpointIndex> expired_endpoints;
   std::vector<EndpointIndex> confirming_endpoints;  // Asked beside the route's endpoint, and yet to refuse.
   std::optional<ErrorCode> refusal;                 // The latest.
+  std::optional<ErrorCode> first_refusal;
+  std::uint32_t retry_after_ms = 0;
   std::uint16_t send_count = 0;
   std::uint16_t refusal_count = 0;
   std::uint8_t watch_round_count = 0;
@@ -30,6 +38,7 @@ struct OpenRequest : boost::intrusive::list_base_hook<> {
   [[nodiscard]] const RequestId& get_id() const { return submission.request.id; }
   // Whether a correct validator may have taken a copy.
   [[nodiscard]] bool may_execute() const { return refusal_count < send_count; }
+  void record_refusal(ErrorCode code, std::uint32_t delay_ms);
   // Returns the endpoints whose refusal or `expired` is already counted.
   [[nodiscard]] std::vector<EndpointIndex> list_reporting_endpoints() const;
 };
@@ -51,11 +60,15 @@ struct Route {
   std::uint8_t timeout_count = 0;  // Consecutive, as is the next.
   std::uint8_t decline_count = 0;
   bool has_declined_request = false;
+  bool has_unsent_cancel = false;  // Since the start of the latest attempt, as is the next.
+  bool has_refused_cancel = false;
 
   void set_answer(OpenRequest& request, Answer answer);
   void remove_request(OpenRequest& request);
   // Whether `endpoint` has declined a request and answered all others.
   [[nodiscard]] bool is_declined() const { return has_declined_request && awaited_count == 0; }
+  // Whether the delay before the next attempt would hold back a cancel only because of other requests.
+  [[nodiscard]] bool is_cancel_due() const { return has_unsent_cancel && !has_refused_cancel; }
   // Returns the refused requests that precede an accepted one. With `only_dependent`, it leaves out those that share no
   // order with the accepted ones, and so have the same effect later.
   [[nodiscard]] std::vector<OpenRequest*> list_overtaken_requests(bool only_dependent);

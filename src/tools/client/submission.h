@@ -22,8 +22,11 @@ struct Outcome {
   // If committed: the verified header and the receipt's events. Valid during the handler call.
   const ExecutionHeader* header = nullptr;
   ByteView encoded_events;
-  // If refused.
+  // If refused: the latest refusal, whose `retry_after_ms` is 0 if a retry cannot help.
   ErrorCode refusal_code{};
+  std::uint32_t retry_after_ms = 0;
+  // With any status: set if a validator refused any attempt, even if a resend then committed.
+  std::optional<ErrorCode> first_refusal_code;
 };
 
 }  // namespace furrow::client

@@ -110,8 +110,9 @@ Result<ReplayResult> replay_actions(load::Cluster& cluster, const std::vector<Ac
     return {};
   };
   fills_output << "line,height,trade_id,market,taker_side,price_ticks,quantity_lots,maker_order_id,taker_order_id\n";
-  const client::ClientOptions client_options{.endpoints = cluster.endpoints,
-                                             .retry_refusals = options.window_size == 1};
+  const client::ClientOptions client_options{
+      .endpoints = cluster.endpoints,
+      .retry_policy = options.window_size == 1 ? client::RetryPolicy::all : client::RetryPolicy::none};
   FURROW_RETURN_IF_ERROR(client::commit_requests(*cluster.verifier, client_options, sequence));
   if (!fills_output.flush()) return make_error("cannot write the fills");
   return result;

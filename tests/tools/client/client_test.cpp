@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
+constexpr std::uint32_t kRetryAfterMs = 700;
+
 crypto::Ed25519Signer make_signer(std::uint8_t index) { return crypto::Ed25519Signer{crypto::PrivateKey{{index}}}; }
 
 Chain make_chain() {
@@ -47,9 +49,11 @@ class ClientTest : public testing::Test {
     return {{.certificate = certificate}, {make_page_proof(results, 0)}};
   }
 
-  [[nodiscard]] Reply make_refusal(ErrorCode code) const { return make_reply(RefusedFrame{{request_.id}, code}); }
+  [[nodiscard]] Reply make_refusal(ErrorCode code) const {
+    return make_reply(RefusedFrame{{request_.id}, code, kRetryAfterMs});
+  }
   [[nodiscard]] EncodedRequest make_request(Duration lifetime,
-                                            const exchange::Action& action = exchange::CancelAll{}) const {
+                                            const exchange::Action& action = exchange::PlaceOrder{}) const {
     return sign_actions(verifier_.get_chain(), make_signer(9), {action}, lifetime);
   }
 
@@ -63,19 +67,19 @@ class ClientTest : public testing::Test {
 
   // Submits `requests` on one route, and returns the first outcome.
   FinalStatus run_requests(const std::vector<EncodedRequest>& requests) {
-    std::optional<FinalStatus> status;
+    outcome_.reset();
     Client client{
         verifier_,
         options_,
-        {.on_outcome = [&](const Submission&, const Outcome& outcome) { status = status.value_or(outcome.status); },
+        {.on_outcome = [&](const Submission&, const Outcome& outcome) { outcome_ = outcome_.value_or(outcome); },
          .on_wrong_answer = [&](const Error& error) { wrong_answers_.push_back(error.message); }}};
     EXPECT_TRUE(client.connect_endpoints());
     for (const EncodedRequest& request : requests) {
       client.submit_request({request});
       client.get_io_context().run_for(submission_interval_);
     }
-    while (!status) client.get_io_context().run_one();
-    return *status;
+    while (!outcome_) client.get_io_context().run_one();
+    return outcome_->status;
   }
 
   FinalStatus run_request() { return run_requests({request_}); }
@@ -91,6 +95,7 @@ class ClientTest : public testing::Test {
   EncodedRequest request_ = make_request(1h);
   ClientOptions options_{.response_timeout = 1h, .min_resend_timeout = 1h, .resend_timeout = 1h};
   Duration submission_interval_{};
+  std::optional<Outcome> outcome_;
   std::deque<ScriptedServer> servers_;
   std::vector<std::string> wrong_answers_;
 };
@@ -189,15 +194,15 @@ INSTANTIATE_TEST_SUITE_P(PausedKilledAndCensoring, FailoverTest,
                          testing::Values(Reply{.stops_reading = true}, Reply{.closes_connection = true}, Reply{}));
 
 TEST_F(ClientTest, DoesNotResendRefusedOrderBehindAcceptedCancelAll) {
-  options_.retry_refusals = true;
-  const EncodedRequest cancel_all = std::exchange(request_, make_request(1h, exchange::PlaceOrder{}));
+  options_.retry_policy = RetryPolicy::all;
+  const EncodedRequest cancel_all = make_request(1h, exchange::CancelAll{});
   add_server({make_refusal(ErrorCode::overloaded), make_reply(AcceptedFrame{{cancel_all.id}})});
   add_server({make_reply(make_commit())});
   EXPECT_EQ(run_requests({request_, cancel_all}), FinalStatus::refused);
 }
 
 TEST_F(ClientTest, ResendsRefusedOrderBehindIndependentOrder) {
-  options_.retry_refusals = true;
+  options_.retry_policy = RetryPolicy::all;
   request_ = make_request(1h, exchange::PlaceOrder{.client_order_id = {1}});
   const EncodedRequest other = make_request(1h, exchange::PlaceOrder{.client_order_id = {2}});
   add_server({make_refusal(ErrorCode::overloaded), make_reply(AcceptedFrame{{other.id}})});
@@ -240,21 +245,57 @@ TEST_F(ClientTest, LeavesValidatorThatSendsOversizedMessage) {
 
 TEST_F(ClientTest, FailsOverFromRecoveringValidator) {
   add_server({make_refusal(ErrorCode::recovering)});
+  add_server({make_refusal(ErrorCode::syncing)});
   add_server({make_reply(make_commit())});
   EXPECT_EQ(run_request(), FinalStatus::committed);
+  EXPECT_EQ(outcome_->first_refusal_code, ErrorCode::recovering);
 }
 
 TEST_F(ClientTest, ReportsRefusalWhenNoValidatorHasQuorum) {
   add_server({make_refusal(ErrorCode::no_quorum)});
   add_server({make_refusal(ErrorCode::no_quorum)});
   EXPECT_EQ(run_request(), FinalStatus::refused);
+  EXPECT_EQ(outcome_->retry_after_ms, kRetryAfterMs);
 }
 
-TEST_F(ClientTest, RetriesOverloadOnlyIfEnabled) {
+TEST_F(ClientTest, RefusedOrderDoesNotWaitForUnreachableEndpoints) {
+  add_server({make_refusal(ErrorCode::no_quorum)});
+  add_server({{}});
+  servers_.pop_back();
+  EXPECT_EQ(run_request(), FinalStatus::refused);
+}
+
+TEST_F(ClientTest, RetriesCancelUnlessDisabled) {
+  request_ = make_request(1h, exchange::CancelAll{});
+  const Reply refusal = make_refusal(ErrorCode::rate_limited);
+  add_server({refusal, refusal, make_reply(make_commit()), refusal});
+  EXPECT_EQ(run_request(), FinalStatus::committed);
+  options_.retry_policy = RetryPolicy::none;
+  EXPECT_EQ(run_request(), FinalStatus::refused);
+}
+
+TEST_F(ClientTest, CancelWaitsNeitherForRetryDelayNorForCapacity) {
+  options_.retry_policy = RetryPolicy::all;
+  options_.max_open_requests = 1;
+  add_server({make_refusal(ErrorCode::rate_limited)});
+  std::uint64_t refusal_count = 0;
+  Client client{verifier_,
+                options_,
+                {.on_outcome = [](const Submission&, const Outcome&) { ADD_FAILURE() << "unexpected outcome"; },
+                 .on_refusal = [&](const Endpoint&, const RefusedFrame&) { ++refusal_count; }}};
+  ASSERT_TRUE(client.connect_endpoints());
+  client.submit_request({request_});
+  // A refusal without a resend starts the retry delay.
+  while (refusal_count <= client.get_counters().resend_count) client.get_io_context().run_one();
+  client.submit_request({make_request(1h, exchange::CancelAll{})});
+  EXPECT_EQ(client.get_counters().resend_count, refusal_count) << "the cancel must start an attempt at once";
+}
+
+TEST_F(ClientTest, RetriesOrderOnlyIfEnabled) {
   const Reply refusal = make_refusal(ErrorCode::overloaded);
   add_server({refusal, refusal, make_reply(make_commit())});
   EXPECT_EQ(run_request(), FinalStatus::refused);
-  options_.retry_refusals = true;
+  options_.retry_policy = RetryPolicy::all;
   EXPECT_EQ(run_request(), FinalStatus::committed);
 }
 
