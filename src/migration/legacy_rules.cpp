@@ -1,6 +1,7 @@
 #include "migration/legacy_rules.h"
 
 #include "common/assert.h"
+#include "migration/released_genesis.h"
 #include "migration/v1_exchange.h"
 #include "migration/v1_queries.h"
 #include "migration/v1_request_log.h"
@@ -101,7 +102,7 @@ std::shared_ptr<LegacyRules> make_legacy_rules(RulesVersion version, const Chain
                                                std::uint64_t hash_seed) {
   FURROW_ASSERT(version == kFirstRulesVersion && chain.get_initial_rules_version() == version,
                 "version={} initial_rules_version={}", version, chain.get_initial_rules_version());
-  return std::make_shared<v1::Rules>(chain.get_id(), *v1::parse_genesis(chain.get_document()), store, hash_seed);
+  return std::make_shared<v1::Rules>(chain.get_id(), get_version1_genesis(chain), store, hash_seed);
 }
 
 }  // namespace furrow::migration

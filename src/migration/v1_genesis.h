@@ -5,7 +5,7 @@
 // The genesis of format_version 1, with the defaults of that version. Its binary encoding defines the chain id.
 namespace furrow::migration::v1 {
 
-inline constexpr std::uint32_t kGenesisFormatVersion = 1;
+inline constexpr std::uint32_t kVersion = 1;  // Of the genesis and of the rules.
 
 struct MarketConfig {
   std::string symbol;
@@ -58,7 +58,7 @@ struct Validator {
 };
 
 struct Genesis {
-  std::uint32_t format_version = kGenesisFormatVersion;
+  std::uint32_t format_version = kVersion;
   std::string chain_name;
   std::vector<Validator> validators;
   CommitRule commit_rule = CommitRule::three_chain;
@@ -72,15 +72,5 @@ struct Genesis {
   FURROW_RECORD(Genesis, format_version, chain_name, validators, commit_rule, block_interval_ms, term_length,
                 max_clock_skew_ms, max_request_lifetime_ms, max_block_bytes, max_uncommitted_bytes, exchange)
 };
-
-// `document` is the JSON form, as in Chain::get_document().
-[[nodiscard]] Result<Genesis> parse_genesis(std::string_view document);
-
-// Returns the chain with its original id and document. A current parameter takes the value of the version 1 parameter
-// of the same name, or else its default.
-[[nodiscard]] Chain upgrade_chain(const Genesis& genesis);
-
-// Returns whether the command line that wrote `genesis` would now create `new_chain`, whose defaults may differ.
-[[nodiscard]] bool has_same_options(const Genesis& genesis, const Chain& new_chain);
 
 }  // namespace furrow::migration::v1

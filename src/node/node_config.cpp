@@ -90,7 +90,7 @@ std::pair<std::string_view, std::string_view> split_key(std::string_view key) {
 
 Result<void> read_setting(const std::vector<Setting>& settings, std::string_view key, const toml::node& node) {
   const auto setting = std::ranges::find(settings, key, &Setting::key);
-  if (setting == settings.end() && std::ranges::count(kVersion1SettingKeys, key) > 0) {
+  if (std::ranges::count(kRemovedSettingKeys, key) > 0) {
     log_message(LogLevel::warning, "ignoring {}: this version has no such setting", key);
     return {};
   }

@@ -22,9 +22,9 @@ using Term = StrongInteger<struct TermTag, std::uint64_t>;
 // kRulesVersion only, and the first such block converts the state. docs/upgrading.md describes the mechanism.
 using RulesVersion = std::uint32_t;
 inline constexpr RulesVersion kFirstRulesVersion = 1;
-inline constexpr RulesVersion kRulesVersion = 2;
+inline constexpr RulesVersion kRulesVersion = 3;
 
-inline constexpr std::uint32_t kGenesisFormatVersion = 2;
+inline constexpr std::uint32_t kGenesisFormatVersion = 3;
 inline constexpr std::uint32_t kDefaultMinBlockIntervalMs = 10;
 inline constexpr std::size_t kMinValidatorCount = 4;
 inline constexpr std::size_t kMaxValidatorCount = 1000;
@@ -68,6 +68,9 @@ struct Genesis {
 };
 
 [[nodiscard]] Result<void> validate_genesis(const Genesis& genesis);
+
+// Hashes the canonical form of the JSON `document`, so that a client needs no schema of the parameters.
+[[nodiscard]] Hash compute_chain_id(std::uint32_t format_version, std::string_view document);
 
 // A valid genesis and the values derived from it. Immutable.
 class Chain {

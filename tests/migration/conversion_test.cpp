@@ -2,7 +2,7 @@
 
 #include "exchange/exchange.h"
 #include "migration/legacy_rules.h"
-#include "migration/v1_genesis.h"
+#include "migration/released_genesis.h"
 #include "random_history.h"
 #include "state/snapshot.h"
 
@@ -11,7 +11,7 @@ namespace {
 
 using execution::Harness;
 
-Chain make_upgraded_chain(RandomHistory& history) { return v1::upgrade_chain(history.draw_genesis<v1::Genesis>()); }
+Chain make_upgraded_chain(RandomHistory& history) { return upgrade_chain(history.draw_genesis<v1::Genesis>()); }
 
 // The expected digest is the output of print_version1_digest.
 TEST(Version1RulesTest, GiveTheHeadersOfTheReleasedExecutor) {

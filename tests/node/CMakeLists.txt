@@ -1,1 +1,2 @@
 furrow_add_test(node DEPENDS furrow_node furrow_temporary_directory)
+target_compile_definitions(node_test PRIVATE FURROW_RELEASED_KEYS_FILE="${CMAKE_CURRENT_SOURCE_DIR}/released_setting_keys.txt")

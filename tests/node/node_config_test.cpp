@@ -5,7 +5,6 @@
 #include <fstream>
 #include <regex>
 
-#include "node/released_settings.h"
 #include "temporary_directory/temporary_directory.h"
 
 namespace furrow::node {
@@ -82,8 +81,10 @@ TEST_F(NodeConfigTest, ErrorsNameTheFileLineKeyAndValue) {
   }
 }
 
-TEST_F(NodeConfigTest, NoKeyOfVersion1IsUnknown) {
-  for (const std::string_view key : kVersion1SettingKeys) {
+TEST_F(NodeConfigTest, NoKeyOfAReleaseIsUnknown) {
+  std::ifstream keys{FURROW_RELEASED_KEYS_FILE};
+  ASSERT_TRUE(keys.is_open());
+  for (std::string key; keys >> key;) {
     EXPECT_THAT(get_error_message(fmt::format("{} = 1", key)), testing::Not(HasSubstr("unknown key")));
   }
 }

@@ -66,7 +66,7 @@ def verify_page(header: Record, proof: Record) -> None:
 def _compute_chain_id(genesis: Record) -> bytes:
     if (version := genesis.get("format_version")) == 1:
         return compute_digest(GENESIS_DOMAIN, encode("Version1Genesis", convert_json("Version1Genesis", genesis)))
-    require(version == 2, f"the genesis has format_version {version}, expected 1 or 2")
+    require(version in (2, 3), f"the genesis has format_version {version}, expected 1 to 3")
     text = json.dumps(genesis, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
     return compute_digest(GENESIS_DOMAIN, encode("u32", version) + text.encode())
 

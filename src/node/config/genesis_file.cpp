@@ -1,27 +1,12 @@
 #include "config/genesis_file.h"
 
 #include "config/json_file.h"
-#include "migration/v1_genesis.h"
+#include "migration/released_genesis.h"
 
 namespace furrow::config {
 namespace {
 
 constexpr std::string_view kChainIdField = "chain_id";
-
-Result<Chain> parse_document(const json::Object& document) {
-  const json::Value* const version = document.if_contains("format_version");
-  if (version != nullptr && *version == migration::v1::kGenesisFormatVersion) {
-    const auto genesis = migration::v1::parse_genesis(json::format_compact(document));
-    if (!genesis) return genesis.error();
-    Chain chain = migration::v1::upgrade_chain(*genesis);
-    FURROW_RETURN_IF_ERROR(validate_genesis(chain.get_genesis()));
-    return chain;
-  }
-  auto genesis = json::from_json<Genesis>(document);
-  if (!genesis) return genesis.error();
-  FURROW_RETURN_IF_ERROR(validate_genesis(*genesis));
-  return Chain{*std::move(genesis)};
-}
 
 Result<Chain> parse_chain(json::Value value) {
   const json::Value* const id_field = value.is_object() ? value.get_object().if_contains(kChainIdField) : nullptr;
@@ -30,17 +15,12 @@ Result<Chain> parse_chain(json::Value value) {
   if (!stated_id) return make_error("{}: {}", kChainIdField, stated_id.error().message);
   value.get_object().erase(kChainIdField);
 
-  auto chain = parse_document(value.get_object());
+  auto chain = migration::parse_genesis_document(value.get_object());
   if (chain && chain->get_id() != *stated_id) {
     return make_error("chain_id is {}, but the content hashes to {}; the file changed after `furrow genesis` wrote it",
                       *stated_id, chain->get_id());
   }
   return chain;
-}
-
-bool has_same_options(const Chain& existing, const Chain& requested) {
-  if (existing.get_initial_rules_version() == kRulesVersion) return existing.get_id() == requested.get_id();
-  return migration::v1::has_same_options(*migration::v1::parse_genesis(existing.get_document()), requested);
 }
 
 }  // namespace
@@ -56,7 +36,7 @@ Result<Chain> read_genesis_file(const std::filesystem::path& path) {
 Result<Chain> write_genesis_file(const std::filesystem::path& path, const Chain& chain) {
   if (std::error_code ignored; std::filesystem::exists(path, ignored)) {
     auto existing = read_genesis_file(path);
-    if (!existing || has_same_options(*existing, chain)) return existing;
+    if (!existing || migration::has_same_options(*existing, chain)) return existing;
     return make_error("{} describes another chain, with {} validators; repeat its options or use another directory",
                       path.string(), existing->get_validator_count());
   }

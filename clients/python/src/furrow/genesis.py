@@ -96,7 +96,7 @@ class _ChainConfigV1(_ChainConfig):
     exchange: _ExchangeConfigV1
 
 
-_CODECS: dict[int, Codec[_ChainConfig]] = {1: Codec(_ChainConfigV1), 2: Codec(_ChainConfig)}
+_CODECS: dict[int, Codec[_ChainConfig]] = {1: Codec(_ChainConfigV1), 2: Codec(_ChainConfig), 3: Codec(_ChainConfig)}
 
 
 def _compute_chain_id(config: _ChainConfig, members: dict[str, Any]) -> bytes:
