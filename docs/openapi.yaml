@@ -359,16 +359,19 @@ components:
       enum: [good_till_cancel, immediate_or_cancel, fill_or_kill, post_only]
     CancelReason:
       enum: [requested, replaced, cancel_all, expired, self_trade, reduce_only, liquidation, insufficient_margin,
-        price_outside_band, market_stale, match_limit]
+        price_outside_band, market_stale, match_limit, below_min_notional, open_interest_limit]
     FillKind:
       enum: [trade, liquidation, deleverage]
+    MarketStatus:
+      enum: [active, stale, mark_lagging]
     RejectReason:
       enum: [too_many_actions, unknown_account, unauthorized, rate_limited, unknown_market, invalid_price,
         invalid_quantity, invalid_time, invalid_amount, duplicate_client_order_id, already_cancelled,
         cancel_all_in_progress, unknown_order, post_only_would_cross, fill_or_kill_unfilled, reduce_only_would_increase,
         insufficient_margin, account_order_limit, exchange_order_limit, open_interest_limit, account_limit,
         trade_key_limit, duplicate_trade_key, unknown_trade_key, self_transfer, too_many_prices, position_limit,
-        market_stale, price_outside_band, duplicate_deposit, withdrawals_suspended, deposit_below_entry_fee]
+        market_stale, price_outside_band, duplicate_deposit, withdrawals_suspended, deposit_below_entry_fee,
+        below_min_notional]
     ErrorCode:
       enum: [no_quorum, consensus_stalled, recovering, syncing, disk_full, overloaded, rate_limited, malformed,
         too_large, invalid_signature, expiry_too_soon, expiry_too_late, unknown_account, not_found, history_unavailable,
@@ -417,6 +420,7 @@ components:
         - $ref: '#/components/schemas/RemainderCancelled'
         - $ref: '#/components/schemas/EntryFeePaid'
         - $ref: '#/components/schemas/InsuranceFunded'
+        - $ref: '#/components/schemas/MarketStatusChanged'
     Stream:
       oneOf:
         - $ref: '#/components/schemas/AccountStream'
@@ -856,6 +860,15 @@ components:
         action_index: {$ref: '#/components/schemas/u16'}
         account: {$ref: '#/components/schemas/AccountStamp'}
         amount: {$ref: '#/components/schemas/i64'}
+    MarketStatusChanged:
+      type: object
+      additionalProperties: false
+      required: [type, market, status, oracle_price]
+      properties:
+        type: {const: market_status_changed}
+        market: {$ref: '#/components/schemas/u16'}
+        status: {$ref: '#/components/schemas/MarketStatus'}
+        oracle_price: {$ref: '#/components/schemas/u32'}
     ExecutionHeader:
       type: object
       additionalProperties: false
@@ -1175,7 +1188,7 @@ components:
       type: object
       additionalProperties: false
       required: [symbol, price_decimals, quantity_decimals, initial_price, initial_margin_ppm, maintenance_margin_ppm,
-        maker_fee_ppm, taker_fee_ppm, liquidation_fee_ppm, max_funding_rate_ppm]
+        maker_fee_ppm, taker_fee_ppm, liquidation_fee_ppm, max_funding_rate_ppm, max_open_interest]
       properties:
         symbol: {type: string}
         price_decimals: {$ref: '#/components/schemas/u8'}
@@ -1189,6 +1202,7 @@ components:
         max_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
         price_band_ppm: {$ref: '#/components/schemas/i32'}
         impact_notional_micros: {$ref: '#/components/schemas/u64'}
+        max_open_interest: {$ref: '#/components/schemas/u64'}
     ExchangeLimits:
       type: object
       additionalProperties: false
@@ -1212,18 +1226,18 @@ components:
       type: object
       additionalProperties: false
       required: [entry_fee_micros, equity_per_order_micros, min_position_margin_micros,
-        collateral_per_action_rate_micros, dust_notional_micros]
+        collateral_per_action_rate_micros, min_notional_micros]
       properties:
         entry_fee_micros: {$ref: '#/components/schemas/u64'}
         equity_per_order_micros: {$ref: '#/components/schemas/u64'}
         min_position_margin_micros: {$ref: '#/components/schemas/u64'}
         collateral_per_action_rate_micros: {$ref: '#/components/schemas/u64'}
-        dust_notional_micros: {$ref: '#/components/schemas/u64'}
+        min_notional_micros: {$ref: '#/components/schemas/u64'}
     ExchangeConfig:
       type: object
       additionalProperties: false
       required: [collateral_decimals, markets, bridge_key, oracle_keys, max_oracle_age_ms, funding_interval_ms,
-        initial_insurance_fund, limits]
+        initial_insurance_fund, limits, max_stale_seconds, allows_deposit_without_id]
       properties:
         collateral_decimals: {$ref: '#/components/schemas/u8'}
         markets: {type: array, items: {$ref: '#/components/schemas/MarketConfig'}}
@@ -1235,6 +1249,8 @@ components:
         limits: {$ref: '#/components/schemas/ExchangeLimits'}
         resource_prices: {$ref: '#/components/schemas/ResourcePrices'}
         is_initial_price_tradable: {type: boolean}
+        max_stale_seconds: {$ref: '#/components/schemas/u32'}
+        allows_deposit_without_id: {type: boolean}
     Genesis:
       type: object
       additionalProperties: false
@@ -1283,13 +1299,14 @@ components:
     PositionInfo:
       type: object
       additionalProperties: false
-      required: [market, size, entry_notional, unrealized_profit, unsettled_funding]
+      required: [market, size, entry_notional, unrealized_profit, unsettled_funding, liquidation_price]
       properties:
         market: {$ref: '#/components/schemas/u16'}
         size: {$ref: '#/components/schemas/i64'}
         entry_notional: {$ref: '#/components/schemas/i64'}
         unrealized_profit: {$ref: '#/components/schemas/i64'}
         unsettled_funding: {$ref: '#/components/schemas/i64'}
+        liquidation_price: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
     OrderInfo:
       type: object
       additionalProperties: false
@@ -1311,7 +1328,7 @@ components:
       type: object
       additionalProperties: false
       required: [height, status, account, order_id, client_order_id, market, side, price, filled_quantity,
-        resting_quantity, is_post_only, is_reduce_only, good_till_ms]
+        resting_quantity, is_post_only, is_reduce_only, good_till_ms, filled_notional, average_fill_price]
       properties:
         height: {$ref: '#/components/schemas/u64'}
         status: {const: open}
@@ -1326,11 +1343,14 @@ components:
         is_post_only: {type: boolean}
         is_reduce_only: {type: boolean}
         good_till_ms: {$ref: '#/components/schemas/u64'}
+        filled_notional: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}
+        average_fill_price: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
     ClosedOrder:
       type: object
       additionalProperties: false
       required: [height, status, account, order_id, client_order_id, market, side, price, filled_quantity,
-        resting_quantity, cancel_reason, next_order_id, closed_height, closed_time_ms, proof]
+        resting_quantity, cancel_reason, next_order_id, closed_height, closed_time_ms, proof, filled_notional,
+        average_fill_price]
       properties:
         height: {$ref: '#/components/schemas/u64'}
         status: {enum: [filled, cancelled, replaced]}
@@ -1347,6 +1367,8 @@ components:
         closed_height: {$ref: '#/components/schemas/u64'}
         closed_time_ms: {$ref: '#/components/schemas/u64'}
         proof: {oneOf: [{$ref: '#/components/schemas/EventProof'}, {type: 'null'}]}
+        filled_notional: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}
+        average_fill_price: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
     Order:
       oneOf:
         - $ref: '#/components/schemas/OpenOrder'
@@ -1355,7 +1377,8 @@ components:
       type: object
       additionalProperties: false
       required: [height, id, owner, collateral, equity, initial_margin, maintenance_margin, order_margin,
-        open_order_count, cancel_all_deadline_ms, last_sequence, last_fill_height, positions, trade_keys]
+        open_order_count, cancel_all_deadline_ms, last_sequence, last_fill_height, positions, trade_keys,
+        remaining_allowance, allowance_capacity, allowance_per_minute]
       properties:
         height: {$ref: '#/components/schemas/u64'}
         id: {$ref: '#/components/schemas/u32'}
@@ -1371,6 +1394,9 @@ components:
         last_fill_height: {$ref: '#/components/schemas/u64'}
         positions: {type: array, items: {$ref: '#/components/schemas/PositionInfo'}}
         trade_keys: {type: array, items: {$ref: '#/components/schemas/bytes32'}}
+        remaining_allowance: {$ref: '#/components/schemas/u32'}
+        allowance_capacity: {$ref: '#/components/schemas/u32'}
+        allowance_per_minute: {$ref: '#/components/schemas/u32'}
     PositionList:
       type: object
       additionalProperties: false
@@ -1399,7 +1425,8 @@ components:
       additionalProperties: false
       required: [market, mark_price, is_stale, funding_rate_ppm, funding_index, open_interest, symbol, price_decimals,
         quantity_decimals, initial_price, initial_margin_ppm, maintenance_margin_ppm, maker_fee_ppm, taker_fee_ppm,
-        liquidation_fee_ppm, max_funding_rate_ppm, price_band_ppm, impact_notional_micros]
+        liquidation_fee_ppm, max_funding_rate_ppm, price_band_ppm, impact_notional_micros, max_open_interest, status,
+        oracle_price, predicted_funding_rate_ppm]
       properties:
         market: {$ref: '#/components/schemas/u16'}
         mark_price: {$ref: '#/components/schemas/u32'}
@@ -1419,12 +1446,17 @@ components:
         max_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
         price_band_ppm: {$ref: '#/components/schemas/i32'}
         impact_notional_micros: {$ref: '#/components/schemas/u64'}
+        max_open_interest: {$ref: '#/components/schemas/u64'}
+        status: {$ref: '#/components/schemas/MarketStatus'}
+        oracle_price: {$ref: '#/components/schemas/u32'}
+        predicted_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
     MarketAtHeight:
       type: object
       additionalProperties: false
       required: [height, market, mark_price, is_stale, funding_rate_ppm, funding_index, open_interest, symbol,
         price_decimals, quantity_decimals, initial_price, initial_margin_ppm, maintenance_margin_ppm, maker_fee_ppm,
-        taker_fee_ppm, liquidation_fee_ppm, max_funding_rate_ppm, price_band_ppm, impact_notional_micros]
+        taker_fee_ppm, liquidation_fee_ppm, max_funding_rate_ppm, price_band_ppm, impact_notional_micros,
+        max_open_interest, status, oracle_price, predicted_funding_rate_ppm]
       properties:
         height: {$ref: '#/components/schemas/u64'}
         market: {$ref: '#/components/schemas/u16'}
@@ -1445,6 +1477,10 @@ components:
         max_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
         price_band_ppm: {$ref: '#/components/schemas/i32'}
         impact_notional_micros: {$ref: '#/components/schemas/u64'}
+        max_open_interest: {$ref: '#/components/schemas/u64'}
+        status: {$ref: '#/components/schemas/MarketStatus'}
+        oracle_price: {$ref: '#/components/schemas/u32'}
+        predicted_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
     MarketList:
       type: object
       additionalProperties: false
@@ -1541,7 +1577,7 @@ components:
       additionalProperties: false
       required: [chain_id, validator, time_ms, committed_height, committed_time_ms, state_hash, accepting_orders,
         refusal, syncing, sync_target_height, sync_progress, recovering, voting, current_height, certified_height,
-        locked_height, leader, connected_peer_count, totals, last_commit_age_ms, clock_skew_ms]
+        locked_height, leader, connected_peer_count, totals, last_commit_age_ms, clock_skew_ms, is_follower]
       properties:
         chain_id: {$ref: '#/components/schemas/bytes32'}
         validator: {$ref: '#/components/schemas/u16'}
@@ -1559,11 +1595,12 @@ components:
         current_height: {$ref: '#/components/schemas/u64'}
         certified_height: {$ref: '#/components/schemas/u64'}
         locked_height: {$ref: '#/components/schemas/u64'}
-        leader: {$ref: '#/components/schemas/u16'}
+        leader: {oneOf: [{$ref: '#/components/schemas/u16'}, {type: 'null'}]}
         connected_peer_count: {$ref: '#/components/schemas/u32'}
         totals: {$ref: '#/components/schemas/ExchangeTotals'}
         last_commit_age_ms: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}
         clock_skew_ms: {$ref: '#/components/schemas/i64'}
+        is_follower: {type: boolean}
     PipelineBlock:
       type: object
       additionalProperties: false
@@ -1586,7 +1623,7 @@ components:
       required: [name, is_link_up, round_trip_us, last_committed_proposal, link_state_age_ms, is_demoted]
       properties:
         name: {type: string}
-        is_link_up: {type: boolean}
+        is_link_up: {oneOf: [{type: boolean}, {type: 'null'}]}
         round_trip_us: {$ref: '#/components/schemas/i64'}
         last_committed_proposal: {$ref: '#/components/schemas/u64'}
         link_state_age_ms: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}

@@ -47,16 +47,34 @@ Result<void> read_target(const toml::node& node, network::Address* target) {
   return {};
 }
 
-Result<void> read_target(const toml::node& node, std::vector<PublicKey>* target) {
-  Error error = make_error("expected an array of public keys, each 64 hexadecimal digits in quotes");
+template <typename T>
+Result<void> read_array(const toml::node& node, std::vector<T>& target, auto parse_element, Error error) {
   if (!node.is_array()) return error;
-  target->clear();
+  target.clear();
   for (const toml::node& element : *node.as_array()) {
-    const auto public_key = PublicKey::parse_hex(get_text(element));
-    if (!public_key) return error;
-    target->push_back(*public_key);
+    const std::optional<T> value = parse_element(get_text(element));
+    if (!value) return error;
+    target.push_back(*value);
   }
   return {};
+}
+
+Result<void> read_target(const toml::node& node, std::vector<PublicKey>* target) {
+  return read_array(node, *target, PublicKey::parse_hex,
+                    make_error("expected an array of public keys, each 64 hexadecimal digits in quotes"));
+}
+
+Result<void> read_target(const toml::node& node, std::vector<gateway::AddressRange>* target) {
+  return read_array(node, *target, gateway::AddressRange::parse_text,
+                    make_error(R"(expected an array of IP addresses or networks, such as ["::1", "10.0.0.0/8"])"));
+}
+
+template <typename T>
+std::string format_array(const std::vector<T>& elements, auto get_value) {
+  std::vector<std::string> texts;
+  texts.reserve(elements.size());
+  for (const T& element : elements) texts.push_back(fmt::format("\"{}\"", std::invoke(get_value, element)));
+  return fmt::format("[{}]", fmt::join(texts, ", "));
 }
 
 std::string format_toml(const toml::node& node) {
@@ -75,8 +93,9 @@ std::string format_target(const Setting& setting) {
                  [&](const std::filesystem::path* path) { return quote(path->string()); },
                  [&](const LogLevel* level) { return quote(boost::describe::enum_to_string(*level, "")); },
                  [&](const network::Address* address) { return quote(network::format_address(*address)); },
-                 [](const std::vector<PublicKey>* keys) {
-                   return keys->empty() ? std::string{"[]"} : fmt::format("[\"{}\"]", fmt::join(*keys, "\", \""));
+                 [](const std::vector<PublicKey>* keys) { return format_array(*keys, std::identity{}); },
+                 [](const std::vector<gateway::AddressRange>* ranges) {
+                   return format_array(*ranges, &gateway::AddressRange::get_text);
                  }},
       setting.target);
 }

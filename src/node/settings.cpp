@@ -59,6 +59,8 @@ std::vector<Setting> list_gateway_settings(NodeConfig& config) {
   return {
       {"gateway.listen_address", &config.api_address, "Where clients connect, over HTTP and WebSocket."},
       {"gateway.admin_address", &config.admin_address, "Serves /metrics, /livez and /readyz. Keep it private."},
+      {"gateway.trusted_proxies", &gateway.trusted_proxies,
+       "The reverse proxies whose X-Forwarded-For header is read: IP addresses, or networks such as 10.0.0.0/8."},
       {"gateway.max_connections", refer_to_integer(gateway.max_connections), "Open client connections."},
       {"gateway.max_connection_output_bytes", refer_to_integer(gateway.max_connection_output_bytes),
        "Unsent output for one client. Beyond it the connection is closed."},

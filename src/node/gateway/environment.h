@@ -33,6 +33,7 @@ struct Environment {
   MonotonicTime last_message_time = start_time;  // From any part of the validator.
 
   [[nodiscard]] const Genesis& get_genesis() const { return context.chain.get_genesis(); }
+  [[nodiscard]] bool is_follower() const { return !context.chain.is_validator(context.self); }
   [[nodiscard]] bool is_open() const { return state && results; }
   [[nodiscard]] Height get_committed_height() const { return state ? state->get_header().height : Height{}; }
   [[nodiscard]] bool can_queue_job(const Share& share) const {

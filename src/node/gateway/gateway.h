@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "gateway/transport/client_address.h"
 #include "messages/component.h"
 
 // The client API: HTTP, WebSocket and the web page. docs/api.md specifies it.
@@ -16,6 +17,11 @@ struct Options {
   // The listener for /metrics, /livez and /readyz; none if admin_port is absent.
   std::string admin_host = "127.0.0.1";
   std::optional<std::uint16_t> admin_port;
+
+  // X-Forwarded-For is read only from these addresses.
+  std::vector<AddressRange> trusted_proxies;
+  // On a follower, the only validators that it dials.
+  std::vector<PeerIndex> upstreams;
 
   // The history index is kept here, and grows only while the disk has more than index_min_free_bytes free.
   std::filesystem::path index_directory;

@@ -175,7 +175,9 @@ FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms)
   add_account(get_test_signer(kTraderIndex).get_public_key(), kTrader);
   options.admin_port = 0;
   options.index_directory = index_directory_.get_path();
-  gateway_ = *make_gateway({chain_, 0, get_test_signer(0), *this, *this, metrics_, 0}, options);
+  gateway_ = *make_gateway({chain_, options.upstreams.empty() ? PeerIndex{0} : PeerIndex{kValidatorCount},
+                            get_test_signer(0), *this, *this, metrics_, 0},
+                           options);
   gateway_->start({});
   deliver_message(HistoryOpened{history_});
   announce_restored_state();

@@ -91,6 +91,28 @@ TEST_P(HistoryQueryTest, FollowsReplacementsAndSelectsTheLatestUseOfAClientOrder
   EXPECT_EQ(get_client_order(2).get_field("/order_id"), "22");
 }
 
+TEST_P(HistoryQueryTest, AveragesThePricesOfTakerAndMakerFillsAcrossReplacements) {
+  const auto set_price = [](Event event, std::uint32_t price) {
+    std::visit(
+        [&](auto& alternative) {
+          if constexpr (requires { alternative.price; }) alternative.price = {price};
+        },
+        event);
+    return event;
+  };
+  commit_blocks(
+      {{set_price(fill_order(20, 1, 9, true), 130), set_price(fill_order(20, 2, 7, true), 110), place_order(20, 3, 7)},
+       {fill_order(20, 1, 6), place_order(30, 0, 0)},
+       {set_price(replace_order(20, 900, 4, 6), 200), set_price(fill_order(900, 1, 5), 200),
+        set_price(fill_order(901, 2, 3, true), 104), replace_order(900, 901, 7, 3)},
+       {fill_order(901, 3, 0)}});
+  EXPECT_EQ(get_order(20).get_field("/filled_notional"), "450");
+  EXPECT_EQ(get_order(901).get_field("/filled_notional"), "1158");
+  EXPECT_EQ(get_order(901).get_field("/average_fill_price"), "116");
+  EXPECT_EQ(get_order(30).get_field("/average_fill_price"), "null");
+  EXPECT_EQ(get_order(1).get_field("/filled_notional"), "0");
+}
+
 TEST_P(HistoryQueryTest, NeverReportsAPrunedOrderAsUnused) {
   validator.append_block({{{}, {place_order(20, 0, 0), place_order(30, 0, 5)}}});
   validator.announce_restored_state();
@@ -99,6 +121,7 @@ TEST_P(HistoryQueryTest, NeverReportsAPrunedOrderAsUnused) {
   EXPECT_EQ(get_order(20).get_field("/code"), "history_unavailable");
   EXPECT_EQ(get_client_order(2).get_field("/code"), "history_unavailable");
   EXPECT_EQ(describe_order(30), "cancelled null expired null");
+  EXPECT_EQ(get_order(30).get_field("/filled_notional"), "null");
 }
 
 TEST_P(HistoryQueryTest, PagesThroughTheEventsOfOneMarketAndKind) {

@@ -52,6 +52,12 @@ TEST_F(MessageLimitTest, ClosesAConnectionThatFloodsPings) {
   EXPECT_FALSE(client.receive_message());
 }
 
+TEST_F(MessageLimitTest, SendsNoDataFrameAfterItsCloseFrame) {
+  // The mempool's answer to the submission arrives while the library answers the close frame.
+  const std::string output = client.send_frame_and_close(SubmitFrame{{validator.make_request().bytes}});
+  EXPECT_THAT(output, testing::EndsWith("\x88\x02\x03\xe8"));
+}
+
 void limit_connections(Options& options) { options.max_connections = 1; }
 using ConnectionLimitTest = LimitTest<limit_connections>;
 TEST_F(ConnectionLimitTest, RefusesFurtherConnections) {
@@ -59,7 +65,10 @@ TEST_F(ConnectionLimitTest, RefusesFurtherConnections) {
   submit_accepted_request();
 }
 
-void limit_connection_pool(Options& options) { options.max_connections = 8; }
+void limit_connection_pool(Options& options) {
+  options.max_connections = 8;
+  options.trusted_proxies = {*AddressRange::parse_text("127.0.0.1")};
+}
 using ConnectionPoolTest = LimitTest<limit_connection_pool>;
 TEST_F(ConnectionPoolTest, ServesOthersWhileOneClientOfAProxyOpensEveryConnection) {
   TestWebSocket earlier_client{port, true, "192.0.2.2"};
@@ -73,12 +82,21 @@ TEST_F(ConnectionPoolTest, ServesOthersWhileOneClientOfAProxyOpensEveryConnectio
   client.expect_no_frame();
 }
 
-TEST_F(ConnectionPoolTest, KeepsATraderAndServesNewcomersAtTheFloodingAddress) {
+TEST_F(ConnectionPoolTest, KeepsATraderAndServesNewClientsAtTheFloodingAddress) {
   submit_accepted_request();
   std::list<TestWebSocket> idle_connections;
   while (idle_connections.size() < 30) idle_connections.emplace_back(port);
   EXPECT_EQ(send_get(port, "/v1/status").status, 200);
   submit_accepted_request();
+}
+
+void limit_direct_connections(Options& options) { options.max_connections = 8; }
+using UntrustedProxyTest = LimitTest<limit_direct_connections>;
+TEST_F(UntrustedProxyTest, ServesNewClientsWhileOneClientInventsForwardedAddresses) {
+  std::list<TestWebSocket> idle_connections;
+  while (idle_connections.size() < 30)
+    idle_connections.emplace_back(port, true, fmt::format("198.51.100.{}", idle_connections.size()));
+  EXPECT_EQ(send_get(port, "/v1/status").status, 200);
 }
 
 void limit_input(Options& options) { options.max_total_input_bytes = 10'000; }

@@ -3,7 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <thread>
 
-#include "gateway/transport/connection.h"
+#include "gateway/transport/io_scheduler.h"
 
 namespace furrow::gateway {
 namespace {
@@ -104,15 +104,15 @@ TEST_F(ShareTest, CountsNeitherUncontendedServiceNorIdleTime) {
 
 TEST_F(ShareTest, EvictsTheLeastRecentlyUsedConnectionOfTheLargestClient) {
   const SharePointer single = open_connection("single");
-  const SharePointer newcomer = root->add_connection("new");
-  EXPECT_FALSE(single->should_yield_to(*newcomer));
+  const SharePointer new_connection = root->add_connection("new");
+  EXPECT_FALSE(single->should_evict_for(*new_connection));
   const SharePointer trader = open_connection("proxy");
   trader->set_account(1);
   const SharePointer active = open_connection("proxy");
   const SharePointer idle = open_connection("proxy");
   active->record_activity();
   EXPECT_EQ(&root->find_largest_user(Resource::connections), idle.get());
-  EXPECT_TRUE(idle->should_yield_to(*newcomer));
+  EXPECT_TRUE(idle->should_evict_for(*new_connection));
 }
 
 TEST_F(ShareTest, PausesOnlyTheSendersOfInvalidInputInBulk) {
@@ -143,14 +143,6 @@ TEST_F(ShareTest, ServesOtherWorkBetweenTheStepsOfALongTask) {
   boost::asio::post(context, [&] { observed_counts.push_back(step_count); });
   while (observed_counts.size() < 2) context.run_one();
   EXPECT_THAT(observed_counts, testing::Each(testing::Le(2)));
-}
-
-TEST(AddressKeyTest, IdentifiesAnIpv6NetworkAndAMappedIpv4Address) {
-  const auto get_key = [](const char* text) { return get_address_key(boost::asio::ip::make_address(text)); };
-  EXPECT_EQ(get_key("2001:db8::1"), get_key("2001:db8::ffff:2"));
-  EXPECT_NE(get_key("2001:db8::1"), get_key("2001:db8:0:1::1"));
-  EXPECT_EQ(get_key("::ffff:192.0.2.1"), get_key("192.0.2.1"));
-  EXPECT_NE(get_key("::ffff:192.0.2.1"), get_key("::ffff:192.0.2.2"));
 }
 
 }  // namespace

@@ -75,6 +75,17 @@ TEST_F(StatusTest, RefusesOrdersAndIsNotReadyWithASlowClock) {
               HasSubstr(R"(furrow_not_ready{reason="clock_skew"} 1)"));
 }
 
+TEST(FollowerStatusTest, ReportsNoLeaderAndOnlyTheLinksToItsUpstreams) {
+  FakeValidator follower{{.upstreams = {1, 3}}};
+  follower.deliver_message(LinkChanged{3, true});
+  const TestResponse pipeline = send_get(follower.get_gateway().get_listen_port(), "/v1/pipeline");
+  EXPECT_EQ(pipeline.get_field("/status/is_follower"), "true");
+  EXPECT_EQ(pipeline.get_field("/status/leader"), "null");
+  EXPECT_EQ(pipeline.get_field("/validators/0/is_link_up"), "null");
+  EXPECT_EQ(pipeline.get_field("/validators/1/is_link_up"), "false");
+  EXPECT_EQ(pipeline.get_field("/validators/3/is_link_up"), "true");
+}
+
 TEST_F(StatusTest, ProvesTheLatestCommit) {
   EXPECT_EQ(send_get(port, "/v1/finality").status, 404);
   EXPECT_EQ(send_get(port, "/v1/status").get_field("/last_commit_age_ms"), "null");

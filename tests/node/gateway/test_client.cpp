@@ -2,6 +2,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/string_body.hpp>
@@ -92,6 +93,22 @@ void TestWebSocket::send_ping() {
 void TestWebSocket::send_frame(const ClientFrame& frame) {
   const Bytes bytes = encode(frame);
   send_message(std::string{bytes.begin(), bytes.end()});
+}
+
+std::string TestWebSocket::send_frame_and_close(const ClientFrame& frame) {
+  using namespace std::string_view_literals;
+  asio::ip::tcp::socket& socket = connection_->stream.next_layer();
+  const auto set_cork = [&](int value) {
+    setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CORK, &value, sizeof value);
+  };
+  set_cork(1);
+  send_frame(frame);
+  asio::write(socket, asio::buffer("\x88\x82\0\0\0\0\x03\xe8"sv));
+  set_cork(0);
+  std::string output;
+  run_operation(connection_->context,
+                [&](auto handler) { asio::async_read(socket, asio::dynamic_buffer(output), handler); });
+  return output;
 }
 
 std::optional<std::string> TestWebSocket::receive_message() {

@@ -32,6 +32,8 @@ class TestWebSocket {
   void send_message(std::string_view message, bool is_complete = true);
   void send_ping();
   void send_frame(const ClientFrame& frame);
+  // Sends `frame` and a close frame in one write. Returns the bytes that the gateway sends from then on.
+  [[nodiscard]] std::string send_frame_and_close(const ClientFrame& frame);
   // Returns nothing if the connection has been closed.
   [[nodiscard]] std::optional<std::string> receive_message();
   [[nodiscard]] ServerFrame receive_any_frame();

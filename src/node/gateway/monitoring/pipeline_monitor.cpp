@@ -2,8 +2,11 @@
 
 namespace furrow::gateway {
 
-PipelineMonitor::PipelineMonitor(const Chain& chain) : chain_{chain} {
-  for (const GenesisValidator& validator : chain.get_genesis().validators) peers_.push_back({validator.name});
+PipelineMonitor::PipelineMonitor(const Chain& chain, std::span<const PeerIndex> upstreams) : chain_{chain} {
+  for (const GenesisValidator& validator : chain.get_genesis().validators) {
+    const bool is_dialled = upstreams.empty() || std::ranges::count(upstreams, peers_.size()) != 0;
+    peers_.push_back({validator.name, is_dialled ? std::optional{false} : std::nullopt});
+  }
 }
 
 PipelineMonitor::Entry& PipelineMonitor::add_block(const Block& block) {

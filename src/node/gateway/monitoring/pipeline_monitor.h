@@ -29,7 +29,7 @@ struct PipelineBlock {
 
 struct PeerHealth {
   std::string name;
-  bool is_link_up = false;
+  std::optional<bool> is_link_up;  // Absent on a follower, except for its upstreams.
   std::int64_t round_trip_us = 0;
   Height last_committed_proposal;
   std::optional<std::int64_t> link_state_age_ms;  // Absent if the link has never been up.
@@ -65,7 +65,8 @@ class PipelineMonitor {
   static constexpr std::chrono::milliseconds kRateWindow{5'000};
   static constexpr std::size_t kMaxEquivocationsPerValidator = 4;
 
-  explicit PipelineMonitor(const Chain& chain);
+  // `upstreams` is empty on a validator.
+  PipelineMonitor(const Chain& chain, std::span<const PeerIndex> upstreams);
 
   void record_proposal(const Block& block, MonotonicTime now);
   void record_shadow_state(Height height, const Hash& block_id, bool exists);
@@ -89,7 +90,7 @@ class PipelineMonitor {
   [[nodiscard]] ChainRates sum_rates(MonotonicTime now) const;
   [[nodiscard]] std::vector<PeerHealth> list_peers(MonotonicTime now) const;
   [[nodiscard]] std::uint32_t count_connected_peers() const {
-    return std::ranges::count_if(peers_, &PeerHealth::is_link_up);
+    return std::ranges::count(peers_, std::optional{true}, &PeerHealth::is_link_up);
   }
   [[nodiscard]] const std::vector<Equivocation>& get_equivocations() const { return equivocations_; }
 

@@ -30,15 +30,16 @@ struct NodeStatus {
   Height current_height;
   Height certified_height;
   Height locked_height;
-  PeerIndex leader = 0;
+  std::optional<PeerIndex> leader;  // A follower sees only committed blocks, and does not know it.
   std::uint32_t connected_peer_count = 0;
   exchange::ExchangeTotals totals;
   std::optional<std::int64_t> last_commit_age_ms;
   std::int64_t clock_skew_ms = 0;
+  bool is_follower = false;
   FURROW_RECORD(NodeStatus, chain_id, validator, time_ms, committed_height, committed_time_ms, state_hash,
                 accepting_orders, refusal, syncing, sync_target_height, sync_progress, recovering, voting,
                 current_height, certified_height, locked_height, leader, connected_peer_count, totals,
-                last_commit_age_ms, clock_skew_ms)
+                last_commit_age_ms, clock_skew_ms, is_follower)
 };
 
 struct PipelineView {
@@ -87,11 +88,12 @@ NodeStatus describe_status(const Environment& environment, const PipelineMonitor
           .current_height = consensus.current_height,
           .certified_height = consensus.certified_height,
           .locked_height = consensus.locked_height,
-          .leader = consensus.leader,
+          .leader = environment.is_follower() ? std::nullopt : std::optional{consensus.leader},
           .connected_peer_count = monitor.count_connected_peers(),
           .totals = environment.state ? environment.state->get_exchange().get_totals() : exchange::ExchangeTotals{},
           .last_commit_age_ms = commit_age ? std::optional{*commit_age / std::chrono::milliseconds{1}} : std::nullopt,
-          .clock_skew_ms = environment.commit_clock.get_skew_ms()};
+          .clock_skew_ms = environment.commit_clock.get_skew_ms(),
+          .is_follower = environment.is_follower()};
 }
 
 HealthReport check_liveness(const Environment& environment, const RequestTracker& tracker) {
@@ -133,8 +135,9 @@ void publish_status_metrics(const Environment& environment, const NodeStatus& st
   }
   set_gauge("clock_skew_seconds", "This node's clock minus the block time, at the latest commit.",
             status.clock_skew_ms / 1000);
-  set_gauge("is_validator", "1 on a validator and 0 on a follower.", context.chain.is_validator(context.self));
-  set_gauge("consensus_is_voting", "1 once the terms that the start-up rule sits out have passed.", status.voting);
+  set_gauge("is_validator", "1 on a validator and 0 on a follower.", !status.is_follower);
+  set_gauge("consensus_is_voting", "1 once the terms in which a started validator abstains have passed.",
+            status.voting);
   set_gauge("chain_validators", "Validators in the genesis.", context.chain.get_validator_count());
   set_gauge("chain_quorum_validators", "Validators that make a quorum.", context.chain.get_quorum_size());
   set_gauge("peer_connected_validators", "Other validators with a live link.", status.connected_peer_count);

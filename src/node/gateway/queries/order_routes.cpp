@@ -1,4 +1,5 @@
 #include "gateway/queries/closed_order.h"
+#include "gateway/queries/fill_summary.h"
 #include "gateway/routes.h"
 
 namespace furrow::gateway {
@@ -37,10 +38,21 @@ HttpResponse list_orders(const QuerySource& source, exchange::AccountId account,
   return source.make_response(source.get_exchange().list_open_orders(account, parameters.cursor, parameters.limit));
 }
 
+FillSummary summarize_fills(const QuerySource& source, exchange::OrderId order_id,
+                            std::optional<exchange::Quantity> filled_quantity) {
+  if (!filled_quantity) return {};
+  return read_fill_summary(*source.results, order_id, *filled_quantity, source.get_height());
+}
+
+HttpResponse describe_open_order(const QuerySource& source, const exchange::OrderInfo& order) {
+  return source.make_response(StatusField{OrderStatus::open}, order,
+                              summarize_fills(source, order.order_id, order.filled_quantity));
+}
+
 HttpResponse get_order(const QuerySource& source, const OrderParameters& parameters) {
   const exchange::OrderId order_id = parameters.order_id;
   if (const auto order = source.get_exchange().find_order(order_id)) {
-    return source.make_response(StatusField{OrderStatus::open}, *order);
+    return describe_open_order(source, *order);
   }
   if (order_id.value == 0 || order_id > source.get_exchange().get_totals().last_order_id) {
     return source.report_missing(fmt::format("order with order_id {}", order_id));
@@ -48,13 +60,13 @@ HttpResponse get_order(const QuerySource& source, const OrderParameters& paramet
   Result<ClosedOrder> order = read_closed_order(*source.results, order_id, source.get_height());
   if (!order) return report_unavailable(order.error());
   if (!parameters.proofs) order->proof.reset();
-  return source.make_response(*order);
+  return source.make_response(*order, summarize_fills(source, order_id, order->filled_quantity));
 }
 
 HttpResponse get_client_order(const QuerySource& source, exchange::AccountId account,
                               const ClientOrderParameters& parameters) {
   if (const auto order = source.get_exchange().find_client_order(account, parameters.client_order_id)) {
-    return source.make_response(StatusField{OrderStatus::open}, *order);
+    return describe_open_order(source, *order);
   }
   const auto order_id = find_closed_order_id(*source.results, account, parameters.client_order_id, source.get_height());
   if (!order_id) return report_unavailable(order_id.error());

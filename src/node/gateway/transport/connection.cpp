@@ -4,12 +4,10 @@
 
 namespace furrow::gateway {
 
-std::string get_address_key(const boost::asio::ip::address& address) {
-  constexpr std::size_t kNetworkPrefixBytes = 8;
-  if (address.is_v4()) return address.to_string();
-  if (address.to_v6().is_v4_mapped()) return make_address_v4(boost::asio::ip::v4_mapped, address.to_v6()).to_string();
-  const auto bytes = address.to_v6().to_bytes();
-  return encode_hex(ByteView{bytes}.first(kNetworkPrefixBytes));
+IpAddress get_peer_address(const Socket& socket) {
+  boost::system::error_code ignored;
+  const boost::asio::ip::address address = socket.remote_endpoint(ignored).address();
+  return (address.is_v4() ? make_address_v6(boost::asio::ip::v4_mapped, address.to_v4()) : address.to_v6()).to_bytes();
 }
 
 Connection::Connection(std::shared_ptr<ServerState> server, SharePointer share)

@@ -21,8 +21,8 @@ struct ServerState {
   Metric& read_pause_count;
 };
 
-// The key under which clients at `address` have one share. An IPv6 host can use a whole /64 network.
-[[nodiscard]] std::string get_address_key(const boost::asio::ip::address& address);
+// The unspecified address if the peer has already reset the connection.
+[[nodiscard]] IpAddress get_peer_address(const Socket& socket);
 
 // A connection's use of its server's resources.
 class Connection {

@@ -19,15 +19,6 @@ constexpr auto kLingerTimeout = std::chrono::seconds{2};
 constexpr std::size_t kMaxHeaderBytes = 8 * kKibibyte;
 constexpr std::size_t kReadBufferBytes = 16 * kKibibyte;
 
-// A proxy appends the address of its own peer, so only the last entry is beyond the client's control.
-std::string get_forwarded_address_key(const http::fields& fields) {
-  std::string_view entries;
-  for (auto [field, end] = fields.equal_range("X-Forwarded-For"); field != end; ++field) entries = field->value();
-  beast::error_code error;
-  const auto address = boost::asio::ip::make_address(entries.substr(entries.find_last_of(", ") + 1), error);
-  return error ? std::string{} : get_address_key(address);
-}
-
 class HttpConnection final : public Connection, public std::enable_shared_from_this<HttpConnection> {
  public:
   HttpConnection(std::shared_ptr<ServerState> server, SharePointer share, Socket socket)
@@ -48,7 +39,7 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
 
   void handle_header(beast::error_code error, std::size_t /*byte_count*/) {
     is_head_request_ = parser_->get().method() == http::verb::head;
-    if (!error) get_share()->set_forwarded_address(get_forwarded_address_key(parser_->get()));
+    if (!error) update_forwarded_address();
     if (error || parser_->is_done()) return handle_request(error, 0);
     const std::size_t body_bytes = parser_->content_length().value_or(kMaxHttpBodyBytes);
     if (body_bytes > get_server()->options.max_total_input_bytes) {
@@ -60,6 +51,17 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
       return boost::asio::async_write(stream_, boost::asio::buffer(kContinue), bind_step(&HttpConnection::read_body));
     }
     read_body({}, 0);
+  }
+
+  void update_forwarded_address() {
+    const std::vector<AddressRange>& trusted_proxies = get_server()->options.trusted_proxies;
+    if (trusted_proxies.empty()) return;
+    std::string entries;
+    for (auto [field, end] = parser_->get().equal_range("X-Forwarded-For"); field != end; ++field) {
+      entries.append(",").append(field->value());
+    }
+    const auto address = find_forwarded_address(get_peer_address(stream_.socket()), entries, trusted_proxies);
+    get_share()->set_forwarded_address(address ? get_address_key(*address) : std::string{});
   }
 
   void read_body(beast::error_code error, std::size_t /*byte_count*/) {

@@ -62,10 +62,10 @@ class Listener : public std::enable_shared_from_this<Listener> {
     std::ignore = socket.set_option(tcp::no_delay{true}, ignored);
     setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxKernelUnsentBytes,
                sizeof kMaxKernelUnsentBytes);
-    SharePointer share = server_->share->add_connection(get_address_key(socket.remote_endpoint(ignored).address()));
+    SharePointer share = server_->share->add_connection(get_address_key(get_peer_address(socket)));
     if (is_full()) {
       Share& largest_user = server_->share->find_largest_user(Resource::connections);
-      if (largest_user.should_yield_to(*share)) largest_user.close_connection();
+      if (largest_user.should_evict_for(*share)) largest_user.close_connection();
     }
     if (!is_full()) return serve_http(server_, std::move(share), std::move(socket));
     // The response fits the empty send buffer, so the write does not block.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/metrics.h"
+#include "gateway/transport/client_address.h"
 #include "gateway/transport/http.h"
 #include "gateway/transport/io_scheduler.h"
 
@@ -17,6 +18,7 @@ struct ServerOptions {
   std::size_t max_connection_output_bytes = 0;
   std::size_t max_total_output_bytes = 0;
   std::size_t max_total_input_bytes = 0;
+  std::vector<AddressRange> trusted_proxies;
   bool allows_any_origin = false;  // Whether scripts of other web sites may read the responses.
 };
 

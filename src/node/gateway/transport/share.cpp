@@ -16,18 +16,9 @@ constexpr std::array<std::size_t, 4> kFreeMultiples{2, 4, 7, 14};
 constexpr std::array<std::size_t, 4> kSmallUserFreeMultiples{2, 5, 9, 19};
 constexpr std::size_t kSmallUsageDivisor = 1024;
 
-// A peer's invalid input is free of charge up to this rate. Beyond it, each offending connection is slowed at most to
-// the second rate, so that one mistake of an honest client behind the same proxy costs it little.
-constexpr std::size_t kPeerInvalidBytesPerSecond = kMebibyte;
-constexpr std::size_t kConnectionInvalidBytesPerSecond = 4 * kKibibyte;
-constexpr Duration kInvalidInputBurst = 4s;
 constexpr Duration kMaxReadPause = 10s;
 // A refusal has a cost however short its input is.
 constexpr std::size_t kMinInvalidInputBytes = 128;
-
-Duration get_transfer_time(std::size_t size_bytes, std::size_t bytes_per_s) {
-  return Duration{1s} * static_cast<std::int64_t>(size_bytes) / static_cast<std::int64_t>(bytes_per_s);
-}
 
 }  // namespace
 
@@ -113,9 +104,9 @@ Share& Share::find_largest_user(Resource resource) {
   return *node;
 }
 
-bool Share::should_yield_to(const Share& newcomer) const {
+bool Share::should_evict_for(const Share& new_connection) const {
   const Share* own_branch = parent_.get();
-  const Share* other_branch = newcomer.parent_.get();
+  const Share* other_branch = new_connection.parent_.get();
   if (own_branch->get_usage(Resource::connections) > 1) return true;
   while (own_branch->parent_ != other_branch->parent_) {
     own_branch = own_branch->parent_.get();
@@ -172,11 +163,11 @@ void Share::charge_service(QueueId queue, std::uint64_t cost) {
 
 void Share::charge_invalid_input(std::size_t size_bytes, MonotonicTime now) {
   size_bytes = std::max(size_bytes, kMinInvalidInputBytes);
-  MonotonicTime& peer_time = get_peer_node().resume_time_;
-  peer_time = std::max(peer_time, now - kInvalidInputBurst) + get_transfer_time(size_bytes, kPeerInvalidBytesPerSecond);
-  peer_time = std::min(peer_time, now + kMaxReadPause);
-  resume_time_ = std::max(resume_time_, now) + get_transfer_time(size_bytes, kConnectionInvalidBytesPerSecond);
-  resume_time_ = std::min(resume_time_, peer_time);
+  TokenBucket& peer_limit = get_peer_node().peer_invalid_bytes_;
+  peer_limit.charge_tokens(size_bytes, now);
+  peer_limit.limit_debt(kMaxReadPause, now);
+  connection_invalid_bytes_.charge_tokens(size_bytes, now);
+  connection_invalid_bytes_.limit_debt(std::max(peer_limit.get_ready_time(), now) - now, now);
 }
 
 }  // namespace furrow::gateway

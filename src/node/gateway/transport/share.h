@@ -6,7 +6,9 @@
 #include <optional>
 #include <utility>
 
+#include "common/bytes.h"
 #include "common/metrics.h"
+#include "common/token_bucket.h"
 
 // Divides the gateway's memory and time among clients. Everything here is for the I/O thread only.
 namespace furrow::gateway {
@@ -30,8 +32,8 @@ class Share;
 using SharePointer = std::shared_ptr<Share>;
 
 // A node of the tree in which siblings are treated equally. Its levels are the listener, the peer's address, the
-// address that the peer forwards for, the account that the connection trades for (or none), and the connection. A peer
-// that invents forwarded addresses or opens many connections therefore only subdivides its own share.
+// address that the peer forwards for, the account that the connection trades for (or none), and the connection. A
+// client that opens many connections therefore only subdivides its own share.
 //
 // A node keeps its parent alive, and counts the usage of its descendants.
 class Share : public std::enable_shared_from_this<Share> {
@@ -64,8 +66,9 @@ class Share : public std::enable_shared_from_this<Share> {
   // Whether the connection may take `amount` of a resource of which all together may use `limit`. Each node may use a
   // multiple of what is still free, so that one client alone gets most of `limit` and never all of it.
   [[nodiscard]] bool can_acquire(Resource resource, std::size_t amount, std::size_t limit) const;
-  // Whether closing this connection in favor of `newcomer`, which is not counted yet, is at least as fair as not to.
-  [[nodiscard]] bool should_yield_to(const Share& newcomer) const;
+  // Whether closing this connection in favor of `new_connection`, which is not counted yet, is at least as fair as not
+  // to.
+  [[nodiscard]] bool should_evict_for(const Share& new_connection) const;
 
   void set_waiting(QueueId queue, bool is_waiting);
   void charge_service(QueueId queue, std::uint64_t cost);
@@ -73,7 +76,7 @@ class Share : public std::enable_shared_from_this<Share> {
   // Records input that no honest client sends in bulk. Once the peer's address has exceeded its rate of such input, the
   // connection is not read before get_resume_time().
   void charge_invalid_input(std::size_t size_bytes, MonotonicTime now);
-  [[nodiscard]] MonotonicTime get_resume_time() const { return resume_time_; }
+  [[nodiscard]] MonotonicTime get_resume_time() const { return connection_invalid_bytes_.get_ready_time(); }
 
   void record_activity() { activity_sequence_ = ++root_->activity_sequence_; }
   // `close` must release the connection's `connections`, `input_bytes` and `output_bytes`, and call no handler.
@@ -104,8 +107,10 @@ class Share : public std::enable_shared_from_this<Share> {
   std::array<Metric*, kResourceCount> gauges_{};
   std::array<Schedule, kQueueCount> schedules_;
   std::uint64_t activity_sequence_ = 0;
-  // On a peer's node, the time at which its invalid input has been paid for.
-  MonotonicTime resume_time_ = MonotonicTime::min();
+  // A peer's invalid input is free of charge within the first limit. Beyond it, each offending connection is slowed at
+  // most to the second, so that one mistake of an honest client behind the same proxy costs it little.
+  TokenBucket peer_invalid_bytes_{kMebibyte, 4 * kMebibyte};
+  TokenBucket connection_invalid_bytes_{4 * kKibibyte, 0};
   std::function<void()> close_;
 };
 

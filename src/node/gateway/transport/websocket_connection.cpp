@@ -73,13 +73,15 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
   }
 
   void send_frame(OutgoingFrame& frame) {
+    // The library would write it after its close frame, which RFC 6455 forbids.
+    if (!stream_.is_open()) return;
     if (get_unsent_bytes() > get_server()->options.max_connection_output_bytes) close_slow_reader();
     const QuorumCertificate* const certificate =
         client_->get_settings().omit_repeated_signatures ? frame.find_certificate() : nullptr;
     const bool is_repeated = certificate != nullptr && certificate->data == last_vote_data_;
     if (certificate != nullptr && !is_repeated) last_vote_data_ = certificate->data;
     if (!client_->get_settings().omit_repeated_signatures) last_vote_data_.reset();
-    beast::error_code ignored;  // A write fails only once the stream is closing, which the pending read reports.
+    beast::error_code ignored;  // A write to a BufferedSocket cannot fail.
     stream_.write(boost::asio::buffer(frame.get_encoding(client_->format, is_repeated)), ignored);
   }
 
