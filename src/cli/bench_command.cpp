@@ -13,6 +13,7 @@ constexpr std::uint32_t kMaxDefaultAccountCount = 1'000'000;
 constexpr std::uint32_t kMinDefaultAccountCount = 1'000;
 // Short enough that every run pays for funding several times.
 constexpr std::uint32_t kFundingIntervalMs = 10'000;
+constexpr double kDefaultBurstFactor = 4;
 constexpr double kMaxDurationS = 7 * 24 * 3'600;
 constexpr const char* kNewLocalnetGroup = "A new localnet, if no running cluster is given";
 
@@ -21,6 +22,12 @@ struct BenchArguments {
   localnet::LocalnetOptions localnet;
   load::BenchmarkOptions benchmark;
   std::optional<std::uint32_t> account_count;
+  // These default to the realistic values, unless is_static is set.
+  bool is_static = false;
+  std::optional<double> idle_order_share;
+  std::optional<std::uint32_t> leveraged_account_count;
+  std::optional<double> price_volatility;
+  std::optional<double> burst_factor;
   std::string report_file;
 };
 
@@ -55,6 +62,23 @@ void add_workload_options(CLI::App& command, BenchArguments& arguments) {
   command.add_flag("--preload-only", benchmark.preload_only, "Exit after the preload")->excludes(skip);
   command.add_option("--preload-window", benchmark.preload_window, "The actions in flight during the preload")
       ->check(CLI::Range(1, 100'000'000));
+  command.add_flag("--static-workload", arguments.is_static,
+                   "Default to constant prices, a steady rate, and no idle orders or leveraged accounts");
+  command.add_option("--idle-order-share", arguments.idle_order_share,
+                     "The share of the book that is never cancelled; 0.9 by default");
+  command
+      .add_option("--leveraged-accounts", arguments.leveraged_account_count,
+                  "Further accounts that a 20% drop liquidates; by default a tenth of --accounts")
+      ->check(CLI::Range(0, 1'000'000));
+}
+
+void add_price_options(CLI::App& command, BenchArguments& arguments) {
+  load::BenchmarkOptions& benchmark = arguments.benchmark;
+  command.option_defaults()->group("Prices");
+  command
+      .add_option("--price-volatility", arguments.price_volatility,
+                  "The standard deviation of a price's return over one second; 0.0002 by default")
+      ->check(make_real_range(0.0, 0.01));
   command.add_option("--oracle-interval-ms", benchmark.load.oracle_interval_ms, "The time between oracle updates")
       ->check(CLI::PositiveNumber);
   command
@@ -64,11 +88,10 @@ void add_workload_options(CLI::App& command, BenchArguments& arguments) {
       ->check(make_real_range(0.0, 0.9));
   command.add_option("--price-drop-at-s", benchmark.load.price_drop_at_s, "When prices drop, after the warm-up")
       ->check(make_real_range(0.0, kMaxDurationS));
-  command.add_option("--leveraged-accounts", benchmark.leveraged_account_count, "Accounts that a 20% drop liquidates")
-      ->check(CLI::Range(0, 1'000'000));
 }
 
-void add_load_options(CLI::App& command, load::LoadOptions& load) {
+void add_load_options(CLI::App& command, BenchArguments& arguments) {
+  load::LoadOptions& load = arguments.benchmark.load;
   command.option_defaults()->group("Load");
   command.add_option("--rate", load.rate, "Orders per second, over all shards")->check(make_real_range(0.001, 1e8));
   command.add_option("--orders-per-request", load.orders_per_request, "Orders under one signature")
@@ -77,7 +100,9 @@ void add_load_options(CLI::App& command, load::LoadOptions& load) {
       .add_option("--large-request-share", load.large_request_share,
                   "The share of requests with 2 to 100 orders instead")
       ->check(make_real_range(0.0, 1.0));
-  command.add_option("--burst-factor", load.burst_factor, "The rate during bursts of 50 ms, relative to the mean")
+  command
+      .add_option("--burst-factor", arguments.burst_factor,
+                  "The rate during bursts of 50 ms, relative to the mean; 4 by default")
       ->check(make_real_range(1.0, 1 / load::ArrivalSchedule::kBurstShare));
   command.add_option("--step-rate", load.step_rate, "Orders per second during a step; 0 for none")
       ->check(make_real_range(0.0, 1e8));
@@ -125,6 +150,18 @@ void complete_arguments(BenchArguments& arguments) {
   workload::WorkloadOptions& workload = arguments.benchmark.workload;
   workload.account_count = arguments.account_count.value_or(
       std::clamp(workload.resting_order_count / 2, kMinDefaultAccountCount, kMaxDefaultAccountCount));
+  load::LoadOptions& load = arguments.benchmark.load;
+  if (!arguments.is_static) {
+    workload = workload::make_realistic(workload);
+    load.price_volatility = workload::PriceOptions::kRealisticVolatility;
+    load.burst_factor = kDefaultBurstFactor;
+  }
+  workload.idle_order_share = arguments.idle_order_share.value_or(workload.idle_order_share);
+  workload.leveraged_account_count = arguments.leveraged_account_count.value_or(workload.leveraged_account_count);
+  load.price_volatility = arguments.price_volatility.value_or(load.price_volatility);
+  load.burst_factor = arguments.burst_factor.value_or(load.burst_factor);
+  arguments.benchmark.open_leveraged_positions =
+      !arguments.benchmark.skip_preload || arguments.leveraged_account_count.has_value();
   unwrap_or_fail(workload::validate_options(workload), ExitCode::usage_error);
 }
 
@@ -176,7 +213,8 @@ void add_bench_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand("bench", "Offer open-loop load, verify every result and report the latency");
   add_target_options(*command, *arguments);
   add_workload_options(*command, *arguments);
-  add_load_options(*command, arguments->benchmark.load);
+  add_price_options(*command, *arguments);
+  add_load_options(*command, *arguments);
   add_output_options(*command, *arguments);
   command->callback([command, arguments] { run_bench(*command, *arguments); });
 }

@@ -22,7 +22,7 @@ START_DELAY_S = 4
 def test_bench_starts_localnet_and_reports_contract_fields(tmp_path: Path) -> None:
     run_furrow(
         *("bench", "--validators", 4, "--rate", 2000, "--orders-per-request", 4, "--resting-orders", 10_000),
-        *("--duration-s", 2, "--block-interval-ms", 50, "--seed", 3, "--markets", 8, "--lanes", 2),
+        *("--duration-s", 2, "--block-interval-ms", 50, "--seed", 3, "--markets", 8, "--lanes", 2, "--static-workload"),
         *("--report", tmp_path / "report.json", "--history-file", tmp_path / "history"),
     )
     report = json.loads((tmp_path / "report.json").read_text())
@@ -70,6 +70,8 @@ def test_shards_share_preloaded_cluster_and_merge(localnet: Localnet, tmp_path: 
     arguments = (
         "bench",
         "--skip-preload",
+        "--burst-factor",
+        1,
         "--duration-s",
         1,
         "--shard-count",

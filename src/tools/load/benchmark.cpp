@@ -68,25 +68,30 @@ json::Object describe_settings(const Cluster& cluster, const BenchmarkOptions& o
   return settings;
 }
 
+// A run continues from the prices that the previous one left.
+exchange::ExchangeConfig replace_initial_prices(exchange::ExchangeConfig config, const CurrentPrices& prices) {
+  for (const auto& [market, price] : prices.mark_prices) config.markets[market.value].initial_price = price;
+  return config;
+}
+
 class Benchmark {
  public:
-  Benchmark(Cluster& cluster, const BenchmarkOptions& options, client::HistoryWriter* history,
+  Benchmark(Cluster& cluster, const BenchmarkOptions& options, CurrentPrices prices, client::HistoryWriter* history,
             const std::atomic<bool>& is_cancelled)
       : cluster_{cluster},
         options_{options},
-        population_{options.workload, cluster.get_chain().get_genesis().exchange},
-        keys_{options.workload.account_count},
+        prices_{std::move(prices)},
+        population_{options.workload, replace_initial_prices(cluster.get_chain().get_genesis().exchange, prices_)},
+        keys_{options.workload.account_count + options.workload.leveraged_account_count},
         context_{options.load, cluster, population_, keys_, history, is_cancelled},
         preload_options_{options.preload_window, history, &is_cancelled} {}
 
   // Preloads, opens the leveraged positions, and leaves no market stale.
   Result<void> prepare_state() {
-    const auto is_stale = has_stale_market(cluster_);
-    if (!is_stale) return is_stale.error();
     // The prices of an earlier run could expire during the preload. A new test network has none, and needs none.
     const bool may_become_stale = !options_.skip_preload && fetch_resting_order_count(cluster_.endpoints) != 0;
-    PriceFeed feed{cluster_, list_initial_prices(cluster_), preload_options_};
-    if (*is_stale || may_become_stale) {
+    PriceFeed feed{cluster_, prices_.mark_prices, preload_options_};
+    if (prices_.has_stale_market || may_become_stale) {
       FURROW_RETURN_IF_ERROR(feed.start_publishing());
     }
     if (!options_.skip_preload) {
@@ -94,12 +99,8 @@ class Benchmark {
       FURROW_RETURN_IF_ERROR(preload_population(cluster_, population_, keys_, options_.load.seed, preload_options_));
       preload_duration_ = read_monotonic_time() - start_time;
     }
-    if (options_.preload_only || options_.leveraged_account_count == 0) return {};
-    auto accounts =
-        open_leveraged_positions(cluster_, population_, keys_, options_.leveraged_account_count, preload_options_);
-    if (!accounts) return accounts.error();
-    leveraged_accounts_ = *std::move(accounts);
-    return {};
+    if (!options_.open_leveraged_positions) return {};
+    return open_leveraged_positions(cluster_, population_, keys_, preload_options_);
   }
 
   Result<BenchmarkResult> measure_load() {
@@ -116,7 +117,7 @@ class Benchmark {
 
     BenchmarkResult result{*std::move(measurement)};
     const std::optional<StateHashCheck> hash_check = check_final_state(result.measurement);
-    const auto liquidation_check = check_leveraged_accounts(leveraged_accounts_, result.measurement);
+    const auto liquidation_check = check_leveraged_accounts(result.measurement);
     if (!liquidation_check) return liquidation_check.error();
     result.summary = summarize_measurement(result.measurement);
     add_usages(result.summary, initial_usages, final_usages);
@@ -154,10 +155,11 @@ class Benchmark {
     return check;
   }
 
-  Result<std::optional<LiquidationCheck>> check_leveraged_accounts(const std::vector<PublicKey>& accounts,
-                                                                   Measurement& measurement) const {
-    if (accounts.empty()) return std::optional<LiquidationCheck>{};
-    const auto check = check_liquidations(agreeing_endpoints_, accounts, population_.get_initial_prices().size());
+  Result<std::optional<LiquidationCheck>> check_leveraged_accounts(Measurement& measurement) {
+    if (options_.workload.leveraged_account_count == 0 || options_.load.price_drop_share == 0) {
+      return std::optional<LiquidationCheck>{};
+    }
+    const auto check = check_liquidations(agreeing_endpoints_, population_, keys_);
     if (!check) return check.error();
     if (check->crossed_book_count > 0) {
       measurement.violations.push_back(fmt::format("{} books are crossed", check->crossed_book_count));
@@ -167,12 +169,12 @@ class Benchmark {
 
   Cluster& cluster_;
   const BenchmarkOptions& options_;
+  CurrentPrices prices_;
   workload::Population population_;
   workload::AccountKeys keys_;
   LoadContext context_;
   PreloadOptions preload_options_;
   Duration preload_duration_{};
-  std::vector<PublicKey> leveraged_accounts_;
   std::vector<client::Endpoint> agreeing_endpoints_;
 };
 
@@ -186,7 +188,9 @@ Result<std::optional<BenchmarkResult>> run_benchmark(Cluster& cluster, const Ben
     if (!opened) return opened.error();
     history = *std::move(opened);
   }
-  Benchmark benchmark{cluster, options, history.get(), is_cancelled};
+  auto prices = fetch_current_prices(cluster);
+  if (!prices) return prices.error();
+  Benchmark benchmark{cluster, options, *std::move(prices), history.get(), is_cancelled};
   FURROW_RETURN_IF_ERROR(benchmark.prepare_state());
   std::optional<BenchmarkResult> result;
   if (!options.preload_only) {

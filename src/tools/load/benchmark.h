@@ -13,7 +13,7 @@ struct BenchmarkOptions {
   bool skip_preload = false;
   bool preload_only = false;
   std::size_t preload_window = 100'000;
-  std::uint32_t leveraged_account_count = 0;
+  bool open_leveraged_positions = true;  // False if an earlier preload has opened them.
   // For clusters with lying validators: their answers are still rejected and counted, but do not fail the run.
   bool tolerate_lies = false;
   double catch_up_timeout_s = 10;

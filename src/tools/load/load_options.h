@@ -29,6 +29,7 @@ struct LoadOptions {
   std::uint32_t oracle_interval_ms = 1'000;
   std::uint32_t series_interval_ms = 250;
   std::uint32_t stream_connection_count = 0;  // Per shard.
+  double price_volatility = 0;                // See workload::PriceOptions.
   std::uint32_t price_swing_ticks = 0;
   // At price_drop_at_s into the measurement, the oracles and all new orders move down by price_drop_share.
   double price_drop_share = 0;
@@ -36,7 +37,8 @@ struct LoadOptions {
   FURROW_RECORD(LoadOptions, rate, orders_per_request, warmup_s, duration_s, start_at_s, seed, lane_count,
                 ingress_count, request_lifetime_ms, response_timeout_ms, resend_timeout_ms, pending_sample_share,
                 oracle_interval_ms, series_interval_ms, price_drop_share, price_drop_at_s, large_request_share,
-                burst_factor, step_rate, step_at_s, step_duration_s, stream_connection_count, price_swing_ticks)
+                burst_factor, step_rate, step_at_s, step_duration_s, stream_connection_count, price_swing_ticks,
+                price_volatility)
 };
 
 [[nodiscard]] constexpr std::int64_t convert_to_milliseconds(double seconds) {

@@ -7,7 +7,6 @@
 #include "common/clock.h"
 #include "common/log.h"
 #include "common/thread.h"
-#include "workload/generator.h"
 
 namespace furrow::load {
 namespace {
@@ -48,6 +47,15 @@ std::vector<exchange::Deposit> make_deposits(const workload::Population& populat
 
 }  // namespace
 
+std::vector<SignerActions> attach_signers(std::vector<workload::PlannedRequest> requests, workload::AccountKeys& keys) {
+  std::vector<SignerActions> result;
+  result.reserve(requests.size());
+  for (workload::PlannedRequest& request : requests) {
+    result.push_back({&keys.get_signer(request.account), std::move(request.actions)});
+  }
+  return result;
+}
+
 Result<void> commit_in_bulk(Cluster& cluster, const std::vector<SignerActions>& requests, std::string_view label,
                             const PreloadOptions& options) {
   std::size_t action_count = 0;
@@ -86,6 +94,7 @@ Result<void> commit_in_bulk(Cluster& cluster, const std::vector<SignerActions>& 
 
 Result<void> commit_deposits(Cluster& cluster, const std::vector<exchange::Deposit>& deposits,
                              const PreloadOptions& options) {
+  if (deposits.empty()) return {};
   if (!cluster.bridge_signer) return make_error("deposits require --bridge-key or --localnet");
   // Random high bits keep the ids of concurrent runs apart.
   const std::uint64_t first_id = std::uint64_t{std::random_device{}()} << kDepositIndexBits;
@@ -101,11 +110,8 @@ Result<void> commit_deposits(Cluster& cluster, const std::vector<exchange::Depos
 Result<void> preload_population(Cluster& cluster, workload::Population& population, workload::AccountKeys& keys,
                                 std::uint64_t seed, const PreloadOptions& options) {
   FURROW_RETURN_IF_ERROR(commit_deposits(cluster, make_deposits(population, keys), options));
-  std::vector<SignerActions> requests;
-  for (workload::PlannedRequest& request : workload::Generator{population, {.seed = seed}}.generate_preload()) {
-    requests.push_back({&keys.get_signer(request.account), std::move(request.actions)});
-  }
-  return commit_in_bulk(cluster, requests, "resting orders", options);
+  workload::Generator generator{population, {.seed = seed}};
+  return commit_in_bulk(cluster, attach_signers(generator.generate_preload(), keys), "resting orders", options);
 }
 
 }  // namespace furrow::load

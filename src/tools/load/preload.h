@@ -4,6 +4,7 @@
 
 #include "load/cluster.h"
 #include "workload/account_keys.h"
+#include "workload/generator.h"
 
 namespace furrow::load {
 
@@ -19,6 +20,9 @@ struct SignerActions {
   std::vector<exchange::Action> actions;
 };
 
+[[nodiscard]] std::vector<SignerActions> attach_signers(std::vector<workload::PlannedRequest> requests,
+                                                        workload::AccountKeys& keys);
+
 // Commits the requests in any order, as fast as the window allows, and logs progress under `label`. Refusals are
 // retried. A rejected action is an error, unless it places an order whose id is in use or blocked.
 [[nodiscard]] Result<void> commit_in_bulk(Cluster& cluster, const std::vector<SignerActions>& requests,
@@ -28,7 +32,7 @@ struct SignerActions {
 [[nodiscard]] Result<void> commit_deposits(Cluster& cluster, const std::vector<exchange::Deposit>& deposits,
                                            const PreloadOptions& options);
 
-// Funds the shard's accounts and fills its slots.
+// Funds the shard's accounts and places its resting orders.
 [[nodiscard]] Result<void> preload_population(Cluster& cluster, workload::Population& population,
                                               workload::AccountKeys& keys, std::uint64_t seed,
                                               const PreloadOptions& options);

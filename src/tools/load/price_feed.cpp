@@ -14,22 +14,20 @@ constexpr std::uint32_t kUpdatesPerOracleAge = 4;
 
 }  // namespace
 
-std::vector<exchange::OraclePrice> list_initial_prices(const Cluster& cluster) {
-  const exchange::ExchangeConfig& config = cluster.get_chain().get_genesis().exchange;
-  std::vector<exchange::OraclePrice> prices;
-  for (exchange::MarketId market; market < config.get_end_market(); ++market.value) {
-    prices.push_back({market, config.markets[market.value].initial_price});
+Result<CurrentPrices> fetch_current_prices(const Cluster& cluster) {
+  const auto document = fetch_from_any(cluster.endpoints, "/v1/markets");
+  CurrentPrices prices;
+  for (exchange::MarketId market; market < cluster.get_chain().get_genesis().exchange.get_end_market();
+       ++market.value) {
+    const auto price =
+        client::read_field<exchange::Price>(document, fmt::format("/markets/{}/mark_price", market.value));
+    if (!price) return price.error();
+    const auto is_stale = client::read_field<bool>(document, fmt::format("/markets/{}/is_stale", market.value));
+    if (is_stale.has_error()) return is_stale.error();
+    prices.mark_prices.push_back({market, *price});
+    prices.has_stale_market |= *is_stale;
   }
   return prices;
-}
-
-Result<bool> has_stale_market(const Cluster& cluster) {
-  const auto document = fetch_from_any(cluster.endpoints, "/v1/markets");
-  for (std::size_t market = 0; market < cluster.get_chain().get_genesis().exchange.markets.size(); ++market) {
-    auto is_stale = client::read_field<bool>(document, fmt::format("/markets/{}/is_stale", market));
-    if (is_stale.has_error() || *is_stale) return is_stale;
-  }
-  return false;
 }
 
 Result<void> PriceFeed::start_publishing() {

@@ -6,8 +6,12 @@
 
 namespace furrow::load {
 
-[[nodiscard]] std::vector<exchange::OraclePrice> list_initial_prices(const Cluster& cluster);
-[[nodiscard]] Result<bool> has_stale_market(const Cluster& cluster);
+struct CurrentPrices {
+  std::vector<exchange::OraclePrice> mark_prices;  // Of every market, in order.
+  bool has_stale_market = false;
+};
+
+[[nodiscard]] Result<CurrentPrices> fetch_current_prices(const Cluster& cluster);
 
 // Keeps mark prices constant and fresh while it exists. It does nothing if the cluster has no oracle signers.
 class PriceFeed {

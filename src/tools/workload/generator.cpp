@@ -2,7 +2,6 @@
 
 #include <boost/random/uniform_int_distribution.hpp>
 #include <cmath>
-#include <numbers>
 
 namespace furrow::workload {
 namespace {
@@ -24,18 +23,18 @@ constexpr std::uint32_t kBestDistance = 1;
 constexpr std::uint32_t kNearDistance = kBestDistance + 10;
 constexpr std::uint32_t kMiddleDistance = kBestDistance + 50;
 constexpr std::uint32_t kFarDistance = 2'000;
+// An idle order's distance is the square of a uniform number, so the book is densest near the mid price.
+constexpr std::uint32_t kMaxIdleDistance = 9'000;
 constexpr std::uint32_t kBestWeight = 26;
 constexpr std::uint32_t kNearWeight = 23;
 constexpr std::uint32_t kMiddleWeight = 38;
 constexpr std::uint32_t kFarWeight = 12;
 
-constexpr std::uint32_t kMaxMakerQuantity = 100;
-constexpr std::uint32_t kMaxTakerQuantity = 40;
+constexpr std::uint32_t kMakerQuantityCount = 100;
+constexpr std::uint32_t kTakerQuantityCount = 40;
 // A transient order expires by itself, so a lost cancel cannot grow the book.
 constexpr UnixTimeMs kTransientLifetimeMs = 20'000;
 constexpr std::uint32_t kMaxOracleOffset = 5;
-constexpr UnixTimeMs kSlowSwingPeriodMs = 37'000;
-constexpr UnixTimeMs kFastSwingPeriodMs = 2'300;
 
 exchange::Price clamp_price(std::int64_t price) {
   return {static_cast<std::uint32_t>(std::clamp<std::int64_t>(price, 1, exchange::kMaxPrice.value))};
@@ -47,13 +46,14 @@ Generator::Generator(Population& population, const GeneratorOptions& options)
     : population_{population},
       options_{options},
       random_{options.seed},
-      center_prices_{population.get_initial_prices()},
+      prices_{population.get_initial_prices(), options.prices},
       next_transient_order_id_{options.first_transient_order_id} {}
 
 PlannedRequest Generator::generate_request(UnixTimeMs now_ms) {
   if (!follow_ups_.empty() && follow_ups_.begin()->first <= now_ms) return take_follow_up();
   if (now_ms != burst_time_ms_) {
     burst_time_ms_ = now_ms;
+    prices_.advance_to(now_ms);
     burst_route_key_ = static_cast<std::uint32_t>(random_());
     burst_delay_ms_ = draw_integer(1, kMaxFollowUpDelayMs);
   }
@@ -108,11 +108,14 @@ void Generator::fill_request_pair(PlannedRequest& opening, PlannedRequest& follo
 std::vector<PlannedRequest> Generator::generate_preload() {
   std::vector<PlannedRequest> requests;
   for (const AccountIndex account : population_.list_accounts()) {
-    for (std::uint32_t slot_index = 0; slot_index < population_.get_slot_count(account); ++slot_index) {
-      if (slot_index % exchange::kMaxActionsPerRequest == 0) {
+    const std::uint32_t slot_count = population_.get_slot_count(account);
+    for (std::uint32_t index = 0; index < slot_count + population_.get_idle_order_count(account); ++index) {
+      if (index % exchange::kMaxActionsPerRequest == 0) {
         requests.push_back({.account = account, .route_key = static_cast<std::uint32_t>(random_())});
       }
-      requests.back().actions.emplace_back(make_standing_order(population_.get_slot(account, slot_index)));
+      requests.back().actions.emplace_back(index < slot_count
+                                               ? make_standing_order(population_.get_slot(account, index))
+                                               : make_idle_order(population_.get_idle_order_id(index - slot_count)));
     }
   }
   // Spreading each account's requests keeps the busiest maker within its rate limit.
@@ -122,29 +125,13 @@ std::vector<PlannedRequest> Generator::generate_preload() {
 
 exchange::UpdateOraclePrices Generator::generate_oracle_update(UnixTimeMs now_ms) {
   exchange::UpdateOraclePrices update{.publish_time_ms = now_ms};
-  for (std::size_t market = 0; market < center_prices_.size(); ++market) {
+  prices_.advance_to(now_ms);
+  for (std::size_t market = 0; market < population_.get_initial_prices().size(); ++market) {
     const std::int64_t offset = std::int64_t{draw_integer(0, 2 * kMaxOracleOffset)} - kMaxOracleOffset;
     update.prices.push_back(
-        {{static_cast<std::uint16_t>(market)}, clamp_price(get_mid_price(market, now_ms) + offset)});
+        {{static_cast<std::uint16_t>(market)}, clamp_price(prices_.get_mid_price(market) + offset)});
   }
   return update;
-}
-
-void Generator::set_price_ratio(double ratio) {
-  for (std::size_t market = 0; market < center_prices_.size(); ++market) {
-    center_prices_[market] = clamp_price(std::llround(population_.get_initial_prices()[market].value * ratio));
-  }
-}
-
-// Two waves with unrelated periods and a phase for each market. Generators agree on it without communicating.
-std::int64_t Generator::get_mid_price(std::size_t market, UnixTimeMs now_ms) const {
-  if (options_.price_swing_ticks == 0) return center_prices_[market].value;
-  const auto compute_wave = [&](UnixTimeMs period_ms) {
-    const double turns = static_cast<double>(now_ms % period_ms) / static_cast<double>(period_ms);
-    return std::sin(2 * std::numbers::pi * turns + static_cast<double>(market));
-  };
-  const double swing = 0.8 * compute_wave(kSlowSwingPeriodMs) + 0.2 * compute_wave(kFastSwingPeriodMs);
-  return center_prices_[market].value + std::llround(swing * options_.price_swing_ticks);
 }
 
 std::uint32_t Generator::draw_integer(std::uint32_t minimum, std::uint32_t maximum) {
@@ -154,9 +141,11 @@ std::uint32_t Generator::draw_integer(std::uint32_t minimum, std::uint32_t maxim
 PlaceOrder Generator::make_order(exchange::ClientOrderId id, std::int32_t distance) {
   PlaceOrder order{.market = population_.draw_market(random_), .client_order_id = id};
   order.side = (random_() & 1U) == 0 ? exchange::Side::buy : exchange::Side::sell;
-  const std::int64_t mid_price = get_mid_price(order.market.value, burst_time_ms_);
+  const std::int64_t mid_price = prices_.get_mid_price(order.market.value);
   order.price = clamp_price(order.side == exchange::Side::buy ? mid_price - distance : mid_price + distance);
-  order.quantity = {draw_integer(1, distance < 0 ? kMaxTakerQuantity : kMaxMakerQuantity)};
+  const std::uint32_t min_quantity = population_.get_options().min_order_quantity;
+  order.quantity = {
+      draw_integer(min_quantity, min_quantity - 1 + (distance < 0 ? kTakerQuantityCount : kMakerQuantityCount))};
   return order;
 }
 
@@ -164,6 +153,11 @@ PlaceOrder Generator::make_standing_order(exchange::ClientOrderId slot) {
   const bool is_far = draw_integer(1, kMiddleWeight + kFarWeight) > kMiddleWeight;
   return make_order(slot, is_far ? draw_integer(kMiddleDistance + 1, kFarDistance)
                                  : draw_integer(kNearDistance + 1, kMiddleDistance));
+}
+
+PlaceOrder Generator::make_idle_order(exchange::ClientOrderId id) {
+  const std::uint32_t root = draw_integer(0, kMaxIdleDistance);
+  return make_order(id, kNearDistance + 1 + root * root / kMaxIdleDistance);
 }
 
 PlaceOrder Generator::make_transient_order(UnixTimeMs now_ms) {

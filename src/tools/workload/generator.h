@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "workload/population.h"
+#include "workload/price_path.h"
 
 namespace furrow::workload {
 
@@ -24,8 +24,7 @@ struct GeneratorOptions {
   std::uint64_t first_transient_order_id = 1ULL << 32U;
   // This share of the requests has kMinLargeActionCount to kMaxLargeActionCount actions instead.
   double large_request_share = 0;
-  // Each market's mid price moves up to this far from its center, as a function of the time.
-  std::uint32_t price_swing_ticks = 0;
+  PriceOptions prices;
 
   [[nodiscard]] double get_mean_action_count() const {
     return (1 - large_request_share) * static_cast<double>(actions_per_request) +
@@ -47,19 +46,20 @@ class Generator {
   // Returns the earliest follow-up, due or not. Requires get_follow_up_count() > 0.
   [[nodiscard]] PlannedRequest take_follow_up();
 
-  // The requests that fill the shard's slots, in random order. Executing them again refills only the vacant slots.
+  // The requests that place the shard's standing and idle orders, in random order. Executing them again places only
+  // those that are missing.
   [[nodiscard]] std::vector<PlannedRequest> generate_preload();
   // Prices for every market, a few ticks off the mid price, so that mark prices move and funding is not zero.
   [[nodiscard]] exchange::UpdateOraclePrices generate_oracle_update(UnixTimeMs now_ms);
-  // Centers later orders and oracle prices on `ratio` times the initial prices.
-  void set_price_ratio(double ratio);
+  // Multiplies the prices of later orders and oracle updates by `ratio`, in place of any earlier ratio.
+  void set_price_ratio(double ratio) { prices_.set_ratio(ratio); }
 
  private:
   [[nodiscard]] std::uint32_t draw_integer(std::uint32_t minimum, std::uint32_t maximum);
-  [[nodiscard]] std::int64_t get_mid_price(std::size_t market, UnixTimeMs now_ms) const;
   // A positive `distance` is in ticks behind the mid price; a negative one crosses it.
   [[nodiscard]] exchange::PlaceOrder make_order(exchange::ClientOrderId id, std::int32_t distance);
   [[nodiscard]] exchange::PlaceOrder make_standing_order(exchange::ClientOrderId slot);
+  [[nodiscard]] exchange::PlaceOrder make_idle_order(exchange::ClientOrderId id);
   [[nodiscard]] exchange::PlaceOrder make_transient_order(UnixTimeMs now_ms);
   [[nodiscard]] exchange::PlaceOrder make_uncancelled_order(UnixTimeMs now_ms);
   void fill_request_pair(PlannedRequest& opening, PlannedRequest& follow_up, UnixTimeMs now_ms);
@@ -67,7 +67,7 @@ class Generator {
   Population& population_;
   GeneratorOptions options_;
   Random random_;
-  std::vector<exchange::Price> center_prices_;
+  PricePath prices_;
   std::uint64_t next_transient_order_id_;
   std::multimap<UnixTimeMs, PlannedRequest> follow_ups_;  // By due time.
   // Pairs that open in the same millisecond share a route and a delay, so a client can send them in one frame.

@@ -10,6 +10,7 @@ constexpr double kZipfExponent = 1.1;
 // Concentrating the book keeps the preload short: it takes at least one signature per maker.
 constexpr std::uint32_t kMeanSlotsPerMaker = 100;
 constexpr std::uint32_t kMinMakerCount = 16;
+constexpr std::uint32_t kOrdersPerIdleAccount = 20;
 constexpr exchange::Amount kBaseDeposit = 20'000'000'000;
 constexpr double kBusiestAccountDeposit = 1e15;
 
@@ -31,12 +32,17 @@ std::vector<double> make_market_weights(std::size_t market_count, double hot_mar
   return weights;
 }
 
+std::uint32_t count_idle_orders(const WorkloadOptions& options) {
+  return static_cast<std::uint32_t>(std::llround(options.resting_order_count * options.idle_order_share));
+}
+
 std::vector<std::uint32_t> make_slot_offsets(const WorkloadOptions& options) {
+  const std::uint32_t total_slot_count = options.resting_order_count - count_idle_orders(options);
   const std::uint32_t maker_count =
-      std::min(options.account_count, std::max(kMinMakerCount, options.resting_order_count / kMeanSlotsPerMaker));
+      std::min(options.account_count, std::max(kMinMakerCount, total_slot_count / kMeanSlotsPerMaker));
   std::vector<std::uint32_t> offsets{0};
   double slot_total = 0;
-  for (const double slot_count : make_zipf_weights(maker_count, options.resting_order_count)) {
+  for (const double slot_count : make_zipf_weights(maker_count, total_slot_count)) {
     slot_total += slot_count;
     offsets.push_back(static_cast<std::uint32_t>(std::llround(slot_total)));
   }
@@ -44,6 +50,13 @@ std::vector<std::uint32_t> make_slot_offsets(const WorkloadOptions& options) {
 }
 
 }  // namespace
+
+WorkloadOptions make_realistic(WorkloadOptions options) {
+  options.idle_order_share = 0.9;
+  options.leveraged_account_count = options.account_count / 10;
+  options.min_order_quantity = 150;
+  return options;
+}
 
 Result<void> validate_options(const WorkloadOptions& options) {
   if (options.shard_index >= options.shard_count) {
@@ -55,6 +68,9 @@ Result<void> validate_options(const WorkloadOptions& options) {
   if (!(options.hot_market_share >= 0 && options.hot_market_share <= 1)) {
     return make_error("hot_market_share={} must be from 0 to 1", options.hot_market_share);
   }
+  if (!(options.idle_order_share >= 0 && options.idle_order_share <= 1)) {
+    return make_error("idle_order_share={} must be from 0 to 1", options.idle_order_share);
+  }
   return {};
 }
 
@@ -63,7 +79,7 @@ Population::Population(const WorkloadOptions& options, const exchange::ExchangeC
       market_distribution_{make_market_weights(config.markets.size(), options.hot_market_share)},
       slot_offsets_{make_slot_offsets(options)},
       slot_cursors_(slot_offsets_.size()),
-      vacancies_(options.resting_order_count) {
+      vacancies_(slot_offsets_.back()) {
   for (const auto& market : config.markets) initial_prices_.push_back(market.initial_price);
   const std::vector<double> weights = make_zipf_weights(options.account_count, 1);
   for (AccountIndex account = 0; account + 1 < slot_offsets_.size(); ++account) {
@@ -108,6 +124,13 @@ exchange::ClientOrderId Population::take_next_slot(AccountIndex account) {
   constexpr std::uint64_t kStride = 2'654'435'761;
   const std::uint64_t use_count = slot_cursors_[account].fetch_add(1, std::memory_order_relaxed);
   return get_slot(account, use_count * kStride % get_slot_count(account));
+}
+
+std::uint32_t Population::get_idle_order_count(AccountIndex account) const {
+  const std::uint32_t order_count = count_idle_orders(options_);
+  const std::uint32_t idle_account_count = std::clamp(order_count / kOrdersPerIdleAccount, 1U, options_.account_count);
+  const std::uint32_t rank = options_.account_count - 1 - account;
+  return rank < idle_account_count ? (order_count + rank) / idle_account_count : 0;
 }
 
 void Population::record_failed_action(const exchange::Action& action) {

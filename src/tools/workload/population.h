@@ -23,13 +23,21 @@ struct WorkloadOptions {
   // A shard trades for the accounts with index % shard_count == shard_index.
   std::uint32_t shard_index = 0;
   std::uint32_t shard_count = 1;
-  FURROW_RECORD(WorkloadOptions, account_count, resting_order_count, hot_market_share, shard_index, shard_count)
+  // This share of the resting orders belongs to the least active accounts, which never cancel them.
+  double idle_order_share = 0;
+  std::uint32_t leveraged_account_count = 0;  // See LeveragedPosition.
+  std::uint32_t min_order_quantity = 1;
+  FURROW_RECORD(WorkloadOptions, account_count, resting_order_count, hot_market_share, shard_index, shard_count,
+                idle_order_share, leveraged_account_count, min_order_quantity)
 };
 
+// Returns `options` with mostly idle resting orders, leveraged positions, and orders of at least $15 at the default
+// price.
+[[nodiscard]] WorkloadOptions make_realistic(WorkloadOptions options);
 [[nodiscard]] Result<void> validate_options(const WorkloadOptions& options);
 
 // The accounts and markets of one shard. The busiest accounts are makers: they own the slots, which are the
-// client_order_id values 1 to resting_order_count, and keep one standing order in each. Thread-safe.
+// client_order_id values from 1, and keep one standing order in each. Thread-safe.
 class Population {
  public:
   // `options` must be valid.
@@ -54,6 +62,12 @@ class Population {
   // Cycles through the slots of a maker.
   [[nodiscard]] exchange::ClientOrderId take_next_slot(AccountIndex account);
 
+  [[nodiscard]] std::uint32_t get_idle_order_count(AccountIndex account) const;
+  // The ids follow the slots.
+  [[nodiscard]] exchange::ClientOrderId get_idle_order_id(std::uint32_t index) const {
+    return {vacancies_.size() + 1 + index};
+  }
+
   // Records that `action` was refused, expired or was rejected. If it was to fill a slot, the next use of that slot
   // omits the cancel, which would find no order and block the id.
   void record_failed_action(const exchange::Action& action);
@@ -67,8 +81,8 @@ class Population {
   boost::random::discrete_distribution<std::uint32_t> account_distribution_;
   double shard_share_ = 0;
   double maker_share_ = 0;
-  std::vector<std::uint32_t>
-      slot_offsets_;  // Maker i owns the slots from slot_offsets_[i] + 1 to slot_offsets_[i + 1].
+  // Maker i owns the slots from slot_offsets_[i] + 1 to slot_offsets_[i + 1].
+  std::vector<std::uint32_t> slot_offsets_;
   std::vector<std::atomic<std::uint32_t>> slot_cursors_;
   std::vector<std::atomic<bool>> vacancies_;
 };

@@ -113,6 +113,22 @@ TEST(GeneratorTest, OmitsCancelOfVacantSlot) {
   EXPECT_TRUE(std::holds_alternative<PlaceOrder>(*first_use));
 }
 
+TEST(GeneratorTest, IdleOrdersCompleteTheBookAndAreNeverCancelled) {
+  Population population = make_population(make_realistic(kOptions));
+  std::set<std::pair<AccountIndex, exchange::ClientOrderId>> orders;
+  for (const PlannedRequest& request : Generator{population, {}}.generate_preload()) {
+    for (const auto& action : request.actions)
+      orders.emplace(request.account, std::get<PlaceOrder>(action).client_order_id);
+  }
+  EXPECT_EQ(orders.size(), 20'000);
+  for (const PlannedRequest& request : generate_flow(population, {})) {
+    if (const auto* cancel = std::get_if<CancelOrder>(request.actions.data())) {
+      orders.erase({request.account, cancel->client_order_id});
+    }
+  }
+  EXPECT_EQ(orders.size(), 18'000);
+}
+
 TEST(PopulationTest, ShardsPartitionAccountsAndFlow) {
   double share_total = 0;
   for (std::uint32_t shard_index = 0; shard_index < 3; ++shard_index) {
@@ -130,6 +146,7 @@ TEST(PopulationTest, RejectsInvalidOptions) {
   EXPECT_FALSE(validate_options({.shard_index = 2, .shard_count = 2}));
   EXPECT_FALSE(validate_options({.account_count = 1, .shard_count = 2}));
   EXPECT_FALSE(validate_options({.hot_market_share = 1.5}));
+  EXPECT_FALSE(validate_options({.idle_order_share = -0.1}));
 }
 
 }  // namespace
