@@ -31,6 +31,7 @@ ExchangeConfig make_config() {
   ExchangeConfig config = make_default_config(kMarketCount, make_key(kAccountCount), {make_key(kAccountCount + 1)});
   config.limits.max_orders_per_account = kMaxLimit;
   config.is_initial_price_tradable = true;
+  config.allows_deposit_without_id = true;
   config.funding_interval_ms = 5'000;
   return config;
 }

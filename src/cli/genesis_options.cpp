@@ -18,9 +18,11 @@ void add_genesis_options(CLI::App& command, localnet::TestNetworkOptions& option
         if (genesis.chain_name.empty()) genesis.chain_name = default_name;
         const auto parameters =
             unwrap_or_fail(config::read_json_file<json::Value>(path), ExitCode::configuration_error);
-        if (std::error_code error; parameters.find_pointer("/exchange/is_initial_price_tradable", error) != nullptr) {
+        std::error_code error;
+        if (parameters.find_pointer("/exchange/is_initial_price_tradable", error) != nullptr)
           options.is_initial_price_tradable = genesis.exchange.is_initial_price_tradable;
-        }
+        if (parameters.find_pointer("/exchange/resource_prices/min_notional_micros", error) != nullptr)
+          options.min_notional_micros = genesis.exchange.resource_prices.min_notional_micros;
       },
       "A JSON file with any members of genesis.json; the others keep their defaults");
   command.add_option("--chain-name", genesis.chain_name, "A name that becomes part of the chain id");

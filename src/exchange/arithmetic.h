@@ -13,7 +13,6 @@ namespace furrow::exchange {
 using Int128 = __int128_t;
 using Uint128 = __uint128_t;
 
-inline constexpr std::uint64_t kMaxOpenInterest = 1ULL << 60U;
 inline constexpr std::int64_t kMaxFundingIndex = 1LL << 61U;
 // The latest time that an order, a recorded cancel or a scheduled cancel-all can name.
 inline constexpr UnixTimeMs kMaxTimeMs = 1ULL << 47U;

@@ -88,7 +88,9 @@ class ViewReader final : public ExchangeReader {
     for (MarketId id{0}; id < state_->config.get_end_market(); ++id.value) {
       const Market& market = state_->markets.get_market(view_, id);
       markets.push_back({id, state_->markets.get_mark_price(view_, id), state_->markets.is_stale(market),
-                         market.funding_rate_ppm, market.funding_index, Quantity{market.open_interest}});
+                         market.funding_rate_ppm, market.funding_index, Quantity{market.open_interest},
+                         state_->markets.is_stale(market) ? MarketStatus::stale : MarketStatus::active,
+                         state_->markets.get_mark_price(view_, id)});
     }
     return markets;
   }

@@ -11,13 +11,13 @@ struct ResourceAmounts {
         equity_per_order{convert_micros(config, config.resource_prices.equity_per_order_micros)},
         min_position_margin{convert_micros(config, config.resource_prices.min_position_margin_micros)},
         collateral_per_action_rate{convert_micros(config, config.resource_prices.collateral_per_action_rate_micros)},
-        dust_notional{convert_micros(config, config.resource_prices.dust_notional_micros)} {}
+        min_notional{convert_micros(config, config.resource_prices.min_notional_micros)} {}
 
   Amount entry_fee;
   Amount equity_per_order;
   Amount min_position_margin;
   Amount collateral_per_action_rate;
-  Amount dust_notional;
+  Amount min_notional;
 };
 
 }  // namespace furrow::exchange

@@ -19,6 +19,7 @@ struct AccountRecord {
   Height last_fill_height;      // 0 if the account has had no fill.
   Height previous_fill_height;  // The latest block with a fill before last_fill_height.
   std::vector<PublicKey> trade_keys;
+  bool is_idle = false;  // It has had no position since the fund last covered all debt, and so pays for none.
 };
 
 struct PositionRecord {
@@ -58,11 +59,13 @@ struct StateRecords {
   Int128 funding_balance = 0;
   OrderId last_order_id;
   TradeId last_trade_id;
-  std::vector<MarketRecord> markets;      // By MarketId.
-  std::vector<AccountRecord> accounts;    // By AccountId.
-  std::vector<PositionRecord> positions;  // By account, then by market.
-  std::vector<OrderInfo> orders;          // By order_id, which is the order of each queue.
-  std::vector<CancelRecord> cancels;      // In the order in which they expire.
+  std::vector<MarketRecord> markets;       // By MarketId.
+  std::vector<AccountRecord> accounts;     // By AccountId.
+  std::vector<PositionRecord> positions;   // By account, then by market.
+  std::vector<OrderInfo> orders;           // By order_id, which is the order of each queue.
+  std::vector<CancelRecord> cancels;       // In the order in which they expire.
+  std::vector<std::uint64_t> deposit_ids;  // The stored ones, oldest first.
+  std::optional<std::uint64_t> max_evicted_deposit_id;
 };
 
 }  // namespace furrow::exchange

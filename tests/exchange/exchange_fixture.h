@@ -50,6 +50,7 @@ class ExchangeTest : public testing::Test {
   ExchangeTest() {
     config_.markets[0].initial_price = {1'000};
     config_.is_initial_price_tradable = true;
+    config_.allows_deposit_without_id = true;
     config_.resource_prices = {0, 0, 0, 0, 0};
   }
 
@@ -113,6 +114,7 @@ class DefaultRulesTest : public ExchangeTest {
   DefaultRulesTest() {
     config_ = make_default_config(2, kBridgeKey, kOracleKeys);
     config_.is_initial_price_tradable = true;
+    config_.allows_deposit_without_id = true;
   }
 
   void start_with_dollars(std::vector<Amount> deposits) {

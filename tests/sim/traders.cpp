@@ -33,8 +33,9 @@ ExchangeConfig Traders::make_exchange_config() const {
                             .equity_per_order_micros = 10,
                             .min_position_margin_micros = 10,
                             .collateral_per_action_rate_micros = 0,
-                            .dust_notional_micros = 2'000};
+                            .min_notional_micros = 2'000};
   config.is_initial_price_tradable = true;
+  config.allows_deposit_without_id = true;
   return config;
 }
 

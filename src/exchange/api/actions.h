@@ -60,7 +60,7 @@ struct ScheduleCancelAll {
   FURROW_RECORD(ScheduleCancelAll, deadline_ms)
 };
 
-// A DepositOnce without an id: each request that holds it is credited.
+// A DepositOnce without an id: each request that holds it is credited. It needs allows_deposit_without_id.
 struct Deposit {
   static constexpr std::string_view kName = "deposit";
   PublicKey recipient;
@@ -124,7 +124,7 @@ struct DepositOnce {
   FURROW_RECORD(DepositOnce, recipient, amount, deposit_id)
 };
 
-// Signed by the owner key. Gives collateral to the insurance fund, for example to cover a deficit.
+// Signed by the owner key. Gives collateral to the insurance fund.
 struct FundInsurance {
   static constexpr std::string_view kName = "fund_insurance";
   Amount amount = 0;

@@ -38,7 +38,8 @@ std::optional<Error> validate_market(const MarketConfig& market, std::size_t ind
        {"maker_fee_ppm", market.maker_fee_ppm, -std::int64_t{market.taker_fee_ppm}, market.taker_fee_ppm},
        {"max_funding_rate_ppm", market.max_funding_rate_ppm, 0, kMaxRatePpm},
        {"price_band_ppm", market.price_band_ppm, 1, kPartsPerMillion},
-       {"impact_notional_micros", market.impact_notional_micros, 1, kMaxMicros}});
+       {"impact_notional_micros", market.impact_notional_micros, 1, kMaxMicros},
+       {"max_open_interest", market.max_open_interest.value, 0, kMaxOpenInterest}});
 }
 
 std::optional<Error> validate_limits(const ExchangeLimits& limits) {
@@ -72,6 +73,7 @@ std::optional<Error> validate_config(const ExchangeConfig& config) {
                                      {"oracle_keys.size", std::ssize(config.oracle_keys), 0, kMaxOracleCount},
                                      {"max_oracle_age_ms", config.max_oracle_age_ms, 1, UINT32_MAX},
                                      {"funding_interval_ms", config.funding_interval_ms, 1, UINT32_MAX},
+                                     {"max_stale_seconds", config.max_stale_seconds, 1, UINT32_MAX},
                                      {"initial_insurance_fund", config.initial_insurance_fund, 0, kMaxNetDeposits}})) {
     return error;
   }

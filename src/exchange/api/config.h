@@ -35,11 +35,12 @@ struct MarketConfig {
   std::int32_t taker_fee_ppm = 400;
   std::int32_t liquidation_fee_ppm = 5'000;
   std::int32_t max_funding_rate_ppm = 5'000;       // Per funding interval.
-  std::int32_t price_band_ppm = 100'000;           // No order fills further than this from the mark price.
+  std::int32_t price_band_ppm = 100'000;           // No incoming order fills further from the oracle price.
   Micros impact_notional_micros = 10'000'000'000;  // The book depth at which the funding premium is measured.
+  Quantity max_open_interest;                      // The limit on the sum of long positions; 0 for none.
   FURROW_RECORD(MarketConfig, symbol, price_decimals, quantity_decimals, initial_price, initial_margin_ppm,
                 maintenance_margin_ppm, maker_fee_ppm, taker_fee_ppm, liquidation_fee_ppm, max_funding_rate_ppm,
-                price_band_ppm, impact_notional_micros)
+                price_band_ppm, impact_notional_micros, max_open_interest)
 };
 
 // Bounds on memory and on the work of one action and one second.
@@ -66,9 +67,9 @@ struct ResourcePrices {
   Micros equity_per_order_micros = 1'000'000;
   Micros min_position_margin_micros = 1'000'000;  // Maintenance margin. The least initial margin is twice this.
   Micros collateral_per_action_rate_micros = 100'000'000;  // For each action per second.
-  Micros dust_notional_micros = 10'000'000;  // A smaller fill does not count towards max_matches_per_order.
+  Micros min_notional_micros = 10'000'000;                 // The least price * quantity of a resting order.
   FURROW_RECORD(ResourcePrices, entry_fee_micros, equity_per_order_micros, min_position_margin_micros,
-                collateral_per_action_rate_micros, dust_notional_micros)
+                collateral_per_action_rate_micros, min_notional_micros)
 };
 
 struct ExchangeConfig {
@@ -78,16 +79,20 @@ struct ExchangeConfig {
   std::vector<PublicKey> oracle_keys;
   std::uint32_t max_oracle_age_ms = 60'000;
   std::uint32_t funding_interval_ms = 3'600'000;
+  std::uint32_t max_stale_seconds = 86'400;  // A market that is stale for this long has its positions closed.
   Amount initial_insurance_fund = 0;
   ExchangeLimits limits;
   ResourcePrices resource_prices;
   // For test networks: a market trades at its initial_price until its first oracle price, instead of being stale.
   bool is_initial_price_tradable = false;
+  // For test networks: the bridge may sign Deposit, whose repetition is credited again.
+  bool allows_deposit_without_id = false;
 
   // One past the last market of a valid configuration.
   [[nodiscard]] MarketId get_end_market() const { return MarketId{static_cast<std::uint16_t>(markets.size())}; }
   FURROW_RECORD(ExchangeConfig, collateral_decimals, markets, bridge_key, oracle_keys, max_oracle_age_ms,
-                funding_interval_ms, initial_insurance_fund, limits, resource_prices, is_initial_price_tradable)
+                funding_interval_ms, max_stale_seconds, initial_insurance_fund, limits, resource_prices,
+                is_initial_price_tradable, allows_deposit_without_id)
 };
 
 // Returns `micros` in units of collateral, rounded up, and at most kMaxNetDeposits. `config` is valid.

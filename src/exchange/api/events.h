@@ -12,6 +12,7 @@
 
 namespace furrow::exchange {
 
+// open_interest_limit and withdrawals_suspended occur only in the history of earlier rules versions.
 BOOST_DEFINE_FIXED_ENUM_CLASS(RejectReason, std::uint8_t, too_many_actions, unknown_account, unauthorized, rate_limited,
                               unknown_market, invalid_price, invalid_quantity, invalid_time, invalid_amount,
                               duplicate_client_order_id, already_cancelled, cancel_all_in_progress, unknown_order,
@@ -19,13 +20,17 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(RejectReason, std::uint8_t, too_many_actions, unkn
                               insufficient_margin, account_order_limit, exchange_order_limit, open_interest_limit,
                               account_limit, trade_key_limit, duplicate_trade_key, unknown_trade_key, self_transfer,
                               too_many_prices, position_limit, market_stale, price_outside_band, duplicate_deposit,
-                              withdrawals_suspended, deposit_below_entry_fee)
+                              withdrawals_suspended, deposit_below_entry_fee, below_min_notional)
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(CancelReason, std::uint8_t, requested, replaced, cancel_all, expired, self_trade,
                               reduce_only, liquidation, insufficient_margin, price_outside_band, market_stale,
-                              match_limit)
+                              match_limit, below_min_notional, open_interest_limit)
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(FillKind, std::uint8_t, trade, liquidation, deleverage)
+
+// A market that is not active is paused: orders rest, but do not match. It is `stale` without a current oracle price,
+// and `mark_lagging` while its mark price is too far from the oracle price.
+BOOST_DEFINE_FIXED_ENUM_CLASS(MarketStatus, std::uint8_t, active, stale, mark_lagging)
 
 // An account and the number of this event among all events that name the account.
 struct AccountStamp {
@@ -208,13 +213,13 @@ struct FundingApplied {
   FURROW_RECORD(FundingApplied, market, rate_ppm, funding_index)
 };
 
-// Follows the cancellations and fills of one liquidation. `equity` and `maintenance_margin` are those that caused it.
+// Follows the cancellations and fills that reduced one position. `equity` and `maintenance_margin` are those before.
 struct AccountLiquidated {
   static constexpr std::string_view kName = "account_liquidated";
   AccountStamp account;
   Amount equity = 0;
   Amount maintenance_margin = 0;
-  Amount insurance_payment = 0;  // Added to the account's collateral; negative if the fund received a surplus.
+  Amount insurance_payment = 0;  // Added to the account's collateral; negative for the liquidation fee.
   FURROW_RECORD(AccountLiquidated, account, equity, maintenance_margin, insurance_payment)
 };
 
@@ -271,10 +276,20 @@ struct InsuranceFunded {
   FURROW_RECORD(InsuranceFunded, action_index, account, amount)
 };
 
-using Event = std::variant<OrderPlaced, OrderCancelled, OrderReplaced, Fill, ActionRejected, CancelRecorded,
-                           CancelAllAccepted, CancelAllScheduled, Deposited, Withdrawn, Transferred, TradeKeyChanged,
-                           OraclePricesAccepted, MarkPriceUpdated, FundingApplied, AccountLiquidated,
-                           CancelAllInMarketAccepted, OrderReduced, RemainderCancelled, EntryFeePaid, InsuranceFunded>;
+// Follows a block's liquidations. The status holds for the block's takers, and until the next such event.
+struct MarketStatusChanged {
+  static constexpr std::string_view kName = "market_status_changed";
+  MarketId market;
+  MarketStatus status{};
+  Price oracle_price;
+  FURROW_RECORD(MarketStatusChanged, market, status, oracle_price)
+};
+
+using Event =
+    std::variant<OrderPlaced, OrderCancelled, OrderReplaced, Fill, ActionRejected, CancelRecorded, CancelAllAccepted,
+                 CancelAllScheduled, Deposited, Withdrawn, Transferred, TradeKeyChanged, OraclePricesAccepted,
+                 MarkPriceUpdated, FundingApplied, AccountLiquidated, CancelAllInMarketAccepted, OrderReduced,
+                 RemainderCancelled, EntryFeePaid, InsuranceFunded, MarketStatusChanged>;
 
 // Calls visit(stamp) for each AccountStamp of `event`, which is an Event or a const Event.
 template <typename AnyEvent, typename Visitor>

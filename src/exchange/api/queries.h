@@ -15,7 +15,10 @@ struct PositionInfo {
   Amount entry_notional = 0;  // What the open lots cost; negative for a short position.
   Amount unrealized_profit = 0;
   Amount unsettled_funding = 0;  // Owed by the account when positive.
-  FURROW_RECORD(PositionInfo, market, size, entry_notional, unrealized_profit, unsettled_funding)
+  // The estimated mark price at which the account has only its maintenance margin, if no other mark price changes.
+  // Absent if there is no such valid price.
+  std::optional<Price> liquidation_price;
+  FURROW_RECORD(PositionInfo, market, size, entry_notional, unrealized_profit, unsettled_funding, liquidation_price)
 };
 
 struct AccountInfo {
@@ -32,8 +35,12 @@ struct AccountInfo {
   Height last_fill_height;
   std::vector<PositionInfo> positions;  // By market.
   std::vector<PublicKey> trade_keys;
+  std::uint32_t remaining_allowance = 0;  // This and the next two are numbers of actions.
+  std::uint32_t allowance_capacity = 0;
+  std::uint32_t allowance_per_minute = 0;
   FURROW_RECORD(AccountInfo, id, owner, collateral, equity, initial_margin, maintenance_margin, order_margin,
-                open_order_count, cancel_all_deadline_ms, last_sequence, last_fill_height, positions, trade_keys)
+                open_order_count, cancel_all_deadline_ms, last_sequence, last_fill_height, positions, trade_keys,
+                remaining_allowance, allowance_capacity, allowance_per_minute)
 };
 
 struct OrderInfo {
@@ -79,7 +86,11 @@ struct MarketInfo {
   std::int32_t funding_rate_ppm = 0;  // Of the last funding interval.
   std::int64_t funding_index = 0;
   Quantity open_interest;
-  FURROW_RECORD(MarketInfo, market, mark_price, is_stale, funding_rate_ppm, funding_index, open_interest)
+  MarketStatus status{};
+  Price oracle_price;
+  std::int32_t predicted_funding_rate_ppm = 0;  // The rate if the current funding interval ended now.
+  FURROW_RECORD(MarketInfo, market, mark_price, is_stale, funding_rate_ppm, funding_index, open_interest, status,
+                oracle_price, predicted_funding_rate_ppm)
 };
 
 struct ExchangeTotals {
@@ -90,7 +101,7 @@ struct ExchangeTotals {
   Amount net_deposits = 0;
   Amount insurance_fund = 0;
   Amount funding_balance = 0;    // Funding that payers have settled minus funding that receivers have settled.
-  Amount uncovered_deficit = 0;  // Losses beyond the insurance fund. Withdrawals are suspended unless it is 0.
+  Amount uncovered_deficit = 0;  // Debt from earlier rules versions that no equity could cover. Fees repay it.
   FURROW_RECORD(ExchangeTotals, account_count, resting_order_count, last_order_id, last_trade_id, net_deposits,
                 insurance_fund, funding_balance, uncovered_deficit)
 };

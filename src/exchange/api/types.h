@@ -34,6 +34,7 @@ using AccountSequence = StrongInteger<struct AccountSequenceTag, std::uint64_t>;
 
 inline constexpr Price kMaxPrice{1'000'000'000};
 inline constexpr Quantity kMaxOrderQuantity{(1ULL << 48U) - 1};
+inline constexpr std::uint64_t kMaxOpenInterest = 1ULL << 60U;
 // The denominator of every rate whose name ends in _ppm.
 inline constexpr std::int64_t kPartsPerMillion = 1'000'000;
 

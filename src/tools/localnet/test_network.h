@@ -15,8 +15,10 @@ struct TestNetworkOptions {
   std::size_t oracle_count = 3;
   // `validators` and the exchange's `bridge_key` and `oracle_keys` are replaced; `markets` is filled in if empty.
   Genesis genesis{.chain_name = "furrow-test"};
-  // Replaces the exchange parameter of this name. Nothing publishes prices on a new test network.
+  // These two replace the exchange parameters of their names. Nothing publishes prices on a new test network. The first
+  // also enables allows_deposit_without_id.
   bool is_initial_price_tradable = true;
+  exchange::Micros min_notional_micros = 0;
   // Entries such as "log_level=debug" or "storage.segment_bytes=65536", applied to every node.toml.
   std::vector<std::string> node_settings;
 };

@@ -25,6 +25,7 @@ class DefaultRulesTest : public testing::Test {
   static exchange::ExchangeConfig make_config() {
     exchange::ExchangeConfig config = exchange::make_default_config(400, {}, {});
     config.is_initial_price_tradable = true;
+    config.allows_deposit_without_id = true;
     return config;
   }
 
