@@ -67,15 +67,16 @@ BlockTree::Node* BlockTree::find_node(const BlockKey& key) {
 }
 
 BlockTree::Branch BlockTree::find_branch(BlockKey tip) {
+  const Hash tip_id = tip.id;
   std::vector<Node*> nodes;
   while (tip.height > root_.height) {
     Node* const node = find_node(tip);
-    if (node == nullptr) return {.missing_block = tip};
+    if (node == nullptr) return {.tip_id = tip_id, .missing_block = tip};
     nodes.push_back(node);
     tip = {node->block->parent_height, node->block->parent_id};
   }
   if (tip.id != root_.block_id) return {};
-  return {.nodes = {nodes.rbegin(), nodes.rend()}, .is_complete = true};
+  return {.nodes = {nodes.rbegin(), nodes.rend()}, .tip_id = tip_id, .is_complete = true};
 }
 
 std::vector<Block> BlockTree::list_ancestry(Hash block_id, Height height, std::size_t target_bytes) const {

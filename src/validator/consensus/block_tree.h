@@ -42,6 +42,7 @@ class BlockTree {
   // The blocks from the root, exclusive, to a tip. Pointers are valid until the tree changes.
   struct Branch {
     std::vector<Node*> nodes;  // Parents first. Empty unless `is_complete`.
+    Hash tip_id;
     bool is_complete = false;
     std::optional<BlockKey> missing_block;  // Absent if complete or if the tip does not descend from the root.
 
@@ -63,7 +64,8 @@ class BlockTree {
   [[nodiscard]] Node* find_node(const BlockKey& key);
   [[nodiscard]] Branch find_branch(BlockKey tip);
   // The block `block_id` and its ancestors above `height`, children first, until they total `target_bytes`.
-  [[nodiscard]] std::vector<Block> list_ancestry(Hash block_id, Height height, std::size_t target_bytes) const;
+  [[nodiscard]] std::vector<Block> list_ancestry(Hash block_id, Height height,
+                                                 std::size_t target_bytes = SIZE_MAX) const;
 
  private:
   std::size_t recent_commit_capacity_;

@@ -7,7 +7,10 @@ ChainHealth HealthMonitor::poll_health(NextDeadline& deadline) {
   if (replica_.safety.is_recovering()) return ChainHealth::recovering;
   const MonotonicTime start_time = replica_.height_start_time;
   const Duration stall_timeout = std::max(kMinStallTimeout, 2 * replica_.timer.get_idle_timeout());
-  if (deadline.poll_timer(std::min(start_time, replica_.commit_time + kMaxCommitDelay) + stall_timeout)) {
+  const Duration commit_timeout = kMaxCommitDelay +
+                                  std::max(kMinStallTimeout, 4 * replica_.chain.get_block_interval()) +
+                                  2 * replica_.links.get_quorum_round_trip();
+  if (deadline.poll_timer(std::min(start_time + stall_timeout, replica_.commit_time + commit_timeout))) {
     stalled_height_start_time_ = start_time;
   }
   if (stalled_height_start_time_ == start_time) return ChainHealth::stalled;

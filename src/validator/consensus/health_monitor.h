@@ -11,7 +11,7 @@ class HealthMonitor {
   static constexpr Duration kMaxCertificateDelay = std::chrono::milliseconds{600};
   // A view change waits for the timers of a quorum, which can be much longer than this validator's.
   static constexpr Duration kMinStallTimeout = std::chrono::seconds{1};
-  // Beyond the stall timeout. It ends a run of view changes, in which certificates form and commit nothing.
+  // Beyond four block intervals. It detects a run of view changes, in which certificates form and commit nothing.
   static constexpr Duration kMaxCommitDelay = std::chrono::seconds{4};
 
   explicit HealthMonitor(const Replica& replica) : replica_{replica} {}

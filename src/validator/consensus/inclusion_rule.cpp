@@ -1,40 +1,30 @@
 #include "consensus/inclusion_rule.h"
 
-#include <set>
+#include "consensus/certificates.h"
 
 namespace furrow::consensus {
-namespace {
-
-bool is_filled_with_attested_batches(const BlockContent& block, const RequiredBatches& required) {
-  std::size_t batch_count = 0;
-  std::size_t total_bytes = 0;
-  for (const BatchReference& reference : block.batches) {
-    if (!std::ranges::binary_search(required.attested_digests, reference.digest)) continue;
-    ++batch_count;
-    total_bytes += reference.size_bytes;
-  }
-  return batch_count >= RequiredBatches::kSufficientBatchCount || total_bytes >= RequiredBatches::kSufficientBytes;
-}
-
-}  // namespace
 
 std::optional<Hash> find_omitted_batch(const Chain& chain, const RequiredBatches& required, const Proposal& proposal,
-                                       const Ancestry& ancestry) {
-  // A block that has committed since the mempool's report may list them.
-  if (required.digests.empty() || required.known_height < ancestry.committed.height) return std::nullopt;
-  const std::size_t ancestor_bytes = count_uncommitted_bytes(ancestry.uncommitted, proposal.certificates);
-  if (ancestor_bytes + kMaxBatchBytes > chain.get_genesis().max_uncommitted_bytes ||
-      is_filled_with_attested_batches(*proposal.block, required)) {
-    return std::nullopt;
-  }
-  std::set<Hash> omitted_digests{required.digests.begin(), required.digests.end()};
-  const auto erase_listed_digests = [&](const Block& block) {
-    for (const BatchReference& reference : block->batches) omitted_digests.erase(reference.digest);
+                                       const BlockTree& tree) {
+  if (required.entries.empty()) return std::nullopt;
+  // A block that has committed since the mempool's report may list them too.
+  const Height base_height =
+      std::min(required.committed_height, get_commit_certificate(proposal.certificates).get_committed_height());
+  const std::vector<Block> blocks = tree.list_ancestry(proposal.block.get_digest(), base_height);
+  if (blocks.empty() || blocks.back()->parent_height > base_height) return std::nullopt;
+  const Genesis& genesis = chain.get_genesis();
+  const std::size_t required_bytes = std::min<std::size_t>(RequiredBatches::kMaxBytes, genesis.max_block_bytes);
+  const std::size_t ancestor_bytes = count_uncommitted_bytes(std::span{blocks}.subspan(1), proposal.certificates);
+  if (ancestor_bytes + required_bytes > genesis.max_uncommitted_bytes) return std::nullopt;
+
+  const std::vector<Hash> digests = list_sorted_batch_digests(blocks);
+  const auto is_listed = [&](const Hash& digest) {
+    return digest == Hash{} || std::ranges::binary_search(digests, digest);
   };
-  std::ranges::for_each(ancestry.uncommitted, erase_listed_digests);
-  erase_listed_digests(proposal.block);
-  if (omitted_digests.empty()) return std::nullopt;
-  return *omitted_digests.begin();
+  for (const RequiredBatches::Entry& entry : required.entries) {
+    if (!is_listed(entry.digest) && is_listed(entry.previous_digest)) return entry.digest;
+  }
+  return std::nullopt;
 }
 
 }  // namespace furrow::consensus

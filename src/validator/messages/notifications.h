@@ -67,6 +67,7 @@ struct ConsensusStatus {
   bool is_certificate_overdue = false;  // It may be a faulty leader or a loss of quorum.
   bool is_stalled = false;              // Certificates have stopped forming.
   ChainHealth health = ChainHealth::no_quorum;
+  Height committed_height;  // The highest that a certificate commits. Execution may be behind it.
   bool operator==(const ConsensusStatus&) const = default;
 };
 

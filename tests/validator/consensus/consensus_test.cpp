@@ -91,13 +91,59 @@ TEST_F(ConsensusTest, DelaysEarlyBlock) {
 
 TEST_F(ConsensusTest, RefusesDataPastTheUncommittedLimit) {
   enter_first_voting_term();
-  const BatchReference full{{}, network.chain.get_genesis().max_block_bytes};
-  for (std::uint64_t height = 9; height <= 12; ++height) certify_block(propose_block(height, {full}));
+  for (std::uint8_t height = 9; height <= 12; ++height) {
+    certify_block(propose_block(height, {{Hash{{height}}, network.chain.get_genesis().max_block_bytes}}));
+  }
   EXPECT_EQ((driver.take_messages<MempoolInput, FetchPayload>().back().block->height), Height{12});
   leader = get_term_leader(3);
   propose_block(13, {{{}, 1}});
   for (const auto& fetch : driver.take_messages<MempoolInput, FetchPayload>())
     EXPECT_LT(fetch.block->height, Height{13});
+}
+
+TEST_F(ConsensusTest, RefusesABatchThatIsListedTwice) {
+  enter_first_voting_term();
+  propose_block(9, {{Hash{{1}}, 36}, {Hash{{2}}, 36}, {Hash{{1}}, 36}});
+  EXPECT_TRUE((driver.take_messages<MempoolInput, FetchPayload>().empty()));
+  EXPECT_EQ(get_count("consensus_vote_refusals_total", "repeated_batch"), 1);
+}
+
+TEST_F(ConsensusTest, RefusesABatchThatAnAncestorLists) {
+  enter_first_voting_term();
+  certify_block(propose_block(9, {{Hash{{1}}, 36}}));
+  certify_block(propose_block(10, {{Hash{{2}}, 36}}));
+  propose_block(11, {{Hash{{1}}, 36}});
+  EXPECT_EQ((driver.take_messages<MempoolInput, FetchPayload>().back().block->height), Height{10});
+  EXPECT_EQ(get_count("consensus_vote_refusals_total", "repeated_batch"), 1);
+}
+
+TEST_F(ConsensusTest, RefusesAndSuspectsALeaderThatOmitsARequiredBatch) {
+  enter_first_voting_term();
+  const Batch batch{BatchContent{}};
+  driver.deliver_message(RequiredBatches{{{batch.get_digest()}, {Hash{{1}}, Hash{{2}}}}});
+  const Block block = propose_block(9, {make_batch_reference(batch)});
+  driver.deliver_message(PayloadReady{{block, {batch}}});
+  certify_block(block);
+  certify_block(propose_block(10));
+  EXPECT_EQ(count_votes_after_fsync(), 2U);
+
+  driver.deliver_message(BlockExecuted{{.height = {9}, .block_id = block.get_digest()}});
+  driver.deliver_message(RequiredBatches{{{Hash{{1}}, batch.get_digest()}}});
+  propose_block(11);
+  EXPECT_EQ(count_votes_after_fsync(), 0U);
+  EXPECT_EQ(get_count("consensus_suspicions_total", "omitted_batch"), 1);
+}
+
+TEST_F(ConsensusTest, AValidatorThatIsFarBehindRequestsNoBlockAndStillReportsTheChain) {
+  enter_first_voting_term();
+  certify_block(Block{BlockContent{{1'001}}}, ExecutionHeader{.height = {999}});
+  const Block block = propose_block(1'002);
+  driver.advance_time(200ms);
+  EXPECT_TRUE(take_sent<BlockRequest>().empty());
+  const ProposalScheduled report = driver.take_messages<MempoolInput, ProposalScheduled>().back();
+  EXPECT_EQ(report.uncommitted_blocks, std::vector{block});
+  EXPECT_EQ(report.committed_height, Height{999});
+  EXPECT_EQ((driver.take_messages<GatewayInput, ConsensusStatus>().back().health), ChainHealth::healthy);
 }
 
 TEST_F(ConsensusTest, SendsTheLastVoteOfATermToTheNextLeaderToo) {
@@ -168,7 +214,7 @@ TEST_F(ConsensusTest, StaysStalledUntilACertificateFormsEvenIfTheTimeoutGrows) {
 
 TEST_F(ConsensusTest, ReportsAStallIfCertificatesFormAndCommitNothing) {
   enter_first_voting_term();
-  for (std::uint64_t term = 2; term <= 12; ++term) {
+  for (std::uint64_t term = 2; term < 12; ++term) {
     EXPECT_EQ((driver.take_messages<GatewayInput, ConsensusStatus>().back().health), ChainHealth::healthy);
     driver.advance_time(500ms);
     certificates.highest_tc = network.certify_timeout({term}, {0});
