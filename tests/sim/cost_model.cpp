@@ -1,6 +1,5 @@
 #include "sim/cost_model.h"
 
-#include "execution/jobs.h"
 #include "sim/host.h"
 
 namespace furrow::sim {
@@ -38,8 +37,8 @@ CostModel::Nanoseconds CostModel::compute_cost(const Envelope& envelope, std::si
     return message_cost + signature_cost * count_signatures(received->message);
   }
   Nanoseconds request_cost{};
-  if (const auto* job = find_message<BatchCheckerInput, std::shared_ptr<BatchCheckJob>>(envelope)) {
-    request_cost = signature_cost * count_signatures(**job) / kBatchCheckerThreadCount;
+  if (const auto* job = find_message<BatchCheckerInput, BatchCheckJob>(envelope)) {
+    request_cost = signature_cost * count_signatures(*job) / kBatchCheckerThreadCount;
   } else if (const auto* execution = find_message<ExecutionInput, ExecuteBlock>(envelope)) {
     request_cost = action_cost * count_order_equivalents(*execution->full_block.block);
   } else if (const auto* committed = find_message<ExecutionInput, ApplyCommittedBlocks>(envelope)) {

@@ -26,9 +26,9 @@ class Metric {
 
 class DurationHistogram {
  public:
-  static constexpr std::array<std::int64_t, 16> kUpperBoundsUs{
-      500,     1'000,   2'500,   5'000,   10'000,  25'000,    50'000,    75'000,
-      100'000, 150'000, 250'000, 500'000, 850'000, 1'000'000, 2'500'000, 10'000'000};
+  static constexpr std::array<std::int64_t, 23> kUpperBoundsUs{
+      250,    500,    750,    1'000,   1'500,   2'000,   2'500,   4'000,   5'000,     7'500,     10'000,    15'000,
+      25'000, 50'000, 75'000, 100'000, 150'000, 250'000, 500'000, 850'000, 1'000'000, 2'500'000, 10'000'000};
   void record_duration(Duration duration);
   void render_samples(const std::string& name, const std::string& labels, std::string& text) const;
 

@@ -6,12 +6,18 @@
 #include <boost/multi_index_container.hpp>
 #include <map>
 
+#include "execution/checked_batch.h"
 #include "execution/execution.h"
-#include "execution/jobs.h"
 
 namespace furrow::execution {
 
-// Groups batches into jobs for the batch checkers, and caches the outputs until the batches commit.
+// The check of one batch, which the cache and the blocks that list the batch share. It stays on the executor's thread.
+struct BatchCheck {
+  std::shared_ptr<const CheckedBatch> result;  // Null until the job has finished.
+};
+
+// Groups batches into jobs for the batch checkers, and caches the results until the batches commit. The mempool decides
+// whether and when a batch's signatures are checked ahead of its block.
 class CheckScheduler {
  public:
   CheckScheduler(const ComponentContext& context, const Options& options);
@@ -19,11 +25,11 @@ class CheckScheduler {
   // Starts the check of a batch that a block will probably list, unless the checkers are overloaded.
   void prepare_batch(const PrepareBatch& message);
   // Returns the checks of the block's batches in order, and starts those that are missing.
-  [[nodiscard]] std::vector<std::shared_ptr<const CheckedBatch>> check_block(const FullBlock& full_block,
-                                                                             bool needs_signature_check);
+  [[nodiscard]] std::vector<std::shared_ptr<const BatchCheck>> check_block(const FullBlock& full_block,
+                                                                           bool needs_signature_check);
   // Sends the open job if a block waits for it.
   void send_awaited_job();
-  void finish_job(const BatchCheckJob& job);
+  void finish_job(const BatchCheckFinished& finished);
   // Also evicts the batches that have outlived their requests without being listed.
   void evict_batches(const Block& committed_block);
 
@@ -32,7 +38,7 @@ class CheckScheduler {
     Hash digest;
     std::size_t size_bytes;
     UnixTimeMs insertion_time_ms;  // The committed block time.
-    std::shared_ptr<const CheckedBatch> check;
+    std::shared_ptr<const BatchCheck> check;
   };
   // Oldest first, and by digest.
   using Cache = boost::multi_index_container<
@@ -41,13 +47,23 @@ class CheckScheduler {
                                      boost::multi_index::hashed_unique<boost::multi_index::key<&Entry::digest>>>>;
 
   struct DeferredCheck {
-    std::shared_ptr<CheckedBatch> check;
+    std::shared_ptr<BatchCheck> check;
     bool is_awaited = false;
   };
 
-  std::shared_ptr<const CheckedBatch> find_or_start_check(const Batch& batch, bool needs_signature_check);
-  std::shared_ptr<CheckedBatch> add_cache_entry(const Batch& batch);
-  void add_job_item(BatchCheckJob::Item item);
+  struct PendingItem {
+    BatchCheckJob::Item item;
+    bool is_live = true;  // False during catch-up.
+    std::shared_ptr<BatchCheck> check;
+  };
+  struct PendingJob {
+    std::vector<PendingItem> items;
+    std::size_t size_bytes = 0;
+  };
+
+  std::shared_ptr<const BatchCheck> find_or_start_check(const Batch& batch, bool needs_signature_check);
+  std::shared_ptr<BatchCheck> add_cache_entry(const Batch& batch);
+  void add_job_item(PendingItem item);
   void send_open_job();
   void evict_batch(const Hash& digest);
 
@@ -61,7 +77,9 @@ class CheckScheduler {
   UnixTimeMs committed_time_ms_ = 0;
   // The mempool bounds these, and ends each one.
   std::map<Hash, DeferredCheck> deferred_checks_;
-  BatchCheckJob open_job_;
+  PendingJob open_job_;
+  std::map<std::uint64_t, PendingJob> sent_jobs_;  // By number.
+  std::uint64_t last_job_number_ = 0;
   bool is_open_job_awaited_ = false;
   std::size_t checking_bytes_ = 0;
 };

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "messages/notifications.h"
+#include "messages/execution_jobs.h"
 #include "messages/snapshot.h"
 
 // Execution holds the committed state and one chain of shadow states above it. Consensus and sync both drive it, so
-// either one's message can be overtaken by a commit from the other; such a message is ignored as described below.
+// either one's message can be overtaken by a commit from the other.
 namespace furrow {
 
 // From the mempool: a batch has arrived, so its signature checks can start. A hint: execution may drop it.
@@ -22,7 +22,7 @@ struct PrepareBatch {
 
 // From consensus, parents first: execute the block in a shadow state over its parent's. Shadow states above the parent
 // that belong to another branch are discarded. Answered by BlockExecuted, also if the block already has a shadow state.
-// Ignored if the parent is neither the committed block nor in the shadow chain (which includes blocks still queued).
+// A block that gets no header is answered by BlockRefused. Requests for a block that is still queued share one answer.
 struct ExecuteBlock {
   FullBlock full_block;
 };
@@ -32,8 +32,9 @@ struct DiscardShadowStates {
   Hash above_block_id;
 };
 
-// From consensus: commit the shadow chain up to certificate->data.committed_header, once it has executed. Ignored if
-// that block is not in the shadow chain. A header that differs from the certified one stops the validator.
+// From consensus: commit the shadow chain up to certificate->data.committed_header, once it has executed. A header
+// that differs from the certified one stops the validator. It has no effect if that block has committed or has been
+// refused.
 struct CommitBlock {
   std::shared_ptr<const QuorumCertificate> certificate;
 };
@@ -41,7 +42,8 @@ struct CommitBlock {
 // From sync, in order: consecutive committed blocks, the last of which `certificate` commits. Sync has verified the
 // certificate, the header chain, the block ids, the batch digests and the invalid-signature lists. Blocks at or below
 // the committed height are skipped; a block that already has a shadow state is promoted. Ignored if the first remaining
-// block's parent is not the committed block. BlockCommitted acknowledges each block.
+// block's parent is not the committed block. BlockCommitted acknowledges each block. Sync's window bounds these
+// blocks, so the backlog limit does not apply to them.
 struct ApplyCommittedBlocks {
   std::vector<CommittedBlock> blocks;
   std::shared_ptr<const QuorumCertificate> certificate;
@@ -63,18 +65,8 @@ struct RestoreSnapshotChunk {
   Bytes chunk;
 };
 
-// Execution's messages to and from its own workers. Their contents are defined in src/validator/execution.
-struct BatchCheckJob;
-struct HashingJob;
-
-// Input of the stateless batch checker, which the runtime runs on a pool of threads: jobs may finish in any order.
-using BatchCheckerInput = std::variant<std::shared_ptr<BatchCheckJob>>;
-// Input of the hasher, which computes a block's state hash and results root while the next block executes.
-using HasherInput = std::variant<std::shared_ptr<HashingJob>>;
-
-// A job that returns to execution is finished.
-using ExecutionInput = std::variant<PrepareBatch, ExecuteBlock, DiscardShadowStates, CommitBlock, ApplyCommittedBlocks,
-                                    BeginSnapshotRestore, RestoreSnapshotChunk, PinSnapshot,
-                                    std::shared_ptr<BatchCheckJob>, std::shared_ptr<HashingJob>>;
+using ExecutionInput =
+    std::variant<PrepareBatch, ExecuteBlock, DiscardShadowStates, CommitBlock, ApplyCommittedBlocks,
+                 BeginSnapshotRestore, RestoreSnapshotChunk, PinSnapshot, BatchCheckFinished, HashingFinished>;
 
 }  // namespace furrow

@@ -20,6 +20,18 @@ std::vector<std::uint64_t> list_heights(const Harness& harness) {
   return heights;
 }
 
+std::vector<BlockRefused::Reason> list_refusal_reasons(const Harness& harness) {
+  std::vector<BlockRefused::Reason> reasons;
+  std::ranges::transform(harness.list_messages<ConsensusInput, BlockRefused>(), std::back_inserter(reasons),
+                         &BlockRefused::reason);
+  return reasons;
+}
+
+std::size_t count_grants(const Harness& harness) {
+  return harness.list_messages<ConsensusInput, ExecutionResumed>().size();
+}
+
+using enum BlockRefused::Reason;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
@@ -78,7 +90,7 @@ TEST_F(ShadowChainTest, RetractsDescendantsFirstWhenAnotherBranchArrives) {
   EXPECT_EQ(validator_.get_gauge("shadow_states"), 1);
 }
 
-TEST_F(ShadowChainTest, AnswersAgainForAKnownBlockAndIgnoresAnUnknownParent) {
+TEST_F(ShadowChainTest, AnswersAgainForAKnownBlockAndRefusesAnUnknownParent) {
   const auto blocks = generate_branch(3);
   validator_.sent.clear();
   validator_.execute_block(blocks[0]);
@@ -86,11 +98,25 @@ TEST_F(ShadowChainTest, AnswersAgainForAKnownBlockAndIgnoresAnUnknownParent) {
   validator_.execute_block(blocks[0]);
   EXPECT_THAT((list_heights<ConsensusInput, BlockExecuted>(validator_)), ElementsAre(2, 2));
   EXPECT_THAT((list_heights<GatewayInput, ShadowExecuted>(validator_)), ElementsAre(2));
+  ASSERT_THAT(list_refusal_reasons(validator_), ElementsAre(detached));
+  EXPECT_EQ((validator_.list_messages<ConsensusInput, BlockRefused>()[0].block_id), blocks[2].block.get_digest());
+  EXPECT_EQ(count_grants(validator_), 1);
+}
+
+TEST_F(ShadowChainTest, RefusesEachBlockThatIsDiscardedWithoutAHeader) {
+  const auto blocks = generate_branch(3);
+  validator_.execute_block(blocks[0]);
+  validator_.is_hasher_paused = true;
+  validator_.process_message(ExecuteBlock{blocks[1]});
+  validator_.deliver_message(ExecuteBlock{blocks[2]});
+  validator_.process_message(DiscardShadowStates{tip_.get_digest()});
+  EXPECT_THAT(list_refusal_reasons(validator_), ElementsAre(discarded, discarded));
+  EXPECT_EQ(count_grants(validator_), 1);
 }
 
 // Each fork is abandoned at a random point: queued, partly executed, being hashed or finished. Half of the committed
 // blocks repeat the requests of the abandoned fork.
-TEST_F(ShadowChainTest, AbandonedForksLeaveNoTrace) {
+TEST_F(ShadowChainTest, AbandonedForksAreRolledBack) {
   std::mt19937_64 random{7};
   for (std::size_t round = 0; round < 60; ++round) {
     std::vector<FullBlock> fork{factory_.generate_flow_block(tip_, 1200)};
@@ -113,7 +139,7 @@ TEST_F(ShadowChainTest, AbandonedForksLeaveNoTrace) {
 }
 
 // Consensus has a block executed before its time is due, so a leader can choose any time above the parent's.
-TEST_F(ShadowChainTest, BlockFromTheFarFutureExecutesAndLeavesNoTrace) {
+TEST_F(ShadowChainTest, BlockFromTheFarFutureExecutesAndIsRolledBack) {
   commit_flow(5);
   for (const UnixTimeMs time_ms :
        {tip_->time_ms + 100'000'000, UnixTimeMs{1} << 47U, UnixTimeMs{INT64_MAX}, UINT64_MAX}) {
@@ -187,6 +213,8 @@ TEST_F(ShadowChainTest, NeverDiscardsQueuedCertifiedBlocks) {
   peer.process_message(ExecuteBlock{stale_block});
   EXPECT_EQ(peer.get_state()->get_header().height, Height{3});
   EXPECT_THAT((list_heights<ConsensusInput, BlockExecuted>(peer)), IsEmpty());
+  EXPECT_THAT(list_refusal_reasons(peer), ElementsAre(detached));
+  EXPECT_EQ(count_grants(peer), 1);
 }
 
 TEST_F(ShadowChainTest, IgnoresCertifiedBlocksAfterAGap) {
@@ -208,8 +236,11 @@ TEST_F(ShadowChainTest, LimitsTheBacklogOnlyWhileACommitIsPending) {
   peer.process_message(ExecuteBlock{blocks[0]});
   peer.commit_block(Harness{chain, verifier_}.execute_block(blocks[0]));
   for (const FullBlock& block : blocks) peer.process_message(ExecuteBlock{block});
+  EXPECT_THAT(list_refusal_reasons(peer), ElementsAre(backlog_full, detached, detached, detached, detached, detached));
+  EXPECT_EQ(count_grants(peer), 0);
   peer.is_hasher_paused = false;
   peer.run_until_idle();
+  EXPECT_EQ(count_grants(peer), 1);
   EXPECT_THAT((list_heights<ConsensusInput, BlockExecuted>(peer)), ElementsAre(1, 2, 3, 4));
   for (const FullBlock& block : std::span{blocks}.subspan(4))
     EXPECT_EQ(peer.execute_block(block).height, block.block->height);
