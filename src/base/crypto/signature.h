@@ -15,12 +15,21 @@ class Signer {
   [[nodiscard]] virtual Signature sign_message(ByteView message) const = 0;
 };
 
+// docs/cryptography.md states both rules. They differ only on signatures that the key's holder has crafted.
+enum class SignatureRule : std::uint8_t {
+  // For validators' signatures, which clients verify with any library, and for requests before rules version 3.
+  cofactorless,
+  // For requests. It accepts whatever the other rule does, and allows batch verification.
+  cofactored,
+};
+
 // The pointers and the view must outlive the call that verifies them.
 struct SignatureCheck {
   const PublicKey* public_key = nullptr;
   const Signature* signature = nullptr;
   ByteView message;
   bool is_valid = false;  // Output.
+  SignatureRule rule = SignatureRule::cofactorless;
 };
 
 // All zero for a verifier without a key cache.
@@ -36,6 +45,9 @@ class Verifier {
   virtual ~Verifier() = default;
   // Sets `is_valid` of each check, independently of the others. Spans of 64 or more are the cheapest per signature.
   virtual void verify_signatures(std::span<SignatureCheck> checks) const = 0;
+  // Returns true only if all checks are valid under the cofactored rule. False means that one is invalid, or that
+  // verify_signatures() would be faster. It sets no `is_valid`.
+  [[nodiscard]] virtual bool try_verify_batch(std::span<const SignatureCheck> /*checks*/) const { return false; }
   [[nodiscard]] virtual KeyCacheStatistics get_key_cache_statistics() const { return {}; }
 
   [[nodiscard]] bool verify_signature(const PublicKey& public_key, const Signature& signature, ByteView message) const {

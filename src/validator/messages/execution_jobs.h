@@ -19,6 +19,8 @@ struct BatchCheckJob {
   struct Item {
     Batch batch;
     bool needs_signature_check = true;
+    crypto::SignatureRule signature_rule = crypto::SignatureRule::cofactored;
+    bool is_batch_verifiable = true;  // False if an invalid signature is likely.
   };
   std::uint64_t number = 0;
   std::vector<Item> items;
