@@ -212,11 +212,13 @@ class FaultRun:
         self.restart_validators([target])
 
     def restart_with_damaged_disk(self) -> None:
-        """Overwrites bytes in three random files, and truncates the newest log segment."""
+        """Overwrites bytes in three random files of storage and one of the index, and truncates the newest log."""
         target = self.choose_honest_target()
         self.retire_disk(target)
-        paths = sorted(path for path in target.data_directory.rglob("*.*") if path.stat().st_size > 0)
-        for path in self.random.choices(paths, k=3):
+        paths = sorted(path for path in target.data_directory.rglob("*") if path.is_file() and path.stat().st_size > 0)
+        storage_paths = [path for path in paths if path.parent == target.data_directory]
+        index_paths = [path for path in paths if path not in storage_paths]
+        for path in self.random.choices(storage_paths, k=3) + index_paths[-1:]:
             with path.open("r+b") as file:
                 file.seek(self.random.randrange(path.stat().st_size))
                 file.write(self.random.randbytes(DAMAGED_BYTE_COUNT))

@@ -62,4 +62,10 @@ class TokenBucket {
   MonotonicTime update_time_ = MonotonicTime::min();
 };
 
+// A bucket that holds `burst` of time's worth of tokens.
+[[nodiscard]] inline TokenBucket make_pacer(std::uint64_t tokens_per_second, Duration burst = {}) {
+  const auto rate = static_cast<double>(tokens_per_second);
+  return {rate, rate * std::chrono::duration<double>{burst}.count()};
+}
+
 }  // namespace furrow

@@ -1,7 +1,7 @@
 #include "storage/history_reader.h"
 
-#include "common/byte_pacer.h"
 #include "common/log.h"
+#include "common/token_bucket.h"
 #include "storage/history_server.h"
 #include "storage/retention.h"
 
@@ -19,7 +19,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
         history_{recovered.history},
         snapshot_{recovered.snapshot},
         scrub_height_{history_->get_catalog().get_last_commit_height()},
-        scrub_pacer_{options.scrub_bytes_per_s} {}
+        scrub_pacer_{make_pacer(options.scrub_bytes_per_s)} {}
 
   void handle_message(HistoryReaderInput message, Instant /*now*/) override {
     std::visit([this](const auto& input) { outbox_.send<SyncInput>(answer_input(input)); }, message);
@@ -30,7 +30,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
     if (now.monotonic >= scrub_pacer_.get_ready_time()) {
       std::uint64_t read_bytes = 0;
       while (scrub_height_ != Height{} && read_bytes < kScrubStepBytes) read_bytes += scrub_next_commit();
-      scrub_pacer_.charge_bytes(read_bytes, now.monotonic);
+      scrub_pacer_.charge_tokens(read_bytes, now.monotonic);
     }
     return scrub_pacer_.get_ready_time();
   }
@@ -98,7 +98,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
   HistoryServer server_{*history_};
   std::optional<SnapshotFileReader> snapshot_;
   Height scrub_height_;
-  BytePacer scrub_pacer_;
+  TokenBucket scrub_pacer_;
   bool is_scrub_enabled_ = false;
 };
 

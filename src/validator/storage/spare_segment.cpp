@@ -23,7 +23,7 @@ Result<bool> SpareSegmentWriter::run_step(MonotonicTime now) {
   FURROW_RETURN_IF_ERROR(file_->write_at(written_bytes_, std::array{ByteView{zeros}}));
   file_->start_write_back(written_bytes_, zeros.size());
   written_bytes_ += zeros.size();
-  pacer_.charge_bytes(zeros.size(), now);
+  pacer_.charge_tokens(zeros.size(), now);
   return false;
 }
 

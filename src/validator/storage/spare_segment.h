@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/byte_pacer.h"
+#include "common/token_bucket.h"
 #include "messages/storage.h"
 #include "storage/file_system.h"
 
@@ -18,12 +18,12 @@ class SpareSegmentWriter {
 
  private:
   SpareSegmentWriter(std::shared_ptr<File> file, PrepareSpareSegment request)
-      : file_{std::move(file)}, size_bytes_{request.size_bytes}, pacer_{request.bytes_per_s} {}
+      : file_{std::move(file)}, size_bytes_{request.size_bytes}, pacer_{make_pacer(request.bytes_per_s)} {}
 
   std::shared_ptr<File> file_;
   std::uint64_t size_bytes_;
   std::uint64_t written_bytes_ = 0;
-  BytePacer pacer_;
+  TokenBucket pacer_;
 };
 
 }  // namespace furrow::storage

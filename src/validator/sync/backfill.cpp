@@ -1,5 +1,6 @@
 #include "sync/backfill.h"
 
+#include "common/assert.h"
 #include "common/log.h"
 
 namespace furrow::sync {
@@ -20,9 +21,10 @@ Backfill::Backfill(const DownloadContext& context)
       lost_heights_{context.component.metrics.get_gauge(
           "sync_lost_heights", "Heights that this node should keep, lacks, and cannot download.")},
       window_bytes_{std::min(context.options.window_bytes, kMaxWindowBytes)},
-      pacer_{context.options.backfill_bytes_per_s} {}
+      pacer_{make_pacer(context.options.backfill_bytes_per_s)} {}
 
 void Backfill::handle_missing_history(const MissingHistoryFound& found, MonotonicTime now) {
+  FURROW_ASSERT(is_poll_pending_ && !download_, "is_poll_pending={}", is_poll_pending_);
   is_poll_pending_ = false;
   next_poll_time_ = now + kPollInterval;
   if (!found.heights) return finish_pass(now);
@@ -34,6 +36,7 @@ void Backfill::handle_missing_history(const MissingHistoryFound& found, Monotoni
 }
 
 void Backfill::handle_stored_commit() {
+  FURROW_ASSERT(!unstored_commit_bytes_.empty(), "no commit awaits storage; unstored_bytes={}", unstored_bytes_);
   unstored_bytes_ -= unstored_commit_bytes_.front();
   unstored_commit_bytes_.pop_front();
 }
@@ -79,7 +82,7 @@ void Backfill::advance_download(NextDeadline& deadline) {
     for (const auto& [committed, results] : commit->blocks) {
       size_bytes += estimate_window_bytes(*committed.full_block.block) + results->pages.bytes.size();
     }
-    pacer_.charge_bytes(size_bytes, now);
+    pacer_.charge_tokens(size_bytes, now);
     unstored_bytes_ += unstored_commit_bytes_.emplace_back(size_bytes);
     stored_blocks_.add(std::ssize(commit->blocks));
     context_.component.outbox.send<SnapshotWriterInput>(std::move(*commit));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/byte_pacer.h"
+#include "common/token_bucket.h"
 #include "sync/block_download.h"
 
 namespace furrow::sync {
@@ -35,7 +35,7 @@ class Backfill {
   Metric& stored_blocks_;
   Metric& lost_heights_;
   std::uint64_t window_bytes_;
-  BytePacer pacer_;
+  TokenBucket pacer_;
   std::optional<BlockDownload> download_;
   HeightRange gap_;
   // The gaps that could not be filled in this pass over the history, descending, and those of the last pass.

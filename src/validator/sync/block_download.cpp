@@ -1,6 +1,18 @@
 #include "sync/block_download.h"
 
+#include "common/assert.h"
+
 namespace furrow::sync {
+namespace {
+
+constexpr std::size_t kEstimatedPageBytes = kResultPageTargetBytes * 5 / 4;
+
+// A page ends with a whole receipt, so the page count gives no strict bound.
+std::uint64_t estimate_max_results_bytes(const ExecutionHeader& header) {
+  return 64 * kKibibyte + 4 * kEstimatedPageBytes * header.result_page_count;
+}
+
+}  // namespace
 
 BlockDownload::BlockDownload(const DownloadContext& context, HeightRange heights, Content content)
     : context_{context}, heights_{heights}, content_{content} {}
@@ -91,7 +103,6 @@ void BlockDownload::request_results(NextDeadline& deadline) {
 }
 
 bool BlockDownload::request_results_from(std::size_t first_index, NextDeadline& deadline) {
-  constexpr std::size_t kEstimatedPageBytes = kResultPageTargetBytes * 5 / 4;
   const std::uint32_t max_bytes = choose_response_bytes();
   std::size_t end_index = first_index;
   for (std::size_t size_bytes = 0; end_index < scheduled_count_; ++end_index) {
@@ -152,14 +163,16 @@ ResponseQuality BlockDownload::add_response(PeerIndex peer, const HeadersRequest
     if (!context_.certificates.verify_certificate(proof.certificate)) {
       return ResponseQuality::invalid;
     }
+    progress_time_ = now_;
     proof.headers.push_back(*proof.certificate.data.committed_header);
+    if (!proof_limit_.admit_size(proof.headers.size(), kExpectedProofBlocks)) return ResponseQuality::oversized;
+    proof_limit_ = {};
     for (const ExecutionHeader& header : proof.headers) {
       if (header.height <= last_known_height) continue;
       blocks_.push_back({.executed = {.committed = {.header = header}}, .header_source = peer});
     }
     blocks_.back().certificate = std::make_shared<const QuorumCertificate>(std::move(proof.certificate));
     headers_request_id_.reset();
-    progress_time_ = now_;
   }
   return ResponseQuality::useful;
 }
@@ -236,17 +249,22 @@ ResponseQuality BlockDownload::add_response(PeerIndex peer, const ResultsRequest
     if (!following->add_results(std::move(pages))) return ResponseQuality::invalid;
   }
   PendingBlock* const block = find_scheduled_block(request.height);
-  if (block == nullptr || block->executed.results) return ResponseQuality::useful;
+  const ResponseQuality quality = request.offset == 0 ? ResponseQuality::useful : ResponseQuality::continuation;
+  if (block == nullptr || block->executed.results) return quality;
   std::optional<PartialResults>& partial = block->partial_results;
   if (!partial && request.offset == 0) partial = PartialResults{.peer = peer};
-  if (!partial || partial->peer != peer || partial->bytes.size() != request.offset) return ResponseQuality::useful;
+  if (!partial || partial->peer != peer || partial->bytes.size() != request.offset) return quality;
   partial->bytes.insert(partial->bytes.end(), response.bytes.begin(), response.bytes.end());
   partial->request_id.reset();
   progress_time_ = now_;
-  if (response.bytes.size() == request.size) return ResponseQuality::useful;
-
-  auto pages = decode<ResultPages>(std::exchange(partial, {})->bytes);
-  return pages && block->add_results(std::move(*pages)) ? ResponseQuality::useful : ResponseQuality::invalid;
+  if (response.bytes.size() < request.size) {
+    auto pages = decode<ResultPages>(std::exchange(partial, {})->bytes);
+    return pages && block->add_results(std::move(*pages)) ? quality : ResponseQuality::invalid;
+  }
+  const std::uint64_t expected_bytes = estimate_max_results_bytes(block->executed.committed.header);
+  if (block->results_limit.admit_size(partial->bytes.size(), expected_bytes)) return quality;
+  partial.reset();
+  return ResponseQuality::oversized;
 }
 
 bool BlockDownload::PendingBlock::add_results(ResultPages pages) {
@@ -290,6 +308,9 @@ BlockDownload::PendingBlock* BlockDownload::find_scheduled_block(Height height) 
 }
 
 void BlockDownload::remove_first_block() {
+  FURROW_ASSERT(scheduled_count_ <= summarized_count_ && summarized_count_ <= blocks_.size() && !blocks_.empty(),
+                "scheduled_count={} summarized_count={} block_count={}", scheduled_count_, summarized_count_,
+                blocks_.size());
   if (scheduled_count_ > 0) {
     --scheduled_count_;
     scheduled_bytes_ -= estimate_window_bytes(blocks_.front().get_block());
@@ -299,6 +320,9 @@ void BlockDownload::remove_first_block() {
   }
   if (summarized_count_ > 0) --summarized_count_;
   blocks_.pop_front();
+  FURROW_ASSERT(!blocks_.empty() || (scheduled_bytes_ == 0 && queued_summary_bytes_ == 0),
+                "no block is left, but scheduled_bytes={} queued_summary_bytes={}", scheduled_bytes_,
+                queued_summary_bytes_);
 }
 
 }  // namespace furrow::sync

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "sync/download_context.h"
+#include "sync/size_limit.h"
 
 namespace furrow::sync {
 
@@ -16,6 +17,9 @@ class BlockDownload {
   static constexpr std::size_t kMaxQueuedSummaryBytes = 2 * kMebibyte;
   // Further proofs in a response are ignored, which bounds its signature checks.
   static constexpr std::size_t kMaxProofsPerResponse = 64;
+  // A proof of more blocks is accepted only if other peers have no shorter one. The node stores it as one commit, and
+  // gives each of its blocks a proof with the headers of all later ones.
+  static constexpr std::size_t kExpectedProofBlocks = 64;
   // All blocks of a commit are held in memory, so a peer must not withhold the certificates between them. Honest
   // commits exceed Genesis::max_uncommitted_bytes by at most execution's backlog, which is less than this.
   static constexpr std::uint64_t kMaxCommitExcessBytes = 128 * kMebibyte;
@@ -53,6 +57,7 @@ class BlockDownload {
     std::size_t missing_batch_count = 0;
     std::optional<SyncRequestId> results_request_id;
     std::optional<PartialResults> partial_results;
+    SizeLimit results_limit;
 
     [[nodiscard]] Height get_height() const { return executed.committed.header.height; }
     [[nodiscard]] const BlockContent& get_block() const { return *executed.committed.full_block.block; }
@@ -109,6 +114,7 @@ class BlockDownload {
   // The payload of the summarized blocks after the last certificate among them.
   std::uint64_t uncertified_bytes_ = 0;
   std::list<BatchTask> batch_tasks_;
+  SizeLimit proof_limit_;  // For the proof that follows blocks_.
   std::optional<SyncRequestId> headers_request_id_;
   std::optional<SyncRequestId> summaries_request_id_;
 };

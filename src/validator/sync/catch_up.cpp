@@ -1,5 +1,6 @@
 #include "sync/catch_up.h"
 
+#include "common/assert.h"
 #include "common/log.h"
 
 namespace furrow::sync {
@@ -18,12 +19,14 @@ void CatchUp::open_storage(StorageOpened opened, MonotonicTime now) {
 }
 
 void CatchUp::note_executed_height(Height height, MonotonicTime now) {
+  FURROW_ASSERT(height >= executed_height_, "height={} executed_height={}", height, executed_height_);
   executed_height_ = height;
   applied_height_ = std::max(applied_height_, height);
   progress_time_ = now;
 }
 
 void CatchUp::note_stored_height(Height height) {
+  FURROW_ASSERT(height >= stored_height_, "height={} stored_height={}", height, stored_height_);
   stored_height_ = height;
   for (; !unstored_commits_.empty() && unstored_commits_.front().height <= height; unstored_commits_.pop_front()) {
     unstored_bytes_ -= unstored_commits_.front().window_bytes;
@@ -31,6 +34,7 @@ void CatchUp::note_stored_height(Height height) {
 }
 
 void CatchUp::handle_stored_blocks(StoredBlocksRead read) {
+  FURROW_ASSERT(is_log_read_pending_, "the blocks above height {} answer no read", read.after_height);
   is_log_read_pending_ = false;
   is_log_gap_reached_ = read.commits.empty();
   if (is_log_gap_reached_) missing_after_height_ = read.after_height;
@@ -43,6 +47,7 @@ void CatchUp::handle_stored_chunk(StoredSnapshotChunkRead read) {
 }
 
 void CatchUp::remove_peer(PeerIndex peer) {
+  gap_poll_.remove_peer(peer);
   if (snapshot_download_ && context_.component.chain.is_validator(peer))
     snapshot_download_->get_sources().note_link_loss(peer);
 }
@@ -69,8 +74,7 @@ void CatchUp::advance(NextDeadline& deadline) {
     block_download_.reset();
     snapshot_download_.reset();
     snapshot_attempts_ = {};
-    gap_poll_.set_snapshot_bytes(0);
-    gap_poll_.clear_answers();
+    gap_poll_.reset();
     progress_time_ = deadline.get_now();
     return;
   }
@@ -141,12 +145,15 @@ void CatchUp::choose_first_snapshot(NextDeadline& deadline) {
   stored_snapshot_->allow_completion();
 }
 
-bool CatchUp::check_stall(NextDeadline& deadline) {
+Duration CatchUp::get_stall_timeout() const {
+  if (applied_height_ != executed_height_) return kStallTimeout;
+  if (gap_poll_.are_blocks_available()) return ResponseTimer::kMaxTimeout;
   // The few peers that are ahead may all lack the blocks, and be outvoted in the poll by those that are behind too.
-  const bool may_need_snapshot = applied_height_ == executed_height_ && gap_poll_.count_large_answers() > 0;
-  if (!context_.pool.poll_stall_timer(progress_time_, may_need_snapshot ? GapPoll::kPollInterval : kStallTimeout,
-                                      deadline))
-    return false;
+  return gap_poll_.count_large_answers() > 0 ? GapPoll::kPollInterval : kStallTimeout;
+}
+
+bool CatchUp::check_stall(NextDeadline& deadline) {
+  if (!context_.pool.poll_stall_timer(progress_time_, get_stall_timeout(), deadline)) return false;
   progress_time_ = deadline.get_now();
   deadline.schedule_wakeup(progress_time_ + kStallTimeout);
   if (applied_height_ == executed_height_) return stored_height_ == executed_height_ && !is_log_read_pending_;
@@ -200,6 +207,9 @@ void CatchUp::advance_blocks(NextDeadline& deadline) {
 void CatchUp::apply_commit(ApplyCommittedBlocks commit) {
   const Height height = commit.certificate->get_committed_height();
   if (height <= applied_height_) return;
+  const Height parent_height = commit.blocks.front().full_block.block->parent_height;
+  FURROW_ASSERT(parent_height <= applied_height_ && commit.blocks.back().header.height == height,
+                "parent_height={} applied_height={} certified_height={}", parent_height, applied_height_, height);
   applied_height_ = height;
   UnstoredCommit& unstored = unstored_commits_.emplace_back(UnstoredCommit{height});
   for (const CommittedBlock& block : commit.blocks)

@@ -50,6 +50,7 @@ class CatchUp {
   bool advance_snapshots(NextDeadline& deadline);
   void advance_snapshot_download(NextDeadline& deadline);
   void choose_first_snapshot(NextDeadline& deadline);
+  [[nodiscard]] Duration get_stall_timeout() const;
   // Returns whether the blocks seem to be unavailable.
   bool check_stall(NextDeadline& deadline);
   [[nodiscard]] bool needs_snapshot(NextDeadline& deadline);

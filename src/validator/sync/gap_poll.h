@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sync/download_context.h"
 
 namespace furrow::sync {
@@ -13,7 +15,12 @@ class GapPoll {
 
   explicit GapPoll(const DownloadContext& context) : context_{context} {}
 
-  void add_answer(PeerIndex peer, const GapResponse& response) { answers_[peer] = response.gap_bytes; }
+  void add_answer(PeerIndex peer, const GapResponse& response) {
+    answers_[peer] = response.gap_bytes;
+    block_holders_.erase(peer);
+    if (response.gap_bytes > 0 && response.gap_bytes <= get_max_gap_bytes()) block_holders_.insert(peer);
+  }
+  void remove_peer(PeerIndex peer) { block_holders_.erase(peer); }
   // A gap below the size of a snapshot is not large. On a slow link, one download would otherwise lead to the next.
   void set_snapshot_bytes(std::uint64_t size_bytes) { snapshot_bytes_ = size_bytes; }
   void clear_answers() { answers_.clear(); }
@@ -38,18 +45,39 @@ class GapPoll {
   }
 
   [[nodiscard]] std::size_t count_large_answers() const {
-    const auto is_large = [&](const auto& answer) {
-      return answer.second > std::max(context_.options.snapshot_sync_gap_bytes, snapshot_bytes_);
-    };
-    return std::ranges::count_if(answers_, is_large);
+    return std::ranges::count_if(answers_, [&](const auto& answer) { return answer.second > get_max_gap_bytes(); });
+  }
+
+  // Whether more peers than can be faulty last answered that they hold the missing blocks.
+  [[nodiscard]] bool are_blocks_available() const {
+    const Chain& chain = context_.component.chain;
+    return block_holders_.size() > (chain.is_validator(context_.component.self)
+                                        ? chain.get_max_faulty_count()
+                                        : context_.links.get_connected_peers().size() / 3);
+  }
+
+  // Forgets everything about the catch-up that has ended.
+  void reset() {
+    answers_.clear();
+    block_holders_.clear();
+    snapshot_bytes_ = 0;
   }
 
  private:
-  // A tie could be f false answers of 2f.
-  [[nodiscard]] bool is_median_large() const { return 2 * count_large_answers() > answers_.size(); }
+  [[nodiscard]] std::uint64_t get_max_gap_bytes() const {
+    return std::max(context_.options.snapshot_sync_gap_bytes, snapshot_bytes_);
+  }
+  // A tie could be f false answers of 2f. A holder's previous answer stands until its next one arrives.
+  [[nodiscard]] bool is_median_large() const {
+    const auto late_count =
+        std::ranges::count_if(block_holders_, [&](PeerIndex peer) { return !answers_.contains(peer); });
+    return 2 * count_large_answers() > answers_.size() + late_count;
+  }
 
   DownloadContext context_;
   std::map<PeerIndex, std::uint64_t> answers_;
+  // Kept from poll to poll, because on a slow link the answers queue behind the blocks.
+  std::set<PeerIndex> block_holders_;
   std::uint64_t snapshot_bytes_ = 0;
   MonotonicTime next_poll_time_ = MonotonicTime::min();
 };

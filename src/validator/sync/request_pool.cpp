@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/assert.h"
 #include "common/log.h"
 
 namespace furrow::sync {
@@ -18,6 +19,8 @@ RequestPool::RequestPool(const ComponentContext& context, SyncRequestId first_re
     : outbox_{context.outbox},
       invalid_responses_{
           context.metrics.get_counter("sync_invalid_responses_total", "Sync responses that failed verification.")},
+      oversized_responses_{context.metrics.get_counter("sync_oversized_responses_total",
+                                                       "Sync responses that were far larger than expected.")},
       overdue_requests_{context.metrics.get_counter("sync_overdue_requests_total",
                                                     "Sync requests that a peer did not answer in time.")},
       generator_{context.random_seed + first_request_id},
@@ -119,6 +122,12 @@ bool RequestPool::finish_request(PeerIndex peer, SyncRequestId request_id, Monot
       state.unavailable_backoff = kMinUnavailableBackoff;
       if (!request.is_superseded) record_response_time(request, now);
       break;
+    case ResponseQuality::continuation:
+      break;
+    case ResponseQuality::oversized:
+      state.slow_until = now + kSlowPeerPenalty;
+      oversized_responses_.add();
+      break;
     case ResponseQuality::unavailable:
       last_unavailable_time_ = now;
       state.retry_time = now + state.unavailable_backoff;
@@ -145,8 +154,11 @@ void RequestPool::cancel_requests(PeerIndex peer) {
 
 RequestPool::Requests::iterator RequestPool::erase_request(Requests::iterator request) {
   Peer& peer = peers_[request->second.peer];
+  std::size_t& state_count = request->second.is_overdue ? peer.overdue_count : awaited_count_;
+  FURROW_ASSERT(peer.request_count > 0 && state_count > 0, "request {} to peer {} is not counted", request->first,
+                request->second.peer);
   --peer.request_count;
-  --(request->second.is_overdue ? peer.overdue_count : awaited_count_);
+  --state_count;
   return requests_.erase(request);
 }
 

@@ -12,8 +12,16 @@ namespace furrow::sync {
 
 using SyncRequestId = std::uint64_t;
 
-// What a response was worth. `useful` includes a valid response that another peer's has made redundant.
-enum class ResponseQuality : std::uint8_t { useful, unavailable, invalid };
+enum class ResponseQuality : std::uint8_t {
+  // Includes a valid response that another peer's has made redundant.
+  useful,
+  // Continues an earlier response. Its peer was not chosen at random, so its delay does not change the timeout.
+  continuation,
+  // Another peer probably has a much smaller one.
+  oversized,
+  unavailable,
+  invalid,
+};
 
 // Sends each request to a random peer that has been answering well, and tells its caller when to send it again.
 //
@@ -35,7 +43,7 @@ class RequestPool {
   static constexpr std::size_t kCongestionPeerCount = 8;
   // A later response is ignored.
   static constexpr Duration kResponseTimeout = 2 * ResponseTimer::kMaxTimeout;
-  // For this long after an overdue request, a peer is used only if no other one can be.
+  // For this long after an overdue request or an oversized response, a peer is used only if no other one can be.
   static constexpr Duration kSlowPeerPenalty = std::chrono::seconds{10};
   static constexpr Duration kInvalidResponsePenalty = std::chrono::seconds{60};
   static constexpr Duration kMinUnavailableBackoff = std::chrono::milliseconds{5};
@@ -94,6 +102,7 @@ class RequestPool {
 
   Outbox& outbox_;
   Metric& invalid_responses_;
+  Metric& oversized_responses_;
   Metric& overdue_requests_;
   std::mt19937_64 generator_;
   SyncRequestId next_request_id_;

@@ -20,7 +20,7 @@ SyncServer::SyncServer(const ComponentContext& context, const Options& options)
           context.metrics.get_counter("sync_served_bytes_total", "Bytes read to answer peers' sync requests.")},
       refused_requests_{
           context.metrics.get_counter("sync_refused_requests_total", "Sync requests that found their queue full.")},
-      pacer_{options.serve_bytes_per_s, kServingBurst},
+      pacer_{make_pacer(options.serve_bytes_per_s, kServingBurst)},
       snapshots_{context} {}
 
 void SyncServer::open_storage(std::shared_ptr<const QuorumCertificate> certificate) {
@@ -109,7 +109,7 @@ void SyncServer::finish_read(SyncResponseBody body, std::uint64_t cost_bytes, Mo
 
 void SyncServer::charge_peer(PeerIndex peer, std::uint64_t cost_bytes, MonotonicTime now) {
   served_bytes_.add(static_cast<std::int64_t>(cost_bytes));
-  pacer_.charge_bytes(std::max(cost_bytes, kMinRequestCostBytes), now);
+  pacer_.charge_tokens(std::max(cost_bytes, kMinRequestCostBytes), now);
   queue_.charge_peer(peer, std::max(cost_bytes, kMinRequestCostBytes));
 }
 

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "common/byte_pacer.h"
+#include "common/token_bucket.h"
 #include "sync/options.h"
 #include "sync/serving_queue.h"
 #include "sync/snapshot_server.h"
@@ -46,7 +46,7 @@ class SyncServer {
   std::uint64_t response_bytes_;
   Metric& served_bytes_;
   Metric& refused_requests_;
-  BytePacer pacer_;
+  TokenBucket pacer_;
   SnapshotServer snapshots_;
   ServingQueue queue_;
   std::optional<PendingRead> pending_read_;

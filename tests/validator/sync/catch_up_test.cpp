@@ -237,6 +237,24 @@ TEST_F(CatchUpTest, PrunedPeersServeASnapshotAndWhatHistoryTheyKeep) {
       find_history_difference(*client->get_history(), chain.network, std::span{blocks}.subspan(lost_height_count)), "");
 }
 
+TEST_F(CatchUpTest, OnePruningPeerCausesNoSnapshotDownloadOnASlowLink) {
+  chain.append_commits(4, {.block_count = 16, .padding_bytes = 10'000});
+  link_bytes_per_s = 60'000;
+  behaviors[1] = [](SyncPeerMessage& message) {
+    if (auto* const gap = find_response_body<GapResponse>(message)) {
+      gap->gap_bytes = UINT64_MAX;
+    } else if (auto* const response = std::get_if<SyncResponse>(&message)) {
+      response->body = UnavailableResponse{};
+    }
+    return 0s;
+  };
+  behaviors[2] = behaviors[3] = [](SyncPeerMessage& message) {
+    return find_response_body<HeadersResponse>(message) == nullptr ? 0s : 4s;
+  };
+  connect_and_catch_up();
+  EXPECT_EQ(count_requests<SnapshotPieceRequest>(), 0U);
+}
+
 TEST_F(CatchUpTest, LostHistoryIsReportedUntilAPeerHasItAndDoesNotBlockOlderGaps) {
   options.storage = {.segment_bytes = 1, .snapshot_interval_blocks = 2, .min_compaction_gain_percent = 100};
   server_options.storage = options.storage;
