@@ -4,9 +4,10 @@
 #include <benchmark/benchmark.h>
 
 #include <ctime>
+#include <numeric>
 
 #include "exchange/exchange.h"
-#include "workload/generator.h"
+#include "workload/leveraged_positions.h"
 
 namespace furrow::exchange {
 namespace {
@@ -28,11 +29,11 @@ PublicKey make_key(std::uint64_t number) {
 }
 
 ExchangeConfig make_config() {
-  ExchangeConfig config = make_default_config(kMarketCount, make_key(kAccountCount), {make_key(kAccountCount + 1)});
+  ExchangeConfig config = make_default_config(kMarketCount, make_key(UINT64_MAX), {make_key(UINT64_MAX - 1)});
   config.limits.max_orders_per_account = kMaxLimit;
   config.is_initial_price_tradable = true;
   config.allows_deposit_without_id = true;
-  config.funding_interval_ms = 5'000;
+  config.funding_interval_ms = 60'000;
   return config;
 }
 
@@ -46,13 +47,22 @@ struct BlockCost {
 // An exchange with the accounts and resting orders of a workload.
 class LoadedExchange {
  public:
-  LoadedExchange(const workload::WorkloadOptions& options, std::size_t actions_per_request)
-      : population_{options, config_}, generator_{population_, {.actions_per_request = actions_per_request}} {
+  LoadedExchange(const workload::WorkloadOptions& options, std::size_t actions_per_request,
+                 double volatility = workload::PriceOptions::kRealisticVolatility)
+      : population_{workload::make_realistic(options), config_},
+        generator_{population_, {.actions_per_request = actions_per_request, .prices = {.volatility = volatility}}} {
     // Account ids are unrelated to activity, as on a real chain.
     std::vector<workload::AccountIndex> accounts = population_.list_accounts();
     std::ranges::shuffle(accounts, workload::Random{1});
     for (const workload::AccountIndex account : accounts) {
       add_setup_request(config_.bridge_key, {Deposit{make_key(account), population_.get_deposit_amount(account)}});
+    }
+    const std::vector<workload::LeveragedPosition> positions = plan_leveraged_positions(population_);
+    for (workload::PlannedRequest& request : plan_counterparty_orders(population_, positions))
+      add_setup_request(make_key(request.account), std::move(request.actions));
+    for (const auto& [account, collateral, order] : positions) {
+      add_setup_request(config_.bridge_key, {Deposit{make_key(account), collateral}});
+      add_setup_request(make_key(account), {order});
     }
     for (workload::PlannedRequest& request : generator_.generate_preload()) {
       add_setup_request(make_key(request.account), std::move(request.actions));
@@ -65,14 +75,15 @@ class LoadedExchange {
     if (action_count_ >= kSetupActionsPerBlock) execute_block();
   }
 
-  // One block in four has an oracle update.
-  BlockCost execute_flow_block(std::size_t action_count) {
-    if (height_.value % 4 == 0) add_request(config_.oracle_keys[0], {generator_.generate_oracle_update(time_ms_)});
+  // The oracle publishes once a second.
+  BlockCost execute_flow_block(std::size_t action_count, UnixTimeMs interval_ms = kBlockIntervalMs) {
+    if (time_ms_ % 1'000 < interval_ms)
+      add_request(config_.oracle_keys[0], {generator_.generate_oracle_update(time_ms_)});
     while (action_count_ < action_count) {
-      auto request = generator_.generate_request(time_ms_ + (action_count_ * kBlockIntervalMs / action_count));
+      auto request = generator_.generate_request(time_ms_ + (action_count_ * interval_ms / action_count));
       add_request(make_key(request.account), std::move(request.actions));
     }
-    return execute_block();
+    return execute_block(interval_ms);
   }
 
   BlockCost execute_block(UnixTimeMs interval_ms = kBlockIntervalMs) {
@@ -108,7 +119,6 @@ class LoadedExchange {
     generator_.set_price_ratio(ratio);
     add_request(config_.oracle_keys[0], {generator_.generate_oracle_update(time_ms_)});
   }
-  [[nodiscard]] const workload::Population& get_population() const { return population_; }
   [[nodiscard]] const state::Store& get_store() const { return store_; }
   [[nodiscard]] auto create_reader() const { return exchange_.create_reader(store_.create_view()); }
 
@@ -164,39 +174,34 @@ void execute_flow(benchmark::State& state) {
   state.counters["total_mib"] = static_cast<double>(exchange.get_store().get_used_bytes()) / kMebibyte;
 }
 
-// Every account holds a long position, one in 100 at 9x leverage. Then all prices drop by 20%.
-void liquidate_after_price_drop(benchmark::State& state) {
-  constexpr std::uint32_t kLeveragedCount = kAccountCount / 100;
-  constexpr double kMaxBlockCount = 100;
-  constexpr Price kPrice = Price{100'000};
-  constexpr Quantity kLots{1'000};
-  constexpr Amount kLeveragedCollateral = kPrice.value * kLots.value / 9;
-  LoadedExchange exchange{{kAccountCount, kOrderCount}, 1};
-  exchange.set_price_ratio(1);
-  for (std::uint32_t account = 1; account < kAccountCount; ++account) {
-    // The first half includes the makers, whose orders need margin.
-    const bool is_leveraged = account >= kAccountCount / 2 && account % (kAccountCount / 2 / kLeveragedCount) == 0;
-    const PlaceOrder bid{{static_cast<std::uint16_t>(account % kMarketCount)}, Side::buy, kPrice, kLots, {UINT64_MAX}};
-    PlaceOrder ask = bid;
-    ask.side = Side::sell;
-    exchange.add_setup_request(make_key(0), {ask});
-    exchange.add_setup_request(make_key(account), {bid});
-    if (is_leveraged) {
-      exchange.add_setup_request(
-          make_key(account), {Withdraw{exchange.get_population().get_deposit_amount(account) - kLeveragedCollateral}});
-    }
+// Executes 200 actions in each block of 10 ms, and returns the CPU time.
+double measure_daily_load(benchmark::State& state, LoadedExchange& exchange, const std::string& name,
+                          std::size_t block_count) {
+  std::vector<double> times_ms;
+  while (times_ms.size() < block_count) {
+    const BlockCost cost = exchange.execute_flow_block(200, 10);
+    times_ms.push_back(1'000 * cost.seconds);
+    state.counters["liquidations"] += cost.liquidation_count;
   }
-  for (int count = 0; count < 8; ++count) exchange.execute_block();
+  std::ranges::sort(times_ms);
+  const double total_ms = std::reduce(times_ms.begin(), times_ms.end());
+  state.counters[name + "_mean_ms"] = total_ms / static_cast<double>(block_count);
+  state.counters[name + "_p50_ms"] = times_ms[block_count / 2];
+  state.counters[name + "_p99_ms"] = times_ms[block_count * 99 / 100];
+  state.counters[name + "_max_ms"] = times_ms.back();
+  return total_ms / 1'000;
+}
+
+// One minute on each side of a 20% drop of all prices.
+void execute_daily_load(benchmark::State& state) {
+  LoadedExchange exchange{
+      {kAccountCount, kOrderCount}, 1, state.range(0) != 0 ? workload::PriceOptions::kRealisticVolatility : 0};
+  for (int count = 0; count < 400; ++count) exchange.execute_flow_block(5'000);
   for ([[maybe_unused]] auto iteration : state) {
+    double seconds = measure_daily_load(state, exchange, "before", 6'000);
     exchange.set_price_ratio(0.8);
-    double max_seconds = 0;
-    for (double liquidation_count = 0; liquidation_count < kLeveragedCount; state.counters["blocks"] += 1) {
-      if (state.counters["blocks"] == kMaxBlockCount) return state.SkipWithError("accounts remain unliquidated");
-      const BlockCost cost = exchange.execute_block();
-      liquidation_count += cost.liquidation_count;
-      max_seconds = std::max(max_seconds, cost.seconds);
-    }
-    state.SetIterationTime(max_seconds);
+    seconds += measure_daily_load(state, exchange, "crash", 200);
+    state.SetIterationTime(seconds + measure_daily_load(state, exchange, "after", 6'000));
   }
 }
 
@@ -213,7 +218,7 @@ void move_prices_with_dust_positions(benchmark::State& state) {
   constexpr std::uint64_t kFirstKeyNumber = 2 * kAccountCount;
   constexpr Amount kCollateral = kMarketCount * 2'001'000;
   const auto account_count = static_cast<std::uint64_t>(state.range(0));
-  LoadedExchange exchange{{1, 0}, 1};
+  LoadedExchange exchange{{1, 0}, 1, 0};
   for (std::uint64_t number = 0; number < account_count; ++number) {
     exchange.add_setup_request(make_config().bridge_key, {Deposit{make_key(kFirstKeyNumber + number), kCollateral}});
     for (MarketId market; market.value < kMarketCount; ++market.value) {
@@ -306,8 +311,13 @@ BENCHMARK(move_prices_with_dust_positions)
     ->UseManualTime()
     ->Unit(benchmark::kMillisecond);
 BENCHMARK(cancel_all_of_busiest_account)->Iterations(4)->UseManualTime()->Unit(benchmark::kMillisecond);
-// The time is that of the slowest block.
-BENCHMARK(liquidate_after_price_drop)->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
+BENCHMARK(execute_daily_load)
+    ->ArgName("moving_prices")
+    ->Arg(0)
+    ->Arg(1)
+    ->Iterations(1)
+    ->UseManualTime()
+    ->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace furrow::exchange

@@ -12,14 +12,18 @@ bool is_account_table_full(const BlockContext& block) {
   return block.state.accounts.get_count(kNewestLayer) >= block.limits.max_accounts;
 }
 
+enum class CreditKind { deposit, transfer };
+
 // `id` is the account of `key`, or nothing to create one.
-AccountHandle credit_account(BlockContext& block, const PublicKey& key, std::optional<AccountId> id, Amount amount) {
+AccountHandle credit_account(BlockContext& block, const PublicKey& key, std::optional<AccountId> id, Amount amount,
+                             CreditKind kind) {
   State& state = block.state;
   const AccountHandle account = state.accounts.mutate_account(id ? *id : state.accounts.add_account(key));
-  if (!id) state.allowances.initialize_account(*account.record, block.globals.time_ms);
-  // The amount earns no allowance for the time before it arrived.
-  state.allowances.refill_account(*account.record, block.globals.time_ms);
+  // The amount earns no allowance for the time before it arrived, so moving collateral around gains nothing.
+  const auto old_allowance = id ? std::optional{block.compute_allowance(*account.record)} : std::nullopt;
   account->collateral += amount;
+  block.compute_allowance(*account.record)
+      .apply_credit(state.amounts, *account.record, old_allowance, kind == CreditKind::deposit ? amount : 0);
   return account;
 }
 
@@ -39,21 +43,6 @@ Rejection check_debit(BlockContext& block, AccountHandle account, Amount amount,
   return std::nullopt;
 }
 
-bool are_withdrawals_suspended(const BlockContext& block) {
-  // Between new mark prices and their liquidation pass, the deficit is unknown.
-  const bool is_pass_due =
-      block.globals.block_step == BlockStep::mark_prices && block.globals.needs_liquidation_pass != 0;
-  return is_pass_due || block.state.get_uncovered_deficit(block.globals) != 0;
-}
-
-// Returns whether the account has had no position since covered_height, when the exchange could pay every account.
-bool is_idle(const BlockContext& block, const Account& account) {
-  const Height covered_height = block.globals.covered_height;
-  if (covered_height.value == 0 || account.has_position != 0) return false;
-  return account.portfolio == kNoSlot ||
-         block.state.portfolios.get_portfolio(kNewestLayer, account.portfolio).last_fill_height <= covered_height;
-}
-
 void debit_account(BlockContext& block, AccountHandle account, Amount amount) {
   account->collateral -= amount;
   block.state.portfolios.request_margin_check(*account.record);
@@ -66,13 +55,27 @@ void pay_entry_fee(BlockContext& block, AccountHandle account, Amount fee) {
   block.events.emplace_back(EntryFeePaid{account.allocate_stamp(), fee});
 }
 
+Rejection credit_deposit(BlockContext& block, ActionIndex index, const Deposit& action) {
+  State& state = block.state;
+  if (action.amount <= 0 ||
+      block.globals.net_deposits + state.config.initial_insurance_fund + action.amount > kMaxNetDeposits) {
+    return RejectReason::invalid_amount;
+  }
+  const std::optional<AccountId> id = state.accounts.find_by_owner_key(kNewestLayer, action.recipient);
+  if (!id && action.amount < state.amounts.entry_fee) return RejectReason::deposit_below_entry_fee;
+  if (!id && is_account_table_full(block)) return RejectReason::account_limit;
+  const Amount fee = id ? 0 : get_table_entry_fee(block, state.accounts.get_count(kNewestLayer));
+  const AccountHandle account = credit_account(block, action.recipient, id, action.amount, CreditKind::deposit);
+  block.globals.net_deposits += action.amount;
+  pay_entry_fee(block, account, fee);
+  block.events.emplace_back(Deposited{index, account.allocate_stamp(), action.amount});
+  return std::nullopt;
+}
+
 }  // namespace
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const Withdraw& action) {
   if (const Rejection rejection = check_debit(block, context.account, action.amount)) return rejection;
-  if (are_withdrawals_suspended(block) && !is_idle(block, *context.account.record)) {
-    return RejectReason::withdrawals_suspended;
-  }
   debit_account(block, context.account, action.amount);
   block.globals.net_deposits -= action.amount;
   block.events.emplace_back(Withdrawn{context.index, context.account.allocate_stamp(), action.amount});
@@ -85,15 +88,11 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   if (recipient_id == account.id) return RejectReason::self_transfer;
   const Amount fee = recipient_id ? 0 : block.state.amounts.entry_fee;
   if (const Rejection rejection = check_debit(block, account, action.amount, fee)) return rejection;
-  // An idle recipient could withdraw the amount. A new account is idle.
-  if (are_withdrawals_suspended(block) && !is_idle(block, *account.record) &&
-      is_idle(block, recipient_id ? block.state.accounts.get_account(kNewestLayer, *recipient_id) : Account{})) {
-    return RejectReason::withdrawals_suspended;
-  }
   if (!recipient_id && is_account_table_full(block)) return RejectReason::account_limit;
   pay_entry_fee(block, account, fee);
   debit_account(block, account, action.amount);
-  const AccountHandle recipient = credit_account(block, action.recipient, recipient_id, action.amount);
+  const AccountHandle recipient =
+      credit_account(block, action.recipient, recipient_id, action.amount, CreditKind::transfer);
   block.events.emplace_back(
       Transferred{context.index, account.allocate_stamp(), recipient.allocate_stamp(), action.amount});
   return std::nullopt;
@@ -134,29 +133,16 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
 
 Rejection execute_system_action(BlockContext& block, const PublicKey& signer, ActionIndex index,
                                 const Deposit& action) {
-  State& state = block.state;
-  if (signer != state.config.bridge_key) return RejectReason::unauthorized;
-  if (action.amount <= 0 ||
-      block.globals.net_deposits + state.config.initial_insurance_fund + action.amount > kMaxNetDeposits) {
-    return RejectReason::invalid_amount;
-  }
-  const std::optional<AccountId> id = state.accounts.find_by_owner_key(kNewestLayer, action.recipient);
-  if (!id && action.amount < state.amounts.entry_fee) return RejectReason::deposit_below_entry_fee;
-  if (!id && is_account_table_full(block)) return RejectReason::account_limit;
-  const Amount fee = id ? 0 : get_table_entry_fee(block, state.accounts.get_count(kNewestLayer));
-  const AccountHandle account = credit_account(block, action.recipient, id, action.amount);
-  block.globals.net_deposits += action.amount;
-  pay_entry_fee(block, account, fee);
-  state.allowances.credit_deposit(*account.record, action.amount);
-  block.events.emplace_back(Deposited{index, account.allocate_stamp(), action.amount});
-  return std::nullopt;
+  const ExchangeConfig& config = block.state.config;
+  if (signer != config.bridge_key || !config.allows_deposit_without_id) return RejectReason::unauthorized;
+  return credit_deposit(block, index, action);
 }
 
 Rejection execute_system_action(BlockContext& block, const PublicKey& signer, ActionIndex index,
                                 const DepositOnce& action) {
   if (signer != block.state.config.bridge_key) return RejectReason::unauthorized;
   if (block.state.deposit_ids.is_duplicate(action.deposit_id)) return RejectReason::duplicate_deposit;
-  const Rejection rejection = execute_system_action(block, signer, index, Deposit{action.recipient, action.amount});
+  const Rejection rejection = credit_deposit(block, index, {action.recipient, action.amount});
   if (!rejection) block.state.deposit_ids.add_id(action.deposit_id);
   return rejection;
 }

@@ -18,13 +18,13 @@ struct Account {
   std::uint32_t order_count;
   std::uint32_t recorded_cancel_count;
   std::uint32_t allowance_period;  // Of the last refill, modulo 2^32.
-  std::int32_t allowance_points;
-  Slot portfolio;  // kNoSlot until the first fill.
+  std::int32_t allowance_points;   // Allowance defines their meaning.
+  Slot portfolio;                  // kNoSlot until the first fill.
   std::uint32_t trade_key_count : 30;
   std::uint32_t has_position : 1;
   std::uint32_t has_unfinished_cancel_all : 1;
 
-  // While this is true the account's orders cannot fill, and it cannot place or replace any.
+  // While this is true the account's orders cannot fill, and no new one can rest.
   [[nodiscard]] bool is_cancelling_all(UnixTimeMs time_ms) const {
     return has_unfinished_cancel_all != 0 || (cancel_all_deadline_ms != 0 && cancel_all_deadline_ms <= time_ms);
   }

@@ -17,7 +17,8 @@ inline constexpr std::int64_t kMaxFundingIndex = 1LL << 61U;
 // The latest time that an order, a recorded cancel or a scheduled cancel-all can name.
 inline constexpr UnixTimeMs kMaxTimeMs = 1ULL << 47U;
 
-// Budgets and allowances are renewed once per period of block time, whatever the block rate is.
+inline constexpr UnixTimeMs kSecondMs = 1'000;
+// Allowances are refilled once per period of block time, whatever the block rate is.
 inline constexpr std::int64_t kPeriodMs = 250;
 inline constexpr std::int64_t kPeriodsPerSecond = 1'000 / kPeriodMs;
 

@@ -15,9 +15,10 @@ namespace furrow::exchange {
 [[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context,
                                        const CancelAllInMarket& action);
 
-// Cancels max_matches_per_order of the account's orders, and more while the bulk cancel budget lasts. Any others can no
-// longer fill, and later blocks cancel them.
-void cancel_all_orders(BlockContext& block, AccountHandle account, CancelReason reason);
+// Cancels up to `max_count` of the account's orders and returns their number. Any others can no longer fill, and later
+// blocks cancel them.
+std::uint32_t cancel_all_orders(BlockContext& block, AccountHandle account, CancelReason reason,
+                                std::uint32_t max_count);
 
 // Runs at the start of each block: due cancel-alls, unfinished cancel-alls, expired orders, expired recorded cancels.
 void run_timed_cancels(BlockContext& block);

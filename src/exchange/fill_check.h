@@ -21,25 +21,25 @@ struct PartyRisk {
 
   [[nodiscard]] PartyRisk compute_risk_after(const FillTerms& terms, const LotValues& values) const {
     const SignedQuantity new_size = size + (get_sign(terms.side) * static_cast<SignedQuantity>(terms.quantity.value));
-    return {{risk.equity - terms.loss,
-             risk.initial_margin + values.compute_initial_margin(new_size) - values.compute_initial_margin(size),
-             risk.maintenance_margin + values.compute_maintenance_margin(new_size) -
-                 values.compute_maintenance_margin(size)},
-            new_size};
+    PartyRisk party{risk, new_size};
+    party.risk.equity -= terms.loss;
+    party.risk.add_margins(size, values, -1);
+    party.risk.add_margins(new_size, values, 1);
+    return party;
   }
 
-  // Returns why the party cannot make this fill, or nothing if it can.
-  [[nodiscard]] std::optional<CancelReason> check_fill(const FillTerms& terms, const LotValues& values) const {
-    const bool is_reducing = terms.quantity <= compute_reducible_quantity(size, terms.side);
-    if (values.is_stale && !is_reducing) return CancelReason::market_stale;
-    if (risk.equity < 0) return CancelReason::insufficient_margin;
+  [[nodiscard]] bool can_fill(const FillTerms& terms, const LotValues& values) const {
     const AccountRisk new_risk = compute_risk_after(terms, values).risk;
-    if (new_risk.equity >= new_risk.initial_margin + (is_reducing ? 0 : terms.reserved_margin)) return std::nullopt;
-    // The closed lots may lose their share of the equity, which leaves the leverage of the others as it was.
-    const Int128 released_margin = Int128{terms.quantity.value} * values.maintenance_margin;
-    if (is_reducing && terms.loss <= compute_share(risk.equity, released_margin, risk.maintenance_margin))
-      return std::nullopt;
-    return CancelReason::insufficient_margin;
+    const Int128 surplus = new_risk.equity - new_risk.initial_margin;
+    if (terms.quantity > compute_reducible_quantity(size, terms.side)) return surplus >= terms.reserved_margin;
+    if (surplus >= 0) return true;
+    // The closed lots may lose their share of the equity that the lag leaves, so the leverage of the others does not
+    // grow.
+    const Int128 equity = risk.equity - risk.lag;
+    if (equity < 0)
+      return terms.loss <= equity + compute_share(-equity, new_risk.maintenance_margin, risk.maintenance_margin);
+    return terms.loss <=
+           compute_share(equity, risk.maintenance_margin - new_risk.maintenance_margin, risk.maintenance_margin);
   }
 };
 

@@ -299,4 +299,15 @@ void Forest::prefetch_searches(PrefetchBatch<Search>& searches) const {
   }
 }
 
+PrefetchBatch<Slot> list_expired_slots(const Forest& queue, UnixTimeMs end_ms, std::size_t max_count) {
+  const TreeEntry end_entry = make_expiry_entry(std::min(end_ms, kMaxTimeMs + 1), 0, kNoSlot);
+  PrefetchBatch<Slot> slots;
+  queue.visit_entries(kNewestLayer, 0, {0, 0}, [&](TreeEntry entry) {
+    const bool is_listed = entry < end_entry && slots.size() < max_count;
+    if (is_listed) slots.push_back(entry.get_slot());
+    return is_listed;
+  });
+  return slots;
+}
+
 }  // namespace furrow::exchange

@@ -154,6 +154,13 @@ class Forest {
   mutable std::vector<LeafHint> leaf_hints_;  // By key hash. Only the store's thread uses them.
 };
 
+// Orders by a time up to kMaxTimeMs + 1, then by the low 48 bits of a sequence number.
+[[nodiscard]] constexpr TreeEntry make_expiry_entry(UnixTimeMs time_ms, std::uint64_t number, Slot slot) {
+  return {static_cast<std::uint32_t>(time_ms >> 16U), (time_ms << 48U) | (number & ((1ULL << 48U) - 1)), slot};
+}
+// Returns the first `max_count` slots with a time before `end_ms`. `queue` has one tree of make_expiry_entry().
+[[nodiscard]] PrefetchBatch<Slot> list_expired_slots(const Forest& queue, UnixTimeMs end_ms, std::size_t max_count);
+
 // Consecutive accounts share a tree, so that an account with few entries does not need a node of its own.
 inline constexpr std::uint32_t kAccountsPerTree = 64;
 [[nodiscard]] constexpr TreeIndex get_account_tree(AccountId account) { return account.value / kAccountsPerTree; }

@@ -5,19 +5,15 @@
 namespace furrow::exchange {
 namespace {
 
-void import_account(State& state, const AccountRecord& record, UnixTimeMs time_ms) {
+void import_account(State& state, const AccountRecord& record) {
   const AccountHandle account = state.accounts.mutate_account(state.accounts.add_account(record.owner));
   account->collateral = record.collateral;
   account->last_sequence = record.last_sequence.value;
-  state.allowances.initialize_account(*account.record, time_ms);
-  state.allowances.credit_deposit(*account.record, saturate_amount(record.collateral));
   state.accounts.set_cancel_all_deadline(account, record.cancel_all_deadline_ms);
   state.accounts.set_unfinished_cancel_all(account, record.has_unfinished_cancel_all);
   for (const PublicKey& key : record.trade_keys) state.accounts.add_trade_key(account, key);
-  // A liquidation pass finds bad debt through the portfolio.
-  if (record.last_fill_height.value != 0 || record.collateral < 0) {
-    state.portfolios.import_portfolio(account, record.last_fill_height, record.previous_fill_height);
-  }
+  if (record.last_fill_height.value != 0)
+    state.portfolios.add_portfolio(account, record.last_fill_height, record.previous_fill_height);
 }
 
 void import_position(State& state, const PositionRecord& record) {
@@ -42,6 +38,26 @@ void import_order(State& state, const OrderInfo& record) {
   state.orders.add_order(account, order);
 }
 
+// The fund raises each negative equity to 0. The accounts that are not idle then share the fund's debt by their equity.
+void write_down_debt(State& state, Globals& globals, std::span<const AccountRecord> records) {
+  const auto pay_fund = [&](AccountId id, Int128 amount) {
+    state.accounts.mutate_account(id)->collateral -= amount;
+    globals.insurance_fund_change += amount;
+  };
+  std::vector<Int128> weights;
+  Int128 total_weight = 0;
+  for (AccountId id{0}; id.value < records.size(); ++id.value) {
+    const Int128 equity = state.portfolios.compute_risk(state.accounts.get_account(kNewestLayer, id)).equity;
+    if (equity < 0) pay_fund(id, equity);
+    weights.push_back(equity < 0 || records[id.value].is_idle ? 0 : equity);
+    total_weight += weights.back();
+  }
+  const Int128 debt = std::min(-state.get_insurance_fund(globals), total_weight);
+  if (debt <= 0) return;
+  for (AccountId id{0}; id.value < records.size(); ++id.value)
+    pay_fund(id, debt - compute_share(debt, total_weight - weights[id.value], total_weight));
+}
+
 }  // namespace
 
 void Exchange::import_records(const StateRecords& records) {
@@ -57,15 +73,22 @@ void Exchange::import_records(const StateRecords& records) {
              .last_order_id = records.last_order_id,
              .last_trade_id = records.last_trade_id,
              .height = records.height,
-             .time_ms = records.time_ms};
-  state.markets.import_markets(records);
-  for (const AccountRecord& record : records.accounts) import_account(state, record, records.time_ms);
+             .time_ms = records.time_ms,
+             .pass_cursor = Portfolios::kFirstSlot};
+  state.markets.start_funding_interval(records.time_ms);
+  for (MarketId id{0}; id < state.config.get_end_market(); ++id.value)
+    state.markets.import_market(id, records.markets.at(id.value), records.time_ms);
+  for (const AccountRecord& record : records.accounts) import_account(state, record);
   for (const PositionRecord& record : records.positions) import_position(state, record);
   for (const OrderInfo& record : records.orders) import_order(state, record);
   for (const auto& [account, client_order_id, expiry_ms] : records.cancels) {
     state.recorded_cancels.add_record(state.accounts.mutate_account(account), client_order_id, expiry_ms,
                                       ++globals.recorded_cancel_number);
   }
+  // The ring is full if an id has left it, so the others evict this one again.
+  if (records.max_evicted_deposit_id) state.deposit_ids.add_id(*records.max_evicted_deposit_id);
+  for (const std::uint64_t id : records.deposit_ids) state.deposit_ids.add_id(id);
+  write_down_debt(state, globals, records.accounts);
 }
 
 }  // namespace furrow::exchange

@@ -2,185 +2,191 @@
 
 #include "common/assert.h"
 #include "exchange/cancel_actions.h"
-#include "exchange/deleveraging.h"
 #include "exchange/matching.h"
 
 namespace furrow::exchange {
 namespace {
 
-// Deleveraging leaves a part of a position only if that part needs this multiple of min_position_margin. Each further
-// price move can liquidate it again, so its capital has to bound that work.
-constexpr Int128 kMinRemainingMarginMultiple = 100;
+constexpr std::uint64_t kEventsPerLiquidationStep = 8;
+// An event takes as much budget as visiting this many positions.
+constexpr std::int64_t kEventCost = 64;
+// The account's other orders can no longer fill, and the timed cancels remove them.
+constexpr std::uint32_t kMaxCancelCount = 16;
 
-// Placing a resting order took allowance, so its event costs less budget. Otherwise a few thousand small orders at the
-// best price would delay all other liquidations.
-constexpr std::int64_t kBookEventsPerBudgetUnit = 16;
+// Returns the lots whose closing covers `shortfall` at the worst price and with the fee.
+Quantity compute_closed_quantity(SignedQuantity size, const LotValues& values, std::int32_t fee_ppm, Int128 shortfall) {
+  // Each further price move can liquidate the rest again. These two make its capital bound that work.
+  constexpr Int128 kMaxPartCount = 5;
+  constexpr Int128 kMinRemainingMarginMultiple = 100;
+  const Quantity whole_quantity{get_magnitude(size)};
+  const Int128 released_margin = values.maintenance_margin - values.get_lag(size) - values.get_tolerance() -
+                                 apply_rate(values.mark_price, fee_ppm);
+  if (released_margin <= 0) return whole_quantity;
+  const Int128 lots = std::max(divide_rounding_up(shortfall, released_margin),
+                               divide_rounding_up<Int128>(whole_quantity.value, kMaxPartCount));
+  const Int128 remaining_margin = (whole_quantity.value - lots) * values.maintenance_margin;
+  if (remaining_margin < kMinRemainingMarginMultiple * values.min_position_margin) return whole_quantity;
+  return Quantity{static_cast<std::uint64_t>(lots)};
+}
 
-// The liquidation of one account.
-class Liquidation {
+// One block's steps, passes and closings of expired markets.
+class Liquidator {
  public:
-  Liquidation(BlockContext& block, Deleverager& deleverager, AccountId id)
-      : block_{block}, state_{block.state}, deleverager_{deleverager}, account_{state_.accounts.mutate_account(id)} {}
+  explicit Liquidator(BlockContext& block)
+      : block_{block},
+        state_{block.state},
+        scan_{block.globals.pass_cursor,
+              kEventCost *
+                  block.compute_budget(kEventsPerLiquidationStep * block.limits.max_liquidation_steps_per_second)},
+        charged_event_count_{std::ssize(block.events)} {}
 
-  void liquidate_account() {
-    const AccountRisk risk = compute_risk();
-    if (risk.equity >= risk.maintenance_margin) return;
-    cancel_all_orders(block_, account_, CancelReason::liquidation);
-    const std::size_t first_step_index = block_.events.size();
-    list_closings();
-    Int128 insurance_payment = 0;
-    if (risk.equity >= 0) {
-      restore_margin();
-    } else {
-      // The account keeps a surplus from fills better than the mark price, but nothing that counterparties paid.
-      const Int128 counterparty_payment = close_all_positions(-risk.equity);
-      insurance_payment = -std::min(account_->collateral, counterparty_payment);
-      account_->collateral += insurance_payment;
-      block_.globals.insurance_fund_change -= insurance_payment;
+  void spend_budget() {
+    Markets& markets = state_.markets;
+    const UnixTimeMs time_ms = block_.globals.time_ms;
+    if (scan_.cursor == kNoSlot && markets.is_funding_due(time_ms)) {
+      markets.apply_funding(time_ms, block_.events);
+      scan_.cursor = Portfolios::kFirstSlot;
     }
-    block_.events.emplace_back(AccountLiquidated{account_.allocate_stamp(), saturate_amount(risk.equity),
-                                                 saturate_amount(risk.maintenance_margin),
-                                                 saturate_amount(insurance_payment)});
-    block_.globals.liquidation_budget -=
-        static_cast<std::int64_t>(block_.events.size() - first_step_index) - book_event_count_;
+    close_expired_markets();
+    // Funding precedes all fills of its block, so it waits for the next one.
+    while (finish_pass() && has_budget() && !markets.is_funding_due(time_ms)) {
+      const std::int64_t market_count = markets.move_mark_prices(block_.events);
+      if (market_count == 0) return;
+      scan_.budget -= market_count;
+      scan_.cursor = Portfolios::kFirstSlot;
+    }
   }
 
  private:
-  // One position, with its values at the start of the liquidation.
-  struct Closing {
-    Taker taker;
-    LotValues values;
-    Int128 maintenance_margin;
-    Int128 recent_loss;  // Since the reference price.
-  };
-
-  [[nodiscard]] AccountRisk compute_risk() const { return state_.portfolios.compute_risk(*account_.record); }
-
-  void list_closings() {
-    state_.positions.visit_positions(kNewestLayer, account_.id, [&](const Position& position) {
-      const Taker taker{.account = account_,
-                        .market = position.get_market(),
-                        .side = get_opposite_side(position.get_side()),
-                        .remaining_quantity = Quantity{get_magnitude(position.size)},
-                        .kind = FillKind::liquidation};
-      const LotValues values = state_.markets.get_lot_values(kNewestLayer, taker.market);
-      const Int128 lots = taker.remaining_quantity.value;
-      closings_.push_back({taker, values, lots * values.maintenance_margin,
-                           lots * state_.markets.get_recent_gain(taker.market, taker.side)});
-    });
-    std::ranges::stable_sort(closings_, std::greater{}, &Closing::maintenance_margin);
+  // Also charges the events since the last call.
+  [[nodiscard]] bool has_budget() {
+    const std::int64_t event_count = std::ssize(block_.events);
+    scan_.budget -= kEventCost * (event_count - std::exchange(charged_event_count_, event_count));
+    return scan_.budget > 0;
   }
 
-  [[nodiscard]] std::int32_t get_liquidation_fee_ppm(const Closing& closing) const {
-    return state_.config.markets[closing.taker.market.value].liquidation_fee_ppm;
-  }
-
-  void close_on_book(Closing& closing, Int128 slippage, std::int32_t fee_ppm) {
-    std::int64_t& budget = block_.globals.liquidation_budget;
-    Taker& taker = closing.taker;
-    taker.limit_price = clamp_price(closing.values.mark_price + (get_sign(taker.side) * slippage));
-    taker.fee_ppm = fee_ppm;
-    // Small orders can end a match before it reaches the liquidity behind them.
-    while (taker.remaining_quantity.value != 0 &&
-           is_crossing(state_.orders.get_books(), taker.market, taker.side, taker.limit_price)) {
-      const std::size_t first_event_index = block_.events.size();
-      match_taker(block_, taker);
-      review_parties(block_, taker, first_event_index);
-      const auto event_count = static_cast<std::int64_t>(block_.events.size() - first_event_index);
-      book_event_count_ += event_count;
-      budget -= divide_rounding_up(event_count, kBookEventsPerBudgetUnit);
-      if (budget <= 0) return;
-    }
-  }
-
-  // For an account whose equity is not negative. It pays for its own liquidation.
-  void restore_margin() {
-    for (Closing& closing : closings_) {
-      const AccountRisk risk = compute_risk();
-      if (risk.equity >= risk.maintenance_margin) return;
-      if (closing.values.is_stale) continue;
-      const Int128 slippage = compute_share(risk.equity, closing.values.maintenance_margin, risk.maintenance_margin);
-      close_on_book(closing, slippage, get_liquidation_fee_ppm(closing));
-    }
-    for (const Closing& closing : closings_) {
-      const AccountRisk risk = compute_risk();
-      FURROW_ASSERT(risk.equity >= 0, "liquidation left account={} with equity={}", account_.id.value, risk.equity);
-      if (risk.equity >= risk.maintenance_margin) return;
-      deleverage_shortfall(closing, risk.maintenance_margin - risk.equity);
-    }
-  }
-
-  // Closes, at the mark price, the lots whose maintenance margin covers `shortfall`.
-  void deleverage_shortfall(const Closing& closing, Int128 shortfall) {
-    Taker taker = closing.taker;
-    const Int128 lot_margin = closing.values.maintenance_margin;
-    const Int128 lots = divide_rounding_up(shortfall, lot_margin);
-    const Int128 remaining_margin = (taker.remaining_quantity.value - lots) * lot_margin;
-    if (remaining_margin >= kMinRemainingMarginMultiple * closing.values.min_position_margin) {
-      taker.remaining_quantity.value = static_cast<std::uint64_t>(lots);
-    }
-    deleverager_.close_position(taker, 0);
-  }
-
-  // For a bankrupt account. Each market gets a share of `deficit` in proportion to the loss that it caused.
-  // Returns what deleveraged counterparties paid.
-  [[nodiscard]] Int128 close_all_positions(Int128 deficit) {
-    Int128 total_loss = 0;
-    for (const Closing& closing : closings_) total_loss += closing.recent_loss;
-    const Int128 fund = state_.get_insurance_fund(block_.globals);
-    Int128 counterparty_payment = 0;
-    Int128 available_fund = std::max<Int128>(fund, 0);
-    Int128 spare_fund = std::max<Int128>(fund - deficit, 0);
-    for (Closing& closing : closings_) {
-      const Int128 share = compute_deficit_share(deficit, closing.recent_loss, total_loss);
-      const Int128 charge = std::max<Int128>(share - available_fund, 0);
-      available_fund -= share - charge;
-      if (charge == 0 && !closing.values.is_stale) {
-        const std::uint64_t lots = closing.taker.remaining_quantity.value;
-        const Int128 slippage =
-            std::min(apply_rate(closing.values.mark_price, get_liquidation_fee_ppm(closing)), spare_fund / lots);
-        close_on_book(closing, slippage, 0);
-        spare_fund -= slippage * (lots - closing.taker.remaining_quantity.value);
+  // Returns false if the budget ends first.
+  [[nodiscard]] bool finish_pass() {
+    while (scan_.cursor != kNoSlot && scan_.cursor != state_.portfolios.get_end_slot()) {
+      if (!has_budget()) return false;
+      if (const std::optional<AccountId> id = state_.portfolios.find_shortfall(state_.accounts, scan_)) {
+        liquidate_position(find_largest_position(*id));
+        scan_.budget -= state_.portfolios.get_visit_cost(scan_.cursor);
       }
-      counterparty_payment += deleverager_.close_position(closing.taker, charge);
     }
-    FURROW_ASSERT(compute_risk().maintenance_margin == 0, "bankrupt account={} still has positions", account_.id.value);
-    return counterparty_payment;
+    scan_.cursor = kNoSlot;
+    return true;
   }
 
-  // Rounds up, so that the shares cover the deficit.
-  [[nodiscard]] static Int128 compute_deficit_share(Int128 deficit, Int128 loss, Int128 total_loss) {
-    return loss == 0 ? 0 : std::min(loss, deficit - compute_share(deficit, total_loss - loss, total_loss));
+  void close_expired_markets() {
+    while (has_budget()) {
+      const std::optional<MarketId> market = state_.markets.find_expired_market();
+      if (!market) return;
+      do {
+        const Position& position = state_.positions.get_last_increased(*market, Side::buy);
+        Taker taker = make_taker(position, Quantity{get_magnitude(position.size)});
+        deleverage_counterparty(taker, state_.markets.get_market(kNewestLayer, *market).mark_price);
+      } while (state_.markets.get_market(kNewestLayer, *market).open_interest != 0 && has_budget());
+    }
+  }
+
+  [[nodiscard]] Position find_largest_position(AccountId id) const {
+    Position largest_position{};
+    Int128 largest_margin = 0;
+    state_.positions.visit_positions(kNewestLayer, id, [&](const Position& position) {
+      ++state_.work.position_count;
+      const Int128 margin = Int128{get_magnitude(position.size)} *
+                            state_.markets.get_lot_values(kNewestLayer, position.get_market()).maintenance_margin;
+      if (margin <= largest_margin) return;
+      largest_position = position;
+      largest_margin = margin;
+    });
+    FURROW_ASSERT(largest_position.is_used(), "account={} has negative collateral and no position", id.value);
+    return largest_position;
+  }
+
+  [[nodiscard]] Taker make_taker(const Position& position, Quantity quantity) const {
+    return {.account = state_.accounts.mutate_account(position.account),
+            .market = position.get_market(),
+            .side = get_opposite_side(position.get_side()),
+            .remaining_quantity = quantity,
+            .kind = FillKind::liquidation};
+  }
+
+  // `position` is a copy from before the liquidation.
+  void liquidate_position(const Position& position) {
+    const AccountHandle account = state_.accounts.mutate_account(position.account);
+    const AccountRisk risk = state_.portfolios.compute_risk(*account.record);
+    FURROW_ASSERT(risk.equity >= 0, "account={} has equity={}", account.id.value, risk.equity);
+    cancel_all_orders(block_, account, CancelReason::liquidation, kMaxCancelCount);
+    const LotValues values = state_.markets.get_lot_values(kNewestLayer, position.get_market());
+    const std::int32_t fee_ppm = state_.config.markets[position.market_index].liquidation_fee_ppm;
+    const Quantity quantity =
+        compute_closed_quantity(position.size, values, fee_ppm, risk.maintenance_margin - risk.equity);
+    const Int128 fee = apply_rate(close_lots(position, quantity, values), fee_ppm);
+    const Int128 insurance_payment = -std::min(state_.portfolios.compute_risk(*account.record).equity, fee);
+    account->collateral += insurance_payment;
+    block_.globals.insurance_fund_change -= insurance_payment;
+    block_.events.emplace_back(AccountLiquidated{account.allocate_stamp(), saturate_amount(risk.equity),
+                                                 saturate_amount(risk.maintenance_margin),
+                                                 saturate_amount(insurance_payment)});
+  }
+
+  // Closes `quantity` lots, on the book and then by deleveraging, unless the budget ends. Returns the notional value
+  // that the book took.
+  [[nodiscard]] Int128 close_lots(const Position& position, Quantity quantity, const LotValues& values) {
+    const Books& books = state_.orders.get_books();
+    const std::int64_t lag = values.get_lag(position.size);
+    Taker taker = make_taker(position, quantity);
+    taker.limit_price = compute_close_price(position, taker, lag + values.get_tolerance());
+    Int128 notional = 0;
+    do {
+      if (!is_crossing(books, taker.market, taker.side, taker.limit_price)) {
+        deleverage_counterparty(taker, compute_close_price(position, taker, lag));
+        continue;
+      }
+      const std::size_t first_event_index = block_.events.size();
+      const Price price = books.get_best_level(taker.market, position.get_side()).price;
+      const Quantity old_quantity = taker.remaining_quantity;
+      match_taker(block_, taker, 1);
+      review_parties(block_, taker, first_event_index);
+      notional += Int128{old_quantity.value - taker.remaining_quantity.value} * price.value;
+    } while (taker.remaining_quantity.value != 0 && has_budget());
+    return notional;
+  }
+
+  // Returns the price up to `max_distance` from the mark price at which the taker's remaining lots are paid for.
+  [[nodiscard]] Price compute_close_price(const Position& position, const Taker& taker,
+                                          std::int64_t max_distance) const {
+    Int128 available = state_.portfolios.compute_risk(*taker.account.record).equity;
+    // A position that may have been opened with knowledge of the price gap has no claim on the fund.
+    if (position.increase_time_ms + state_.config.max_oracle_age_ms <
+        state_.markets.get_last_active_ms(taker.market, block_.globals.previous_time_ms)) {
+      available += std::max<Int128>(state_.get_insurance_fund(block_.globals), 0);
+    }
+    const Int128 distance = std::min<Int128>(max_distance, available / taker.remaining_quantity.value);
+    return clamp_price(state_.markets.get_market(kNewestLayer, taker.market).mark_price.value +
+                       (get_sign(taker.side) * distance));
+  }
+
+  // Fills against the opposite position that increased last. Positions opened for a gap thus pay for each other.
+  void deleverage_counterparty(Taker& taker, Price price) {
+    const Position counterparty = state_.positions.get_last_increased(taker.market, taker.side);
+    const std::size_t first_event_index = block_.events.size();
+    taker.kind = FillKind::deleverage;
+    settle_fill(block_, taker, {.account = {counterparty.account}}, price,
+                std::min(taker.remaining_quantity, Quantity{get_magnitude(counterparty.size)}));
+    review_parties(block_, taker, first_event_index);
   }
 
   BlockContext& block_;
   State& state_;
-  Deleverager& deleverager_;
-  AccountHandle account_;
-  std::vector<Closing> closings_;
-  std::int64_t book_event_count_ = 0;  // Already charged to the budget.
+  MarginScan scan_;
+  std::int64_t charged_event_count_;
 };
 
 }  // namespace
 
-void run_liquidations(BlockContext& block) {
-  State& state = block.state;
-  std::vector<Shortfall> shortfalls = state.portfolios.list_shortfalls(state.accounts);
-  std::ranges::sort(shortfalls, {}, [](const Shortfall& shortfall) {
-    return std::pair{-shortfall.amount_per_position, shortfall.account};
-  });
-  Deleverager deleverager{block};
-  block.globals.pending_deficit = 0;
-  block.globals.has_liquidation_backlog = 0;
-  for (const Shortfall& shortfall : shortfalls) {
-    if (block.globals.liquidation_budget > 0) {
-      Liquidation{block, deleverager, shortfall.account}.liquidate_account();
-    } else {
-      block.globals.pending_deficit += std::max<Int128>(-shortfall.equity, 0);
-      block.globals.has_liquidation_backlog = 1;
-    }
-  }
-  if (block.globals.has_liquidation_backlog == 0) state.markets.update_reference_prices();
-}
+void run_liquidations(BlockContext& block) { Liquidator{block}.spend_budget(); }
 
 }  // namespace furrow::exchange

@@ -4,8 +4,9 @@
 
 namespace furrow::exchange {
 
-// One liquidation pass: finds every account below its maintenance margin and liquidates them, largest risk first, while
-// the liquidation budget lasts. Records the deficit of those that remain.
+// Alternates steps and passes while the block's budget lasts. A step applies funding or moves the mark prices, by at
+// most half of the maintenance margin. A pass restores each account's maintenance margin, so no equity becomes
+// negative.
 void run_liquidations(BlockContext& block);
 
 }  // namespace furrow::exchange

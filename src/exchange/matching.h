@@ -18,11 +18,8 @@ namespace furrow::exchange {
   return kStepsPerMatch * limits.max_matches_per_order;
 }
 
-// Fills or cancels crossing orders. Returns the reason if it stopped because the taker failed a fill check.
-std::optional<CancelReason> match_taker(BlockContext& block, Taker& taker);
-
-// Returns why the remaining quantity of `order` could not fill as a maker at its limit price.
-[[nodiscard]] std::optional<CancelReason> check_resting_fill(BlockContext& block, const Taker& order);
+// Fills or cancels up to `max_step_count` crossing orders. Returns the reason if a check of the taker stopped it.
+std::optional<CancelReason> match_taker(BlockContext& block, Taker& taker, std::uint32_t max_step_count = UINT32_MAX);
 
 struct MatchPrediction {
   bool is_complete = false;

@@ -1,6 +1,13 @@
 #include "exchange/order_indexes.h"
 
 namespace furrow::exchange {
+namespace {
+
+TreeEntry make_queue_entry(const OrderChange& change) {
+  return make_expiry_entry(change.good_till_ms, change.id.value, change.slot);
+}
+
+}  // namespace
 
 void ClientIdIndex::apply_change(const OrderChange& change) {
   const TreeEntry entry{change.account.value, change.client_order_id.value, change.slot};
@@ -37,28 +44,31 @@ void ClientIdIndex::rebuild_index(const HashedPool<Order>& orders) {
 void OrderIdIndex::apply_change(const OrderChange& change) {
   if (change.is_removal) {
     index_.erase_slot(hash_id(change.id), change.slot);
+    if (change.good_till_ms != 0) expiry_queue_.erase_entry(0, make_queue_entry(change));
   } else {
+    if (change.good_till_ms != 0) expiry_queue_.insert_entry(0, make_queue_entry(change));
     links_.mutate(change.slot).hash = hash_id(change.id);
     index_.insert_slot(change.slot, [&](Slot slot) { return links_.get(slot).hash; });
   }
-  expiries_.apply_change(change);
 }
 
 // Consecutive ids have adjacent buckets, and an addition usually reuses the slot of a recent removal.
 void OrderIdIndex::prefetch_changes(std::span<const OrderChange> changes) const {
   PrefetchBatch<Slot> slots;
   PrefetchBatch<std::uint32_t> hashes;
+  PrefetchBatch<Forest::Search> searches;
   for (const OrderChange& change : changes) {
     if (change.is_removal) {
       slots.push_back(change.slot);
       hashes.push_back(hash_id(change.id));
+      if (change.good_till_ms != 0) searches.push_back({make_queue_entry(change)});
     } else {
       links_.prefetch_for_write(change.slot);
     }
   }
   index_.prefetch_lookups(
       hashes, [](const PrefetchBatch<Slot>&) {}, [&](std::size_t index, Slot slot) { return slot == slots[index]; });
-  expiries_.prefetch_changes(changes);
+  expiry_queue_.prefetch_searches(searches);
 }
 
 void OrderIdIndex::rebuild_index(const HashedPool<Order>& orders) {
@@ -68,7 +78,11 @@ void OrderIdIndex::rebuild_index(const HashedPool<Order>& orders) {
       add(hash_id(order.id), slot);
     });
   });
-  expiries_.rebuild_index(orders);
+  expiry_queue_.load_entries([&](const auto& add) {
+    orders.visit_records([&](Slot slot, const Order& order) {
+      if (order.get_good_till_ms() != 0) add(0, make_queue_entry({OrderChange::Kind::addition, slot, order}));
+    });
+  });
 }
 
 }  // namespace furrow::exchange

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "exchange/accounts.h"
-#include "exchange/order_expiries.h"
+#include "exchange/order_change.h"
 
 // The indexes of resting orders that matching does not read. Each reads and writes only its own tables.
 namespace furrow::exchange {
@@ -43,7 +43,7 @@ class OrderIdIndex {
       : hasher_{hasher},
         index_{store, limits.max_orders},
         links_{index_.get_links()},
-        expiries_{store, limits.max_orders} {}
+        expiry_queue_{store, 1, limits.max_orders} {}
 
   void apply_change(const OrderChange& change);
 
@@ -52,7 +52,10 @@ class OrderIdIndex {
   [[nodiscard]] Slot find_slot(const Source& source, const HashedPool<Order>& orders, OrderId id) const {
     return index_.find_slot(source, hash_id(id), [&](Slot slot) { return source.get(orders, slot).id == id; });
   }
-  [[nodiscard]] OrderExpiries& get_expiries() { return expiries_; }
+  // Returns the first `max_count` expired orders, at most kMaxPrefetchBatchSize, by good-till time and then by id.
+  [[nodiscard]] PrefetchBatch<Slot> list_expired_orders(UnixTimeMs time_ms, std::size_t max_count) const {
+    return list_expired_slots(expiry_queue_, time_ms + 1, max_count);
+  }
 
   void prefetch_changes(std::span<const OrderChange> changes) const;
   void prefetch_free_slots(const PrefetchBatch<Slot>& slots) const { prefetch_writes(links_, slots); }
@@ -69,7 +72,7 @@ class OrderIdIndex {
   SeededHasher hasher_;
   HashIndex<Link> index_;
   state::DerivedTable<Link> links_;
-  OrderExpiries expiries_;
+  Forest expiry_queue_;
 };
 
 }  // namespace furrow::exchange

@@ -10,11 +10,9 @@ TreeEntry make_account_entry(const Position& position, Slot slot) {
   return {position.account.value, position.market_index, slot};
 }
 
-TreeIndex get_market_tree(const Position& position) {
+TreeIndex get_list_index(const Position& position) {
   return get_side_index(position.get_market(), position.get_side());
 }
-
-TreeEntry make_market_entry(const Position& position, Slot slot) { return {0, position.account.value, slot}; }
 
 // Returns cost * closed_lots / |size|, rounded down, without forming the product.
 Int128 compute_closed_cost(const Position& position, std::uint64_t closed_lots) {
@@ -24,8 +22,15 @@ Int128 compute_closed_cost(const Position& position, std::uint64_t closed_lots) 
 }
 
 PositionChange compute_change(const Position& old_position, const Trade& trade, const LotValues& values) {
-  const auto [account, market, size_change, price] = trade;
-  Position position{old_position.cost, old_position.size + size_change, values.funding_index, account, market.value};
+  const auto [account, market, size_change, price, time_ms, trade_id] = trade;
+  Position position{old_position.cost,
+                    old_position.size + size_change,
+                    values.funding_index,
+                    account,
+                    market.value,
+                    0,
+                    old_position.increase_time_ms,
+                    old_position.increase_trade_id};
   Int128 realized_profit = 0;
   std::uint64_t opened_lots = get_magnitude(size_change);
   if (old_position.size != 0 && (old_position.size > 0) != (size_change > 0)) {
@@ -35,15 +40,14 @@ PositionChange compute_change(const Position& old_position, const Trade& trade, 
     position.cost -= closed_cost;
     opened_lots -= closed_lots;
   }
-  position.cost += Int128{opened_lots} * price.value;
+  if (opened_lots != 0) {
+    position.cost += Int128{opened_lots} * price.value;
+    position.increase_time_ms = time_ms;
+    position.increase_trade_id = trade_id;
+  }
   if (position.size != 0)
     position.entry_price = static_cast<std::uint64_t>(position.cost / get_magnitude(position.size));
   return {old_position, position, realized_profit, old_position.compute_unsettled_funding(values)};
-}
-
-// Returns whether the position opens, closes or reverses.
-bool has_new_side(const PositionChange& change) {
-  return Int128{change.old_position.size} * change.new_position.size <= 0;
 }
 
 }  // namespace
@@ -51,8 +55,8 @@ bool has_new_side(const PositionChange& change) {
 Positions::Positions(state::Store& store, const ExchangeConfig& config)
     : positions_{store, get_position_capacity(config.limits)},
       account_index_{store, count_account_trees(config.limits.max_accounts), get_position_capacity(config.limits)},
-      market_index_{store, static_cast<std::uint32_t>(2 * config.markets.size()),
-                    get_position_capacity(config.limits)} {}
+      links_{store, get_position_capacity(config.limits) + 1},
+      last_slots_{store, 2 * config.markets.size()} {}
 
 PositionChange Positions::import_position(const PositionRecord& record) {
   const auto entry_price = static_cast<std::uint64_t>(record.cost / get_magnitude(record.size));
@@ -72,13 +76,13 @@ PositionChange Positions::apply_trade(const Trade& trade, const LotValues& value
 void Positions::store_position(Slot slot, const PositionChange& change) {
   const Position& old_position = change.old_position;
   const Position& position = change.new_position;
-  const bool is_side_changed = has_new_side(change);
+  const bool is_increase = slot == kNoSlot || position.increase_trade_id != old_position.increase_trade_id;
   if (slot == kNoSlot) {
     slot = positions_.allocate_slot();
     positions_.prefetch_next_allocation();
     account_index_.insert_entry(get_account_tree(position.account), make_account_entry(position, slot));
-  } else if (is_side_changed) {
-    market_index_.erase_entry(get_market_tree(old_position), make_market_entry(old_position, slot));
+  } else if (is_increase || position.size == 0) {
+    remove_from_list(get_list_index(old_position), slot);
   }
   if (position.size == 0) {
     account_index_.erase_entry(get_account_tree(position.account), make_account_entry(position, slot));
@@ -86,7 +90,19 @@ void Positions::store_position(Slot slot, const PositionChange& change) {
     return;
   }
   positions_.mutate(slot) = position;
-  if (is_side_changed) market_index_.insert_entry(get_market_tree(position), make_market_entry(position, slot));
+  if (is_increase) append_to_list(get_list_index(position), slot);
+}
+
+void Positions::append_to_list(TreeIndex side_index, Slot slot) {
+  const Slot previous = std::exchange(last_slots_.mutate(side_index), slot);
+  if (previous != kNoSlot) links_.mutate(previous).next = slot;
+  links_.mutate(slot) = {previous, kNoSlot};
+}
+
+void Positions::remove_from_list(TreeIndex side_index, Slot slot) {
+  const auto [previous, next] = links_.get(slot);
+  if (previous != kNoSlot) links_.mutate(previous).next = next;
+  (next == kNoSlot ? last_slots_.mutate(side_index) : links_.mutate(next).previous) = previous;
 }
 
 void Positions::rebuild_indexes() {
@@ -95,10 +111,15 @@ void Positions::rebuild_indexes() {
       add(get_account_tree(position.account), make_account_entry(position, slot));
     });
   });
-  market_index_.load_entries([&](const auto& add) {
+  const auto enumerate = [&](const auto& add) {
     positions_.visit_records([&](Slot slot, const Position& position) {
-      add(get_market_tree(position), make_market_entry(position, slot));
+      const std::uint64_t trade_id = position.increase_trade_id.value;
+      add(get_list_index(position),
+          TreeEntry{static_cast<std::uint32_t>(trade_id >> 32U), (trade_id << 32U) | position.account.value, slot});
     });
+  };
+  visit_sorted_entries(enumerate, [&](TreeIndex side_index, std::span<const TreeEntry> entries) {
+    for (const TreeEntry entry : entries) append_to_list(side_index, entry.get_slot());
   });
 }
 
@@ -108,16 +129,29 @@ void Positions::prefetch_trades(const PrefetchBatch<Trade>& trades) const {
     searches.push_back({{trade.account.value, trade.market.value}, get_account_tree(trade.account)});
   account_index_.prefetch_searches(searches);
   prefetch_writes(positions_, searches, &Forest::Search::slot);
-  PrefetchBatch<Forest::Search> market_searches;
-  for (std::size_t index = 0; index < trades.size(); ++index) {
-    const PositionChange change = compute_change(positions_.get(searches[index].slot), trades[index], {});
-    if (!has_new_side(change)) continue;
-    for (const Position& position : {change.old_position, change.new_position}) {
-      if (position.size != 0)
-        market_searches.push_back({make_market_entry(position, kNoSlot), get_market_tree(position)});
-    }
+  prefetch_writes(links_, searches, &Forest::Search::slot);
+  for (const Trade& trade : trades)
+    links_.prefetch_for_write(
+        last_slots_.get(get_side_index(trade.market, trade.size_change > 0 ? Side::buy : Side::sell)));
+  for (const Forest::Search& search : searches) {
+    links_.prefetch_for_write(links_.get(search.slot).previous);
+    links_.prefetch_for_write(links_.get(search.slot).next);
   }
-  market_index_.prefetch_searches(market_searches);
+}
+
+void Positions::prefetch_positions(const PrefetchBatch<AccountId>& accounts) const {
+  PrefetchBatch<Forest::Search> searches;
+  for (const AccountId account : accounts) searches.push_back({{account.value, 0}, get_account_tree(account)});
+  account_index_.prefetch_searches(searches);
+  PrefetchBatch<Slot> slots;
+  for (const AccountId account : accounts) {
+    account_index_.visit_entries(kNewestLayer, get_account_tree(account), {account.value, 0}, [&](TreeEntry entry) {
+      if (entry.get_group() != account.value || slots.size() == kMaxPrefetchBatchSize) return false;
+      slots.push_back(entry.get_slot());
+      return true;
+    });
+  }
+  prefetch_reads(positions_, slots);
 }
 
 }  // namespace furrow::exchange

@@ -12,6 +12,9 @@ struct Position {
   AccountId account;
   std::uint32_t market_index;
   std::uint64_t entry_price;  // cost / |size|, rounded down.
+  // These two are of the last fill that increased |size|, and 0 in an imported position.
+  UnixTimeMs increase_time_ms;
+  TradeId increase_trade_id;
 
   [[nodiscard]] bool is_used() const { return size != 0; }
   [[nodiscard]] MarketId get_market() const { return MarketId{static_cast<std::uint16_t>(market_index)}; }
@@ -37,6 +40,8 @@ struct Trade {
   MarketId market;
   SignedQuantity size_change = 0;
   Price price;
+  UnixTimeMs time_ms = 0;
+  TradeId id;
 };
 
 // The effect of one fill on one position.
@@ -47,7 +52,7 @@ struct PositionChange {
   Int128 funding_payment;
 };
 
-// The open positions, indexed by account and by market.
+// The open positions, indexed by account, and in each market by their last increase.
 class Positions {
  public:
   Positions(state::Store& store, const ExchangeConfig& config);
@@ -70,11 +75,9 @@ class Positions {
     account_index_.visit_group(source, get_account_tree(account), account.value,
                                [&](Slot slot) { visit(source.get(positions_, slot)); });
   }
-  // Calls visit(position) by account.
-  template <typename Visitor>
-  void visit_market_positions(MarketId market, Side side, Visitor&& visit) const {
-    market_index_.visit_group(kNewestLayer, get_side_index(market, side), 0,
-                              [&](Slot slot) { visit(positions_.get(slot)); });
+  // Returns the position on `side` with the latest increase. The market has open interest.
+  [[nodiscard]] const Position& get_last_increased(MarketId market, Side side) const {
+    return positions_.get(last_slots_.get(get_side_index(market, side)));
   }
 
   // Also settles the position's funding.
@@ -84,18 +87,29 @@ class Positions {
   [[nodiscard]] PositionChange import_position(const PositionRecord& record);
 
   void prefetch_trades(const PrefetchBatch<Trade>& trades) const;
+  // For visit_positions().
+  void prefetch_positions(const PrefetchBatch<AccountId>& accounts) const;
 
   void rebuild_indexes();
 
  private:
+  // The positions of one side of a market form a list, in the order of their last increase.
+  struct Links {
+    Slot previous;
+    Slot next;
+  };
+
   [[nodiscard]] Slot find_slot(AccountId account, MarketId market) const {
     return account_index_.find_slot(kNewestLayer, get_account_tree(account), {account.value, market.value});
   }
   void store_position(Slot slot, const PositionChange& change);
+  void append_to_list(TreeIndex side_index, Slot slot);
+  void remove_from_list(TreeIndex side_index, Slot slot);
 
   HashedPool<Position> positions_;
   Forest account_index_;
-  Forest market_index_;  // One tree per side index.
+  state::DerivedTable<Links> links_;      // By slot.
+  state::DerivedTable<Slot> last_slots_;  // By side index.
 };
 
 }  // namespace furrow::exchange

@@ -26,12 +26,14 @@ template <typename Source>
   return is_signed_by_owner(request) || state.accounts.has_trade_key(source, id, request.signer);
 }
 
-// Returns whether `action` only reduces risk, and so executes even when the allowance is not positive.
-[[nodiscard]] inline bool can_use_reserve(const Action& action) {
-  if (const auto* order = std::get_if<PlaceOrder>(&action)) {
-    return order->is_reduce_only && order->time_in_force == TimeInForce::immediate_or_cancel;
-  }
-  return is_cancel(action) || std::holds_alternative<RevokeTradeKey>(action);
+// Returns the actions that `request` takes from the allowance, with those for its entry in a congested request log.
+[[nodiscard]] inline std::size_t compute_allowance_cost(const RequestBody& request, UnixTimeMs time_ms,
+                                                        bool is_request_log_congested) {
+  constexpr UnixTimeMs kFreeLifetimeMs = 20'000;
+  constexpr UnixTimeMs kMaxLifetimeCost = 256;
+  const UnixTimeMs paid_lifetime_ms = request.expiry_ms - std::min(request.expiry_ms, time_ms + kFreeLifetimeMs);
+  return get_request_cost(request) +
+         (is_request_log_congested ? std::min(paid_lifetime_ms / kSecondMs, kMaxLifetimeCost) : 0);
 }
 
 // Returns whether at least half of the actions remove an order or a trade key. Adding those took allowance, so the

@@ -15,7 +15,6 @@ struct Taker {
   Side side{};
   Price limit_price;
   Quantity remaining_quantity;
-  std::int32_t fee_ppm = 0;
   FillKind kind = FillKind::trade;
 };
 

@@ -12,8 +12,8 @@ struct TestBlock {
   Height height;
   UnixTimeMs time_ms = 0;
   std::vector<RequestBody> requests;         // They execute last, after the liquidations.
-  std::vector<RequestBody> system_requests;  // Before the mark prices change.
-  std::vector<RequestBody> maker_requests;   // Between the mark prices and the liquidations.
+  std::vector<RequestBody> system_requests;  // Before the oracle prices change.
+  std::vector<RequestBody> maker_requests;   // Between the oracle prices and the liquidations.
   bool is_request_log_congested = false;
 };
 
@@ -35,6 +35,7 @@ class Chain {
   void commit_block() { store_.promote_layer(); }
   void discard_block() { store_.discard_layer(); }
 
+  [[nodiscard]] WorkCounts get_work_counts() const { return exchange_.get_work_counts(); }
   // Of the block executed last.
   [[nodiscard]] const Hash& get_state_hash() const { return state_hash_; }
   [[nodiscard]] std::shared_ptr<const ExchangeReader> create_reader() const {

@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::uint16_t kMarketCount = 3;
 constexpr Amount kDollar = 1'000'000;
+constexpr Amount kLargeDeposit = 1'000'000'000 * kDollar;
+constexpr Height kForeseenGapHeight{40};
 constexpr Amount kMaxSeriesAmount = Amount{1} << 40U;
 constexpr Amount kMinSeriesAmount = Amount{1} << 20U;
 constexpr Quantity kMaxSeriesQuantity{1U << 24U};
@@ -32,7 +34,7 @@ CollusionFlow::CollusionFlow(std::uint64_t seed, const MarketConditions& conditi
     : SeededRandom{seed}, conditions_{conditions} {
   draw_config();
   for (const MarketConfig& market : config_.markets) markets_.push_back({market.initial_price.value});
-  markets_.back().has_outage = draw_flag(0.5);
+  markets_.back().has_outage = draw_flag(0.5) && !conditions.has_foreseen_gap;
 }
 
 void CollusionFlow::draw_config() {
@@ -49,13 +51,20 @@ void CollusionFlow::draw_config() {
   if (draw_flag(0.3)) {
     for (MarketConfig& market : config_.markets) market.maker_fee_ppm = -market.taker_fee_ppm;
   }
-  if (draw_flag(0.25)) config_.limits.max_liquidation_steps_per_second = 4;
+  if (draw_flag(0.4)) config_.limits.max_liquidation_steps_per_second = draw_element({2U, 12U});
+  config_.resource_prices.min_notional_micros = draw_element<Micros>({0, 10 * kDollar});
+  config_.max_stale_seconds = draw_element({3U, 86'400U});
+  if (conditions_.has_foreseen_gap) {
+    config_.max_oracle_age_ms = 60'000;
+    config_.funding_interval_ms = UINT32_MAX;
+  }
 }
 
 MarketId CollusionFlow::draw_market() { return {draw_element<std::uint16_t>({0, 0, 0, 1, 2})}; }
 
 RequestBody CollusionFlow::draw_deposit(std::uint32_t account) {
-  const Amount amount = draw_element<Amount>({1'000, 10'000, 10'000, 100'000}) * kDollar;
+  Amount amount = draw_element<Amount>({1'000, 10'000, 10'000, 100'000}) * kDollar;
+  if (conditions_.has_foreseen_gap && account >= kMemberCount) amount = kLargeDeposit;
   return {.signer = kBridgeKey, .actions = {DepositOnce{make_key(account), amount, ++last_id_}}};
 }
 
@@ -84,15 +93,21 @@ void CollusionFlow::add_trade(std::uint32_t maker, std::uint32_t taker, PlaceOrd
   block.requests.push_back(make_request(maker, {CancelAll{}}));
 }
 
-TestBlock CollusionFlow::start_block() {
+TestBlock CollusionFlow::start_block(UnixTimeMs elapsed_ms) {
   height_ = height_ + 1;
-  time_ms_ += draw_element({10U, 250U, 500U, 1'000U});
+  time_ms_ += elapsed_ms;
   UpdateOraclePrices update{time_ms_};
   for (MarketId id; id.value < kMarketCount; ++id.value) {
     if (!markets_[id.value].has_outage) update.prices.push_back({id, offset_price(markets_[id.value].price, 0)});
   }
   TestBlock block{height_, time_ms_};
-  for (const PublicKey& key : kOracleKeys) block.system_requests.push_back({.signer = key, .actions = {update}});
+  for (const PublicKey& key : kOracleKeys) {
+    if (key == kOracleKeys.back()) {
+      for (OraclePrice& report : update.prices)
+        report.price = offset_price(report.price.value, draw_element({-900'000, 19'000, 900'000}));
+    }
+    block.system_requests.push_back({.signer = key, .actions = {update}});
+  }
   return block;
 }
 
@@ -110,7 +125,7 @@ std::vector<TestBlock> CollusionFlow::generate_initial_blocks() {
                 trades);
     }
   }
-  return {deposits, trades};
+  return {deposits, trades, start_block(config_.max_oracle_age_ms + 1)};
 }
 
 void CollusionFlow::move_prices(const EventLedger& ledger) {
@@ -121,9 +136,11 @@ void CollusionFlow::move_prices(const EventLedger& ledger) {
     const bool may_gap =
         market.has_outage ? conditions_.has_oracle_outages && ledger.is_stale(id) : conditions_.has_price_gaps;
     std::int64_t change_ppm = market.has_outage ? 0 : market.drift_ppm;
-    if (may_gap && draw_flag(0.1)) change_ppm = draw_element({-500'000, -200'000, -80'000, 80'000, 300'000, 900'000});
+    if (conditions_.has_foreseen_gap ? height_ == kForeseenGapHeight : may_gap && draw_flag(0.1))
+      change_ppm = draw_element({-500'000, -200'000, -80'000, 80'000, 300'000, 900'000});
     market.price = std::clamp<std::int64_t>(offset_price(market.price, change_ppm).value, 20'000, 500'000);
-    // The oracles can fail under all conditions, but the price then stays constant.
+    if (conditions_.has_foreseen_gap) continue;
+    // The oracles can fail under the other conditions too, but the price then stays constant.
     if (draw_flag(market.has_outage ? 0.1 : (conditions_.has_oracle_outages ? 0.08 : 0.02))) {
       market.has_outage = !market.has_outage;
     }
@@ -200,6 +217,30 @@ TestBlock CollusionFlow::generate_withdrawal_block() {
     const std::uint32_t account = (first_account + index) % kAccountCount;
     block.requests.push_back(make_request(account, {CancelAll{}}));
     block.requests.push_back(make_request(account, make_debit_series(Withdraw{})));
+  }
+  return block;
+}
+
+TestBlock CollusionFlow::generate_quiet_block() {
+  for (Market& market : markets_) market.has_outage = false;
+  return start_block(10'000);
+}
+
+TestBlock CollusionFlow::generate_closing_block(const EventLedger& ledger, MarketId market) {
+  constexpr std::uint32_t kMaker = kTradeKeyNumber + 1;
+  TestBlock block = generate_quiet_block();
+  block.requests.push_back(
+      {.signer = kBridgeKey, .actions = {DepositOnce{make_key(kMaker), kLargeDeposit, ++last_id_}}});
+  const Price price = offset_price(ledger.get_mark(market), 0);
+  const Quantity quantity{64 * kMaxSeriesQuantity.value};
+  for (AccountId id; id.value < kAccountCount; ++id.value) {
+    if (ledger.get_position(id, market) == 0) continue;
+    const Side side = ledger.get_position(id, market) > 0 ? Side::buy : Side::sell;
+    block.requests.push_back(make_request(kMaker, {PlaceOrder{market, side, price, quantity}}));
+    block.requests.push_back(make_request(
+        id.value,
+        {PlaceOrder{market, get_opposite_side(side), price, quantity, {}, TimeInForce::immediate_or_cancel, true}}));
+    block.requests.push_back(make_request(kMaker, {CancelAll{}}));
   }
   return block;
 }

@@ -12,8 +12,12 @@ struct MarketConditions {
   bool has_price_gaps = false;
   bool has_oracle_outages = false;  // The price moves while a market is stale.
   bool has_outside_trades = false;  // Other accounts quote, and the group holds a trade key of one of them.
+  // All markets gap once, soon after the group's first trade. The other positions are older, and there is no funding.
+  bool has_foreseen_gap = false;
 
-  [[nodiscard]] bool has_constant_prices() const { return !has_price_drift && !has_price_gaps && !has_oracle_outages; }
+  [[nodiscard]] bool has_constant_prices() const {
+    return !has_price_drift && !has_price_gaps && !has_oracle_outages && !has_foreseen_gap;
+  }
 };
 
 // Seeded blocks in which a group of accounts cooperates, beside other accounts that hold positions.
@@ -37,6 +41,10 @@ class CollusionFlow : public SeededRandom {
   void add_group_requests(const EventLedger& ledger, TestBlock& block);
   // Returns a successor of the last generated block in which every account withdraws all that it can.
   [[nodiscard]] TestBlock generate_withdrawal_block();
+  // Returns a block 10 s later in which all oracles work and no price moves.
+  [[nodiscard]] TestBlock generate_quiet_block();
+  // Returns a quiet block in which each account closes its position in `market` at the mark price, against a new maker.
+  [[nodiscard]] TestBlock generate_closing_block(const EventLedger& ledger, MarketId market);
 
  private:
   void draw_config();
@@ -51,7 +59,8 @@ class CollusionFlow : public SeededRandom {
   void add_group_step(const EventLedger& ledger, TestBlock& block);
   void add_outside_quotes(TestBlock& block);
   void move_prices(const EventLedger& ledger);
-  [[nodiscard]] TestBlock start_block();
+  [[nodiscard]] TestBlock start_block() { return start_block(draw_element({10U, 250U, 500U, 1'000U})); }
+  [[nodiscard]] TestBlock start_block(UnixTimeMs elapsed_ms);
 
   struct Market {
     std::int64_t price = 0;

@@ -83,22 +83,12 @@ SignedQuantity EventLedger::get_position(AccountId id, MarketId market) const {
   return positions.contains(market) ? positions.at(market).size : 0;
 }
 
-SignedQuantity EventLedger::get_open_interest(MarketId market) const {
-  SignedQuantity lots = 0;
-  for (AccountId id; id.value < accounts_.size(); ++id.value) {
-    lots += std::max<SignedQuantity>(0, get_position(id, market));
-  }
-  return lots;
+Amount EventLedger::get_total_equity() const {
+  Amount equity = 0;
+  for (AccountId id; id.value < accounts_.size(); ++id.value) equity += get_equity(id);
+  return equity;
 }
 
-Amount EventLedger::get_total_claims() const {
-  Amount claims = 0;
-  for (AccountId id; id.value < accounts_.size(); ++id.value) claims += std::max<Amount>(0, get_equity(id));
-  return claims;
-}
-
-Amount EventLedger::get_profit(AccountId id) const {
-  return std::max<Amount>(0, get_equity(id)) - accounts_[id.value].net_inflow;
-}
+Amount EventLedger::get_profit(AccountId id) const { return get_equity(id) - accounts_[id.value].net_inflow; }
 
 }  // namespace furrow::exchange

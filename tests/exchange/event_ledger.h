@@ -22,13 +22,11 @@ class EventLedger {
   [[nodiscard]] Amount get_equity(AccountId id) const;
   [[nodiscard]] Amount get_maintenance_margin(AccountId id) const;
   [[nodiscard]] SignedQuantity get_position(AccountId id, MarketId market) const;
-  [[nodiscard]] SignedQuantity get_open_interest(MarketId market) const;
   [[nodiscard]] std::int64_t get_mark(MarketId market) const { return markets_[market.value].mark; }
   [[nodiscard]] bool is_stale(MarketId market) const { return markets_[market.value].is_stale; }
   [[nodiscard]] Amount get_net_deposits() const { return net_deposits_; }
-  // The sum of the positive equities. Nobody can be made to repay a negative one.
-  [[nodiscard]] Amount get_total_claims() const;
-  // The account's positive equity, plus what it withdrew or transferred away, minus what it received.
+  [[nodiscard]] Amount get_total_equity() const;
+  // The account's equity, plus what it withdrew or transferred away, minus what it received.
   [[nodiscard]] Amount get_profit(AccountId id) const;
 
  private:

@@ -87,13 +87,22 @@ class ExchangeTest : public testing::Test {
     add_request(account, std::move(actions));
     return execute_block();
   }
-  std::vector<Event> set_mark_price(std::uint32_t price) {
+  std::vector<Event> set_oracle_price(std::uint32_t price) {
     add_oracle_prices({price, price});
     return execute_block();
   }
 
+  // Makes the open positions old enough to be insured. A market that has had an oracle price becomes stale.
+  void exceed_max_oracle_age() {
+    block_.time_ms += config_.max_oracle_age_ms;
+    execute_block();
+  }
+
   [[nodiscard]] AccountInfo get_account(std::uint32_t account) const {
     return chain_->create_reader()->find_account({account}).value();
+  }
+  [[nodiscard]] MarketInfo get_market(std::uint16_t market = 0) const {
+    return chain_->create_reader()->list_markets().at(market);
   }
   [[nodiscard]] ExchangeTotals get_totals() const { return chain_->create_reader()->get_totals(); }
 
@@ -105,7 +114,7 @@ class ExchangeTest : public testing::Test {
 
 inline constexpr Amount kDollar = 1'000'000;
 
-// Two markets with the default parameters of a localnet: a lot is worth $0.10 at the mark price.
+// Two markets with the default parameters: a lot is worth $0.10 at the mark price.
 class DefaultRulesTest : public ExchangeTest {
  protected:
   static constexpr std::uint32_t kMarkPrice = 100'000;

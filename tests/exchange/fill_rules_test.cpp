@@ -22,7 +22,7 @@ TEST_F(FillRulesTest, ReduceOnlyFillCannotMoveEquityOutOfRemainingPosition) {
 TEST_F(FillRulesTest, MakerWhoseMarginNoLongerCoversItsBidIsCancelled) {
   start_with_dollars({10'100, 1'000'000});
   execute_request(0, {make_order(1, Side::buy, kMarkPrice, kLots)});
-  set_mark_price(92'000);
+  set_oracle_price(92'000);
   const auto events = execute_request(1, {make_taker(Side::sell, kMarkPrice)});
   EXPECT_THAT(list_cancel_reasons<OrderCancelled>(events), ElementsAre(CancelReason::insufficient_margin));
   EXPECT_EQ(count_filled_lots(events), 0);
@@ -31,7 +31,7 @@ TEST_F(FillRulesTest, MakerWhoseMarginNoLongerCoversItsBidIsCancelled) {
 TEST_F(FillRulesTest, BidThatRestedThroughPriceGapFillsOnlyIfItsAccountCanAffordTheLoss) {
   start_with_dollars({27'000, 29'000, 1'000'000});
   for (const std::uint32_t account : {0, 1}) execute_request(account, {make_order(1, Side::buy, kMarkPrice, kLots)});
-  set_mark_price(80'000);
+  set_oracle_price(80'000);
   const auto events = execute_request(2, {make_taker(Side::sell, kMarkPrice, 2 * kLots)});
   EXPECT_THAT(list_cancel_reasons<OrderCancelled>(events), ElementsAre(CancelReason::insufficient_margin));
   EXPECT_EQ(select_events<Fill>(events).at(0).maker.account.id, AccountId{1});
@@ -51,7 +51,7 @@ TEST_F(FillRulesTest, OrdersThatFailFillCheckDoNotRejectPostOnlyOrder) {
   execute_trade(1, 2);
   add_request(0, {make_order(1, Side::buy, kMarkPrice, kLots)});
   execute_request(2, {make_order(1, Side::buy, 90'000, kLots)});
-  set_mark_price(92'000);
+  set_oracle_price(92'000);
   const auto place_ask = [&](std::uint32_t price) {
     return execute_request(1, {make_order(price, Side::sell, price, kLots, TimeInForce::post_only)});
   };
@@ -69,17 +69,30 @@ TEST_F(FillRulesTest, TakerCannotSpendMarginOfItsRestingOrders) {
   EXPECT_EQ(count_filled_lots(execute_request(1, {set_market(1, make_taker(Side::sell, 100'500))})), kLots);
 }
 
-TEST_F(FillRulesTest, ReduceOnlyOrderRestsOnlyAtPriceThatItsAccountCanAfford) {
-  start_with_dollars({1'000'000, 10'100});
-  execute_trade(0, 1);
-  add_request(1, {make_reduce_only(make_order(1, Side::buy, 113'000, kLots, TimeInForce::post_only)),
-                  make_reduce_only(make_order(2, Side::buy, 110'000, kLots))});
-  EXPECT_THAT(list_cancel_reasons<RemainderCancelled>(set_mark_price(103'000)),
-              ElementsAre(CancelReason::insufficient_margin));
-  EXPECT_EQ(count_filled_lots(execute_request(0, {make_taker(Side::sell, 110'000)})), kLots);
+TEST_F(FillRulesTest, SaleCannotLeaveOneLotBelowMinPositionMargin) {
+  start_chain({4'020'000, 1'000 * kDollar});
+  execute_trade(0, 1, 400);
+  add_request(1, {make_order(1, Side::buy, 90'100, 399)});
+  const auto events = execute_request(0, {make_reduce_only(make_taker(Side::sell, 90'100, 399))});
+  EXPECT_THAT(list_cancel_reasons<RemainderCancelled>(events), ElementsAre(CancelReason::insufficient_margin));
+}
+
+TEST_F(FillRulesTest, NoOrderOrRemainderRestsBelowMinNotional) {
+  start_with_dollars({1'000, 1'000});
+  const auto placed =
+      execute_request(0, {make_order(1, Side::buy, kMarkPrice, 99), make_order(2, Side::buy, kMarkPrice, 100),
+                          ReplaceOrder{{2}, {kMarkPrice}, {99}}, make_order(3, Side::buy, kMarkPrice, 100)});
+  EXPECT_EQ(list_rejections(placed), std::vector(2, RejectReason::below_min_notional));
+  const auto events =
+      execute_request(1, {make_taker(Side::sell, kMarkPrice, 1), make_order(1, Side::sell, kMarkPrice, 199)});
+  EXPECT_EQ(count_filled_lots(events), 101);
+  EXPECT_THAT(list_cancel_reasons<OrderCancelled>(events), ElementsAre(CancelReason::below_min_notional));
+  EXPECT_THAT(list_cancel_reasons<RemainderCancelled>(events), ElementsAre(CancelReason::below_min_notional));
+  EXPECT_EQ(get_totals().resting_order_count, 0);
 }
 
 TEST_F(FillRulesTest, TradeKeyCannotBuyBeyondBand) {
+  config_.resource_prices.min_notional_micros = 0;
   start_with_dollars({100'000, 100'000});
   add_request(0, {AddTradeKey{make_key(100)}});
   add_request(1, {make_order(1, Side::sell, 110'000, 10), make_order(2, Side::sell, 110'001, 10),
@@ -97,32 +110,33 @@ TEST_F(FillRulesTest, TradeKeyCannotBuyBeyondBand) {
 TEST_F(FillRulesTest, AccountWithLowMarginClosesWhateverItsPriceBoundIs) {
   start_with_dollars({11'000, 1'000'000});
   execute_trade(0, 1);
-  set_mark_price(94'000);
+  set_oracle_price(94'000);
   add_request(1, {make_order(1, Side::buy, 93'999, kLots / 2), make_order(2, Side::buy, 93'000, kLots)});
   EXPECT_EQ(count_filled_lots(execute_request(0, {make_reduce_only(make_taker(Side::sell, 1))})), kLots);
 }
 
-TEST_F(FillRulesTest, StaleMarketOnlyReducesPositionsAndHoldsTheirCollateral) {
+TEST_F(FillRulesTest, StaleMarketRejectsTakersAndKeepsItsBook) {
   start_with_dollars({50'000, 50'000, 50'000});
-  set_mark_price(kMarkPrice);
+  set_oracle_price(kMarkPrice);
   execute_trade(0, 1);
   execute_request(2, {make_order(1, Side::buy, kMarkPrice, kLots)});
   block_.time_ms += config_.max_oracle_age_ms;
-  add_request(1, {make_reduce_only(make_order(1, Side::buy, kMarkPrice, kLots))});
-  const auto events = execute_request(
-      0, {make_taker(Side::buy, kMarkPrice), Withdraw{1}, make_reduce_only(make_taker(Side::sell, kMarkPrice))});
-  EXPECT_THAT(list_rejections(events), ElementsAre(RejectReason::market_stale, RejectReason::insufficient_margin));
-  EXPECT_THAT(list_cancel_reasons<OrderCancelled>(events), ElementsAre(CancelReason::market_stale));
-  EXPECT_EQ(chain_->create_reader()->list_markets()[0].open_interest.value, 0);
+  const auto events =
+      execute_request(0, {make_reduce_only(make_taker(Side::sell, kMarkPrice, 1)),
+                          make_order(1, Side::sell, kMarkPrice, 100), make_order(2, Side::sell, kMarkPrice + 1, 100)});
+  EXPECT_THAT(select_events<MarketStatusChanged>(events),
+              ElementsAre(MarketStatusChanged{{0}, MarketStatus::stale, {kMarkPrice}}));
+  EXPECT_EQ(list_rejections(events), std::vector(2, RejectReason::market_stale));
+  EXPECT_EQ(get_totals().resting_order_count, 2);
 }
 
 TEST_F(FillRulesTest, MarketOpensWithItsFirstOraclePriceInTheSameBlock) {
   config_.is_initial_price_tradable = ExchangeConfig{}.is_initial_price_tradable;
   start_with_dollars({10'000});
-  const PlaceOrder order = make_order(1, Side::buy, 99'950, 2'500);
+  const PlaceOrder order = make_taker(Side::buy, 99'950, 2'500);
   EXPECT_THAT(list_rejections(execute_request(0, {order})), ElementsAre(RejectReason::market_stale));
   add_request(0, {order});
-  EXPECT_THAT(list_rejections(set_mark_price(kMarkPrice)), IsEmpty());
+  EXPECT_THAT(list_rejections(set_oracle_price(kMarkPrice)), IsEmpty());
 }
 
 TEST_F(FillRulesTest, ReduceOnlyOrdersNeverExceedPosition) {
@@ -142,7 +156,7 @@ TEST_F(FillRulesTest, ReduceOnlyOrdersNeverExceedPosition) {
 TEST_F(FillRulesTest, FillOrKillForeseesThatEarlierFillUsesUpMakersMargin) {
   start_with_dollars({20'100, 1'000'000});
   execute_request(0, {make_order(1, Side::buy, kMarkPrice, kLots), make_order(2, Side::buy, kMarkPrice, kLots)});
-  set_mark_price(95'000);
+  set_oracle_price(95'000);
   const auto events = execute_request(1, {make_order(1, Side::sell, kMarkPrice, 2 * kLots, TimeInForce::fill_or_kill)});
   EXPECT_THAT(events, SizeIs(1));
   EXPECT_THAT(list_rejections(events), ElementsAre(RejectReason::fill_or_kill_unfilled));

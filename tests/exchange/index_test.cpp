@@ -5,7 +5,6 @@
 
 #include "exchange/forest.h"
 #include "exchange/hash_index.h"
-#include "exchange/order_expiries.h"
 
 namespace furrow::exchange {
 namespace {
@@ -117,37 +116,6 @@ TEST(ForestHintTest, IgnoresAHintWhoseLeafNowBelongsToAnotherTree) {
 }
 
 // The expiry index has a ring of 2^18 elements, which the reference model's flows are too short to fill.
-TEST(OrderExpiriesTest, ListsOrdersByTimeAndIdAfterTheRingWraps) {
-  state::Store store;
-  HashedPool<Order> orders{store, kMaxEntryCount};
-  OrderExpiries expiries{store, kMaxEntryCount};
-  std::map<std::pair<UnixTimeMs, OrderId>, Slot> expected;
-  const auto remove_order = [&](auto element) {
-    expiries.apply_change({OrderChange::Kind::removal, element->second, orders.get(element->second)});
-    orders.release_slot(element->second);
-    expected.erase(element);
-  };
-  std::mt19937_64 random{1};
-  store.open_layer();
-  OrderId id;
-  for (std::uint32_t time_ms = 1; time_ms <= 200; ++time_ms) {
-    for (int count = 0; count < 100; ++count) {
-      id.value += 4096 * (1 + (random() % 3));
-      const Order order{.id = id, .good_till_low_bits = time_ms + 1 + static_cast<std::uint32_t>(random() % 50)};
-      const Slot slot = expected[{order.get_good_till_ms(), id}] = orders.add_record(order);
-      expiries.apply_change({OrderChange::Kind::addition, slot, order});
-      const auto victim = expected.lower_bound({time_ms + (random() % 100), id});
-      if (victim != expected.end()) remove_order(victim);
-    }
-    for (const Slot slot : expiries.list_expired_orders(time_ms, kMaxPrefetchBatchSize)) {
-      ASSERT_EQ(slot, expected.begin()->second);
-      ASSERT_LE(expected.begin()->first.first, time_ms);
-      remove_order(expected.begin());
-    }
-    ASSERT_GT(expected.begin()->first.first, time_ms);
-  }
-}
-
 TEST(HashIndexTest, FindsExactlyTheInsertedSlotsDespiteEqualHashes) {
   state::Store store;
   HashIndex<> index{store, kMaxEntryCount};

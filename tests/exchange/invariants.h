@@ -8,28 +8,24 @@
 
 namespace furrow::exchange {
 
-// Checks the invariants of docs/exchange.md. Requires that no amount saturates.
+// Checks the invariants of docs/exchange-rules.md. Requires that no amount saturates.
 inline void expect_invariants(const ExchangeReader& reader, const ExchangeConfig& config) {
   const ExchangeTotals totals = reader.get_totals();
   __int128_t total_value = __int128_t{totals.insurance_fund} + totals.funding_balance;
-  Amount total_deficit = 0;
   Amount net_funding = totals.funding_balance;
   std::vector<SignedQuantity> net_sizes(config.markets.size());
   for (AccountId id; id.value < totals.account_count; ++id.value) {
     const AccountInfo account = reader.find_account(id).value();
     total_value += account.collateral;
-    total_deficit += std::max<Amount>(0, -account.equity);
+    EXPECT_GE(account.equity, 0) << "solvency: account " << id.value;
     for (const PositionInfo& position : account.positions) {
       total_value -= position.entry_notional;
       net_funding += position.unsettled_funding;
       net_sizes[position.market.value] += position.size;
     }
   }
-  // uncovered_deficit is the fund's debt plus the deficits that wait for the liquidation budget.
-  const auto fund_debt = static_cast<Amount>(total_value - totals.net_deposits - config.initial_insurance_fund);
-  EXPECT_GE(fund_debt, 0);
-  EXPECT_LE(fund_debt, totals.insurance_fund > 0 ? 0 : totals.uncovered_deficit);
-  EXPECT_LE(total_deficit + fund_debt - totals.insurance_fund, totals.uncovered_deficit) << "solvency: hidden deficit";
+  EXPECT_EQ(static_cast<Amount>(total_value), totals.net_deposits + config.initial_insurance_fund) << "conservation";
+  EXPECT_EQ(totals.uncovered_deficit, 0) << "solvency: the fund is negative";
   EXPECT_GE(net_funding, 0) << "funding pays out more than it collects";
   for (MarketId market; market < config.get_end_market(); ++market.value) {
     EXPECT_EQ(net_sizes[market.value], 0) << "market " << market.value;

@@ -12,115 +12,136 @@ class LiquidationTest : public DefaultRulesTest {
   std::vector<RejectReason> withdraw_one_dollar(std::uint32_t account) {
     return list_rejections(execute_request(account, {Withdraw{kDollar}}));
   }
+  [[nodiscard]] SignedQuantity get_size(std::uint32_t account) const {
+    const std::vector<PositionInfo> positions = get_account(account).positions;
+    return positions.empty() ? 0 : positions[0].size;
+  }
 };
 
-TEST_F(LiquidationTest, FundIsDebitedOnceEvenIfBankruptAccountsHavePositionsInStaleMarket) {
-  config_.initial_insurance_fund = 12'000 * kDollar;
-  start_with_dollars({1'000'000, 10'100, 10'100});
-  add_oracle_prices({kMarkPrice, kMarkPrice}, 1);
-  for (const std::uint32_t account : {1, 2}) {
-    execute_trade(account, 0);
-    execute_trade(account, 0, 200, 1);
+TEST_F(LiquidationTest, MarketIsPausedDuringBacklogAndNewPositionPaysForNoEarlierLoss) {
+  constexpr std::uint32_t kMaker = 21;
+  config_.limits.max_liquidation_steps_per_second = 4;
+  std::vector<Amount> deposits(kMaker + 1, 101);
+  deposits[0] = deposits[kMaker] = 1'000'000;
+  start_with_dollars(deposits);
+  for (std::uint32_t account = 1; account < kMaker; ++account) execute_trade(account, 0, kLots / 100);
+  add_request(kMaker, {make_order(1, Side::sell, 80'000, kLots)});
+  EXPECT_THAT(select_events<MarketStatusChanged>(set_oracle_price(80'000)),
+              ElementsAre(MarketStatusChanged{{0}, MarketStatus::mark_lagging, {80'000}}));
+  int paused_block_count = 0;
+  while (!list_rejections(execute_request(0, {make_taker(Side::buy, 80'000)})).empty()) {
+    ASSERT_EQ(get_market().status, MarketStatus::mark_lagging);
+    ASSERT_LT(++paused_block_count, 10);
   }
-  const Amount fund = get_totals().insurance_fund;
-  block_.time_ms += config_.max_oracle_age_ms;
-  const auto liquidations = select_events<AccountLiquidated>(set_mark_price(80'000));
-  ASSERT_THAT(liquidations, SizeIs(2));
-  EXPECT_EQ(liquidations[0].insurance_payment, -liquidations[0].equity);
-  EXPECT_EQ(get_totals().insurance_fund, fund - liquidations[0].insurance_payment - liquidations[1].insurance_payment);
-  EXPECT_LT(get_totals().insurance_fund, kDollar);
-  EXPECT_THAT(get_account(2).positions, IsEmpty());
-  EXPECT_EQ(get_account(2).equity, 0);
-  EXPECT_THAT(withdraw_one_dollar(0), IsEmpty());
+  EXPECT_GT(paused_block_count, 3);
+  execute_block();
+  EXPECT_EQ(get_account(kMaker).equity, (1'000'000 - 8) * kDollar);  // The deposit minus the maker's fee.
 }
 
-TEST_F(LiquidationTest, DeficitIsChargedOnlyToMarketThatCausedIt) {
-  start_with_dollars({20'200, 11'000, 11'000, 11'000});
-  execute_trade(0, 1, kLots, 0);
-  execute_trade(0, 2, kLots, 1);
-  execute_request(3, {set_market(1, make_order(1, Side::buy, kMarkPrice, kLots))});
-  const AccountInfo other_short = get_account(2);
-  const auto fills = select_events<Fill>(set_mark_price(50'000));
-  ASSERT_THAT(fills, SizeIs(2));
-  EXPECT_EQ(std::tuple(fills[0].market.value, fills[0].kind, fills[0].price.value),
-            std::tuple(1, FillKind::liquidation, kMarkPrice));
-  // The deficit is $29,820, of which the fund has $100.
-  EXPECT_EQ(std::tuple(fills[1].market.value, fills[1].kind, fills[1].price.value),
-            std::tuple(0, FillKind::deleverage, 79'720));
-  EXPECT_EQ(get_account(2), other_short);
-  EXPECT_EQ(get_totals().uncovered_deficit, 0);
-}
-
-TEST_F(LiquidationTest, CounterpartyWithHighestReturnTimesLeverageIsDeleveragedFirst) {
-  start_with_dollars({100'000, 100'000, 10'100, 10'100});
+TEST_F(LiquidationTest, BidTakesLiquidationAcrossGapBeyondMargin) {
+  start_with_dollars({10'100, 100'000, 1'000'000});
   execute_trade(0, 1);
-  execute_trade(2, 3);
-  EXPECT_EQ(select_events<Fill>(set_mark_price(130'000)).at(0).maker.account.id, AccountId{2});
-  EXPECT_EQ(get_account(0).equity, 129'990 * kDollar);
+  execute_request(2, {make_order(1, Side::buy, 92'000, kLots)});
+  set_oracle_price(88'000);
+  EXPECT_EQ(get_size(1), -kLots);
+  EXPECT_EQ(get_size(2), kLots);
 }
 
-TEST_F(LiquidationTest, CounterpartyStaysSolventAndWithdrawalsWaitUntilDeficitIsCovered) {
-  start_with_dollars({10'100, 20'200, 100'000});
-  execute_trade(0, 1, kLots, 0);
+TEST_F(LiquidationTest, SmallShortfallClosesOneFifthAndIgnoresBidAtBankruptcyPrice) {
+  start_with_dollars({10'100, 10'100, 1'000'000, 10'100});
+  execute_trade(0, 2, kLots, 0);
   execute_trade(1, 2, kLots, 1);
-  add_oracle_prices({50'000, 50'000}, 1);
-  add_request(2, {Withdraw{kDollar}});
-  EXPECT_THAT(list_rejections(set_mark_price(50'000)), ElementsAre(RejectReason::withdrawals_suspended));
-  EXPECT_GE(get_account(1).equity, 0);
-  add_request(2, {FundInsurance{get_totals().uncovered_deficit}});
-  EXPECT_THAT(withdraw_one_dollar(2), IsEmpty());
+  execute_request(3, {set_market(1, make_order(1, Side::buy, 89'910, kLots))});
+  add_oracle_prices({94'640, 94'640}, 1);
+  set_oracle_price(94'640);
+  EXPECT_EQ(get_account(1).equity, 4'730 * kDollar);
+  EXPECT_EQ(get_account(0).equity, 4'730 * kDollar);
+  EXPECT_EQ(get_size(1), kLots * 4 / 5);
 }
 
-TEST_F(LiquidationTest, IdleAccountWithdrawsDuringDeficitAndReceivesNoSuspendedCollateral) {
-  start_with_dollars({10'100, 20'200, 100'000, 1'000, 1'000});
-  execute_trade(3, 2, 100);
-  execute_trade(2, 3, 100);
+TEST_F(LiquidationTest, QueriedLiquidationPriceIsLastMarkPriceWithoutLiquidation) {
+  start_with_dollars({10'100, 10'100, 1'000'000});
+  execute_trade(0, 2, kLots, 0);
+  execute_trade(2, 1, kLots, 1);
+  EXPECT_EQ(get_account(2).positions.at(1).liquidation_price, std::nullopt);
+  for (const std::uint16_t index : {0, 1}) {
+    const std::uint32_t price = get_account(index).positions.at(0).liquidation_price.value().value;
+    const int adverse_tick = index == 0 ? -1 : 1;
+    // Each lot's margin is rounded up, which can move the price by one tick.
+    add_oracle_prices({price - adverse_tick, price - adverse_tick}, index);
+    EXPECT_THAT(select_events<AccountLiquidated>(execute_block()), IsEmpty());
+    add_oracle_prices({price + (2 * adverse_tick), price + (2 * adverse_tick)}, index);
+    EXPECT_THAT(select_events<AccountLiquidated>(execute_block()), SizeIs(1));
+  }
+}
+
+TEST_F(LiquidationTest, HedgedGroupNeitherProfitsFromGapNorBlocksWithdrawals) {
+  start_with_dollars({10'100, 40'200, 30'200, 1'000'000, 1'000'000});
+  execute_trade(3, 4, 1'000);
   execute_trade(0, 1, kLots, 0);
-  execute_trade(1, 2, kLots, 1);
-  add_oracle_prices({50'000, 50'000}, 1);
-  set_mark_price(50'000);
-  execute_block();  // Deleverages account 1 against account 2.
-  ASSERT_GT(get_totals().uncovered_deficit, 0);
-  ASSERT_THAT(get_account(2).positions, IsEmpty());
-  const auto events =
-      execute_request(2, {Withdraw{1}, Transfer{make_key(3), 1}, Transfer{make_key(100), 1}, Transfer{make_key(1), 1}});
-  EXPECT_EQ(list_rejections(events), std::vector(3, RejectReason::withdrawals_suspended));
-  EXPECT_EQ(select_events<Transferred>(events).at(0).recipient.id, AccountId{1});
-  for (const std::uint32_t account : {3, 4}) add_request(account, {Withdraw{get_account(account).collateral}});
-  EXPECT_THAT(select_events<Withdrawn>(execute_block()), SizeIs(2));
+  execute_trade(1, 2, 3 * kLots, 1);
+  add_oracle_prices({80'000, 80'000}, 1);
+  add_request(3, {Withdraw{kDollar}});
+  EXPECT_THAT(select_events<Withdrawn>(set_oracle_price(80'000)), SizeIs(1));
+  EXPECT_LT(get_account(0).equity + get_account(1).equity + get_account(2).equity, 80'500 * kDollar);
 }
 
-TEST_F(LiquidationTest, ImportedBadDebtSuspendsWithdrawalsOfAllAccounts) {
-  StateRecords records{.net_deposits = 10 * kDollar};
+TEST_F(LiquidationTest, PairThatOpensAfterFirstOracleReportGainsNothingFromGap) {
+  config_.initial_insurance_fund = 50'000 * kDollar;
+  start_with_dollars({200'000, 1'000'000, 210'000, 101'000});
+  execute_trade(0, 1, 10 * kLots);
+  exceed_max_oracle_age();
+  add_oracle_prices({120'000});
+  execute_trade(2, 3, 10 * kLots);
+  execute_request(2, {make_reduce_only(make_order(1, Side::sell, 120'000, 10 * kLots))});
+  const Amount fund = get_totals().insurance_fund;
+  set_oracle_price(120'000);
+  EXPECT_EQ(get_account(2).equity + get_account(3).equity, (311'000 - 500) * kDollar);
+  EXPECT_EQ(get_size(0), 10 * kLots);
+  EXPECT_EQ(get_totals().insurance_fund, fund);
+}
+
+TEST_F(LiquidationTest, PositionThatIncreasedLastIsDeleveragedFirstEvenAfterSnapshot) {
+  start_with_dollars({20'200, 100'000, 100'000, 100'000});
+  for (const std::uint32_t seller : {2, 3, 1, 2}) execute_trade(0, seller, kLots / 2);
+  chain_ = chain_->restore_snapshot(2);
+  std::vector<std::uint32_t> makers;
+  for (const Fill& fill : select_events<Fill>(set_oracle_price(80'000))) makers.push_back(fill.maker.account.id.value);
+  EXPECT_THAT(makers, ElementsAre(2, 1, 3));
+}
+
+TEST_F(LiquidationTest, ImportedDebtIsWrittenDownAndSparesIdleAccountsAndNewDeposits) {
+  StateRecords records{.net_deposits = 390 * kDollar, .insurance_fund = 10 * kDollar};
   records.markets.resize(config_.markets.size());
-  records.accounts = {{make_key(0), 100 * kDollar}, {make_key(1), -90 * kDollar}};
+  records.accounts = {{make_key(0), 100 * kDollar},
+                      {make_key(1), -90 * kDollar},
+                      {make_key(2), 300 * kDollar},
+                      {.owner = make_key(3), .collateral = 70 * kDollar, .is_idle = true}};
   chain_ = std::make_unique<Chain>(config_, 1);
   chain_->import_records(records);
-  execute_block();
-  EXPECT_THAT(withdraw_one_dollar(0), ElementsAre(RejectReason::withdrawals_suspended));
+  block_.system_requests.push_back({.signer = kBridgeKey, .actions = {Deposit{make_key(1), 1'000 * kDollar}}});
+  std::uint32_t account = 0;
+  for (const Amount dollars : {80, 1'000, 240, 70}) add_request(account++, {Withdraw{dollars * kDollar}});
+  EXPECT_THAT(select_events<Withdrawn>(execute_block()), SizeIs(4));
+  EXPECT_EQ(get_totals().net_deposits, 0);
 }
 
-TEST_F(LiquidationTest, WithdrawalsWaitForBankruptAccountsInBacklogAndBudgetCountsTime) {
-  config_.limits.max_liquidation_steps_per_second = 4;
-  start_with_dollars({1'000'000, 10'100, 10'100});
-  execute_trade(1, 0);
-  execute_trade(2, 0);
-  block_interval_ms_ = 125;
-  EXPECT_THAT(select_events<AccountLiquidated>(set_mark_price(80'000)), SizeIs(1));
-  EXPECT_THAT(withdraw_one_dollar(0), ElementsAre(RejectReason::withdrawals_suspended));
+TEST_F(LiquidationTest, StaleMarketRaisesMarginGraduallyAndFinallyClosesItsPositions) {
+  config_.max_stale_seconds = 4'000;
+  start_with_dollars({100'000, 11'100, 1'000'000});
+  execute_trade(0, 1, 1'100'000);
+  set_oracle_price(kMarkPrice);
+  exceed_max_oracle_age();
+  ASSERT_EQ(get_market().status, MarketStatus::stale);
   EXPECT_THAT(withdraw_one_dollar(0), IsEmpty());
-}
-
-TEST_F(LiquidationTest, SolventAccountCostsFundNothingAndIsDeleveragedOnlyToItsMaintenanceMargin) {
-  config_.initial_insurance_fund = 50'000 * kDollar;
-  start_with_dollars({1'000'000, 10'100});
-  execute_trade(1, 0);
-  execute_request(0, {make_order(1, Side::buy, 89'000, kLots)});  // Below the bankruptcy price of 89,910.
-  const Amount fund = get_totals().insurance_fund;
-  const Fill fill = select_events<Fill>(set_mark_price(94'000)).at(0);
-  EXPECT_EQ(std::tuple(fill.kind, fill.price.value), std::tuple(FillKind::deleverage, 94'000));
-  EXPECT_EQ(fill.taker.position, 4'090 * kDollar / 4'700);  // The equity divided by one lot's maintenance margin.
-  EXPECT_EQ(get_totals().insurance_fund, fund);
+  execute_trade(0, 2, 1'000, 1);
+  block_interval_ms_ = 1'000;
+  for (int count = 0; count < 3'600; ++count) execute_block();
+  EXPECT_EQ(get_account(1).initial_margin, 121'000 * kDollar);
+  const Amount equity = get_account(1).equity;
+  for (int count = 0; count < 400; ++count) execute_block();
+  EXPECT_EQ(get_market().open_interest.value, 0);
+  EXPECT_THAT(select_events<Withdrawn>(execute_request(1, {Withdraw{equity}})), SizeIs(1));
 }
 
 TEST_F(LiquidationTest, GapWithinMaintenanceMarginAfterDeclineInEmptyBookCostsFundNothing) {
@@ -128,8 +149,8 @@ TEST_F(LiquidationTest, GapWithinMaintenanceMarginAfterDeclineInEmptyBookCostsFu
   start_with_dollars({10'100, 10'100});
   execute_trade(1, 0);
   const Amount fund = get_totals().insurance_fund;
-  set_mark_price(92'300);
-  set_mark_price(87'685);
+  set_oracle_price(92'300);
+  set_oracle_price(87'685);
   EXPECT_EQ(get_totals().insurance_fund, fund);
   EXPECT_EQ(get_account(0).equity + get_account(1).equity, 20'150 * kDollar);  // The deposits minus $50 of fees.
 }
@@ -155,43 +176,46 @@ TEST_F(LiquidationTest, AccountWithManyPositionsIsLiquidatedAtExactPriceWhenOneM
   EXPECT_EQ(liquidations[0].maintenance_margin, 94'643 * kDollar);
 }
 
-TEST_F(LiquidationTest, BankruptAccountKeepsSurplusFromBidAboveMarkPrice) {
+TEST_F(LiquidationTest, AccountKeepsSurplusFromBidAboveMarkPriceAfterFee) {
   config_.initial_insurance_fund = 50'000 * kDollar;
   start_with_dollars({1'000'000, 10'100});
   execute_trade(1, 0);
   execute_request(0, {make_order(1, Side::buy, 95'000, kLots)});
-  EXPECT_EQ(select_events<AccountLiquidated>(set_mark_price(80'000)).at(0).insurance_payment, 0);
-  EXPECT_EQ(get_account(1).collateral, 5'090 * kDollar);
+  EXPECT_EQ(select_events<AccountLiquidated>(set_oracle_price(80'000)).at(0).insurance_payment, -475 * kDollar);
+  EXPECT_EQ(get_account(1).collateral, 4'615 * kDollar);
 }
 
 TEST_F(LiquidationTest, SmallPositionIsDeleveragedCompletely) {
   start_with_dollars({1'000'000, 101});
   execute_trade(1, 0, kLots / 100);
-  EXPECT_EQ(select_events<Fill>(set_mark_price(94'000)).at(0).price.value, 94'000);
+  EXPECT_EQ(select_events<Fill>(set_oracle_price(94'000)).at(0).price.value, 94'000);
   EXPECT_THAT(get_account(1).positions, IsEmpty());
 }
 
-TEST_F(LiquidationTest, LargestRiskGoesBeforeManySmallAccounts) {
-  constexpr std::uint32_t kLargeAccount = 50;
-  config_.limits.max_liquidation_steps_per_second = 40;
+TEST_F(LiquidationTest, TenThousandSmallestAccountsDelayLargeLiquidationByLessThan100Ms) {
+  constexpr std::uint32_t kLargeAccount = 10'001;
   std::vector<Amount> deposits(kLargeAccount + 1, 3);
   deposits[0] = 1'000'000;
   deposits[kLargeAccount] = 10'100;
+  block_interval_ms_ = 100;
   start_with_dollars(deposits);
-  for (std::uint32_t account = 1; account < kLargeAccount; ++account) execute_trade(account, 0, 200, 1);
-  execute_trade(kLargeAccount, 0);
-  execute_request(0, {make_order(1, Side::buy, 94'000, kLots)});
-  add_oracle_prices({50'000, 50'000}, 1);
-  EXPECT_EQ(select_events<AccountLiquidated>(set_mark_price(94'000)).at(0).account.id.value, kLargeAccount);
+  for (std::uint32_t account = 1; account < kLargeAccount; ++account) add_trade(account, 0, 295, 1);
+  add_trade(kLargeAccount, 0);
+  execute_block();
+  add_oracle_prices({90'000, 90'000}, 1);
+  const auto liquidations = select_events<AccountLiquidated>(set_oracle_price(90'000));
+  ASSERT_THAT(liquidations, SizeIs(kLargeAccount));
+  EXPECT_EQ(liquidations.back().account.id.value, kLargeAccount);
 }
 
 TEST_F(LiquidationTest, OneLotBidsNeitherDelayLiquidationsNorForceDeleveraging) {
+  config_.resource_prices.min_notional_micros = 0;
   start_with_dollars({1'000'000, 10'100, 10'100, 100'000});
   execute_trade(1, 0);
   execute_trade(2, 0);
-  for (std::uint64_t id = 1; id <= 40'000; ++id) add_request(3, {make_order(id, Side::buy, 92'001, 1)});
-  execute_request(0, {make_order(1, Side::buy, 92'000, 2 * kLots)});
-  const auto events = set_mark_price(92'000);
+  for (std::uint64_t id = 1; id <= 40'000; ++id) add_request(3, {make_order(id, Side::buy, 91'001, 1)});
+  execute_request(0, {make_order(1, Side::buy, 91'000, 2 * kLots)});
+  const auto events = set_oracle_price(91'000);
   EXPECT_EQ(count_filled_lots(events), 2 * kLots);
   EXPECT_EQ(std::ranges::count(select_events<Fill>(events), FillKind::deleverage, &Fill::kind), 0);
 }

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "exchange_fixture.h"
 
 namespace furrow::exchange {
@@ -32,7 +34,7 @@ TEST_F(MarginTest, OrderNeedsInitialMarginAndTakerFeeAndItsLossAgainstMark) {
 
 TEST_F(MarginTest, ReduceOnlyOrderClosesAtMostThePositionAndRealizesProfit) {
   open_leveraged_position();
-  set_mark_price(1'100);
+  set_oracle_price(1'100);
   EXPECT_EQ(get_account(1).equity, 210'000);
   PlaceOrder order = make_order(2, Side::sell, 1'100, 5'000);
   order.is_reduce_only = true;
@@ -60,26 +62,27 @@ TEST_F(MarginTest, LongsPayFundingWhileBookIsAboveMark) {
   open_leveraged_position();
   add_request(2, {make_order(1, Side::buy, 1'002, 1)});
   for (int count = 0; count < 3; ++count) execute_block();
-  // The bid counts from the block after its own, so half of the interval's weight has a premium of 2,000 ppm.
-  EXPECT_THAT(select_events<FundingApplied>(execute_block()), ElementsAre(FundingApplied{{0}, 1'000, 1'000'000}));
-  EXPECT_EQ(get_account(1).positions.at(0).unsettled_funding, 1'000);
-  EXPECT_EQ(get_account(0).positions.at(0).unsettled_funding, -1'000);
+  EXPECT_EQ(get_market().predicted_funding_rate_ppm, 2'000);
+  EXPECT_THAT(select_events<FundingApplied>(execute_block()), ElementsAre(FundingApplied{{0}, 2'000, 2'000'000}));
+  EXPECT_EQ(get_account(1).positions.at(0).unsettled_funding, 2'000);
+  EXPECT_EQ(get_account(0).positions.at(0).unsettled_funding, -2'000);
 }
 
 TEST_F(MarginTest, LiquidatesThroughBookOnlyBelowMaintenanceMargin) {
   open_leveraged_position();
   add_request(2, {make_order(1, Side::buy, 930, 1'000)});
-  EXPECT_THAT(select_events<Fill>(set_mark_price(937)), IsEmpty());  // Equity and maintenance margin are both 47,000.
-  const Fill fill = select_events<Fill>(set_mark_price(936)).at(0);
+  EXPECT_THAT(select_events<Fill>(set_oracle_price(937)), IsEmpty());  // Equity and maintenance margin are both 47,000.
+  const Fill fill = select_events<Fill>(set_oracle_price(936)).at(0);
   EXPECT_EQ(fill.kind, FillKind::liquidation);
-  EXPECT_EQ(get_account(1).collateral, 110'000 - 70'000 - 4'650);
+  EXPECT_EQ(get_account(1).collateral, 110'000 - 14'000 - 930);  // The loss and the fee of 200 lots.
 }
 
 TEST_F(MarginTest, InsuranceFundCoversLossBeyondEquity) {
   config_.initial_insurance_fund = 1'000'000;
   open_leveraged_position();
-  execute_request(2, {make_order(1, Side::buy, 800, 1'000)});
-  EXPECT_EQ(select_events<AccountLiquidated>(set_mark_price(800)).at(0).insurance_payment, 90'000);
+  add_request(2, {make_order(1, Side::buy, 800, 1'000)});
+  exceed_max_oracle_age();
+  EXPECT_EQ(select_events<AccountLiquidated>(set_oracle_price(800)).at(0).insurance_payment, 90'000);
   EXPECT_EQ(get_account(1).collateral, 0);
   EXPECT_EQ(get_totals().insurance_fund, 1'000'500 + 80 - 90'000);
 }
@@ -87,18 +90,19 @@ TEST_F(MarginTest, InsuranceFundCoversLossBeyondEquity) {
 TEST_F(MarginTest, DeleveragesWhenInsuranceFundRunsOut) {
   config_.initial_insurance_fund = 29'500;
   open_leveraged_position();
-  execute_request(2, {make_order(1, Side::buy, 800, 1'000)});
-  const Fill fill = select_events<Fill>(set_mark_price(800)).at(0);
+  add_request(2, {make_order(1, Side::buy, 800, 1'000)});
+  exceed_max_oracle_age();
+  const Fill fill = select_events<Fill>(set_oracle_price(800)).at(0);
   EXPECT_EQ(fill.kind, FillKind::deleverage);
   EXPECT_EQ(fill.price.value, 800 + 60);  // The fund covers 30,000 of a deficit of 90,000.
   EXPECT_EQ(get_account(1).collateral, 0);
   EXPECT_EQ(get_totals().insurance_fund, 0);
 }
 
-TEST_F(MarginTest, PriceDropOf20PercentLiquidates10000AccountsInThreeBlocks) {
+TEST_F(MarginTest, PriceDropOf20PercentLiquidates10000AccountsIn100Ms) {
   constexpr std::uint32_t kLeveragedCount = 10'000;
   constexpr std::uint32_t kAccountCount = 10 * kLeveragedCount;
-  config_.initial_insurance_fund = 5'000'000;  // About half of the losses.
+  block_interval_ms_ = 25;
   std::vector<Amount> deposits(kAccountCount + 1, 100'000);
   deposits[0] = kLargeDeposit;
   for (std::uint32_t account = 10; account <= kAccountCount; account += 10) deposits[account] = 1'100;
@@ -110,20 +114,21 @@ TEST_F(MarginTest, PriceDropOf20PercentLiquidates10000AccountsInThreeBlocks) {
   ASSERT_THAT(list_rejections(execute_block()), IsEmpty());
 
   add_oracle_prices({800, 800});
-  std::vector<std::size_t> liquidation_counts(4);
+  std::vector<std::size_t> liquidation_counts(5);
   for (std::size_t& count : liquidation_counts) count = select_events<AccountLiquidated>(execute_block()).size();
-  EXPECT_THAT(liquidation_counts, ElementsAre(4'096, 4'096, 1'808, 0));
+  EXPECT_THAT(liquidation_counts, testing::Each(testing::Le(3'277)));  // Two events each.
+  EXPECT_EQ(std::reduce(liquidation_counts.begin(), liquidation_counts.end() - 1), kLeveragedCount);
 }
 
 TEST_F(MarginTest, AccountThatWasFoundSafeIsCheckedAgainAfterWithdrawal) {
-  constexpr std::uint32_t kAccountCount = 100;  // Enough that the scan skips groups of safe accounts.
+  constexpr std::uint32_t kAccountCount = 100;
   start_chain(std::vector<Amount>(kAccountCount, 1'000'000));
   add_request(0, {make_order(1, Side::sell, 1'000, 10 * kAccountCount)});
   for (std::uint32_t account = 1; account < kAccountCount; ++account)
     add_request(account, {make_order(1, Side::buy, 1'000, 10)});
-  set_mark_price(1'000);
+  set_oracle_price(1'000);
   execute_request(50, {Withdraw{998'900}});
-  EXPECT_EQ(select_events<AccountLiquidated>(set_mark_price(850)).at(0).account.id, AccountId{50});
+  EXPECT_EQ(select_events<AccountLiquidated>(set_oracle_price(850)).at(0).account.id, AccountId{50});
 }
 
 TEST_F(MarginTest, OpenInterestIsLimited) {
@@ -133,9 +138,20 @@ TEST_F(MarginTest, OpenInterestIsLimited) {
     add_request(0, {make_order(id, Side::sell, 1, kMaxOrderQuantity.value)});
     add_request(1, {make_order(id, Side::buy, 1, kMaxOrderQuantity.value)});
   }
-  EXPECT_THAT(
-      list_rejections(execute_request(0, {make_order(1, Side::sell, 1, 4'096), make_order(2, Side::sell, 1, 4'097)})),
-      ElementsAre(RejectReason::open_interest_limit));
+  add_request(0, {make_order(1, Side::sell, 1, 4'096), make_order(2, Side::sell, 1, 1)});
+  EXPECT_THAT(list_cancel_reasons<RemainderCancelled>(execute_request(1, {make_order(1, Side::buy, 1, 4'097)})),
+              ElementsAre(CancelReason::open_interest_limit));
+  EXPECT_EQ(get_market().open_interest.value, kMaxOpenInterest);
+}
+
+TEST_F(MarginTest, PositionsStillCloseAtMaxOpenInterest) {
+  config_.markets[0].max_open_interest = {1'000};
+  open_leveraged_position();
+  add_request(2, {make_order(1, Side::buy, 1'000, 1'000)});
+  EXPECT_THAT(list_cancel_reasons<RemainderCancelled>(execute_request(0, {make_order(1, Side::sell, 1'000, 1)})),
+              ElementsAre(CancelReason::open_interest_limit));
+  execute_request(1, {make_reduce_only(make_order(1, Side::sell, 1'000, 1'000))});
+  EXPECT_THAT(get_account(1).positions, IsEmpty());
 }
 
 }  // namespace

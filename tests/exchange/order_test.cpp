@@ -79,6 +79,26 @@ TEST_F(OrderTest, TimedCancelAllStopsEveryFillAfterOutageEvenBeyondBlockBudget) 
   EXPECT_EQ(get_account(0).open_order_count, 1);
 }
 
+TEST_F(OrderTest, RejectedScheduleRejectsOnlyTheLaterOrdersThatCouldRest) {
+  const auto events = execute_request(
+      0, {make_order(1, Side::sell, 1'000, 5), ScheduleCancelAll{block_.time_ms}, make_order(2, Side::sell, 1'000, 5),
+          ReplaceOrder{{1}, {1'001}, {5}}, make_order(3, Side::sell, 1'000, 5, TimeInForce::immediate_or_cancel),
+          ScheduleCancelAll{block_.time_ms + 1'000}, make_order(4, Side::sell, 1'000, 5)});
+  EXPECT_EQ(list_rejections(events), std::vector(3, RejectReason::invalid_time));
+  EXPECT_THAT(buy_lots(100), ElementsAre(std::pair{1, 5}, std::pair{4, 5}));
+}
+
+TEST_F(OrderTest, AccountWithUnfinishedCancelAllStillTakes) {
+  config_.limits.max_bulk_cancels_per_second = 1;
+  config_.limits.max_matches_per_order = 1;
+  SetUp();
+  for (std::uint64_t id = 2; id <= 20; ++id) add_request(2, {make_order(id, Side::buy, 999, 5)});
+  add_request(2, {CancelAll{}});
+  add_request(0, {make_order(1, Side::sell, 1'000, 5)});
+  EXPECT_THAT(buy_lots(5), SizeIs(1));
+  EXPECT_GT(get_account(2).open_order_count, 0);
+}
+
 TEST_F(OrderTest, TradeKeyTradesButCannotWithdrawAndStopsWhenRevoked) {
   const PublicKey trade_key = make_key(100);
   const RequestBody request{.signer = trade_key, .owner = make_key(0), .actions = {CancelAll{}, Withdraw{1}}};

@@ -5,13 +5,13 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-using testing::SizeIs;
 
 class PriceRulesTest : public DefaultRulesTest {
  protected:
   // Account 0 quotes $100,000 at 0.6% on each side of the mark price.
   void SetUp() override {
     config_.funding_interval_ms = 10'000;
+    config_.resource_prices.min_notional_micros = 0;
     start_with_dollars({1'000'000, 1'000'000});
     execute_request(0, {make_order(1, Side::buy, 99'400, kLots), make_order(2, Side::sell, 100'600, kLots)});
   }
@@ -31,14 +31,14 @@ class PriceRulesTest : public DefaultRulesTest {
 };
 
 TEST_F(PriceRulesTest, OneOracleCannotSetMarkPriceWhileAnotherIsDown) {
-  EXPECT_THAT(publish_prices({kMarkPrice, kMarkPrice}), SizeIs(1));
+  set_oracle_price(kMarkPrice);
   EXPECT_THAT(publish_prices({100 * kMarkPrice, kMarkPrice}), IsEmpty());
   block_.time_ms += config_.max_oracle_age_ms;
   EXPECT_THAT(publish_prices({100 * kMarkPrice, kMarkPrice}), ElementsAre(MarkPriceUpdated{{0}, {kMarkPrice}, true}));
 }
 
 TEST_F(PriceRulesTest, MarkPriceThatMajorityContradictsIsStaleAtOnce) {
-  set_mark_price(kMarkPrice);
+  set_oracle_price(kMarkPrice);
   EXPECT_THAT(publish_prices({90'000, 80'000, 70'000}), ElementsAre(MarkPriceUpdated{{0}, {kMarkPrice}, true}));
   EXPECT_THAT(publish_prices({70'100}), ElementsAre(MarkPriceUpdated{{0}, {70'100}, false}));
 }
@@ -52,10 +52,8 @@ TEST_F(PriceRulesTest, BidThatNeverRestsForWholeBlockSetsNoFunding) {
   EXPECT_EQ(run_until_funding({CancelAll{}, make_order(1, Side::buy, 100'500, kLots)}), 0);
 }
 
-TEST_F(PriceRulesTest, BidBeyondHalfOfInitialMarginNeitherSetsNorHidesPremium) {
-  execute_request(0, {CancelAll{}, make_order(3, Side::buy, 105'001, kLots)});
-  EXPECT_EQ(run_until_funding(), 0);
-  add_request(1, {make_order(1, Side::buy, 105'000, kLots)});
+TEST_F(PriceRulesTest, LargePremiumPaysMaxFundingRate) {
+  execute_request(0, {CancelAll{}, make_order(3, Side::buy, 106'000, kLots)});
   run_until_funding();
   EXPECT_EQ(run_until_funding(), config_.markets[0].max_funding_rate_ppm);
 }
@@ -69,25 +67,20 @@ TEST_F(PriceRulesTest, OneLotLevelsNeitherSetNorHidePremium) {
   EXPECT_EQ(run_until_funding(), 1'000);
 }
 
-TEST_F(PriceRulesTest, BidsWithoutMarginAfterPriceMoveSetNoPremium) {
-  // The remaining $1,010 cover the ten bids at a mark price of 100,000, but not their loss at 98,000.
-  for (std::uint32_t index = 1; index <= 10; ++index)
-    add_request(1, {make_order(index, Side::buy, kMarkPrice, kLots / 100)});
-  add_request(1, {Withdraw{998'990 * kDollar}});
-  execute_request(0, {CancelAll{}});
-  set_mark_price(98'000);
-  EXPECT_EQ(run_until_funding(), 0);
-  add_request(0, {Transfer{make_key(1), 200 * kDollar}});
+TEST_F(PriceRulesTest, OneLotOrdersHideNoPremiumOfAnotherMarket) {
+  for (std::uint32_t id = 1; id <= 20'000; ++id) add_request(1, {make_order(id, Side::buy, 100'001, 1)});
+  for (std::uint32_t id = 10; id < 200; ++id) add_request(0, {set_market(1, make_order(id, Side::buy, 100'301, 1))});
+  add_request(0, {set_market(1, make_order(3, Side::buy, 100'300, kLots))});
   run_until_funding();
-  EXPECT_EQ(run_until_funding(), config_.markets[0].max_funding_rate_ppm);
+  EXPECT_EQ(run_until_funding(), 0);
+  EXPECT_EQ(get_market(1).funding_rate_ppm, 3'000);
 }
 
 TEST_F(PriceRulesTest, PremiumBeginsAndEndsInEmptyBlocks) {
   run_until_funding();
-  // block_ is the next block, so the bid counts in the three blocks between that one and the deadline.
   execute_request(1, {make_order(1, Side::buy, 100'400, kLots), ScheduleCancelAll{block_.time_ms + 1'000}});
   for (int count = 0; count < 10; ++count) execute_block();
-  EXPECT_EQ(run_until_funding(), 300);  // 4,000 ppm for 750 ms of 10 s.
+  EXPECT_EQ(run_until_funding(), 400);  // 4,000 ppm in one of 10 samples.
 }
 
 TEST_F(PriceRulesTest, PremiumIsWeightedByTimeAndNotByBlocks) {

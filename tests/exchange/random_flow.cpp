@@ -19,6 +19,8 @@ RandomFlow::RandomFlow(std::uint64_t seed, bool has_extreme_values)
   // With 80 keys, the accounts span two index trees.
   key_count_ = draw_element({4U, 12U, 12U, 80U});
   client_order_id_count_ = draw_element({20U, 200U});
+  // Small moves leave most margin questions to the cached valuations.
+  volatility_permille_ = draw_element({1, 15, 15});
   draw_config();
 }
 
@@ -28,6 +30,8 @@ void RandomFlow::draw_config() {
   config_.funding_interval_ms = draw_element({300U, 2'000U});
   config_.initial_insurance_fund = draw_element<Amount>({0, 0, 100'000, 1'000'000'000});
   config_.is_initial_price_tradable = draw_flag(0.5);
+  config_.allows_deposit_without_id = draw_flag(0.8);
+  config_.max_stale_seconds = draw_element({1U, 2U, 86'400U});
   config_.resource_prices = {draw_element({0U, 20'000U}), draw_element({0U, 200U, 20'000U}), draw_element({0U, 1'000U}),
                              draw_element({0U, 100'000U, 100'000'000U}), draw_element({0U, 30'000U})};
   for (MarketConfig& market : config_.markets) {
@@ -37,6 +41,7 @@ void RandomFlow::draw_config() {
     market.max_funding_rate_ppm = draw_element({5'000, 100'000});
     market.price_band_ppm = draw_element({15'000, 100'000, 1'000'000});
     market.impact_notional_micros = draw_element({1U, 50'000U});
+    market.max_open_interest = {draw_element({0U, 0U, 0U, 300U})};
     prices_.push_back(market.initial_price.value);
   }
   const ExchangeLimits small_limits{.max_accounts = 10,
@@ -53,6 +58,9 @@ void RandomFlow::draw_config() {
       [&](auto member) {
         if (draw_flag(0.25)) config_.limits.*member.pointer = small_limits.*member.pointer;
       });
+  // A gap across the whole price range takes thousands of steps.
+  if (has_extreme_values_)
+    config_.limits.max_liquidation_steps_per_second = std::min(config_.limits.max_liquidation_steps_per_second, 200U);
 }
 
 MarketId RandomFlow::draw_market() {
@@ -153,7 +161,7 @@ RequestBody RandomFlow::draw_oracle_request(const PublicKey& oracle_key) {
 
 void RandomFlow::move_prices() {
   for (std::int64_t& price : prices_) {
-    const std::int64_t max_permille = draw_flag(0.04) ? 300 : 15;
+    const std::int64_t max_permille = draw_flag(0.04) ? 300 : volatility_permille_;
     const std::int64_t permille = static_cast<std::int64_t>(draw_integer(0, 2 * max_permille)) - max_permille;
     price = std::clamp<std::int64_t>(price + (price * permille / 1'000), 10, kMaxPrice.value);
     if (has_extreme_values_ && draw_flag(0.05)) price = draw_element<std::int64_t>({10, 1'000, kMaxPrice.value});
@@ -162,7 +170,7 @@ void RandomFlow::move_prices() {
 
 TestBlock RandomFlow::generate_block(OrderId last_order_id) {
   height_ = height_ + draw_integer(1, 2);
-  time_ms_ += draw_flag(0.03) ? 5'000 : draw_element({25U, 125U, 250U, 375U});
+  time_ms_ += draw_flag(0.03) ? 5'000 : draw_element({1U, 25U, 125U, 250U, 375U});
   move_prices();
   TestBlock block{height_, time_ms_};
   block.is_request_log_congested = height_.value % 16 == 0;

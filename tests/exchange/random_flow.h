@@ -36,6 +36,7 @@ class RandomFlow : public SeededRandom {
   bool has_extreme_values_;
   std::uint64_t key_count_ = 0;
   std::uint64_t client_order_id_count_ = 0;
+  std::int64_t volatility_permille_ = 0;
   std::uint64_t deposit_count_ = 0;
   ExchangeConfig config_;
   std::vector<std::int64_t> prices_;

@@ -2,157 +2,135 @@
 
 namespace furrow::exchange {
 
-void ReferenceModel::run_liquidation_pass() {
-  std::set<std::tuple<Integer, AccountId, Integer>> queue;  // The negated priority, the account and its deficit.
-  for (AccountId id; id.value < accounts_.size(); ++id.value) {
-    const Integer shortfall = get_maintenance_margin(id) - get_equity(id);
-    const std::size_t position_count = std::max<std::size_t>(1, accounts_[id.value].positions.size());
-    if (shortfall > 0) queue.emplace(-(shortfall / position_count), id, std::max<Integer>(0, -get_equity(id)));
+bool ReferenceModel::has_budget() const { return liquidation_budget_ > 64 * std::ssize(events_); }
+
+void ReferenceModel::run_steps_and_passes() {
+  liquidation_budget_ = 64 * (get_budget(8ULL * config_.limits.max_liquidation_steps_per_second) + std::ssize(events_));
+  if (is_funding_due() && !pass_index_) {
+    apply_funding();
+    pass_index_ = 0;
   }
-  rankings_.clear();
-  has_backlog_ = false;
-  pending_deficit_ = 0;
-  for (const auto& [priority, id, deficit] : queue) {
-    if (liquidation_budget_ <= 0) {
-      has_backlog_ = true;
-      pending_deficit_ += deficit;
-    } else if (get_equity(id) < get_maintenance_margin(id)) {
-      liquidate_account(id);
+  for (const ModelMarket& market : markets_) {
+    const MarketId id = market.info.market;
+    while (has_budget() && market.stale_seconds == config_.max_stale_seconds && get_open_interest(id) > 0) {
+      OrderInfo taker{.account = find_last_increase(id, Side::buy), .market = id, .side = Side::sell};
+      taker.resting_quantity = {get_reducible_lots(taker.account, id, Side::sell)};
+      deleverage_counterparty(taker, market.info.mark_price);
     }
   }
-  if (has_backlog_) return;
-  for (ModelMarket& market : markets_) market.reference_price = market.info.mark_price;
-}
-
-void ReferenceModel::liquidate_account(AccountId id) {
-  AccountLiquidated event{{}, saturate_amount(get_equity(id)), saturate_amount(get_maintenance_margin(id))};
-  cancel_in_bulk(id, CancelReason::liquidation);
-  exempt_event_count_ = events_.size();
-
-  std::vector<OrderInfo> takers;
-  for (const auto& [market, position] : accounts_[id.value].positions) {
-    takers.push_back({.account = id,
-                      .market = market,
-                      .side = position.size > 0 ? Side::sell : Side::buy,
-                      .resting_quantity = {static_cast<std::uint64_t>(std::abs(position.size))}});
-  }
-  std::ranges::stable_sort(takers, std::greater{}, [&](const OrderInfo& taker) {
-    return get_lot_maintenance(taker.market) * taker.resting_quantity.value;
-  });
-  if (event.equity >= 0) {
-    close_solvent_positions(id, takers);
-  } else {
-    const Integer charged = close_bankrupt_positions(id, takers);
-    const Integer payment = -std::min(accounts_[id.value].collateral, charged);
-    accounts_[id.value].collateral += payment;
-    insurance_fund_ -= payment;
-    event.insurance_payment = saturate_amount(payment);
-  }
-  event.account = stamp_account(id);
-  events_.emplace_back(event);
-  liquidation_budget_ -= static_cast<std::int64_t>(events_.size() - exempt_event_count_);
-}
-
-void ReferenceModel::close_solvent_positions(AccountId id, std::vector<OrderInfo>& takers) {
-  const Integer small_margin = 100 * convert_to_units(config_.resource_prices.min_position_margin_micros);
-  for (OrderInfo& taker : takers) {
-    if (get_equity(id) >= get_maintenance_margin(id)) break;
-    if (is_stale(taker.market)) continue;
-    close_on_book(taker, get_equity(id) * get_lot_maintenance(taker.market) / get_maintenance_margin(id),
-                  config_.markets[taker.market.value].liquidation_fee_ppm);
-  }
-  for (OrderInfo& taker : takers) {
-    const Integer shortfall = get_maintenance_margin(id) - get_equity(id);
-    if (shortfall <= 0) break;
-    const Integer lots = divide_up(shortfall, get_lot_maintenance(taker.market));
-    if ((taker.resting_quantity.value - lots) * get_lot_maintenance(taker.market) >= small_margin) {
-      taker.resting_quantity.value = static_cast<std::uint64_t>(lots);
-    }
-    deleverage_position(taker, 0);
-  }
-}
-
-ReferenceModel::Integer ReferenceModel::close_bankrupt_positions(AccountId id, std::vector<OrderInfo>& takers) {
-  const auto get_loss = [&](const OrderInfo& taker) { return get_move(taker) * taker.resting_quantity.value; };
-  const Integer deficit = -get_equity(id);
-  Integer total_loss;
-  for (const OrderInfo& taker : takers) total_loss += get_loss(taker);
-  Integer charged;
-  Integer available = std::max<Integer>(0, insurance_fund_);
-  Integer spare = std::max<Integer>(0, insurance_fund_ - deficit);
-  for (OrderInfo& taker : takers) {
-    const Integer loss = get_loss(taker);
-    const Integer share = loss == 0 ? 0 : std::min(loss, divide_up(deficit * loss, total_loss));
-    const Integer charge = std::max<Integer>(0, share - available);
-    available -= share - charge;
-    if (charge == 0 && !is_stale(taker.market)) {
-      const std::uint64_t lots = taker.resting_quantity.value;
-      const Integer slippage = std::min<Integer>(
-          apply_rate(get_mark(taker.market), config_.markets[taker.market.value].liquidation_fee_ppm), spare / lots);
-      close_on_book(taker, slippage, 0);
-      spare -= slippage * (lots - taker.resting_quantity.value);
-    }
-    charged += deleverage_position(taker, charge);
-  }
-  return charged;
-}
-
-void ReferenceModel::close_on_book(OrderInfo& taker, const Integer& slippage, std::int32_t fee_ppm) {
-  taker.price = offset_mark(taker.market, get_sign(taker.side) * slippage);
-  const std::int32_t maker_fee_ppm = std::max(0, config_.markets[taker.market.value].maker_fee_ppm);
+  const auto is_lagging = [](const ModelMarket& market) { return market.info.mark_price != market.info.oracle_price; };
   while (true) {
-    const std::size_t initial_event_count = events_.size();
-    review_parties(taker, match_order(taker, {FillKind::liquidation, maker_fee_ppm, fee_ppm}).makers);
-    const std::size_t event_count = events_.size() - initial_event_count;
-    exempt_event_count_ += event_count;
-    liquidation_budget_ -= static_cast<std::int64_t>((event_count + 15) / 16);
-    if (event_count == 0 || liquidation_budget_ <= 0) return;
-  }
-}
-
-ReferenceModel::Integer ReferenceModel::get_move(const OrderInfo& taker) const {
-  const std::int64_t price_change = get_mark(taker.market) - markets_[taker.market.value].reference_price.value;
-  return std::max<std::int64_t>(0, get_sign(taker.side) * price_change);
-}
-
-std::deque<AccountId> ReferenceModel::rank_counterparties(const OrderInfo& taker) const {
-  std::set<std::tuple<bool, Integer, AccountId>> keys;
-  for (AccountId id; id.value < accounts_.size(); ++id.value) {
-    const std::uint64_t lots = get_reducible_lots(id, taker.market, get_opposite_side(taker.side));
-    if (lots == 0) continue;
-    const Integer profit = get_profit(taker.market, accounts_[id.value].positions.at(taker.market));
-    const Integer score = std::max<Integer>(0, profit) * kPartsPerMillion / std::max<Integer>(1, get_equity(id));
-    keys.emplace(get_equity(id) < get_move(taker) * lots, -score, id);
-  }
-  std::deque<AccountId> ranking;
-  for (const auto& key : keys) ranking.push_back(std::get<AccountId>(key));
-  return ranking;
-}
-
-ReferenceModel::Integer ReferenceModel::deleverage_position(OrderInfo& taker, Integer charge) {
-  std::deque<AccountId>& ranking = rankings_[{taker.market, taker.side}];
-  std::vector<AccountId> makers;
-  Integer charged;
-  while (taker.resting_quantity.value > 0) {
-    if (ranking.empty()) ranking = rank_counterparties(taker);
-    OrderInfo maker{.account = ranking.at(0), .market = taker.market, .side = get_opposite_side(taker.side)};
-    const std::uint64_t lots =
-        std::min(taker.resting_quantity.value, get_reducible_lots(maker.account, maker.market, maker.side));
-    if (lots == 0) {
-      ranking.pop_front();
+    if (pass_index_ == traders_.size()) pass_index_.reset();
+    if (!has_budget()) return;
+    if (pass_index_) {
+      const AccountId id = traders_[*pass_index_];
+      if (get_equity(id) >= get_maintenance_margin(id)) {
+        ++*pass_index_;
+      } else {
+        liquidate_position(id);
+      }
+      liquidation_budget_ -= std::max<std::int64_t>(1, std::ssize(accounts_[id.value].positions));
       continue;
     }
-    const Integer lot_charge = std::min<Integer>({get_move(taker), divide_up(charge, taker.resting_quantity.value),
-                                                  std::max<Integer>(0, get_equity(maker.account)) / lots});
-    charge = std::max<Integer>(0, charge - (lot_charge * lots));
-    charged += lot_charge * lots;
-    maker.price = offset_mark(taker.market, -get_sign(taker.side) * lot_charge);
-    maker.resting_quantity = {lots};
-    apply_fill(maker, taker, lots, {FillKind::deleverage});
-    makers.push_back(maker.account);
+    if (is_funding_due() || std::ranges::none_of(markets_, is_lagging)) return;
+    liquidation_budget_ -= std::ranges::count_if(markets_, is_lagging);
+    move_marks();
+    pass_index_ = 0;
   }
-  review_parties(taker, makers);
-  return charged;
+}
+
+void ReferenceModel::move_marks() {
+  std::vector<MarketInfo> open_markets = list_markets();
+  std::erase_if(open_markets, [](const MarketInfo& info) { return info.open_interest.value == 0; });
+  const auto get_distance = [](const MarketInfo& info) {
+    return Integer{info.oracle_price.value} - info.mark_price.value;
+  };
+  for (ModelMarket& market : markets_) {
+    Integer move = get_distance(market.info);
+    for (const MarketInfo& other : open_markets) {
+      if (get_distance(other) == 0 || get_open_interest(market.info.market) == 0) continue;
+      const Integer max_step =
+          divide_up(apply_rate(other.mark_price.value, config_.markets[other.market.value].maintenance_margin_ppm), 2);
+      const Integer limit = get_distance(market.info) * max_step / abs(get_distance(other));
+      if (abs(limit) < abs(move)) move = limit;
+    }
+    market.info.mark_price = offset_mark(market.info.market, move);
+    if (move != 0)
+      events_.emplace_back(MarkPriceUpdated{market.info.market, market.info.mark_price, market.info.is_stale});
+  }
+}
+
+OrderInfo ReferenceModel::plan_liquidation(AccountId id) const {
+  const auto& [market, position] = *std::ranges::max_element(accounts_[id.value].positions, {}, [&](const auto& entry) {
+    return std::abs(entry.second.size) * get_lot_maintenance(entry.first);
+  });
+  const Integer max_distance = get_lot_lag(market, position.size) + get_tolerance(market);
+  const Integer released = get_lot_maintenance(market) - max_distance -
+                           apply_rate(get_mark(market), config_.markets[market.value].liquidation_fee_ppm);
+  Integer lots = std::abs(position.size);
+  if (released > 0) {
+    const Integer part = std::max(divide_up(get_maintenance_margin(id) - get_equity(id), released), divide_up(lots, 5));
+    if ((lots - part) * get_lot_maintenance(market) >=
+        100 * convert_to_units(config_.resource_prices.min_position_margin_micros))
+      lots = part;
+  }
+  OrderInfo taker{.account = id,
+                  .market = market,
+                  .side = position.size > 0 ? Side::sell : Side::buy,
+                  .resting_quantity = {static_cast<std::uint64_t>(lots)}};
+  taker.price = get_close_price(taker, max_distance);
+  return taker;
+}
+
+void ReferenceModel::liquidate_position(AccountId id) {
+  AccountLiquidated event{{}, saturate_amount(get_equity(id)), saturate_amount(get_maintenance_margin(id))};
+  cancel_within_budget(id, CancelReason::liquidation, 16, 16);
+  OrderInfo taker = plan_liquidation(id);
+  const MarketConfig& market = config_.markets[taker.market.value];
+  Integer notional;
+  do {
+    if (const std::vector<ModelOrder> makers = list_crossing_orders(taker); makers.empty()) {
+      deleverage_counterparty(taker, get_close_price(taker, get_lot_lag(taker.market, -get_sign(taker.side))));
+    } else {
+      taker.filled_quantity = {};
+      review_parties(taker, match_order(taker, {FillKind::liquidation, std::max(0, market.maker_fee_ppm)}).makers);
+      notional += Integer{taker.filled_quantity.value} * makers[0].price.value;
+    }
+  } while (taker.resting_quantity.value > 0 && has_budget());
+  const Integer payment = -std::min(get_equity(id), apply_rate(notional, market.liquidation_fee_ppm));
+  accounts_[id.value].collateral += payment;
+  insurance_fund_ -= payment;
+  event.account = stamp_account(id);
+  event.insurance_payment = saturate_amount(payment);
+  events_.emplace_back(event);
+}
+
+Price ReferenceModel::get_close_price(const OrderInfo& taker, const Integer& max_distance) const {
+  const UnixTimeMs increase_ms = accounts_[taker.account.value].positions.at(taker.market).increase_time_ms;
+  const bool is_insured = increase_ms + config_.max_oracle_age_ms < markets_[taker.market.value].last_active_ms;
+  const Integer cover = get_equity(taker.account) + (is_insured ? insurance_fund_ : 0);
+  return offset_mark(taker.market,
+                     get_sign(taker.side) * std::min<Integer>(max_distance, cover / taker.resting_quantity.value));
+}
+
+AccountId ReferenceModel::find_last_increase(MarketId market, Side side) const {
+  std::map<TradeId, AccountId> holders;
+  for (const AccountId id : traders_) {
+    if (get_reducible_lots(id, market, get_opposite_side(side)) > 0)
+      holders[accounts_[id.value].positions.at(market).increase_trade_id] = id;
+  }
+  return holders.rbegin()->second;
+}
+
+void ReferenceModel::deleverage_counterparty(OrderInfo& taker, Price price) {
+  OrderInfo maker{.account = find_last_increase(taker.market, taker.side),
+                  .market = taker.market,
+                  .side = get_opposite_side(taker.side),
+                  .price = price};
+  maker.resting_quantity = {
+      std::min(taker.resting_quantity.value, get_reducible_lots(maker.account, maker.market, maker.side))};
+  apply_fill(maker, taker, maker.resting_quantity.value, {FillKind::deleverage});
+  review_parties(taker, {maker.account});
 }
 
 }  // namespace furrow::exchange

@@ -194,7 +194,9 @@ class EventCoverage {
   }
 
   void expect_complete() {
-    reject_reasons_.insert(RejectReason::open_interest_limit);  // Needs 4,096 maximal fills; margin_test.cpp has them.
+    // Only earlier rules versions give these.
+    reject_reasons_.insert({RejectReason::open_interest_limit, RejectReason::withdrawals_suspended});
+    cancel_reasons_.insert(CancelReason::market_stale);
     // Only ExchangeReader::check_request gives these.
     reject_reasons_.insert({RejectReason::too_many_actions, RejectReason::unknown_account});
     EXPECT_EQ(event_types_.size(), std::variant_size_v<Event>);
@@ -227,15 +229,17 @@ TEST(ReferenceModelTest, AgreesAcrossDiscardedForksAndSnapshots) {
 }
 
 TEST(ReferenceModelTest, AgreesOnExtremeValues) {
-  bool has_saturated_amount = false;
+  bool has_notional_above_63_bits = false;
   for (std::uint64_t seed = 1; seed <= get_seed_count() && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     for (const Event& event : DifferentialRun{seed, true}.run_blocks()) {
       const auto* fill = std::get_if<Fill>(&event);
-      has_saturated_amount = has_saturated_amount || (fill != nullptr && fill->maker.realized_profit == INT64_MAX);
+      has_notional_above_63_bits =
+          has_notional_above_63_bits ||
+          (fill != nullptr && __int128_t{fill->quantity.value} * fill->price.value > INT64_MAX);
     }
   }
-  EXPECT_TRUE(has_saturated_amount);
+  EXPECT_TRUE(has_notional_above_63_bits);
 }
 
 }  // namespace

@@ -4,8 +4,6 @@ namespace furrow::exchange {
 namespace {
 
 constexpr std::int64_t kActionPoints = 40;
-constexpr std::int64_t kPeriodsPerMinute = 240;
-constexpr std::int64_t kBaseCapacity = 2'000;
 
 template <typename... Alternatives>
 bool is_one_of(const Action& action) {
@@ -16,13 +14,6 @@ bool is_release(const Action& action) {
   return is_one_of<CancelOrder, CancelOrderById, CancelAll, CancelAllInMarket, ScheduleCancelAll, RevokeTradeKey>(
       action);
 }
-
-bool is_closing_order(const Action& action) {
-  const auto* order = std::get_if<PlaceOrder>(&action);
-  return order != nullptr && order->is_reduce_only && order->time_in_force == TimeInForce::immediate_or_cancel;
-}
-
-std::int64_t get_burst_points(std::int64_t points) { return std::clamp<std::int64_t>(4'000 * points, 0, 38'000); }
 
 }  // namespace
 
@@ -36,27 +27,35 @@ void ReferenceModel::execute_request(const RequestBody& request) {
   });
   const std::optional<AccountId> id = is_system_request ? AccountId{} : admit_request(request);
   if (!id) return;
-  const bool pays_for_lifetime = is_request_log_congested_ && !is_system_request &&
-                                 request.expiry_ms > now_ms_ + 20'000 &&
-                                 accounts_[id->value].allowance > -get_capacity(*id);
+  schedule_outcome_.reset();
   for (const Action& action : request.actions) {
     action_index_ = static_cast<ActionIndex>(&action - request.actions.data());
-    Outcome outcome = is_system_request ? Outcome{} : check_permission(*id, action);
-    if (!outcome) outcome = std::visit([&](const auto& alternative) { return apply_action(*id, alternative); }, action);
+    const bool is_unauthorized = request.signer != request.owner.value_or(request.signer) &&
+                                 is_one_of<Withdraw, Transfer, FundInsurance, AddTradeKey, RevokeTradeKey>(action);
+    const Outcome outcome =
+        is_unauthorized ? RejectReason::unauthorized
+                        : std::visit([&](const auto& alternative) { return apply_action(*id, alternative); }, action);
+    if (is_one_of<ScheduleCancelAll>(action)) schedule_outcome_ = outcome;
     if (!outcome) continue;
     ActionRejected rejected{.action_index = action_index_, .reason = *outcome};
     if (!is_one_of<Deposit, DepositOnce, UpdateOraclePrices>(action)) rejected.account = stamp_account(*id);
     events_.emplace_back(rejected);
   }
-  if (pays_for_lifetime) charge_actions(*id, std::min<std::size_t>(((request.expiry_ms - now_ms_) / 1'000) - 20, 256));
 }
 
 std::optional<AccountId> ReferenceModel::admit_request(const RequestBody& request) {
   const PublicKey owner = request.owner.value_or(request.signer);
   const std::optional<AccountId> id = find_account(owner);
   if (!id || (request.signer != owner && !trade_keys_.contains({*id, request.signer}))) return std::nullopt;
-  if (get_refilled_allowance(*id) <= -get_capacity(*id) && !releases_resources(*id, request)) return std::nullopt;
-  refill_allowance(*id);
+  if (releases_resources(*id, request)) return id;
+  std::size_t cost = request.actions.size();
+  for (const Action& action : request.actions) {
+    if (const auto* update = std::get_if<UpdateOraclePrices>(&action)) cost += update->prices.size();
+  }
+  if (is_request_log_congested_ && request.expiry_ms > now_ms_ + 20'000)
+    cost += std::min<std::size_t>(((request.expiry_ms - now_ms_) / 1'000) - 20, 256);
+  if (cost > get_available_actions(*id)) return std::nullopt;
+  charge_actions(*id, cost);
   return id;
 }
 
@@ -73,18 +72,6 @@ bool ReferenceModel::releases_resources(AccountId id, const RequestBody& request
   return std::ranges::all_of(request.actions, is_release) && request.actions.size() <= 2 * count;
 }
 
-ReferenceModel::Outcome ReferenceModel::check_permission(AccountId id, const Action& action) {
-  const bool has_allowance = accounts_[id.value].allowance > 0;
-  const auto* update = std::get_if<UpdateOraclePrices>(&action);
-  charge_actions(id, 1 + (update != nullptr ? update->prices.size() : 0));
-  if (!has_allowance && !is_release(action) && !is_closing_order(action)) return RejectReason::rate_limited;
-  if (request_->signer != accounts_[id.value].owner &&
-      is_one_of<Withdraw, Transfer, FundInsurance, AddTradeKey, RevokeTradeKey>(action)) {
-    return RejectReason::unauthorized;
-  }
-  return {};
-}
-
 std::int64_t ReferenceModel::get_earned_points(const Integer& amount) const {
   const std::int64_t max_points = 10LL * config_.limits.max_actions_per_second;
   const Integer price = convert_to_units(config_.resource_prices.collateral_per_action_rate_micros);
@@ -94,36 +81,33 @@ std::int64_t ReferenceModel::get_earned_points(const Integer& amount) const {
 std::int64_t ReferenceModel::get_refill(AccountId id) const {
   const Integer& collateral = accounts_[id.value].collateral;
   const std::int64_t base = accounts_[id.value].positions.empty() && collateral < get_entry_fee() ? 0 : 1;
-  return std::min<std::int64_t>(10LL * config_.limits.max_actions_per_second, base + get_earned_points(collateral));
+  return std::min<std::int64_t>(10LL * config_.limits.max_actions_per_second, base + get_earned_points(get_equity(id)));
+}
+
+std::int64_t ReferenceModel::get_savings(const Integer& amount) const {
+  return std::min<std::int64_t>(4'000 * get_earned_points(amount), 38'000) + (240 * get_earned_points(amount));
 }
 
 std::int64_t ReferenceModel::get_capacity(AccountId id) const {
   return std::min(kActionPoints * config_.limits.max_actions_per_second,
-                  kBaseCapacity + get_burst_points(get_refill(id) - 1) + (kPeriodsPerMinute * get_refill(id)));
+                  std::max<std::int64_t>(10'240, 2'240 + get_savings(get_equity(id))));
 }
 
-std::int64_t ReferenceModel::get_refilled_allowance(AccountId id) const {
+std::int64_t ReferenceModel::get_points(AccountId id) const {
   const ModelAccount& account = accounts_[id.value];
-  const Integer period_count = (now_ms_ / kPeriodMs) - (account.refill_time_ms / kPeriodMs);
-  if (period_count == 0) return account.allowance;
-  return static_cast<std::int64_t>(
-      std::min<Integer>(get_capacity(id), account.allowance + (period_count * get_refill(id))));
+  const auto period_count = static_cast<std::int64_t>((now_ms_ / kPeriodMs) - (account.refill_time_ms / kPeriodMs));
+  const std::int64_t capacity = get_capacity(id);
+  return std::min(capacity,
+                  std::max<std::int64_t>(0, capacity - account.used_points) + (period_count * get_refill(id)));
 }
 
-void ReferenceModel::refill_allowance(AccountId id) {
-  accounts_[id.value].allowance = get_refilled_allowance(id);
+void ReferenceModel::set_points(AccountId id, std::int64_t points) {
+  accounts_[id.value].used_points = std::max<std::int64_t>(0, get_capacity(id) - points);
   accounts_[id.value].refill_time_ms = now_ms_;
 }
 
-void ReferenceModel::grant_deposit_allowance(AccountId id, Amount amount) {
-  std::int64_t& allowance = accounts_[id.value].allowance;
-  const std::int64_t points = get_earned_points(amount);
-  allowance = std::min(get_capacity(id), allowance + get_burst_points(points) + (kPeriodsPerMinute * points));
-}
-
 void ReferenceModel::charge_actions(AccountId id, std::size_t action_count) {
-  std::int64_t& allowance = accounts_[id.value].allowance;
-  allowance = std::max<std::int64_t>(INT32_MIN, allowance - (kActionPoints * static_cast<std::int64_t>(action_count)));
+  set_points(id, get_points(id) - (kActionPoints * static_cast<std::int64_t>(action_count)));
 }
 
 std::optional<AccountId> ReferenceModel::find_account(const PublicKey& key) const {
@@ -132,15 +116,12 @@ std::optional<AccountId> ReferenceModel::find_account(const PublicKey& key) cons
   return AccountId{static_cast<std::uint32_t>(iterator - accounts_.begin())};
 }
 
-AccountId ReferenceModel::credit_account(const PublicKey& key, Amount amount) {
+AccountId ReferenceModel::credit_account(const PublicKey& key, Amount amount, Amount deposit) {
   const AccountId id = find_account(key).value_or(AccountId{static_cast<std::uint32_t>(accounts_.size())});
-  if (id.value == accounts_.size()) {
-    accounts_.push_back({.owner = key,
-                         .allowance = std::min(kActionPoints * config_.limits.max_actions_per_second, kBaseCapacity),
-                         .refill_time_ms = now_ms_});
-  }
-  refill_allowance(id);
+  const std::int64_t points = id.value == accounts_.size() ? 2'000 : get_points(id);
+  if (id.value == accounts_.size()) accounts_.push_back({.owner = key});
   accounts_[id.value].collateral += amount;
+  set_points(id, points + get_savings(deposit));
   return id;
 }
 

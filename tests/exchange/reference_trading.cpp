@@ -39,20 +39,35 @@ ReferenceModel::Integer ReferenceModel::get_lot_maintenance(MarketId market) con
   return apply_rate(get_mark(market), config_.markets[market.value].maintenance_margin_ppm);
 }
 
+ReferenceModel::Integer ReferenceModel::get_lot_lag(MarketId market, std::int64_t size) const {
+  return std::max<std::int64_t>(0, (size > 0 ? 1 : -1) * (get_mark(market) - get_oracle(market)));
+}
+
+MarketStatus ReferenceModel::get_status(MarketId market) const {
+  if (markets_[market.value].info.is_stale) return MarketStatus::stale;
+  return std::abs(get_oracle(market) - get_mark(market)) > get_tolerance(market) ? MarketStatus::mark_lagging
+                                                                                 : MarketStatus::active;
+}
+
+bool ReferenceModel::is_too_small(Price price, Quantity quantity) const {
+  return Integer{price.value} * quantity.value < convert_to_units(config_.resource_prices.min_notional_micros);
+}
+
 ReferenceModel::Integer ReferenceModel::sum_initial_margin(const ModelPositions& positions) const {
   Integer margin;
   for (const auto& [market, position] : positions) {
-    const std::int64_t rate_ppm =
-        is_stale(market) ? kPartsPerMillion : config_.markets[market.value].initial_margin_ppm;
-    margin += std::max(std::abs(position.size) * apply_rate(get_mark(market), rate_ppm),
+    const Integer lot_initial = apply_rate(get_mark(market), config_.markets[market.value].initial_margin_ppm) +
+                                get_lot_lag(market, position.size) +
+                                (get_mark(market) * std::min(markets_[market.value].stale_seconds, 3'600U) / 3'600);
+    margin += std::max(std::abs(position.size) * lot_initial,
                        2 * convert_to_units(config_.resource_prices.min_position_margin_micros));
   }
   return margin;
 }
 
-ReferenceModel::Integer ReferenceModel::get_maintenance_margin(AccountId id) const {
+ReferenceModel::Integer ReferenceModel::sum_maintenance_margin(const ModelPositions& positions) const {
   Integer margin;
-  for (const auto& [market, position] : accounts_[id.value].positions) {
+  for (const auto& [market, position] : positions) {
     margin += std::max(std::abs(position.size) * get_lot_maintenance(market),
                        convert_to_units(config_.resource_prices.min_position_margin_micros));
   }
@@ -72,8 +87,9 @@ Price ReferenceModel::offset_mark(MarketId market, const Integer& ticks) const {
 }
 
 OrderInfo ReferenceModel::clamp_to_band(OrderInfo order) const {
-  const Integer band = apply_rate(get_mark(order.market), config_.markets[order.market.value].price_band_ppm);
-  const Price limit = offset_mark(order.market, get_sign(order.side) * band);
+  const Integer band = apply_rate(get_oracle(order.market), config_.markets[order.market.value].price_band_ppm);
+  const Price limit =
+      offset_mark(order.market, get_oracle(order.market) - get_mark(order.market) + (get_sign(order.side) * band));
   order.price = order.side == Side::buy ? std::min(order.price, limit) : std::max(order.price, limit);
   return order;
 }
@@ -152,6 +168,11 @@ FillParty ReferenceModel::settle_party(OrderInfo& order, Price price, std::uint6
   position.cost += (Integer{lots - closed} * price.value) - closed_cost;
   position.size += get_sign(order.side) * static_cast<std::int64_t>(lots);
   position.funding_index = markets_[order.market.value].info.funding_index;
+  if (lots > closed) {
+    position.increase_time_ms = now_ms_;
+    position.increase_trade_id = last_trade_id_;
+  }
+  if (account.fill_heights.empty()) traders_.push_back(order.account);
   account.positions[order.market] = position;
   if (position.size == 0) account.positions.erase(order.market);
   account.collateral += profit - fee - funding;

@@ -9,6 +9,8 @@ using testing::SizeIs;
 
 class ResourceTest : public DefaultRulesTest {
  protected:
+  ResourceTest() { config_.resource_prices.min_notional_micros = 0; }
+
   // Adds `count` asks at kMarkPrice, with client order ids from `first_id`.
   void add_asks(std::uint32_t account, std::uint64_t count, std::uint64_t lots, std::uint16_t market = 0,
                 std::uint64_t first_id = 1) {
@@ -83,16 +85,17 @@ TEST_F(ResourceTest, RejectedFillOrKillOrdersUseOnlyTheirSendersAllowance) {
                      256, set_market(1, make_order(1, Side::buy, kMarkPrice, 200'200, TimeInForce::fill_or_kill))));
   const auto events = execute_request(1, {make_order(1, Side::buy, kMarkPrice, 10'000)});
   EXPECT_EQ(count_filled_lots(events), 10'000);
-  // Each costs 1 + 1,000 - 16 of the 4,000 actions that $5,000 saves up.
-  EXPECT_EQ(std::ranges::count(list_rejections(events), RejectReason::fill_or_kill_unfilled), 4);
+  // The request costs 256, and each order another 1,000 - 16, of the 4,000 actions that $5,000 saves up.
+  EXPECT_EQ(std::ranges::count(list_rejections(events), RejectReason::fill_or_kill_unfilled), 3);
 }
 
 TEST_F(ResourceTest, FillOrKillOrderTakesOnlyTheStepsThatItsAllowanceCovers) {
+  config_.limits.max_matches_per_order = 2'000;
   start_with_dollars({10'000, 100, 10'000});
   add_asks(0, 2'000, 1);
   const PlaceOrder order = make_order(1, Side::buy, kMarkPrice, 2'000, TimeInForce::fill_or_kill);
-  EXPECT_THAT(list_rejections(execute_request(1, {order, Withdraw{1}})),
-              ElementsAre(RejectReason::rate_limited, RejectReason::rate_limited));
+  EXPECT_THAT(list_rejections(execute_request(1, {order})), ElementsAre(RejectReason::rate_limited));
+  EXPECT_EQ(get_account(1).remaining_allowance, 0);
   EXPECT_EQ(count_filled_lots(execute_request(2, {order})), 2'000);
 }
 
@@ -122,19 +125,27 @@ TEST_F(ResourceTest, ReviewVisitsAtMost32ImportedReduceOnlyOrdersAndTheOthersCan
   EXPECT_EQ(count_filled_lots(events), 0);
 }
 
-TEST_F(ResourceTest, DustOrdersDoNotCountTowardsMatchLimit) {
-  start_with_dollars({10'000, 1'000'000, 1'000'000});
-  add_asks(0, 2'000, 1);
-  add_asks(1, 1'001, 100);
-  const auto events = execute_request(2, {make_order(1, Side::buy, kMarkPrice, kLots)});
-  EXPECT_THAT(select_events<Fill>(events), SizeIs(3'000));
+TEST_F(ResourceTest, TakerStopsAtMatchLimit) {
+  start_with_dollars({1'000'000, 1'000'000});
+  add_asks(0, 1'001, 100);
+  const auto events = execute_request(1, {make_order(1, Side::buy, kMarkPrice, kLots)});
+  EXPECT_THAT(select_events<Fill>(events), SizeIs(1'000));
   EXPECT_THAT(list_cancel_reasons<RemainderCancelled>(events), ElementsAre(CancelReason::match_limit));
+}
+
+TEST_F(ResourceTest, DepositWithoutIdIsUnauthorizedByDefault) {
+  config_.allows_deposit_without_id = ExchangeConfig{}.allows_deposit_without_id;
+  start_with_dollars({});
+  block_.system_requests.push_back(
+      {.signer = kBridgeKey, .actions = {Deposit{make_key(0), kDollar}, DepositOnce{make_key(0), kDollar, 1}}});
+  EXPECT_THAT(list_rejections(execute_block()), ElementsAre(RejectReason::unauthorized));
+  EXPECT_EQ(get_account(0).collateral, kDollar);
 }
 
 TEST_F(ResourceTest, EmptiedAccountAddsNoHistoryOnceItsAllowanceIsSpent) {
   start_with_dollars({1'000});
   execute_request(0, {Withdraw{1'000 * kDollar}});
-  EXPECT_EQ(send_flood(0, 5'000), 100);
+  EXPECT_EQ(send_flood(0, 5'000), 251);  // Of the least capacity, which is 256.
   block_.time_ms += 600'000;
   EXPECT_EQ(send_flood(0, 10), 0);
   EXPECT_EQ(send_flood(0, 10, Deposit{make_key(0), 1}), 0);
@@ -147,10 +158,12 @@ TEST_F(ResourceTest, NewAccountGetsLargeAllowanceOnlyWithCollateral) {
   block_interval_ms_ = 1;
   start_with_dollars({1, 100, 100});
   execute_request(2, {Transfer{make_key(3), 1}});
-  // Each sum is the initial allowance plus the reserve.
-  EXPECT_EQ(send_flood(0, 5'000), 50 + 56);
-  EXPECT_EQ(send_flood(3, 5'000), 50 + 50);
-  EXPECT_EQ(send_flood(1, 5'000), 1'060 + 1'066);
+  const AccountInfo account = get_account(1);
+  EXPECT_EQ(std::tuple(account.remaining_allowance, account.allowance_capacity, account.allowance_per_minute),
+            std::tuple(1'060, 1'066, 66));
+  EXPECT_EQ(send_flood(0, 5'000), 50);
+  EXPECT_EQ(send_flood(3, 5'000), 50);
+  EXPECT_EQ(send_flood(1, 5'000), 1'060);
 }
 
 TEST_F(ResourceTest, LifetimeBeyond20SecondsCostsAllowanceOnlyWhileRequestLogIsCongested) {
@@ -163,10 +176,10 @@ TEST_F(ResourceTest, LifetimeBeyond20SecondsCostsAllowanceOnlyWhileRequestLogIsC
         {.signer = make_key(account), .expiry_ms = block_.time_ms + lifetime_ms, .actions = {CancelOrderById{}}});
     return list_rejections(execute_block()).size();
   };
-  EXPECT_EQ(count_executed_requests(0, 60'000, false), 2'126);
-  EXPECT_EQ(count_executed_requests(1, 20'999, true), 2'126);
-  EXPECT_EQ(count_executed_requests(2, 21'000, true), 2'126 / 2);
-  EXPECT_EQ(count_executed_requests(3, 60'000, true), 52);  // ceil(2,126 / 41)
+  EXPECT_EQ(count_executed_requests(0, 60'000, false), 1'060);
+  EXPECT_EQ(count_executed_requests(1, 20'999, true), 1'060);
+  EXPECT_EQ(count_executed_requests(2, 21'000, true), 1'060 / 2);
+  EXPECT_EQ(count_executed_requests(3, 60'000, true), 1'060 / 41);
 }
 
 TEST_F(ResourceTest, AccountWithoutAllowanceStillCancelsOrdersAndRevokesKeys) {
@@ -185,16 +198,35 @@ TEST_F(ResourceTest, AccountWithoutAllowanceStillCancelsOrdersAndRevokesKeys) {
   EXPECT_EQ(get_account(0).open_order_count, 0);
 }
 
-TEST_F(ResourceTest, RateLimitedAccountStillClosesItsPosition) {
+TEST_F(ResourceTest, RequestIsSkippedUnlessAllowanceCoversAllItsActions) {
   block_interval_ms_ = 1;
-  start_with_dollars({100, 100});
-  execute_trade(0, 1, 100);
-  send_flood(0, 1'100);
-  add_request(1, {make_order(1, Side::buy, kMarkPrice, 100)});
-  const PlaceOrder order = make_taker(Side::sell, kMarkPrice, 100);
-  EXPECT_THAT(list_rejections(execute_request(0, {order, make_reduce_only(order)})),
-              ElementsAre(RejectReason::rate_limited));
+  start_with_dollars({1});
+  const RequestBody request{.signer = make_key(0), .actions = std::vector<Action>(51, CancelOrderById{})};
+  EXPECT_EQ(check_request(request).retry_after_ms, 10'000);
+  EXPECT_THAT(execute_request(0, request.actions), IsEmpty());
+  block_.time_ms += 10'000;
+  EXPECT_THAT(execute_request(0, request.actions), SizeIs(51));
+}
+
+TEST_F(ResourceTest, HedgedMakerWithNegativeCollateralCancelsItsQuotesAndThenCloses) {
+  constexpr std::uint64_t kHedgeLots = 450'000;
+  constexpr std::uint64_t kQuoteCount = 2'000;
+  start_with_dollars({10'000, 10'000'000});
+  execute_trade(0, 1, kHedgeLots, 0);
+  execute_trade(1, 0, kHedgeLots, 1);
+  add_asks(0, kQuoteCount, 10);
+  add_oracle_prices({76'000, 76'000}, 1);
+  add_request(
+      1, {make_order(1, Side::buy, 76'000, kHedgeLots), set_market(1, make_order(2, Side::sell, 76'000, kHedgeLots))});
+  add_request(0, {make_reduce_only(make_taker(Side::sell, 76'000))});
+  set_oracle_price(76'000);
+  ASSERT_LT(get_account(0).collateral, 0);
+  const std::uint32_t allowance = get_account(0).remaining_allowance;
+  for (std::uint64_t id = 1; id <= kQuoteCount; ++id) add_request(0, {CancelOrder{{id}}});
+  const auto events = execute_request(0, {set_market(1, make_reduce_only(make_taker(Side::buy, 76'000)))});
+  EXPECT_THAT(select_events<OrderCancelled>(events), SizeIs(kQuoteCount));
   EXPECT_THAT(get_account(0).positions, IsEmpty());
+  EXPECT_GT(get_account(0).remaining_allowance, allowance);
 }
 
 TEST_F(ResourceTest, AccountWithPositionAndNoCollateralEarnsAllowanceToClose) {
@@ -202,7 +234,7 @@ TEST_F(ResourceTest, AccountWithPositionAndNoCollateralEarnsAllowanceToClose) {
   execute_trade(0, 1, 1'000);
   add_request(0, {Withdraw{get_account(0).collateral}});
   add_request(1, {make_order(1, Side::buy, 130'000, 1'000)});
-  ASSERT_THAT(list_rejections(set_mark_price(130'000)), IsEmpty());
+  ASSERT_THAT(list_rejections(set_oracle_price(130'000)), IsEmpty());
   EXPECT_LT(send_flood(0, 5'000), 5'000);
   block_.time_ms += 10'000;
   EXPECT_EQ(count_filled_lots(execute_request(0, {make_reduce_only(make_taker(Side::sell, 130'000))})), 1'000);
@@ -215,8 +247,8 @@ TEST_F(ResourceTest, RefusalCountsPendingRequestsAndNamesTimeToWait) {
   EXPECT_FALSE(check_request(request, 1'059).refusal);
   EXPECT_EQ(check_request(request, 1'060).refusal, RejectReason::rate_limited);
   send_flood(0, 1'071);
-  EXPECT_EQ(check_request(request).retry_after_ms, 10'250);  // 11 actions at 1.1 a second, and one more period.
-  block_.time_ms += 10'250;
+  EXPECT_EQ(check_request(request).retry_after_ms, 1'000);  // One action at 1.1 a second.
+  block_.time_ms += 1'000;
   EXPECT_THAT(select_events<Withdrawn>(execute_request(0, request.actions)), SizeIs(1));
 }
 
@@ -225,7 +257,7 @@ TEST_F(ResourceTest, TransferredCollateralEarnsNoAllowanceForThePast) {
   block_.time_ms += 600'000;
   add_request(0, {Transfer{make_key(1), 1'000'000 * kDollar}});
   for (int count = 0; count < 2'000; ++count) add_request(1, {Withdraw{1}});
-  EXPECT_THAT(select_events<Withdrawn>(execute_block()), SizeIs(56));
+  EXPECT_THAT(select_events<Withdrawn>(execute_block()), SizeIs(50 + 60));  // What $1 earned.
 }
 
 TEST_F(ResourceTest, TenMillionDollarsSustain100000ActionsPerSecond) {

@@ -2,38 +2,27 @@
 
 namespace furrow::exchange {
 
-SolvencyAuditor::SolvencyAuditor(const ExchangeConfig& config)
-    : config_{&config}, ledger_{config}, open_interests_before_outage_(config.markets.size()) {
-  for (const MarketConfig& market : config.markets)
-    mark_ranges_.emplace_back(market.initial_price, market.initial_price);
+SolvencyAuditor::SolvencyAuditor(const ExchangeConfig& config) : config_{&config}, ledger_{config} {
+  for (const MarketConfig& market : config.markets) oracle_prices_.push_back(market.initial_price.value);
 }
 
-void SolvencyAuditor::audit_block(const std::vector<Event>& events) {
-  max_total_gain_ = get_total_gain();
-  const Amount previous_deleveraging_loss = deleveraging_loss_;
-  for (const Event& event : events) {
-    if (const auto* fill = std::get_if<Fill>(&event)) {
-      audit_fill(*fill);
-    } else if (const auto* withdrawal = std::get_if<Withdrawn>(&event)) {
-      audit_withdrawal(*withdrawal);
-    } else if (const auto* update = std::get_if<MarkPriceUpdated>(&event)) {
-      audit_mark_price(*update);
-    } else if (const auto* order = std::get_if<OrderPlaced>(&event)) {
-      if (order->resting_quantity.value > 0) audit_order_price(order->market, order->side, order->price);
-    } else if (const auto* funding = std::get_if<FundingApplied>(&event)) {
-      audit_funding(*funding);
-    } else if (const auto* transfer = std::get_if<Transferred>(&event)) {
-      if (!is_idle(transfer->account.id)) involved_accounts_.insert(transfer->recipient.id);
-      ledger_.apply_event(event);
-    } else {
-      ledger_.apply_event(event);
-      if (std::holds_alternative<AccountLiquidated>(event)) liquidated_equity_.reset();
-    }
+void SolvencyAuditor::audit_block(const TestBlock& block, const std::vector<Event>& events) {
+  if (!block.system_requests.empty()) {
+    for (const auto& [market, price] : std::get<UpdateOraclePrices>(block.system_requests[0].actions.at(0)).prices)
+      oracle_prices_[market.value] = price.value;
   }
-  if (ledger_.get_total_claims() <= get_assets()) involved_accounts_.clear();
-  has_recent_price_loss_ = deleveraging_loss_ > previous_deleveraging_loss;
-  check_property(get_total_gain() <= max_total_gain_, "riskless profit: the accounts gained {} without a price change",
-                 get_total_gain() - max_total_gain_);
+  for (const Event& event : events) {
+    Amount max_gain = ledger_.get_total_equity() - ledger_.get_net_deposits();
+    if (const auto* liquidation = std::get_if<AccountLiquidated>(&event)) max_gain += liquidation->insurance_payment;
+    // A new index can return the unit that rounding took from each position at the previous one.
+    if (std::holds_alternative<FundingApplied>(event)) max_gain += ledger_.get_account_count();
+    audit_event(event);
+    const Amount excess = ledger_.get_total_equity() - ledger_.get_net_deposits() - max_gain;
+    check_property(excess <= 0, "riskless profit: the accounts gained {}", excess);
+    if (!liquidated_account_) audit_equities();
+  }
+  const bool has_default_budget = config_->limits == ExchangeLimits{};
+  check_property(!has_default_budget || !has_backlog(), "solvency: liquidations remain although the budget suffices");
 }
 
 void SolvencyAuditor::audit_state(const ExchangeReader& reader) {
@@ -44,96 +33,86 @@ void SolvencyAuditor::audit_state(const ExchangeReader& reader) {
   }
 }
 
-Amount SolvencyAuditor::get_total_gain() const {
-  return ledger_.get_total_claims() + deleveraging_loss_ - ledger_.get_net_deposits();
+bool SolvencyAuditor::has_backlog() const {
+  for (AccountId id; id.value < ledger_.get_account_count(); ++id.value) {
+    if (has_shortfall(id)) return true;
+  }
+  for (MarketId market; market < config_->get_end_market(); ++market.value) {
+    if (ledger_.get_mark(market) != oracle_prices_[market.value]) return true;
+  }
+  return false;
 }
 
-void SolvencyAuditor::audit_fill(const Fill& fill) {
-  const AccountId taker = fill.taker.account.id;
-  involved_accounts_.insert({taker, fill.maker.account.id});
-  if (fill.kind != FillKind::trade && !liquidated_equity_) {
-    liquidated_equity_ = ledger_.get_equity(taker);
-    chargeable_deficit_ = std::max<Amount>(0, -*liquidated_equity_);
-    check_property(*liquidated_equity_ < ledger_.get_maintenance_margin(taker),
-                   "isolation: account {} was liquidated with equity {} above its margin", taker, *liquidated_equity_);
+Amount SolvencyAuditor::get_oracle_deficit(AccountId id) const {
+  Amount equity = ledger_.get_equity(id);
+  for (MarketId market; market < config_->get_end_market(); ++market.value)
+    equity += ledger_.get_position(id, market) * (oracle_prices_[market.value] - ledger_.get_mark(market));
+  return std::max<Amount>(0, -equity);
+}
+
+void SolvencyAuditor::audit_equities() {
+  for (AccountId id; id.value < ledger_.get_account_count(); ++id.value)
+    check_property(ledger_.get_equity(id) >= 0, "solvency: account {} has equity {}", id, ledger_.get_equity(id));
+  const Amount assets = ledger_.get_net_deposits() + config_->initial_insurance_fund;
+  const Amount equity = ledger_.get_total_equity();
+  check_property(equity <= assets, "solvency: assets of {} back equity of {}", assets, equity);
+}
+
+void SolvencyAuditor::audit_event(const Event& event) {
+  if (const auto* fill = std::get_if<Fill>(&event)) {
+    if (fill->kind != FillKind::trade) return audit_forced_fill(*fill);
+    audit_order_price(fill->market, fill->taker_side, fill->price);
+    return audit_action(event);
   }
-  const Amount maker_equity = ledger_.get_equity(fill.maker.account.id);
-  ledger_.apply_event(fill);
-  const MarketConfig& market = config_->markets[fill.market.value];
-  const std::int64_t mark = ledger_.get_mark(fill.market);
-  const std::int64_t lot_loss =
-      std::max<std::int64_t>(0, (fill.taker_side == Side::buy ? 1 : -1) * (fill.price.value - mark));
-  if (fill.kind == FillKind::deleverage) {
-    audit_deleveraging(fill, maker_equity);
-  } else if (fill.kind == FillKind::trade) {
-    audit_order_price(fill.market, fill.taker_side, fill.price);
-  } else if (liquidated_equity_ < 0) {
-    max_total_gain_ += static_cast<Amount>(fill.quantity.value) *
-                       std::min(lot_loss, multiply_by_rate(mark, market.liquidation_fee_ppm));
+  if (std::holds_alternative<Withdrawn>(event) || std::holds_alternative<Transferred>(event))
+    return audit_action(event);
+  if (const auto* order = std::get_if<OrderPlaced>(&event); order != nullptr && order->resting_quantity.value > 0)
+    audit_order_price(order->market, order->side, order->price);
+  if (std::holds_alternative<AccountLiquidated>(event)) liquidated_account_.reset();
+  ledger_.apply_event(event);
+}
+
+void SolvencyAuditor::audit_action(const Event& event) {
+  std::vector<std::tuple<AccountId, bool, Amount>> parties;
+  for_each_account(event, [&](AccountId id, AccountSequence) {
+    parties.emplace_back(id, has_shortfall(id), get_oracle_deficit(id));
+  });
+  ledger_.apply_event(event);
+  for (const auto& [id, had_shortfall, old_deficit] : parties) {
+    check_property(had_shortfall || !has_shortfall(id), "isolation: an action took account {} below its margin", id);
+    check_property(get_oracle_deficit(id) <= old_deficit,
+                   "isolation: an action raised the deficit of account {} from {} to {}", id, old_deficit,
+                   get_oracle_deficit(id));
   }
 }
 
 void SolvencyAuditor::audit_order_price(MarketId market, Side side, Price price) {
-  const std::int64_t mark = ledger_.get_mark(market);
-  const std::int64_t band = multiply_by_rate(mark, config_->markets[market.value].price_band_ppm);
-  check_property(side == Side::buy ? price.value <= mark + band : price.value >= mark - band,
-                 "isolation: an incoming order filled or rested at {} with the mark at {}", price, mark);
+  const std::int64_t oracle_price = oracle_prices_[market.value];
+  const std::int64_t band = multiply_by_rate(oracle_price, config_->markets[market.value].price_band_ppm);
+  check_property(side == Side::buy ? price.value <= oracle_price + band : price.value >= oracle_price - band,
+                 "isolation: an incoming order filled or rested at {} with the oracle price at {}", price,
+                 oracle_price);
 }
 
-void SolvencyAuditor::audit_deleveraging(const Fill& fill, Amount previous_maker_equity) {
-  const AccountId maker = fill.maker.account.id;
-  const Amount loss = std::max<Amount>(0, previous_maker_equity - ledger_.get_equity(maker));
-  const SignedQuantity position = ledger_.get_position(maker, fill.market);
-  const auto [min_mark, max_mark] = mark_ranges_[fill.market.value];
-  // Each lot's and each market's part of the deficit is rounded up.
-  if (liquidated_equity_ < 0) chargeable_deficit_ += static_cast<Amount>(fill.quantity.value) + 1;
-  check_property(fill.taker_side == Side::buy ? position >= 0 : position <= 0,
-                 "isolation: deleveraging opened a position of account {}", maker);
-  check_property(loss <= std::max<Amount>(0, previous_maker_equity),
-                 "isolation: deleveraging took {} from account {} with equity {}", loss, maker, previous_maker_equity);
-  check_property(loss <= chargeable_deficit_, "isolation: deleveraging took {} for a deficit of {}", loss,
-                 chargeable_deficit_);
-  check_property(min_mark <= fill.price && fill.price <= max_mark,
-                 "isolation: deleveraging at price {} in market {}, whose mark was always from {} to {}", fill.price,
-                 fill.market, min_mark, max_mark);
-  chargeable_deficit_ = std::max<Amount>(0, chargeable_deficit_ - loss);
-  deleveraging_loss_ += loss;
-}
-
-void SolvencyAuditor::audit_funding(const FundingApplied& funding) {
-  const Amount previous_gain = get_total_gain();
-  ledger_.apply_event(funding);
-  // Funding can bankrupt an account that a price change has left with almost nothing. Otherwise a new index can only
-  // return the unit that rounding took from each position at the previous one.
-  max_total_gain_ += has_recent_price_loss_ ? get_total_gain() - previous_gain : ledger_.get_account_count();
-}
-
-void SolvencyAuditor::audit_withdrawal(const Withdrawn& withdrawal) {
-  ledger_.apply_event(withdrawal);
-  Amount claims = 0;
-  for (AccountId id; id.value < ledger_.get_account_count(); ++id.value) {
-    if (is_idle(id) || !is_idle(withdrawal.account.id)) claims += std::max<Amount>(0, ledger_.get_equity(id));
-  }
-  check_property(claims <= get_assets(), "solvency: account {} withdrew {}, leaving {} for claims of {}",
-                 withdrawal.account.id, withdrawal.amount, get_assets(), claims);
-}
-
-void SolvencyAuditor::audit_mark_price(const MarkPriceUpdated& update) {
-  const bool was_stale = ledger_.is_stale(update.market);
-  const std::int64_t price_change = update.mark_price.value - ledger_.get_mark(update.market);
-  const Amount previous_gain = get_total_gain();
-  ledger_.apply_event(update);
-  const Amount gain = get_total_gain() - previous_gain;
-  max_total_gain_ += gain;
-  has_recent_price_loss_ = has_recent_price_loss_ || price_change != 0;
-  auto& [min_mark, max_mark] = mark_ranges_[update.market.value];
-  min_mark = std::min(min_mark, update.mark_price);
-  max_mark = std::max(max_mark, update.mark_price);
-  SignedQuantity& lots = open_interests_before_outage_[update.market.value];
-  check_property(!was_stale || gain <= lots * std::abs(price_change),
-                 "riskless profit: the accounts gained {} across an outage of market {} that began with {} open lots",
-                 gain, update.market, lots);
-  lots = ledger_.get_open_interest(update.market);
+void SolvencyAuditor::audit_forced_fill(const Fill& fill) {
+  const AccountId taker = fill.taker.account.id;
+  const int sign = fill.taker_side == Side::buy ? 1 : -1;
+  const std::int64_t mark = ledger_.get_mark(fill.market);
+  const std::int64_t lot_loss = sign * (fill.price.value - mark);
+  if (has_shortfall(taker) && !(ledger_.is_stale(fill.market) && fill.kind == FillKind::deleverage && lot_loss == 0))
+    liquidated_account_ = taker;
+  check_property(liquidated_account_ == taker || (ledger_.is_stale(fill.market) && lot_loss == 0),
+                 "isolation: account {} was liquidated with equity {} above its margin", taker,
+                 ledger_.get_equity(taker));
+  const std::int64_t lag = std::max<std::int64_t>(0, sign * (oracle_prices_[fill.market.value] - mark));
+  const std::int64_t tolerance = multiply_by_rate(mark, config_->markets[fill.market.value].maintenance_margin_ppm) / 4;
+  check_property(fill.kind == FillKind::deleverage ? 0 <= lot_loss && lot_loss <= lag : lot_loss <= lag + tolerance,
+                 "isolation: account {} was closed at {} with the mark at {} and a lag of {}", taker, fill.price, mark,
+                 lag);
+  ledger_.apply_event(fill);
+  check_property(
+      fill.kind != FillKind::deleverage || sign * ledger_.get_position(fill.maker.account.id, fill.market) >= 0,
+      "isolation: deleveraging opened a position of account {}", fill.maker.account.id);
 }
 
 }  // namespace furrow::exchange

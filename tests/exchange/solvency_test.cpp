@@ -27,15 +27,22 @@ Amount get_search_score(const EventLedger& ledger) {
   return score;
 }
 
+struct Coverage {
+  std::map<FillKind, int> fill_counts;
+  int backlog_count = 0;
+  int insurance_payment_count = 0;
+};
+
 // A greedy search. At each height it executes several plans of the group as forks, audits all, and commits the best.
 class ProfitSearch {
  public:
-  ProfitSearch(std::uint64_t seed, const MarketConditions& conditions, std::map<FillKind, int>& fill_counts)
+  ProfitSearch(std::uint64_t seed, const MarketConditions& conditions, Coverage& coverage)
       : flow_{seed, conditions},
         chain_{flow_.get_config(), seed},
         auditor_{flow_.get_config()},
-        fill_counts_{fill_counts},
-        is_group_riskless_{conditions.has_constant_prices()} {}
+        coverage_{coverage},
+        conditions_{conditions},
+        is_group_riskless_{conditions.has_constant_prices() || conditions.has_foreseen_gap} {}
 
   void run_blocks() {
     ASSERT_FALSE(validate_config(flow_.get_config()));
@@ -44,9 +51,39 @@ class ProfitSearch {
       commit_block(select_plan(flow_.generate_block(auditor_.get_ledger())));
       audit_fork(flow_.generate_withdrawal_block());
     }
+    if (!testing::Test::HasFailure()) finish_passes();
+    if (!testing::Test::HasFailure()) expect_that_all_accounts_can_exit();
   }
 
  private:
+  void finish_passes() {
+    constexpr int kMaxBlockCount = 500;
+    TestBlock block = flow_.generate_quiet_block();
+    for (std::uint32_t account = 0; account < CollusionFlow::kAccountCount; ++account)
+      block.requests.push_back({.signer = make_key(account), .actions = {CancelAll{}}});
+    commit_block(block);
+    // The first block may still apply funding for the cancelled orders.
+    for (int count = 0; count < 2 || auditor_.has_backlog(); ++count) {
+      ASSERT_LT(count, kMaxBlockCount) << "the liquidations do not end";
+      commit_block(flow_.generate_quiet_block());
+    }
+  }
+
+  void expect_that_all_accounts_can_exit() {
+    const EventLedger& ledger = auditor_.get_ledger();
+    for (MarketId market; market < flow_.get_config().get_end_market(); ++market.value)
+      commit_block(flow_.generate_closing_block(ledger, market));
+    TestBlock block = flow_.generate_quiet_block();
+    for (AccountId id; id.value < CollusionFlow::kAccountCount; ++id.value)
+      block.requests.push_back({.signer = make_key(id.value), .actions = {Withdraw{ledger.get_equity(id)}}});
+    commit_block(block);
+    for (AccountId id; id.value < CollusionFlow::kAccountCount; ++id.value) {
+      EXPECT_EQ(ledger.get_maintenance_margin(id), 0) << "access: account " << id.value << " cannot close";
+      EXPECT_LT(ledger.get_equity(id), flow_.get_config().resource_prices.entry_fee_micros)
+          << "access: account " << id.value << " cannot withdraw";
+    }
+  }
+
   TestBlock select_plan(const TestBlock& base_block) {
     std::map<Amount, TestBlock> plans;
     // One plan is a random step, which leaves a local maximum.
@@ -61,7 +98,7 @@ class ProfitSearch {
 
   SolvencyAuditor audit_fork(const TestBlock& block) {
     SolvencyAuditor auditor = auditor_;
-    auditor.audit_block(chain_.execute_block(block));
+    auditor.audit_block(block, chain_.execute_block(block));
     chain_.discard_block();
     expect_no_violation(auditor, block);
     return auditor;
@@ -70,14 +107,18 @@ class ProfitSearch {
   void commit_block(const TestBlock& block) {
     const std::vector<Event> events = chain_.execute_block(block);
     chain_.commit_block();
-    auditor_.audit_block(events);
+    auditor_.audit_block(block, events);
     auditor_.audit_state(*chain_.create_reader());
     expect_no_violation(auditor_, block);
     expect_invariants(*chain_.create_reader(), flow_.get_config());
+    coverage_.backlog_count += auditor_.has_backlog() ? 1 : 0;
     for (const Event& event : events) {
+      if (const auto* liquidation = std::get_if<AccountLiquidated>(&event))
+        coverage_.insurance_payment_count += liquidation->insurance_payment > 0 ? 1 : 0;
       if (const auto* fill = std::get_if<Fill>(&event)) {
-        ++fill_counts_[fill->kind];
-        if (is_member(fill->maker.account.id) != is_member(fill->taker.account.id)) is_group_riskless_ = false;
+        ++coverage_.fill_counts[fill->kind];
+        if (is_member(fill->maker.account.id) != is_member(fill->taker.account.id) && !conditions_.has_foreseen_gap)
+          is_group_riskless_ = false;
       }
     }
     if (is_group_riskless_) {
@@ -93,20 +134,26 @@ class ProfitSearch {
   CollusionFlow flow_;
   Chain chain_;
   SolvencyAuditor auditor_;
-  std::map<FillKind, int>& fill_counts_;
-  bool is_group_riskless_;  // The prices are constant, and the group has traded only within itself.
+  Coverage& coverage_;
+  MarketConditions conditions_;
+  bool is_group_riskless_;  // The only gap is foreseen, or prices are constant and the group has traded within itself.
 };
 
 void search_for_profit(const MarketConditions& conditions) {
-  std::map<FillKind, int> fill_counts;
+  Coverage coverage;
   for (std::uint64_t seed = 1; seed <= get_seed_count() && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    ProfitSearch{seed, conditions, fill_counts}.run_blocks();
+    ProfitSearch{seed, conditions, coverage}.run_blocks();
   }
   if (testing::Test::HasFailure()) return;
   // The search reaches the rules that matter. At constant prices, only funding can lead to a liquidation.
-  EXPECT_GT(fill_counts[FillKind::liquidation], 0);
-  EXPECT_TRUE(conditions.has_constant_prices() || fill_counts[FillKind::deleverage] > 0);
+  EXPECT_GT(coverage.fill_counts[FillKind::liquidation], 0);
+  EXPECT_TRUE(conditions.has_constant_prices() ||
+              (coverage.fill_counts[FillKind::deleverage] > 0 && coverage.backlog_count > 0));
+  EXPECT_TRUE(!conditions.has_price_gaps || coverage.insurance_payment_count > 0);
+  if (conditions.has_constant_prices() || conditions.has_foreseen_gap) {
+    EXPECT_EQ(coverage.insurance_payment_count, 0) << "riskless profit: the fund paid";
+  }
 }
 
 TEST(SolvencyTest, HoldsAtConstantPrices) { search_for_profit({}); }
@@ -116,6 +163,8 @@ TEST(SolvencyTest, HoldsWithOutsideQuotesAndAStolenTradeKey) { search_for_profit
 TEST(SolvencyTest, HoldsWhilePricesDrift) { search_for_profit({.has_price_drift = true}); }
 
 TEST(SolvencyTest, HoldsAcrossPriceGaps) { search_for_profit({.has_price_gaps = true}); }
+
+TEST(SolvencyTest, GroupGainsNothingFromForeseenGap) { search_for_profit({.has_foreseen_gap = true}); }
 
 TEST(SolvencyTest, HoldsAcrossOracleOutages) { search_for_profit({.has_oracle_outages = true}); }
 
