@@ -73,8 +73,8 @@ Result<void> merge_measurement(Measurement& total, const Measurement& part) {
   for (const auto member : {&Measurement::pending_latency, &Measurement::refusal_latency, &Measurement::send_lag}) {
     add_counts(total.*member, part.*member);
   }
-  for (const auto member :
-       {&Measurement::refusals, &Measurement::events, &Measurement::rejects, &Measurement::counters}) {
+  for (const auto member : {&Measurement::refusals, &Measurement::first_refusals, &Measurement::events,
+                            &Measurement::rejects, &Measurement::counters}) {
     add_counts(total.*member, part.*member);
   }
   total.violations.insert(total.violations.end(), part.violations.begin(), part.violations.end());

@@ -57,6 +57,7 @@ struct Measurement {
   Histogram refusal_latency;
   Histogram send_lag;
   NamedCounts refusals;                 // By error code.
+  NamedCounts first_refusals;           // The same, including the orders that committed when they were sent again.
   NamedCounts events;                   // In the committed receipts, by type.
   NamedCounts rejects;                  // By reason.
   NamedCounts counters;                 // Not in orders: resends, disconnects, oracle updates and wrong answers.
@@ -65,7 +66,8 @@ struct Measurement {
   // Requires time_ms >= 0. Extends the series if necessary.
   [[nodiscard]] Interval& get_interval(std::int64_t time_ms);
   FURROW_RECORD(Measurement, format_version, start_unix_ms, duration_ms, interval_ms, intervals, blocks,
-                pending_latency, refusal_latency, send_lag, refusals, events, rejects, counters, violations)
+                pending_latency, refusal_latency, send_lag, refusals, events, rejects, counters, violations,
+                first_refusals)
 };
 
 void merge_interval(Interval& total, const Interval& part);

@@ -68,7 +68,7 @@ Result<void> commit_in_bulk(Cluster& cluster, const std::vector<SignerActions>& 
                                              .response_timeout = lifetime / 2,
                                              .min_resend_timeout = lifetime / 2,
                                              .resend_timeout = lifetime / 2,
-                                             .retry_refusals = true,
+                                             .retry_policy = client::RetryPolicy::all,
                                              .history = options.history};
   client::RequestSequence sequence{requests.size(), 1 + options.window_action_count * requests.size() / action_count};
   sequence.make_submission = [&](std::size_t index) {

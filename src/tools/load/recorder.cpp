@@ -57,6 +57,10 @@ void Recorder::record_outcome(const client::Submission& submission, const client
     const auto time_ms = static_cast<std::int64_t>(outcome.header->time_ms - measurement_.start_unix_ms);
     measurement_.blocks.try_emplace(outcome.header->height.value, ObservedBlock{time_ms, (now - start_time_) / 1ms});
   }
+  if (outcome.first_refusal_code && is_measured(submission)) {
+    measurement_.first_refusals[enum_to_string(*outcome.first_refusal_code, "")] +=
+        count_request_actions(submission.request.bytes);
+  }
   if (submission.tag == kOracleTag) {
     measurement_.counters["oracle_update_count"] += is_committed ? 1 : 0;
   } else if (is_committed) {

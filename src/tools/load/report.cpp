@@ -109,6 +109,7 @@ json::Object summarize_measurement(const Measurement& measurement) {
   summary["events_per_order"] = std::move(events_per_order);
   summary["rejects"] = json::to_json(measurement.rejects);
   summary["refusals"] = json::to_json(measurement.refusals);
+  summary["first_refusals"] = json::to_json(measurement.first_refusals);
   for (const auto& [name, count] : measurement.counters) summary[name] = count;
   summary["violations"] = json::to_json(measurement.violations);
   return summary;

@@ -20,8 +20,9 @@ class ReportTest : public testing::Test {
         .tag = static_cast<std::uint64_t>(scheduled_ms)};
     const ExecutionHeader header{.height = {++block_count_}, .time_ms = kStartUnixMs + scheduled_ms};
     recorder_.record_submission(submission, kStartTime + milliseconds{scheduled_ms + kSendLagMs});
-    recorder_.record_outcome(submission, {status, &header, events, ErrorCode::overloaded},
-                             kStartTime + milliseconds{scheduled_ms + latency_ms});
+    client::Outcome outcome{status, &header, events, ErrorCode::overloaded};
+    outcome.first_refusal_code = first_refusal_code_;
+    recorder_.record_outcome(submission, outcome, kStartTime + milliseconds{scheduled_ms + latency_ms});
   }
 
   static Bytes encode_outcomes(exchange::ActionIndex first_index, exchange::ActionIndex second_index) {
@@ -35,6 +36,7 @@ class ReportTest : public testing::Test {
   static constexpr MonotonicTime kStartTime{std::chrono::hours{1}};
   static constexpr std::int64_t kSendLagMs = 7;
   std::uint64_t block_count_ = 0;
+  std::optional<ErrorCode> first_refusal_code_;
   workload::Population population_{{}, exchange::make_default_config(1, {}, {})};
   Progress progress_;
   Recorder recorder_{{.start_unix_ms = kStartUnixMs, .duration_ms = 1'000}, kStartTime, population_, progress_};
@@ -69,6 +71,15 @@ TEST_F(ReportTest, CountsEveryFailureAsInfinitelySlow) {
   EXPECT_EQ(summary.at("committed_p99_ms"), 100);
   EXPECT_EQ(summary.at("refusals").at("overloaded"), 2);
   EXPECT_EQ(summary.at("refusal_p99_ms"), 10);
+}
+
+TEST_F(ReportTest, CountsTheRefusalOfAnOrderThatLaterCommits) {
+  first_refusal_code_ = ErrorCode::no_quorum;
+  record_request(-100, 10);
+  record_request(0, 10);
+  const json::Object summary = summarize_measurement(take_measurement());
+  EXPECT_EQ(summary.at("refused_count"), 0);
+  EXPECT_EQ(summary.at("first_refusals").at("no_quorum"), 2);
 }
 
 TEST_F(ReportTest, SummarizesWindowAndCommitGap) {
