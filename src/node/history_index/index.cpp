@@ -147,6 +147,7 @@ bool Index::index_highest_gap(const CommittedHistory& history, Height committed_
 }
 
 bool Index::index_blocks(const CommittedHistory& history, Height min_height, Height max_height) {
+  max_height = history.find_stored_height(max_height);
   if (max_height < min_height) return false;
   const Result<ExecutionHeader> last_block = history.read_header(max_height);
   if (!last_block) return false;

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "protocol/block.h"
-#include "protocol/proof.h"
+#include "protocol/sync_records.h"
 
 namespace furrow {
 
@@ -24,9 +23,11 @@ class CommittedHistory {
   [[nodiscard]] virtual Result<FinalityProof> read_finality(Height height) const = 0;
   // The results of the first block at or above `height`. It never skips a block that is unavailable.
   [[nodiscard]] virtual Result<ProvenResults> read_results(Height height) const = 0;
-  // A height at or below that of the first block with time_ms >= `time_ms`, and above every earlier block.
-  // An error if the history that is held does not reach back that far.
-  [[nodiscard]] virtual Result<Height> find_height_at_time(UnixTimeMs time_ms) const = 0;
+  // Every block up to `after` is earlier than `time_ms`, and no block above `last` is. The two are equal unless the
+  // blocks between them are not stored.
+  [[nodiscard]] virtual HeightRange find_heights_at_time(UnixTimeMs time_ms) const = 0;
+  // The highest height up to `max_height` that has its block and its results, or 0. It reads no file.
+  [[nodiscard]] virtual Height find_stored_height(Height max_height) const = 0;
 };
 
 }  // namespace furrow

@@ -220,33 +220,33 @@ Result<ProvenResults> History::read_results(Height height) const {
   return read_first_intact_copy<ProvenResults>(EntryKind::results, header.height, read);
 }
 
-Result<Height> History::find_height_at_time(UnixTimeMs time_ms) const {
-  // Invariant: every block at or above `upper` has a time of at least `time_ms`.
-  const auto ranges = catalog_->get_ranges(EntryKind::commit);
-  HeightRange heights = ranges.empty() ? HeightRange{} : ranges.back();
-  if (const std::lock_guard lock{mutex_}; restored_header_ && restored_header_->height > heights.last) {
-    heights = {restored_header_->height, restored_header_->height};
-  }
-  Height upper = heights.last + 1;
-  // Most queries are recent, so the step doubles from the top until it finds an earlier block, and then bisects.
-  std::optional<Height> lower;
-  for (std::uint64_t step = 1; !lower || *lower + 1 < upper; step *= 2) {
-    const Height probe = lower ? *lower + (upper.value - lower->value) / 2
-                               : upper - std::min(step, upper.value - heights.after.value - 1);
-    const Height height = probe == upper ? heights.after : probe;
-    if (height == Height{}) return Height{1};
-    const auto header = read_header(height);
-    if (!header || (height == heights.after && header->time_ms >= time_ms)) {
-      return make_error("the stored history starts above height {} and does not reach back to time_ms {}",
-                        heights.after, time_ms);
-    }
-    if (header->time_ms < time_ms || header->height == Height{}) {
-      lower = height;
-    } else {
-      upper = height;
+HeightRange History::find_heights_at_time(UnixTimeMs time_ms) const {
+  HeightRange bounds{.last = {std::numeric_limits<std::uint64_t>::max()}};
+  const auto narrow_bounds = [&](Height parent_height, const ExecutionHeader& header) {
+    if (header.time_ms < time_ms) bounds.after = std::max(bounds.after, header.height);
+    if (header.time_ms >= time_ms) bounds.last = std::min(bounds.last, parent_height);
+  };
+  if (const std::lock_guard lock{mutex_}; restored_header_)
+    narrow_bounds(restored_header_->height - 1, *restored_header_);
+  // Most queries are recent, so the distance from the top doubles until the search becomes a bisection.
+  for (std::uint64_t max_distance = 0;; max_distance = 2 * max_distance + 1) {
+    const auto ranges = intersect_height_ranges(catalog_->get_ranges(EntryKind::commit), bounds);
+    if (ranges.empty()) return bounds;
+    const Height top_height = ranges.back().last;
+    const Height probe = top_height - std::min(max_distance, (top_height.value - ranges.front().after.value) / 2);
+    const auto commit = read_commit(find_highest_height(ranges, probe));
+    if (!commit) continue;  // The failure has removed it from the ranges.
+    for (Height parent_height = commit->located.entry.heights.after; const ExecutionHeader& header : commit->headers) {
+      narrow_bounds(parent_height, header);
+      parent_height = header.height;
     }
   }
-  return upper;
+}
+
+Height History::find_stored_height(Height max_height) const {
+  const auto commit_ranges = catalog_->get_ranges(EntryKind::commit);
+  const auto incomplete_ranges = subtract_height_ranges(commit_ranges, catalog_->get_ranges(EntryKind::results));
+  return find_highest_height(subtract_height_ranges(commit_ranges, incomplete_ranges), max_height);
 }
 
 }  // namespace furrow::storage

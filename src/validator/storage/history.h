@@ -33,7 +33,8 @@ class History final : public CommittedHistory {
   [[nodiscard]] Result<FullBlock> read_block(Height height) const override;
   [[nodiscard]] Result<FinalityProof> read_finality(Height height) const override;
   [[nodiscard]] Result<ProvenResults> read_results(Height height) const override;
-  [[nodiscard]] Result<Height> find_height_at_time(UnixTimeMs time_ms) const override;
+  [[nodiscard]] HeightRange find_heights_at_time(UnixTimeMs time_ms) const override;
+  [[nodiscard]] Height find_stored_height(Height max_height) const override;
 
   // Makes a header available that has no commit record: that of height 0 or of a restored snapshot.
   void add_base_header(const ExecutionHeader& header);

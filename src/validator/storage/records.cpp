@@ -78,6 +78,19 @@ std::vector<HeightRange> subtract_height_ranges(const std::vector<HeightRange>& 
   return difference;
 }
 
+std::vector<HeightRange> intersect_height_ranges(const std::vector<HeightRange>& ranges, HeightRange bounds) {
+  std::vector<HeightRange> intersection;
+  for (const HeightRange& range : ranges) {
+    add_height_range(intersection, {std::max(range.after, bounds.after), std::min(range.last, bounds.last)});
+  }
+  return intersection;
+}
+
+Height find_highest_height(const std::vector<HeightRange>& ranges, Height max_height) {
+  const auto above = std::ranges::lower_bound(ranges, max_height, {}, &HeightRange::after);
+  return above == ranges.begin() ? Height{} : std::min(max_height, std::prev(above)->last);
+}
+
 std::optional<HeightRange> find_height_range(const std::vector<HeightRange>& ranges, Height height) {
   const auto range = std::ranges::lower_bound(ranges, height, {}, &HeightRange::last);
   if (range == ranges.end() || !range->contains(height)) return std::nullopt;

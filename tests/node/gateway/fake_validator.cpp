@@ -59,13 +59,16 @@ class FakeValidator::History final : public CommittedHistory {
     blocks_.try_emplace(block.block->height, block, std::move(results));
   }
 
-  void prune_below(Height height) { first_height_ = height; }
+  void remove_blocks(HeightRange heights) {
+    const std::lock_guard lock{mutex_};
+    gap_ = heights;
+  }
   std::unique_lock<std::mutex> block_reads() { return std::unique_lock{mutex_}; }
   std::size_t get_read_count() const { return read_count_; }
 
   Result<ExecutionHeader> read_header(Height height) const override {
     const std::lock_guard lock{mutex_};
-    if (height < first_height_.load()) return make_error("height {} is pruned", height);
+    if (gap_.contains(height)) return make_error("height {} is pruned", height);
     const auto above = blocks_.upper_bound(height);
     return above == blocks_.begin() ? genesis_header_ : std::prev(above)->second.second.header;
   }
@@ -81,24 +84,31 @@ class FakeValidator::History final : public CommittedHistory {
     const std::lock_guard lock{mutex_};
     ++read_count_;
     const auto block = blocks_.lower_bound(height);
-    if (height < first_height_.load() || block == blocks_.end()) return make_error("height {} is not held", height);
+    if (block == blocks_.end() || gap_.contains(block->first)) return make_error("height {} is not held", height);
     return block->second.second;
   }
 
-  Result<Height> find_height_at_time(UnixTimeMs time_ms) const override {
+  HeightRange find_heights_at_time(UnixTimeMs time_ms) const override {
     const std::lock_guard lock{mutex_};
-    const auto block =
-        std::ranges::find_if(blocks_, [&](const auto& entry) { return entry.second.second.header.time_ms >= time_ms; });
-    if (block == blocks_.end() || block->first < first_height_.load())
-      return make_error("time {} is not held", time_ms);
-    return block->first;
+    Height earlier_height;
+    for (const auto& [height, block] : blocks_) {
+      if (gap_.contains(height)) continue;
+      if (block.second.header.time_ms >= time_ms) return {earlier_height, height - 1};
+      earlier_height = height;
+    }
+    return {earlier_height, Height{UINT64_MAX}};
+  }
+
+  Height find_stored_height(Height max_height) const override {
+    const std::lock_guard lock{mutex_};
+    return gap_.contains(max_height) ? gap_.after : max_height;
   }
 
  private:
   ExecutionHeader genesis_header_;
   mutable std::mutex mutex_;
   std::map<Height, std::pair<FullBlock, ProvenResults>> blocks_;
-  std::atomic<Height> first_height_;
+  HeightRange gap_;
   mutable std::atomic<std::size_t> read_count_ = 0;
 };
 
@@ -300,7 +310,7 @@ void FakeValidator::update_index() {
     std::this_thread::sleep_for(std::chrono::milliseconds{1});
 }
 
-void FakeValidator::prune_history_below(Height height) { history_->prune_below(height); }
+void FakeValidator::remove_history(HeightRange heights) { history_->remove_blocks(heights); }
 
 SharedState FakeValidator::make_state() const { return std::make_shared<const State>(*this); }
 

@@ -69,7 +69,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   void set_block_time_to_now();
   // In actions. It applies from the next commit.
   void set_allowance(std::uint32_t allowance) { allowance_ = allowance; }
-  void prune_history_below(Height height);
+  void remove_history(HeightRange heights);
+  void prune_history_below(Height height) { remove_history({{}, height - 1}); }
   void add_account(const PublicKey& key, exchange::AccountId account) { accounts_[key] = account; }
 
  private:

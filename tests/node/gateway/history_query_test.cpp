@@ -124,6 +124,22 @@ TEST_P(HistoryQueryTest, NeverReportsAPrunedOrderAsUnused) {
   EXPECT_EQ(get_order(30).get_field("/filled_notional"), "null");
 }
 
+TEST_P(HistoryQueryTest, GapHidesOnlyTheAnswersThatItCouldChange) {
+  const EncodedRequest executed = validator.make_request();
+  const EncodedRequest missing = validator.make_request();
+  const Height height = validator.append_block({{executed.id, {place_order(20, 0, 0)}}}).height;
+  validator.append_block({{missing.id}});
+  validator.advance_block_time(42'000);
+  validator.remove_history({height, validator.append_block({}).height});
+  validator.announce_restored_state();
+  validator.commit_block({});
+  client.send_frame(WatchFrame{{executed.id, missing.id}});
+  EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(executed.id));
+  EXPECT_THAT(client.receive_frame<UnknownFrame>().request_ids, ElementsAre(missing.id));
+  EXPECT_EQ(describe_order(20), "cancelled 0 null null");
+  EXPECT_EQ(get_client_order(2).get_field("/code"), "history_unavailable");
+}
+
 TEST_P(HistoryQueryTest, PagesThroughTheEventsOfOneMarketAndKind) {
   const auto make_mark = [](std::uint16_t market, std::uint32_t price) {
     return exchange::MarkPriceUpdated{{market}, {price}};

@@ -50,16 +50,23 @@ class RandomHistory final : public CommittedHistory {
   }
   [[nodiscard]] Result<FullBlock> read_block(Height /*height*/) const override { std::abort(); }
   [[nodiscard]] Result<FinalityProof> read_finality(Height /*height*/) const override { std::abort(); }
-  [[nodiscard]] Result<Height> find_height_at_time(UnixTimeMs /*time_ms*/) const override { std::abort(); }
+  [[nodiscard]] HeightRange find_heights_at_time(UnixTimeMs /*time_ms*/) const override { std::abort(); }
+  [[nodiscard]] Height find_stored_height(Height max_height) const override {
+    while (max_height > Height{} && !is_stored(max_height)) max_height = max_height - 1;
+    return max_height;
+  }
 
   Height height;
   Height first_stored_height{1};
+  HeightRange gap;
   std::map<OrderId, std::set<Height>> order_heights;
   std::set<Height> trade_heights;
   mutable std::size_t read_count = 0;
 
  private:
-  [[nodiscard]] bool is_stored(Height target) const { return target >= first_stored_height && target <= height; }
+  [[nodiscard]] bool is_stored(Height target) const {
+    return target >= first_stored_height && target <= height && !gap.contains(target);
+  }
 
   std::mt19937_64 random_;
   std::uint8_t seed_;
@@ -184,7 +191,15 @@ TEST_F(IndexTest, FollowsPruningAndBackfill) {
   EXPECT_EQ(count_false_candidates(), 0);
 }
 
-TEST_F(IndexTest, LeavesTheFreeSpaceAloneAndResumesWhenThereIsMore) {
+TEST_F(IndexTest, IndexesTheBlocksBelowAGap) {
+  while (history.height < Height{300}) history.append_block();
+  history.gap = {{100}, {200}};
+  commit_blocks(1);
+  EXPECT_EQ(index->find_candidate(make_order_key({}), Height{1}, history.height), Height{200});
+  EXPECT_FALSE(index->find_candidate(make_order_key({}), Height{1}, Height{100}));
+}
+
+TEST_F(IndexTest, KeepsTheMinimumFreeSpaceAndResumesWhenThereIsMore) {
   disk.set_capacity(kMinFreeBytes);
   commit_blocks(100);
   EXPECT_EQ(disk.get_used_bytes(), 0);

@@ -52,32 +52,35 @@ TEST_F(LogTest, SkippedHeightHasThePreviousHeaderAndTheNextResults) {
   EXPECT_FALSE(history->read_header({9}));
 }
 
-TEST_F(LogTest, FindsTheFirstHeightAtEveryTime) {
-  chain.append_varied_commits(20);
+TEST_F(LogTest, FindsTheHeightsAtEveryTimeOnBothSidesOfAGap) {
+  chain.append_varied_commits(30);
   restart_node();
-  EXPECT_EQ(*node->get_history()->find_height_at_time(5), Height{1});
-  store_commits(chain.commits);
-  Height previous_height;
-  for (const ExecutedBlock& block : chain.list_blocks()) {
-    const ExecutionHeader& header = block.committed.header;
-    for (const UnixTimeMs time_ms : {header.time_ms - 1, header.time_ms}) {
-      EXPECT_TRUE(
-          (HeightRange{previous_height, header.height}.contains(*node->get_history()->find_height_at_time(time_ms))));
+  EXPECT_EQ(node->get_history()->find_heights_at_time(5), (HeightRange{{}, {UINT64_MAX}}));
+  store_commits(std::span{chain.commits}.first(10));
+  store_commits(std::span{chain.commits}.last(10));
+  const HeightRange gap{chain.commits[9].get_header().height, chain.commits[19].get_header().height};
+  const auto history = node->get_history();
+  for (const auto& [committed, results] : chain.list_blocks()) {
+    const BlockContent& block = *committed.full_block.block;
+    const bool is_known = !gap.contains(block.height) && !gap.contains(block.parent_height);
+    for (const UnixTimeMs time_ms : {block.time_ms - 1, block.time_ms}) {
+      EXPECT_EQ(history->find_heights_at_time(time_ms),
+                (is_known ? HeightRange{block.parent_height, block.parent_height} : gap));
     }
-    previous_height = header.height;
+    EXPECT_EQ(history->find_stored_height(block.height), gap.contains(block.height) ? gap.after : block.height);
   }
-  EXPECT_EQ(*node->get_history()->find_height_at_time(2 * TestChain::kStartTimeMs), chain.get_height() + 1);
+  EXPECT_EQ(history->find_heights_at_time(2 * TestChain::kStartTimeMs).after, chain.get_height());
 }
 
-TEST_F(LogTest, TimeBeforeARestoredSnapshotIsNotFound) {
+TEST_F(LogTest, RestoredSnapshotBoundsTheSearchForATime) {
   chain.append_commits(6, {});
   restart_node();
   node->process_message<StorageInput>(StoreRestoredState{chain.commits[2].certificate, chain.commits[2].get_header()});
   const UnixTimeMs time_ms = chain.commits[2].get_header().time_ms;
   for (const std::size_t stored_count : {0, 3}) {
     store_commits(std::span{chain.commits}.subspan(3, stored_count));
-    EXPECT_FALSE(node->get_history()->find_height_at_time(time_ms));
-    EXPECT_EQ(*node->get_history()->find_height_at_time(time_ms + 1), Height{4});
+    EXPECT_EQ(node->get_history()->find_heights_at_time(time_ms), (HeightRange{{0}, {2}}));
+    EXPECT_EQ(node->get_history()->find_heights_at_time(time_ms + 1).after, Height{3});
   }
 }
 

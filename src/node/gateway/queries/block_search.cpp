@@ -27,4 +27,11 @@ Result<std::optional<ProvenResults>> BlockSearch::read_previous_block() {
   }
 }
 
+bool BlockSearch::skip_gap() {
+  const Height stored_height = reader_.get_history().find_stored_height(cursor_);
+  if (stored_height == cursor_ || stored_height == Height{}) return false;
+  cursor_ = stored_height;
+  return true;
+}
+
 }  // namespace furrow::gateway

@@ -12,6 +12,8 @@ class BlockSearch {
 
   // Returns nothing once no block is left. Fails if the next block is unavailable or the query's budget is used up.
   [[nodiscard]] Result<std::optional<ProvenResults>> read_previous_block();
+  // After a failed read, moves the cursor below the missing blocks. Returns false if that leaves nothing to read.
+  [[nodiscard]] bool skip_gap();
   // Applies to the blocks at or below the cursor.
   void set_keys(std::vector<history_index::Key> keys) { keys_ = std::move(keys); }
   // Every block above it has been returned or has none of the keys.

@@ -104,6 +104,7 @@ Result<ClosedOrder> read_closed_order(ResultsReader& reader, OrderId order_id, H
   for (std::uint64_t cancelled_lots = 0; !order || !order->filled_quantity;) {
     const auto block = search.read_previous_block();
     if (order && (!block || !*block)) break;
+    if (!block && search.skip_gap()) continue;  // An order closes only once.
     if (!block) return block.error();
     if (!*block) return make_error("no event in the history closes the order with order_id {}", order_id);
     const OrderTrace trace{**block, order_id};

@@ -43,8 +43,11 @@ class RecentHistory final : public CommittedHistory {
   [[nodiscard]] Result<FullBlock> read_block(Height height) const override { return history_->read_block(height); }
   [[nodiscard]] Result<FinalityProof> read_finality(Height height) const override;
   [[nodiscard]] Result<ProvenResults> read_results(Height height) const override;
-  [[nodiscard]] Result<Height> find_height_at_time(UnixTimeMs time_ms) const override {
-    return history_->find_height_at_time(time_ms);
+  [[nodiscard]] HeightRange find_heights_at_time(UnixTimeMs time_ms) const override {
+    return history_->find_heights_at_time(time_ms);
+  }
+  [[nodiscard]] Height find_stored_height(Height max_height) const override {
+    return history_->find_stored_height(max_height);
   }
 
  private:

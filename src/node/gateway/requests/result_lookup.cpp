@@ -35,44 +35,44 @@ std::vector<ServerFrame> ResultLookup::read_next_blocks() {
     if (!unresolved_ids_.contains(request.id)) {
       ++next_index_;
       search_height_ = committed_header_.height;
+      has_skipped_gap_ = false;
       continue;
     }
     budget.charge_reads();
-    const Result<std::optional<Height>> height = find_next_height(request, budget);
-    if (height && !*height) {
-      resolve_as(expired, request.id);
+    const std::optional<Height> height = find_next_height(request, budget);
+    if (!height) {
+      has_skipped_gap_ ? resolve_as(unknown, request.id) : resolve_as(expired, request.id);
       continue;
     }
-    const Result<ProvenResults> block = height ? reader_->read_results(**height) : height.error();
-    if (block) {
+    if (const Result<ProvenResults> block = reader_->read_results(*height)) {
       budget.charge_block(*block);
       collect_receipts(*block, frames);
-      if (**height + 1 != first_read_height_) last_read_height_ = **height;
-      first_read_height_ = **height;
-      search_height_ = **height - 1;
+      if (*height + 1 != first_read_height_) last_read_height_ = *height;
+      first_read_height_ = *height;
+      search_height_ = *height - 1;
+    } else {
+      has_skipped_gap_ = true;
+      search_height_ = reader_->get_history().find_stored_height(*height - 1);
     }
-    if (!block || request.height) resolve_as(unknown, request.id);
+    if (request.height) resolve_as(unknown, request.id);
   }
   if (!expired.request_ids.empty()) frames.emplace_back(std::move(expired));
   if (!unknown.request_ids.empty()) frames.emplace_back(std::move(unknown));
   return frames;
 }
 
-Result<std::optional<Height>> ResultLookup::find_next_height(const DecidedRequest& request, ReadBudget& budget) {
+std::optional<Height> ResultLookup::find_next_height(const DecidedRequest& request, ReadBudget& budget) {
   if (request.height) return request.height;
   const auto round_down = [](UnixTimeMs time_ms) { return time_ms - time_ms % kTimeResolutionMs; };
   const UnixTimeMs expiry_ms = get_expiry_ms(request.id);
   if (const UnixTimeMs end_ms = round_down(expiry_ms) + kTimeResolutionMs; end_ms <= committed_header_.time_ms) {
-    const Result<Height>& end_height = find_height_at_time(end_ms, budget);
-    if (!end_height) return end_height.error();
-    search_height_ = std::min(search_height_, *end_height - 1);
+    search_height_ = std::min(search_height_, find_heights_at_time(end_ms, budget).last);
   }
   const UnixTimeMs start_ms = round_down(expiry_ms - std::min<UnixTimeMs>(expiry_ms, max_request_lifetime_ms_));
-  const Result<Height>& start_height = find_height_at_time(start_ms, budget);
+  const Height start_height = find_heights_at_time(start_ms, budget).after + 1;
   const auto find_candidate = [&] {
-    // If the lifetime starts before the stored history, the search ends at the first block that cannot be read.
-    return reader_->get_index().find_candidate(history_index::make_request_key(request.id),
-                                               start_height ? *start_height : Height{1}, search_height_);
+    return reader_->get_index().find_candidate(history_index::make_request_key(request.id), start_height,
+                                               search_height_);
   };
   const std::optional<Height> height = find_candidate();
   if (!height || *height < first_read_height_ || *height > last_read_height_) return height;
@@ -80,10 +80,10 @@ Result<std::optional<Height>> ResultLookup::find_next_height(const DecidedReques
   return find_candidate();
 }
 
-const Result<Height>& ResultLookup::find_height_at_time(UnixTimeMs time_ms, ReadBudget& budget) {
+HeightRange ResultLookup::find_heights_at_time(UnixTimeMs time_ms, ReadBudget& budget) {
   if (!heights_by_time_.contains(time_ms)) {
     budget.charge_reads(kReadsPerTimeSearch);
-    heights_by_time_.emplace(time_ms, reader_->get_history().find_height_at_time(time_ms));
+    heights_by_time_.emplace(time_ms, reader_->get_history().find_heights_at_time(time_ms));
   }
   return heights_by_time_.at(time_ms);
 }

@@ -28,8 +28,8 @@ class ResultLookup {
 
  private:
   // Returns nothing if no unread block can have the request's receipt.
-  [[nodiscard]] Result<std::optional<Height>> find_next_height(const DecidedRequest& request, ReadBudget& budget);
-  [[nodiscard]] const Result<Height>& find_height_at_time(UnixTimeMs time_ms, ReadBudget& budget);
+  [[nodiscard]] std::optional<Height> find_next_height(const DecidedRequest& request, ReadBudget& budget);
+  [[nodiscard]] HeightRange find_heights_at_time(UnixTimeMs time_ms, ReadBudget& budget);
   void collect_receipts(const ProvenResults& block, std::vector<ServerFrame>& frames);
 
   std::shared_ptr<ResultsReader> reader_;
@@ -39,9 +39,10 @@ class ResultLookup {
   std::vector<DecidedRequest> requests_;
   std::size_t next_index_ = 0;
   std::set<RequestId> unresolved_ids_;
-  std::map<UnixTimeMs, Result<Height>> heights_by_time_;
+  std::map<UnixTimeMs, HeightRange> heights_by_time_;
   // The search for requests_[next_index_] continues here and goes downwards.
   Height search_height_;
+  bool has_skipped_gap_ = false;
   // The latest series of consecutive heights that was read. Without an index, it spares later requests a second read.
   Height first_read_height_;
   Height last_read_height_;
