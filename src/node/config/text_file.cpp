@@ -26,6 +26,13 @@ bool write_new_file(const std::filesystem::path& path, std::string_view text, mo
          fsync(descriptor) == 0;
 }
 
+// NFS, CephFS and some FUSE mounts answer RENAME_NOREPLACE with EINVAL. link() also fails if `path` exists.
+bool move_file(const std::filesystem::path& temporary_path, const std::filesystem::path& path, WriteMode mode) {
+  const unsigned flags = mode == WriteMode::replace ? 0 : RENAME_NOREPLACE;
+  if (renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), flags) == 0) return true;
+  return errno == EINVAL && link(temporary_path.c_str(), path.c_str()) == 0 && unlink(temporary_path.c_str()) == 0;
+}
+
 }  // namespace
 
 Result<std::string> read_text_file(const std::filesystem::path& path) {
@@ -47,9 +54,8 @@ Result<void> write_text_file(const std::filesystem::path& path, std::string_view
   if (const auto error = create_durable_directory(path.parent_path()))
     return make_file_error("write", path, error.value());
   const std::filesystem::path temporary_path = fmt::format("{}.{}.tmp", path.string(), getpid());
-  const unsigned rename_flags = mode == WriteMode::replace ? 0 : RENAME_NOREPLACE;
   if (write_new_file(temporary_path, text, mode == WriteMode::create_secret ? 0600 : 0644) &&
-      renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(), rename_flags) == 0) {
+      move_file(temporary_path, path, mode)) {
     if (const auto error = sync_directory(path.parent_path())) return make_file_error("write", path, error.value());
     return {};
   }
