@@ -32,14 +32,6 @@ AccountId Accounts::add_account(const PublicKey& owner) {
   return AccountId{slot - 1};
 }
 
-std::vector<PublicKey> Accounts::list_trade_keys(const state::View& view, AccountId id) const {
-  std::vector<PublicKey> keys;
-  trade_keys_by_account_.visit_group(view, get_account_tree(id), id.value,
-                                     [&](Slot slot) { keys.push_back(view.get(trade_keys_, slot).key); });
-  std::ranges::sort(keys);
-  return keys;
-}
-
 void Accounts::add_trade_key(AccountHandle account, const PublicKey& key) {
   const Slot slot = trade_keys_.add_record({key, account.id, 1});
   trade_key_index_.insert_slot(slot, [&](Slot other) { return hash_trade_key(trade_keys_.get(other)); });

@@ -80,7 +80,14 @@ class Accounts {
   [[nodiscard]] bool has_trade_key(const Source& source, AccountId id, const PublicKey& key) const {
     return find_trade_key_slot(source, {key, id, 1}) != kNoSlot;
   }
-  [[nodiscard]] std::vector<PublicKey> list_trade_keys(const state::View& view, AccountId id) const;
+  template <typename Source>
+  [[nodiscard]] std::vector<PublicKey> list_trade_keys(const Source& source, AccountId id) const {
+    std::vector<PublicKey> keys;
+    trade_keys_by_account_.visit_group(source, get_account_tree(id), id.value,
+                                       [&](Slot slot) { keys.push_back(source.get(trade_keys_, slot).key); });
+    std::ranges::sort(keys);
+    return keys;
+  }
   [[nodiscard]] std::uint32_t get_trade_key_count() const { return trade_keys_.get_used_count(); }
   void add_trade_key(AccountHandle account, const PublicKey& key);
   void remove_trade_key(AccountHandle account, const PublicKey& key);

@@ -26,6 +26,14 @@ void DepositIds::add_id(std::uint64_t id) {
   index_.insert_entry(0, make_entry(id));
 }
 
+void DepositIds::export_ids(StateRecords& records) const {
+  const auto [added_count, max_evicted_id] = header_.get(0);
+  const std::uint64_t evicted_count = added_count - std::min(added_count, ring_.get_capacity());
+  if (evicted_count != 0) records.max_evicted_deposit_id = max_evicted_id;
+  for (std::uint64_t number = evicted_count; number < added_count; ++number)
+    records.deposit_ids.push_back(ring_.get(number % ring_.get_capacity()));
+}
+
 void DepositIds::rebuild_index() {
   const std::uint64_t id_count = std::min(header_.get(0).added_count, ring_.get_capacity());
   index_.load_entries([&](const auto& add) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "exchange/forest.h"
+#include "exchange/state_records.h"
 
 namespace furrow::exchange {
 
@@ -16,6 +17,7 @@ class DepositIds {
   void add_id(std::uint64_t id);
 
   void rebuild_index();
+  void export_ids(StateRecords& records) const;
 
  private:
   struct Header {

@@ -1,17 +1,13 @@
 #include "common/assert.h"
 #include "exchange/exchange.h"
 #include "exchange/order_actions.h"
+#include "exchange/record_conversion.h"
 
 namespace furrow::exchange {
 namespace {
 
 void import_account(State& state, const AccountRecord& record) {
-  const AccountHandle account = state.accounts.mutate_account(state.accounts.add_account(record.owner));
-  account->collateral = record.collateral;
-  account->last_sequence = record.last_sequence.value;
-  state.accounts.set_cancel_all_deadline(account, record.cancel_all_deadline_ms);
-  state.accounts.set_unfinished_cancel_all(account, record.has_unfinished_cancel_all);
-  for (const PublicKey& key : record.trade_keys) state.accounts.add_trade_key(account, key);
+  const AccountHandle account = add_account(state.accounts, record);
   if (record.last_fill_height.value != 0)
     state.portfolios.add_portfolio(account, record.last_fill_height, record.previous_fill_height);
 }
@@ -24,12 +20,7 @@ void import_position(State& state, const PositionRecord& record) {
 
 void import_order(State& state, const OrderInfo& record) {
   const AccountHandle account = state.accounts.mutate_account(record.account);
-  const TimeInForce time_in_force = record.is_post_only ? TimeInForce::post_only : TimeInForce::good_till_cancel;
-  Order order =
-      make_order(record.account, {record.market, record.side, record.price, record.resting_quantity,
-                                  record.client_order_id, time_in_force, record.is_reduce_only, record.good_till_ms});
-  order.id = record.order_id;
-  order.filled_lots = record.filled_quantity.value;
+  Order order = make_order(record);
   // The mark price may have risen since the order was admitted, and Account::order_margin has 63 bits.
   const Price price = state.markets.clamp_to_band(record.market, record.side, record.price);
   order.margin_per_lot = static_cast<std::uint32_t>(

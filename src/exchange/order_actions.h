@@ -9,8 +9,6 @@ namespace furrow::exchange {
 [[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context, const PlaceOrder& action);
 [[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context, const ReplaceOrder& action);
 
-// Leaves the id and margin_per_lot at 0.
-[[nodiscard]] Order make_order(AccountId account, const PlaceOrder& action);
 // The margin and taker fee of the position that `order` can open at `price`, plus its loss against the mark price.
 [[nodiscard]] std::uint32_t compute_margin_per_lot(const State& state, const Order& order, Price price);
 

@@ -1,14 +1,17 @@
 #include "exchange/reader.h"
 
+#include "exchange/order_reader.h"
 #include "exchange/request_rules.h"
 
 namespace furrow::exchange {
 namespace {
 
-class ViewReader final : public ExchangeReader {
+class ViewReader final : public OrderReader {
  public:
   ViewReader(std::shared_ptr<const State> state, state::View view)
-      : state_{std::move(state)}, view_{std::move(view)}, globals_{view_.get(state_->globals, 0)} {}
+      : OrderReader{state->accounts, state->orders, state->config.markets.size(), std::move(view)},
+        state_{std::move(state)},
+        globals_{view_.get(state_->globals, 0)} {}
 
   [[nodiscard]] RequestAdmission check_request(const RequestBody& request, UnixTimeMs time_ms,
                                                std::uint32_t pending_cost) const override {
@@ -22,65 +25,22 @@ class ViewReader final : public ExchangeReader {
     return {wait_ms == 0 ? Rejection{} : RejectReason::rate_limited, id, wait_ms};
   }
 
-  [[nodiscard]] std::optional<AccountId> find_account_id(const PublicKey& key) const override {
-    return state_->accounts.find_by_owner_key(view_, key);
-  }
-
   [[nodiscard]] std::optional<AccountInfo> find_account(AccountId id) const override {
     if (!has_account(id)) return std::nullopt;
     const Account& account = state_->accounts.get_account(view_, id);
     const AccountRisk risk = compute_risk(id, account);
     const Allowance allowance{state_->amounts, account, risk.equity, globals_.time_ms};
-    std::vector<PositionInfo> positions;
+    AccountInfo info = describe_account(id);
     state_->positions.visit_positions(
-        view_, id, [&](const Position& position) { positions.push_back(describe_position(position, risk)); });
-    return AccountInfo{.id = id,
-                       .owner = state_->accounts.get_owner_key(view_, id),
-                       .collateral = saturate_amount(account.collateral),
-                       .equity = saturate_amount(risk.equity),
-                       .initial_margin = saturate_amount(risk.initial_margin),
-                       .maintenance_margin = saturate_amount(risk.maintenance_margin),
-                       .order_margin = account.order_margin,
-                       .open_order_count = account.order_count,
-                       .cancel_all_deadline_ms = account.cancel_all_deadline_ms,
-                       .last_sequence = AccountSequence{account.last_sequence},
-                       .last_fill_height = state_->portfolios.get_portfolio(view_, account.portfolio).last_fill_height,
-                       .positions = std::move(positions),
-                       .trade_keys = state_->accounts.list_trade_keys(view_, id),
-                       .remaining_allowance = allowance.count_available_actions(),
-                       .allowance_capacity = allowance.count_capacity_actions(),
-                       .allowance_per_minute = allowance.count_actions_per_minute()};
-  }
-
-  [[nodiscard]] OrderPage list_open_orders(AccountId account, ClientOrderId cursor, std::size_t limit) const override {
-    OrderPage page;
-    if (!has_account(account)) return page;
-    state_->orders.visit_account_orders(view_, account, cursor, [&](Slot slot) {
-      const OrderInfo order = *describe_order(slot);
-      if (page.orders.size() == limit) {
-        page.next_cursor = order.client_order_id;
-        return false;
-      }
-      page.orders.push_back(order);
-      return true;
-    });
-    return page;
-  }
-
-  [[nodiscard]] std::optional<OrderInfo> find_order(OrderId order_id) const override {
-    return describe_order(state_->orders.find_by_id(view_, order_id));
-  }
-
-  [[nodiscard]] std::optional<OrderInfo> find_client_order(AccountId account, ClientOrderId id) const override {
-    if (!has_account(account)) return std::nullopt;
-    return describe_order(state_->orders.find_by_client_id(view_, account, id));
-  }
-
-  [[nodiscard]] std::optional<BookInfo> find_book(MarketId market, std::size_t depth) const override {
-    if (market.value >= state_->config.markets.size()) return std::nullopt;
-    const Books& books = state_->orders.get_books();
-    return BookInfo{books.list_levels(view_, market, Side::buy, depth),
-                    books.list_levels(view_, market, Side::sell, depth)};
+        view_, id, [&](const Position& position) { info.positions.push_back(describe_position(position, risk)); });
+    info.equity = saturate_amount(risk.equity);
+    info.initial_margin = saturate_amount(risk.initial_margin);
+    info.maintenance_margin = saturate_amount(risk.maintenance_margin);
+    info.last_fill_height = state_->portfolios.get_portfolio(view_, account.portfolio).last_fill_height;
+    info.remaining_allowance = allowance.count_available_actions();
+    info.allowance_capacity = allowance.count_capacity_actions();
+    info.allowance_per_minute = allowance.count_actions_per_minute();
+    return info;
   }
 
   [[nodiscard]] std::vector<MarketInfo> list_markets() const override {
@@ -143,26 +103,7 @@ class ViewReader final : public ExchangeReader {
     return info;
   }
 
-  [[nodiscard]] bool has_account(AccountId id) const { return id.value < state_->accounts.get_count(view_); }
-
-  [[nodiscard]] std::optional<OrderInfo> describe_order(Slot slot) const {
-    if (slot == kNoSlot) return std::nullopt;
-    const Order& order = state_->orders.get_order(view_, slot);
-    return OrderInfo{.account = order.account,
-                     .order_id = order.id,
-                     .client_order_id = order.client_order_id,
-                     .market = order.get_market(),
-                     .side = order.get_side(),
-                     .price = order.price,
-                     .filled_quantity = Quantity{order.filled_lots},
-                     .resting_quantity = order.get_resting_quantity(),
-                     .is_post_only = order.is_post_only != 0,
-                     .is_reduce_only = order.is_reduce_only != 0,
-                     .good_till_ms = order.get_good_till_ms()};
-  }
-
   std::shared_ptr<const State> state_;
-  state::View view_;
   Globals globals_;
 };
 

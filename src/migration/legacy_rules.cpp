@@ -1,108 +1,83 @@
 #include "migration/legacy_rules.h"
 
 #include "common/assert.h"
-#include "migration/released_genesis.h"
+#include "migration/queries.h"
 #include "migration/v1_exchange.h"
-#include "migration/v1_queries.h"
-#include "migration/v1_request_log.h"
+#include "migration/v2_exchange.h"
 
 namespace furrow::migration {
-namespace v1 {
 namespace {
 
-constexpr std::size_t kMaxRequestBytes = 16 * kKibibyte;
-constexpr std::size_t kMaxActionsPerRequest = 256;
-constexpr std::size_t kMaxSystemReceiptEventCount = 16;
-
-struct SignedRequest {
-  Request body;
-  Signature signature;
-  FURROW_RECORD(SignedRequest, body, signature)
-};
-
-std::optional<Request> decode_request(ByteView encoded) {
-  if (encoded.size() > kMaxRequestBytes) return std::nullopt;
-  auto request = decode<SignedRequest>(encoded);
-  if (!request || request->body.actions.empty() || request->body.actions.size() > kMaxActionsPerRequest)
-    return std::nullopt;
-  const auto has_later_enumerator = [](const Action& action) {
-    const auto* order = std::get_if<exchange::PlaceOrder>(&action);
-    return order != nullptr && order->time_in_force > exchange::TimeInForce::post_only;
+// A request is malformed if one of its actions is not among the first `action_count` alternatives.
+DecodedBlock decode_block(const Hash& chain_id, const FullBlock& full_block, std::size_t action_count,
+                          std::vector<std::uint32_t>& invalid_signature_indexes) {
+  DecodedBlock block{full_block.block->height, full_block.block->time_ms};
+  const std::vector<std::uint32_t> reported_indexes = std::exchange(invalid_signature_indexes, {});
+  std::uint32_t entry_count = 0;
+  const auto decode_entry = [&](ByteView encoded) {
+    const std::uint32_t entry_index = entry_count++;
+    SignedRequest request;
+    if (check_request_form(encoded, request)) return;
+    if (std::ranges::max_element(request.body.actions, {}, &Action::index)->index() >= action_count) return;
+    if (std::ranges::binary_search(reported_indexes, entry_index))
+      return invalid_signature_indexes.push_back(entry_index);
+    const RequestId id = make_request_id(compute_request_digest(chain_id, encoded), request.body.expiry_ms);
+    block.requests.push_back({id, std::move(request.body)});
   };
-  if (std::ranges::any_of(request->body.actions, has_later_enumerator)) return std::nullopt;
-  return std::move(request->body);
+  for (const Batch& batch : full_block.batches) for_each_request(*batch, decode_entry);
+  block.invalid_signature_count = invalid_signature_indexes.size();
+  return block;
 }
 
-void add_system_receipts(std::span<const Event> events, const LegacyRules::ReceiptConsumer& add_receipt) {
-  while (!events.empty()) {
-    const std::size_t count = std::min(kMaxSystemReceiptEventCount, events.size());
-    add_receipt(std::nullopt, events.first(count));
-    events = events.subspan(count);
-  }
-}
-
+template <typename State, typename BlockExecution>
 class Rules final : public LegacyRules {
  public:
-  Rules(const Hash& chain_id, const Genesis& genesis, state::Store& store, std::uint64_t hash_seed)
-      : chain_id_{chain_id},
-        request_log_{store, genesis.max_request_lifetime_ms, hash_seed},
-        tables_{std::make_shared<Tables>(genesis.exchange, store, hash_seed)} {}
-
-  void rebuild_indexes() override {
-    request_log_.rebuild_index();
-    tables_->rebuild_index();
+  Rules(const Chain& chain, state::Store& store, std::uint64_t hash_seed, const ExportedState* imported_state)
+      : chain_id_{chain.get_id()}, state_{std::make_shared<State>(chain, store, SeededHasher{hash_seed})} {
+    if (imported_state == nullptr) {
+      state_->request_log.rebuild_index();
+      state_->rebuild_indexes();
+      state_->update_lot_values();
+    } else if constexpr (!std::same_as<State, v1::State>) {
+      for (const ExecutedRequest& request : imported_state->executed_requests) state_->request_log.add_request(request);
+      state_->import_records(imported_state->exchange);
+    }
   }
 
   void execute_block(const FullBlock& full_block, std::vector<std::uint32_t>& invalid_signature_indexes,
                      const ReceiptConsumer& add_receipt) override {
-    const BlockContent& block = *full_block.block;
-    request_log_.drop_expired_buckets(block.time_ms);
-    BlockExecution execution{*tables_};
-    add_system_receipts(execution.begin_block(block.height, block.time_ms), add_receipt);
-
-    const std::vector<std::uint32_t> reported_indexes = std::exchange(invalid_signature_indexes, {});
-    std::uint32_t entry_count = 0;
-    const auto execute_entry = [&](ByteView encoded) {
-      const std::uint32_t entry_index = entry_count++;
-      const std::optional<Request> request = decode_request(encoded);
-      if (!request) return;
-      if (std::ranges::binary_search(reported_indexes, entry_index))
-        return invalid_signature_indexes.push_back(entry_index);
-      const RequestId id = make_request_id(compute_request_digest(chain_id_, encoded), request->expiry_ms);
-      if (request_log_.admit_request(id, block.height, block.time_ms))
-        add_receipt(id, execution.execute_request(*request));
-    };
-    for (const Batch& batch : full_block.batches) for_each_request(*batch, execute_entry);
-    add_system_receipts(execution.end_block(), add_receipt);
+    state_->request_log.drop_expired_buckets(full_block.block->time_ms);
+    BlockExecution{*state_, add_receipt}.execute_block(
+        decode_block(chain_id_, full_block, BlockExecution::kActionCount, invalid_signature_indexes));
   }
 
   [[nodiscard]] ExportedState export_state() const override {
-    return {export_records(*tables_), request_log_.list_requests()};
+    return {export_records(*state_), state_->request_log.list_requests()};
   }
 
-  [[nodiscard]] std::shared_ptr<const exchange::ExchangeReader> create_reader(state::View view) const override {
-    return make_reader(tables_, std::move(view));
+  [[nodiscard]] std::shared_ptr<const ExchangeReader> create_reader(state::View view) const override {
+    return std::make_shared<LegacyReader<State>>(state_, std::move(view));
   }
 
   [[nodiscard]] std::optional<Height> find_request_height(const state::View& view,
                                                           const RequestId& request_id) const override {
-    return request_log_.find_request_height(view, request_id);
+    return state_->request_log.find_request_height(view, request_id);
   }
 
  private:
   Hash chain_id_;
-  RequestLog request_log_;  // Its tables precede the exchange's in the hashed state.
-  std::shared_ptr<Tables> tables_;
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace
-}  // namespace v1
 
 std::shared_ptr<LegacyRules> make_legacy_rules(RulesVersion version, const Chain& chain, state::Store& store,
-                                               std::uint64_t hash_seed) {
-  FURROW_ASSERT(version == kFirstRulesVersion && chain.get_initial_rules_version() == version,
+                                               std::uint64_t hash_seed, const ExportedState* imported_state) {
+  FURROW_ASSERT(version >= chain.get_initial_rules_version() && version < kRulesVersion,
                 "version={} initial_rules_version={}", version, chain.get_initial_rules_version());
-  return std::make_shared<v1::Rules>(chain.get_id(), get_version1_genesis(chain), store, hash_seed);
+  if (version == v1::kVersion)
+    return std::make_shared<Rules<v1::State, v1::BlockExecution>>(chain, store, hash_seed, nullptr);
+  return std::make_shared<Rules<v2::State, v2::BlockExecution>>(chain, store, hash_seed, imported_state);
 }
 
 }  // namespace furrow::migration

@@ -13,6 +13,12 @@
 // current rules as logical records. docs/upgrading.md describes the mechanism.
 namespace furrow::migration {
 
+// The first page of the hashed state. `rules_version` is 0 before the first block and under kFirstRulesVersion.
+struct StateVersion {
+  std::uint64_t reserved;  // kFirstRulesVersion stores another record in these bytes.
+  std::uint64_t rules_version;
+};
+
 // A request that must not execute again. The expiry in `id` may be any time in the same bucket of the request log.
 struct ExecutedRequest {
   RequestId id;
@@ -32,8 +38,6 @@ class LegacyRules {
 
   virtual ~LegacyRules() = default;
 
-  // Fills the derived tables of a store that holds only a restored snapshot, or nothing. Requires an open layer.
-  virtual void rebuild_indexes() = 0;
   // Requires an open layer. Removes from `invalid_signature_indexes` the requests that these rules cannot decode.
   virtual void execute_block(const FullBlock& full_block, std::vector<std::uint32_t>& invalid_signature_indexes,
                              const ReceiptConsumer& add_receipt) = 0;
@@ -45,9 +49,12 @@ class LegacyRules {
                                                                   const RequestId& request_id) const = 0;
 };
 
-// Adds the tables of the rules of `version` to `store`. `version` is at least chain.get_initial_rules_version() and
-// below kRulesVersion. `hash_seed` is a local secret that does not affect results.
+// Adds the tables of the rules of `version` to `store`, which has an open layer and holds a restored snapshot or
+// nothing. An empty store takes `imported_state` of the version before, unless that is null. `version` is at least
+// chain.get_initial_rules_version() and below kRulesVersion. `hash_seed` is a local secret that does not affect
+// results.
 [[nodiscard]] std::shared_ptr<LegacyRules> make_legacy_rules(RulesVersion version, const Chain& chain,
-                                                             state::Store& store, std::uint64_t hash_seed);
+                                                             state::Store& store, std::uint64_t hash_seed,
+                                                             const ExportedState* imported_state = nullptr);
 
 }  // namespace furrow::migration

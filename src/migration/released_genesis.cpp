@@ -55,6 +55,10 @@ Genesis convert_to_current(const v2::Genesis& genesis, Defaults defaults) {
   Genesis converted;
   copy_parameters(genesis, converted, defaults);
   converted.format_version = kGenesisFormatVersion;
+  const bool is_test_network = genesis.exchange.is_initial_price_tradable;
+  converted.exchange.allows_deposit_without_id = is_test_network;
+  converted.exchange.resource_prices.min_notional_micros =
+      is_test_network ? 0 : genesis.exchange.resource_prices.dust_notional_micros;
   return converted;
 }
 

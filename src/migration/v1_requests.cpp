@@ -1,17 +1,22 @@
 #include "migration/v1_exchange.h"
 
 namespace furrow::migration::v1 {
-namespace {
 
-using namespace exchange;
-
-constexpr UnixTimeMs kRateWindowMs = 1000;
-constexpr Amount kDepositLimit = 9'000'000'000'000'000'000;
-
-template <typename T, typename... Alternatives>
-constexpr bool kIsOneOf = (std::same_as<T, Alternatives> || ...);
-
-}  // namespace
+void BlockExecution::execute_block(const DecodedBlock& block) {
+  globals_.height = block.height;
+  globals_.time_ms = block.time_ms;
+  globals_.match_step_count = 0;
+  run_timed_cancels();
+  add_system_receipts();
+  for (const auto& [id, body] : block.requests) {
+    if (!state_.request_log.can_execute(id, block.time_ms) || !state_.request_log.add_request({id, block.height}))
+      continue;
+    execute_request(body);
+    add_request_receipt(id);
+  }
+  end_block();
+  add_system_receipts();
+}
 
 template <typename T>
 void BlockExecution::dispatch_action(const T& action, Rejection signer_rejection) {
@@ -26,130 +31,102 @@ void BlockExecution::dispatch_action(const T& action, Rejection signer_rejection
     return;
   }
   const Rejection rejection = [&]() -> Rejection {
-    if (kNeedsOwner && request_->owner.value_or(request_->signer) != request_->signer)
-      return RejectReason::unauthorized;
+    if (kNeedsOwner && get_account_key(*request_) != request_->signer) return RejectReason::unauthorized;
     if (!kIsRateExempt && !consume_rate_limit()) return RejectReason::rate_limited;
     return execute_action(action);
   }();
-  if (rejection) events_.emplace_back(ActionRejected{action_index_, allocate_stamp(account_id_), *rejection});
+  if (rejection) events_.emplace_back(ActionRejected{action_index_, account_.allocate_stamp(), *rejection});
 }
 
-std::span<const Event> BlockExecution::execute_request(const Request& request) {
-  const PublicKey owner = request.owner.value_or(request.signer);
-  const std::optional<AccountId> id = tables_.find_owner(kNewestLayer, owner);
+void BlockExecution::execute_request(const RequestBody& request) {
+  const std::optional<AccountId> id = find_owner(get_account_key(request));
   Rejection signer_rejection;
   if (!id) {
     signer_rejection = RejectReason::unknown_account;
-  } else if (owner != request.signer && tables_.find_trade_key_account(kNewestLayer, request.signer) != id) {
+  } else if (!is_authorized(*id, request)) {
     signer_rejection = RejectReason::unauthorized;
+  } else {
+    account_ = mutate_account(*id);
   }
-  events_.clear();
   request_ = &request;
-  account_id_ = id.value_or(AccountId{});
   action_index_ = 0;
   for (const Action& action : request.actions) {
-    std::visit([&](const auto& alternative) { dispatch_action(alternative, signer_rejection); }, action);
+    boost::mp11::mp_with_index<kActionCount>(
+        action.index(), [&](auto index) { dispatch_action(std::get<index>(action), signer_rejection); });
     ++action_index_;
   }
-  return events_;
 }
 
 bool BlockExecution::consume_rate_limit() {
-  Account& account = mutate_account(account_id_);
-  const auto window = static_cast<std::uint32_t>(globals_.time_ms / kRateWindowMs);
-  if (account.rate_window != window) account.rate_usage = 0;
-  account.rate_window = window;
-  if (account.rate_usage >= limits_.max_actions_per_second) return false;
-  ++account.rate_usage;
+  const auto second = static_cast<std::uint32_t>(globals_.time_ms / 1'000);
+  if (std::exchange(account_->allowance_period, second) != second) account_->allowance_points = 0;
+  if (static_cast<std::uint32_t>(account_->allowance_points) >= limits_.max_actions_per_second) return false;
+  ++account_->allowance_points;
   return true;
 }
 
-std::optional<AccountId> BlockExecution::find_or_add_account(const PublicKey& key) {
-  const std::optional<AccountId> id = tables_.find_owner(kNewestLayer, key);
-  if (id || tables_.owner_keys.get_count() >= limits_.max_accounts) return id;
-  return AccountId{tables_.add_record(tables_.owner_keys, key) - 1};
+// Returns nothing if `key` has no account and the table is full.
+std::optional<AccountHandle> BlockExecution::credit_account(const PublicKey& key, Amount amount) {
+  const std::optional<AccountId> id = find_owner(key);
+  if (!id && is_account_table_full()) return std::nullopt;
+  const AccountHandle account = mutate_account(id ? *id : state_.accounts.add_account(key));
+  account->collateral += amount;
+  return account;
 }
 
-auto BlockExecution::check_debit(Amount amount) -> Rejection {
+Rejection BlockExecution::check_debit(Amount amount) {
   if (amount <= 0) return RejectReason::invalid_amount;
-  const Account& account = get_account(account_id_);
-  const Int128 free_equity =
-      get_equity(account_id_) - tables_.get_valuation(account_id_).initial_margin - account.order_margin;
-  if (amount > std::min(account.collateral, free_equity)) return RejectReason::insufficient_margin;
+  const Risk risk = state_.compute_risk(account_.id);
+  if (amount > std::min(account_->collateral, risk.equity - risk.initial_margin - account_->order_margin))
+    return RejectReason::insufficient_margin;
   return std::nullopt;
 }
 
-auto BlockExecution::execute_action(const Deposit& action) -> Rejection {
+Rejection BlockExecution::execute_action(const Deposit& action) {
   if (request_->signer != config_.bridge_key) return RejectReason::unauthorized;
-  if (action.amount <= 0 || globals_.net_deposits + config_.initial_insurance_fund + action.amount > kDepositLimit) {
-    return RejectReason::invalid_amount;
-  }
-  const std::optional<AccountId> recipient = find_or_add_account(action.recipient);
+  if (!is_valid_deposit(action.amount)) return RejectReason::invalid_amount;
+  const std::optional<AccountHandle> recipient = credit_account(action.recipient, action.amount);
   if (!recipient) return RejectReason::account_limit;
-  mutate_account(*recipient).collateral += action.amount;
   globals_.net_deposits += action.amount;
-  events_.emplace_back(Deposited{action_index_, allocate_stamp(*recipient), action.amount});
+  events_.emplace_back(Deposited{action_index_, recipient->allocate_stamp(), action.amount});
   return std::nullopt;
 }
 
-auto BlockExecution::execute_action(const Withdraw& action) -> Rejection {
-  if (const Rejection rejection = check_debit(action.amount)) return rejection;
-  mutate_account(account_id_).collateral -= action.amount;
-  globals_.net_deposits -= action.amount;
-  events_.emplace_back(Withdrawn{action_index_, allocate_stamp(account_id_), action.amount});
-  return std::nullopt;
+Rejection BlockExecution::execute_action(const Withdraw& action) {
+  const Rejection rejection = check_debit(action.amount);
+  if (!rejection) withdraw_amount(action.amount);
+  return rejection;
 }
 
-auto BlockExecution::execute_action(const Transfer& action) -> Rejection {
-  if (action.recipient == tables_.owner_keys[account_id_.value + 1]) return RejectReason::self_transfer;
+Rejection BlockExecution::execute_action(const Transfer& action) {
+  if (action.recipient == request_->signer) return RejectReason::self_transfer;
   if (const Rejection rejection = check_debit(action.amount)) return rejection;
-  const std::optional<AccountId> recipient = find_or_add_account(action.recipient);
+  const std::optional<AccountHandle> recipient = credit_account(action.recipient, action.amount);
   if (!recipient) return RejectReason::account_limit;
-  mutate_account(account_id_).collateral -= action.amount;
-  mutate_account(*recipient).collateral += action.amount;
+  state_.debit_account(account_, action.amount);
   events_.emplace_back(
-      Transferred{action_index_, allocate_stamp(account_id_), allocate_stamp(*recipient), action.amount});
+      Transferred{action_index_, account_.allocate_stamp(), recipient->allocate_stamp(), action.amount});
   return std::nullopt;
 }
 
-auto BlockExecution::execute_action(const AddTradeKey& action) -> Rejection {
-  Account& account = mutate_account(account_id_);
-  if (tables_.find_trade_key(kNewestLayer, action.trade_key) != kNoSlot) return RejectReason::duplicate_trade_key;
-  if (account.trade_key_count >= limits_.max_trade_keys_per_account ||
-      tables_.trade_keys.get_count() >= limits_.max_accounts) {
-    return RejectReason::trade_key_limit;
-  }
-  tables_.add_record(tables_.trade_keys, {action.trade_key, account_id_, 1});
-  ++account.trade_key_count;
-  events_.emplace_back(TradeKeyChanged{action_index_, allocate_stamp(account_id_), action.trade_key, true});
+Rejection BlockExecution::execute_action(const AddTradeKey& action) {
+  const TreeEntry entry = state_.make_trade_key_entry(action.trade_key);
+  if (state_.used_trade_keys.find_slot(kNewestLayer, 0, entry) != kNoSlot) return RejectReason::duplicate_trade_key;
+  if (is_at_trade_key_limit()) return RejectReason::trade_key_limit;
+  state_.used_trade_keys.insert_entry(0, entry);
+  state_.accounts.add_trade_key(account_, action.trade_key);
+  events_.emplace_back(TradeKeyChanged{action_index_, account_.allocate_stamp(), action.trade_key, true});
   return std::nullopt;
 }
 
-auto BlockExecution::execute_action(const RevokeTradeKey& action) -> Rejection {
-  const Slot slot = tables_.find_trade_key(kNewestLayer, action.trade_key);
-  if (slot == kNoSlot || tables_.trade_keys[slot].account != account_id_) return RejectReason::unknown_trade_key;
-  tables_.remove_record(tables_.trade_keys, slot);
-  --mutate_account(account_id_).trade_key_count;
-  events_.emplace_back(TradeKeyChanged{action_index_, allocate_stamp(account_id_), action.trade_key, false});
-  return std::nullopt;
+Rejection BlockExecution::execute_action(const RevokeTradeKey& action) {
+  const Rejection rejection = revoke_trade_key(action.trade_key);
+  if (!rejection) state_.used_trade_keys.erase_entry(0, state_.make_trade_key_entry(action.trade_key));
+  return rejection;
 }
 
-auto BlockExecution::execute_action(const UpdateOraclePrices& action) -> Rejection {
-  const std::vector<PublicKey>& oracle_keys = config_.oracle_keys;
-  const std::size_t oracle_index = std::ranges::find(oracle_keys, request_->signer) - oracle_keys.begin();
-  if (oracle_index == oracle_keys.size()) return RejectReason::unauthorized;
-  if (action.publish_time_ms > globals_.time_ms + config_.max_oracle_age_ms) return RejectReason::invalid_time;
-  if (action.prices.size() > config_.markets.size()) return RejectReason::too_many_prices;
-  for (const auto& [market, price] : action.prices) {
-    if (market.value >= config_.markets.size()) return RejectReason::unknown_market;
-    if (!is_valid_price(price)) return RejectReason::invalid_price;
-  }
-  for (const auto& [market, price] : action.prices) {
-    OracleReport& report = tables_.reports.mutate((market.value * oracle_keys.size()) + oracle_index);
-    if (action.publish_time_ms > report.publish_time_ms) report = {action.publish_time_ms, price.value};
-  }
-  events_.emplace_back(OraclePricesAccepted{action_index_});
-  return std::nullopt;
+Rejection BlockExecution::execute_action(const UpdateOraclePrices& action) {
+  return record_oracle_prices(action, [](MarketId) {});
 }
 
 }  // namespace furrow::migration::v1

@@ -11,23 +11,48 @@ namespace {
 
 using execution::Harness;
 
-Chain make_upgraded_chain(RandomHistory& history) { return upgrade_chain(history.draw_genesis<v1::Genesis>()); }
+template <typename ReleasedGenesis>
+Chain make_upgraded_chain(RandomHistory& history) {
+  return upgrade_chain(history.draw_genesis<ReleasedGenesis>());
+}
 
-// The expected digest is the output of print_version1_digest.
-TEST(Version1RulesTest, GiveTheHeadersOfTheReleasedExecutor) {
-  EXPECT_EQ(fmt::format("{}", digest_histories(100, make_upgraded_chain)),
-            "5a64017a4200b9a955e6b84e4d6c07ff006694dae9dedabc955e9916a1616400");
+// The rules versions of a history's genesis and of its last block.
+struct Versions {
+  RulesVersion first;
+  RulesVersion last;
+
+  [[nodiscard]] auto get_chain_factory() const {
+    return first == v1::kVersion ? make_upgraded_chain<v1::Genesis> : make_upgraded_chain<v2::Genesis>;
+  }
+};
+
+std::string format_digest(Versions versions, std::uint64_t seed_count) {
+  return fmt::format("{}", digest_histories(seed_count, versions.last, versions.get_chain_factory()));
+}
+
+// Each expected digest is the output of print_released_digest.
+TEST(LegacyRulesTest, Version1GivesTheHeadersOfItsRelease) {
+  EXPECT_EQ(format_digest({1, 1}, 100), "5a64017a4200b9a955e6b84e4d6c07ff006694dae9dedabc955e9916a1616400");
+}
+
+TEST(LegacyRulesTest, Version2GivesTheHeadersOfItsRelease) {
+  EXPECT_EQ(format_digest({2, 2}, 100), "faf89a20d9a5bc1c6d206551c347e3186b9d32ac349691d9c2cf8faf0101cc1e");
+}
+
+TEST(LegacyRulesTest, ConversionToVersion2GivesTheHeadersOfItsRelease) {
+  EXPECT_EQ(format_digest({1, 2}, 40), "db5070d1747b1b56d1924abb470e50fba0a632f8c46e4c958f480f353cf7947d");
 }
 
 // Run it with --gtest_also_run_disabled_tests after any change to src/migration.
-TEST(Version1RulesTest, DISABLED_GiveTheHeadersOfTheReleasedExecutorOnManySeeds) {
-  EXPECT_EQ(fmt::format("{}", digest_histories(3'000, make_upgraded_chain)),
-            "bdb92ee0afc863ad54cbe612ce10d529381604cfd346cc1c358acd84776d5245");
+TEST(LegacyRulesTest, DISABLED_GiveTheHeadersOfTheReleasesOnManySeeds) {
+  EXPECT_EQ(format_digest({1, 1}, 3'000), "bdb92ee0afc863ad54cbe612ce10d529381604cfd346cc1c358acd84776d5245");
+  EXPECT_EQ(format_digest({2, 2}, 3'000), "91ea60d6b110bc38b5c51e076c04e5e8131f6b4bcbfb1c081f819c2ad2cb1214");
+  EXPECT_EQ(format_digest({1, 2}, 1'000), "3e42af7a8d72588997ca178ec85e66575143e5a3b345355493e15dd9e392191a");
 }
 
-FullBlock set_current_version(FullBlock full_block) {
+FullBlock set_version(FullBlock full_block, RulesVersion version) {
   BlockContent content = *full_block.block;
-  content.rules_version = kRulesVersion;
+  content.rules_version = version;
   std::ranges::transform(full_block.batches, content.batches.begin(), make_batch_reference);
   return {Block{std::move(content)}, std::move(full_block.batches)};
 }
@@ -75,8 +100,8 @@ void expect_equal_exchanges(const exchange::ExchangeReader& actual, const exchan
     expect_equal_accounts(actual, expected, id);
 }
 
-// A validator that has committed the version 1 history of one seed.
-class ConversionTest : public testing::TestWithParam<int> {
+// A validator that has committed the history of one seed.
+class ConversionTest : public testing::TestWithParam<std::tuple<Versions, std::uint64_t>> {
  protected:
   ConversionTest() { history_.commit_blocks(validator_); }
 
@@ -101,7 +126,7 @@ class ConversionTest : public testing::TestWithParam<int> {
 
   [[nodiscard]] ExecutionHeader get_tip() const { return validator_.get_state()->get_header(); }
   FullBlock draw_current_block(const ExecutionHeader& parent) {
-    return set_current_version(history_.draw_block(parent));
+    return set_version(history_.draw_block(parent), kRulesVersion);
   }
   [[nodiscard]] FullBlock make_child(RulesVersion version, const std::vector<Batch>& batches) const {
     BlockContent content{get_tip().height + 1, get_tip().time_ms + 1, 0, get_tip().height, get_tip().block_id};
@@ -110,13 +135,21 @@ class ConversionTest : public testing::TestWithParam<int> {
     return {Block{std::move(content)}, batches};
   }
 
-  RandomHistory history_{static_cast<std::uint64_t>(GetParam())};
-  const Chain chain_ = make_upgraded_chain(history_);
+  const Versions versions_ = std::get<Versions>(GetParam());
+  RandomHistory history_{std::get<std::uint64_t>(GetParam()), versions_.last};
+  const Chain chain_ = versions_.get_chain_factory()(history_);
   const execution::StubVerifier verifier_;
   Harness validator_{chain_, verifier_};
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ConversionTest, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, ConversionTest,
+                         testing::Combine(testing::Values(Versions{1, 1}, Versions{1, 2}, Versions{2, 2}),
+                                          testing::Range<std::uint64_t>(0, 8)),
+                         [](const auto& info) {
+                           const Versions versions = std::get<0>(info.param);
+                           return fmt::format("Versions{}To{}Seed{}", versions.first, versions.last,
+                                              std::get<1>(info.param));
+                         });
 
 TEST_P(ConversionTest, KeepsEveryAccountPositionAndOrder) {
   state::Store old_store;
@@ -126,8 +159,7 @@ TEST_P(ConversionTest, KeepsEveryAccountPositionAndOrder) {
   for (std::uint32_t index = 0; index < manifest.chunks.size(); ++index) {
     ASSERT_TRUE(state::restore_chunk(old_store, manifest.chunks[index], snapshot->read_chunk(index)));
   }
-  const auto rules = make_legacy_rules(kFirstRulesVersion, chain_, old_store, 3);
-  rules->rebuild_indexes();
+  const auto rules = make_legacy_rules(versions_.last, chain_, old_store, 3);
 
   state::Store store;
   exchange::Exchange converted{chain_.get_genesis().exchange, store, 4};
@@ -166,7 +198,22 @@ TEST_P(ConversionTest, DiscardedConversionLeavesNoTrace) {
   EXPECT_EQ(old_state->get_exchange().get_totals(), old_totals);
 }
 
-TEST_P(ConversionTest, RequestOfAVersion1BlockDoesNotExecuteAgain) {
+TEST_P(ConversionTest, ForksBetweenAllVersionsLeaveNoTrace) {
+  const auto peer = restore_peer();
+  const auto draw_block = [&](const ExecutionHeader& parent, RulesVersion version) {
+    return set_version(history_.draw_block(parent), version);
+  };
+  validator_.execute_block(draw_block(validator_.execute_block(draw_block(get_tip(), v2::kVersion)), kRulesVersion));
+  validator_.execute_block(draw_block(get_tip(), kRulesVersion));
+  std::vector<FullBlock> blocks{history_.draw_block(get_tip())};
+  for (const RulesVersion version : {v2::kVersion, kRulesVersion})
+    blocks.push_back(draw_block(validator_.execute_block(blocks.back()), version));
+  const ExecutionHeader header = validator_.execute_block(blocks.back());
+  for (const FullBlock& block : blocks) commit_on_both(*peer, block);
+  EXPECT_EQ(get_tip(), header);
+}
+
+TEST_P(ConversionTest, RequestOfALegacyBlockDoesNotExecuteAgain) {
   FullBlock block;
   std::vector<RequestId> request_ids;
   while (request_ids.size() < 10) {
@@ -184,17 +231,16 @@ TEST_P(ConversionTest, RequestOfAVersion1BlockDoesNotExecuteAgain) {
   }
 }
 
-TEST_P(ConversionTest, ActionOfALaterVersionIsMalformedInAVersion1Block) {
-  constexpr std::size_t kVersion1ActionCount = 12;
+TEST_P(ConversionTest, ActionOfALaterVersionIsMalformedInALegacyBlock) {
   Writer entries;
   boost::mp11::mp_for_each<exchange::Action>([&](const exchange::Action& action) {
     const exchange::RequestBody body{
         .signer = RandomHistory::make_key(0), .expiry_ms = get_tip().time_ms + 1, .actions = {action}};
     write_value(entries, encode(body, Signature{}));
   });
-  std::vector<std::uint32_t> expected_indexes(kVersion1ActionCount);
+  std::vector<std::uint32_t> expected_indexes(versions_.last == v1::kVersion ? 12 : 15);
   std::iota(expected_indexes.begin(), expected_indexes.end(), 0);
-  const FullBlock block = make_child(kFirstRulesVersion, {Batch{BatchContent{.requests = entries.take_bytes()}}});
+  const FullBlock block = make_child(versions_.last, {Batch{BatchContent{.requests = entries.take_bytes()}}});
   EXPECT_EQ(validator_.execute_block(block).invalid_signatures_hash, hash_invalid_signatures(expected_indexes));
 }
 

@@ -5,10 +5,16 @@ namespace {
 
 using namespace exchange;
 
-// The release of version 1 has no such member.
+// Release 0.1.0 has neither a rules version nor action counts.
 template <typename Content>
-Block make_version1_block(Content content) {
-  if constexpr (requires { content.rules_version; }) content.rules_version = 1;
+Block make_block(Content content, std::uint32_t version, const auto& batches) {
+  for (const auto& batch : batches) {
+    content.batches.push_back({batch.get_digest(), static_cast<std::uint32_t>(batch.get_encoded_size())});
+    if constexpr (requires { content.rules_version; }) {
+      content.rules_version = version;
+      if (version > 1) content.batches.back() = make_batch_reference(batch);
+    }
+  }
   return Block{std::move(content)};
 }
 
@@ -48,6 +54,9 @@ Action RandomHistory::draw_action() {
   if (draw_chance(35)) return CancelOrderById{last_order_id_ - draw_below(15)};
   const PublicKey recipient = make_key(draw_below(kKeyCount));
   const PublicKey trade_key = make_key(kKeyCount + draw_below(kKeyCount));
+  if (version_ > 1 && draw_chance(25))
+    return draw_one_of<Action>(
+        {CancelAllInMarket{order.market}, FundInsurance{draw_amount()}, DepositOnce{recipient, 1}});
   return draw_one_of<Action>({CancelAll{}, ScheduleCancelAll{draw_time()}, Withdraw{draw_amount()},
                               Transfer{recipient, draw_amount()}, AddTradeKey{trade_key}, AddTradeKey{recipient},
                               RevokeTradeKey{trade_key}, Deposit{recipient, 1}, UpdateOraclePrices{}});
@@ -57,6 +66,8 @@ RequestBody RandomHistory::draw_trader_request() {
   RequestBody body{.signer = make_key(draw_below(kKeyCount))};
   if (draw_chance(entries_.size() < 40 ? 80 : 4))
     return {.signer = make_key(kBridgeNumber), .actions = {Deposit{body.signer, draw_amount()}}};
+  if (version_ > 1 && draw_chance(4))
+    return {.signer = make_key(kBridgeNumber), .actions = {DepositOnce{body.signer, draw_amount(), draw_below(60)}}};
   if (draw_chance(15)) {
     body.owner = body.signer;
     body.signer = make_key(draw_below(2ULL * kKeyCount));
@@ -73,6 +84,7 @@ RequestBody RandomHistory::draw_oracle_request(std::uint64_t key_number) {
     if (draw_chance(85))
       update.prices.push_back({{market}, {prices_[market] - static_cast<std::uint32_t>(draw_below(3))}});
   }
+  if (version_ > 1 && !update.prices.empty() && draw_chance(10)) update.prices.back().price.value /= 2;
   if (draw_chance(4)) update.prices.push_back(draw_one_of<OraclePrice>({{{kMarketCount}, {1}}, {{0}, {0}}}));
   return {.signer = make_key(key_number), .actions = {update}};
 }
@@ -103,16 +115,14 @@ FullBlock RandomHistory::draw_block(const ExecutionHeader& parent) {
     if (draw_chance(60)) write_value(requests[oracle % 2], draw_entry(draw_oracle_request(kBridgeNumber + oracle)));
   }
   BlockContent content{parent.height + 1 + draw_below(2), time_ms_, 0, parent.height, parent.block_id};
-  std::vector<Batch> batches;
-  for (Writer& writer : requests) {
-    const Batch& batch = batches.emplace_back(BatchContent{.requests = writer.take_bytes()});
-    content.batches.push_back({batch.get_digest(), static_cast<std::uint32_t>(batch.get_encoded_size())});
-  }
-  return {make_version1_block(std::move(content)), std::move(batches)};
+  const std::vector<Batch> batches{Batch{BatchContent{.requests = requests[0].take_bytes()}},
+                                   Batch{BatchContent{.requests = requests[1].take_bytes()}}};
+  return {make_block(std::move(content), version_, batches), batches};
 }
 
 void RandomHistory::commit_blocks(execution::Harness& validator) {
-  for (std::size_t count = 0; count < kBlockCount; ++count) {
+  for (std::size_t count = version_ * kBlockCount; count < (last_version_ + 1) * kBlockCount; ++count) {
+    version_ = count / kBlockCount;
     const ExecutionHeader parent = validator.get_state()->get_header();
     if (draw_chance(20)) validator.execute_block(draw_block(parent));
     validator.sent.clear();
@@ -121,10 +131,10 @@ void RandomHistory::commit_blocks(execution::Harness& validator) {
   }
 }
 
-Hash digest_histories(std::uint64_t seed_count, Chain (*make_chain)(RandomHistory&)) {
+Hash digest_histories(std::uint64_t seed_count, std::uint32_t last_version, Chain (*make_chain)(RandomHistory&)) {
   Hash digest;
   for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
-    RandomHistory history{seed};
+    RandomHistory history{seed, last_version};
     const Chain chain = make_chain(history);
     const execution::StubVerifier verifier;
     execution::Harness validator{chain, verifier};

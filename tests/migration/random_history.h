@@ -4,27 +4,28 @@
 
 #include "execution_harness/harness.h"
 
-// This file and its implementation also compile against the release of rules version 1, which defines the expected
-// results. See print_version1_digest.
+// This file and its implementation also compile against releases 0.1.0 and 0.2.0, which define the expected
+// results. See print_released_digest.
 namespace furrow::migration {
 
-// Seeded blocks with every action of version 1, valid and invalid, among a few leveraged accounts. Some seeds have
-// limits small enough to be reached, and some have extreme prices and quantities.
+// Seeded blocks with every action of their rules version, valid and invalid, among a few leveraged accounts. Some seeds
+// have limits small enough to be reached, and some have extreme prices and quantities.
 class RandomHistory {
  public:
   static constexpr std::size_t kBlockCount = 120;
   static constexpr std::uint8_t kKeyCount = 12;
   static constexpr std::uint16_t kMarketCount = 3;
 
-  explicit RandomHistory(std::uint64_t seed) : random_{seed}, is_extreme_{seed % 4 == 3} {}
+  RandomHistory(std::uint64_t seed, std::uint32_t last_version)
+      : random_{seed}, is_extreme_{seed % 4 == 3}, last_version_{last_version} {}
 
   // Keys from kKeyCount upward serve as trade keys.
   [[nodiscard]] static PublicKey make_key(std::uint64_t number) { return {{static_cast<std::uint8_t>(number), 1}}; }
 
-  // Call it once, first. `Version1Genesis` has the members of a genesis of format_version 1.
-  template <typename Version1Genesis>
-  [[nodiscard]] Version1Genesis draw_genesis() {
-    Version1Genesis genesis{.max_request_lifetime_ms = kLifetimeMs};
+  // Call it once, first. `ReleasedGenesis` is the genesis record of format_version 1 or 2.
+  template <typename ReleasedGenesis>
+  [[nodiscard]] ReleasedGenesis draw_genesis() {
+    ReleasedGenesis genesis{.max_request_lifetime_ms = kLifetimeMs};
     auto& config = genesis.exchange;
     config.bridge_key = make_key(kBridgeNumber);
     config.oracle_keys = {make_key(kBridgeNumber + 1), make_key(kBridgeNumber + 2), make_key(kBridgeNumber + 3)};
@@ -44,12 +45,17 @@ class RandomHistory {
                       if (draw_chance(20)) limit = *small;
                       ++small;
                     });
+    version_ = genesis.format_version;
+    // It scales the resource prices of version 2.
+    if (last_version_ > 1) config.collateral_decimals = draw_one_of<std::uint8_t>({0, 1, 2, 3});
+    if constexpr (requires { config.resource_prices; }) draw_version2_parameters(genesis);
     return genesis;
   }
 
-  // Returns a version 1 child of the block that has the header `parent`.
+  // Returns a child of the block that has the header `parent`, in the version that commit_blocks() used last.
   [[nodiscard]] FullBlock draw_block(const ExecutionHeader& parent);
-  // Executes and commits kBlockCount blocks, and a discarded sibling of some.
+  // Executes and commits kBlockCount blocks of each version from the genesis's to `last_version`, and a discarded
+  // sibling of some.
   void commit_blocks(execution::Harness& validator);
 
  private:
@@ -64,6 +70,16 @@ class RandomHistory {
     return std::data(values)[draw_below(values.size())];
   }
 
+  void draw_version2_parameters(auto& genesis) {
+    genesis.max_block_actions = draw_one_of({15U, 600'000U, 600'000U});
+    genesis.exchange.is_initial_price_tradable = draw_chance(50);
+    genesis.exchange.resource_prices.collateral_per_action_rate_micros *= draw_one_of({0, 1, 1, 10});
+    for (auto& market : genesis.exchange.markets) {
+      market.price_band_ppm = draw_one_of({10'000, 100'000});
+      market.impact_notional_micros = draw_one_of({1'000'000, 1'000'000'000});
+    }
+  }
+
   [[nodiscard]] exchange::Amount draw_amount();
   [[nodiscard]] UnixTimeMs draw_time();
   [[nodiscard]] exchange::PlaceOrder draw_order();
@@ -74,6 +90,8 @@ class RandomHistory {
 
   std::mt19937_64 random_;
   bool is_extreme_;
+  std::uint32_t last_version_;
+  std::uint32_t version_ = 0;
   std::array<std::uint32_t, kMarketCount> prices_{};
   UnixTimeMs time_ms_ = 1'800'000'000'000;
   exchange::OrderId last_order_id_;
@@ -82,6 +100,7 @@ class RandomHistory {
 
 // Returns a digest of every header of the histories of the seeds below `seed_count`. make_chain(history) returns the
 // chain of history.draw_genesis().
-[[nodiscard]] Hash digest_histories(std::uint64_t seed_count, Chain (*make_chain)(RandomHistory&));
+[[nodiscard]] Hash digest_histories(std::uint64_t seed_count, std::uint32_t last_version,
+                                    Chain (*make_chain)(RandomHistory&));
 
 }  // namespace furrow::migration

@@ -1,5 +1,7 @@
 #include "execution/upgrading_state.h"
 
+#include <deque>
+
 #include "common/assert.h"
 #include "common/log.h"
 #include "execution/chain_state.h"
@@ -11,11 +13,8 @@ namespace {
 // The state under the rules of an earlier release. A block is one step, however large.
 class LegacyState final : public StateMachine {
  public:
-  LegacyState(const Chain& chain, std::unique_ptr<HashedStore> store, std::uint64_t hash_seed)
-      : store_{std::move(store)},
-        rules_{migration::make_legacy_rules(store_->read_rules_version(chain), chain, store_->store, hash_seed)} {
-    rules_->rebuild_indexes();
-  }
+  LegacyState(std::unique_ptr<HashedStore> store, std::shared_ptr<migration::LegacyRules> rules)
+      : store_{std::move(store)}, rules_{std::move(rules)} {}
 
   void begin_block(const BlockContent& /*block*/) override { store_->store.open_layer(); }
   [[nodiscard]] bool execute_step(const BlockInput& /*input*/, std::size_t /*action_limit*/) override { return true; }
@@ -38,93 +37,97 @@ class LegacyState final : public StateMachine {
   }
   [[nodiscard]] std::size_t get_used_bytes() const override { return store_->store.get_used_bytes(); }
 
-  [[nodiscard]] migration::ExportedState export_state() const { return rules_->export_state(); }
-
  private:
   std::unique_ptr<HashedStore> store_;
   std::shared_ptr<migration::LegacyRules> rules_;
 };
 
-// The uncommitted blocks are some legacy ones followed by some current ones. The conversion builds a second store from
-// the newest legacy layer and leaves the first unchanged, so a fork can return to any legacy block. The first store is
-// released when a current block commits.
+// Holds one store for each rules version from the committed block's to the newest block's. A conversion builds a new
+// store from the newest layer and leaves the old store unchanged, so a fork can return to any block. The old store is
+// released when a later version's block commits.
 class UpgradingState final : public StateMachine {
  public:
   UpgradingState(const Chain& chain, std::unique_ptr<HashedStore> store, std::uint64_t hash_seed, Options options)
-      : genesis_{chain.get_genesis()},
-        hash_seed_{hash_seed},
-        options_{std::move(options)},
-        legacy_{std::make_unique<LegacyState>(chain, std::move(store), hash_seed)} {}
+      : chain_{chain}, hash_seed_{hash_seed}, options_{std::move(options)} {
+    const RulesVersion version = store->read_rules_version(chain);
+    add_legacy_stage(version, std::move(store), nullptr);
+  }
 
-  // No quorum certifies a legacy block above a current one, so the result of such a block is never used.
+  // No quorum certifies a block of an earlier version than its parent's, so the result of such a block is never used.
   void begin_block(const BlockContent& block) override {
-    if (legacy_ && current_block_count_ == 0 && block.rules_version != kRulesVersion) {
-      current_.reset();
-      ++legacy_block_count_;
-    } else {
-      if (!current_) convert_state();
-      ++current_block_count_;
-    }
-    get_newest_state().begin_block(block);
+    if (has_unused_conversion() && stages_.back().version != block.rules_version) stages_.pop_back();
+    if (stages_.back().version < block.rules_version) convert_state(block.rules_version);
+    ++stages_.back().block_count;
+    stages_.back().machine->begin_block(block);
   }
   [[nodiscard]] bool execute_step(const BlockInput& input, std::size_t action_limit) override {
-    return get_newest_state().execute_step(input, action_limit);
+    return stages_.back().machine->execute_step(input, action_limit);
   }
-  [[nodiscard]] BlockOutput end_block(const BlockInput& input) override { return get_newest_state().end_block(input); }
+  [[nodiscard]] BlockOutput end_block(const BlockInput& input) override {
+    return stages_.back().machine->end_block(input);
+  }
 
-  // The converted state outlives the current blocks, so that a view change does not repeat the conversion.
   void discard_block() override {
-    get_newest_state().discard_block();
-    if (current_block_count_ > 0) {
-      --current_block_count_;
-    } else {
-      --legacy_block_count_;
-      current_.reset();
-    }
+    if (has_unused_conversion()) stages_.pop_back();
+    remove_block(stages_.back()).discard_block();
   }
-
   void promote_block() override {
-    if (legacy_block_count_ > 0) {
-      --legacy_block_count_;
-      return legacy_->promote_block();
-    }
-    --current_block_count_;
-    current_->promote_block();
-    legacy_.reset();
+    if (stages_.front().block_count == 0 && stages_.size() > 1) stages_.pop_front();
+    remove_block(stages_.front()).promote_block();
   }
 
   [[nodiscard]] SharedState create_view(const ExecutionHeader& header,
                                         state::SnapshotManifest manifest) const override {
-    return legacy_ ? legacy_->create_view(header, std::move(manifest))
-                   : current_->create_view(header, std::move(manifest));
+    return stages_.front().machine->create_view(header, std::move(manifest));
   }
   [[nodiscard]] std::size_t get_used_bytes() const override {
-    return (legacy_ ? legacy_->get_used_bytes() : 0) + (current_ ? current_->get_used_bytes() : 0);
+    std::size_t total = 0;
+    for (const Stage& stage : stages_) total += stage.machine->get_used_bytes();
+    return total;
   }
 
  private:
-  [[nodiscard]] StateMachine& get_newest_state() {
-    FURROW_ASSERT(legacy_block_count_ + current_block_count_ > 0, "no block is uncommitted");
-    if (current_block_count_ > 0) return *current_;
-    return *legacy_;
+  struct Stage {
+    RulesVersion version;
+    std::unique_ptr<StateMachine> machine;
+    std::shared_ptr<const migration::LegacyRules> rules;  // Null for kRulesVersion.
+    std::size_t block_count = 0;                          // Of uncommitted blocks.
+  };
+
+  // A converted state outlives its discarded blocks, so that a view change does not repeat the conversion.
+  [[nodiscard]] bool has_unused_conversion() const { return stages_.size() > 1 && stages_.back().block_count == 0; }
+
+  [[nodiscard]] static StateMachine& remove_block(Stage& stage) {
+    FURROW_ASSERT(stage.block_count > 0, "no block of rules_version={} is uncommitted", stage.version);
+    --stage.block_count;
+    return *stage.machine;
   }
 
-  void convert_state() {
-    const migration::ExportedState exported = legacy_->export_state();
-    current_ = std::make_unique<ChainState>(genesis_, std::make_unique<HashedStore>(), hash_seed_, options_);
-    current_->import_state(exported);
+  void add_legacy_stage(RulesVersion version, std::unique_ptr<HashedStore> store,
+                        const migration::ExportedState* imported_state) {
+    const auto rules = migration::make_legacy_rules(version, chain_, store->store, hash_seed_, imported_state);
+    if (imported_state != nullptr) store->commit_first_layer(*options_.executor_runner);
+    stages_.push_back({version, std::make_unique<LegacyState>(std::move(store), rules), rules});
+  }
+
+  void convert_state(RulesVersion version) {
+    const migration::ExportedState exported = stages_.back().rules->export_state();
+    auto store = std::make_unique<HashedStore>();
+    if (version == kRulesVersion) {
+      auto machine = std::make_unique<ChainState>(chain_.get_genesis(), std::move(store), hash_seed_, options_);
+      machine->import_state(exported);
+      stages_.push_back({version, std::move(machine)});
+    } else {
+      add_legacy_stage(version, std::move(store), &exported);
+    }
     log_message(LogLevel::info, "converted the state at height {} to rules version {}: {} accounts, {} resting orders",
-                exported.exchange.height, kRulesVersion, exported.exchange.accounts.size(),
-                exported.exchange.orders.size());
+                exported.exchange.height, version, exported.exchange.accounts.size(), exported.exchange.orders.size());
   }
 
-  const Genesis& genesis_;
+  const Chain& chain_;
   std::uint64_t hash_seed_;
   Options options_;
-  std::unique_ptr<LegacyState> legacy_;  // Present while the committed block is a legacy one.
-  std::unique_ptr<ChainState> current_;
-  std::size_t legacy_block_count_ = 0;
-  std::size_t current_block_count_ = 0;
+  std::deque<Stage> stages_;  // By ascending version. The first holds the committed state.
 };
 
 }  // namespace
