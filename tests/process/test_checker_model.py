@@ -40,7 +40,7 @@ RESOURCE_PRICES = {
     "equity_per_order_micros": 30_000,
     "min_position_margin_micros": 10_000,
     "collateral_per_action_rate_micros": 10_000,
-    "dust_notional_micros": 500_000,
+    "min_notional_micros": 200_000,
 }
 
 
@@ -132,8 +132,9 @@ def test_model_agrees_on_random_actions(start_localnet: Callable[..., Localnet],
     exchange = {
         "limits": LIMITS,
         "resource_prices": RESOURCE_PRICES,
-        "max_oracle_age_ms": 2000,
-        "funding_interval_ms": 300,
+        "max_oracle_age_ms": 1000,
+        "funding_interval_ms": 1500,
+        "max_stale_seconds": 1,
     }
     parameters_file.write_text(json.dumps({"exchange": exchange}))
     localnet = start_localnet("--parameters", parameters_file, market_count=MARKET_COUNT)

@@ -3,12 +3,12 @@
 import pytest
 
 from tools.checker.codec import Record
-from tools.checker.events import FILL_KIND
+from tools.checker.events import FILL_KIND, MARKET_STATUS
 from tools.checker.sequences import check_sequence_ranges, list_sequence_ranges
 from tools.checker.solvency import Ledger
 from tools.checker.summary import Summary
 
-LONG, SHORT = 0, 1
+LONG, SHORT, IDLE = range(3)
 INITIAL_FUND = 500
 
 
@@ -17,82 +17,86 @@ def make_payment(event_type: str, account: int, amount: int, sequence: int = 0) 
 
 
 def make_fill(buyer: int, seller: int, price: int, lots: int, kind: str = "trade") -> Record:
-    """The seller is the taker, and pays a fee of 10."""
+    """The seller is the taker, and pays a fee of 10 for a trade."""
     maker, taker = (
-        {"account": {"id": key}, "fee": fee, "funding_payment": 0} for key, fee in ((buyer, 0), (seller, 10))
+        {"account": {"id": key}, "fee": fee, "funding_payment": 0}
+        for key, fee in ((buyer, 0), (seller, 10 * (kind == "trade")))
     )
     terms = {"kind": FILL_KIND[kind], "market": 0, "taker_side": 1, "price": price, "quantity": lots}
     return {"type": "Fill", "maker": maker, "taker": taker, **terms}
 
 
-def make_mark(price: int) -> Record:
-    return {"type": "MarkPriceUpdated", "market": 0, "mark_price": price}
+def make_marks(*prices: int) -> list[Record]:
+    return [{"type": "MarkPriceUpdated", "market": 0, "mark_price": price} for price in prices]
 
 
-def make_insurance_payment(amount: int) -> Record:
-    return {"type": "AccountLiquidated", "account": {"id": LONG}, "insurance_payment": amount}
+def make_liquidation(payment: int, equity: int = 400) -> Record:
+    values = {"equity": equity, "maintenance_margin": 500, "insurance_payment": payment}
+    return {"type": "AccountLiquidated", "account": {"id": LONG}, **values}
 
 
-WITHDRAWAL = make_payment("Withdrawn", SHORT, 1)
-# Each follows deposits of 1,000 and a trade of 100 lots at 100, after which the fund has 510.
+def make_funding(amount_per_lot: int) -> Record:
+    return {"type": "FundingApplied", "market": 0, "funding_index": amount_per_lot * 10**6}
+
+
+def make_status(name: str) -> Record:
+    return {"type": "MarketStatusChanged", "market": 0, "status": MARKET_STATUS[name]}
+
+
+def close_long(price: int, kind: str, payment: int) -> list[Record]:
+    """Two steps leave the long an equity of 400 for a maintenance margin of 500."""
+    return [*make_marks(97, 94), make_fill(SHORT, LONG, price, 100, kind), make_liquidation(payment)]
+
+
+def list_violations(*blocks: tuple[int, list[Record]]) -> list[str]:
+    """Each block is a rules version and events. They follow deposits of 1,000 and a trade of 100 lots at 100."""
+    summary = Summary()
+    markets = [{"initial_price": 100, "maintenance_margin_ppm": 50_000}]
+    ledger = Ledger({"markets": markets, "initial_insurance_fund": INITIAL_FUND, "collateral_decimals": 0}, summary)
+    deposits = [make_payment("Deposited", account, 1000) for account in (LONG, SHORT, IDLE)]
+    for height, block in enumerate([(blocks[0][0], [*deposits, make_fill(LONG, SHORT, 100, 100)]), *blocks], 1):
+        ledger.apply_block(height, *block)
+    ledger.check_total_equity()
+    return summary.examples["solvency"]
+
+
 CASES: dict[str, tuple[list[Record], str | None]] = {
-    "covered_deficit": ([make_mark(85), WITHDRAWAL], None),
-    "uncovered_deficit": ([make_mark(84), WITHDRAWAL], "a fund of 510 for deficits of 600"),
-    "uncovered_deficit_without_withdrawal": ([make_mark(50)], None),
-    "deficit_of_a_short": ([make_mark(1000), make_payment("Withdrawn", LONG, 1)], "deficits of 89010"),
-    "deficit_from_funding": (
-        [{"type": "FundingApplied", "market": 0, "funding_index": 16 * 10**6}, WITHDRAWAL],
-        "of 600",
-    ),
-    "overdrawn_fund": (
-        [make_mark(80), make_fill(SHORT, LONG, 80, 100, "deleverage"), make_insurance_payment(1010), WITHDRAWAL],
-        "a fund of -490",
-    ),
-    "deficit_charged_to_the_counterparty": (
-        [make_mark(80), make_fill(SHORT, LONG, 85, 100, "deleverage"), make_insurance_payment(510), WITHDRAWAL],
-        None,
-    ),
-    "trade_creates_a_deficit": ([make_fill(SHORT, LONG, 1, 20)], "added 990 to its taker's deficit"),
-    "deleveraging_bankrupts_the_counterparty": (
-        [make_fill(SHORT, LONG, 120, 100, "deleverage")],
-        "its maker's deficit",
-    ),
-    "withdrawal_above_equity": ([make_payment("Withdrawn", LONG, 1001)], "1 more than its equity"),
+    "liquidation_within_equity": ([*close_long(92, "liquidation", -46), *make_marks(50)], None),
+    "fund_pays_beyond_equity": (close_long(85, "deleverage", 500), None),
+    "unpaid_deficit": (close_long(85, "deleverage", 0), "with an equity of -500"),
+    "overdrawn_fund": (close_long(84, "deleverage", 600), "the fund with -90"),
+    "fund_pays_a_profit": (close_long(85, "deleverage", 501), "with an equity of 1 "),
+    "deleveraging_below_the_mark": (close_long(95, "deleverage", 0), "took 100 from its counterparty"),
+    "liquidation_with_margin": ([make_liquidation(0, equity=1000)], "liquidated with an equity of 1000"),
+    "long_step": (make_marks(96), "from 100 to 96 in one step"),
+    "step_before_liquidation": (make_marks(97, 94, 92), "a step began with account 0 below"),
+    "funding_before_liquidation": ([*make_marks(103, 106), make_funding(1)], "a step began with account 1 below"),
+    "deficit_from_funding": ([make_funding(16)], "a step left account 0 with an equity of -600"),
+    "trade_causes_liquidation": ([make_fill(SHORT, LONG, 40, 10)], "a fill left account 0 with an equity of 390"),
+    "trade_reduces_a_shortfall": ([*make_marks(97, 94), make_fill(SHORT, LONG, 94, 10)], None),
+    "trade_creates_a_deficit": ([*make_marks(97, 94), make_fill(SHORT, LONG, 1, 10)], "an equity of -540"),
+    "trade_while_paused": ([make_status("stale"), make_fill(SHORT, LONG, 100, 1)], "the paused market 0"),
+    "trade_after_a_pause": ([make_status("stale"), make_status("active"), make_fill(SHORT, LONG, 100, 1)], None),
+    "withdrawal_of_margin": ([make_payment("Withdrawn", LONG, 501)], "a debit left account 0 with an equity of 499"),
 }
 
 
 @pytest.mark.parametrize(("events", "expected_message"), CASES.values(), ids=CASES)
 def test_solvency_verdict(events: list[Record], expected_message: str | None) -> None:
-    summary = Summary()
-    ledger = Ledger({"markets": [{"initial_price": 100}], "initial_insurance_fund": INITIAL_FUND}, summary)
-    deposits = [make_payment("Deposited", account, 1000) for account in (LONG, SHORT)]
-    ledger.apply_block(
-        1, True, [event | {"trade_id": 1} for event in (*deposits, make_fill(LONG, SHORT, 100, 100), *events)]
-    )
-    ledger.check_total_equity()
-    if expected_message is None:
-        assert summary.examples["solvency"] == []
-    else:
-        assert expected_message in summary.examples["solvency"][0]
+    violations = list_violations((3, events))
+    assert violations == [] if expected_message is None else expected_message in violations[0]
 
 
-@pytest.mark.parametrize("has_transfer", [False, True])
-def test_idle_account_withdraws_during_deficit_unless_it_received_a_gain(has_transfer: bool) -> None:
-    summary, idle_account = Summary(), 2
-    ledger = Ledger({"markets": [{"initial_price": 100}], "initial_insurance_fund": INITIAL_FUND}, summary)
-    deposits = [make_payment("Deposited", account, 1000) for account in (LONG, SHORT, idle_account)]
-    ledger.apply_block(1, True, [*deposits, make_fill(LONG, SHORT, 100, 100) | {"trade_id": 1}])
-    transfers = [make_payment("Transferred", SHORT, 1) | {"recipient": {"id": idle_account}}] if has_transfer else []
-    ledger.apply_block(2, True, [make_mark(50), *transfers, make_payment("Withdrawn", idle_account, 1000)])
-    assert len(summary.examples["solvency"]) == int(has_transfer)
-
-
-def test_idle_withdrawal_must_leave_assets_for_other_idle_accounts() -> None:
-    summary = Summary()
-    ledger = Ledger({"markets": [{"initial_price": 100}], "initial_insurance_fund": INITIAL_FUND}, summary)
-    ledger.apply_block(1, True, [make_payment("Deposited", account, 1000) for account in (LONG, SHORT)])
-    ledger.apply_block(2, True, [make_insurance_payment(INITIAL_FUND + 1), WITHDRAWAL])
-    assert "withdrew 1 with a fund of -1" in summary.examples["solvency"][0]
+# The long's deficit is 1,000 and the fund has 510. Only version 2 has idle accounts, which do not share the rest.
+@pytest.mark.parametrize(
+    ("rules_version", "account", "remaining_equity"),
+    [(1, SHORT, 2622), (1, IDLE, 877), (2, SHORT, 2500), (2, IDLE, 1000)],
+)
+@pytest.mark.parametrize("excess", [0, 1])
+def test_conversion_writes_down_bad_debt(rules_version: int, account: int, remaining_equity: int, excess: int) -> None:
+    events = [make_fill(SHORT, LONG, 80, 100, "deleverage"), make_liquidation(0, equity=0)]
+    withdrawal = make_payment("Withdrawn", account, remaining_equity + excess)
+    assert len(list_violations((rules_version, make_marks(80)), (3, [*events, withdrawal]))) == excess
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,7 @@ from .codec import Record, decode_concatenation
 from .schema import ENUMERATIONS, get_indexes
 
 FILL_KIND = get_indexes(ENUMERATIONS["FillKind"])
+MARKET_STATUS = get_indexes(ENUMERATIONS["MarketStatus"])
 
 
 def list_events(receipts: bytes) -> Iterator[Record]:

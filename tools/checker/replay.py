@@ -20,7 +20,7 @@ from .codec import InvalidDataError, Record, convert_json, decode, decode_concat
 from .events import list_events
 from .model.block_order import Request
 from .model.exchange import Exchange, Receipt
-from .native import verify_signature
+from .native import verify_cofactored_signature, verify_signature
 from .proofs import (
     INVALID_SIGNATURES_DOMAIN,
     Chain,
@@ -37,6 +37,7 @@ from .summary import Promise, Summary, shorten_digest
 MAX_REQUEST_BYTES = 16384
 MAX_ACTION_COUNT = 256
 MODEL_RULES_VERSION = 3
+FIRST_COFACTORED_RULES_VERSION = 3
 MAX_EVENTS_PER_BLOCK_ACTION = 4
 PAGE_BYTES = 512
 PREFETCHED_BLOCKS_PER_WORKER = 4
@@ -55,10 +56,13 @@ def _list_entries(full_block: Record) -> list[bytes]:
     return entries
 
 
-def _select_requests(chain: Chain, header: Record, entries: list[bytes], summary: Summary) -> list[Request]:
+def _select_requests(chain: Chain, header: Record, full_block: Record, summary: Summary) -> list[Request]:
     """Returns the requests that execute unless they are duplicates."""
     requests: list[Request] = []
     invalid_indexes = []
+    entries = _list_entries(full_block)
+    is_cofactored = full_block["block"]["rules_version"] >= FIRST_COFACTORED_RULES_VERSION
+    is_valid_signature = verify_cofactored_signature if is_cofactored else verify_signature
     for index, entry in enumerate(entries):
         try:
             request = decode("SignedRequest", entry)
@@ -69,7 +73,7 @@ def _select_requests(chain: Chain, header: Record, entries: list[bytes], summary
             continue
         digest = chain.hash_request(entry)
         expiry_ms = body["expiry_ms"]
-        if not verify_signature(body["signer"], digest, request["signature"]):
+        if not is_valid_signature(body["signer"], digest, request["signature"]):
             invalid_indexes.append(index)
         elif 0 <= expiry_ms - header["time_ms"] <= chain.genesis["max_request_lifetime_ms"]:
             actions = [(action.pop("type"), tuple(action.values())) for action in body["actions"]]
@@ -93,7 +97,7 @@ def _prepare_block(header: Record) -> tuple[bytes | None, Summary]:
     if (receipts := cluster.fetch_receipts(summary, header)) is None:
         return None, summary
     events = list(list_events(receipts))
-    requests = _select_requests(cluster.chain, header, _list_entries(full_block), summary)
+    requests = _select_requests(cluster.chain, header, full_block, summary)
     money_events = [event for event in events if event["type"] in MONEY_EVENTS]
     return marshal.dumps((block["rules_version"], requests, money_events, list_sequence_ranges(events))), summary
 
@@ -189,7 +193,7 @@ def _replay_blocks(chain: Chain, pool: Pool, headers: list[Record], window: int,
         if block is None:
             break
         rules_version, candidates, money_events, sequence_ranges = marshal.loads(block)
-        ledger.apply_block(header["height"], rules_version >= MODEL_RULES_VERSION, money_events)
+        ledger.apply_block(header["height"], rules_version, money_events)
         check_sequence_ranges(header["height"], sequence_ranges, last_numbers, summary)
         if exchange is None:
             summary.counters["chain_blocks_without_model"] += 1

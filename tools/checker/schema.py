@@ -54,6 +54,7 @@ RECORDS = {
     "reason:CancelReason",
     "EntryFeePaid": "account:AccountStamp amount:i64",
     "InsuranceFunded": "action_index:u16 account:AccountStamp amount:i64",
+    "MarketStatusChanged": "market:u16 status:MarketStatus oracle_price:u32",
     "ResultPages": "bytes:bytes page_end_offsets:u32[]",
     # Blocks and proofs.
     "ExecutionHeader": "height:u64 block_id:bytes32 time_ms:u64 state_hash:bytes32 results_root:bytes32 "
@@ -103,15 +104,17 @@ RECORDS = {
     "UnsubscribedFrame": "stream:Stream from_height:u64? code:ErrorCode? message:string",
     # The genesis parameters of the reference model.
     "MarketConfig": "initial_price:u32 initial_margin_ppm:i32 maintenance_margin_ppm:i32 maker_fee_ppm:i32 "
-    "taker_fee_ppm:i32 liquidation_fee_ppm:i32 max_funding_rate_ppm:i32 price_band_ppm:i32 impact_notional_micros:u64",
+    "taker_fee_ppm:i32 liquidation_fee_ppm:i32 max_funding_rate_ppm:i32 price_band_ppm:i32 "
+    "impact_notional_micros:u64 max_open_interest:u64",
     "ExchangeLimits": "max_accounts:u32 max_orders:u32 max_orders_per_account:u32 max_positions:u32 "
     "max_trade_keys_per_account:u32 max_actions_per_second:u32 max_matches_per_order:u32 "
     "max_bulk_cancels_per_second:u32 max_liquidation_steps_per_second:u32 max_deposit_ids:u32",
     "ResourcePrices": "entry_fee_micros:u64 equity_per_order_micros:u64 min_position_margin_micros:u64 "
-    "collateral_per_action_rate_micros:u64 dust_notional_micros:u64",
+    "collateral_per_action_rate_micros:u64 min_notional_micros:u64",
     "ExchangeConfig": "collateral_decimals:u8 markets:MarketConfig[] bridge_key:bytes32 oracle_keys:bytes32[] "
     "max_oracle_age_ms:u32 funding_interval_ms:u32 initial_insurance_fund:i64 limits:ExchangeLimits "
-    "resource_prices:ResourcePrices is_initial_price_tradable:bool",
+    "resource_prices:ResourcePrices max_stale_seconds:u32 is_initial_price_tradable:bool "
+    "allows_deposit_without_id:bool",
     # The chain_id of a genesis with format_version 1 is the digest of these records.
     "Version1GenesisValidator": "name:string public_key:bytes32",
     "Version1MarketConfig": "symbol:string price_decimals:u8 quantity_decimals:u8 initial_price:u32 "
@@ -145,7 +148,7 @@ VARIANTS = {
     "Event": "OrderPlaced OrderCancelled OrderReplaced Fill ActionRejected CancelRecorded CancelAllAccepted "
     "CancelAllScheduled Deposited Withdrawn Transferred TradeKeyChanged OraclePricesAccepted MarkPriceUpdated "
     "FundingApplied AccountLiquidated CancelAllInMarketAccepted OrderReduced RemainderCancelled EntryFeePaid "
-    "InsuranceFunded",
+    "InsuranceFunded MarketStatusChanged",
     "ClientFrame": "SubmitFrame WatchFrame SubscribeFrame",
     "Stream": "AccountStream BookStream TradeStream PriceStream",
     "ServerFrame": "AcceptedFrame RefusedFrame PendingFrame RetractedFrame CommittedFrame ExpiredFrame UnknownFrame "
@@ -157,14 +160,15 @@ ENUMERATIONS = {
     "Side": "buy sell",
     "TimeInForce": "good_till_cancel immediate_or_cancel fill_or_kill post_only",
     "CancelReason": "requested replaced cancel_all expired self_trade reduce_only liquidation insufficient_margin "
-    "price_outside_band market_stale match_limit",
+    "price_outside_band market_stale match_limit below_min_notional open_interest_limit",
+    "MarketStatus": "active stale mark_lagging",
     "FillKind": "trade liquidation deleverage",
     "RejectReason": "too_many_actions unknown_account unauthorized rate_limited unknown_market invalid_price "
     "invalid_quantity invalid_time invalid_amount duplicate_client_order_id already_cancelled cancel_all_in_progress "
     "unknown_order post_only_would_cross fill_or_kill_unfilled reduce_only_would_increase insufficient_margin "
     "account_order_limit exchange_order_limit open_interest_limit account_limit trade_key_limit duplicate_trade_key "
     "unknown_trade_key self_transfer too_many_prices position_limit market_stale price_outside_band "
-    "duplicate_deposit withdrawals_suspended deposit_below_entry_fee",
+    "duplicate_deposit withdrawals_suspended deposit_below_entry_fee below_min_notional",
     "ErrorCode": "no_quorum consensus_stalled recovering syncing disk_full overloaded rate_limited malformed too_large "
     "invalid_signature expiry_too_soon expiry_too_late unknown_account not_found history_unavailable slow_reader "
     "too_many_subscriptions clock_skew",

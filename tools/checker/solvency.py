@@ -1,153 +1,190 @@
 """Checks solvency by bookkeeping on the certified events, with none of the model's rules."""
 
-from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from .codec import Record
-from .events import FILL_KIND
+from .events import FILL_KIND, MARKET_STATUS
 from .summary import Promise, Summary
+from .valuation import LotValues, Portfolio, Valuator, apply_rate
 
-PPM = 1_000_000
-# By event type: how `amount` changes the account's cash and the insurance fund. The rest crosses the bridge.
+FIRST_SOLVENT_RULES_VERSION = 3
+IDLE_ACCOUNTS_RULES_VERSION = 2
+DEFAULT_MIN_POSITION_MARGIN_MICROS = 1_000_000
+# By event type: how `amount` changes the account's collateral and the insurance fund. The rest crosses the bridge.
 PAYMENT_SIGNS = {"Deposited": (1, 0), "Withdrawn": (-1, 0), "EntryFeePaid": (-1, 1), "InsuranceFunded": (-1, 1)}
-MONEY_EVENTS = {*PAYMENT_SIGNS, "Fill", "Transferred", "AccountLiquidated", "MarkPriceUpdated", "FundingApplied"}
+PRICE_EVENTS = {"MarkPriceUpdated", "FundingApplied"}
+MONEY_EVENTS = {*PAYMENT_SIGNS, *PRICE_EVENTS, "Fill", "Transferred", "AccountLiquidated", "MarketStatusChanged"}
 
 
 @dataclass(slots=True, eq=False)
-class _Balance:
-    cash: int = 0  # A fill moves its whole notional value.
-    lot_count: int = 0
-    positions: dict[int, tuple[int, int]] = field(default_factory=dict)  # The size and funding index, by market.
+class _Balance(Portfolio):
+    """A fill moves its whole notional value into or out of the collateral, so no position has a cost."""
+
+    last_fill_height: int = 0
 
 
 class Ledger:
-    """Nobody can be made to repay a negative equity, so the exchange is solvent only if its fund covers them all."""
-
     def __init__(self, config: Record, summary: Summary) -> None:
-        """`config` is the JSON form of the exchange's parameters."""
+        """`config` is the JSON form of the exchange's parameters, in any format_version."""
         self.summary = summary
-        self.marks = [int(market["initial_price"]) for market in config["markets"]]
-        self.funding_indexes = [0] * len(self.marks)
+        self.maintenance_rates_ppm = [int(market["maintenance_margin_ppm"]) for market in config["markets"]]
+        prices = [int(market["initial_price"]) for market in config["markets"]]
+        micros = config.get("resource_prices", {}).get("min_position_margin_micros", DEFAULT_MIN_POSITION_MARGIN_MICROS)
+        self.valuator: Valuator[_Balance] = Valuator(
+            [self.make_lot_values(market, price, 0) for market, price in enumerate(prices)],
+            apply_rate(10 ** config["collateral_decimals"], int(micros)),
+        )
+        self.open_interests = [0] * len(prices)
+        self.paused_markets: set[int] = set()
         self.fund = self.assets = int(config["initial_insurance_fund"])
-        self.balances: defaultdict[int, _Balance] = defaultdict(_Balance)
-        # No lot is worth less than -lot_bound. Only an exposed account, whose cash may not cover that, is revalued.
-        self.lot_bound = 2 * max(self.marks)
-        self.exposed_balances: set[_Balance] = set()
-        self.deficits: dict[_Balance, int] = {}
-        self.are_deficits_current = True
-        # Since the last block that ended solvent, each had a fill or a transfer from an account that was not idle.
-        self.involved_account_ids: set[int] = set()
-        self.has_been_solvent = False  # At the end of an enforced block.
+        self.balances: dict[int, _Balance] = {}
         self.height = 0
+        self.covered_height = 0  # Of the last block of IDLE_ACCOUNTS_RULES_VERSION whose fund covered all deficits.
         self.is_enforced = False
 
-    def compute_equity(self, balance: _Balance) -> int:
-        return balance.cash + sum(
-            size * self.marks[market] + size * (index - self.funding_indexes[market]) // PPM
-            for market, (size, index) in balance.positions.items()
-        )
+    def make_lot_values(self, market: int, mark: int, funding_index: int) -> LotValues:
+        return LotValues(mark, funding_index, apply_rate(mark, self.maintenance_rates_ppm[market]))
 
-    def update_deficit(self, balance: _Balance) -> int:
-        self.deficits.pop(balance, None)
-        if balance.cash >= balance.lot_count * self.lot_bound:
-            self.exposed_balances.discard(balance)
-            return 0
-        self.exposed_balances.add(balance)
-        if deficit := max(0, -self.compute_equity(balance)):
-            self.deficits[balance] = deficit
-        return deficit
+    def check_solvency(self, holds: bool, message: str, *values: object) -> None:
+        """`message` is a format string for `values`."""
+        if not holds and self.is_enforced:
+            self.summary.add_violation(Promise.SOLVENCY, f"height {self.height}: {message.format(*values)}")
 
-    def sum_deficits(self) -> int:
-        if not self.are_deficits_current:
-            self.are_deficits_current = True
-            for balance in list(self.exposed_balances):
-                self.update_deficit(balance)
-        return sum(self.deficits.values())
+    def get_balance(self, stamp: Record) -> _Balance:
+        balance = self.balances.get(stamp["id"]) or self.balances.setdefault(stamp["id"], _Balance(stamp["id"]))
+        self.valuator.request_check(balance)
+        return balance
 
-    def is_idle(self, account_id: int) -> bool:
-        is_involved = account_id in self.involved_account_ids or self.balances[account_id].positions
-        return self.has_been_solvent and not is_involved
-
-    def sum_idle_claims(self) -> int:
-        balances = (balance for account_id, balance in self.balances.items() if self.is_idle(account_id))
-        return sum(max(0, self.compute_equity(balance)) for balance in balances)
-
-    def check_solvency(self, holds: bool, message: str) -> None:
-        if self.is_enforced:
-            self.summary.check_promise(Promise.SOLVENCY, holds, f"height {self.height}: {message}")
-
-    def change_balance(self, account_id: int, cash: int, trade: tuple[int, int] | None = None) -> int:
-        """`trade` has a market and the lots bought. Returns by how much the account's deficit grew."""
-        balance = self.balances[account_id]
-        previous_deficit = self.update_deficit(balance)
-        balance.cash += cash
-        if trade:
-            market, lots = trade
-            size, _ = balance.positions.pop(market, (0, 0))
-            balance.lot_count += abs(size + lots) - abs(size)
-            if size + lots:
-                balance.positions[market] = (size + lots, self.funding_indexes[market])
-        return self.update_deficit(balance) - previous_deficit
+    def check_own_action(self, balance: _Balance, had_margin: bool, cause: str) -> None:
+        if self.valuator.compute_surplus_bound(balance) < 0:
+            equity = self.valuator.compute_equity(balance)
+            message = "{} left account {} with an equity of {} for a maintenance margin of {}"
+            self.check_solvency(
+                equity >= 0 and not had_margin, message, cause, balance.id, equity, balance.maintenance_margin
+            )
 
     def apply_fill(self, fill: Record) -> None:
+        market, price, kind = fill["market"], fill["price"], fill["kind"]
         taker_lots = -fill["quantity"] if fill["taker_side"] else fill["quantity"]
-        for role, lots in (("maker", -taker_lots), ("taker", taker_lots)):
-            party = fill[role]
-            self.involved_account_ids.add(party["account"]["id"])
+        is_trade = kind == FILL_KIND["trade"]
+        if is_trade:
+            self.check_solvency(market not in self.paused_markets, "a trade is in the paused market {}", market)
+        elif kind == FILL_KIND["deleverage"]:
+            loss = taker_lots * (self.valuator.lot_values[market].mark - price)
+            self.check_solvency(loss <= 0, "deleveraging took {} from its counterparty", loss)
+        for party, lots, is_checked in ((fill["maker"], -taker_lots, True), (fill["taker"], taker_lots, is_trade)):
+            balance = self.get_balance(party["account"])
+            had_margin = self.valuator.compute_surplus_bound(balance) >= 0
+            balance.collateral -= lots * price + party["fee"] + party["funding_payment"]
+            balance.last_fill_height = self.height
+            size = self.valuator.change_position(balance, market, lots, 0).size
+            self.open_interests[market] += max(size, 0) - max(size - lots, 0)
             self.fund += party["fee"]
-            cash = -lots * fill["price"] - party["fee"] - party["funding_payment"]
-            growth = self.change_balance(party["account"]["id"], cash, (fill["market"], lots))
-            if role == "maker" or fill["kind"] == FILL_KIND["trade"]:
-                self.check_solvency(growth <= 0, f"trade {fill['trade_id']} added {growth} to its {role}'s deficit")
+            if is_checked:
+                self.check_own_action(balance, had_margin, "a fill")
 
     def apply_payment(self, event: Record) -> None:
-        account_id, amount = event["account"]["id"], event["amount"]
+        balance, amount = self.get_balance(event["account"]), event["amount"]
         if event["type"] == "Transferred":
-            self.change_balance(event["recipient"]["id"], amount)
-            if not self.is_idle(account_id):
-                self.involved_account_ids.add(event["recipient"]["id"])
+            self.get_balance(event["recipient"]).collateral += amount
             account_sign = -1
         else:
             account_sign, fund_sign = PAYMENT_SIGNS[event["type"]]
             self.fund += fund_sign * amount
             self.assets += (account_sign + fund_sign) * amount
-        growth = self.change_balance(account_id, account_sign * amount)
-        if event["type"] != "EntryFeePaid":  # It can precede the deposit from which it is paid.
-            self.check_solvency(growth <= 0, f"account {account_id} paid {growth} more than its equity")
-        if event["type"] == "Withdrawn":
-            deficit = self.sum_deficits()
-            message = f"account {account_id} withdrew {amount} with a fund of {self.fund} for deficits of {deficit}"
-            is_covered = deficit <= self.fund or (self.is_idle(account_id) and self.sum_idle_claims() <= self.assets)
-            self.check_solvency(is_covered and self.assets >= 0, message)
+        balance.collateral += account_sign * amount
+        if account_sign < 0 and event["type"] != "EntryFeePaid":  # A fee can precede the deposit that pays it.
+            self.check_own_action(balance, True, "a debit")
 
-    def apply_price(self, event: Record) -> None:
-        market = event["market"]
-        self.marks[market] = event.get("mark_price", self.marks[market])
-        self.funding_indexes[market] = event.get("funding_index", self.funding_indexes[market])
-        self.are_deficits_current = False
-        if (bound := 2 * (self.marks[market] + abs(self.funding_indexes[market]) // PPM + 2)) > self.lot_bound:
-            self.lot_bound = 2 * bound
-            self.exposed_balances.update(self.balances.values())
+    def apply_liquidation(self, event: Record) -> None:
+        balance, payment = self.get_balance(event["account"]), event["insurance_payment"]
+        balance.collateral += payment
+        self.fund -= payment
+        equity = self.valuator.compute_equity(balance)
+        message = "account {} was liquidated with an equity of {} for a maintenance margin of {}"
+        old_values = event["equity"], event["maintenance_margin"]
+        self.check_solvency(0 <= old_values[0] < old_values[1], message, balance.id, *old_values)
+        is_covered = equity == 0 and self.fund >= 0 if payment > 0 else equity >= 0
+        message = "an insurance_payment of {} left account {} with an equity of {} and the fund with {}"
+        self.check_solvency(is_covered, message, payment, balance.id, equity, self.fund)
 
-    def apply_block(self, height: int, is_enforced: bool, events: list[Record]) -> None:
-        """`events` are the block's MONEY_EVENTS. Without `is_enforced`, insolvency is recorded and not reported."""
-        self.height, self.is_enforced = height, is_enforced
+    def list_deficits(self) -> list[tuple[_Balance, int]]:
+        equities = ((balance, self.valuator.compute_equity(balance)) for balance in self.valuator.list_shortfalls())
+        return [(balance, -equity) for balance, equity in equities if equity < 0]
+
+    def apply_step(self, events: list[Record]) -> None:
+        """`events` change the mark prices, or the funding indexes, of distinct markets together."""
+        changes = {}
         for event in events:
-            if event["type"] == "Fill":
-                self.apply_fill(event)
-            elif event["type"] == "AccountLiquidated":
-                self.fund -= event["insurance_payment"]
-                self.change_balance(event["account"]["id"], event["insurance_payment"])
-            elif "amount" in event:
-                self.apply_payment(event)
+            market = event["market"]
+            old = self.valuator.lot_values[market]
+            mark, funding_index = event.get("mark_price", old.mark), event.get("funding_index", old.funding_index)
+            if (mark, funding_index) != (old.mark, old.funding_index):
+                changes[market] = self.make_lot_values(market, mark, funding_index)
+            is_bounded = abs(mark - old.mark) <= (old.maintenance + 1) // 2 or not self.open_interests[market]
+            self.check_solvency(is_bounded, "market {} moved from {} to {} in one step", market, old.mark, mark)
+        is_checked = self.is_enforced and any(self.open_interests[market] for market in changes)
+        for balance in self.valuator.list_shortfalls() if is_checked else ():
+            self.check_solvency(False, "a step began with account {} below its maintenance margin", balance.id)
+        self.valuator.set_lot_values(changes)
+        for balance, deficit in self.list_deficits() if is_checked else ():
+            self.check_solvency(False, "a step left account {} with an equity of {}", balance.id, -deficit)
+
+    def write_down_debt(self) -> None:
+        """Follows the conversion of a state of earlier rules, which has no events."""
+        for balance, deficit in self.list_deficits():
+            balance.collateral += deficit
+            self.fund -= deficit
+        equities = {
+            balance: self.valuator.compute_equity(balance)
+            for balance in (self.balances.values() if self.fund < 0 else ())
+            if balance.positions or balance.last_fill_height > self.covered_height or self.covered_height == 0
+        }
+        total = sum(equities.values())
+        debt = min(-self.fund, total)
+        for balance, equity in equities.items():
+            share = equity and -(-debt * equity // total)
+            balance.collateral -= share
+            self.fund += share
+            self.valuator.request_check(balance)
+
+    def apply_event(self, event: Record) -> None:
+        if event["type"] == "Fill":
+            self.apply_fill(event)
+        elif event["type"] == "AccountLiquidated":
+            self.apply_liquidation(event)
+        elif event["type"] != "MarketStatusChanged":
+            self.apply_payment(event)
+        elif event["status"] == MARKET_STATUS["active"]:
+            self.paused_markets.discard(event["market"])
+        else:
+            self.paused_markets.add(event["market"])
+
+    def apply_block(self, height: int, rules_version: int, events: list[Record]) -> None:
+        """`events` are the block's MONEY_EVENTS. Earlier rules allowed bad debt, so their blocks are only recorded."""
+        self.height = height
+        if rules_version >= FIRST_SOLVENT_RULES_VERSION and not self.is_enforced:
+            self.is_enforced = True
+            self.write_down_debt()
+        step: list[Record] = []
+        for event in events:
+            if step and (event["type"] != step[-1]["type"] or event["market"] <= step[-1]["market"]):
+                self.apply_step(step)
+                step = []
+            if event["type"] in PRICE_EVENTS:
+                step.append(event)
             else:
-                self.apply_price(event)
-        if is_enforced and self.sum_deficits() <= self.fund:
-            self.has_been_solvent = True
-            self.involved_account_ids.clear()
+                self.apply_event(event)
+        self.apply_step(step)
+        if self.is_enforced:
+            self.summary.count_checks(Promise.SOLVENCY, len(events))
+        elif (
+            rules_version == IDLE_ACCOUNTS_RULES_VERSION and sum(debt for _, debt in self.list_deficits()) <= self.fund
+        ):
+            self.covered_height = height
 
     def check_total_equity(self) -> None:
-        total = sum(map(self.compute_equity, self.balances.values())) + self.fund
+        total = sum(map(self.valuator.compute_equity, self.balances.values())) + self.fund
         self.check_solvency(
-            total <= self.assets, f"the equities and the fund are {total}, and the assets {self.assets}"
+            total <= self.assets, "the equities and the fund are {}, and the assets {}", total, self.assets
         )

@@ -1,1 +1,1 @@
-"""A reference model of docs/exchange.md. The classes extend one another: State, Book, Risk, Exchange."""
+"""A reference model of docs/exchange-rules.md. The classes extend one another, from State to Exchange."""

@@ -1,63 +1,61 @@
 """Each account's allowance of actions, in points."""
 
+from ..codec import Record
 from .state import PERIOD_MS, Account, State, clamp_value
 
 ACTION_POINTS = 40
-BASE_CAPACITY = 2_000
+NEW_ACCOUNT_POINTS = 2_000
+MIN_CAPACITY = 10_240
 BURST_PER_EARNED_POINT = 4_000
 MAX_BURST = 38_000
 PERIODS_PER_MINUTE = 240
-ORDERS_PER_SCAN_ACTION = 16
-FREE_LIFETIME_S = 20
-MAX_LIFETIME_COST = 256
-MIN_ALLOWANCE = -(2**31)
 
 
-def compute_burst(points: int) -> int:
-    return min(MAX_BURST, BURST_PER_EARNED_POINT * max(0, points))
-
-
-def charge_actions(account: Account, action_count: int) -> None:
-    account.allowance = max(MIN_ALLOWANCE, account.allowance - ACTION_POINTS * action_count)
-
-
-def charge_scan(account: Account, order_count: int) -> None:
-    charge_actions(account, order_count // ORDERS_PER_SCAN_ACTION)
-
-
-def charge_lifetime(account: Account, lifetime_ms: int) -> None:
-    charge_actions(account, clamp_value(lifetime_ms // 1000 - FREE_LIFETIME_S, 0, MAX_LIFETIME_COST))
+def compute_savings(earned_points: int) -> int:
+    return min(BURST_PER_EARNED_POINT * earned_points, MAX_BURST) + PERIODS_PER_MINUTE * earned_points
 
 
 class Allowances(State):
+    def __init__(self, config: Record) -> None:
+        super().__init__(config)
+        self.entry_fee = self.resource_prices["entry_fee"]
+        self.action_rate_price = self.resource_prices["collateral_per_action_rate"]
+        self.max_refill = 10 * self.limits["max_actions_per_second"]
+        self.max_capacity = ACTION_POINTS * self.limits["max_actions_per_second"]
+
     def get_earned_points(self, amount: int) -> int:
-        max_points = 10 * self.limits["max_actions_per_second"]
-        price = self.resource_prices["collateral_per_action_rate"]
-        return min(max_points, 10 * max(0, amount) // price) if price else max_points
+        price = self.action_rate_price
+        return clamp_value(10 * amount // price, 0, self.max_refill) if price else self.max_refill
 
-    def get_refill(self, account: Account) -> int:
-        base = 0 if not account.positions and account.collateral < self.resource_prices["entry_fee"] else 1
-        return min(10 * self.limits["max_actions_per_second"], base + self.get_earned_points(account.collateral))
+    def compute_allowance_at(self, account: Account, equity: int) -> tuple[int, int]:
+        """Returns the capacity, and the points that the periods since the account's last charge add."""
+        earned = self.get_earned_points(equity)
+        base = 1 if account.positions or account.collateral >= self.entry_fee else 0
+        capacity = max(MIN_CAPACITY, NEW_ACCOUNT_POINTS + PERIODS_PER_MINUTE + compute_savings(earned))
+        period_count = self.now_ms // PERIOD_MS - account.allowance_period
+        return min(self.max_capacity, capacity), min(self.max_refill, base + earned) * period_count
 
-    def get_capacity(self, refill: int) -> int:
-        points = BASE_CAPACITY + compute_burst(refill - 1) + PERIODS_PER_MINUTE * refill
-        return min(ACTION_POINTS * self.limits["max_actions_per_second"], points)
+    def compute_points(self, account: Account) -> int:
+        capacity, refill = self.compute_allowance_at(account, self.valuator.compute_equity(account))
+        return min(capacity, max(0, capacity - account.used_points) + refill)
 
-    def get_refilled_allowance(self, account: Account) -> int:
-        if period_count := self.now_ms // PERIOD_MS - account.refill_time_ms // PERIOD_MS:
-            refill = self.get_refill(account)
-            return min(self.get_capacity(refill), account.allowance + refill * period_count)
-        return account.allowance
+    def count_available_actions(self, account: Account) -> int:
+        return self.compute_points(account) // ACTION_POINTS
 
-    def is_reserve_spent(self, account: Account) -> bool:
-        if account.allowance > 0:
-            return False
-        return self.get_refilled_allowance(account) <= -self.get_capacity(self.get_refill(account))
+    def set_points(self, account: Account, points: int) -> None:
+        capacity, _ = self.compute_allowance_at(account, self.valuator.compute_equity(account))
+        account.used_points, account.allowance_period = max(0, capacity - points), self.now_ms // PERIOD_MS
 
-    def refill_allowance(self, account: Account) -> None:
-        account.allowance, account.refill_time_ms = self.get_refilled_allowance(account), self.now_ms
-
-    def grant_deposit_allowance(self, account: Account, amount: int) -> None:
-        points = self.get_earned_points(amount)
-        allowance = account.allowance + compute_burst(points) + PERIODS_PER_MINUTE * points
-        account.allowance = min(self.get_capacity(self.get_refill(account)), allowance)
+    def charge_actions(self, account: Account, action_count: int) -> bool:
+        """Returns False, without a change, if fewer actions are available."""
+        cost = ACTION_POINTS * action_count
+        # If a lower equity refills all or nothing and covers the cost, the exact equity gives the same used_points.
+        capacity, refill = self.compute_allowance_at(account, self.valuator.get_equity_bound(account))
+        period = self.now_ms // PERIOD_MS
+        used = 0 if refill >= account.used_points else account.used_points
+        if (used == 0 or period == account.allowance_period) and used + cost <= capacity:
+            account.used_points, account.allowance_period = used + cost, period
+            return True
+        if (points := self.compute_points(account)) >= cost:
+            self.set_points(account, points - cost)
+        return points >= cost

@@ -13,7 +13,7 @@ Request = tuple[bytes, int, bytes, bytes, list[Action]]
 SYSTEM_PHASE, CANCEL_PHASE, PASSIVE_PHASE, TAKING_PHASE = PHASES = range(4)
 SYSTEM_ACTIONS = {"Deposit", "DepositOnce", "UpdateOraclePrices"}
 CANCEL_ACTIONS = {"CancelOrder", "CancelOrderById", "CancelAll", "CancelAllInMarket", "ScheduleCancelAll"}
-TIME_IN_FORCE_FIELD, IS_REDUCE_ONLY_FIELD = 5, 6
+TIME_IN_FORCE_FIELD = 5
 
 
 def _is_passive(account: Account | None, name: str, fields: tuple[Any, ...]) -> bool:

@@ -4,12 +4,13 @@ from bisect import bisect_left, insort
 from heapq import heappop, heappush, nsmallest
 
 from ..codec import Record
-from .allowance import Allowances, charge_scan
+from .allowance import Allowances
 from .state import CANCEL_REASON, EVENT, SIGNS, Account, Event, Market, Order
 
 MAX_TIME_MS = 2**47
 FREE_RECORDED_CANCEL_COUNT = 16
 CANCELS_PER_TURN = 128
+ORDERS_PER_SCAN_ACTION = 16
 MAX_REDUCE_ONLY_ORDER_COUNT = 32
 
 
@@ -43,6 +44,9 @@ class Book(Allowances):
 
     def is_expired(self, order: Order) -> bool:
         return 0 < order.good_till_ms <= self.now_ms
+
+    def is_too_small(self, price: int, quantity: int) -> bool:
+        return price * quantity < self.min_notional
 
     def is_valid_deadline(self, deadline_ms: int) -> bool:
         return deadline_ms == 0 or self.now_ms < deadline_ms <= MAX_TIME_MS
@@ -144,9 +148,8 @@ class Book(Allowances):
     def cancel_all_in_market(self, account: Account, action_index: int, market_index: int) -> str | None:
         if market_index >= len(self.markets):
             return "unknown_market"
-        if self.is_reserve_spent(account):
+        if (cost := len(account.orders) // ORDERS_PER_SCAN_ACTION) and not self.charge_actions(account, cost):
             return "rate_limited"
-        charge_scan(account, len(account.orders))
         orders = [order for _, order in sorted(account.orders.items()) if order.market.index == market_index]
         for order in orders[: self.max_steps]:
             self.cancel_open_order(order, "cancel_all")

@@ -3,59 +3,46 @@
 from collections import OrderedDict
 
 from ..codec import Record
-from .book import FREE_RECORDED_CANCEL_COUNT
-from .liquidation import Liquidation
+from .allowance import NEW_ACCOUNT_POINTS, compute_savings
+from .book import FREE_RECORDED_CANCEL_COUNT, Book
 from .state import EVENT, MAX_AMOUNT, Account, encode_amount
 
 
-class Collateral(Liquidation):
+class Collateral(Book):
     def __init__(self, config: Record) -> None:
         super().__init__(config)
-        self.entry_fee = self.resource_prices["entry_fee"]
         self.trade_key_count = 0
         self.total_collateral: int = config["initial_insurance_fund"]
         self.deposit_ids: OrderedDict[int, None] = OrderedDict()
         self.highest_evicted_deposit_id = -1
-        self.covered_height = 0
-
-    def has_uncovered_deficit(self) -> bool:
-        return self.pending_deficit > self.insurance_fund
-
-    def is_idle(self, account: Account | None) -> bool:
-        """`account` is None for one that a transfer would create."""
-        if self.covered_height == 0:
-            return False
-        return account is None or (not account.positions and account.last_fill_height <= self.covered_height)
 
     def get_table_fee(self, entry_count: int) -> int:
         return self.entry_fee if 4 * entry_count >= self.limits["max_accounts"] else 0
 
-    def credit_account(self, key: bytes, amount: int) -> Account | None:
-        """Returns None if the account does not exist and max_accounts is reached."""
-        if key not in self.accounts:
-            if len(self.accounts) >= self.limits["max_accounts"]:
-                return None
-            allowance = self.get_capacity(0)
-            self.accounts[key] = Account(len(self.accounts), {}, {}, allowance=allowance, refill_time_ms=self.now_ms)
-        account = self.accounts[key]
-        self.refill_allowance(account)
+    def credit_account(self, key: bytes, amount: int, saved_amount: int) -> Account | None:
+        """Grants the savings of `saved_amount`. Returns None if the account is new and max_accounts is reached."""
+        if account := self.accounts.get(key):
+            points = self.compute_points(account)
+        elif len(self.accounts) < self.limits["max_accounts"]:
+            account, points = self.accounts.setdefault(key, Account(len(self.accounts))), NEW_ACCOUNT_POINTS
+        else:
+            return None
         account.collateral += amount
+        self.set_points(account, points + compute_savings(self.get_earned_points(saved_amount)))
         return account
 
     def check_debit(self, account: Account, amount: int, fee: int = 0) -> str | None:
         if amount <= 0:
             return "invalid_amount"
         record_count = max(len(account.orders), account.recorded_cancel_count - FREE_RECORDED_CANCEL_COUNT)
-        max_amount = min(
-            account.collateral,
-            self.compute_free_margin(account) - account.order_margin,
-            self.compute_equity(account) - record_count * self.equity_per_order,
-        )
+        equity = self.valuator.compute_equity(account)
+        required = max(account.initial_margin + account.order_margin, record_count * self.equity_per_order)
+        max_amount = min(account.collateral, equity - required)
         return "insufficient_margin" if amount + fee > max_amount else None
 
     def debit_account(self, account: Account, amount: int) -> None:
         account.collateral -= amount
-        self.note_risk(account)
+        self.valuator.request_check(account)
 
     def pay_entry_fee(self, account: Account, fee: int) -> None:
         if fee:
@@ -64,18 +51,20 @@ class Collateral(Liquidation):
             self.events.append((EVENT["EntryFeePaid"], *account.stamp_event(), encode_amount(fee)))
 
     def deposit_collateral(self, signer: bytes, action_index: int, recipient_key: bytes, amount: int) -> str | None:
-        if signer != self.config["bridge_key"]:
+        if signer != self.config["bridge_key"] or not self.config["allows_deposit_without_id"]:
             return "unauthorized"
+        return self.credit_deposit(action_index, recipient_key, amount)
+
+    def credit_deposit(self, action_index: int, recipient_key: bytes, amount: int) -> str | None:
         if amount <= 0 or self.total_collateral + amount > MAX_AMOUNT:
             return "invalid_amount"
         is_new = recipient_key not in self.accounts
         if is_new and amount < self.entry_fee:
             return "deposit_below_entry_fee"
-        if (recipient := self.credit_account(recipient_key, amount)) is None:
+        if (recipient := self.credit_account(recipient_key, amount, amount)) is None:
             return "account_limit"
         self.total_collateral += amount
         self.pay_entry_fee(recipient, self.get_table_fee(recipient.id) if is_new else 0)
-        self.grant_deposit_allowance(recipient, amount)
         self.events.append((EVENT["Deposited"], action_index, *recipient.stamp_event(), encode_amount(amount)))
         return None
 
@@ -84,7 +73,7 @@ class Collateral(Liquidation):
             return "unauthorized"
         if deposit_id in self.deposit_ids or deposit_id <= self.highest_evicted_deposit_id:
             return "duplicate_deposit"
-        if reason := self.deposit_collateral(signer, action_index, key, amount):
+        if reason := self.credit_deposit(action_index, key, amount):
             return reason
         self.deposit_ids[deposit_id] = None
         if len(self.deposit_ids) > self.limits["max_deposit_ids"]:
@@ -95,8 +84,6 @@ class Collateral(Liquidation):
     def withdraw_collateral(self, account: Account, action_index: int, amount: int) -> str | None:
         if reason := self.check_debit(account, amount):
             return reason
-        if self.has_uncovered_deficit() and not self.is_idle(account):
-            return "withdrawals_suspended"
         self.debit_account(account, amount)
         self.total_collateral -= amount
         self.events.append((EVENT["Withdrawn"], action_index, *account.stamp_event(), encode_amount(amount)))
@@ -116,13 +103,7 @@ class Collateral(Liquidation):
         fee = 0 if recipient_key in self.accounts else self.entry_fee
         if reason := self.check_debit(account, amount, fee):
             return reason
-        if (
-            self.has_uncovered_deficit()
-            and not self.is_idle(account)
-            and self.is_idle(self.accounts.get(recipient_key))
-        ):
-            return "withdrawals_suspended"
-        if (recipient := self.credit_account(recipient_key, amount)) is None:
+        if (recipient := self.credit_account(recipient_key, amount, 0)) is None:
             return "account_limit"
         self.debit_account(account, amount)
         self.pay_entry_fee(account, fee)

@@ -1,142 +1,162 @@
-"""Liquidation and deleveraging. A taker stands for one position of the liquidated account."""
+"""Steps, passes and liquidation: phase 5 of a block. A taker stands for one position of the liquidated account."""
+
+from fractions import Fraction
+from math import trunc
 
 from ..codec import Record
+from ..valuation import apply_rate
 from .matching import DELEVERAGE, LIQUIDATION, Match, Matching
-from .state import BUY, EVENT, PPM, SELL, SIGNS, Account, Order, Position, apply_rate, encode_amount
+from .prices import Prices
+from .state import ACTIVE, BUY, EVENT, MAX_PRICE, SELL, SIGNS, Account, Market, Order, clamp_value, encode_amount
 
+UNITS_PER_EVENT = 64
+EVENTS_PER_LIQUIDATION_STEP = 8
+CANCELS_PER_LIQUIDATION = 16
 SMALL_POSITION_FACTOR = 100
-BOOK_EVENTS_PER_BUDGET_UNIT = 16
+MAX_PART_COUNT = 5
+ACCOUNTS_PER_SUM = 1024
 
 
-def _get_move(taker: Order) -> int:
-    return max(0, SIGNS[taker.side] * (taker.market.mark - taker.market.reference_price))
+def _make_taker(account: Account, market: Market) -> Order:
+    size = account.positions[market.index].size
+    return Order(account, 0, 0, market, SELL if size > 0 else BUY, 0, abs(size))
 
 
-class Liquidation(Matching):
+class Liquidation(Matching, Prices):
     def __init__(self, config: Record) -> None:
         super().__init__(config)
-        self.liquidation_budget = 0
-        self.exempt_event_count = 0  # The events for which the current liquidation takes no whole unit.
+        self.unit_count = 0  # Without those that self.events take.
+        self.pass_cursor: int | None = None
+        self.shortfalls: list[Account] = []  # At the start of the pass, by descending pass_index.
         self.liquidation_count = 0
-        self.has_backlog = False
-        self.pending_deficit = 0
-        self.rankings: dict[tuple[int, int], list[Account]] = {}  # By market and taker's side. The first is last.
 
-    def compute_shortfall(self, account: Account) -> int:
-        return self.compute_maintenance_margin(account) - self.compute_equity(account)
+    def get_remaining_units(self) -> int:
+        return self.unit_count - UNITS_PER_EVENT * len(self.events)
 
-    def run_liquidation_pass(self) -> None:
-        self.risky_accounts = {account for account in self.risky_accounts if self.get_margin_bound(account) < 0}
-        queue = sorted(
-            (-(shortfall // max(1, len(account.positions))), account.id, account, self.compute_equity(account))
-            for account in self.risky_accounts
-            if (shortfall := self.compute_shortfall(account)) > 0
-        )
-        self.rankings.clear()
-        self.has_backlog, self.pending_deficit = False, 0
-        for _, _, account, equity in queue:
-            if self.liquidation_budget <= 0:
-                self.has_backlog = True
-                self.pending_deficit += max(0, -equity)
-            elif self.compute_shortfall(account) > 0:
-                self.liquidate_account(account)
-        if not self.has_backlog:
-            for market in self.markets:
-                market.reference_price = market.mark
+    def run_steps_and_passes(self) -> None:
+        event_rate = EVENTS_PER_LIQUIDATION_STEP * self.limits["max_liquidation_steps_per_second"]
+        self.unit_count = UNITS_PER_EVENT * self.get_block_budget(event_rate)
+        if self.is_funding_due() and self.pass_cursor is None:
+            self.apply_funding()
+            self.start_pass()
+        max_stale_seconds = self.config["max_stale_seconds"]
+        for market in [market for market in self.markets if market.stale_seconds == max_stale_seconds]:
+            while market.open_interest and self.get_remaining_units() > 0:
+                self.deleverage_position(_make_taker(next(reversed(market.holders[BUY])), market), market.mark)
+        while self.advance_pass():
+            pass
+        for market in sorted(self.changed_markets, key=lambda market: market.index):
+            if (status := market.get_status()) != market.reported_status:
+                if market.reported_status == ACTIVE:
+                    market.last_active_ms = self.previous_ms
+                market.reported_status = status
+                self.events.append((EVENT["MarketStatusChanged"], market.index, status, market.oracle))
+        self.changed_markets = {market for market in self.changed_markets if market.mark != market.oracle}
 
-    def liquidate_account(self, account: Account) -> None:
-        equity, margin = self.compute_equity(account), self.compute_maintenance_margin(account)
-        self.cancel_in_bulk(account, "liquidation")
-        self.exempt_event_count = len(self.events)
-        takers = [
-            Order(account, 0, 0, self.markets[index], SELL if position.size > 0 else BUY, 0, abs(position.size))
-            for index, position in account.positions.items()
-        ]
-        takers.sort(key=lambda taker: (-taker.open_quantity * taker.market.get_lot_maintenance(), taker.market.index))
-        payment = 0
-        if equity >= 0:
-            self.close_solvent_positions(account, takers)
+    def advance_pass(self) -> bool:
+        """Returns False if the phase ends."""
+        if self.pass_cursor == len(self.visit_costs):
+            self.pass_cursor = None
+        elif self.get_remaining_units() <= 0:
+            return False
+        elif self.pass_cursor is None:
+            return not self.is_funding_due() and self.take_step()
+        elif self.shortfalls and (account := self.shortfalls[-1]).pass_index == self.pass_cursor:
+            if self.valuator.compute_surplus_bound(account) < 0:
+                self.liquidate_position(account)
+            else:
+                self.pass_cursor = self.shortfalls.pop().pass_index + 1
+            self.unit_count -= self.visit_costs[account.pass_index]
         else:
-            charged = self.close_bankrupt_positions(-equity, takers)
-            payment = -min(account.collateral, charged)
-            account.collateral += payment
-            self.insurance_fund -= payment
+            end = self.shortfalls[-1].pass_index if self.shortfalls else len(self.visit_costs)
+            costs = self.visit_costs[self.pass_cursor : min(end, self.pass_cursor + ACCOUNTS_PER_SUM)]
+            while len(costs) > 1 and sum(costs) > self.get_remaining_units():
+                del costs[len(costs) // 2 :]
+            self.pass_cursor += len(costs)
+            self.unit_count -= sum(costs)
+        return True
+
+    def start_pass(self) -> None:
+        """No action takes an account below its maintenance margin, which the solvency ledger checks."""
+        self.pass_cursor = 0
+        self.shortfalls = sorted(self.valuator.list_shortfalls(), key=lambda account: -account.pass_index)
+
+    def take_step(self) -> bool:
+        """Returns False if every mark price equals its oracle price."""
+        markets = [market for market in self.changed_markets if market.mark != market.oracle]
+        if not markets:
+            return False
+        fraction: Fraction | int = 1
+        for market in markets:
+            max_move, distance = (market.get_lot_maintenance() + 1) // 2, abs(market.oracle - market.mark)
+            if market.open_interest and max_move < distance:
+                fraction = min(fraction, Fraction(max_move, distance))
+        for market in sorted(markets, key=lambda market: market.index):
+            if move := trunc((market.oracle - market.mark) * (fraction if market.open_interest else 1)):
+                market.mark += move
+                self.emit_mark_price(market)
+        self.unit_count -= len(markets)
+        self.update_lot_values(markets)
+        self.start_pass()
+        return True
+
+    def select_position(self, account: Account, shortfall: int) -> Order:
+        lot_values = self.valuator.lot_values
+        _, index = min(
+            (-abs(entry.size) * lot_values[key].maintenance, key) for key, entry in account.positions.items()
+        )
+        market, lot_margin = self.markets[index], lot_values[index].maintenance
+        taker = _make_taker(account, market)
+        released = lot_margin - market.get_lot_lag(-SIGNS[taker.side]) - market.get_tolerance()
+        released -= apply_rate(market.mark, market.config["liquidation_fee_ppm"])
+        if released > 0:
+            part = max(-(-shortfall // released), -(-taker.open_quantity // MAX_PART_COUNT))
+            if (taker.open_quantity - part) * lot_margin >= SMALL_POSITION_FACTOR * self.valuator.min_position_margin:
+                taker.open_quantity = part
+        return taker
+
+    def liquidate_position(self, account: Account) -> None:
+        equity, margin = self.valuator.compute_equity(account), account.maintenance_margin
+        self.cancel_first_orders(account, "liquidation", CANCELS_PER_LIQUIDATION)
+        taker = self.select_position(account, margin - equity)
+        fee = apply_rate(self.close_position(taker), taker.market.config["liquidation_fee_ppm"])
+        payment = -min(self.valuator.compute_equity(account), fee)
+        account.collateral += payment
+        self.insurance_fund -= payment
         self.liquidation_count += 1
         amounts = map(encode_amount, (equity, margin, payment))
         self.events.append((EVENT["AccountLiquidated"], *account.stamp_event(), *amounts))
-        self.liquidation_budget -= len(self.events) - self.exempt_event_count
 
-    def close_solvent_positions(self, account: Account, takers: list[Order]) -> None:
-        for taker in takers:
-            equity, margin = self.compute_equity(account), self.compute_maintenance_margin(account)
-            if equity < margin and not taker.market.is_stale:
-                slippage = equity * taker.market.get_lot_maintenance() // margin
-                self.close_on_book(taker, slippage, taker.market.config["liquidation_fee_ppm"])
-        for taker in takers:
-            if (shortfall := self.compute_shortfall(account)) <= 0:
-                return
-            lot_margin = taker.market.get_lot_maintenance()
-            lots = -(-shortfall // lot_margin)
-            if (taker.open_quantity - lots) * lot_margin >= SMALL_POSITION_FACTOR * self.min_position_margin:
-                taker.open_quantity = lots
-            self.deleverage_position(taker, 0)
+    def close_position(self, taker: Order) -> int:
+        """Returns the notional value of the fills on the book."""
+        market, sign = taker.market, SIGNS[taker.side]
+        active_ms = self.previous_ms if market.reported_status == ACTIVE else market.last_active_ms
+        increase_time_ms = taker.account.positions[market.index].increase_time_ms
+        is_insured = active_ms - increase_time_ms > self.config["max_oracle_age_ms"]
 
-    def close_bankrupt_positions(self, deficit: int, takers: list[Order]) -> int:
-        """Returns what the counterparties were charged."""
-        charged = 0
-        losses = [taker.open_quantity * _get_move(taker) for taker in takers]
-        available, spare = max(0, self.insurance_fund), max(0, self.insurance_fund - deficit)
-        for taker, loss in zip(takers, losses, strict=True):
-            share = loss and min(loss, -(-deficit * loss // sum(losses)))
-            charge = max(0, share - available)
-            available -= share - charge
-            market, lots = taker.market, taker.open_quantity
-            if charge == 0 and not market.is_stale:
-                slippage = min(apply_rate(market.mark, market.config["liquidation_fee_ppm"]), spare // lots)
-                self.close_on_book(taker, slippage, 0)
-                spare -= slippage * (lots - taker.open_quantity)
-            charged += self.deleverage_position(taker, charge)
-        return charged
+        def get_close_price(distance: int) -> int:
+            cover = self.valuator.compute_equity(taker.account) + (max(0, self.insurance_fund) if is_insured else 0)
+            return clamp_value(market.mark + sign * min(distance, cover // taker.open_quantity), 1, MAX_PRICE)
 
-    def close_on_book(self, taker: Order, slippage: int, fee_ppm: int) -> None:
-        price = taker.market.offset_mark(SIGNS[taker.side] * slippage)
+        lag = market.get_lot_lag(-sign)
+        price = get_close_price(lag + market.get_tolerance())
+        match = Match(taker, price, LIQUIDATION, max(0, market.config["maker_fee_ppm"]), 0)
+        notional = 0
         while True:
-            initial_event_count = len(self.events)
-            match = Match(taker, price, LIQUIDATION, max(0, taker.market.config["maker_fee_ppm"]), fee_ppm)
-            self.match_order(match)
-            self.review_parties(taker, match.makers)
-            event_count = len(self.events) - initial_event_count
-            self.exempt_event_count += event_count
-            self.liquidation_budget -= -(-event_count // BOOK_EVENTS_PER_BUDGET_UNIT)
-            if event_count == 0 or self.liquidation_budget <= 0:
-                return
+            if not market.is_crossed_by(taker.side, price):
+                self.deleverage_position(taker, get_close_price(lag))
+            elif reason := self.check_maker(match, maker := market.get_best_order(1 - taker.side)):
+                self.cancel_open_order(maker, reason)
+            else:
+                notional += self.fill_order(match, maker) * maker.price
+                self.review_parties(taker, [maker.account])
+            if taker.open_quantity == 0 or self.get_remaining_units() <= 0:
+                return notional
 
-    def rank_counterparties(self, taker: Order) -> list[Account]:
-        def get_rank(position: Position) -> tuple[bool, int, int]:
-            equity = self.compute_equity(position.account)
-            score = max(0, position.get_profit(taker.market.mark)) * PPM // max(1, equity)
-            return equity >= abs(position.size) * _get_move(taker), score, -position.account.id
-
-        positions = (position for position in taker.market.positions.values() if SIGNS[taker.side] * position.size > 0)
-        return [position.account for position in sorted(positions, key=get_rank)]
-
-    def deleverage_position(self, taker: Order, charge: int) -> int:
-        """Returns what the counterparties were charged."""
-        market, makers, charged = taker.market, [], 0
-        ranking = self.rankings.setdefault((market.index, taker.side), [])
-        while taker.open_quantity:
-            if not ranking:
-                ranking += self.rank_counterparties(taker)
-            account = ranking[-1]
-            if (lots := min(taker.open_quantity, account.get_reducible(market, 1 - taker.side))) == 0:
-                ranking.pop()
-                continue
-            max_lot_charge = max(0, self.compute_equity(account)) // lots
-            lot_charge = min(_get_move(taker), -(-charge // taker.open_quantity), max_lot_charge)
-            charge = max(0, charge - lot_charge * lots)
-            charged += lot_charge * lots
-            price = market.offset_mark(-SIGNS[taker.side] * lot_charge)
-            self.emit_fill(DELEVERAGE, Order(account, 0, 0, market, 1 - taker.side, price, lots), taker, lots, (0, 0))
-            makers.append(account)
-        self.review_parties(taker, makers)
-        return charged
+    def deleverage_position(self, taker: Order, price: int) -> None:
+        """Makes one fill."""
+        market, side = taker.market, 1 - taker.side
+        account = next(reversed(market.holders[taker.side]))
+        lots = min(taker.open_quantity, account.get_reducible(market, side))
+        self.emit_fill(DELEVERAGE, Order(account, 0, 0, market, side, price, lots), taker, lots, (0, 0))
+        self.review_parties(taker, [account])

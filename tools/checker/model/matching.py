@@ -4,10 +4,13 @@ from collections.abc import Iterator
 from copy import copy
 from dataclasses import dataclass, field, replace
 
+from ..codec import Record
+from ..valuation import apply_rate
 from .book import Book, describe_order
-from .state import EVENT, SIGNS, Account, Order, apply_rate
+from .state import EVENT, SIGNS, Account, Order
 
 TRADE, LIQUIDATION, DELEVERAGE = range(3)
+MAX_OPEN_INTEREST = 2**60
 
 
 @dataclass(slots=True)
@@ -52,62 +55,84 @@ def _copy_order(order: Order, accounts: dict[int, Account]) -> Order:
 
 
 class Matching(Book):
-    def check_fill(self, order: Order, price: int, lots: int, fee_ppm: int, order_margin: int = 0) -> str | None:
-        account, market, sign = order.account, order.market, SIGNS[order.side]
-        is_reducing = lots <= account.get_reducible(market, order.side)
-        if market.is_stale and not is_reducing:
-            return "market_stale"
-        loss = sign * (price - market.mark) * lots + apply_rate(lots * price, fee_ppm)
-        reserved = 0 if is_reducing else order_margin
-        if (
-            self.get_margin_bound(account) - reserved
-            >= max(0, loss) + lots * market.mark + 2 * self.min_position_margin
-        ):
-            return None
-        equity = self.compute_equity(account)
-        sizes = {index: position.size for index, position in account.positions.items()}
-        sizes[market.index] = sizes.get(market.index, 0) + sign * lots
-        has_margin = equity - loss >= self.sum_initial_margin(sizes) + reserved
-        max_scaled_loss = equity * lots * market.get_lot_maintenance()
-        keeps_leverage = is_reducing and loss * self.compute_maintenance_margin(account) <= max_scaled_loss
-        return None if equity >= 0 and (has_margin or keeps_leverage) else "insufficient_margin"
+    def __init__(self, config: Record) -> None:
+        super().__init__(config)
+        self.deficit_growth_count = 0  # Of accepted fills that increase a deficit at the oracle prices.
 
-    def iterate_steps(self, match: Match, makers: Iterator[Order]) -> Iterator[tuple[Order, int, str | None]]:
-        """Yields a resting order with the lots to fill or the reason to cancel it. The caller applies the step."""
-        taker = match.taker
+    def can_fill(self, order: Order, price: int, lots: int, fee_ppm: int, order_margin: int = 0) -> bool:
+        account, market, sign, valuator = order.account, order.market, SIGNS[order.side], self.valuator
+        size = position.size if (position := account.positions.get(market.index)) else 0
+        is_reducing = lots <= -sign * size
+        loss = sign * (price - market.mark) * lots + apply_rate(lots * price, fee_ppm)
+        old_initial, old_maintenance = valuator.get_margins(market.index, size)
+        initial, maintenance = valuator.get_margins(market.index, size + sign * lots)
+        # The initial margin includes the lag, so such a fill leaves no deficit at the oracle prices.
+        if valuator.has_free_equity(account, loss + initial - old_initial + (0 if is_reducing else order_margin)):
+            return True
+        equity = valuator.compute_equity(account)
+        gains = [
+            entry.size * (self.markets[index].oracle - self.markets[index].mark)
+            for index, entry in account.positions.items()
+        ]
+        lag = -sum(gain for gain in gains if gain < 0)
+        if not is_reducing or loss * account.maintenance_margin > (equity - lag) * (old_maintenance - maintenance):
+            return False
+        oracle_loss = loss - sign * lots * (market.oracle - market.mark)
+        self.deficit_growth_count += oracle_loss > max(0, equity + sum(gains))
+        return True
+
+    def check_maker(self, match: Match, maker: Order) -> str | None:
+        """Returns the reason for which a step cancels `maker`."""
+        if reason := self.check_fillable(maker):
+            return reason
+        if maker.account is match.taker.account:
+            return "self_trade"
+        lots = get_fill_lots(maker, match.taker)
+        return None if self.can_fill(maker, maker.price, lots, match.maker_fee_ppm) else "insufficient_margin"
+
+    def check_taker(self, match: Match, maker: Order) -> str | None:
+        """Returns the reason for which a step stops matching."""
+        taker, market, lots = match.taker, maker.market, get_fill_lots(maker, match.taker)
+        max_growth = max(0, (market.config["max_open_interest"] or MAX_OPEN_INTEREST) - market.open_interest)
+        reducible = (party.account.get_reducible(market, party.side) for party in (maker, taker))
+        if lots > max_growth and lots - sum(reducible) > max_growth:
+            return "open_interest_limit"
+        has_margin = self.can_fill(taker, maker.price, lots, match.taker_fee_ppm, match.order_margin)
+        return None if has_margin else "insufficient_margin"
+
+    def iterate_steps(self, match: Match, makers: Iterator[Order]) -> Iterator[tuple[Order, str | None]]:
+        """Yields a resting order with the reason to cancel it, or None to fill it. The caller applies the step."""
         remaining_fill_count = self.limits["max_matches_per_order"]
-        while taker.open_quantity and remaining_fill_count and match.step_count < self.max_steps:
+        while match.taker.open_quantity and remaining_fill_count and match.step_count < self.max_steps:
             if (maker := next(makers, None)) is None:
                 return
             match.step_count += 1
-            lots = get_fill_lots(maker, taker)
-            reason = self.check_fillable(maker) or ("self_trade" if maker.account is taker.account else None)
-            if reason := reason or self.check_fill(maker, maker.price, lots, match.maker_fee_ppm):
-                yield maker, 0, reason
-                continue
-            if match.kind == TRADE and (
-                failure := self.check_fill(taker, maker.price, lots, match.taker_fee_ppm, match.order_margin)
-            ):
-                match.taker_failure = failure
+            if not (reason := self.check_maker(match, maker)):
+                match.taker_failure = self.check_taker(match, maker)
+                remaining_fill_count -= 1
+            if match.taker_failure:
                 return
-            remaining_fill_count -= lots * maker.price >= self.resource_prices["dust_notional"]
-            yield maker, lots, None
+            yield maker, reason
+
+    def fill_order(self, match: Match, maker: Order) -> int:
+        """Returns the filled lots."""
+        lots = get_fill_lots(maker, match.taker)
+        fees = apply_rate(lots * maker.price, match.maker_fee_ppm), apply_rate(lots * maker.price, match.taker_fee_ppm)
+        maker.account.order_margin -= lots * maker.margin_per_lot
+        self.emit_fill(match.kind, maker, match.taker, lots, fees)
+        match.makers.append(maker.account)
+        if maker.open_quantity == 0:
+            self.remove_order(maker)
+        elif self.is_too_small(maker.price, maker.open_quantity):
+            self.cancel_open_order(maker, "below_min_notional")
+        return lots
 
     def match_order(self, match: Match) -> None:
-        taker = match.taker
-        for maker, lots, reason in self.iterate_steps(match, _iterate_best_orders(match)):
+        for maker, reason in self.iterate_steps(match, _iterate_best_orders(match)):
             if reason:
                 self.cancel_open_order(maker, reason)
-                continue
-            maker_fee = apply_rate(lots * maker.price, match.maker_fee_ppm)
-            taker_fee = apply_rate(lots * maker.price, match.taker_fee_ppm)
-            if match.kind == LIQUIDATION:
-                taker_fee = min(taker_fee, lots * abs(maker.price - match.price))
-            maker.account.order_margin -= lots * maker.margin_per_lot
-            self.emit_fill(match.kind, maker, taker, lots, (maker_fee, taker_fee))
-            match.makers.append(maker.account)
-            if maker.open_quantity == 0:
-                self.remove_order(maker)
+            else:
+                self.fill_order(match, maker)
 
     def simulate_trade(self, order: Order) -> Match:
         """Matches copies of the orders and accounts."""
@@ -123,12 +148,13 @@ class Matching(Book):
                     while maker.open_quantity:
                         yield maker
 
-        for maker, lots, reason in self.iterate_steps(match, iterate_makers()):
-            if reason:
+        for maker, reason in self.iterate_steps(match, iterate_makers()):
+            if not reason:
+                lots = get_fill_lots(maker, match.taker)
+                for party, fee_ppm in ((maker, match.maker_fee_ppm), (match.taker, match.taker_fee_ppm)):
+                    self.apply_fill(party, maker.price, lots, apply_rate(lots * maker.price, fee_ppm))
+            if reason or self.is_too_small(maker.price, maker.open_quantity):
                 maker.open_quantity = 0
-                continue
-            for party, fee_ppm in ((maker, match.maker_fee_ppm), (match.taker, match.taker_fee_ppm)):
-                party.apply_fill(maker.price, lots, apply_rate(lots * maker.price, fee_ppm))
         return match
 
     def review_parties(self, taker: Order, makers: list[Account]) -> None:
@@ -136,6 +162,8 @@ class Matching(Book):
             kept_lots = 0
             for order in self.list_reduce_only_orders(account, taker.market):
                 lots = min(order.open_quantity, max(0, account.get_reducible(order.market, order.side) - kept_lots))
+                if lots < order.open_quantity and self.is_too_small(order.price, lots):
+                    lots = 0
                 kept_lots += lots
                 if lots == 0:
                     self.cancel_open_order(order, "reduce_only")
@@ -145,5 +173,5 @@ class Matching(Book):
                     )
                 order.open_quantity = lots
             min_equity = (len(account.orders) * self.equity_per_order + 1) // 2
-            if account.orders and not self.has_equity(account, min_equity):
+            if account.orders and not self.valuator.has_equity(account, min_equity):
                 self.set_unfinished_cancel_all(account, True)

@@ -1,17 +1,24 @@
 """Placing and replacing orders. An action's method returns the name of its RejectReason, or None on success."""
 
-from .allowance import ACTION_POINTS, charge_actions
+from ..codec import Record
+from ..valuation import apply_rate
 from .book import MAX_REDUCE_ONLY_ORDER_COUNT, describe_order
-from .matching import Matching, get_fill_lots, start_trade
-from .state import CANCEL_REASON, EVENT, MAX_PRICE, SIGNS, Account, Order, apply_rate
+from .matching import Matching, start_trade
+from .state import ACTIVE, CANCEL_REASON, EVENT, MAX_PRICE, SIGNS, Account, Order
 
 GOOD_TILL_CANCEL, IMMEDIATE_OR_CANCEL, FILL_OR_KILL, POST_ONLY = range(4)
 MAX_QUANTITY = 2**48 - 1
-MAX_OPEN_INTEREST = 2**60
 FREE_STEP_COUNT = 16
 
 
 class Orders(Matching):
+    def __init__(self, config: Record) -> None:
+        super().__init__(config)
+        self.schedule_rejection: str | None = None  # Of the request's latest schedule_cancel_all.
+
+    def check_cancel_all(self, account: Account) -> str | None:
+        return "cancel_all_in_progress" if self.is_cancelling(account) else self.schedule_rejection
+
     def limit_reduce_only_order(self, order: Order, can_rest: bool) -> str | None:
         others = self.list_reduce_only_orders(order.account, order.market) if can_rest else []
         quantities = [other.open_quantity for other in others if other.client_order_id != order.client_order_id]
@@ -22,10 +29,6 @@ class Orders(Matching):
         return "account_order_limit" if len(quantities) >= MAX_REDUCE_ONLY_ORDER_COUNT else None
 
     def check_opening_order(self, order: Order) -> str | None:
-        if order.market.is_stale:
-            return "market_stale"
-        if order.market.open_interest + order.open_quantity > MAX_OPEN_INTEREST:
-            return "open_interest_limit"
         if self.position_count >= self.limits["max_positions"] and order.market.index not in order.account.positions:
             return "position_limit"
         return None
@@ -36,9 +39,7 @@ class Orders(Matching):
         lot_loss = max(0, SIGNS[order.side] * (price - market.mark))
         order.margin_per_lot = lot_loss + apply_rate(max(price, market.mark), rate_ppm)
         required = account.order_margin - released_margin + order.open_quantity * order.margin_per_lot
-        if required >= 2**63:
-            return False
-        return required <= self.get_margin_bound(account) or required <= self.compute_free_margin(account)
+        return required < 2**63 and self.valuator.has_free_equity(account, required)
 
     def admit_order(self, order: Order, can_rest: bool, released_margin: int) -> str | None:
         market, price = order.market, order.get_effective_price()
@@ -49,6 +50,10 @@ class Orders(Matching):
             else self.check_opening_order(order)
         ):
             return reason
+        if can_rest and self.is_too_small(order.price, order.open_quantity):
+            return "below_min_notional"
+        if market.get_status() != ACTIVE and (not can_rest or market.is_crossed_by(order.side, price)):
+            return "market_stale"
         if can_rest and price != order.price and (order.is_post_only or not market.is_crossed_by(order.side, price)):
             return "price_outside_band"
         if not is_reduce_only and not self.reserve_margin(order, price if can_rest else market.mark, released_margin):
@@ -56,11 +61,8 @@ class Orders(Matching):
         step_count = 0
         while order.is_post_only and market.is_crossed_by(order.side, price):
             maker = market.get_best_order(1 - order.side)
-            reason = self.check_fillable(maker)
-            if not reason and maker.account is not order.account:
-                fee_ppm = market.config["maker_fee_ppm"]
-                reason = self.check_fill(maker, maker.price, get_fill_lots(maker, order), fee_ppm)
-            if step_count == self.max_steps or not reason:
+            reason = self.check_maker(start_trade(order), maker)
+            if step_count == self.max_steps or not reason or reason == "self_trade":
                 return "post_only_would_cross"
             step_count += 1
             self.cancel_open_order(maker, reason)
@@ -68,10 +70,10 @@ class Orders(Matching):
 
     def check_fill_or_kill(self, order: Order) -> str | None:
         trial = self.simulate_trade(order)
-        cost, available = max(0, trial.step_count - FREE_STEP_COUNT), max(0, order.account.allowance) // ACTION_POINTS
+        cost, available = max(0, trial.step_count - FREE_STEP_COUNT), self.count_available_actions(order.account)
         if cost <= available and not trial.taker.open_quantity:
             return None
-        charge_actions(order.account, min(cost, available + 1))
+        self.charge_actions(order.account, min(cost, available))
         return "rate_limited" if cost > available else "fill_or_kill_unfilled"
 
     def submit_order(self, order: Order, can_rest: bool) -> None:
@@ -90,8 +92,8 @@ class Orders(Matching):
                 and (can_rest or market.is_crossed_by(order.side, order.price))
             ):
                 reason = "price_outside_band"
-        if not reason and can_rest and order.is_reduce_only and order.open_quantity:
-            reason = self.check_fill(order, order.price, order.open_quantity, market.config["maker_fee_ppm"])
+        if not reason and can_rest and self.is_too_small(order.price, order.open_quantity):
+            reason = "below_min_notional"
         if reason and order.open_quantity:
             fields = (order.id, order.client_order_id, market.index, order.open_quantity, CANCEL_REASON[reason])
             self.events.append((EVENT["RemainderCancelled"], *order.account.stamp_event(), *fields))
@@ -111,16 +113,16 @@ class Orders(Matching):
             return "invalid_quantity"
         if not self.is_valid_deadline(good_till_ms):
             return "invalid_time"
-        if self.is_cancelling(account):
-            return "cancel_all_in_progress"
+        can_rest = time_in_force in (GOOD_TILL_CANCEL, POST_ONLY)
+        if can_rest and (reason := self.check_cancel_all(account)):
+            return reason
         if client_order_id in account.orders:
             return "duplicate_client_order_id"
         if account.recorded_cancel_count and (account, client_order_id) in self.recorded_cancels:
             return "already_cancelled"
-        can_rest = time_in_force in (GOOD_TILL_CANCEL, POST_ONLY)
         if can_rest and (reason := self.check_order_limits(len(account.orders), len(self.orders))):
             return reason
-        if can_rest and not self.has_equity(account, (len(account.orders) + 1) * self.equity_per_order):
+        if can_rest and not self.valuator.has_equity(account, (len(account.orders) + 1) * self.equity_per_order):
             return "insufficient_margin"
         market, is_post_only = self.markets[market_index], time_in_force == POST_ONLY
         order = Order(
@@ -141,8 +143,8 @@ class Orders(Matching):
             return "invalid_price"
         if not 1 <= quantity <= MAX_QUANTITY:
             return "invalid_quantity"
-        if self.is_cancelling(account):
-            return "cancel_all_in_progress"
+        if reason := self.check_cancel_all(account):
+            return reason
         old = account.orders.get(client_order_id)
         if old is None or self.is_expired(old):
             return "unknown_order"
@@ -152,6 +154,8 @@ class Orders(Matching):
             return None
         old_fields = (old.id, old.price, old.open_quantity)
         if price == old.price and open_quantity <= old.open_quantity:
+            if self.is_too_small(price, open_quantity):
+                return "below_min_notional"
             account.order_margin -= (old.open_quantity - open_quantity) * old.margin_per_lot
             old.open_quantity = open_quantity
             order = old

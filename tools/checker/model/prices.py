@@ -1,18 +1,25 @@
-"""Oracle reports, mark prices and funding."""
+"""Oracle prices and funding."""
 
 from ..codec import Record
+from ..valuation import PPM, apply_rate
 from .book import Book
-from .state import BUY, EVENT, MAX_PRICE, PPM, SELL, SIGNS, Market, Order, apply_rate, clamp_value, encode_amount
+from .state import ACTIVE, BUY, EVENT, MAX_PRICE, SELL, SIGNS, Market, clamp_value, divide_truncated, encode_amount
 
 MAX_FUNDING_INDEX = 2**61
 ORACLE_TOLERANCE_PPM = 20_000
-SAMPLE_ORDERS_PER_MARKET = 128
-SAMPLE_BUDGET_PER_BLOCK = 16_000
-MAX_SAMPLE_WEIGHT = 1000
+MAX_SAMPLED_LEVEL_COUNT = 1000
 
 
-def _divide_truncated(dividend: int, divisor: int) -> int:
-    return dividend // divisor if dividend >= 0 else -(-dividend // divisor)
+def _find_impact_price(market: Market, missing_notional: int, max_order_id: int) -> int:
+    side = BUY if market.is_crossed_by(SELL, market.oracle + 1) else SELL
+    for level_count, key in enumerate(reversed(market.level_keys[side]), 1):
+        if key <= SIGNS[side] * market.oracle:
+            break
+        orders = market.levels[key].values()
+        missing_notional -= abs(key) * sum([order.open_quantity for order in orders if order.id <= max_order_id])
+        if missing_notional <= 0 or level_count == MAX_SAMPLED_LEVEL_COUNT:
+            return abs(key)
+    return market.oracle
 
 
 def _agrees_with(price: int, reference_price: int) -> bool:
@@ -22,8 +29,8 @@ def _agrees_with(price: int, reference_price: int) -> bool:
 class Prices(Book):
     def __init__(self, config: Record) -> None:
         super().__init__(config)
-        self.total_weight = 0
-        self.sample_budget = 0
+        self.next_price_update_ms = 0
+        self.changed_markets: set[Market] = set()  # Each whose status may have changed, or whose two prices differ.
         self.funding_time_ms = 0
 
     def update_oracle_prices(
@@ -44,6 +51,7 @@ class Prices(Book):
             market = self.markets[entry["market"]]
             if publish_time_ms > market.reports.get(signer, (0, 0))[1]:
                 market.reports[signer], market.has_new_report = (entry["price"], publish_time_ms), True
+                self.next_price_update_ms = 0
         self.events.append((EVENT["OraclePricesAccepted"], action_index))
         return None
 
@@ -55,58 +63,54 @@ class Prices(Book):
         median = (reports[(len(reports) - 1) // 2][0] + reports[len(reports) // 2][0]) // 2
         times_ms = sorted(time_ms for price, time_ms in reports if _agrees_with(price, median))
         if len(times_ms) >= majority:
-            market.mark, market.valid_until_ms = median, times_ms[-majority] + max_age_ms
-        elif sum(not _agrees_with(price, market.mark) for price, _ in reports) >= majority:
+            market.set_oracle_price(median)
+            market.valid_until_ms = times_ms[-majority] + max_age_ms
+        elif market.valid_until_ms and sum(not _agrees_with(price, market.oracle) for price, _ in reports) >= majority:
             market.valid_until_ms = -1
 
-    def update_mark_prices(self) -> None:
-        for market in self.markets:
-            previous = (market.mark, market.is_fresh)
-            if market.has_new_report:
-                market.has_new_report = False
-                self.evaluate_reports(market)
-            market.is_fresh = self.now_ms <= market.valid_until_ms
-            if (market.mark, market.is_fresh) != previous:
-                market.is_stale = not market.is_fresh
-                self.update_lot_risk_bound(market)
-                self.events.append((EVENT["MarkPriceUpdated"], market.index, market.mark, int(market.is_stale)))
+    def emit_mark_price(self, market: Market) -> None:
+        self.events.append((EVENT["MarkPriceUpdated"], market.index, market.mark, int(market.is_stale)))
 
-    def has_margin(self, order: Order, distance: int) -> bool:
-        """`distance` is how far the order's price is beyond the mark price."""
-        required = order.account.order_margin * (distance + order.market.get_lot_initial())
-        return bool(order.is_reduce_only) or self.compute_free_margin(order.account) * order.margin_per_lot >= required
+    def apply_oracle_prices(self) -> None:
+        if self.now_ms < self.next_price_update_ms:
+            return
+        changed_markets = [market for market in self.markets if self.apply_oracle_price(market)]
+        self.changed_markets.update(changed_markets)
+        self.update_lot_values(changed_markets)
+        ends_ms = (market.valid_until_ms for market in self.markets if market.valid_until_ms and not market.is_stale)
+        self.next_price_update_ms = min(ends_ms, default=2**64)
 
-    def compute_impact_distance(self, market: Market, side: int, max_order_id: int) -> int:
-        """Returns how far the side's impact price is beyond the mark price, or 0."""
-        missing_notional = self.convert_micros(market.config["impact_notional_micros"])
-        max_key = SIGNS[side] * market.mark + market.get_lot_initial() // 2
-        keys = (key for key in reversed(market.level_keys[side]) if key <= max_key)
-        order_count = 0
-        for key in keys:
-            if (distance := key - SIGNS[side] * market.mark) <= 0:
-                break
-            for order in market.levels[key].values():
-                order_count += 1
-                if order_count > SAMPLE_ORDERS_PER_MARKET:
-                    if self.sample_budget == 0:
-                        return 0
-                    self.sample_budget -= 1
-                if order.id <= max_order_id and not self.check_fillable(order) and self.has_margin(order, distance):
-                    missing_notional -= order.price * order.open_quantity
-                if missing_notional <= 0:
-                    return distance
-        return 0
+    def apply_oracle_price(self, market: Market) -> bool:
+        """Returns whether the oracle price or the staleness changed."""
+        old_oracle, old_mark, was_stale = market.oracle, market.mark, market.is_stale
+        if market.has_new_report:
+            market.has_new_report = False
+            self.evaluate_reports(market)
+        if market.valid_until_ms:
+            market.is_stale = self.now_ms > market.valid_until_ms
+        if (market.oracle, market.is_stale) == (old_oracle, was_stale):
+            return False
+        if not market.is_stale:
+            market.stale_seconds = 0
+        if market.open_interest == 0:
+            market.mark = market.oracle
+        if (market.mark, market.is_stale) != (old_mark, was_stale):
+            self.emit_mark_price(market)
+        return True
 
-    def sample_premiums(self, elapsed_ms: int, max_order_id: int) -> None:
-        weight = min(elapsed_ms, MAX_SAMPLE_WEIGHT)
-        self.total_weight += weight
-        self.sample_budget = SAMPLE_BUDGET_PER_BLOCK
-        for market in self.markets:
-            for side in (BUY, SELL):
-                if not market.is_stale and market.is_crossed_by(1 - side, market.mark):
-                    max_ppm = min(market.config["max_funding_rate_ppm"], market.config["maintenance_margin_ppm"] // 2)
-                    premium_ppm = self.compute_impact_distance(market, side, max_order_id) * PPM // market.mark
-                    market.premium_sum += weight * SIGNS[side] * min(max_ppm, premium_ppm)
+    def sample_markets(self, max_order_id: int) -> None:
+        count = len(self.markets)
+        for turn in range(self.previous_ms * count // 1000, self.now_ms * count // 1000)[:count]:
+            market = self.markets[turn % count]
+            market.sample_count += 1
+            if market.is_stale and market.open_interest and market.mark == market.oracle:
+                market.stale_seconds = min(market.stale_seconds + 1, self.config["max_stale_seconds"])
+                self.update_lot_values([market])
+            elif market.get_status() == ACTIVE:
+                max_ppm = min(market.config["max_funding_rate_ppm"], market.config["maintenance_margin_ppm"] // 2)
+                notional = self.convert_micros(market.config["impact_notional_micros"])
+                distance = _find_impact_price(market, notional, max_order_id) - market.oracle
+                market.premium_sum += clamp_value(divide_truncated(distance * PPM, market.oracle), -max_ppm, max_ppm)
 
     def is_funding_due(self) -> bool:
         interval_ms: int = self.config["funding_interval_ms"]
@@ -115,11 +119,11 @@ class Prices(Book):
     def apply_funding(self) -> None:
         for market in self.markets:
             if not market.is_stale:
-                rate_ppm = _divide_truncated(market.premium_sum, max(1, self.total_weight))
+                rate_ppm = divide_truncated(market.premium_sum, max(1, market.sample_count))
                 index = market.funding_index + rate_ppm * market.mark
                 market.funding_index = clamp_value(index, -MAX_FUNDING_INDEX, MAX_FUNDING_INDEX)
-                self.update_lot_risk_bound(market)
                 amounts = map(encode_amount, (rate_ppm, market.funding_index))
                 self.events.append((EVENT["FundingApplied"], market.index, *amounts))
-            market.premium_sum = 0
-        self.total_weight, self.funding_time_ms = 0, self.now_ms
+            market.premium_sum = market.sample_count = 0
+        self.funding_time_ms = self.now_ms
+        self.update_lot_values(self.markets)

@@ -1,11 +1,15 @@
-"""The model's records, margin arithmetic and the settlement of fills."""
+"""The model's records and the settlement of fills."""
 
 from __future__ import annotations
 
+from collections import OrderedDict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from ..codec import Record, encode_zigzag
+from ..events import MARKET_STATUS
 from ..schema import ENUMERATIONS, VARIANTS, get_indexes
+from ..valuation import LotValues, Portfolio, Position, Valuator, apply_rate
 
 # The values of an event in encoding order: unsigned integers, which are encoded as LEB128, and raw bytes.
 Event = tuple[int | bytes, ...]
@@ -13,35 +17,25 @@ Event = tuple[int | bytes, ...]
 EVENT = get_indexes(VARIANTS["Event"])
 CANCEL_REASON = get_indexes(ENUMERATIONS["CancelReason"])
 REJECT_REASON = get_indexes(ENUMERATIONS["RejectReason"])
+ACTIVE = MARKET_STATUS["active"]
 BUY, SELL = 0, 1
 SIGNS = (1, -1)
-PPM = 1_000_000
 MAX_PRICE = 10**9
 MAX_AMOUNT = 9 * 10**18
 PERIOD_MS = 250
-
-
-def apply_rate(value: int, rate_ppm: int) -> int:
-    return -(-value * rate_ppm // PPM)
+FULL_MARGIN_STALE_SECONDS = 3600
 
 
 def clamp_value(value: int, low: int, high: int) -> int:
     return low if value < low else high if value > high else value
 
 
+def divide_truncated(dividend: int, divisor: int) -> int:
+    return dividend // divisor if dividend >= 0 else -(-dividend // divisor)
+
+
 def encode_amount(amount: int) -> int:
     return encode_zigzag(clamp_value(amount, -(2**63), 2**63 - 1)) if amount else 0
-
-
-@dataclass(slots=True, eq=False)
-class Position:
-    account: Account
-    size: int = 0
-    cost: int = 0
-    funding_index: int = 0
-
-    def get_profit(self, mark: int) -> int:
-        return self.size * mark - (self.cost if self.size > 0 else -self.cost)
 
 
 @dataclass(slots=True, eq=False)
@@ -60,49 +54,26 @@ class Order:
     margin_per_lot: int = 0
 
     def get_effective_price(self) -> int:
-        limit = self.market.get_band_limit(self.side)
-        return min(self.price, limit) if self.side == BUY else max(self.price, limit)
-
-    def apply_fill(self, price: int, lots: int, fee: int) -> tuple[Position, int, int]:
-        """Changes only this order and its account. Returns the position, realized profit and funding payment."""
-        account, market, sign = self.account, self.market, SIGNS[self.side]
-        self.open_quantity -= lots
-        self.filled_quantity += lots
-        position = account.positions.setdefault(market.index, Position(account))
-        funding_payment = apply_rate(position.size, market.funding_index - position.funding_index)
-        position.funding_index = market.funding_index
-        closed = min(lots, max(0, -sign * position.size))
-        closed_cost = position.cost * closed // abs(position.size) if closed else 0
-        realized_profit = -sign * (closed * price - closed_cost)
-        cost_change = (lots - closed) * price - closed_cost
-        position.cost += cost_change
-        position.size += sign * lots
-        if position.size == 0:
-            del account.positions[market.index]
-        account.position_cost += cost_change
-        account.position_lots += lots - 2 * closed
-        account.collateral += realized_profit - fee - funding_payment
-        return position, realized_profit, funding_payment
+        market = self.market
+        if self.side == BUY:
+            return min(self.price, market.oracle + market.band_width)
+        return max(self.price, market.oracle - market.band_width)
 
 
 @dataclass(slots=True, eq=False)
-class Account:
-    id: int
-    orders: dict[int, Order]  # By client_order_id.
-    positions: dict[int, Position]  # By market index.
+class Account(Portfolio):
+    orders: dict[int, Order] = field(default_factory=dict)  # By client_order_id.
     sequence: int = 0
-    collateral: int = 0
     order_margin: int = 0
-    position_cost: int = 0  # The sum over the positions.
-    position_lots: int = 0  # The sum of |size| over the positions.
-    allowance: int = 0
-    refill_time_ms: int = 0
+    used_points: int = 0
+    allowance_period: int = 0
     recorded_cancel_count: int = 0
     trade_keys: frozenset[bytes] = frozenset()
     cancel_all_deadline_ms: int = 0
     has_unfinished_cancel_all: bool = False
     last_fill_height: int = 0
     previous_fill_height: int = 0
+    pass_index: int = -1  # In the order of first fills.
 
     def get_reducible(self, market: Market, side: int) -> int:
         position = self.positions.get(market.index)
@@ -117,32 +88,54 @@ class Account:
 class Market:
     index: int
     config: Record
-    mark: int
-    reference_price: int
     is_stale: bool
-    is_fresh: bool = False
-    valid_until_ms: int = -1
+    mark: int = 0
+    oracle: int = 0
+    band_width: int = 0
+    valid_until_ms: int | None = None  # None until the first oracle price.
     reports: dict[bytes, tuple[int, int]] = field(default_factory=dict)  # Each oracle's price and publish time.
     has_new_report: bool = False
+    stale_seconds: int = 0
+    reported_status: int = 0
+    last_active_ms: int = 0  # While reported_status is not active.
     funding_index: int = 0
     premium_sum: int = 0
+    sample_count: int = 0
     open_interest: int = 0
-    positions: dict[int, Position] = field(default_factory=dict)  # By account id.
+    # For each side, the accounts with a position, in the order of their last increases.
+    holders: list[OrderedDict[Account, None]] = field(default_factory=lambda: [OrderedDict(), OrderedDict()])
     # For each side, the ascending sign(side) * price of its levels, so the best is last; and each level's orders by id.
     level_keys: list[list[int]] = field(default_factory=lambda: [[], []])
     levels: dict[int, dict[int, Order]] = field(default_factory=dict)
 
-    def offset_mark(self, ticks: int) -> int:
-        return clamp_value(self.mark + ticks, 1, MAX_PRICE)
+    def __post_init__(self) -> None:
+        self.mark = self.config["initial_price"]
+        self.set_oracle_price(self.mark)
+        self.reported_status = self.get_status()
 
-    def get_band_limit(self, side: int) -> int:
-        return self.mark + SIGNS[side] * apply_rate(self.mark, self.config["price_band_ppm"])
-
-    def get_lot_initial(self) -> int:
-        return self.mark if self.is_stale else apply_rate(self.mark, self.config["initial_margin_ppm"])
+    def set_oracle_price(self, price: int) -> None:
+        self.oracle, self.band_width = price, apply_rate(price, self.config["price_band_ppm"])
 
     def get_lot_maintenance(self) -> int:
         return apply_rate(self.mark, self.config["maintenance_margin_ppm"])
+
+    def get_tolerance(self) -> int:
+        return self.get_lot_maintenance() // 4
+
+    def get_lot_lag(self, size: int) -> int:
+        return max(0, self.mark - self.oracle if size > 0 else self.oracle - self.mark)
+
+    def get_lot_values(self) -> LotValues:
+        initial = apply_rate(self.mark, self.config["initial_margin_ppm"])
+        initial += self.mark * min(self.stale_seconds, FULL_MARGIN_STALE_SECONDS) // FULL_MARGIN_STALE_SECONDS
+        initials = initial + self.get_lot_lag(1), initial + self.get_lot_lag(-1)
+        return LotValues(self.mark, self.funding_index, self.get_lot_maintenance(), *initials)
+
+    def get_status(self) -> int:
+        if self.is_stale:
+            return MARKET_STATUS["stale"]
+        is_lagging = self.mark != self.oracle and abs(self.oracle - self.mark) > self.get_tolerance()
+        return MARKET_STATUS["mark_lagging"] if is_lagging else ACTIVE
 
     def get_best_order(self, side: int) -> Order:
         return next(iter(self.levels[self.level_keys[side][-1]].values()))
@@ -160,89 +153,72 @@ class State:
             name.removesuffix("_micros"): self.convert_micros(micros)
             for name, micros in config["resource_prices"].items()
         }
-        self.min_position_margin = self.resource_prices["min_position_margin"]
         self.equity_per_order = self.resource_prices["equity_per_order"]
+        self.min_notional = self.resource_prices["min_notional"]
         is_stale = bool(config["oracle_keys"]) and not config["is_initial_price_tradable"]
-        self.markets = [
-            Market(index, market, market["initial_price"], market["initial_price"], is_stale)
-            for index, market in enumerate(config["markets"])
-        ]
+        self.markets = [Market(index, market, is_stale) for index, market in enumerate(config["markets"])]
+        lot_values = [market.get_lot_values() for market in self.markets]
+        self.valuator: Valuator[Account] = Valuator(lot_values, self.resource_prices["min_position_margin"])
         self.accounts: dict[bytes, Account] = {}  # By owner key.
+        self.visit_costs: list[int] = []  # By Account.pass_index: the units that a pass spends on the account.
         self.height = 0
         self.now_ms = 0
+        self.previous_ms = 0
         self.events: list[Event] = []
         self.last_trade_id = 0
         self.position_count = 0
         self.insurance_fund: int = config["initial_insurance_fund"]
         self.funding_balance = 0
-        self.risky_accounts: set[Account] = set()  # At least every account with a negative get_margin_bound.
-        # At least what one lot of any position can lose, owe in funding and need as margin, beyond its cost.
-        self.lot_risk_bound = 0
-        for market in self.markets:
-            self.update_lot_risk_bound(market)
 
     def convert_micros(self, micros: int) -> int:
         return min(apply_rate(10 ** self.config["collateral_decimals"], micros), MAX_AMOUNT)
 
-    def get_margin_bound(self, account: Account) -> int:
-        """Returns a lower bound of equity - initial_margin, which saves valuing the positions of most accounts."""
-        risk = account.position_lots * self.lot_risk_bound + 2 * len(account.positions) * self.min_position_margin
-        return account.collateral - account.position_cost - risk
+    def get_block_budget(self, count_per_second: int) -> int:
+        return -(-count_per_second * min(self.now_ms - self.previous_ms, PERIOD_MS) // 1000)
 
-    def update_lot_risk_bound(self, market: Market) -> None:
-        bound = 2 * (market.mark + abs(market.funding_index) // PPM + 2)
-        if bound > self.lot_risk_bound:
-            self.lot_risk_bound = 2 * bound
-            for account in self.accounts.values():
-                self.note_risk(account)
+    def update_lot_values(self, markets: Iterable[Market]) -> None:
+        self.valuator.set_lot_values({market.index: market.get_lot_values() for market in markets})
 
-    def note_risk(self, account: Account) -> None:
-        if self.get_margin_bound(account) < 0:
-            self.risky_accounts.add(account)
+    def apply_fill(self, order: Order, price: int, lots: int, fee: int) -> tuple[Position, int, int]:
+        """Changes only the order and its account. Returns the position, realized profit and funding payment."""
+        account, market, sign = order.account, order.market, SIGNS[order.side]
+        order.open_quantity -= lots
+        order.filled_quantity += lots
+        closed = closed_cost = funding_payment = 0
+        if old := account.positions.get(market.index):
+            funding_payment = apply_rate(old.size, market.funding_index - old.funding_index)
+            closed = clamp_value(-sign * old.size, 0, lots)
+            closed_cost = old.cost * closed // abs(old.size)
+        realized_profit = -sign * (closed * price - closed_cost)
+        account.collateral += realized_profit - fee - funding_payment
+        cost_change = (lots - closed) * price - closed_cost
+        position = self.valuator.change_position(account, market.index, sign * lots, cost_change)
+        return position, realized_profit, funding_payment
 
-    def compute_equity(self, account: Account) -> int:
-        equity = account.collateral
-        for index, position in account.positions.items():
-            market = self.markets[index]
-            equity += position.get_profit(market.mark)
-            equity -= apply_rate(position.size, market.funding_index - position.funding_index)
-        return equity
-
-    def has_equity(self, account: Account, amount: int) -> bool:
-        return self.get_margin_bound(account) >= amount or self.compute_equity(account) >= amount
-
-    def sum_initial_margin(self, sizes: dict[int, int]) -> int:
-        """`sizes` is by market index."""
-        margins = (abs(size) * self.markets[index].get_lot_initial() for index, size in sizes.items() if size)
-        return sum(max(margin, 2 * self.min_position_margin) for margin in margins)
-
-    def compute_maintenance_margin(self, account: Account) -> int:
-        return sum(
-            max(abs(position.size) * self.markets[index].get_lot_maintenance(), self.min_position_margin)
-            for index, position in account.positions.items()
-        )
-
-    def compute_free_margin(self, account: Account) -> int:
-        sizes = {index: position.size for index, position in account.positions.items()}
-        return self.compute_equity(account) - self.sum_initial_margin(sizes)
+    def index_position(self, order: Order, position: Position, old_size: int) -> None:
+        account, market = order.account, order.market
+        self.position_count += (position.size != 0) - (old_size != 0)
+        market.open_interest += max(position.size, 0) - max(old_size, 0)
+        if SIGNS[order.side] * position.size >= 0 and old_size:
+            del market.holders[old_size < 0][account]
+        if SIGNS[order.side] * position.size > 0:
+            market.holders[order.side][account] = None
+            position.increase_time_ms = self.now_ms
+        if account.pass_index < 0:
+            account.pass_index = len(self.visit_costs)
+            self.visit_costs.append(1)
+        self.visit_costs[account.pass_index] = len(account.positions) or 1
+        self.valuator.request_check(account)
 
     def settle_party(self, order: Order, price: int, lots: int, fee: int) -> Event:
         """Settles one side of a fill and returns its FillParty."""
-        account, market = order.account, order.market
-        position, realized_profit, funding_payment = order.apply_fill(price, lots, fee)
-        old_size = position.size - SIGNS[order.side] * lots
-        if old_size == 0:
-            market.positions[account.id] = position
-            self.position_count += 1
-        elif position.size == 0:
-            del market.positions[account.id]
-            self.position_count -= 1
-        market.open_interest += max(position.size, 0) - max(old_size, 0)
+        account = order.account
+        position, realized_profit, funding_payment = self.apply_fill(order, price, lots, fee)
+        self.index_position(order, position, position.size - SIGNS[order.side] * lots)
         self.insurance_fund += fee
         self.funding_balance += funding_payment
         if account.last_fill_height != self.height:
             account.previous_fill_height, account.last_fill_height = account.last_fill_height, self.height
-        self.note_risk(account)
         amounts = map(encode_amount, (position.size, fee, realized_profit, funding_payment))
         identity = (order.id, order.client_order_id, order.open_quantity)
         return (*account.stamp_event(), *identity, *amounts, account.previous_fill_height)
