@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
 
 #include <boost/algorithm/string/replace.hpp>
 #include <fstream>
@@ -9,6 +10,16 @@
 #include "config/text_file.h"
 #include "crypto/ed25519.h"
 #include "temporary_directory/temporary_directory.h"
+
+static bool is_noreplace_supported = true;
+
+// Replaces the C library's function in this program.
+extern "C" int renameat2(int old_directory, const char* old_path, int new_directory, const char* new_path,
+                         unsigned flags) noexcept {
+  errno = EINVAL;
+  if (flags != 0 && !is_noreplace_supported) return -1;
+  return static_cast<int>(syscall(SYS_renameat2, old_directory, old_path, new_directory, new_path, flags));
+}
 
 namespace furrow::config {
 namespace {
@@ -46,6 +57,17 @@ class ConfigFilesTest : public testing::Test {
   Genesis genesis_{.exchange = exchange::make_default_config(2, make_public_key(9), {})};
   PeersFile peers_;
 };
+
+TEST_F(ConfigFilesTest, CreatesButNeverReplacesAFileWithOrWithoutRenameNoreplace) {
+  for (const bool is_supported : {false, true}) {
+    is_noreplace_supported = is_supported;
+    const fs::path path = directory_.get_path() / fmt::to_string(is_supported) / "file";
+    ASSERT_TRUE(write_text_file(path, "first", WriteMode::create));
+    EXPECT_THAT(get_error_message(write_text_file(path, "second", WriteMode::create)), HasSubstr("File exists"));
+    EXPECT_EQ(*read_text_file(path), "first");
+    EXPECT_EQ(std::distance(fs::directory_iterator{path.parent_path()}, {}), 1);
+  }
+}
 
 TEST_F(ConfigFilesTest, KeyThatCannotSignIsRefusedByName) {
   genesis_.exchange.oracle_keys = {PublicKey{{2}}};
