@@ -109,10 +109,13 @@ bool has_same_options(const Chain& existing, const Chain& requested) {
   if (existing.get_initial_rules_version() == kRulesVersion) return existing.get_id() == requested.get_id();
   return std::ranges::any_of(std::array{Defaults::use_current, Defaults::keep_old}, [&](Defaults defaults) {
     v2::Genesis genesis = read_as_version2(existing, defaults);
-    // Version 1 has no such parameter: the command implies it.
+    // The command implies the parameters that the old version lacks.
+    const exchange::ExchangeConfig& implied = requested.get_genesis().exchange;
     if (existing.get_initial_rules_version() == v1::kVersion)
-      genesis.exchange.is_initial_price_tradable = requested.get_genesis().exchange.is_initial_price_tradable;
-    return Chain{convert_to_current(genesis, defaults)}.get_id() == requested.get_id();
+      genesis.exchange.is_initial_price_tradable = implied.is_initial_price_tradable;
+    Genesis converted = convert_to_current(genesis, defaults);
+    converted.exchange.resource_prices.min_notional_micros = implied.resource_prices.min_notional_micros;
+    return Chain{std::move(converted)}.get_id() == requested.get_id();
   });
 }
 

@@ -57,13 +57,12 @@ FullBlock set_version(FullBlock full_block, RulesVersion version) {
   return {Block{std::move(content)}, std::move(full_block.batches)};
 }
 
-// The rules decide the margins, so only the other members of an account are compared.
+// Omits the balances, and the members that the rules decide.
 void expect_equal_accounts(const exchange::ExchangeReader& actual, const exchange::ExchangeReader& expected,
                            exchange::AccountId id) {
-  const auto list_members = [](const exchange::AccountInfo& account) {
+  const auto list_members = [](exchange::AccountInfo account) {
+    for (exchange::PositionInfo& position : account.positions) position.liquidation_price.reset();
     return std::tuple{account.owner,
-                      account.collateral,
-                      account.equity,
                       account.positions,
                       account.trade_keys,
                       account.last_sequence,
@@ -85,8 +84,8 @@ void expect_equal_accounts(const exchange::ExchangeReader& actual, const exchang
 
 void expect_equal_exchanges(const exchange::ExchangeReader& actual, const exchange::ExchangeReader& expected) {
   const auto list_totals = [](const exchange::ExchangeTotals& totals) {
-    return std::tuple{totals.account_count, totals.resting_order_count, totals.last_order_id,  totals.last_trade_id,
-                      totals.net_deposits,  totals.insurance_fund,      totals.funding_balance};
+    return std::tuple{totals.account_count, totals.resting_order_count, totals.last_order_id,
+                      totals.last_trade_id, totals.net_deposits,        totals.funding_balance};
   };
   const auto list_market = [](const exchange::MarketInfo& market) {
     return std::tuple{market.mark_price, market.funding_rate_ppm, market.funding_index, market.open_interest};
@@ -98,6 +97,29 @@ void expect_equal_exchanges(const exchange::ExchangeReader& actual, const exchan
   }
   for (exchange::AccountId id; id.value < expected.get_totals().account_count; ++id.value)
     expect_equal_accounts(actual, expected, id);
+}
+
+// The fund pays each deficit, and only what it cannot pay falls on the accounts that are not idle.
+void expect_written_down_balances(const exchange::ExchangeReader& converted, const exchange::ExchangeReader& old,
+                                  const exchange::StateRecords& records) {
+  exchange::Int128 fund_after_deficits = records.insurance_fund;
+  exchange::Int128 total_charge = 0;
+  for (exchange::AccountId id; id.value < records.accounts.size(); ++id.value) {
+    const exchange::AccountInfo account = *converted.find_account(id);
+    const exchange::AccountInfo old_account = *old.find_account(id);
+    EXPECT_GE(account.equity, 0);
+    for (const exchange::Amount amount : {old_account.equity, old_account.collateral, account.collateral}) {
+      if (amount == INT64_MIN || amount == INT64_MAX) return;  // The query saturates.
+    }
+    const exchange::Int128 charge = exchange::Int128{old_account.collateral} - account.collateral;
+    EXPECT_TRUE(old_account.equity < 0 ? charge == old_account.equity : charge >= 0);
+    EXPECT_TRUE(charge <= 0 || !records.accounts[id.value].is_idle);
+    (charge < 0 ? fund_after_deficits : total_charge) += charge;
+  }
+  const exchange::ExchangeTotals totals = converted.get_totals();
+  EXPECT_EQ(totals.insurance_fund - totals.uncovered_deficit,
+            exchange::saturate_amount(fund_after_deficits + total_charge));
+  EXPECT_TRUE(total_charge == 0 || (fund_after_deficits < 0 && totals.insurance_fund < totals.account_count));
 }
 
 // A validator that has committed the history of one seed.
@@ -164,10 +186,13 @@ TEST_P(ConversionTest, KeepsEveryAccountPositionAndOrder) {
   state::Store store;
   exchange::Exchange converted{chain_.get_genesis().exchange, store, 4};
   store.open_layer();
-  converted.import_records(rules->export_state().exchange);
+  const exchange::StateRecords records = rules->export_state().exchange;
+  converted.import_records(records);
   store.seal_layer();
   store.promote_layer();
-  expect_equal_exchanges(*converted.create_reader(store.create_view()), validator_.get_state()->get_exchange());
+  const auto reader = converted.create_reader(store.create_view());
+  expect_equal_exchanges(*reader, validator_.get_state()->get_exchange());
+  expect_written_down_balances(*reader, validator_.get_state()->get_exchange(), records);
 }
 
 TEST_P(ConversionTest, SnapshotOfEitherVersionLeadsToTheSameHeaders) {

@@ -1,7 +1,7 @@
-"""Writes version1_network.tar.xz, the directory of a localnet that release 0.1.0 ran.
+"""Writes versionN_network.tar.xz, the directory of a localnet that the release of rules version N ran.
 
     PYTHONPATH=OLD/clients/python/src datefudge 2024-01-01 \\
-        /usr/bin/python3 tests/migration/write_version1_network.py OLD/build/release/furrow
+        /usr/bin/python3 tests/migration/write_released_network.py OLD/build/release/furrow N
 
 OLD is a built checkout of that release. A chain waits until the clock passes its last block's time, hence datefudge.
 
@@ -25,9 +25,12 @@ from typing import Any
 import furrow
 
 OLD_BINARY = str(Path(sys.argv[1]).resolve())
-PARAMETERS = {"exchange": {"initial_insurance_fund": 5_000_000_000, "funding_interval_ms": 500}}
+RULES_VERSION = int(sys.argv[2])
+PARAMETERS: dict[str, Any] = {"exchange": {"initial_insurance_fund": 5_000_000_000, "funding_interval_ms": 500}}
 OPTIONS = ["--validators", "4", "--markets", "3", "--block-interval-ms", "100"]
-ACCOUNT_NAMES = ["first_maker", "second_maker", "taker", "debtor", "creditor", "busy"]
+# The fixed cadence keeps several blocks in flight.
+PARAMETERS |= {"min_block_interval_ms": 100} if RULES_VERSION > 1 else {}
+ACCOUNT_NAMES = ["first_maker", "second_maker", "taker", "debtor", "creditor", "winner", "busy"]
 
 
 def run_furrow(*arguments: object) -> str:
@@ -67,24 +70,35 @@ class Scenario:
         await asyncio.gather(*(self.execute_actions(key, update) for key in keys))
 
     async def create_state(self) -> None:
-        """Market 0 gets positions, funding and a queue. Market 1 falls by 30%, and market 2 never has a price."""
-        amounts = dict.fromkeys(ACCOUNT_NAMES, 100_000) | {"debtor": 1_100}
-        deposits = [furrow.Deposit(self.keys[name].public_key, amount * 10**6) for name, amount in amounts.items()]
+        """Market 0 gets positions, funding and a queue."""
+        amounts = dict.fromkeys(ACCOUNT_NAMES, 100_000) | {"debtor": 1_100, "creditor": 2_100}
+        deposits = [
+            furrow.Deposit(*fields) if RULES_VERSION == 1 else furrow.DepositOnce(*fields, deposit_id)
+            for deposit_id, (name, amount) in enumerate(amounts.items())
+            if (fields := (self.keys[name].public_key, amount * 10**6))
+        ]
         await self.execute_actions(furrow.load_key(self.description["bridge_key_file"]), *deposits)
         await asyncio.gather(
             self.publish_prices("1000", "1000"),
             self.execute_actions(self.keys["taker"], furrow.AddTradeKey(self.keys["trade_key"].public_key)),
             self.place_orders("second_maker", (0, "buy", "1001", "3"), (0, "sell", "1020", "1")),
-            self.place_orders("creditor", (1, "sell", "1000", "10"), (2, "sell", "1000", "0.02")),
+            self.place_orders("creditor", (1, "sell", "1000", "10")),
+            self.place_orders("winner", (2, "sell", "1000", "10")),
         )
         await asyncio.gather(
             self.place_orders("first_maker", (0, "buy", "1001", "2")),
             self.place_orders("taker", (0, "sell", "1001", "1")),
-            self.place_orders("debtor", (1, "buy", "1000", "10"), (2, "buy", "1000", "0.02")),
+            self.place_orders("debtor", (1, "buy", "1000", "10")),
         )
-        await asyncio.gather(
-            self.place_orders("second_maker", (0, "buy", "1001", "4")), self.publish_prices("1000", "700")
-        )
+        await self.place_orders("second_maker", (0, "buy", "1001", "4"))
+
+    async def create_bad_debt(self) -> None:
+        if RULES_VERSION == 1:  # A position in a market without a price prevents the fund's payment.
+            await self.place_orders("debtor", (2, "buy", "1000", "0.02"))
+            await self.publish_prices("1000", "700")
+        else:  # The creditor loses its gain in another market, so the fund pays more than it has.
+            await self.place_orders("creditor", (2, "buy", "1000", "10"))
+            await self.publish_prices("1000", "100", "100")
 
     async def send_load(self, duration_s: float, tasks: list[asyncio.Task[None]]) -> None:
         for _ in range(round(duration_s / 0.03)):
@@ -98,6 +112,7 @@ async def run_scenario(directory: Path, follower_pid: int) -> dict[str, Any]:
     async with furrow.Client([entry["api_url"] for entry in validators[:3]], description["genesis_file"]) as client:
         scenario = Scenario(client, directory, description)
         await scenario.create_state()
+        await scenario.create_bad_debt()
         request_id = scenario.committed_requests[0]["id"]
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(f"{validators[0]['api_url']}/v1/requests/{request_id}") as response:
@@ -163,11 +178,12 @@ def write_archive() -> None:
             kind: export_records(directory, kind) for kind in ("state", "results", "blocks")
         }
         accounts = [record["account"] for record in expected["state"] if record["type"] == "account"]
-        assert any(account["equity"] < 0 for account in accounts), "no account has bad debt"
+        totals = next(record["totals"] for record in expected["state"] if record["type"] == "totals")
+        assert totals.get("uncovered_deficit") or any(account["equity"] < 0 for account in accounts), "no bad debt"
         in_flight = [block for block in expected["blocks"] if not block["is_committed"] and block["batches"]]
         assert len(in_flight) >= 2, "the validators were killed during a view change; run this again"
         (directory / "expected.json").write_text(json.dumps(expected))
-        with tarfile.open(Path(__file__).with_name("version1_network.tar.xz"), "w:xz") as archive:
+        with tarfile.open(Path(__file__).with_name(f"version{RULES_VERSION}_network.tar.xz"), "w:xz") as archive:
             archive.add(directory, ".", filter=clean_member)
 
 

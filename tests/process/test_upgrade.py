@@ -1,4 +1,4 @@
-"""Resumes a network that release 0.1.0 wrote. tests/migration/write_version1_network.py describes its history."""
+"""Resumes a network that each earlier release wrote. tests/migration/write_released_network.py gives its history."""
 
 import json
 import re
@@ -23,10 +23,9 @@ from tools.checker.cluster import Cluster
 from tools.checker.proofs import Chain
 from tools.checker.replay import summarize_chain
 
-ARCHIVE_FILE = REPOSITORY_DIRECTORY / "tests/migration/version1_network.tar.xz"
 # These accounts have no request in an uncommitted block and no position against the debtor.
-IDLE_ACCOUNTS = ("first_maker", "second_maker", "taker")
-PRESERVED_FIELDS = ("id", "collateral", "positions", "trade_keys", "last_sequence", "last_fill_height")
+UNINVOLVED_ACCOUNTS = ("first_maker", "second_maker", "taker")
+PRESERVED_FIELDS = ("id", "positions", "trade_keys", "last_sequence", "last_fill_height")
 
 
 def is_subset(old: Any, new: Any) -> bool:
@@ -39,9 +38,10 @@ def is_subset(old: Any, new: Any) -> bool:
 
 
 class OldNetwork:
-    def __init__(self, directory: Path, stack: ExitStack) -> None:
-        with tarfile.open(ARCHIVE_FILE) as archive:
+    def __init__(self, directory: Path, stack: ExitStack, rules_version: int) -> None:
+        with tarfile.open(REPOSITORY_DIRECTORY / f"tests/migration/version{rules_version}_network.tar.xz") as archive:
             archive.extractall(directory)
+        self.rules_version = rules_version
         self.directory = directory
         self.genesis_file = directory / "genesis.json"
         self.expected = json.loads((directory / "expected.json").read_text())
@@ -92,17 +92,26 @@ class OldNetwork:
     def list_old_records(self, kind: str) -> list[Any]:
         return [record[kind] for record in self.expected["state"] if record["type"] == kind]
 
+    def compute_debt_share(self, account: Any) -> float:
+        """The accounts with fills pay the deficit that the fund cannot."""
+        total_equity = sum(other["equity"] for other in self.list_old_records("account") if other["last_fill_height"])
+        debt = self.list_old_records("totals")[0].get("uncovered_deficit", 0)
+        return debt * account["equity"] / total_equity if account["last_fill_height"] else 0
+
     def assert_state_preserved(self, node: Validator) -> None:
         assert node.fetch_json("/v1/genesis") == json.loads(self.genesis_file.read_text())
         old_accounts = {account["owner"]: account for account in self.list_old_records("account")}
-        for owner in (self.load_key(name).public_key.hex() for name in IDLE_ACCOUNTS):
+        for owner in (self.load_key(name).public_key.hex() for name in UNINVOLVED_ACCOUNTS):
             old_account = {name: old_accounts[owner][name] for name in PRESERVED_FIELDS}
             # Funding continues to accrue on the positions.
             old_account["positions"] = [
                 {name: position[name] for name in ("market", "size", "entry_notional")}
                 for position in old_account["positions"]
             ]
-            assert is_subset(old_account, node.fetch_json(f"/v1/accounts/{owner}"))
+            account = node.fetch_json(f"/v1/accounts/{owner}")
+            assert is_subset(old_account, account)
+            expected_share = pytest.approx(self.compute_debt_share(old_accounts[owner]), rel=1e-3)
+            assert old_accounts[owner]["collateral"] - account["collateral"] == expected_share
             old_orders = [order for order in self.list_old_records("order") if order["account"] == old_account["id"]]
             assert is_subset(old_orders, node.fetch_json(f"/v1/accounts/{owner}/orders")["orders"])
 
@@ -123,10 +132,10 @@ def verify_frame(verifier: ProofVerifier, frame: Any) -> dict[str, int]:
     return {receipt.request_id.hex(): header.height for receipt in receipts if receipt.request_id}
 
 
-@pytest.fixture
-def network(tmp_path: Path) -> Iterator[OldNetwork]:
+@pytest.fixture(params=[1, 2], ids="rules_version_{}".format)
+def network(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[OldNetwork]:
     with ExitStack() as stack:
-        yield OldNetwork(tmp_path, stack)
+        yield OldNetwork(tmp_path, stack, request.param)
 
 
 def test_inspect_reads_the_old_history(network: OldNetwork) -> None:
@@ -144,6 +153,9 @@ def test_proof_that_a_client_kept_still_verifies(network: OldNetwork) -> None:
 
 
 def test_nodes_upgrade_one_by_one_with_their_old_files(network: OldNetwork) -> None:
+    config_file, snapshot_file = (network.directory / "validator-0" / name for name in ("node.toml", "data/snapshot"))
+    config_file.write_text(re.sub(r"(?m)^snapshot_interval_blocks = .*", "", config_file.read_text()))
+    old_snapshot = snapshot_file.read_bytes()
     first = network.start_node("validator-0")
     old_header = network.list_old_records("header")[0]
     old_status = {"state_hash": old_header["state_hash"]}
@@ -162,8 +174,10 @@ def test_nodes_upgrade_one_by_one_with_their_old_files(network: OldNetwork) -> N
     # A quorum had certified this block when the validators were killed.
     certified_block = next(block for block in network.expected["blocks"] if not block["is_committed"])
     assert first.fetch_json(f"/v1/blocks/{certified_block['height']}")["block_id"] == certified_block["block_id"]
+    wait_until(lambda: snapshot_file.read_bytes() != old_snapshot, "a snapshot follows the conversion")
     first.restart_process()
     first.wait_until_ready(nodes[1].get_committed_height())
+    assert "converted the state" not in (network.directory / "validator-0/node.log").read_text()
     first.kill_process(signal.SIGTERM)
     assert json.loads(network.run_inspect("validator-0", "verify", "--replay"))["is_valid"]
 
@@ -183,6 +197,10 @@ def test_localnet_resumes_and_trades_on_the_converted_state(network: OldNetwork)
             )
             assert repeated.result().height == deposit["height"]
             network.assert_state_preserved(node)
+            if network.rules_version > 1:
+                same_id = furrow.DepositOnce(network.load_key("taker").public_key, 1, 0)
+                with pytest.raises(furrow.ActionRejectedError, match="duplicate_deposit"):
+                    client.execute_actions(same_id, key=network.load_key("keys/bridge")).raise_for_rejection()
 
             market = client.get_market(0)
             update = furrow.UpdateOraclePrices(int(time.time() * 1000), [market.make_oracle_price("1000")])
@@ -196,14 +214,15 @@ def test_localnet_resumes_and_trades_on_the_converted_state(network: OldNetwork)
         assert fills[0].trade_id > old_totals["last_trade_id"]
         assert node.fetch_json("/v1/status")["totals"]["net_deposits"] == old_totals["net_deposits"]
 
-        # The old rules left this account's debt unpaid, because of its position in a stale market.
         debtor = node.fetch_json(f"/v1/accounts/{network.load_key('debtor').public_key.hex()}")
         assert (debtor["equity"], debtor["positions"]) == (0, [])
         old_debt = -network.list_old_records("account")[debtor["id"]]["equity"]
         fees = sum(fill.maker.fee + fill.taker.fee for fill in fills)
-        assert (
-            node.fetch_json("/v1/status")["totals"]["insurance_fund"] == old_totals["insurance_fund"] - old_debt + fees
-        )
+        totals = node.fetch_json("/v1/status")["totals"]
+        # Each share of an uncovered deficit is rounded up.
+        max_rounding = totals["account_count"] if old_totals.get("uncovered_deficit") else 0
+        assert 0 <= totals["insurance_fund"] - (old_totals["insurance_fund"] - old_debt + fees) <= max_rounding
+        assert totals["uncovered_deficit"] == 0
 
         urls = [validator.api_url for validator in localnet.validators]
         summary = summarize_chain(Cluster(Chain(network.genesis_file), urls, set()), 2)
