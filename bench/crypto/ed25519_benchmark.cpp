@@ -13,8 +13,6 @@ namespace {
 constexpr std::size_t kAccountCount = 1'000'000;
 constexpr std::size_t kValidatorCount = 100;
 constexpr double kZipfExponent = 1.1;
-constexpr std::size_t kMinMessageBytes = 100;
-constexpr std::size_t kMaxMessageBytes = 300;
 constexpr std::size_t kSigningThreadCount = 8;
 constexpr std::size_t kWarmupCheckCount = 3'000'000;
 constexpr std::size_t kMeasuredCheckCount = 1'000'000;
@@ -22,8 +20,7 @@ constexpr std::size_t kMeasuredCheckCount = 1'000'000;
 struct SignedRequest {
   PublicKey public_key;
   Signature signature;
-  std::size_t message_size = 0;
-  std::array<std::uint8_t, kMaxMessageBytes> message{};
+  Hash message;
 };
 
 SignedRequest sign_request(std::size_t account_index) {
@@ -31,8 +28,7 @@ SignedRequest sign_request(std::size_t account_index) {
   std::memcpy(private_key.data(), &account_index, sizeof account_index);
   const Ed25519Signer signer{private_key};
   SignedRequest request{.public_key = signer.get_public_key()};
-  request.message_size = kMinMessageBytes + request.public_key.get_prefix() % (kMaxMessageBytes - kMinMessageBytes);
-  request.signature = signer.sign_message({request.message.data(), request.message_size});
+  request.signature = signer.sign_message(request.message.get_view());
   return request;
 }
 
@@ -74,7 +70,7 @@ class Traffic {
         std::memcpy(request.message.data(), &nonce, sizeof nonce);
         std::memcpy(request.signature.data() + 32, generate_response().data(), 31);
       }
-      checks_[index] = {&request.public_key, &request.signature, {request.message.data(), request.message_size}};
+      checks_[index] = {&request.public_key, &request.signature, request.message.get_view()};
     }
     const auto start = std::chrono::steady_clock::now();
     verifier.verify_signatures(checks_);
@@ -83,6 +79,17 @@ class Traffic {
       if (checks_[index].is_valid != (index % 8 == intact_offset)) state.SkipWithError("wrong verdict");
     }
     return elapsed.count();
+  }
+
+  // The same for one batch. It reads no table, so a repeated request costs as much as a new one of its key.
+  double verify_batch(const Verifier& verifier, benchmark::State& state) {
+    for (std::size_t index = 0; index < checks_.size(); ++index) {
+      const SignedRequest& request = requests_[index] = get_account_requests()[accounts_(random_)];
+      checks_[index] = {&request.public_key, &request.signature, request.message.get_view()};
+    }
+    const auto start = std::chrono::steady_clock::now();
+    if (!verifier.try_verify_batch(checks_)) state.SkipWithError("the batch was not accepted");
+    return std::chrono::duration<double>{std::chrono::steady_clock::now() - start}.count();
   }
 
   void run_benchmark(const Verifier& verifier, benchmark::State& state, std::size_t warmup_check_count) {
@@ -125,6 +132,16 @@ void verify_pinned(benchmark::State& state) {
 }
 BENCHMARK(verify_pinned)->ArgName("call_size")->Arg(1)->Arg(67)->Arg(512)->UseManualTime();
 
+void verify_batches(benchmark::State& state) {
+  Traffic traffic{kAccountCount, state.range(0) != 0 ? kZipfExponent : 0, static_cast<std::size_t>(state.range(1)), 1};
+  const auto verifier = make_ed25519_verifier();
+  while (state.KeepRunningBatch(state.range(1))) state.SetIterationTime(traffic.verify_batch(*verifier, state));
+}
+BENCHMARK(verify_batches)
+    ->ArgNames({"zipf", "call_size"})
+    ->ArgsProduct({{0, 1}, {128, 256, 512, 1024, 2048}})
+    ->UseManualTime();
+
 std::unique_ptr<Verifier> shared_verifier;
 
 // With several threads the reported time is the time per check of one thread divided by the thread count.
@@ -148,7 +165,7 @@ BENCHMARK(verify_zipf)->Apply(configure_zipf)->Args({16, 400})->Threads(4);
 
 void sign_message(benchmark::State& state) {
   const Ed25519Signer signer{PrivateKey{}};
-  const Bytes message(kMinMessageBytes);
+  const Bytes message(Hash::size());
   while (state.KeepRunning()) benchmark::DoNotOptimize(signer.sign_message(message));
 }
 BENCHMARK(sign_message);

@@ -4,22 +4,13 @@
 
 #include "common/assert.h"
 #include "crypto/cpu_features.h"
+#include "crypto/sodium_verifier.h"
 #include "crypto/vector_verifier.h"
 
 namespace furrow::crypto {
 namespace {
 
 void initialize_sodium() { FURROW_ASSERT(sodium_init() >= 0, "libsodium failed to initialize"); }
-
-class SodiumVerifier final : public Verifier {
- public:
-  void verify_signatures(std::span<SignatureCheck> checks) const override {
-    for (SignatureCheck& check : checks) {
-      check.is_valid = crypto_sign_verify_detached(check.signature->data(), check.message.data(), check.message.size(),
-                                                   check.public_key->data()) == 0;
-    }
-  }
-};
 
 }  // namespace
 
@@ -43,11 +34,11 @@ Signature Ed25519Signer::sign_message(ByteView message) const {
 
 std::unique_ptr<Verifier> make_ed25519_verifier(const Ed25519VerifierOptions& options) {
   initialize_sodium();
-  if (!options.use_vector_kernel || !has_avx2()) return std::make_unique<SodiumVerifier>();
+  if (!options.use_vector_kernel || !has_avx2()) return make_sodium_verifier();
   if (options.use_avx512 && has_avx512_ifma()) {
-    return make_vector_verifier({avx512::build_comb_tables, avx512::verify_with_tables}, options);
+    return make_vector_verifier({avx512::build_comb_tables, avx512::verify_with_tables, avx512::verify_batch}, options);
   }
-  return make_vector_verifier({avx2::build_comb_tables, avx2::verify_with_tables}, options);
+  return make_vector_verifier({avx2::build_comb_tables, avx2::verify_with_tables, avx2::verify_batch}, options);
 }
 
 }  // namespace furrow::crypto

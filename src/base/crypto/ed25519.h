@@ -35,7 +35,7 @@ struct Ed25519VerifierOptions {
   std::vector<PublicKey> pinned_keys;
 };
 
-// The verifier accepts exactly the signatures that libsodium's crypto_sign_verify_detached accepts.
+// No option affects a verdict. The cofactorless rule is that of libsodium's crypto_sign_verify_detached.
 [[nodiscard]] std::unique_ptr<Verifier> make_ed25519_verifier(const Ed25519VerifierOptions& options = {});
 
 }  // namespace furrow::crypto

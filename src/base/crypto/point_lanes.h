@@ -125,6 +125,11 @@ inline LaneMask test_small_order(const AffinePoint& point) {
   return test_zero(multiply_elements(point.x, point.y) * squares_sum);
 }
 
+// The test above is homogeneous, so it needs no division by Z.
+inline LaneMask test_small_order(const Point& point) {
+  return test_small_order(AffinePoint{multiply_elements(point.e, point.f), multiply_elements(point.g, point.h)});
+}
+
 inline Words256 encode_point(const AffinePoint& point) {
   Words256 words = encode_element(point.y);
   words[3] |= encode_element(point.x)[0] << 63;

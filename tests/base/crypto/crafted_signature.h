@@ -3,7 +3,9 @@
 #include <sodium.h>
 
 #include "common/assert.h"
+#include "crypto/cpu_features.h"
 #include "crypto/ed25519.h"
+#include "crypto/ed25519_kernel.h"
 
 // Builds signatures that no honest signer produces, with libsodium's group operations.
 namespace furrow::crypto {
@@ -61,7 +63,7 @@ inline SignedMessage sign_with_encodings(const EncodedPoint& key, const EncodedS
   return result;
 }
 
-// The equation holds exactly if commitment.torsion_multiple + h * key.torsion_multiple is a multiple of 8.
+// The cofactorless equation holds exactly if commitment.torsion_multiple + h * key.torsion_multiple is a multiple of 8.
 inline SignedMessage sign_with_logarithms(const PointLogarithm& key, const PointLogarithm& commitment,
                                           ByteView message) {
   return sign_with_encodings(compute_point(key), key.scalar, compute_point(commitment), commitment.scalar, message);
@@ -75,9 +77,16 @@ inline void add_group_order(Signature& signature) {
 }
 
 // Each check starts as valid, so that a verifier that skips it is detected.
-inline std::vector<bool> verify_messages(const Verifier& verifier, std::span<const SignedMessage> messages) {
+inline std::vector<SignatureCheck> make_checks(std::span<const SignedMessage> messages, SignatureRule rule) {
   std::vector<SignatureCheck> checks;
-  for (const SignedMessage& item : messages) checks.push_back({&item.public_key, &item.signature, item.message, true});
+  for (const SignedMessage& item : messages)
+    checks.push_back({&item.public_key, &item.signature, item.message, true, rule});
+  return checks;
+}
+
+inline std::vector<bool> verify_messages(const Verifier& verifier, std::span<const SignedMessage> messages,
+                                         SignatureRule rule = SignatureRule::cofactorless) {
+  std::vector<SignatureCheck> checks = make_checks(messages, rule);
   verifier.verify_signatures(checks);
   std::vector<bool> verdicts;
   verdicts.reserve(checks.size());
@@ -85,14 +94,41 @@ inline std::vector<bool> verify_messages(const Verifier& verifier, std::span<con
   return verdicts;
 }
 
+// Calls the kernel itself, which takes a batch of any size.
+inline bool verify_as_batch(std::span<const SignedMessage> messages, bool use_avx512) {
+  const std::vector<SignatureCheck> checks = make_checks(messages, SignatureRule::cofactored);
+  SignatureBatch batch;
+  for (const SignatureCheck& check : checks) {
+    batch.key_indexes.push_back(static_cast<std::uint32_t>(batch.keys.size()));
+    batch.keys.push_back(check.public_key);
+    batch.checks.push_back(&check);
+  }
+  return checks.empty() || (use_avx512 && has_avx512_ifma() ? avx512::verify_batch(batch) : avx2::verify_batch(batch));
+}
+
+// Returns whether the batch of all valid messages is accepted, and each invalid message is rejected as a batch.
+inline bool do_batches_agree(std::span<const SignedMessage> messages, const std::vector<bool>& verdicts,
+                             bool use_avx512) {
+  std::vector<SignedMessage> valid_messages;
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    if (verdicts[index]) valid_messages.push_back(messages[index]);
+    if (!verdicts[index] && verify_as_batch(messages.subspan(index, 1), use_avx512)) return false;
+  }
+  return verify_as_batch(valid_messages, use_avx512);
+}
+
 struct Comparison {
-  std::vector<bool> expected_verdicts;  // From libsodium.
+  // Both are from libsodium.
+  std::vector<bool> expected_verdicts;
+  std::vector<bool> cofactored_verdicts;
   bool does_kernel_agree = false;
 };
 
-// Verifies with libsodium and with each kernel, through both small tables and large ones.
+// Verifies by both rules with libsodium and with each kernel: through small tables, large ones and batches.
 inline Comparison compare_with_libsodium(std::span<const SignedMessage> messages) {
-  Comparison comparison{verify_messages(*make_ed25519_verifier({.use_vector_kernel = false}), messages), true};
+  const auto sodium = make_ed25519_verifier({.use_vector_kernel = false});
+  Comparison comparison{verify_messages(*sodium, messages),
+                        verify_messages(*sodium, messages, SignatureRule::cofactored), true};
   std::vector<PublicKey> keys;
   for (const SignedMessage& item : messages) keys.push_back(item.public_key);
   for (const bool use_avx512 : {true, false}) {
@@ -100,7 +136,10 @@ inline Comparison compare_with_libsodium(std::span<const SignedMessage> messages
       const auto verifier =
           make_ed25519_verifier({.use_avx512 = use_avx512, .key_cache_capacity_bytes = 0, .pinned_keys = pinned_keys});
       comparison.does_kernel_agree &= verify_messages(*verifier, messages) == comparison.expected_verdicts;
+      comparison.does_kernel_agree &=
+          verify_messages(*verifier, messages, SignatureRule::cofactored) == comparison.cofactored_verdicts;
     }
+    comparison.does_kernel_agree &= do_batches_agree(messages, comparison.cofactored_verdicts, use_avx512);
   }
   return comparison;
 }

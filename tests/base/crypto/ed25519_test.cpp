@@ -61,12 +61,16 @@ class Ed25519KernelTest : public testing::Test {
     if (!bytes.empty()) bytes[random_() % bytes.size()] ^= 1U << (random_() % 8);
   }
 
-  // Expects the kernel to agree with libsodium on messages_, in random order. Returns the count of valid signatures.
-  std::size_t compare_verdicts() {
+  // Expects the kernel to agree with libsodium on messages_, in random order. Returns the count of valid signatures
+  // under the cofactorless rule, which by default is also expected under the cofactored one.
+  std::size_t compare_verdicts(std::optional<std::size_t> expected_cofactored_count = {}) {
     std::ranges::shuffle(messages_, random_);
     const Comparison comparison = compare_with_libsodium(messages_);
     EXPECT_TRUE(comparison.does_kernel_agree);
-    return std::count(comparison.expected_verdicts.begin(), comparison.expected_verdicts.end(), true);
+    const std::size_t valid_count = std::ranges::count(comparison.expected_verdicts, true);
+    EXPECT_EQ(std::ranges::count(comparison.cofactored_verdicts, true),
+              expected_cofactored_count.value_or(valid_count));
+    return valid_count;
   }
 
   std::mt19937_64 random_{1};
@@ -126,8 +130,8 @@ TEST_F(Ed25519KernelTest, AgreesOnMixedOrderKeysAndCommitments) {
       messages_.push_back(
           sign_with_logarithms({generate_scalar(), key_torsion}, {generate_scalar(), index % 8}, generate_message()));
     }
-    // The equation holds for one signature in eight; a cofactored verifier would accept all.
-    EXPECT_NEAR(compare_verdicts(), 32, 20) << "key_torsion=" << key_torsion;
+    // The cofactorless equation holds for one signature in eight, and the cofactored one for all.
+    EXPECT_NEAR(compare_verdicts(256), 32, 20) << "key_torsion=" << key_torsion;
   }
 }
 
@@ -143,6 +147,29 @@ TEST_F(Ed25519KernelTest, RejectsSmallOrderAndNonCanonicalPointsThatSatisfyEquat
     }
   }
   EXPECT_EQ(compare_verdicts(), encodings.size());
+}
+
+TEST_F(Ed25519KernelTest, BatchWithRepeatedKeysFailsForOneInvalidSignatureAtAnyIndex) {
+  while (messages_.size() < 1'001) add_honest_message(PrivateKey{{static_cast<std::uint8_t>(random_())}});
+  const std::vector<SignatureCheck> checks = make_checks(messages_, SignatureRule::cofactored);
+  for (const bool use_avx512 : {true, false}) {
+    const auto verifier = make_ed25519_verifier({.use_avx512 = use_avx512});
+    EXPECT_TRUE(verifier->try_verify_batch(checks));
+    for (std::size_t index = 0; index < messages_.size(); index += 125) {
+      messages_[index].signature.bytes[40] ^= 1U;
+      EXPECT_FALSE(verifier->try_verify_batch(checks)) << index;
+      messages_[index].signature.bytes[40] ^= 1U;
+    }
+  }
+}
+
+TEST_F(Ed25519KernelTest, BatchFailsForErrorsThatCancelInAnUnweightedSum) {
+  const EncodedScalar error = generate_scalar();
+  for (const auto apply_error : {crypto_core_ed25519_scalar_add, crypto_core_ed25519_scalar_sub}) {
+    std::uint8_t* const response = add_honest_message().signature.data() + 32;
+    apply_error(response, response, error.data());
+  }
+  for (const bool use_avx512 : {true, false}) EXPECT_FALSE(verify_as_batch(messages_, use_avx512));
 }
 
 TEST_F(Ed25519KernelTest, AgreesWhileThreadsShareCacheThatOverflows) {
