@@ -102,10 +102,16 @@ Result<void> restore_chunk(Store& store, const ChunkDescriptor& descriptor, Byte
     return make_error("snapshot chunk at position={} does not match digest={}", descriptor.position, descriptor.digest);
   }
   for (const PageIndex offset : offsets) {
-    std::memcpy(store.copy_page((descriptor.position * kPagesPerChunk) + offset).data(), &pages[offset * kPageSize],
+    std::memcpy(store.mutate_page((descriptor.position * kPagesPerChunk) + offset).data(), &pages[offset * kPageSize],
                 kPageSize);
   }
   return {};
+}
+
+void clear_chunk(Store& store, std::uint32_t position) {
+  for (PageIndex page = position * kPagesPerChunk; page < (position + 1) * kPagesPerChunk; ++page) {
+    if (!is_zero_node(store.get_page(page).data())) std::ranges::fill(store.mutate_page(page), std::byte{});
+  }
 }
 
 }  // namespace furrow::state

@@ -35,4 +35,7 @@ struct SnapshotManifest {
 // still be zero. After an error the store is unchanged.
 [[nodiscard]] Result<void> restore_chunk(Store& store, const ChunkDescriptor& descriptor, ByteView encoded_chunk);
 
+// Undoes restore_chunk().
+void clear_chunk(Store& store, std::uint32_t position);
+
 }  // namespace furrow::state

@@ -20,16 +20,18 @@ std::vector<Result<void>> SnapshotRestorer::restore_chunks(std::span<const Resto
 }
 
 std::vector<std::uint32_t> SnapshotRestorer::reuse_chunks(SnapshotRestorer previous) {
-  const state::LayerDelta previous_layer = previous.store_->store.seal_layer();
-  const std::vector<state::ChunkDescriptor>& previous_chunks = previous.manifest_.chunks;
+  store_ = std::move(previous.store_);
   std::vector<std::uint32_t> indexes;
-  for (std::uint32_t index = 0; index < manifest_.chunks.size(); ++index) {
-    const state::ChunkDescriptor& chunk = manifest_.chunks[index];
-    const auto found = std::ranges::lower_bound(previous_chunks, chunk.position, {}, &state::ChunkDescriptor::position);
-    if (found != previous_chunks.end() && *found == chunk &&
-        previous.chunk_states_[found - previous_chunks.begin()] == ChunkState::restored &&
-        restore_chunk(index, state::read_chunk(*previous_layer.pin, chunk.position))) {
-      indexes.push_back(index);
+  for (std::size_t previous_index = 0; previous_index < previous.chunk_states_.size(); ++previous_index) {
+    if (previous.chunk_states_[previous_index] == ChunkState::missing) continue;
+    const state::ChunkDescriptor& chunk = previous.manifest_.chunks[previous_index];
+    const auto found =
+        std::ranges::lower_bound(manifest_.chunks, chunk.position, {}, &state::ChunkDescriptor::position);
+    if (found != manifest_.chunks.end() && *found == chunk) {
+      indexes.push_back(static_cast<std::uint32_t>(found - manifest_.chunks.begin()));
+      chunk_states_[indexes.back()] = ChunkState::restored;
+    } else {
+      state::clear_chunk(store_->store, chunk.position);
     }
   }
   return indexes;
