@@ -14,6 +14,8 @@ namespace furrow::execution {
 // The check of one batch, which the cache and the blocks that list the batch share. It stays on the executor's thread.
 struct BatchCheck {
   std::shared_ptr<const CheckedBatch> result;  // Null until the job has finished.
+
+  [[nodiscard]] bool is_ready() const { return result != nullptr; }
 };
 
 // Groups batches into jobs for the batch checkers, and caches the results until the batches commit. The mempool decides
@@ -61,10 +63,11 @@ class CheckScheduler {
     std::size_t size_bytes = 0;
   };
 
-  std::shared_ptr<const BatchCheck> find_or_start_check(const Batch& batch, bool needs_signature_check);
+  std::shared_ptr<const BatchCheck> find_or_start_check(const BatchCheckJob::Item& item);
   std::shared_ptr<BatchCheck> add_cache_entry(const Batch& batch);
   void add_job_item(PendingItem item);
   void send_open_job();
+  [[nodiscard]] UnixTimeMs& get_exclusion_end_time_ms(const Batch& batch);
   void evict_batch(const Hash& digest);
 
   Outbox& outbox_;
@@ -77,6 +80,8 @@ class CheckScheduler {
   UnixTimeMs committed_time_ms_ = 0;
   // The mempool bounds these, and ends each one.
   std::map<Hash, DeferredCheck> deferred_checks_;
+  // By validator: the committed block time until which its batches are excluded from batch verification.
+  std::vector<UnixTimeMs> exclusion_end_times_ms_;
   PendingJob open_job_;
   std::map<std::uint64_t, PendingJob> sent_jobs_;  // By number.
   std::uint64_t last_job_number_ = 0;

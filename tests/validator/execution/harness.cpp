@@ -55,7 +55,8 @@ bool Harness::run_step() {
   bool is_busy = false;
   while (deliver_oldest(executor_queue_, *executor_, durations.executor)) is_busy = true;
   add_duration(durations.executor, [&] { is_busy |= executor_->advance({}).has_value(); });
-  is_busy |= !is_batch_checker_paused && deliver_oldest(batch_checker_queue_, *batch_checker_, durations.batch_checker);
+  while (!is_batch_checker_paused && deliver_oldest(batch_checker_queue_, *batch_checker_, durations.batch_checker))
+    is_busy = true;
   is_busy |= !is_hasher_paused && deliver_oldest(hasher_queue_, *hasher_, durations.hasher);
   return is_busy && !stop_error;
 }

@@ -7,14 +7,21 @@
 
 namespace furrow::execution {
 
-// Accepts the signatures whose first byte is 1, which keeps large workloads fast.
+// Accepts the signatures whose first byte is 1, which keeps large workloads fast. The cofactored rule also accepts 2.
 class StubVerifier final : public crypto::Verifier {
  public:
   void verify_signatures(std::span<crypto::SignatureCheck> checks) const override {
-    for (crypto::SignatureCheck& check : checks) check.is_valid = check.signature->bytes[0] == 1;
+    for (crypto::SignatureCheck& check : checks)
+      check.is_valid = check.signature->bytes[0] == 1 ||
+                       (check.signature->bytes[0] == 2 && check.rule == crypto::SignatureRule::cofactored);
     checked_count += checks.size();
   }
+  [[nodiscard]] bool try_verify_batch(std::span<const crypto::SignatureCheck> checks) const override {
+    batched_count += checks.size();
+    return false;
+  }
   mutable std::size_t checked_count = 0;
+  mutable std::size_t batched_count = 0;
 };
 
 // A certificate without signatures: execution trusts its sender to have verified it.
@@ -48,7 +55,7 @@ class Harness final : public Outbox {
 
   // Delivers `message` to the executor, and nothing else.
   void deliver_message(ExecutionInput message);
-  // Runs one executor step, and then the oldest job of each worker that is not paused. Returns false if idle.
+  // Runs one executor step, then the queued checks and one hashing job, unless paused. Returns false if idle.
   bool run_step();
   void run_until_idle();
   void process_message(ExecutionInput message);

@@ -131,8 +131,10 @@ using ParallelThresholdTest = ExecutionFixture;
 
 TEST_F(ParallelThresholdTest, OnlyLargeBlocksAtAHighRateOrInABacklogUseSeveralThreads) {
   // Blocks are 250 ms apart, so the rate is that of 400 actions in a block.
+  bool has_idle_core = true;
   Harness peer = make_peer({.min_parallel_action_count = 100,
                             .min_parallel_actions_per_s = 1'600,
+                            .has_idle_core = [&] { return has_idle_core; },
                             .executor_runner = std::make_shared<ShufflingRunner>(2)});
   peer.process_message(get_history());
   const auto count_parallel_blocks = [&](std::size_t block_count, std::size_t action_count) {
@@ -149,6 +151,8 @@ TEST_F(ParallelThresholdTest, OnlyLargeBlocksAtAHighRateOrInABacklogUseSeveralTh
   EXPECT_EQ(count_parallel_blocks(1, 300), 0);
   EXPECT_EQ(count_parallel_blocks(3, 300), 2);
   EXPECT_EQ(count_parallel_blocks(1, 450), 1);
+  has_idle_core = false;
+  EXPECT_EQ(count_parallel_blocks(1, 450), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(ThreadCounts, TaskOrderTest, testing::Values(2, 5));

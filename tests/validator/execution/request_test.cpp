@@ -141,13 +141,43 @@ TEST_F(RequestTest, ChecksEd25519SignaturesOverTheChainId) {
             hash_invalid_signatures({0}));
 }
 
+TEST_F(RequestTest, AnInvalidSignatureExcludesOnlyItsAuthorFromBatchVerification) {
+  // Author i sends i + 1 requests.
+  const auto count_batched_checks = [&](bool has_invalid_signature) {
+    std::vector<Batch> batches;
+    for (PeerIndex author = 0; author < 4; ++author) {
+      std::vector requests(author + 1, make_cancel_all(get_next_time()));
+      if (has_invalid_signature && author == 2) requests[0].bytes.end()[-std::ssize(Signature{}.bytes)] = 0;
+      batches.emplace_back(BatchContent{.author = author, .requests = make_batch(requests)->requests});
+    }
+    verifier_.batched_count = 0;
+    commit_child(factory_.make_block_of_batches(tip_, batches));
+    EXPECT_EQ(list_executed_requests(validator_).size(), 4);
+    return verifier_.batched_count;
+  };
+  EXPECT_EQ(count_batched_checks(true), 10);
+  EXPECT_EQ(count_batched_checks(true), 7);
+  EXPECT_EQ(count_batched_checks(false), 7);
+}
+
+TEST_F(RequestTest, ChecksABlockOfAnEarlierRulesVersionByTheCofactorlessRule) {
+  std::vector requests{make_cancel_all(get_next_time())};
+  requests[0].bytes.end()[-std::ssize(Signature{}.bytes)] = 2;
+  FullBlock block = factory_.make_block(tip_, requests);
+  EXPECT_EQ(validator_.execute_block(block).invalid_signatures_hash, hash_invalid_signatures({}));
+  BlockContent content = *block.block;
+  content.rules_version = 2;
+  block.block = Block{content};
+  EXPECT_EQ(validator_.execute_block(block).invalid_signatures_hash, hash_invalid_signatures({0}));
+}
+
 TEST_F(RequestTest, ChecksAPreparedBatchOnceBeforeItsBlockAndEvictsItOnCommit) {
-  const FullBlock block = factory_.generate_flow_block(tip_, 3'000);
+  const FullBlock block = factory_.generate_flow_block(tip_, 30'000);
   verifier_.checked_count = 0;
   for (const Batch& batch : block.batches) validator_.process_message(PrepareBatch{batch});
-  EXPECT_GT(verifier_.checked_count, 800);
+  EXPECT_GT(verifier_.checked_count, 8'000);
   commit_child(block);
-  EXPECT_EQ(verifier_.checked_count, 1'001);
+  EXPECT_EQ(verifier_.checked_count, 10'001);
   EXPECT_EQ(validator_.get_gauge("execution_prepared_bytes"), 0);
 }
 
@@ -182,10 +212,10 @@ TEST_F(RequestTest, EvictsAPreparedBatchThatNoBlockListsAfterTheRequestLifetime)
 }
 
 TEST_F(RequestTest, LimitsPreparedBatchesWithoutChangingResults) {
-  constexpr std::int64_t kLimitBytes = 40 * kKibibyte;
+  constexpr std::int64_t kLimitBytes = 300 * kKibibyte;
   Harness peer = make_peer({.max_prepared_bytes = kLimitBytes, .max_checking_bytes = kLimitBytes});
   peer.process_message(get_history());
-  const FullBlock block = factory_.generate_flow_block(tip_, 9'000);
+  const FullBlock block = factory_.generate_flow_block(tip_, 60'000);
   peer.is_batch_checker_paused = true;
   for (const Batch& batch : block.batches) peer.process_message(PrepareBatch{batch});
   EXPECT_LE(peer.get_gauge("execution_prepared_bytes"), kLimitBytes);
