@@ -180,4 +180,13 @@ void DataLiar::send_message(Peers peers, SyncPeerMessage message) {
   context_.outbox.send_to_peers(peers, std::move(message));
 }
 
+void DataLiar::send_message(Peers peers, GatewayPeerMessage message) {
+  if (std::holds_alternative<ReceiptResponse>(message) && context_.should_lie(Behavior::false_sync_data)) {
+    if (context_.random.draw_chance(50)) return;
+    corrupt_value(message, context_.random);
+    if (!decode<GatewayPeerMessage>(encode(message))) return;
+  }
+  context_.outbox.send_to_peers(peers, std::move(message));
+}
+
 }  // namespace furrow::liar

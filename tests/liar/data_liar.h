@@ -16,6 +16,7 @@ class DataLiar {
   [[nodiscard]] bool intercept_envelope(Envelope& envelope);
   void send_message(Peers peers, MempoolPeerMessage message);
   void send_message(Peers peers, SyncPeerMessage message);
+  void send_message(Peers peers, GatewayPeerMessage message);
 
  private:
   void submit_false_orders(const Batch& batch);

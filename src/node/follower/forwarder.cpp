@@ -19,6 +19,8 @@ constexpr Duration kSilenceSuspension = 2s;
 constexpr Duration kDisagreementSuspension = 30s;
 // Submissions within this interval share a message, which keeps messages and answers below the peers' rate limits.
 constexpr Duration kSendInterval = 10ms;
+// Twice the time within which commits resume after a fault.
+constexpr Duration kStallTimeout = 10s;
 // Ids start at the start time shifted by this much, so that an answer to an earlier process matches nothing.
 constexpr int kForwardingIdShift = 20;
 
@@ -77,6 +79,10 @@ class Forwarder final : public Component<MempoolInput> {
     const std::optional<ErrorCode> refusal = find_refusal(RequestPriority::normal);
     if (reported_refusal_ != refusal) context_.outbox.send<GatewayInput>(AdmissionChanged{refusal});
     reported_refusal_ = refusal;
+    if (status_.health == ChainHealth::healthy && deadline.poll_timer(commit_time_ + kStallTimeout)) {
+      status_.health = ChainHealth::stalled;
+      context_.outbox.send<GatewayInput>(status_);
+    }
     retained_bytes_gauge_.set(static_cast<std::int64_t>(retained_bytes_));
     return deadline.get_earliest();
   }
@@ -95,7 +101,6 @@ class Forwarder final : public Component<MempoolInput> {
 
   [[nodiscard]] std::optional<ErrorCode> find_refusal(RequestPriority priority) const {
     if (!upstreams_.get_active_peer()) return upstreams_.find_refusal();
-    if (is_syncing_) return ErrorCode::syncing;
     if (disk_.is_reserve_exhausted) return ErrorCode::disk_full;
     if (priority != RequestPriority::normal) return std::nullopt;
     return disk_.is_nearly_full ? ErrorCode::disk_full : upstreams_.find_refusal();
@@ -266,10 +271,13 @@ class Forwarder final : public Component<MempoolInput> {
     auto position = forwardings_.begin();
     while (is_reviewable(position, late_send_time) && position->second.expiry_ms < header.time_ms)
       position = forget_forwarding(position);
-    context_.outbox.send<GatewayInput>(ConsensusStatus{.current_height = header.height,
-                                                       .certified_height = header.height,
-                                                       .locked_height = header.height,
-                                                       .is_recovering = false});
+    commit_time_ = now.monotonic;
+    status_ = {.current_height = header.height,
+               .certified_height = header.height,
+               .locked_height = header.height,
+               .is_recovering = false,
+               .health = ChainHealth::healthy};
+    context_.outbox.send<GatewayInput>(status_);
   }
 
   const ComponentContext context_;
@@ -286,6 +294,8 @@ class Forwarder final : public Component<MempoolInput> {
   // The forwardings that the active upstream has not answered. All are in forwardings_.
   std::set<std::uint64_t> unanswered_ids_;
   bool is_syncing_ = true;
+  ConsensusStatus status_;
+  MonotonicTime commit_time_;
   DiskStatus disk_;
   std::optional<ErrorCode> reported_refusal_ = ErrorCode::recovering;
   Metric& retained_bytes_gauge_ =

@@ -50,8 +50,7 @@ class Ingress final : public Component<IngressInput> {
     if (!limit.take_tokens(request.size(), now.monotonic)) return ErrorCode::overloaded;
     auto parsed = gateway::parse_submission(context_.chain.get_id(), std::move(request));
     if (!parsed) return parsed.error().code;
-    const Genesis& genesis = context_.chain.get_genesis();
-    if (get_expiry_ms(parsed->request.id) > now.unix_ms + genesis.max_request_lifetime_ms + genesis.max_clock_skew_ms) {
+    if (gateway::is_expiry_too_late_everywhere(context_.chain.get_genesis(), parsed->body.expiry_ms, now.unix_ms)) {
       return ErrorCode::expiry_too_late;
     }
     return *std::move(parsed);

@@ -29,10 +29,10 @@ class CommittedFrameBuilder {
   static constexpr std::size_t kMaxPageCount = 256;
 
   // Receipts must be added in page order.
-  void add_receipt(const ProvenResults& block, const RequestId& request_id, std::uint32_t page_index) {
-    if (frames_.empty() || frames_.back().pages.back().page_index != page_index) {
-      if (frames_.empty() || frames_.back().pages.size() == kMaxPageCount) frames_.push_back({block.finality});
-      frames_.back().pages.push_back(make_page_proof(*block.results, page_index));
+  void add_receipt(const FinalityProof& finality, const RequestId& request_id, const PageProof& page) {
+    if (frames_.empty() || frames_.back().pages.back().page_index != page.page_index) {
+      if (frames_.empty() || frames_.back().pages.size() == kMaxPageCount) frames_.push_back({finality});
+      frames_.back().pages.push_back(page);
     }
     frames_.back().request_ids.push_back(request_id);
   }

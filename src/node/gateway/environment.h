@@ -2,6 +2,8 @@
 
 #include "gateway/commit_clock.h"
 #include "gateway/gateway.h"
+#include "gateway/lag_monitor.h"
+#include "gateway/queries/query_barrier.h"
 #include "gateway/queries/results_reader.h"
 #include "gateway/transport/io_scheduler.h"
 #include "gateway/transport/job_queue.h"
@@ -11,6 +13,13 @@ namespace furrow::gateway {
 // What the gateway's parts share: the configuration and the validator's latest reports. For the I/O thread only; a job
 // copies the pointers that it needs.
 struct Environment {
+  // A commit normally becomes durable here one fsync after its certificate. With long rounds, one round is normal.
+  static constexpr Duration kMaxNormalLag = std::chrono::milliseconds{15};
+  // No submission waits for a state that is further behind.
+  static constexpr Duration kStaleLag = std::chrono::milliseconds{250};
+  // A node that has just been resumed knows of no later commit, so the age of the state's block must show the lag.
+  static constexpr UnixTimeMs kStaleAgeMs = 5'000;
+
   ComponentContext context;
   Options options;
   SharePointer listener_share;
@@ -26,6 +35,8 @@ struct Environment {
   SharedState state;
   std::shared_ptr<ResultsReader> results;
   std::shared_ptr<const QuorumCertificate> certificate;  // It commits `state`. Null at height 0.
+  LagMonitor lag;
+  QueryBarrier query_barrier;
   ConsensusStatus consensus;
   SyncStatus sync;
   std::optional<ErrorCode> admission_refusal = ErrorCode::recovering;
@@ -40,10 +51,32 @@ struct Environment {
     return share.can_acquire(Resource::queued_jobs, 1, options.max_queued_queries);
   }
 
+  // When `state` is abnormally far behind the chain, unless it advances.
+  [[nodiscard]] MonotonicTime get_lag_deadline() const {
+    return lag.get_deadline(std::max(kMaxNormalLag, consensus.round_time));
+  }
+
+  // A follower downloads a block only after its commit.
+  [[nodiscard]] bool needs_receipts_from_peers(MonotonicTime now) const {
+    return is_follower() || sync.is_syncing || now >= get_lag_deadline();
+  }
+
+  // Whether `state`, which is not null, is too old to refuse a request by.
+  [[nodiscard]] bool is_state_stale(Instant now) const {
+    const ExecutionHeader& header = state->get_header();
+    const bool is_old = header.height != Height{} &&
+                        now.unix_ms > header.time_ms + kStaleAgeMs + 4 * UnixTimeMs{get_genesis().block_interval_ms};
+    return is_old || sync.is_syncing || now.monotonic >= lag.get_deadline(kStaleLag);
+  }
+
   // Why `state` cannot be presented as the current state, if it cannot.
   [[nodiscard]] std::optional<ErrorCode> get_state_refusal() const {
     if (!is_open() || consensus.is_recovering) return ErrorCode::recovering;
     return sync.is_syncing ? std::optional{ErrorCode::syncing} : std::nullopt;
+  }
+
+  [[nodiscard]] bool must_delay_queries() const {
+    return !get_state_refusal() && query_barrier.get_reported_height() > get_committed_height();
   }
 
   // Why every new request of normal priority is refused, if it is. An overloaded mempool still admits some.

@@ -44,9 +44,12 @@ bool MessageHandler::handle_next_part(const SharedClient& client, ClientFrame& f
   bool is_finished = true;
   if (!client->is_open()) return is_finished;
   std::visit(
-      Overloaded{[&](SubmitFrame& submit) { is_finished = tracker_.submit_requests(client, submit, progress); },
+      Overloaded{[&](SubmitFrame& submit) {
+                   is_finished = submitter_.submit_requests(client, submit, progress, read_clocks());
+                 },
                  [&](const WatchFrame& watch) {
-                   tracker_.watch_requests(client, progress.take_part(std::span{watch.request_ids}));
+                   tracker_.watch_requests(client, progress.take_part(std::span{watch.request_ids}),
+                                           read_unix_time_ms());
                    is_finished = progress.next_index == watch.request_ids.size();
                  },
                  [&](const SubscribeFrame& subscribe) { streams_.add_subscription(client, subscribe); },

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/requests/request_tracker.h"
+#include "gateway/requests/request_submitter.h"
 #include "gateway/streams/stream_hub.h"
 #include "gateway/transport/server.h"
 
@@ -10,8 +10,8 @@ namespace furrow::gateway {
 // thread only.
 class MessageHandler {
  public:
-  MessageHandler(Environment& environment, RequestTracker& tracker, StreamHub& streams)
-      : environment_{environment}, tracker_{tracker}, streams_{streams} {}
+  MessageHandler(Environment& environment, RequestSubmitter& submitter, RequestTracker& tracker, StreamHub& streams)
+      : environment_{environment}, submitter_{submitter}, tracker_{tracker}, streams_{streams} {}
 
   // As ServerHandlers::handle_message.
   void handle_message(const ClientMessage& message, std::function<void()> finish);
@@ -22,6 +22,7 @@ class MessageHandler {
   bool handle_next_part(const SharedClient& client, ClientFrame& frame, FrameProgress& progress);
 
   Environment& environment_;
+  RequestSubmitter& submitter_;
   RequestTracker& tracker_;
   StreamHub& streams_;
 };

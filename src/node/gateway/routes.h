@@ -7,20 +7,22 @@
 namespace furrow::gateway {
 
 class PipelineMonitor;
+class RequestMetrics;
+class RequestSubmitter;
 class RequestTracker;
 
-void add_request_routes(Router& router, Environment& environment, RequestTracker& tracker);
+void add_request_routes(Router& router, Environment& environment, RequestSubmitter& submitter, RequestTracker& tracker);
 void add_account_routes(Router& router, Environment& environment);
 void add_order_routes(Router& router, Environment& environment);
 void add_market_routes(Router& router, Environment& environment);
 void add_history_routes(Router& router, Environment& environment);
-void add_status_routes(Router& router, const Environment& environment, const PipelineMonitor& monitor,
-                       const RequestTracker& tracker);
+void add_status_routes(Router& router, Environment& environment, const PipelineMonitor& monitor,
+                       const RequestMetrics& metrics);
 void add_page_routes(Router& router);
 // /livez and /readyz.
-void add_health_routes(Router& router, const Environment& environment, const RequestTracker& tracker);
+void add_health_routes(Router& router, const Environment& environment, const RequestSubmitter& submitter);
 void add_metrics_route(Router& router, const Environment& environment, const PipelineMonitor& monitor,
-                       const RequestTracker& tracker);
+                       const RequestSubmitter& submitter);
 
 struct HeightField {
   Height height;
@@ -61,24 +63,12 @@ struct QueryRoutes {
     router.add_route<Parameters>(
         "GET", pattern, [*this, answer_query](Parameters parameters, const HttpRequest& request, Responder respond) {
           queue_query(
-              request.share, [=](const QuerySource& source) { return answer_query(source, parameters); },
-              std::move(respond));
+              request, [=](const QuerySource& source) { return answer_query(source, parameters); }, std::move(respond));
         });
   }
 
-  void queue_query(const SharePointer& share, const std::function<HttpResponse(const QuerySource&)>& query,
-                   Responder respond) const {
-    const std::optional<ErrorCode> refusal = environment.get_state_refusal();
-    if (refusal && (kind == QueryKind::current_state || !environment.is_open())) {
-      return respond(make_error_response(*refusal));
-    }
-    if (!environment.can_queue_job(*share)) return respond(make_error_response(ErrorCode::overloaded));
-    // The state is taken when the job starts, so that a waiting job retains no old version of it.
-    const auto make_work = [&current = environment, query] {
-      return std::bind_front(query, QuerySource{current.context.chain, current.state, current.results});
-    };
-    environment.queries.queue_job(share, make_work, std::move(respond));
-  }
+  using Query = std::function<HttpResponse(const QuerySource&)>;
+  void queue_query(const HttpRequest& request, const Query& query, Responder respond) const;
 };
 
 // Adapts a query of one account, so that it takes the account's key.

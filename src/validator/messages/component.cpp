@@ -11,10 +11,12 @@ void send_from_peer(Outbox& outbox, PeerIndex peer, Message& message) {
 }  // namespace
 
 void route_peer_message(Outbox& outbox, PeerIndex peer, PeerMessage message) {
-  std::visit(Overloaded{[&](ConsensusPeerMessage& body) { send_from_peer<AuthenticatorInput>(outbox, peer, body); },
-                        [&](MempoolPeerMessage& body) { send_from_peer<MempoolInput>(outbox, peer, body); },
-                        [&](SyncPeerMessage& body) { send_from_peer<SyncInput>(outbox, peer, body); }},
-             message);
+  std::visit(
+      Overloaded{[&](ConsensusPeerMessage& body) { send_from_peer<AuthenticatorInput>(outbox, peer, body); },
+                 [&](MempoolPeerMessage& body) { send_from_peer<MempoolInput>(outbox, peer, body); },
+                 [&](SyncPeerMessage& body) { send_from_peer<SyncInput>(outbox, peer, body); },
+                 [&](GatewayPeerMessage& body) { outbox.send<GatewayInput>(FromGatewayPeer{peer, std::move(body)}); }},
+      message);
 }
 
 void route_link_change(Outbox& outbox, LinkChanged change) {

@@ -48,10 +48,18 @@ struct BlockProposed {
   Block block;
 };
 
+// From the network. The content is untrusted.
+struct FromGatewayPeer {
+  PeerIndex peer = 0;
+  GatewayPeerMessage message;
+  // The runtime's count of the peer's unhandled input, which destroying the message releases.
+  std::shared_ptr<void> receive_lease;
+};
+
 // StoreCommit and StoreRestoredState come from storage; a commit is durable and readable in the history by then.
 // StoreEquivocation comes from consensus, and at start from storage for the evidence that it holds.
 using GatewayInput = std::variant<RequestsAdmitted, AdmissionChanged, ShadowExecuted, ShadowDiscarded, StateCommitted,
                                   StoreCommit, StoreRestoredState, HistoryOpened, BlockProposed, StoreEquivocation,
-                                  ConsensusStatus, SyncStatus, LinkChanged, RoundTripsMeasured>;
+                                  ConsensusStatus, SyncStatus, LinkChanged, RoundTripsMeasured, FromGatewayPeer>;
 
 }  // namespace furrow

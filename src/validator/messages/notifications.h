@@ -68,6 +68,7 @@ struct ConsensusStatus {
   bool is_stalled = false;              // Certificates have stopped forming.
   ChainHealth health = ChainHealth::no_quorum;
   Height committed_height;  // The highest that a certificate commits. Execution may be behind it.
+  Duration round_time{};    // As in ProposalScheduled.
   bool operator==(const ConsensusStatus&) const = default;
 };
 

@@ -138,7 +138,8 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
     if (is_system_key(config_, request.signer)) return {};
     const std::optional<exchange::AccountId> account = find_account_id(exchange::get_account_key(request));
     if (!account) return {exchange::RejectReason::unknown_account};
-    if (pending_cost >= allowance_) return {exchange::RejectReason::rate_limited, account, kAllowanceRetryMs};
+    if (pending_cost + exchange::get_request_cost(request) > allowance_)
+      return {exchange::RejectReason::rate_limited, account, kAllowanceRetryMs};
     return {.account = account};
   }
   std::optional<exchange::AccountId> find_account_id(const PublicKey& key) const override {
@@ -177,7 +178,7 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
   exchange::OrderId last_order_id_;
 };
 
-FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms)
+FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms, std::uint64_t uplink_bytes_per_s)
     : chain_{make_genesis(block_interval_ms)},
       header_{.block_id = chain_.get_id()},
       block_time_ms_{read_unix_time_ms() - 10'000} {
@@ -186,7 +187,7 @@ FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms)
   options.admin_port = 0;
   options.index_directory = index_directory_.get_path();
   gateway_ = *make_gateway({chain_, options.upstreams.empty() ? PeerIndex{0} : PeerIndex{kValidatorCount},
-                            get_test_signer(0), *this, *this, metrics_, 0},
+                            get_test_signer(0), *this, *this, metrics_, 0, uplink_bytes_per_s},
                            options);
   gateway_->start({});
   deliver_message(HistoryOpened{history_});
@@ -249,6 +250,36 @@ void FakeValidator::send_envelope(Envelope envelope) {
   last_priority_ = submission.entries.back().priority;
   gateway_->handle_message(RequestsAdmitted{submission.submission_id, {submission.entries.size(), mempool_refusal_}},
                            {});
+}
+
+void FakeValidator::send_to_peers(std::span<const PeerIndex> /*peers*/, PeerMessage message) {
+  const std::lock_guard lock{mutex_};
+  peer_messages_.push_back(std::get<GatewayPeerMessage>(std::move(message)));
+  peer_message_sent_.notify_one();
+}
+
+GatewayPeerMessage FakeValidator::receive_any_peer_message() {
+  std::unique_lock lock{mutex_};
+  if (!peer_message_sent_.wait_for(lock, std::chrono::seconds{60}, [this] { return !peer_messages_.empty(); })) {
+    throw std::runtime_error{"timeout while waiting for a message to a peer"};
+  }
+  GatewayPeerMessage message = std::move(peer_messages_.front());
+  peer_messages_.pop_front();
+  return message;
+}
+
+std::deque<GatewayPeerMessage> FakeValidator::take_peer_messages() {
+  const std::lock_guard lock{mutex_};
+  return std::exchange(peer_messages_, {});
+}
+
+ReceiptResponse FakeValidator::make_receipt_response(Height height) const {
+  const ProvenResults block = *history_->read_results(height);
+  ReceiptResponse response{.certificate = block.finality.certificate};
+  while (response.pages.size() < block.header.result_page_count) {
+    response.pages.push_back(make_page_proof(*block.results, response.pages.size()));
+  }
+  return response;
 }
 
 ExecutionHeader FakeValidator::append_block(const std::vector<TestReceipt>& receipts,

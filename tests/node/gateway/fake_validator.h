@@ -1,5 +1,7 @@
 #pragma once
 
+#include <condition_variable>
+#include <deque>
 #include <map>
 #include <mutex>
 
@@ -32,7 +34,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   static constexpr exchange::AccountId kTrader{7};
   static constexpr std::size_t kMarketCount = 2;
 
-  explicit FakeValidator(Options options = {}, std::uint32_t block_interval_ms = 250);
+  explicit FakeValidator(Options options = {}, std::uint32_t block_interval_ms = 250,
+                         std::uint64_t uplink_bytes_per_s = kDefaultUplinkBytesPerS);
   ~FakeValidator() override;
 
   [[nodiscard]] const Chain& get_chain() const { return chain_; }
@@ -52,6 +55,15 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   void set_mempool_refusal(std::optional<ErrorCode> refusal);
   [[nodiscard]] std::vector<RequestId> list_submitted_ids();
   [[nodiscard]] RequestPriority get_last_priority() const { return last_priority_; }
+
+  // Waits for the gateway's next message to a peer, and throws unless it is a `Message`.
+  template <typename Message>
+  [[nodiscard]] Message receive_peer_message() {
+    return std::get<Message>(receive_any_peer_message());
+  }
+  [[nodiscard]] std::deque<GatewayPeerMessage> take_peer_messages();
+  // It has every page of the block.
+  [[nodiscard]] ReceiptResponse make_receipt_response(Height height) const;
 
   // Appends a block to the chain and the history without telling the gateway. Returns its header.
   ExecutionHeader append_block(const std::vector<TestReceipt>& receipts, std::uint64_t skipped_height_count = 0);
@@ -79,7 +91,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
 
   void verify_signatures(std::span<crypto::SignatureCheck> checks) const override;
   void send_envelope(Envelope envelope) override;
-  void send_to_peers(std::span<const PeerIndex> /*peers*/, PeerMessage /*message*/) override { std::abort(); }
+  void send_to_peers(std::span<const PeerIndex> peers, PeerMessage message) override;
+  [[nodiscard]] GatewayPeerMessage receive_any_peer_message();
   void stop_validator(StopReason /*reason*/, Error /*error*/) override { std::abort(); }
   [[nodiscard]] SharedState make_state() const;
 
@@ -102,6 +115,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   std::mutex mutex_;
   std::optional<ErrorCode> mempool_refusal_;
   std::vector<RequestId> submitted_ids_;
+  std::deque<GatewayPeerMessage> peer_messages_;
+  std::condition_variable peer_message_sent_;
   std::atomic<RequestPriority> last_priority_{};
   std::unique_ptr<Gateway> gateway_;
 };

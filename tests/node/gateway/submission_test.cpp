@@ -199,6 +199,7 @@ TEST_F(SubmissionTest, FindsAResultInTheBlocksThatASnapshotSkipped) {
 
 TEST_F(SubmissionTest, CountsUndecidedRequestsAgainstTheAllowance) {
   validator.set_allowance(2);
+  validator.set_block_time_to_now();
   validator.commit_block({});
   const EncodedRequest first = submit_accepted_request();
   validator.set_mempool_refusal(ErrorCode::overloaded);

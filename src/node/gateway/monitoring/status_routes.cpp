@@ -1,6 +1,6 @@
 #include "common/clock.h"
 #include "gateway/monitoring/pipeline_monitor.h"
-#include "gateway/requests/request_tracker.h"
+#include "gateway/requests/request_submitter.h"
 #include "gateway/routes.h"
 
 namespace furrow::gateway {
@@ -10,8 +10,6 @@ using std::chrono::seconds;
 
 // The network reports round trips every second, and the mempool answers at once.
 constexpr seconds kMaxSilence{30};
-// Twice the time within which commits resume after a fault.
-constexpr seconds kMaxCommitAge{10};
 
 struct NodeStatus {
   Hash chain_id;
@@ -96,9 +94,9 @@ NodeStatus describe_status(const Environment& environment, const PipelineMonitor
           .is_follower = environment.is_follower()};
 }
 
-HealthReport check_liveness(const Environment& environment, const RequestTracker& tracker) {
+HealthReport check_liveness(const Environment& environment, const RequestSubmitter& submitter) {
   const MonotonicTime now = read_monotonic_time();
-  if (now - tracker.get_oldest_unanswered_time().value_or(now) > kMaxSilence) {
+  if (now - submitter.get_oldest_unanswered_time().value_or(now) > kMaxSilence) {
     return {false, "unresponsive", fmt::format("the mempool has not answered for over {} s", kMaxSilence.count())};
   }
   if (now - environment.last_message_time > kMaxSilence) {
@@ -107,16 +105,12 @@ HealthReport check_liveness(const Environment& environment, const RequestTracker
   return {true, std::nullopt, "the validator is responsive"};
 }
 
-HealthReport check_readiness(const Environment& environment, const RequestTracker& tracker) {
-  if (HealthReport liveness = check_liveness(environment, tracker); !liveness.ok) return liveness;
+HealthReport check_readiness(const Environment& environment, const RequestSubmitter& submitter) {
+  if (HealthReport liveness = check_liveness(environment, submitter); !liveness.ok) return liveness;
   const Instant now = read_clocks();
   std::optional<ErrorCode> code = environment.get_order_refusal(now);
   if (!code) code = environment.get_state_refusal();
-  const Duration commit_age =
-      environment.commit_clock.get_commit_age(now.monotonic).value_or(now.monotonic - environment.start_time);
-  if (!code && commit_age > kMaxCommitAge) {
-    code = ErrorCode::consensus_stalled;
-  }
+  if (!code && environment.consensus.health == ChainHealth::stalled) code = ErrorCode::consensus_stalled;
   if (!code) return {true, std::nullopt, "the validator accepts orders"};
   std::string message{describe_error(*code).message};
   if (code == ErrorCode::syncing && !environment.sync.progress.empty()) message += ": " + environment.sync.progress;
@@ -156,16 +150,30 @@ HttpResponse make_genesis_response(const Chain& chain) {
   return make_json_response(genesis);
 }
 
+// Adds a route that reports the latest commit. It waits at the query barrier, but is never refused.
+void add_commit_route(Router& router, Environment& environment, std::string_view pattern,
+                      const std::function<HttpResponse()>& make_response) {
+  router.add_route<NoParameters>(
+      "GET", pattern,
+      [&environment, make_response](NoParameters, const HttpRequest& request, const Responder& respond) {
+        if (!environment.must_delay_queries() || !environment.can_queue_job(*request.share))
+          return respond(make_response());
+        environment.query_barrier.add_query(
+            request.share, [=](bool /*has_timed_out*/) { respond(make_response()); }, request.time.monotonic);
+      });
+}
+
 }  // namespace
 
-void add_status_routes(Router& router, const Environment& environment, const PipelineMonitor& monitor,
-                       const RequestTracker& tracker) {
-  router.add_immediate_route("/v1/status", [&] { return make_json_response(describe_status(environment, monitor)); });
+void add_status_routes(Router& router, Environment& environment, const PipelineMonitor& monitor,
+                       const RequestMetrics& metrics) {
+  add_commit_route(router, environment, "/v1/status",
+                   [&] { return make_json_response(describe_status(environment, monitor)); });
   router.add_immediate_route("/v1/genesis",
                              [response = make_genesis_response(environment.context.chain)] { return response; });
   router.add_immediate_route("/v1/equivocations",
                              [&] { return make_json_response(EquivocationList{monitor.get_equivocations()}); });
-  router.add_immediate_route("/v1/finality", [&] {
+  add_commit_route(router, environment, "/v1/finality", [&] {
     if (!environment.certificate) return make_error_response(ErrorCode::not_found, "no block has committed yet");
     return make_response_at(environment.get_committed_height(), FinalityProof{{}, *environment.certificate});
   });
@@ -173,20 +181,20 @@ void add_status_routes(Router& router, const Environment& environment, const Pip
     const MonotonicTime now = read_monotonic_time();
     return make_json_response(PipelineView{describe_status(environment, monitor),
                                            monitor.list_blocks(environment.consensus), monitor.list_peers(now),
-                                           tracker.summarize_latency(now), monitor.sum_rates(now),
+                                           metrics.summarize_latency(now), monitor.sum_rates(now),
                                            monitor.list_view_changes(), monitor.list_discarded_blocks()});
   });
 }
 
-void add_health_routes(Router& router, const Environment& environment, const RequestTracker& tracker) {
-  router.add_immediate_route("/livez", [&] { return make_health_response(check_liveness(environment, tracker)); });
-  router.add_immediate_route("/readyz", [&] { return make_health_response(check_readiness(environment, tracker)); });
+void add_health_routes(Router& router, const Environment& environment, const RequestSubmitter& submitter) {
+  router.add_immediate_route("/livez", [&] { return make_health_response(check_liveness(environment, submitter)); });
+  router.add_immediate_route("/readyz", [&] { return make_health_response(check_readiness(environment, submitter)); });
 }
 
 void add_metrics_route(Router& router, const Environment& environment, const PipelineMonitor& monitor,
-                       const RequestTracker& tracker) {
+                       const RequestSubmitter& submitter) {
   router.add_immediate_route("/metrics", [&] {
-    publish_status_metrics(environment, describe_status(environment, monitor), check_readiness(environment, tracker));
+    publish_status_metrics(environment, describe_status(environment, monitor), check_readiness(environment, submitter));
     return HttpResponse{.content_type = "text/plain; version=0.0.4", .body = environment.context.metrics.render_text()};
   });
 }

@@ -3,11 +3,8 @@
 namespace furrow::gateway {
 namespace {
 
-// What one sender may put into the mempool's reserves. Its further requests have normal priority.
-constexpr std::size_t kOracleBytesPerSecond = 128 * kKibibyte;
-constexpr std::size_t kCancelBytesPerSecond = 32 * kKibibyte;
-// An account that has used that up on single cancels can still cancel all of its orders.
-constexpr std::size_t kCancelAllBytesPerSecond = kCancelBytesPerSecond + 2 * kKibibyte;
+// Every bucket of a sender refills within this time.
+constexpr Duration kCleanupInterval = std::chrono::seconds{1};
 
 bool names_one_order(const exchange::Action& action) {
   return std::holds_alternative<exchange::CancelOrder>(action) ||
@@ -49,69 +46,118 @@ RequestPriority get_max_priority(const exchange::ExchangeConfig& config, const e
   return is_oracle ? RequestPriority::oracle : RequestPriority::normal;
 }
 
-RefusalOr<AdmissionPolicy::Admission> AdmissionPolicy::admit_request(const Submission& submission, Instant now) {
+RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::admit_request(const Submission& submission,
+                                                                                    Instant now) {
   if (const auto code = check_node_and_expiry(submission, now)) return make_refusal(*code);
-  start_second(now.unix_ms);
-  const exchange::RequestBody& body = submission.body;
-  const auto known_load = loads_.find(exchange::get_account_key(body));
-  const std::size_t pending_cost = known_load == loads_.end() ? 0 : known_load->second.pending_cost;
-  const exchange::RequestAdmission verdict = environment_.state->get_exchange().check_request(
-      body, now.unix_ms, std::min<std::size_t>(pending_cost, std::numeric_limits<std::uint32_t>::max()));
-  if (verdict.refusal) return describe_refusal(verdict);
-
-  const std::optional<exchange::AccountId> account = verdict.account;
-  SenderLoad& load = loads_[account ? exchange::get_account_key(body) : body.signer];
-  const bool is_cancel_only = exchange::is_cancel_only(body);
-  const std::uint64_t limit = environment_.options.max_account_requests_per_second;
-  if (load.request_count >= (is_cancel_only ? 2 * limit : limit)) return make_refusal(ErrorCode::rate_limited);
-  const RequestPriority priority = choose_priority(submission, account, load);
-  if (priority == RequestPriority::normal && environment_.admission_refusal == ErrorCode::disk_full) {
-    return make_refusal(ErrorCode::disk_full);
+  remove_expired_entries(now.monotonic);
+  const exchange::RequestAdmission verdict = check_account(submission.body, now.unix_ms);
+  const bool is_stale = environment_.is_state_stale(now);
+  if (verdict.refusal && !is_stale) {
+    if (environment_.get_committed_height() < submission.chain_height) return std::optional<Admission>{};
+    return describe_refusal(verdict);
   }
 
-  const auto cost = static_cast<std::uint32_t>(exchange::get_request_cost(body));
-  ++load.request_count;
-  load.pending_cost += cost;
-  if (!is_cancel_only) ++load.pending_order_request_count;
-  if (priority != RequestPriority::normal) load.priority_bytes += submission.request.bytes.size();
-  return Admission{priority, account, Charge{&load, {cost, !is_cancel_only}}};
+  Share& share = *submission.client->get_share();
+  // The bridge and the oracles share an id that no account has.
+  if (!verdict.refusal)
+    share.set_account(verdict.account ? verdict.account->value : std::numeric_limits<std::uint64_t>::max());
+  // A state that is behind also approves requests that have already executed, so the limit applies to every request.
+  if ((is_stale || now.monotonic >= environment_.get_lag_deadline()) &&
+      !share.can_acquire(Resource::optimistic_bytes, submission.request.bytes.size(), kMaxOptimisticBytes)) {
+    return make_refusal(ErrorCode::syncing,
+                        "this validator is behind the chain, and too many of this client's requests have not executed");
+  }
+  if (!share.can_acquire(Resource::tracked_requests, 1, environment_.options.max_tracked_requests)) {
+    return make_refusal(ErrorCode::overloaded);
+  }
+  return charge_sender(submission, verdict, now.monotonic);
 }
 
 std::optional<ErrorCode> AdmissionPolicy::check_node_and_expiry(const Submission& submission, Instant now) const {
   const Genesis& genesis = environment_.get_genesis();
   const UnixTimeMs expiry_ms = submission.body.expiry_ms;
   if (expiry_ms - now.unix_ms < genesis.block_interval_ms) return ErrorCode::expiry_too_soon;
-  if (!is_within_lifetime(expiry_ms, now.unix_ms, genesis.max_request_lifetime_ms)) return ErrorCode::expiry_too_late;
-  // A nearly full disk has a reserve for the higher priorities.
+  if (is_expiry_too_late(genesis, expiry_ms, now.unix_ms)) return ErrorCode::expiry_too_late;
+  // A nearly full disk still admits the higher priorities.
   if (const auto refusal = environment_.get_order_refusal(now); refusal && refusal != ErrorCode::disk_full)
     return refusal;
   return submission.is_signature_valid ? std::nullopt : std::optional{ErrorCode::overloaded};
 }
 
-void AdmissionPolicy::start_second(UnixTimeMs now_ms) {
-  if (current_second_ == now_ms / 1000) return;
-  current_second_ = now_ms / 1000;
-  std::erase_if(loads_, [](const auto& entry) { return entry.second.pending_cost == 0; });
-  for (auto& [key, load] : loads_) load = {load.pending_cost, load.pending_order_request_count};
+exchange::RequestAdmission AdmissionPolicy::check_account(const exchange::RequestBody& body, UnixTimeMs now_ms) const {
+  const auto load = loads_.find(exchange::get_account_key(body));
+  const std::size_t pending_cost = load == loads_.end() ? 0 : load->second.pending_cost;
+  return environment_.state->get_exchange().check_request(
+      body, now_ms, std::min<std::size_t>(pending_cost, std::numeric_limits<std::uint32_t>::max()));
 }
 
-RequestPriority AdmissionPolicy::choose_priority(const Submission& submission,
-                                                 std::optional<exchange::AccountId> account,
-                                                 const SenderLoad& load) const {
-  const RequestPriority max_priority = get_max_priority(environment_.get_genesis().exchange, submission.body);
-  const std::size_t size_bytes = load.priority_bytes + submission.request.bytes.size();
-  if (max_priority == RequestPriority::oracle && size_bytes <= kOracleBytesPerSecond) return max_priority;
-  if (max_priority != RequestPriority::cancel || !account) return RequestPriority::normal;
-  const std::vector<exchange::Action>& cancels = submission.body.actions;
-  if (size_bytes > (std::ranges::any_of(cancels, names_one_order) ? kCancelBytesPerSecond : kCancelAllBytesPerSecond)) {
-    return RequestPriority::normal;
+RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::charge_sender(
+    const Submission& submission, const exchange::RequestAdmission& verdict, MonotonicTime now) {
+  const exchange::RequestBody& body = submission.body;
+  const double rate = environment_.options.max_account_requests_per_second;
+  const PublicKey& key = verdict.account ? exchange::get_account_key(body) : body.signer;
+  SenderLoad& load = loads_.try_emplace(key, SenderLoad{{rate, rate}}).first->second;
+  load.last_request_time = now;
+  const RequestPriority max_priority = get_max_priority(environment_.get_genesis().exchange, body);
+  const bool is_cancel_only = max_priority == RequestPriority::cancel;
+  if (!load.requests.take_tokens(1, now) && !(is_cancel_only && load.extra_cancel_requests.take_tokens(1, now))) {
+    return make_refusal(ErrorCode::rate_limited);
   }
+  const std::size_t size_bytes = submission.request.bytes.size();
+  const bool has_priority =
+      is_cancel_only ? verdict.account && try_prioritize_cancel(submission, *verdict.account, load, now)
+                     : max_priority == RequestPriority::oracle && load.oracle_bytes.take_tokens(size_bytes, now);
+  if (!has_priority && environment_.admission_refusal == ErrorCode::disk_full)
+    return make_refusal(ErrorCode::disk_full);
+
+  const auto cost = static_cast<std::uint32_t>(exchange::get_request_cost(body));
+  load.pending_cost += cost;
+  if (!is_cancel_only) ++load.pending_order_request_count;
+  Charge charge{{&load, {cost, !is_cancel_only}},
+                {submission.client->get_share(), Resource::optimistic_bytes, verdict.refusal ? size_bytes : 0},
+                size_bytes,
+                submission.chain_height};
+  return std::optional{Admission{has_priority ? max_priority : RequestPriority::normal, std::move(charge)}};
+}
+
+bool AdmissionPolicy::try_prioritize_cancel(const Submission& submission, exchange::AccountId account, SenderLoad& load,
+                                            MonotonicTime now) const {
+  const std::vector<exchange::Action>& cancels = submission.body.actions;
   const auto is_effective = [&](const exchange::Action& cancel) {
-    return has_open_target(environment_.state->get_exchange(), *account, cancel);
+    return has_open_target(environment_.state->get_exchange(), account, cancel);
   };
-  // The target can be an order that has not committed yet.
-  const bool can_remove_order = load.pending_order_request_count > 0 || std::ranges::any_of(cancels, is_effective);
-  return can_remove_order ? RequestPriority::cancel : RequestPriority::normal;
+  // The target can be an order that the state does not include yet.
+  const bool can_have_new_order =
+      load.pending_order_request_count > 0 || load.last_order_height > environment_.get_committed_height();
+  if (!can_have_new_order && std::ranges::none_of(cancels, is_effective)) return false;
+  const std::size_t size_bytes = submission.request.bytes.size();
+  return load.cancel_bytes.take_tokens(size_bytes, now) ||
+         (std::ranges::none_of(cancels, names_one_order) && load.extra_cancel_all_bytes.take_tokens(size_bytes, now));
+}
+
+void AdmissionPolicy::settle_charge(Charge charge, std::optional<Height> height, MonotonicTime now) {
+  if (height && charge.load.get_deleter().is_order_request) {
+    charge.load->last_order_height = std::max(charge.load->last_order_height, *height);
+  }
+  const bool was_useless = height ? *height <= charge.chain_height : charge.optimistic_bytes.get_amount() != 0;
+  if (!was_useless) return;
+  // A penalty beyond the client's share would take that of the others.
+  const bool is_within_share =
+      charge.optimistic_bytes.get_share().can_acquire(Resource::optimistic_bytes, 1, kMaxOptimisticBytes);
+  if (is_within_share) charge.optimistic_bytes.set_amount(charge.size_bytes);
+  if (charge.optimistic_bytes.get_amount() != 0)
+    penalties_.emplace_back(now + kWastePenalty, std::move(charge.optimistic_bytes));
+}
+
+void AdmissionPolicy::remove_expired_entries(MonotonicTime now) {
+  if (now < next_cleanup_time_) return;
+  next_cleanup_time_ = now + kCleanupInterval;
+  std::erase_if(loads_, [&](const auto& entry) {
+    const SenderLoad& load = entry.second;
+    return load.pending_cost == 0 && load.last_request_time + kCleanupInterval <= now &&
+           load.last_order_height <= environment_.get_committed_height();
+  });
+  while (!penalties_.empty() && penalties_.front().first <= now) penalties_.pop_front();
 }
 
 }  // namespace furrow::gateway

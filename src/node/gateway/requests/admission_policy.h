@@ -6,20 +6,29 @@
 
 namespace furrow::gateway {
 
-// Decides whether a new request goes to the mempool, and with which priority. It refuses what execution would skip. For
-// the I/O thread only.
+// Decides whether a new request goes to the mempool, and with which priority. It refuses what execution would skip.
+//
+// Only a state that includes every commit known at the request's arrival can tell that. If the state is a little
+// behind, the decision waits for it. If it is stale, the request is admitted optimistically, and counts against its
+// client's share of kMaxOptimisticBytes until it executes. For the I/O thread only.
 class AdmissionPolicy {
-  // What one account, or one bridge or oracle key, has sent through this node.
+  // What one account, or one key without an account, has sent through this node.
   struct SenderLoad {
+    TokenBucket requests;
+    TokenBucket extra_cancel_requests = requests;
+    // What one sender may send with a higher priority. Its further requests have normal priority.
+    TokenBucket oracle_bytes{128 * kKibibyte, 128 * kKibibyte};
+    TokenBucket cancel_bytes{32 * kKibibyte, 32 * kKibibyte};
+    // An account that has used that up on single cancels can still cancel all of its orders.
+    TokenBucket extra_cancel_all_bytes{2 * kKibibyte, 2 * kKibibyte};
+    MonotonicTime last_request_time;
+    Height last_order_height;
     // Of the undecided requests.
     std::size_t pending_cost = 0;
     std::size_t pending_order_request_count = 0;
-    // Of the current second.
-    std::uint64_t request_count = 0;
-    std::size_t priority_bytes = 0;
   };
 
-  struct ReleaseCharge {
+  struct ReleaseLoad {
     std::uint32_t cost;
     bool is_order_request;
     void operator()(SenderLoad* load) const {
@@ -29,35 +38,61 @@ class AdmissionPolicy {
   };
 
  public:
-  // Counts a request against its sender's allowance until it is destroyed, which must precede the policy's destruction.
-  using Charge = std::unique_ptr<SenderLoad, ReleaseCharge>;
+  static constexpr std::size_t kMaxOptimisticBytes = kMebibyte;
+  // A request that a current state would not have admitted counts for this long after its outcome is known.
+  static constexpr Duration kWastePenalty = std::chrono::seconds{64};
+
+  // Counts an undecided request against its sender. It must be destroyed before the policy.
+  struct Charge {
+    std::unique_ptr<SenderLoad, ReleaseLoad> load;
+    Reservation optimistic_bytes;
+    std::size_t size_bytes = 0;
+    Height chain_height;
+  };
 
   struct Admission {
     RequestPriority priority{};
-    std::optional<exchange::AccountId> account;
     Charge charge;
   };
 
   explicit AdmissionPolicy(const Environment& environment) : environment_{environment} {}
 
-  // The request's expiry is not before `now`.
-  [[nodiscard]] RefusalOr<Admission> admit_request(const Submission& submission, Instant now);
+  // The request's expiry is not before `now`. Returns no admission if the state must first reach the submission's
+  // chain_height or become stale.
+  [[nodiscard]] RefusalOr<std::optional<Admission>> admit_request(const Submission& submission, Instant now);
+  // The request executed at `height`, or never.
+  void settle_charge(Charge charge, std::optional<Height> height, MonotonicTime now);
 
  private:
-  void start_second(UnixTimeMs now_ms);
+  void remove_expired_entries(MonotonicTime now);
   [[nodiscard]] std::optional<ErrorCode> check_node_and_expiry(const Submission& submission, Instant now) const;
-  [[nodiscard]] RequestPriority choose_priority(const Submission& submission,
-                                                std::optional<exchange::AccountId> account,
-                                                const SenderLoad& load) const;
+  [[nodiscard]] exchange::RequestAdmission check_account(const exchange::RequestBody& body, UnixTimeMs now_ms) const;
+  [[nodiscard]] RefusalOr<std::optional<Admission>> charge_sender(const Submission& submission,
+                                                                  const exchange::RequestAdmission& verdict,
+                                                                  MonotonicTime now);
+  [[nodiscard]] bool try_prioritize_cancel(const Submission& submission, exchange::AccountId account, SenderLoad& load,
+                                           MonotonicTime now) const;
 
   const Environment& environment_;
-  // Only senders with an account or a system key have an entry, and only while it is not all zeros.
+  // A sender has an entry until the state includes its requests and its buckets have refilled.
   std::unordered_map<PublicKey, SenderLoad, boost::hash<PublicKey>> loads_;
-  std::uint64_t current_second_ = 0;
+  std::deque<std::pair<MonotonicTime, Reservation>> penalties_;  // With their end times.
+  MonotonicTime next_cleanup_time_;
 };
 
 // The highest priority that the request's form and signer allow.
 [[nodiscard]] RequestPriority get_max_priority(const exchange::ExchangeConfig& config,
                                                const exchange::RequestBody& request);
+
+// Whether a node whose clock reads `now_ms` refuses `expiry_ms` as too late.
+[[nodiscard]] inline bool is_expiry_too_late(const Genesis& genesis, UnixTimeMs expiry_ms, UnixTimeMs now_ms) {
+  return expiry_ms > now_ms + genesis.max_request_lifetime_ms;
+}
+
+// The same for every node whose clock is within the permitted skew of `now_ms`.
+[[nodiscard]] inline bool is_expiry_too_late_everywhere(const Genesis& genesis, UnixTimeMs expiry_ms,
+                                                        UnixTimeMs now_ms) {
+  return is_expiry_too_late(genesis, expiry_ms, now_ms + genesis.max_clock_skew_ms);
+}
 
 }  // namespace furrow::gateway

@@ -18,6 +18,8 @@ MonotonicTime round_arrival_time(MonotonicTime time) {
 RequestMetrics::RequestMetrics(MetricRegistry& registry)
     : received_count{registry.get_counter("requests_received_total", "Requests that clients submitted.")},
       expired_count{registry.get_counter("requests_expired_total", "Accepted requests that expired.")},
+      fetched_count{
+          registry.get_counter("gateway_fetched_receipts_total", "Results that were reported from a peer's proof.")},
       execute_latency{get_stage_histogram(registry, "executed")},
       accept_latency_{get_stage_histogram(registry, "accepted")},
       commit_latency_{get_stage_histogram(registry, "committed")} {

@@ -35,6 +35,7 @@ class RequestMetrics {
 
   Metric& received_count;
   Metric& expired_count;
+  Metric& fetched_count;
   DurationHistogram& execute_latency;
 
  private:

@@ -1,7 +1,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "common/clock.h"
-#include "gateway/requests/request_tracker.h"
+#include "gateway/requests/request_submitter.h"
 #include "gateway/routes.h"
 #include "gateway/transport/frame_json.h"
 
@@ -76,11 +76,11 @@ Result<Bytes> parse_body(std::string_view body) {
   return parse_signed_request(*value);
 }
 
-void submit_body(Environment& environment, RequestTracker& tracker, SubmitParameters parameters,
+void submit_body(Environment& environment, RequestSubmitter& submitter, SubmitParameters parameters,
                  const HttpRequest& request, Responder respond) {
-  auto submit_request = [&environment, &tracker, parameters, share = request.share, size_bytes = request.body.size(),
+  auto submit_request = [&environment, &submitter, parameters, share = request.share, size_bytes = request.body.size(),
                          respond = std::move(respond)](Result<Bytes> encoded) {
-    RefusalOr<Submission> submission = encoded ? tracker.parse_request(std::move(*encoded))
+    RefusalOr<Submission> submission = encoded ? submitter.parse_request(std::move(*encoded))
                                                : make_refusal(ErrorCode::malformed, encoded.error().message);
     if (!submission) {
       share->charge_invalid_input(size_bytes, read_monotonic_time());
@@ -88,7 +88,7 @@ void submit_body(Environment& environment, RequestTracker& tracker, SubmitParame
     }
     submission->client = HttpClient::create_client(environment.scheduler.get_context(), share, submission->request.id,
                                                    parameters.wait, respond);
-    tracker.submit_parsed_requests({std::move(*submission)});
+    submitter.submit_parsed_requests({std::move(*submission)}, read_clocks());
   };
   if (request.body.size() <= kMaxInlineJsonBytes) return submit_request(parse_body(request.body));
   const auto make_work = [request] {
@@ -98,20 +98,23 @@ void submit_body(Environment& environment, RequestTracker& tracker, SubmitParame
   environment.parser.queue_job(request.share, make_work, std::move(submit_request));
 }
 
+void report_request(Environment& environment, RequestTracker& tracker, RequestParameters parameters,
+                    const HttpRequest& request, Responder respond) {
+  const RequestId& request_id = parameters.request_id;
+  const SharedClient client = HttpClient::create_client(environment.scheduler.get_context(), request.share, request_id,
+                                                        parameters.wait, std::move(respond));
+  if (parameters.wait) return tracker.watch_requests(client, {&request_id, 1}, request.time.unix_ms);
+  tracker.report_status(client, request_id, request.time.unix_ms);
+}
+
 }  // namespace
 
-void add_request_routes(Router& router, Environment& environment, RequestTracker& tracker) {
+void add_request_routes(Router& router, Environment& environment, RequestSubmitter& submitter,
+                        RequestTracker& tracker) {
   router.add_route<SubmitParameters>("POST", "/v1/requests",
-                                     std::bind_front(submit_body, std::ref(environment), std::ref(tracker)));
+                                     std::bind_front(submit_body, std::ref(environment), std::ref(submitter)));
   router.add_route<RequestParameters>("GET", "/v1/requests/{request_id}",
-                                      [&](RequestParameters parameters, const HttpRequest& request, Responder respond) {
-                                        const RequestId& request_id = parameters.request_id;
-                                        const SharedClient client = HttpClient::create_client(
-                                            environment.scheduler.get_context(), request.share, request_id,
-                                            parameters.wait, std::move(respond));
-                                        if (parameters.wait) return tracker.watch_requests(client, {&request_id, 1});
-                                        tracker.report_status(client, request_id);
-                                      });
+                                      std::bind_front(report_request, std::ref(environment), std::ref(tracker)));
 }
 
 }  // namespace furrow::gateway

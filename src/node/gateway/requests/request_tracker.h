@@ -4,59 +4,52 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
+#include "gateway/committed_frames.h"
 #include "gateway/pending_blocks.h"
 #include "gateway/requests/admission_policy.h"
-#include "gateway/requests/lookup_scheduler.h"
-#include "gateway/requests/request_metrics.h"
-#include "gateway/requests/request_verifier.h"
+#include "gateway/requests/proven_requests.h"
+#include "gateway/requests/replies.h"
 
 namespace furrow::gateway {
 
-// How much of a frame's list has been handled.
-struct FrameProgress {
-  static constexpr std::size_t kPartLength = 256;
-  std::size_t next_index = 0;
-  std::size_t malformed_count = 0;
-
-  template <typename T>
-  [[nodiscard]] std::span<T> take_part(std::span<T> elements) {
-    const std::span<T> part = elements.subspan(next_index, std::min(kPartLength, elements.size() - next_index));
-    next_index += part.size();
-    return part;
-  }
-};
-
-// Takes each request from its submission to its final status. For the I/O thread only.
+// Knows which clients wait for each undecided request, and tells them its statuses. For the I/O thread only.
 //
-// Invariant: a tracked request has not executed at or below the committed height. The state's duplicate filter
+// Invariant: a tracked request has not executed at or below this node's committed height. The state's duplicate filter
 // establishes it when tracking starts, and each committed block is searched afterwards. That makes `expired` safe to
-// report as soon as the committed time passes the request's expiry.
+// report as soon as the time of that height passes the request's expiry, however far the chain is ahead.
 class RequestTracker {
  public:
-  RequestTracker(Environment& environment, PendingBlocks& pending_blocks, JobRunner verifier_runner);
+  RequestTracker(const Environment& environment, PendingBlocks& pending_blocks, AdmissionPolicy& policy,
+                 LookupScheduler& lookups, RequestMetrics& metrics);
 
-  // Submits the next part of `frame`, and returns whether that was the last.
-  [[nodiscard]] bool submit_requests(const SharedClient& client, SubmitFrame& frame, FrameProgress& progress);
-  // The two halves of submit_requests. The caller sets Submission::client in between.
-  [[nodiscard]] RefusalOr<Submission> parse_request(Bytes encoded_request);
-  void submit_parsed_requests(std::vector<Submission> submissions);
-  // Reports the final statuses when they are known.
-  void watch_requests(const SharedClient& client, std::span<const RequestId> request_ids);
+  // Reports the final status when it is known.
+  void watch_request(const SharedClient& client, const RequestId& request_id, UnixTimeMs now_ms,
+                     ClientReplies& replies);
+  void watch_requests(const SharedClient& client, std::span<const RequestId> request_ids, UnixTimeMs now_ms);
   // Reports the present status.
-  void report_status(const SharedClient& client, const RequestId& request_id);
+  void report_status(const SharedClient& client, const RequestId& request_id, UnixTimeMs now_ms);
 
-  void handle_admission(const RequestsAdmitted& admitted);
-  void handle_shadow_block(const ShadowExecuted& block);
-  void handle_committed_block(const ProvenResults& block);
+  // If the request is decided or has been submitted here, arranges its answer and returns true.
+  [[nodiscard]] bool try_answer_resend(const Submission& submission, UnixTimeMs now_ms, ClientReplies& replies);
+  // The request goes to the mempool, whose answer handle_admission() brings.
+  void add_submission(const Submission& submission, AdmissionPolicy::Charge charge);
+  void handle_admission(std::span<const RequestId> request_ids, const RequestsAdmitted& admitted, MonotonicTime now);
+
+  void handle_shadow_block(const ShadowExecuted& block, MonotonicTime now);
+  void handle_committed_block(const ProvenResults& block, MonotonicTime now);
+  // `response` has been verified, and is of the block at `height`.
+  void handle_fetched_receipts(const ReceiptResponse& response, Height height, MonotonicTime now);
   // The committed state was replaced, so blocks were not searched.
-  void handle_restored_state();
+  void handle_restored_state(MonotonicTime now);
 
-  [[nodiscard]] LatencySummary summarize_latency(MonotonicTime now) const { return metrics_.summarize_latency(now); }
-  // When the oldest submission that the mempool has not answered was sent.
-  [[nodiscard]] std::optional<MonotonicTime> get_oldest_unanswered_time() const;
+  [[nodiscard]] bool is_empty() const { return requests_.empty(); }
+  [[nodiscard]] bool is_tracked(const RequestId& request_id) const { return requests_.contains(request_id); }
+  // While `is_fetching`, successive calls return each request once whose receipt a peer should be asked for.
+  [[nodiscard]] std::vector<RequestId> take_ids_to_fetch(bool is_fetching);
 
  private:
   enum class Stage : std::uint8_t { watched, submitted, accepted };
+  enum class Fetch : std::uint8_t { disabled, enabled, started };
 
   struct Waiter {
     SharedClient client;
@@ -68,66 +61,53 @@ class RequestTracker {
     [[nodiscard]] bool is_closed() const { return !client->is_open(); }
   };
 
-  // Clients choose the ids that they watch, so the hash is seeded and covers the whole id.
-  struct RequestIdHash {
-    std::uint64_t seed = 0;
-    std::size_t operator()(const RequestId& request_id) const;
-  };
-
   using Expiries = std::multimap<UnixTimeMs, RequestId>;
 
   struct TrackedRequest {
     boost::container::small_vector<Waiter, 1> waiters;
     Expiries::iterator expiry;
-    AdmissionPolicy::Charge charge;
+    std::optional<AdmissionPolicy::Charge> charge;  // Absent at Stage::watched.
     MonotonicTime arrival_time;
     Stage stage = Stage::watched;
+    Fetch fetch = Fetch::disabled;
     bool has_executed = false;  // In a shadow state.
   };
 
   using Requests = boost::unordered_flat_map<RequestId, TrackedRequest, RequestIdHash>;
 
-  struct UnansweredSubmission {
-    MonotonicTime send_time;
-    std::vector<RequestId> request_ids;
+  // What the receipts of one block resolve.
+  struct Commits {
+    const FinalityProof& finality;
+    Height height;
+    MonotonicTime time;
+    std::map<SharedClient, CommittedFrameBuilder> builders;
+    RequestsCommitted submitted;
   };
 
-  // Statuses that are decided together are sent as one frame per client and status.
-  struct ClientReplies {
-    AcceptedFrame accepted;
-    ExpiredFrame expired;
-    UnknownFrame unknown;
-    std::vector<RefusedFrame> refused;
-    std::vector<DecidedRequest> lookups;
-
-    void add_refusal(const RequestId& request_id, RefusedFrame refusal);
-  };
-  using Replies = std::map<SharedClient, ClientReplies>;
-
-  void admit_submissions(std::span<Submission> submissions);
-  // Returns a priority if the request must be sent to the mempool.
-  std::optional<RequestPriority> admit_submission(const Submission& submission, Instant now, ClientReplies& replies);
-  [[nodiscard]] RefusalOr<RequestPriority> admit_new_request(const Submission& submission, Instant now);
   [[nodiscard]] std::optional<DecidedRequest> find_decision(const RequestId& request_id) const;
   [[nodiscard]] bool can_add_waiter(const RequestId& request_id, const SharedClient& client, bool is_watcher) const;
-  Waiter& add_waiter(const RequestId& request_id, const SharedClient& client);
-  void apply_admission(const RequestId& request_id, std::optional<ErrorCode> refusal, MonotonicTime now,
+  Requests::iterator track_request(const RequestId& request_id);
+  static Waiter& add_waiter(TrackedRequest& request, const SharedClient& client);
+  void enable_fetch(Requests::value_type& tracked);
+  void apply_admission(Requests::iterator tracked, std::optional<ErrorCode> refusal, MonotonicTime now,
                        Replies& replies);
-  void erase_request(Requests::iterator tracked);
-  void expire_requests(UnixTimeMs committed_time_ms);
-  void send_replies(Replies replies);
+  void commit_request(Requests::iterator tracked, const PageProof& page, Commits& commits);
+  void send_commits(Commits commits);
+  void expire_requests(UnixTimeMs committed_time_ms, MonotonicTime now);
+  // `height` is absent if the request is not known to have executed.
+  void finish_request(Requests::iterator tracked, std::optional<Height> height, MonotonicTime now);
 
-  Environment& environment_;
+  const Environment& environment_;
   PendingBlocks& pending_blocks_;
-  RequestMetrics metrics_;
-  LookupScheduler lookups_;
-  RequestVerifier verifier_;
+  AdmissionPolicy& policy_;
+  LookupScheduler& lookups_;
+  RequestMetrics& metrics_;
 
-  AdmissionPolicy policy_;
   Requests requests_;
   Expiries expiries_;  // One entry for each of requests_.
-  std::map<std::uint64_t, UnansweredSubmission> unanswered_submissions_;
-  std::uint64_t last_submission_id_ = 0;
+  ProvenRequests proven_requests_;
+  bool is_fetching_ = false;
+  std::vector<RequestId> ids_to_fetch_;
 };
 
 }  // namespace furrow::gateway

@@ -92,7 +92,7 @@ void ResultLookup::collect_receipts(const ProvenResults& block, std::vector<Serv
   CommittedFrameBuilder builder;
   for_each_receipt(block.results->pages, [&](const Receipt& receipt, std::uint32_t page_index) {
     if (receipt.request_id && unresolved_ids_.erase(*receipt.request_id) != 0) {
-      builder.add_receipt(block, *receipt.request_id, page_index);
+      builder.add_receipt(block.finality, *receipt.request_id, make_page_proof(*block.results, page_index));
     }
   });
   std::ranges::move(builder.take_frames(), std::back_inserter(frames));

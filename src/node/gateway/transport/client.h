@@ -33,14 +33,15 @@ using SharedFrame = std::shared_ptr<OutgoingFrame>;
   return outgoing;
 }
 
-// The receiver of frames: a WebSocket connection, or an HTTP request that awaits its response. For the I/O thread only.
-// It can outlive its connection, and then discards frames. No call re-enters the caller.
+// The receiver of frames: a WebSocket connection, an HTTP request that awaits its response, or a peer. For the I/O
+// thread only. It can outlive its connection, and then discards frames. No call re-enters the caller.
 class Client {
  public:
   explicit Client(SharePointer share) : share_{std::move(share)} {}
   virtual ~Client() = default;
 
   [[nodiscard]] virtual bool is_open() const = 0;
+  [[nodiscard]] virtual bool is_peer() const { return false; }
   [[nodiscard]] virtual FrameFormat get_format() const = 0;
   virtual void send_shared_frame(OutgoingFrame& frame) = 0;
   // Whether the unsent output is small.

@@ -27,6 +27,7 @@ struct HttpRequest {
   std::string target;
   std::string body;
   SharePointer share;  // Of the connection.
+  Instant time;
 };
 
 [[nodiscard]] HttpResponse make_frame_response(const ServerFrame& frame);

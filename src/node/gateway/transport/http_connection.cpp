@@ -5,6 +5,7 @@
 #include <boost/beast/http/write.hpp>
 #include <boost/beast/websocket/rfc6455.hpp>
 
+#include "common/clock.h"
 #include "gateway/transport/connection.h"
 
 namespace furrow::gateway {
@@ -89,9 +90,9 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
     };
     if (request.method() == http::verb::options) return respond({.content_type = "text/plain"});  // A CORS preflight.
     if (is_head_request_) request.method(http::verb::get);
-    get_server()->handlers.handle_request(
-        {std::string{request.method_string()}, std::string{request.target()}, std::move(request.body()), get_share()},
-        respond);
+    get_server()->handlers.handle_request({std::string{request.method_string()}, std::string{request.target()},
+                                           std::move(request.body()), get_share(), read_clocks()},
+                                          respond);
   }
 
   void handle_read_error(beast::error_code error) {

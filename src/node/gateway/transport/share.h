@@ -18,6 +18,7 @@ enum class Resource : std::uint8_t {
   input_bytes,
   output_bytes,
   unverified_bytes,
+  optimistic_bytes,
   tracked_requests,
   lookup_requests,
   queued_jobs,
@@ -135,6 +136,7 @@ class Reservation {
     if (amount != amount_) share_->add_usage(resource_, static_cast<std::int64_t>(amount - amount_));
     amount_ = amount;
   }
+  [[nodiscard]] const Share& get_share() const { return *share_; }
   [[nodiscard]] std::size_t get_amount() const { return amount_; }
 
  private:

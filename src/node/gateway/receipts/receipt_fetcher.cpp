@@ -1,0 +1,185 @@
+#include "gateway/receipts/receipt_fetcher.h"
+
+#include "common/log.h"
+
+namespace furrow::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Requests share a message for this long. It is less than a commit takes, so it delays no result.
+constexpr Duration kSendInterval = 8ms;
+// About twice the time that a request takes to commit.
+constexpr int kRetryRoundCount = 12;
+constexpr Duration kMinRetryTimeout = 100ms;
+constexpr Duration kRefusalSuspension = 250ms;
+constexpr Duration kInvalidProofSuspension = 60s;
+// The nearest of this many random peers is chosen.
+constexpr std::size_t kCandidateCount = 4;
+
+void append_ids(std::span<const RequestId> request_ids, ReceiptRequest& request) {
+  const std::span part =
+      request_ids.first(std::min(request_ids.size(), ReceiptRequest::kMaxCount - request.request_ids.size()));
+  request.request_ids.insert(request.request_ids.end(), part.begin(), part.end());
+}
+
+}  // namespace
+
+ReceiptFetcher::ReceiptFetcher(const ComponentContext& context, std::function<bool(const RequestId&)> is_awaited)
+    : context_{context},
+      is_awaited_{std::move(is_awaited)},
+      links_{context.chain},
+      generator_{derive_secret(context.random_seed, "receipt peers")},
+      peers_(context.chain.get_validator_count()),
+      retry_count_{context.metrics.get_counter("gateway_receipt_retries_total",
+                                               "Overdue receipts that another peer was asked for.")},
+      invalid_response_count_{context.metrics.get_counter("gateway_invalid_receipt_responses_total",
+                                                          "Peers' receipts whose proofs did not verify.")} {}
+
+void ReceiptFetcher::add_requests(std::span<const RequestId> request_ids) {
+  unsent_ids_.insert(unsent_ids_.end(), request_ids.begin(), request_ids.end());
+}
+
+std::optional<ExecutionHeader> ReceiptFetcher::verify_response(PeerIndex peer, const ReceiptResponse& response,
+                                                               MonotonicTime now) {
+  if (!context_.chain.is_validator(peer)) return std::nullopt;
+  Peer& sender = peers_[peer];
+  if ((peer != primary_ && !sender.is_backup) || sender.useless_bytes.is_in_debt(now)) return std::nullopt;
+  if (!has_awaited_receipt(response)) {
+    sender.useless_bytes.charge_tokens(response.estimate_size_bytes(), now);
+    return std::nullopt;
+  }
+  const Result<ExecutionHeader> header = verify_proofs(response);
+  if (!header) {
+    log_message(LogLevel::warning, "{} sent an invalid receipt: {}", context_.chain.get_genesis().validators[peer].name,
+                header.error().message);
+    invalid_response_count_.add();
+    suspend_peer(peer, now + kInvalidProofSuspension);
+    return std::nullopt;
+  }
+  if (peer != primary_) set_primary(peer);
+  return *header;
+}
+
+bool ReceiptFetcher::has_awaited_receipt(const ReceiptResponse& response) const {
+  return std::ranges::any_of(response.pages, [this](const PageProof& proof) {
+    bool is_found = false;
+    for_each_encoded<Receipt>(proof.page, [&](const Receipt& receipt) {
+      is_found = is_found || (receipt.request_id && is_awaited_(*receipt.request_id));
+    });
+    return is_found;
+  });
+}
+
+Result<ExecutionHeader> ReceiptFetcher::verify_proofs(const ReceiptResponse& response) {
+  Result<ExecutionHeader> header = verify_header_chain({response.headers, response.certificate});
+  if (!header) return header;
+  if (std::ranges::adjacent_find(response.pages, std::greater_equal{}, &PageProof::page_index) !=
+      response.pages.end()) {
+    return make_error("the page indexes of height {} do not ascend", header->height);
+  }
+  for (const PageProof& page : response.pages) FURROW_RETURN_IF_ERROR(verify_page(*header, page));
+  if (response.certificate != verified_certificate_) {
+    FURROW_RETURN_IF_ERROR(verify_certificate(context_.chain, context_.verifier, response.certificate));
+    verified_certificate_ = response.certificate;
+  }
+  return header;
+}
+
+void ReceiptFetcher::handle_refusal(PeerIndex peer, MonotonicTime now) {
+  if (context_.chain.is_validator(peer)) suspend_peer(peer, now + kRefusalSuspension);
+}
+
+// A peer forgets what it was asked over an earlier link.
+void ReceiptFetcher::handle_link_change(LinkChanged change) {
+  links_.apply_change(change);
+  if (context_.chain.is_validator(change.peer)) suspend_peer(change.peer, MonotonicTime::min());
+}
+
+void ReceiptFetcher::suspend_peer(PeerIndex peer, MonotonicTime end_time) {
+  peers_[peer].suspension_end_time = std::max(peers_[peer].suspension_end_time, end_time);
+  peers_[peer].is_backup = false;
+  if (peer == backup_) backup_.reset();
+  if (peer == primary_) set_primary(std::nullopt);
+}
+
+void ReceiptFetcher::set_primary(std::optional<PeerIndex> peer) {
+  primary_ = peer;
+  is_primary_new_ = true;
+  backup_.reset();
+  for (Peer& other : peers_) other.is_backup = false;
+}
+
+std::optional<PeerIndex> ReceiptFetcher::choose_peer(NextDeadline& deadline) {
+  std::vector<PeerIndex> usable_peers = links_.get_connected_peers();
+  std::erase_if(usable_peers, [&](PeerIndex peer) {
+    return peer == primary_ || !deadline.poll_timer(peers_[peer].suspension_end_time);
+  });
+  if (usable_peers.empty()) return std::nullopt;
+  std::ranges::shuffle(usable_peers, generator_);
+  usable_peers.resize(std::min(usable_peers.size(), kCandidateCount));
+  return std::ranges::min(usable_peers, {}, [this](PeerIndex peer) { return links_.get_round_trip(peer); });
+}
+
+void ReceiptFetcher::remove_resolved(std::vector<RequestId>& request_ids) const {
+  std::erase_if(request_ids, [this](const RequestId& request_id) { return !is_awaited_(request_id); });
+}
+
+void ReceiptFetcher::advance(Duration round_time, UnixTimeMs now_ms, NextDeadline& deadline) {
+  const bool has_due_group = !groups_.empty() && (is_primary_new_ || deadline.poll_timer(groups_.begin()->first));
+  if ((unsent_ids_.empty() && !has_due_group) || !deadline.consume_period(next_send_time_, kSendInterval)) return;
+  const Duration timeout =
+      std::max(kMinRetryTimeout, kRetryRoundCount * std::max(round_time, context_.chain.get_min_block_interval()));
+  if (!primary_) set_primary(choose_peer(deadline));
+  if (primary_ && is_primary_new_) resend_groups();
+  send_new_requests(timeout, deadline);
+  retry_overdue_groups(timeout, now_ms, deadline);
+}
+
+// What does not fit one message waits for its retry.
+void ReceiptFetcher::resend_groups() {
+  is_primary_new_ = false;
+  ReceiptRequest request;
+  for (auto& [retry_time, group] : groups_) {
+    if (request.request_ids.size() == ReceiptRequest::kMaxCount) break;
+    remove_resolved(group.request_ids);
+    append_ids(group.request_ids, request);
+  }
+  if (!request.request_ids.empty()) context_.outbox.send_to_peer(*primary_, std::move(request));
+}
+
+void ReceiptFetcher::send_new_requests(Duration timeout, NextDeadline& deadline) {
+  ReceiptRequest request;
+  append_ids(unsent_ids_, request);
+  unsent_ids_.erase(unsent_ids_.begin(), unsent_ids_.begin() + std::ssize(request.request_ids));
+  remove_resolved(request.request_ids);
+  if (request.request_ids.empty()) return;
+  groups_.emplace(deadline.get_now() + timeout, Group{request.request_ids, timeout});
+  if (primary_) context_.outbox.send_to_peer(*primary_, std::move(request));
+}
+
+void ReceiptFetcher::retry_overdue_groups(Duration timeout, UnixTimeMs now_ms, NextDeadline& deadline) {
+  const MonotonicTime now = deadline.get_now();
+  ReceiptRequest request;
+  while (!groups_.empty() && groups_.begin()->first <= now && request.request_ids.size() < ReceiptRequest::kMaxCount) {
+    Group group = std::move(groups_.extract(groups_.begin()).mapped());
+    remove_resolved(group.request_ids);
+    append_ids(group.request_ids, request);
+    // Peers do not search their history for expired requests.
+    std::erase_if(group.request_ids, [&](const RequestId& request_id) { return get_expiry_ms(request_id) < now_ms; });
+    group.timeout *= 2;
+    const MonotonicTime retry_time = now + group.timeout;
+    if (!group.request_ids.empty()) groups_.emplace(retry_time, std::move(group));
+  }
+  if (request.request_ids.empty()) return;
+  if (!backup_ || now >= next_backup_time_) {
+    backup_ = choose_peer(deadline);
+    next_backup_time_ = now + timeout;
+  }
+  if (!backup_) return;
+  peers_[*backup_].is_backup = true;
+  retry_count_.add(std::ssize(request.request_ids));
+  context_.outbox.send_to_peer(*backup_, std::move(request));
+}
+
+}  // namespace furrow::gateway

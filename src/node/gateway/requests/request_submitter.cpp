@@ -1,0 +1,160 @@
+#include "gateway/requests/request_submitter.h"
+
+#include "common/assert.h"
+
+namespace furrow::gateway {
+namespace {
+
+// A frame of empty requests must not produce a reply per byte.
+constexpr std::size_t kMaxMalformedRequestsPerFrame = 256;
+
+std::pair<const Share*, PublicKey> get_deferral_key(const Submission& submission) {
+  return {submission.client->get_share().get(), exchange::get_account_key(submission.body)};
+}
+
+}  // namespace
+
+bool RequestSubmitter::submit_requests(const SharedClient& client, SubmitFrame& frame, FrameProgress& progress,
+                                       Instant now) {
+  std::vector<Submission> submissions;
+  const std::span<Bytes> part = progress.take_part(std::span{frame.requests});
+  submissions.reserve(part.size());
+  for (Bytes& request : part) {
+    const auto index = &request - frame.requests.data();
+    const std::size_t size_bytes = request.size();
+    RefusalOr<Submission> submission = parse_request(std::move(request));
+    if (submission) {
+      submission->client = client;
+      submission->send_pending_results = frame.send_pending_results;
+      submissions.push_back(std::move(*submission));
+      continue;
+    }
+    client->get_share()->charge_invalid_input(size_bytes, now.monotonic);
+    RefusedFrame refusal = submission.error();
+    refusal.message = fmt::format("requests[{}]: {}", index, refusal.message);
+    const bool is_last_refusal = ++progress.malformed_count == kMaxMalformedRequestsPerFrame;
+    if (is_last_refusal) refusal.message += "; the rest of the frame is ignored";
+    client->send_frame(std::move(refusal));
+    if (is_last_refusal) break;
+  }
+  submit_parsed_requests(std::move(submissions), now);
+  return progress.next_index == frame.requests.size() || progress.malformed_count == kMaxMalformedRequestsPerFrame;
+}
+
+RefusalOr<Submission> RequestSubmitter::parse_request(Bytes encoded_request) {
+  metrics_.received_count.add();
+  RefusalOr<Submission> submission = parse_submission(environment_.context.chain.get_id(), std::move(encoded_request));
+  if (!submission) metrics_.count_refusal(submission.error().code);
+  return submission;
+}
+
+void RequestSubmitter::submit_parsed_requests(std::vector<Submission> submissions, Instant now) {
+  if (submissions.empty()) return;
+  for (Submission& submission : submissions) {
+    submission.arrival_time = now.monotonic;
+    submission.chain_height = environment_.lag.get_chain_height();
+  }
+  // Without a signature check nothing is admitted, but a resend still gets its result, which is public.
+  if (verifier_.is_overloaded(submissions)) return admit_submissions(submissions, now);
+  verifier_.queue_submissions(std::move(submissions));
+}
+
+void RequestSubmitter::admit_submissions(std::span<Submission> submissions, Instant now) {
+  Replies replies;
+  SubmitRequests message;
+  UnansweredSubmission unanswered{now.monotonic};
+  message.entries.reserve(submissions.size());
+  unanswered.request_ids.reserve(submissions.size());
+  for (Submission& submission : submissions) {
+    const std::optional<RequestPriority> priority = admit_submission(submission, now, replies[submission.client]);
+    if (!priority) continue;
+    unanswered.request_ids.push_back(submission.request.id);
+    message.entries.push_back({.request = std::move(submission.request), .priority = *priority});
+  }
+  if (!message.entries.empty()) {
+    message.submission_id = ++last_submission_id_;
+    unanswered_submissions_.emplace(message.submission_id, std::move(unanswered));
+    environment_.context.outbox.send<MempoolInput>(std::move(message));
+  }
+  send_replies(std::move(replies), lookups_, metrics_);
+}
+
+std::optional<RequestPriority> RequestSubmitter::admit_submission(Submission& submission, Instant now,
+                                                                  ClientReplies& replies) {
+  const RequestId& request_id = submission.request.id;
+  const auto refuse_request = [&](RefusedFrame refusal) {
+    if (refusal.code == ErrorCode::invalid_signature || refusal.code == ErrorCode::unknown_account) {
+      submission.client->get_share()->charge_invalid_input(submission.request.bytes.size(), now.monotonic);
+    }
+    replies.add_refusal(request_id, std::move(refusal));
+    return std::nullopt;
+  };
+  if (submission.is_signature_valid == false) return refuse_request(make_refusal(ErrorCode::invalid_signature));
+  if (!environment_.is_open()) return refuse_request(make_refusal(ErrorCode::recovering));
+  if (tracker_.try_answer_resend(submission, now.unix_ms, replies)) return std::nullopt;
+  // A wrong clock cannot judge the expiry.
+  if (environment_.commit_clock.is_skewed(now)) return refuse_request(make_refusal(ErrorCode::clock_skew));
+  if (get_expiry_ms(request_id) >= now.unix_ms) {
+    const RefusalOr<std::optional<RequestPriority>> priority = admit_new_request(submission, now);
+    return priority ? *priority : refuse_request(priority.error());
+  }
+
+  // A request that has just expired may be in an uncommitted block, so the next commits decide it.
+  if (environment_.get_order_refusal(now)) {
+    replies.unknown.request_ids.push_back(request_id);
+  } else {
+    tracker_.watch_request(submission.client, request_id, now.unix_ms, replies);
+  }
+  return std::nullopt;
+}
+
+RefusalOr<std::optional<RequestPriority>> RequestSubmitter::admit_new_request(Submission& submission, Instant now) {
+  RefusalOr<std::optional<AdmissionPolicy::Admission>> verdict = std::optional<AdmissionPolicy::Admission>{};
+  if (!deferred_accounts_.contains(get_deferral_key(submission))) verdict = policy_.admit_request(submission, now);
+  if (!verdict) return verdict.error();
+  if (std::optional<AdmissionPolicy::Admission>& admission = *verdict) {
+    tracker_.add_submission(submission, std::move(admission->charge));
+    return std::optional{admission->priority};
+  }
+  if (!try_defer_submission(submission)) return make_refusal(ErrorCode::overloaded);
+  return std::optional<RequestPriority>{};
+}
+
+bool RequestSubmitter::try_defer_submission(Submission& submission) {
+  const SharePointer& share = submission.client->get_share();
+  const std::size_t size_bytes = get_memory_size({&submission, 1});
+  if (!share->can_acquire(Resource::unverified_bytes, size_bytes, environment_.options.max_unverified_bytes))
+    return false;
+  const auto [account, is_new] = deferred_accounts_.try_emplace(get_deferral_key(submission));
+  if (is_new) deferred_heights_.emplace(submission.chain_height, account);
+  account->second.reservations.emplace_back(share, Resource::unverified_bytes, size_bytes);
+  account->second.submissions.push_back(std::move(submission));
+  return true;
+}
+
+void RequestSubmitter::advance(Instant now, NextDeadline& deadline) {
+  if (deferred_heights_.empty()) return;
+  const bool is_stale = environment_.is_state_stale(now);
+  std::vector<Submission> submissions;
+  while (!deferred_heights_.empty() &&
+         (is_stale || deferred_heights_.begin()->first <= environment_.get_committed_height())) {
+    const auto account = deferred_accounts_.extract(deferred_heights_.extract(deferred_heights_.begin()).mapped());
+    std::ranges::move(account.mapped().submissions, std::back_inserter(submissions));
+  }
+  if (!submissions.empty()) admit_submissions(submissions, now);
+  deadline.schedule_wakeup(environment_.lag.get_deadline(Environment::kStaleLag));
+}
+
+void RequestSubmitter::handle_admission(const RequestsAdmitted& admitted, MonotonicTime now) {
+  const auto submission = unanswered_submissions_.extract(admitted.submission_id);
+  FURROW_ASSERT(submission && submission.mapped().request_ids.size() == admitted.refusals.size(),
+                "submission_id {} with {} entries was not submitted", admitted.submission_id, admitted.refusals.size());
+  tracker_.handle_admission(submission.mapped().request_ids, admitted, now);
+}
+
+std::optional<MonotonicTime> RequestSubmitter::get_oldest_unanswered_time() const {
+  if (unanswered_submissions_.empty()) return std::nullopt;
+  return unanswered_submissions_.begin()->second.send_time;
+}
+
+}  // namespace furrow::gateway

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "protocol/bounded_vector.h"
+#include "protocol/proof.h"
+
+// The records with which a node that is behind the chain gets its clients' results from a current validator.
+// docs/gateway.md states the rules.
+namespace furrow {
+
+// Asks for a ReceiptResponse for each of these requests, at once or when it commits.
+struct ReceiptRequest {
+  static constexpr std::size_t kMaxCount = 4096;
+  BoundedVector<RequestId, kMaxCount> request_ids;
+  FURROW_RECORD(ReceiptRequest, request_ids)
+};
+
+// The pages of one committed block that hold requested receipts, in ascending order.
+struct ReceiptResponse {
+  static constexpr std::size_t kMaxPageCount = 256;
+  static constexpr std::size_t kMaxHeaderCount = 64;
+  // The two make a FinalityProof.
+  BoundedVector<ExecutionHeader, kMaxHeaderCount> headers;
+  QuorumCertificate certificate;
+  BoundedVector<PageProof, kMaxPageCount> pages;
+  FURROW_RECORD(ReceiptResponse, headers, certificate, pages)
+
+  [[nodiscard]] std::size_t estimate_size_bytes() const {
+    std::size_t size_bytes =
+        sizeof *this + std::span{headers}.size_bytes() + std::span{certificate.signatures}.size_bytes();
+    for (const PageProof& proof : pages) size_bytes += proof.page.size() + std::span{proof.path}.size_bytes();
+    return size_bytes;
+  }
+};
+
+// The sender is behind too, or the receiver has exceeded its limits there.
+struct ReceiptRefusal {
+  FURROW_RECORD(ReceiptRefusal)
+};
+
+using GatewayPeerMessage = std::variant<ReceiptRequest, ReceiptResponse, ReceiptRefusal>;
+
+}  // namespace furrow

@@ -1,0 +1,232 @@
+#include "gateway/receipts/receipt_server.h"
+#include "gateway_test_fixture.h"
+
+namespace furrow::gateway {
+namespace {
+
+constexpr PeerIndex kPeer = 2;
+
+// The blocks that the test appends are committed on the chain, and the gateway's own state lacks them.
+class LaggingNodeTest : public GatewayTest {
+ protected:
+  LaggingNodeTest() {
+    validator.deliver_message(LinkChanged{kPeer, true});
+    validator.set_block_time_to_now();
+  }
+
+  void start_syncing() { validator.deliver_message(SyncStatus{.is_syncing = true}); }
+  void report_chain_height(Height height) {
+    validator.deliver_message(
+        ConsensusStatus{.is_recovering = false, .health = ChainHealth::healthy, .committed_height = height});
+  }
+
+  void answer_as_peer(const RequestId& request_id, Height height) {
+    // Retries of earlier requests can precede it.
+    while (std::ranges::count(validator.receive_peer_message<ReceiptRequest>().request_ids, request_id) == 0) {
+    }
+    validator.deliver_message(FromGatewayPeer{kPeer, validator.make_receipt_response(height)});
+    const auto committed = client.receive_frame<CommittedFrame>();
+    EXPECT_THAT(committed.request_ids, ElementsAre(request_id));
+    EXPECT_EQ(verify_proof(committed), height);
+  }
+
+  EncodedRequest make_large_request(std::uint8_t signer_index) {
+    return validator.make_request(30'000, signer_index, {exchange::kMaxActionsPerRequest, exchange::AddTradeKey{}});
+  }
+
+  static bool is_accepted(TestWebSocket& sender, const EncodedRequest& request) {
+    sender.send_frame(SubmitFrame{{request.bytes}});
+    const ServerFrame frame = sender.receive_any_frame();
+    if (std::holds_alternative<AcceptedFrame>(frame)) return true;
+    EXPECT_EQ(std::get<RefusedFrame>(frame).code, ErrorCode::syncing);
+    return false;
+  }
+};
+
+TEST_F(LaggingNodeTest, FetchesAReceiptOnceItsOwnCommitIsLateAndReportsItOnce) {
+  const EncodedRequest request = submit_accepted_request(true);
+  const ExecutionHeader header = validator.append_block({{request.id}});
+  report_chain_height(header.height);
+  answer_as_peer(request.id, header.height);
+  validator.execute_shadow_block(header.height, header.block_id, {{request.id}});
+  validator.announce_commit();
+  client.expect_no_frame();
+}
+
+TEST_F(LaggingNodeTest, AnswersAResendOfAFetchedRequestWithoutSubmittingItAgain) {
+  start_syncing();
+  const EncodedRequest request = submit_accepted_request();
+  const Height height = validator.append_block({{request.id}}).height;
+  answer_as_peer(request.id, height);
+  client.send_frame(SubmitFrame{{request.bytes}});
+  answer_as_peer(request.id, height);
+  EXPECT_THAT(validator.list_submitted_ids(), ElementsAre(request.id));
+}
+
+TEST_F(LaggingNodeTest, ReportsExpiredOnlyFromItsOwnState) {
+  start_syncing();
+  const EncodedRequest withheld = submit_accepted_request();
+  std::ignore = validator.receive_peer_message<ReceiptRequest>();
+  const EncodedRequest later = validator.make_request(50'000);
+  ASSERT_TRUE(is_accepted(client, later));
+  validator.append_block({{withheld.id}});
+  validator.advance_block_time(40'000);
+  validator.deliver_message(
+      FromGatewayPeer{kPeer, validator.make_receipt_response(validator.append_block({{later.id}}).height)});
+  EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(later.id));
+  client.expect_no_frame();
+  validator.announce_commit();
+  EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(withheld.id));
+}
+
+TEST_F(LaggingNodeTest, NeverAnswersAQueryFromBeforeAReportedResult) {
+  const EncodedRequest request = submit_accepted_request();
+  const Height height = validator.append_block({{request.id}}).height;
+  report_chain_height(height);
+  answer_as_peer(request.id, height);
+  EXPECT_EQ(send_get(port, "/v1/markets").get_field("/code"), "syncing");
+  validator.announce_commit();
+  EXPECT_EQ(send_get(port, "/v1/markets").get_field("/height"), "1");
+}
+
+TEST_F(LaggingNodeTest, AcceptsAnAccountThatTheMissingBlockCreates) {
+  validator.add_account(get_test_signer(FakeValidator::kStrangerIndex).get_public_key(), {9});
+  report_chain_height(validator.append_block({}).height);
+  TestWebSocket new_client{port};
+  const EncodedRequest request = validator.make_request(30'000, FakeValidator::kStrangerIndex);
+  new_client.send_frame(SubmitFrame{{request.bytes}});
+  submit_accepted_request();
+  validator.announce_commit();
+  EXPECT_THAT(new_client.receive_frame<AcceptedFrame>().request_ids, ElementsAre(request.id));
+}
+
+TEST_F(LaggingNodeTest, KeepsTheOrderOfAnAccountWhoseAllowanceOnlyAStaleStateDenies) {
+  validator.set_allowance(1);
+  validator.commit_block({});
+  report_chain_height(Height{2});
+  const std::vector requests{make_large_request(FakeValidator::kTraderIndex), validator.make_request()};
+  client.send_frame(SubmitFrame{{requests[0].bytes, requests[1].bytes}});
+  EXPECT_EQ(client.receive_frame<AcceptedFrame>().request_ids.size(), 2);
+  EXPECT_THAT(validator.list_submitted_ids(), ElementsAre(requests[0].id, requests[1].id));
+}
+
+TEST_F(LaggingNodeTest, AdmitsAnUnknownAccountWithoutLimitWhileItsRequestsExecute) {
+  start_syncing();
+  for (std::size_t size_bytes = 0; size_bytes < AdmissionPolicy::kMaxOptimisticBytes;) {
+    const EncodedRequest request = make_large_request(FakeValidator::kStrangerIndex);
+    ASSERT_TRUE(is_accepted(client, request));
+    answer_as_peer(request.id, validator.append_block({{request.id}}).height);
+    size_bytes += request.bytes.size();
+  }
+}
+
+TEST_F(LaggingNodeTest, LimitsAFloodOfUnknownAccountsBeyondTheirExpiryAndServesOthers) {
+  start_syncing();
+  TestWebSocket flooding_client{port};
+  const std::size_t size_bytes = make_large_request(0).bytes.size();
+  for (std::uint8_t count = 0; is_accepted(flooding_client, make_large_request(20 + count)); ++count) {
+    ASSERT_LT(count * size_bytes, AdmissionPolicy::kMaxOptimisticBytes);
+  }
+  EXPECT_TRUE(is_accepted(client, make_large_request(FakeValidator::kStrangerIndex)));
+  validator.advance_block_time(600'000);
+  validator.commit_block({});
+  std::ignore = flooding_client.receive_frame<ExpiredFrame>();
+  validator.set_block_time_to_now();
+  validator.commit_block({});
+  EXPECT_FALSE(is_accepted(flooding_client, make_large_request(FakeValidator::kStrangerIndex)));
+}
+
+TEST_F(LaggingNodeTest, LimitsTheReplayOfRequestsThatItsStateHasNotSeenExecute) {
+  start_syncing();
+  for (std::size_t size_bytes = 0;;) {
+    const EncodedRequest request = make_large_request(FakeValidator::kTraderIndex);
+    const Height height = validator.append_block({{request.id}}).height;
+    report_chain_height(height);
+    if (!is_accepted(client, request)) break;
+    answer_as_peer(request.id, height);
+    ASSERT_LT(size_bytes += request.bytes.size(), AdmissionPolicy::kMaxOptimisticBytes);
+  }
+  TestWebSocket owner{port};
+  EXPECT_TRUE(is_accepted(owner, validator.make_request()));
+}
+
+class ReceiptServerTest : public GatewayTest {
+ protected:
+  void request_receipt(const RequestId& request_id, PeerIndex peer = kPeer) {
+    validator.deliver_message(FromGatewayPeer{peer, ReceiptRequest{{request_id}}});
+  }
+};
+
+TEST_F(ReceiptServerTest, SendsAReceiptAtItsCommitOrAtOnce) {
+  const RequestId request_id = validator.make_request().id;
+  request_receipt(request_id);
+  const Height height = validator.commit_block({{request_id}}).height;
+  EXPECT_EQ(validator.receive_peer_message<ReceiptResponse>(), validator.make_receipt_response(height));
+  request_receipt(request_id);
+  EXPECT_EQ(validator.receive_peer_message<ReceiptResponse>(), validator.make_receipt_response(height));
+}
+
+TEST_F(ReceiptServerTest, RefusesWhileItIsBehindAndFetchesNothingForPeers) {
+  validator.deliver_message(LinkChanged{kPeer, true});
+  request_receipt(validator.make_request().id);
+  validator.deliver_message(SyncStatus{.is_syncing = true});
+  request_receipt(validator.make_request().id);
+  EXPECT_THAT(validator.take_peer_messages(), ElementsAre(ReceiptRefusal{}));
+}
+
+TEST_F(ReceiptServerTest, ForgetsTheRequestsOfAnEarlierLink) {
+  const RequestId request_id = validator.make_request().id;
+  request_receipt(request_id);
+  validator.deliver_message(LinkChanged{kPeer, false});
+  validator.commit_block({{request_id}});
+  EXPECT_TRUE(validator.take_peer_messages().empty());
+}
+
+TEST_F(ReceiptServerTest, LimitsInventedIdsForEachPeer) {
+  for (std::uint64_t count = 0; validator.take_peer_messages().empty();) {
+    ASSERT_LE(count, ReceiptServer::kMaxWatchedCountPerPeer);
+    const UnixTimeMs expiry_ms = get_expiry_ms(validator.make_request().id);
+    ReceiptRequest request;
+    while (request.request_ids.size() < ReceiptRequest::kMaxCount) {
+      request.request_ids.push_back(make_request_id(hash_values(Domain::request, ++count), expiry_ms));
+    }
+    validator.deliver_message(FromGatewayPeer{kPeer, request});
+  }
+  const RequestId request_id = submit_accepted_request().id;
+  request_receipt(request_id, kPeer + 1);
+  const Height height = validator.commit_block({{request_id}}).height;
+  EXPECT_THAT(validator.take_peer_messages(), ElementsAre(validator.make_receipt_response(height)));
+}
+
+TEST_F(ReceiptServerTest, SearchesNoHistoryAndLimitsTheLookupsOfAPeer) {
+  const RequestId request_id = validator.make_request().id;
+  validator.commit_block({{request_id}});
+  const std::uint16_t admin_port = *validator.get_gateway().get_admin_port();
+  const auto count_lookups = [&] {
+    const std::string metrics = send_get(admin_port, "/metrics").body;
+    const auto get_value = [&](std::string_view name) {
+      return std::stoi(metrics.substr(metrics.rfind(name) + name.size()));
+    };
+    return get_value("gateway_lookup_requests") + get_value("gateway_served_receipts_total");
+  };
+  const auto history_lock = validator.block_history();
+  request_receipt(validator.make_request(-20'000).id);
+  EXPECT_EQ(count_lookups(), 0);
+  for (int count = 0; count < 2'000; ++count) request_receipt(request_id);
+  EXPECT_GE(count_lookups(), ReceiptServer::kLookupBurst);
+  EXPECT_LT(count_lookups(), 1'000);
+}
+
+TEST(ReceiptBudgetTest, RefusesAPeerThatHasUsedUpItsShareOfTheUplink) {
+  FakeValidator validator{{}, 250, 1'000};
+  const std::vector<Event> events{4'000, make_fill(1)};
+  for (int count = 0; count < 3; ++count) {
+    const RequestId request_id = validator.make_request().id;
+    validator.deliver_message(FromGatewayPeer{kPeer, ReceiptRequest{{request_id}}});
+    validator.commit_block({{request_id, events}});
+    EXPECT_EQ(std::holds_alternative<ReceiptRefusal>(validator.take_peer_messages().at(0)), count == 2);
+  }
+}
+
+}  // namespace
+}  // namespace furrow::gateway
