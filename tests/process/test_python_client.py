@@ -39,6 +39,7 @@ def test_every_trading_action_and_query(client: furrow.BlockingClient, key: furr
     orders = [market.make_order("buy", "990", "1", client_order_id=index) for index in (1, 2, 3)]
     placed = client.execute_actions(*orders).events
     assert [order.client_order_id for order in client.fetch_open_orders()] == [1, 2, 3]
+    assert client.execute_actions(furrow.ScheduleCancelAll(0)).height <= client.fetch_open_orders().height
     assert client.fetch_order(2) == client.fetch_order_by_id(placed[1].order_id) is not None
     assert client.fetch_book(market).bids == [furrow.BookLevel(99000, 30000, 3)]
     assert client.fetch_account(recipient) is None
@@ -277,8 +278,8 @@ def test_refusal_is_an_update_and_closing_leaves_the_outcome_unknown(client: fur
 def test_submission_waits_at_the_in_flight_limit(shared_localnet: Localnet, key: furrow.Key) -> None:
     endpoints, settings = list_endpoints(shared_localnet), furrow.Settings(max_in_flight_requests=1)
     with furrow.BlockingClient(endpoints, shared_localnet.genesis_file, key, settings) as client:
-        first = client.submit_request(client.sign_actions(furrow.CancelAll()))
-        second = client.submit_request(client.sign_actions(furrow.CancelAll()))
+        first = client.submit_request(client.sign_actions(furrow.Withdraw(1)))
+        second = client.submit_request(client.sign_actions(furrow.Withdraw(1)))
         assert first.result(TIMEOUT_S).height < second.result(TIMEOUT_S).height
 
 

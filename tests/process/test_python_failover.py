@@ -7,6 +7,7 @@ import time
 import tracemalloc
 from pathlib import Path
 
+import aiohttp
 import pytest
 from aiohttp import web
 
@@ -223,10 +224,25 @@ def test_silent_socket_is_closed(shared_localnet: Localnet, key: furrow.Key) -> 
     run_behind_proxy(shared_localnet, key, SilentProxy(), run_scenario, failover_timeout_s=1)
 
 
-@pytest.mark.parametrize("kind", ["endless_body", "compressed_body", "many_values", "long_message", "long_list"])
+@pytest.mark.parametrize(
+    "kind", ["endless_body", "compressed_body", "many_values", "long_message", "old_aiohttp", "long_list"]
+)
 def test_oversized_answer_takes_bounded_memory(
-    shared_localnet: Localnet, key: furrow.Key, caplog: pytest.LogCaptureFixture, kind: str
+    shared_localnet: Localnet,
+    key: furrow.Key,
+    caplog: pytest.LogCaptureFixture,
+    monkeypatch: pytest.MonkeyPatch,
+    kind: str,
 ) -> None:
+    max_memory_bytes, open_socket = MAX_MESSAGE_BYTES, aiohttp.ClientSession.ws_connect
+
+    def open_socket_without_limit(*arguments, **options):
+        return open_socket(*arguments, **{**options, "max_msg_size": 0})
+
+    if kind == "old_aiohttp":
+        # It buffers a frame of any size, so each of the two connections holds up to the client's own limit.
+        monkeypatch.setattr(aiohttp.ClientSession, "ws_connect", open_socket_without_limit)
+        max_memory_bytes *= 3
     chunk = b" " * (1 << 20)
     bodies = {"compressed_body": gzip.compress(chunk) * 300, "many_values": b"[" + b"{}," * (1 << 20) + b"0]"}
     levels = [furrow.BookLevel(1, 1, 1)] * (MAX_LIST_LENGTH + 1 if kind == "long_list" else 0)
@@ -266,6 +282,6 @@ def test_oversized_answer_takes_bounded_memory(
     tracemalloc.start()
     try:
         run_behind_proxy(shared_localnet, key, FloodingProxy(), run_scenario)
-        assert tracemalloc.get_traced_memory()[1] < MAX_MESSAGE_BYTES
+        assert tracemalloc.get_traced_memory()[1] < max_memory_bytes
     finally:
         tracemalloc.stop()

@@ -2,6 +2,8 @@
 
 import asyncio
 import dataclasses
+import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing
@@ -10,7 +12,7 @@ import pytest
 
 import furrow
 from furrow import book, frames, stream_connection, streams, subscription
-from localnet import Localnet
+from localnet import TIMEOUT_S, Localnet
 from python_client_support import Proxy, collect_events, run_behind_proxy, wait_for_condition
 
 MAX_U64 = 2**64 - 1
@@ -38,6 +40,21 @@ def test_cancelled_reads_lose_no_event(shared_localnet: Localnet, key: furrow.Ke
         assert await anext(updates, None) is None
 
     run_behind_proxy(shared_localnet, key, Proxy(), run_scenario)
+
+
+def test_interrupted_blocking_read_loses_no_fill(client: furrow.BlockingClient, unused_keys: list[furrow.Key]) -> None:
+    updates = client.stream_account(furrow.make_account_cursor(client.fetch_account()))
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            threading.Timer(0.3, signal.pthread_kill, (threading.get_ident(), signal.SIGUSR1)).start()
+            list(updates)
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+    fill, events = make_trade(client, unused_keys.pop(), 7).events[0], []
+    while fill not in events:
+        events += updates.read_update(TIMEOUT_S).events
+    assert [type(event) for event in events] == [furrow.OrderPlaced, furrow.Fill]
 
 
 def test_blocking_stream_has_a_read_timeout_and_an_age(client: furrow.BlockingClient) -> None:

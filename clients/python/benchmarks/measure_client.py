@@ -21,6 +21,7 @@ class Workload:
         description = json.loads((localnet_directory / "localnet.json").read_text())
         self.endpoints = [validator["api_url"] for validator in description["validators"]]
         self.genesis = furrow.load_genesis(description["genesis_file"])
+        self.settings = furrow.Settings(order_lifetime_s=20, retry_refused_orders=True)
         self.key = furrow.generate_key()
         with self.make_blocking_client() as client:
             self.market = client.get_market(0)
@@ -28,7 +29,7 @@ class Workload:
             client.execute_actions(deposit, key=furrow.load_key(description["bridge_key_file"])).raise_for_rejection()
 
     def make_blocking_client(self) -> furrow.BlockingClient:
-        return furrow.BlockingClient(self.endpoints, self.genesis, self.key)
+        return furrow.BlockingClient(self.endpoints, self.genesis, self.key, self.settings)
 
     def make_orders(self, count: int) -> list[furrow.PlaceOrder]:
         return [
@@ -36,7 +37,7 @@ class Workload:
         ]
 
     async def run_async(self, request_count: int, batch_size: int, window_size: int) -> None:
-        async with furrow.Client(self.endpoints, self.genesis, self.key) as client:
+        async with furrow.Client(self.endpoints, self.genesis, self.key, self.settings) as client:
             futures: deque[asyncio.Future[furrow.Result]] = deque()
             for index in range(request_count):
                 futures.append(await client.submit_request(client.sign_actions(*self.make_orders(batch_size))))

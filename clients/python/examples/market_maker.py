@@ -10,7 +10,7 @@ import json
 import signal
 import sys
 import time
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 
 import furrow
 
@@ -18,6 +18,8 @@ import furrow
 CANCEL_ALL_DELAY_MS = 60_000
 # A quote stops on the side that would grow the position beyond this many quote sizes.
 MAX_POSITION_QUOTES = 100
+# Bounds `retry_after_s`, which is one validator's claim.
+MAX_PAUSE_S = 10.0
 
 
 def print_record(**members: object) -> None:
@@ -72,6 +74,13 @@ class MarketMaker:
         rejections = [event.reason for event in result.events if isinstance(event, furrow.ActionRejected)]
         print_record(type="quote", height=result.height, rejections=rejections)
 
+    async def pause_quoting(self, error: furrow.FurrowError) -> None:
+        """The previous quotes may still rest. Unlike an order, a request of only cancels is retried."""
+        with suppress(furrow.RequestError):
+            await self.client.execute_actions(furrow.CancelAll())
+        if isinstance(error, furrow.RequestRefusedError):
+            await asyncio.sleep(min(error.retry_after_s or 0, MAX_PAUSE_S))
+
     async def cancel_quotes(self) -> None:
         """Returns once every fill before the cancel is recorded."""
         result = (await self.client.execute_actions(furrow.CancelAll())).raise_for_rejection()
@@ -97,9 +106,9 @@ async def run_market_maker(arguments: argparse.Namespace) -> None:
             while not is_stopping.is_set():
                 try:
                     await maker.replace_quotes()
-                except (furrow.RequestExpiredError, furrow.OutcomeUnknownError, furrow.UnavailableError) as error:
-                    # The next request starts with a cancel-all, so it is correct whether or not this one executed.
+                except (furrow.RequestError, furrow.UnavailableError) as error:
                     print(error, file=sys.stderr)
+                    await maker.pause_quoting(error)
                 await asyncio.sleep(arguments.interval_s)
             await maker.cancel_quotes()
             recorder.cancel()

@@ -33,6 +33,7 @@ from furrow.errors import (
     OutcomeUnknownError,
     ProofError,
     ProtocolError,
+    RequestError,
     RequestExpiredError,
     RequestRefusedError,
     StreamError,
@@ -55,6 +56,8 @@ from furrow.events import (
     FillParty,
     FundingApplied,
     InsuranceFunded,
+    MarketStatus,
+    MarketStatusChanged,
     MarkPriceUpdated,
     OraclePricesAccepted,
     OrderCancelled,
@@ -74,7 +77,17 @@ from furrow.genesis import Genesis, MarketConfig, load_genesis
 from furrow.keys import Key, generate_key, load_key
 from furrow.market_history import BlockEvents
 from furrow.proofs import EventProof, ProofVerifier
-from furrow.queries import Account, BlockFills, BookSnapshot, MarketState, Order, OrderStatus, Position, ValidatorStatus
+from furrow.queries import (
+    Account,
+    BlockFills,
+    BookSnapshot,
+    MarketState,
+    OpenOrders,
+    Order,
+    OrderStatus,
+    Position,
+    ValidatorStatus,
+)
 from furrow.requests import Accepted, PendingEvents, Refused, Request, RequestUpdate, Result, Retraction, sign_request
 from furrow.settings import Settings
 from furrow.stream_reader import Stream
@@ -131,6 +144,9 @@ __all__ = [
     "Market",
     "MarketConfig",
     "MarketState",
+    "MarketStatus",
+    "MarketStatusChanged",
+    "OpenOrders",
     "OraclePrice",
     "OraclePricesAccepted",
     "Order",
@@ -152,6 +168,7 @@ __all__ = [
     "RemainderCancelled",
     "ReplaceOrder",
     "Request",
+    "RequestError",
     "RequestExpiredError",
     "RequestRefusedError",
     "RequestUpdate",

@@ -33,6 +33,9 @@ class AccountQueue:
     unanswered_ids: set[bytes] = field(default_factory=set)
     accepted_ids: set[bytes] = field(default_factory=set)
     declined: dict[bytes, Refused | None] = field(default_factory=dict)
+    # Since the start of the latest attempt.
+    has_unsent_cancel: bool = False
+    has_refused_cancel: bool = False
 
     def get_oldest_submission(self) -> Submission:
         return next(iter(self.submissions.values()))
@@ -40,6 +43,10 @@ class AccountQueue:
     def is_declined(self) -> bool:
         """True once `endpoint` has declined a request and answered all others."""
         return bool(self.declined) and not self.unanswered_ids
+
+    def is_cancel_due(self) -> bool:
+        """True if the delay before the next attempt would hold back a cancel only because of other requests."""
+        return self.has_unsent_cancel and not self.has_refused_cancel
 
     def remove_submission(self, request_id: bytes) -> None:
         del self.submissions[request_id]

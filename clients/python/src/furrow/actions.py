@@ -1,5 +1,6 @@
 """The actions of a request. Prices are ticks, quantities are lots and amounts are units of collateral."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Literal
 
@@ -121,3 +122,12 @@ Action = (
     | DepositOnce
     | FundInsurance
 )
+_CANCEL_TYPES = (CancelOrder, CancelOrderById, CancelAll, CancelAllInMarket, ScheduleCancelAll)
+
+
+def contains_order(actions: Iterable[Action]) -> bool:
+    return any(isinstance(action, (PlaceOrder, ReplaceOrder)) for action in actions)
+
+
+def is_cancel_only(actions: Iterable[Action]) -> bool:
+    return all(isinstance(action, _CANCEL_TYPES) for action in actions)

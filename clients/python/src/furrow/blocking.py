@@ -2,12 +2,13 @@
 
 import asyncio
 import threading
+from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
 from concurrent.futures import CancelledError, Future
 from os import PathLike
 from typing import Any, ParamSpec, Self, TypeVar
 
-from furrow.actions import Action
+from furrow.actions import Action, is_cancel_only
 from furrow.client import Client
 from furrow.errors import ClientClosedError
 from furrow.genesis import Genesis
@@ -24,9 +25,11 @@ T = TypeVar("T")
 class BlockingStream(Generator[T, None, None]):
     """A `Stream` as a generator."""
 
-    def __init__(self, stream: Stream[T], run_call: Callable[[Coroutine[Any, Any, T | None]], T | None]) -> None:
+    def __init__(self, stream: Stream[T], run_call: Callable[[Coroutine[Any, Any, None]], None]) -> None:
         self._stream = stream
         self._run_call = run_call
+        # An update passes through here instead of a call's result, which an interrupted caller would never see.
+        self._unread_updates: deque[T] = deque()
         self._is_closed = False
 
     @property
@@ -38,15 +41,22 @@ class BlockingStream(Generator[T, None, None]):
         return self._stream.endpoint
 
     def read_update(self, timeout_s: float | None = None) -> T:
-        """Raises TimeoutError after `timeout_s`, and the stream stays open."""
+        """Raises TimeoutError after `timeout_s`. After that or a KeyboardInterrupt, the stream continues unchanged."""
 
-        async def receive_update() -> T | None:
+        async def receive_update() -> None:
             async with asyncio.timeout(timeout_s):
-                return await anext(self._stream, None)
+                if not self._unread_updates:
+                    self._unread_updates.append(await anext(self._stream))
 
-        if self._is_closed or (update := self._run_call(receive_update())) is None:
-            raise StopIteration
-        return update
+        while not self._is_closed:
+            # No Python code, such as a context manager's, may run after `popleft`: a signal could interrupt it.
+            if self._unread_updates:
+                return self._unread_updates.popleft()
+            try:
+                self._run_call(receive_update())
+            except StopAsyncIteration:
+                break
+        raise StopIteration
 
     def send(self, _value: None) -> T:
         return self.read_update()
@@ -92,6 +102,7 @@ class BlockingClient:
         self.stream_prices = self._wrap_stream(client.stream_prices)
         self.stream_book = self._wrap_stream(client.stream_book)
         self._capacity = threading.Semaphore(client.settings.max_in_flight_requests)
+        self._cancel_capacity = threading.Semaphore(client.settings.max_in_flight_requests)
         self._lock = threading.Lock()  # Guards the next two members, so that no call is scheduled after the shutdown.
         self._queued_requests: list[tuple[Request, UpdateCallback | None, Waiter]] = []
         self._is_closed = False
@@ -121,15 +132,18 @@ class BlockingClient:
         check_request(request, self.chain_id)
         future: Future[Result] = Future()
         future.set_running_or_notify_cancel()
-        self._capacity.acquire()
+        capacity = self._capacity
+        if not capacity.acquire(blocking=False):
+            capacity = self._cancel_capacity if is_cancel_only(request.actions) else capacity
+            capacity.acquire()
         with self._lock:
             if self._is_closed:
-                self._capacity.release()
+                capacity.release()
                 raise ClientClosedError
             # One wakeup of the event loop serves all requests that are queued before it runs.
             if not self._queued_requests:
                 self._loop.call_soon_threadsafe(self._track_queued_requests)
-            self._queued_requests.append((request, on_update, Waiter(future, self._capacity)))
+            self._queued_requests.append((request, on_update, Waiter(future, capacity)))
         return future
 
     def execute_actions(
@@ -154,6 +168,8 @@ class BlockingClient:
             return future.result()
         except CancelledError:
             raise ClientClosedError from None
+        finally:
+            future.cancel()  # It is still running if a signal handler has raised an exception.
 
     def _wrap_query(self, query: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
         def run_query(*arguments: P.args, **options: P.kwargs) -> T:

@@ -8,7 +8,7 @@ from os import PathLike
 from typing import Self
 
 from furrow import queries
-from furrow.actions import Action
+from furrow.actions import Action, contains_order, is_cancel_only
 from furrow.book import Book, BookSubscription
 from furrow.endpoints import parse_endpoints
 from furrow.errors import ClientClosedError, InvalidInputError, check_type
@@ -23,6 +23,7 @@ from furrow.queries import (
     BlockFills,
     BookSnapshot,
     MarketState,
+    OpenOrders,
     Order,
     OrderStatus,
     QueryRunner,
@@ -40,6 +41,9 @@ from furrow.transport import Transport
 from furrow.units import MAX_AMOUNT, Market, Scale
 
 MAX_BOOK_DEPTH = 10_000
+# The default of `order_lifetime_s` is the greater of these.
+ORDER_LIFETIME_S = 3.0
+MIN_LIFETIME_INTERVAL_COUNT = 4
 
 
 def _check_order_id(name: str, value: int) -> None:
@@ -84,6 +88,7 @@ class Client:
         self.submitter = Submitter(self._transport, self._verifier, self._monitor)
         self._queries = QueryRunner(self._transport, self._verifier)
         self._capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
+        self._cancel_capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
         self.chain_id = self._verifier.chain_id
 
     async def __aenter__(self) -> Self:
@@ -111,26 +116,27 @@ class Client:
         return self._markets[symbol_or_index]
 
     def sign_actions(self, *actions: Action, key: Key | None = None, expiry_ms: int | None = None) -> Request:
-        """Signs one request with a random nonce. Thread-safe."""
+        """Signs one request with a random nonce. Its lifetime starts now, and is short for an order. Thread-safe."""
         if expiry_ms is None:
-            # Half of the chain's limit leaves room for the difference between the clocks.
-            lifetime_ms = min(int(self.settings.request_lifetime_s * 1000), self.genesis.max_request_lifetime_ms // 2)
-            expiry_ms = time.time_ns() // 1_000_000 + lifetime_ms
+            expiry_ms = time.time_ns() // 1_000_000 + self._get_lifetime_ms(actions)
         return sign_request(key or self._get_key(), self.chain_id, list(actions), expiry_ms, secrets.randbits(63))
 
     async def submit_request(self, request: Request, on_update: UpdateCallback | None = None) -> asyncio.Future[Result]:
-        """Queues `request`, after waiting while `max_in_flight_requests` are undecided.
+        """Queues `request`, after waiting while `max_in_flight_requests` are undecided. Cancels have as many again.
 
-        The future ends with a verified Result, RequestExpiredError or OutcomeUnknownError. Cancelling it does not stop
-        the request. `on_update` receives the unverified progress, including pending events and their retractions.
+        The future ends with a verified Result or a RequestError. Cancelling it does not stop the request.
+        `on_update` receives the unverified progress, including pending events and their retractions.
         """
         check_request(request, self.chain_id)
-        await self._capacity.acquire()
+        capacity = (
+            self._cancel_capacity if self._capacity.locked() and is_cancel_only(request.actions) else self._capacity
+        )
+        await capacity.acquire()
         if self._transport.is_closed:
-            self._capacity.release()
+            capacity.release()
             raise ClientClosedError
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
-        self.submitter.track_request(request, on_update, Waiter(future, self._capacity))
+        self.submitter.track_request(request, on_update, Waiter(future, capacity))
         return future
 
     async def execute_actions(
@@ -160,7 +166,7 @@ class Client:
         path = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}"
         return await self._queries.find_value(path, queries.ACCOUNT_CODEC.parse_json)
 
-    async def fetch_open_orders(self, account_key: bytes | None = None) -> list[Order]:
+    async def fetch_open_orders(self, account_key: bytes | None = None) -> OpenOrders:
         """Reads all pages. Pages of 1,000 orders can come from different heights."""
         max_order_count = self.genesis.exchange.limits.max_orders_per_account
         return await self._queries.list_open_orders(self._resolve_account_key(account_key), max_order_count)
@@ -213,13 +219,24 @@ class Client:
     def stream_prices(
         self, market: Market | str | int | None = None, cursor: Cursor | None = None, *, include_pending: bool = False
     ) -> Stream[StreamUpdate]:
-        """Like `stream_trades`, for the MarkPriceUpdated and FundingApplied events."""
+        """Like `stream_trades`, for the MarkPriceUpdated, FundingApplied and MarketStatusChanged events."""
         index = None if market is None else self._resolve_market_index(market)
         return Stream(PriceSubscription(self._streams, index, cursor, include_pending))
 
     def stream_book(self, market: Market | str | int) -> Stream[Book]:
         """Yields the latest whole book, as of now and then after changes or an idle interval. Treat it as read-only."""
         return Stream(BookSubscription(self._streams, self._resolve_market_index(market)))
+
+    def _get_lifetime_ms(self, actions: Sequence[Action]) -> int:
+        lifetime_s = self.settings.request_lifetime_s
+        if contains_order(actions):
+            default_s = max(ORDER_LIFETIME_S, MIN_LIFETIME_INTERVAL_COUNT * self.genesis.block_interval_ms / 1000)
+            lifetime_s = self.settings.order_lifetime_s or min(lifetime_s, default_s)
+        else:
+            # A cancel must outlive the order that it names.
+            lifetime_s = max(lifetime_s, self.settings.order_lifetime_s or 0)
+        # Half of the chain's limit allows for the difference between the clocks.
+        return min(int(lifetime_s * 1000), self.genesis.max_request_lifetime_ms // 2)
 
     def _make_order_path(self, client_order_id: int, account_key: bytes | None) -> str:
         _check_order_id("client_order_id", client_order_id)

@@ -9,11 +9,42 @@ import aiohttp
 
 from furrow import frames
 from furrow.errors import ClientClosedError, ProtocolError
-from furrow.transport import ENDPOINT_ERRORS, Transport
+from furrow.transport import ENDPOINT_ERRORS, MAX_MESSAGE_BYTES, Transport
 
 # A failed validator never completes the closing handshake.
 CLOSE_TIMEOUT_S = 0.05
 KEEPALIVE_INTERVAL_S = 0.25
+
+
+class _MessageLimiter(asyncio.Protocol):
+    """Counts the bytes on their way to aiohttp, whose old versions buffer a whole frame before checking its size."""
+
+    def __init__(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        self.byte_count = 0  # Since the last whole message.
+        connection = socket._response.connection
+        if connection is None or connection.transport is None or connection.protocol is None:
+            raise ConnectionError("the WebSocket ended after its handshake")
+        self._transport, self._protocol = connection.transport, connection.protocol
+        self._transport.set_protocol(self)
+
+    def data_received(self, data: bytes) -> None:
+        if self.byte_count > MAX_MESSAGE_BYTES:
+            self._transport.abort()
+        else:
+            self.byte_count += len(data)
+            self._protocol.data_received(data)
+
+    def eof_received(self) -> None:
+        self._protocol.eof_received()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._protocol.connection_lost(error)
+
+    def pause_writing(self) -> None:
+        self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._protocol.resume_writing()
 
 
 class Connection(ABC):
@@ -80,7 +111,9 @@ class Connection(ABC):
 
     async def _read_messages(self, socket: aiohttp.ClientWebSocketResponse) -> None:
         decode_frame = frames.SERVER_FRAME_CODEC.decode_value
+        limiter = _MessageLimiter(socket)
         while True:
+            limiter.byte_count = 0
             kind, data, _ = await socket.receive()
             if kind is aiohttp.WSMsgType.BINARY:
                 self.received_count += 1
@@ -92,6 +125,8 @@ class Connection(ABC):
                 self.wake_writer()
             elif isinstance(data, aiohttp.WebSocketError):
                 raise ProtocolError(f"invalid WebSocket message: {data}")
+            elif limiter.byte_count > MAX_MESSAGE_BYTES:
+                raise ProtocolError(f"a WebSocket message exceeds {MAX_MESSAGE_BYTES} bytes")
             else:
                 raise ConnectionError(f"the WebSocket ended with a message of type {kind.name}")
 

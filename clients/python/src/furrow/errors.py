@@ -1,8 +1,27 @@
 """The exceptions of this package."""
 
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from furrow.requests import Request
+
+# What a trader can do about the rejections whose name does not say it.
+_REJECTION_REMEDIES = {
+    "market_stale": "the market is paused, and takes only orders that do not cross. If fetch_market gives the status "
+    "mark_lagging, retry in a second; if stale, a majority of the oracles must publish a price",
+}
+
+
+def _restore_error(error_type: type[Exception], arguments: tuple[object, ...]) -> Exception:
+    return Exception.__new__(error_type, *arguments)
+
 
 class FurrowError(Exception):
     """The base class."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # By default, unpickling passes the message to a constructor that can have other parameters.
+        return _restore_error, (type(self), self.args), vars(self)
 
 
 class InvalidInputError(FurrowError, ValueError):
@@ -28,23 +47,33 @@ class ProofError(ProtocolError):
     """A proof does not verify against the genesis."""
 
 
-class RequestExpiredError(FurrowError):
+class RequestError(FurrowError):
+    """`request` ended without a result."""
+
+    def __init__(self, message: str, request: "Request") -> None:
+        super().__init__(message)
+        self.request = request
+
+
+class RequestExpiredError(RequestError):
     """Final: the request did not execute and never will, according to at least one correct validator."""
 
 
-class OutcomeUnknownError(FurrowError):
-    """Not a failure: the request may have executed. Submit the same `Request` again to learn its outcome."""
+class OutcomeUnknownError(RequestError):
+    """Not a failure: the request may have executed. Submit `request` again to learn its outcome."""
 
 
 class RequestRefusedError(OutcomeUnknownError):
-    """Validators refused the request with `code`, and a resend cannot help.
+    """Validators refused the request with `code`, and the client no longer sends it.
 
+    A new request can succeed after `retry_after_s`, which is None if waiting cannot help.
     It is not final: a validator that holds a copy, such as a faulty one, can still propose it until its expiry.
     """
 
-    def __init__(self, message: str, code: str) -> None:
-        super().__init__(message)
+    def __init__(self, message: str, request: "Request", code: str, retry_after_s: float | None) -> None:
+        super().__init__(message, request)
         self.code = code
+        self.retry_after_s = retry_after_s
 
 
 class ActionRejectedError(FurrowError):
@@ -52,7 +81,8 @@ class ActionRejectedError(FurrowError):
 
     def __init__(self, action_index: int, reason: str, client_order_id: int | None = None) -> None:
         order = "" if client_order_id is None else f" (client_order_id {client_order_id})"
-        super().__init__(f"the action at index {action_index} was rejected: {reason}{order}")
+        remedy = f"; {_REJECTION_REMEDIES[reason]}" if reason in _REJECTION_REMEDIES else ""
+        super().__init__(f"the action at index {action_index} was rejected: {reason}{order}{remedy}")
         self.client_order_id = client_order_id
         self.action_index = action_index
         self.reason = reason

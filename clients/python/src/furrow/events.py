@@ -18,8 +18,11 @@ CancelReason = Literal[
     "price_outside_band",
     "market_stale",
     "match_limit",
+    "below_min_notional",
+    "open_interest_limit",
 ]
 FillKind = Literal["trade", "liquidation", "deleverage"]
+MarketStatus = Literal["active", "stale", "mark_lagging"]
 RejectReason = Literal[
     "too_many_actions",
     "unknown_account",
@@ -53,6 +56,7 @@ RejectReason = Literal[
     "duplicate_deposit",
     "withdrawals_suspended",
     "deposit_below_entry_fee",
+    "below_min_notional",
 ]
 
 
@@ -260,6 +264,13 @@ class InsuranceFunded:
     amount: I64
 
 
+@dataclass(slots=True)
+class MarketStatusChanged:
+    market: U16
+    status: MarketStatus
+    oracle_price: U32
+
+
 Event = (
     OrderPlaced
     | OrderCancelled
@@ -282,6 +293,7 @@ Event = (
     | RemainderCancelled
     | EntryFeePaid
     | InsuranceFunded
+    | MarketStatusChanged
 )
 
 

@@ -1,7 +1,7 @@
 """Queries of committed state, with failover. Only fills have proofs; the other answers are one validator's claim."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, Literal, TypeVar
@@ -9,7 +9,7 @@ from typing import Any, Literal, TypeVar
 from furrow.actions import Side
 from furrow.codec import I32, I64, U16, U32, U64, Bytes32, Codec
 from furrow.errors import ProofError, UnavailableError
-from furrow.events import CancelReason, Fill, get_sequence
+from furrow.events import CancelReason, Fill, MarketStatus, get_sequence
 from furrow.frames import BookLevel, ErrorCode
 from furrow.poll import Poll, StaleAnswerError
 from furrow.proofs import EventProof, ProofVerifier
@@ -26,6 +26,7 @@ class Position:
     entry_notional: I64
     unrealized_profit: I64
     unsettled_funding: I64
+    liquidation_price: U32 | None
 
 
 @dataclass(slots=True)
@@ -44,6 +45,9 @@ class Account:
     last_fill_height: U64
     positions: list[Position]
     trade_keys: list[Bytes32]
+    remaining_allowance: U32
+    allowance_capacity: U32
+    allowance_per_minute: U32
 
 
 @dataclass(slots=True)
@@ -61,9 +65,18 @@ class Order:
     good_till_ms: U64
 
 
+class OpenOrders(list[Order]):
+    """Its pages were read at heights from `height` to `max_height`, which are equal for up to 1,000 orders."""
+
+    def __init__(self, orders: Iterable[Order], height: int, max_height: int) -> None:
+        super().__init__(orders)
+        self.height = height
+        self.max_height = max_height
+
+
 @dataclass(slots=True)
 class OrderStatus:
-    """An open or closed order. `filled_quantity` is None if the validator has pruned the order's placement."""
+    """An open or closed order. The totals of its fills are None if the validator has pruned its placement."""
 
     height: U64
     status: Literal["open", "filled", "cancelled", "replaced"]
@@ -79,6 +92,8 @@ class OrderStatus:
     next_order_id: U64 | None
     closed_height: U64 | None
     closed_time_ms: U64 | None
+    filled_notional: I64 | None
+    average_fill_price: U32 | None
 
 
 @dataclass(slots=True)
@@ -90,6 +105,9 @@ class MarketState:
     funding_rate_ppm: I32
     funding_index: I64
     open_interest: U64
+    status: MarketStatus
+    oracle_price: U32
+    predicted_funding_rate_ppm: I32
 
 
 @dataclass(slots=True)
@@ -109,7 +127,8 @@ class ValidatorStatus:
     accepting_orders: bool
     refusal: ErrorCode | None
     syncing: bool
-    leader: U16
+    leader: U16 | None
+    is_follower: bool
 
 
 @dataclass(slots=True)
@@ -126,6 +145,7 @@ class MarketList:
 
 @dataclass(slots=True)
 class OrderPage:
+    height: U64
     orders: list[Order]
     next_cursor: U64 | None
 
@@ -195,9 +215,9 @@ class QueryRunner:
 
         return next(iter(await self.find_value(path, parse_orders) or []), None)
 
-    async def list_open_orders(self, key: bytes, max_order_count: int) -> list[Order]:
+    async def list_open_orders(self, key: bytes, max_order_count: int) -> OpenOrders:
         orders: list[Order] = []
-        cursor = 0
+        heights, cursor, min_height = [], 0, self._verifier.highest_height
         # Orders that are placed meanwhile can add pages, but a faulty validator must not add them without a limit.
         max_page_count = 2 * (max_order_count // PAGE_LIMIT + 1)
         for _ in range(max_page_count):
@@ -205,10 +225,11 @@ class QueryRunner:
             page = await self.find_value(path, ORDER_PAGE_CODEC.parse_json)
             if page is None:
                 logger.warning("key %s has no account; a trade key is used as key.as_trade_key(owner)", key.hex())
-                return orders
+                return OpenOrders([], min_height, min_height)
             orders += page.orders
+            heights.append(page.height)
             if page.next_cursor is None:
-                return orders
+                return OpenOrders(orders, min(heights), max(heights))
             cursor = page.next_cursor
         raise UnavailableError(f"the open orders exceed {max_page_count} pages")
 

@@ -76,7 +76,7 @@ class RequestConnection(Connection):
     def take_frame(self) -> frames.ClientFrame | None:
         if batch := _take_batch(self._unsent_requests):
             for submission in batch:
-                submission.has_left_client = True
+                submission.unrefused_sends.append(self.endpoint)
             has_callbacks = any(submission.callbacks for submission in batch)
             return frames.SubmitFrame([submission.request.encoded for submission in batch], has_callbacks)
         if batch := _take_batch(self._unsent_watches):

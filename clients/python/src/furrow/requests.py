@@ -125,6 +125,7 @@ class Refused:
     endpoint: str
     code: ErrorCode
     message: str
+    retry_after_s: float
 
 
 @dataclass(slots=True)

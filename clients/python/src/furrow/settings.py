@@ -12,6 +12,8 @@ class Settings:
     verify_proofs: bool = True
     max_faulty_endpoints: int | None = None
     request_lifetime_s: float = 20.0
+    order_lifetime_s: float | None = None
+    retry_refused_orders: bool = False
     failover_timeout_s: float = 3.0
     outcome_timeout_s: float = 30.0
     query_timeout_s: float = 30.0
@@ -20,7 +22,7 @@ class Settings:
 
     def __post_init__(self) -> None:
         for name, value in vars(self).items():
-            if (name.endswith("_s") or name == "max_in_flight_requests") and not value > 0:
+            if (name.endswith("_s") or name == "max_in_flight_requests") and value is not None and not value > 0:
                 raise InvalidInputError(f"{name} must be positive, got {value}")
         if (self.max_faulty_endpoints or 0) < 0:
             raise InvalidInputError(f"max_faulty_endpoints must not be negative, got {self.max_faulty_endpoints}")

@@ -18,7 +18,7 @@ from furrow.errors import (
     UnavailableError,
     check_type,
 )
-from furrow.events import Event, Fill, FundingApplied, MarkPriceUpdated, get_sequence
+from furrow.events import Event, Fill, FundingApplied, MarketStatusChanged, MarkPriceUpdated, get_sequence
 from furrow.monitor import MAX_LAG_S
 from furrow.queries import ACCOUNT_CODEC, Account, QueryRunner
 from furrow.requests import PendingEvents, Retraction
@@ -195,7 +195,9 @@ class PriceSubscription(_EventSubscription):
         self._market = market
 
     def select_events(self, height: int, events: list[Event]) -> list[tuple[int, Event]]:
-        prices = (event for event in events if isinstance(event, MarkPriceUpdated | FundingApplied))
+        prices = (
+            event for event in events if isinstance(event, MarkPriceUpdated | FundingApplied | MarketStatusChanged)
+        )
         selected = (event for event in prices if self._market in (None, event.market))
         return list(enumerate(selected, height * MAX_LIST_LENGTH))
 

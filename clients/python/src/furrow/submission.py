@@ -22,7 +22,7 @@ PERMANENT_REFUSALS = {
     "malformed": "the request was not built by sign_actions",
     "too_large": "split the actions into several requests",
     "invalid_signature": "the request was changed after it was signed",
-    "expiry_too_soon": "check request_lifetime_s and this machine's clock",
+    "expiry_too_soon": "check order_lifetime_s, request_lifetime_s and this machine's clock",
     "expiry_too_late": "check expiry_ms and this machine's clock",
     "unknown_account": "deposit collateral first; a trade key needs AddTradeKey, and signs as key.as_trade_key(owner)",
 }
@@ -46,12 +46,16 @@ class Submission:
     waiters: list[Waiter] = field(default_factory=list)
     callbacks: list[UpdateCallback] = field(default_factory=list)
     send_time: float = 0.0
-    has_left_client: bool = False
+    unrefused_sends: list[str] = field(default_factory=list)  # The endpoint of each copy that can still execute.
     watch_round_count: int = 0
     last_refusal: Refused | None = None
-    refusing_endpoints: frozenset[str] = frozenset()  # With a permanent refusal.
+    refusing_endpoints: frozenset[str] = frozenset()  # With a refusal that counts toward ending the request.
     expired_endpoints: frozenset[str] = frozenset()
     pending_block_id: bytes | None = None
+
+    @property
+    def has_left_client(self) -> bool:
+        return bool(self.unrefused_sends or self.last_refusal)
 
     def get_remaining_lifetime_s(self) -> float:
         return self.request.expiry_ms / 1000 - time.time()
@@ -73,7 +77,10 @@ class Submission:
 
     def make_refusal_error(self, refusal: Refused, reason: str) -> RequestRefusedError:
         self.last_refusal = refusal
-        return RequestRefusedError(self.describe_failure(reason), refusal.code)
+        retry_after_s = None if refusal.code in PERMANENT_REFUSALS else refusal.retry_after_s
+        remedy = PERMANENT_REFUSALS.get(refusal.code, f"retry after {retry_after_s} s")
+        message = self.describe_failure(f"{reason} ({remedy})")
+        return RequestRefusedError(message, self.request, refusal.code, retry_after_s)
 
     def set_outcome(self, outcome: Result | FurrowError) -> None:
         self.retract_pending_result()

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from furrow import frames
 from furrow.account_queue import AccountQueue
+from furrow.actions import contains_order, is_cancel_only
 from furrow.endpoints import LatencyEstimator
 from furrow.errors import (
     ConfigurationError,
@@ -81,6 +82,10 @@ class Submitter:
         if queue.endpoint is not None and not queue.declined:
             queue.unanswered_ids.add(request.request_id)
             self._open_connection(queue.endpoint).send_request(submission)
+        elif not queue.has_unsent_cancel and is_cancel_only(request.actions):
+            queue.has_unsent_cancel = True
+            if queue.endpoint is None and queue.is_cancel_due():
+                self._start_attempt(queue)
         if self._timer is None:
             self._schedule_timer(was_delayed=False)
         return submission
@@ -107,7 +112,7 @@ class Submitter:
         submission.set_outcome(outcome)
 
     def _end_as_unknown(self, submission: Submission, reason: str) -> None:
-        self._end_submission(submission, OutcomeUnknownError(submission.describe_failure(reason)))
+        self._end_submission(submission, OutcomeUnknownError(submission.describe_failure(reason), submission.request))
 
     def _find_queue(self, submission: Submission, endpoint: str) -> AccountQueue | None:
         """Returns the queue of `submission` if its current attempt is at `endpoint`."""
@@ -131,8 +136,21 @@ class Submitter:
             retry_period = min(retry_period, MAX_IMMEDIATE_RETRY_COUNT)
         queue.retry_time = time.monotonic() + min(max(queue.retry_after_s, RETRY_DELAY_S), MAX_RETRY_DELAY_S)
         queue.end_attempt()
-        if queue.failure_count % retry_period:
+        if queue.failure_count % retry_period or queue.is_cancel_due() or self._end_refused_orders(queue):
             self._start_attempt(queue)
+
+    def _end_refused_orders(self, queue: AccountQueue) -> bool:
+        """Orders do not wait for a later attempt. Returns whether only those that have ended had been refused."""
+        refusals = [(entry, entry.last_refusal) for entry in queue.submissions.values() if entry.last_refusal]
+        failures = [pair for pair in refusals if not pair[0].unrefused_sends and self._ends_retries(*pair)]
+        for submission, refusal in failures:
+            self._end_submission(submission, submission.make_refusal_error(refusal, "no endpoint accepted it"))
+        return 0 < len(failures) == len(refusals)
+
+    def _ends_retries(self, submission: Submission, refusal: Refused) -> bool:
+        """True for a temporary refusal of an order, which is not retried by default."""
+        is_temporary = refusal.code not in PERMANENT_REFUSALS
+        return is_temporary and not self._settings.retry_refused_orders and contains_order(submission.request.actions)
 
     def _start_attempt(self, queue: AccountQueue) -> None:
         now = time.monotonic()
@@ -145,6 +163,7 @@ class Submitter:
             queue.excluded_endpoints.clear()
         queue.endpoint = self._ranking.choose_endpoint(queue.excluded_endpoints)
         queue.unanswered_ids = set(queue.submissions)
+        queue.has_unsent_cancel = queue.has_refused_cancel = False
         connection = self._open_connection(queue.endpoint)
         for submission in queue.submissions.values():
             submission.send_time = now
@@ -255,9 +274,10 @@ class Submitter:
             case frames.RefusedFrame() if not frame.request_ids:
                 raise ProtocolError(f"the validator refused a frame with {frame.code}: {frame.message:.200}")
             case frames.RefusedFrame():
-                refusal = Refused(endpoint, frame.code, frame.message[:MAX_REFUSAL_MESSAGE_LENGTH])
+                message = frame.message[:MAX_REFUSAL_MESSAGE_LENGTH]
+                refusal = Refused(endpoint, frame.code, message, frame.retry_after_ms / 1000)
                 for submission in self._find_submissions(frame.request_ids):
-                    self._handle_refused(submission, refusal, frame.retry_after_ms / 1000)
+                    self._handle_refused(submission, refusal)
             case frames.ExpiredFrame():
                 for submission in self._find_submissions(frame.request_ids):
                     self._handle_expired(endpoint, submission)
@@ -282,6 +302,8 @@ class Submitter:
                     earliest_start_time = min(earliest_start_time, submission.start_time)
                 if queue.failure_count and not queue.declined:
                     self._record_recovery(queue)
+            for refusing_endpoint in submission.refusing_endpoints - {endpoint}:
+                self._ranking.demote_endpoint(refusing_endpoint)
             request = submission.request
             result = Result(request.request_id, header.height, header.time_ms, receipt.encoded_events, proof, request)
             self._end_submission(submission, result)
@@ -316,22 +338,28 @@ class Submitter:
             submission.send_update(Accepted(endpoint))
             self._record_answer(queue, request_id)
 
-    def _handle_refused(self, submission: Submission, refusal: Refused, retry_after_s: float) -> None:
+    def _handle_refused(self, submission: Submission, refusal: Refused) -> None:
         # Every refused request gets expiry_too_soon in the end, which would hide the cause.
         is_aged_out = refusal.code == "expiry_too_soon" and (
             time.monotonic() - submission.start_time > submission.get_remaining_lifetime_s()
         )
         if submission.last_refusal is None or not is_aged_out:
             submission.last_refusal = refusal
+        if refusal.endpoint in submission.unrefused_sends:
+            submission.unrefused_sends.remove(refusal.endpoint)
         if queue := self._find_queue(submission, refusal.endpoint):
-            queue.retry_after_s = retry_after_s
+            queue.retry_after_s = refusal.retry_after_s
+            queue.has_refused_cancel = queue.has_refused_cancel or is_cancel_only(submission.request.actions)
             if submission.request.request_id not in queue.declined:
                 submission.send_update(refusal)
-        if not is_aged_out and self._is_permanent_refusal(submission, refusal):
+        is_permanent = not is_aged_out and self._is_permanent_refusal(submission, refusal)
+        if is_permanent or self._ends_retries(submission, refusal):
             submission.refusing_endpoints |= {refusal.endpoint}
-            if (count := len(submission.refusing_endpoints)) >= self._transport.agreement_count:
-                reason = f"{count} endpoints refused it ({PERMANENT_REFUSALS[refusal.code]})"
-                self._end_submission(submission, submission.make_refusal_error(refusal, reason))
+            count = len(submission.refusing_endpoints)
+            if count >= self._transport.agreement_count and (is_permanent or not submission.unrefused_sends):
+                self._end_submission(
+                    submission, submission.make_refusal_error(refusal, f"{count} endpoints refused it")
+                )
                 return
         self._handle_declined(refusal.endpoint, submission, refusal)
 
@@ -350,7 +378,7 @@ class Submitter:
         reason = "it expired without executing"
         if (lifetime_s := submission.get_remaining_lifetime_s()) > self._transport.genesis.max_clock_skew_ms / 1000:
             reason += f"; this machine's clock is at least {lifetime_s:.0f} s behind the chain's"
-        self._end_submission(submission, RequestExpiredError(submission.describe_failure(reason)))
+        self._end_submission(submission, RequestExpiredError(submission.describe_failure(reason), submission.request))
 
     def _handle_declined(self, endpoint: str, submission: Submission, refusal: Refused | None) -> None:
         queue, request_id = self._find_queue(submission, endpoint), submission.request.request_id

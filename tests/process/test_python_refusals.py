@@ -1,0 +1,147 @@
+"""The Python client's orders are current or refused, its cancels are retried, and its errors can be acted on."""
+
+import asyncio
+import pickle
+import time
+from collections.abc import Callable
+
+import pytest
+
+import furrow
+from furrow import frames
+from localnet import TIMEOUT_S, Localnet, wait_until
+from python_client_support import Proxy, create_funded_keys, list_endpoints, run_behind_proxy, wait_for_condition
+
+BID = furrow.PlaceOrder(0, "buy", 99_000, 100, 1)
+
+
+def wait_for_refusal(localnet: Localnet) -> None:
+    for validator in localnet.list_running_validators():
+        wait_until(lambda node=validator: node.fetch_json("/v1/status")["refusal"] == "no_quorum", "orders are refused")
+
+
+@pytest.mark.parametrize("running_count", [2, 1])
+def test_without_quorum_order_fails_and_cancel_is_retried(localnet: Localnet, running_count: int) -> None:
+    (key,) = create_funded_keys(localnet, 1)
+    for validator in localnet.validators[running_count:]:
+        validator.kill_process()
+    wait_for_refusal(localnet)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key) as client:
+        expiry_ms = time.time_ns() // 10**6 + 55_000
+        *orders, cancel = [
+            client.submit_request(client.sign_actions(action, expiry_ms=expiry_ms))
+            for action in (*[BID] * 50, furrow.CancelAll())
+        ]
+        for order in orders:
+            error = order.exception(TIMEOUT_S)
+            assert (type(error), error.code, error.retry_after_s) == (furrow.RequestRefusedError, "no_quorum", 0.5)
+            assert "retry after 0.5 s" in str(error)
+        assert not cancel.done()
+        for validator in localnet.validators[running_count:]:
+            validator.restart_process()
+        assert [type(event) for event in cancel.result(TIMEOUT_S).events] == [furrow.CancelAllAccepted]
+
+
+def test_order_that_a_validator_holds_through_an_outage_expires(localnet: Localnet) -> None:
+    (key,) = create_funded_keys(localnet, 1)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key) as client:
+        client.execute_actions(furrow.CancelAll())
+        for validator in localnet.validators:
+            validator.pause_process()
+        order, withdrawal = [client.submit_request(client.sign_actions(action)) for action in (BID, furrow.Withdraw(1))]
+        time.sleep(3.1)
+        for validator in localnet.validators:
+            validator.resume_process()
+        assert isinstance(order.exception(TIMEOUT_S), furrow.RequestExpiredError)
+        withdrawal.result(TIMEOUT_S).raise_for_rejection()
+        assert client.fetch_open_orders() == []
+
+
+def test_order_beyond_the_allowance_says_when_to_retry(
+    client: furrow.BlockingClient, shared_localnet: Localnet
+) -> None:
+    key = furrow.generate_key()
+    client.execute_actions(furrow.Transfer(key.public_key, client.collateral.to_units(10)))
+    orders = [furrow.PlaceOrder(0, "buy", 99_000, 1, index, "immediate_or_cancel") for index in range(200)]
+    initial_account = client.fetch_account(key.public_key)
+    shared_localnet.wait_until_ready(client.execute_actions(*orders, key=key).height)
+    assert client.fetch_account(key.public_key).remaining_allowance < len(orders) < initial_account.remaining_allowance
+    with pytest.raises(furrow.RequestRefusedError, match="retry after.*rate_limited") as error:
+        client.execute_actions(*orders, key=key)
+    assert error.value.retry_after_s > 1
+
+
+class RateLimitingProxy(Proxy):
+    """Refuses `order` while it is set."""
+
+    order: furrow.Request | None = None
+
+    async def forward_client_frame(self, frame, upstream, socket) -> None:
+        if isinstance(frame, frames.SubmitFrame) and self.order and self.order.encoded in frame.requests:
+            frame.requests.remove(self.order.encoded)
+            refusal = frames.RefusedFrame([self.order.request_id], "rate_limited", 1000, "")
+            await self.forward_server_frame(refusal, socket)
+        await super().forward_client_frame(frame, upstream, socket)
+
+    async def submit_refused_order(self, client: furrow.Client) -> asyncio.Future[furrow.Result]:
+        self.order, updates = client.sign_actions(BID), []
+        future = await client.submit_request(self.order, updates.append)
+        await wait_for_condition(lambda: updates)
+        return future
+
+    def run_scenario(self, localnet: Localnet, key: furrow.Key, scenario: Callable) -> None:
+        settings = {"retry_refused_orders": True, "order_lifetime_s": 30, "max_in_flight_requests": 1}
+        run_behind_proxy(localnet, key, self, scenario, honest_endpoint_count=0, **settings)
+
+
+def test_caller_can_wait_for_a_refused_order(shared_localnet: Localnet, key: furrow.Key) -> None:
+    async def run_scenario(client: furrow.Client) -> None:
+        order = await proxy.submit_refused_order(client)
+        proxy.order = None
+        assert (await order).events[0].resting_quantity == BID.quantity
+
+    (proxy := RateLimitingProxy()).run_scenario(shared_localnet, key, run_scenario)
+
+
+def test_cancel_waits_neither_for_a_retry_delay_nor_for_capacity(
+    shared_localnet: Localnet, key: furrow.Key, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for name in ("RETRY_DELAY_S", "MAX_RETRY_DELAY_S"):
+        monkeypatch.setattr(f"furrow.submitter.{name}", 2 * TIMEOUT_S)
+
+    async def run_scenario(client: furrow.Client) -> None:
+        order = await proxy.submit_refused_order(client)
+        await client.execute_actions(furrow.CancelAll())
+        assert order.exception().code == "rate_limited"
+
+    (proxy := RateLimitingProxy()).run_scenario(shared_localnet, key, run_scenario)
+
+
+def test_unknown_outcome_is_resolved_with_the_request_in_the_error(
+    shared_localnet: Localnet, key: furrow.Key, client: furrow.BlockingClient
+) -> None:
+    server_frames: list[frames.ServerFrame] = []
+
+    async def withdraw_and_close(other: furrow.Client) -> BaseException:
+        task = asyncio.create_task(other.execute_actions(furrow.Withdraw(7)))
+        await wait_for_condition(lambda: server_frames)
+        await other.close()
+        return (await asyncio.gather(task, return_exceptions=True))[0]
+
+    error = run_behind_proxy(shared_localnet, key, server_frames.append, withdraw_and_close, honest_endpoint_count=0)
+    assert isinstance(error, furrow.OutcomeUnknownError)
+    assert client.submit_request(error.request).result(TIMEOUT_S).events[0].amount == 7
+    assert client.fetch_account().collateral == client.collateral.to_units(1_000_000) - 7
+
+
+def test_errors_can_be_pickled() -> None:
+    request = furrow.sign_request(furrow.generate_key(), bytes(32), [BID], 1, 2)
+    for error in (
+        furrow.RequestRefusedError("refused", request, "no_quorum", 0.5),
+        furrow.RequestExpiredError("expired", request),
+        furrow.ActionRejectedError(3, "market_stale", 7),
+        furrow.ClientClosedError(),
+        furrow.ConfigurationError("another chain"),
+    ):
+        copy = pickle.loads(pickle.dumps(error))
+        assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
