@@ -7,28 +7,11 @@ namespace {
 
 constexpr std::size_t kOrdersPerPage = 1000;
 
-using Row = std::vector<std::string>;
-
 struct AccountArguments {
   load::ClusterOptions cluster;
   AccountOptions account;
   bool print_json = false;
 };
-
-// Aligns the first column left and the others right.
-void print_table(const std::vector<Row>& rows) {
-  std::vector<std::size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
-    for (std::size_t column = 0; column < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size());
-    }
-  }
-  for (const Row& row : rows) {
-    fmt::print("  {:<{}}", row.front(), widths.front());
-    for (std::size_t column = 1; column < row.size(); ++column) fmt::print("  {:>{}}", row[column], widths[column]);
-    fmt::print("\n");
-  }
-}
 
 std::vector<exchange::OrderInfo> fetch_open_orders(const load::Cluster& cluster, const std::string& account_path) {
   // Orders that are placed meanwhile can add pages, but a faulty validator must not add them without a limit.
@@ -54,16 +37,20 @@ void print_balances(const ExchangeFormat& format, const exchange::AccountInfo& a
                {"initial margin", format.format_amount(account.initial_margin)},
                {"maintenance margin", format.format_amount(account.maintenance_margin)},
                {"order margin", format.format_amount(account.order_margin)}});
+  fmt::print("  allowance: {} of {} actions remain, and {} are added per minute\n", account.remaining_allowance,
+             account.allowance_capacity, account.allowance_per_minute);
   for (const PublicKey& trade_key : account.trade_keys) fmt::print("  trade key {}\n", trade_key);
 }
 
 void print_positions(const ExchangeFormat& format, const std::vector<exchange::PositionInfo>& positions) {
   fmt::print("\npositions: {}\n", positions.size());
-  std::vector<Row> rows{{"market", "size", "entry notional", "unrealized profit", "funding owed"}};
+  std::vector<Row> rows{{"market", "size", "entry notional", "unrealized profit", "funding owed", "liquidation price"}};
   for (const exchange::PositionInfo& position : positions) {
-    rows.push_back({format.get_symbol(position.market), format.format_position(position.market, position.size),
-                    format.format_amount(position.entry_notional), format.format_amount(position.unrealized_profit),
-                    format.format_amount(position.unsettled_funding)});
+    rows.push_back(
+        {format.get_symbol(position.market), format.format_position(position.market, position.size),
+         format.format_amount(position.entry_notional), format.format_amount(position.unrealized_profit),
+         format.format_amount(position.unsettled_funding),
+         position.liquidation_price ? format.format_price(position.market, *position.liquidation_price) : "none"});
   }
   if (!positions.empty()) print_table(rows);
 }

@@ -23,8 +23,9 @@ void add_account_options(CLI::App& command, AccountOptions& options, bool is_sig
 [[nodiscard]] client::QueryAnswer query_or_fail(const load::Cluster& cluster, const std::string& path,
                                                 const std::string& absence_message);
 
-// Adds `order status`, which order_status_command.cpp defines.
+// Each adds one subcommand of `order`, and is defined in <name>_command.cpp.
 void add_order_status_command(CLI::App& order_command);
+void add_publish_prices_command(CLI::App& order_command);
 
 // Decodes the members of `object` that the record T has.
 template <typename T>

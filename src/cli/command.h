@@ -48,6 +48,7 @@ void add_localnet_command(CLI::App& app);
 void add_demo_command(CLI::App& app);
 void add_order_command(CLI::App& app);
 void add_account_command(CLI::App& app);
+void add_markets_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
 void add_bench_report_command(CLI::App& app);

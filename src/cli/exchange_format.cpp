@@ -16,6 +16,22 @@ std::string format_signed_decimal(std::int64_t value, std::uint8_t decimal_count
 
 }  // namespace
 
+void print_table(const std::vector<Row>& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  for (const Row& row : rows) {
+    fmt::print("  {:<{}}", row.front(), widths.front());
+    for (std::size_t column = 1; column < row.size(); ++column) fmt::print("  {:>{}}", row[column], widths[column]);
+    fmt::print("\n");
+  }
+}
+
+std::string format_percentage(std::int32_t rate_ppm) { return format_signed_decimal(rate_ppm, 4) + "%"; }
+
 exchange::MarketConfig ExchangeFormat::get_market(exchange::MarketId market) const {
   return market.value < config_.markets.size() ? config_.markets[market.value] : exchange::MarketConfig{"?"};
 }

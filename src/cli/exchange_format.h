@@ -4,6 +4,12 @@
 
 namespace furrow::cli {
 
+using Row = std::vector<std::string>;
+
+// Aligns the first column left and the others right.
+void print_table(const std::vector<Row>& rows);
+[[nodiscard]] std::string format_percentage(std::int32_t rate_ppm);
+
 // Formats the chain's integers as decimals. A market that does not exist, as in unverified data, is shown as "?".
 class ExchangeFormat {
  public:

@@ -21,6 +21,7 @@ int main(int argc, char** argv) {
   add_demo_command(app);
   add_order_command(app);
   add_account_command(app);
+  add_markets_command(app);
   add_status_command(app);
   add_bench_command(app);
   add_bench_report_command(app);

@@ -9,7 +9,7 @@ namespace {
 
 struct OrderArguments {
   load::ClusterOptions cluster;
-  bool print_json = false;
+  RequestOptions request;
   AccountOptions account;
   std::string market = "0";
   std::string side;
@@ -41,7 +41,7 @@ std::vector<exchange::Event> submit_for_account(load::Cluster& cluster, const Or
   const crypto::Ed25519Signer signer = read_signer(arguments.account);
   std::optional<PublicKey> owner = parse_owner(arguments.account);
   if (owner == signer.get_public_key()) owner.reset();
-  return submit_and_display(cluster, signer, {action}, arguments.print_json, owner);
+  return submit_and_display(cluster, signer, {action}, arguments.request, owner);
 }
 
 void place_order(const OrderArguments& arguments) {
@@ -89,38 +89,51 @@ void change_trade_key(const OrderArguments& arguments) {
   submit_for_account(cluster, arguments, Action{parse_public_key("--trade-key", arguments.trade_key)});
 }
 
+exchange::Amount parse_amount(const load::Cluster& cluster, const OrderArguments& arguments) {
+  const std::uint8_t decimals = cluster.get_chain().get_genesis().exchange.collateral_decimals;
+  return static_cast<exchange::Amount>(
+      unwrap_option("--amount", client::parse_decimal(arguments.amount, decimals, exchange::kMaxNetDeposits)));
+}
+
+template <typename Action>
+void debit_collateral(const OrderArguments& arguments) {
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
+  submit_for_account(cluster, arguments, Action{parse_amount(cluster, arguments)});
+}
+
+void transfer_collateral(const OrderArguments& arguments) {
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
+  submit_for_account(
+      cluster, arguments,
+      exchange::Transfer{parse_public_key("--recipient", arguments.recipient), parse_amount(cluster, arguments)});
+}
+
 void deposit_collateral(const OrderArguments& arguments) {
   load::Cluster cluster = read_running_cluster(arguments.cluster);
   if (!cluster.bridge_signer) {
     fail_command(ExitCode::usage_error, make_error("a deposit requires --bridge-key or --localnet"));
   }
-  const std::uint8_t decimals = cluster.get_chain().get_genesis().exchange.collateral_decimals;
-  const exchange::Deposit deposit{
-      arguments.account.key_file.empty() ? parse_public_key("--recipient", arguments.recipient)
-                                         : read_signer(arguments.account).get_public_key(),
-      static_cast<exchange::Amount>(
-          unwrap_option("--amount", client::parse_decimal(arguments.amount, decimals, exchange::kMaxNetDeposits)))};
+  if (!arguments.deposit_id && !cluster.get_chain().get_genesis().exchange.allows_deposit_without_id) {
+    fail_command(ExitCode::usage_error, make_error("--deposit-id is required, except on a test network"));
+  }
+  const exchange::Deposit deposit{arguments.account.key_file.empty()
+                                      ? parse_public_key("--recipient", arguments.recipient)
+                                      : read_signer(arguments.account).get_public_key(),
+                                  parse_amount(cluster, arguments)};
   exchange::Action action = deposit;
   if (arguments.deposit_id) action = exchange::DepositOnce{deposit.recipient, deposit.amount, *arguments.deposit_id};
-  submit_and_display(cluster, *cluster.bridge_signer, {action}, arguments.print_json);
+  submit_and_display(cluster, *cluster.bridge_signer, {action}, arguments.request);
 }
 
 CLI::App& add_action(CLI::App& parent, const std::string& name, const std::string& description,
                      const std::shared_ptr<OrderArguments>& arguments, void (*run)(const OrderArguments&)) {
   CLI::App& command = *parent.add_subcommand(name, description);
   add_cluster_options(command, arguments->cluster);
-  command.add_flag("--json", arguments->print_json, "Print each status as one line of JSON");
+  add_request_options(command, arguments->request);
   return *command.callback([arguments, run] { run(*arguments); });
 }
 
-}  // namespace
-
-void add_order_command(CLI::App& app) {
-  const auto arguments = std::make_shared<OrderArguments>();
-  CLI::App& order = *app.add_subcommand(
-      "order", "Send one request and print it as pending, then committed and verified; or look up an order");
-  order.require_subcommand(1);
-
+void add_trading_actions(CLI::App& order, const std::shared_ptr<OrderArguments>& arguments) {
   CLI::App& place = add_action(order, "place", "Place a limit order", arguments, place_order);
   add_account_options(place, arguments->account, true);
   place.add_option("--market", arguments->market, "A market's symbol or index");
@@ -130,6 +143,8 @@ void add_order_command(CLI::App& app) {
   place.add_option("--time-in-force", arguments->time_in_force,
                    "good_till_cancel, immediate_or_cancel, fill_or_kill or post_only");
   place.add_flag("--reduce-only", arguments->is_reduce_only, "Never increase the position");
+  place.add_flag("--retry", arguments->request.retry_refused_order,
+                 "Resend the order until it expires while validators refuse it, as for its rate or without a quorum");
   place.add_option("--id", arguments->client_order_id, "The client order id; by default the Unix time in milliseconds");
 
   CLI::App& cancel = add_action(order, "cancel", "Cancel one order or all", arguments, cancel_order);
@@ -139,7 +154,9 @@ void add_order_command(CLI::App& app) {
   CLI::Option* all_flag = target.add_flag("--all")->description("Every open order");
   cancel.add_option("--market", arguments->cancel_market, "Limits --all to the market with this symbol or index")
       ->needs(all_flag);
+}
 
+void add_collateral_actions(CLI::App& order, const std::shared_ptr<OrderArguments>& arguments) {
   CLI::App& deposit =
       add_action(order, "deposit", "Fund an account under the bridge key", arguments, deposit_collateral);
   deposit.add_option("--amount", arguments->amount, "A decimal amount of collateral")->required();
@@ -149,14 +166,39 @@ void add_order_command(CLI::App& app) {
   recipient.add_option("--key", arguments->account.key_file, "The trader's key file");
   recipient.add_option("--recipient", arguments->recipient, "The trader's public key in hexadecimal");
 
+  CLI::App& transfer =
+      add_action(order, "transfer", "Move collateral to another account", arguments, transfer_collateral);
+  transfer.add_option("--recipient", arguments->recipient, "The other owner's public key in hexadecimal")->required();
   for (CLI::App* command :
-       {&add_action(order, "add-trade-key", "Let another key trade for the account, but not withdraw", arguments,
-                    change_trade_key<exchange::AddTradeKey>),
+       {&transfer,
+        &add_action(order, "withdraw", "Withdraw collateral", arguments, debit_collateral<exchange::Withdraw>),
+        &add_action(order, "fund-insurance", "Give collateral to the insurance fund, irrevocably", arguments,
+                    debit_collateral<exchange::FundInsurance>)}) {
+    command->add_option("--key", arguments->account.key_file, "The key file of the account's owner")->required();
+    command->add_option("--amount", arguments->amount, "A decimal amount of collateral")->required();
+  }
+}
+
+}  // namespace
+
+void add_order_command(CLI::App& app) {
+  const auto arguments = std::make_shared<OrderArguments>();
+  CLI::App& order = *app.add_subcommand(
+      "order", "Send one request and print it as pending, then committed and verified; or look up an order");
+  order.require_subcommand(1);
+  add_trading_actions(order, arguments);
+  add_collateral_actions(order, arguments);
+  for (CLI::App* command :
+       {&add_action(
+            order, "add-trade-key",
+            "Let another key trade for the account; it cannot withdraw, but two orders can lose 99% of the account",
+            arguments, change_trade_key<exchange::AddTradeKey>),
         &add_action(order, "revoke-trade-key", "End a trade key's access", arguments,
                     change_trade_key<exchange::RevokeTradeKey>)}) {
     command->add_option("--key", arguments->account.key_file, "The key file of the account's owner")->required();
     command->add_option("--trade-key", arguments->trade_key, "The trade key's public key in hexadecimal")->required();
   }
+  add_publish_prices_command(order);
   add_order_status_command(order);
 }
 

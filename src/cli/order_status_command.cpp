@@ -29,8 +29,9 @@ struct OrderSummary {
   std::optional<exchange::Quantity> filled_quantity;
   exchange::Quantity resting_quantity;
   std::optional<exchange::CancelReason> cancel_reason;
+  std::optional<exchange::Price> average_fill_price;
   FURROW_RECORD(OrderSummary, height, status, order_id, client_order_id, market, side, price, filled_quantity,
-                resting_quantity, cancel_reason)
+                resting_quantity, cancel_reason, average_fill_price)
 };
 
 void show_order_status(const OrderStatusArguments& arguments) {
@@ -50,9 +51,12 @@ void show_order_status(const OrderStatusArguments& arguments) {
              enum_to_string(order.status, ""),
              order.cancel_reason ? fmt::format(" ({})", enum_to_string(*order.cancel_reason, "")) : "", order.height,
              answer.endpoint.get_url());
-  fmt::print("  {} {} at {}: filled {}, resting {}\n", enum_to_string(order.side, ""), format.get_symbol(order.market),
-             format.format_price(order.market, order.price),
+  fmt::print("  {} {} at {}: filled {}{}, resting {}\n", enum_to_string(order.side, ""),
+             format.get_symbol(order.market), format.format_price(order.market, order.price),
              order.filled_quantity ? format.format_quantity(order.market, *order.filled_quantity) : "unknown",
+             order.average_fill_price
+                 ? " at an average of " + format.format_price(order.market, *order.average_fill_price)
+                 : "",
              format.format_quantity(order.market, order.resting_quantity));
 }
 

@@ -1,6 +1,5 @@
 #include "cli/request_display.h"
 
-#include "cli/command.h"
 #include "cli/exchange_format.h"
 #include "client/blocking_client.h"
 #include "client/state_query.h"
@@ -12,8 +11,6 @@ namespace {
 
 using boost::describe::enum_to_string;
 using namespace std::chrono_literals;
-
-constexpr Duration kRequestLifetime = 10s;
 
 class RequestDisplay {
  public:
@@ -70,6 +67,22 @@ class RequestDisplay {
 
   [[nodiscard]] std::string describe_event(const exchange::Deposited& event) const {
     return fmt::format("deposited {} to account {}", format_.format_amount(event.amount), event.account.id);
+  }
+
+  [[nodiscard]] std::string describe_event(const exchange::Withdrawn& event) const {
+    return fmt::format("withdrew {} from account {}", format_.format_amount(event.amount), event.account.id);
+  }
+
+  [[nodiscard]] std::string describe_event(const exchange::Transferred& event) const {
+    return fmt::format("transferred {} to account {}", format_.format_amount(event.amount), event.recipient.id);
+  }
+
+  [[nodiscard]] std::string describe_event(const exchange::InsuranceFunded& event) const {
+    return fmt::format("paid {} into the insurance fund", format_.format_amount(event.amount));
+  }
+
+  [[nodiscard]] static std::string describe_event(const exchange::OraclePricesAccepted& /*event*/) {
+    return "prices accepted";
   }
 
   [[nodiscard]] static std::string describe_event(const exchange::CancelRecorded& event) {
@@ -131,20 +144,39 @@ Error explain_failure(const load::Cluster& cluster, Error error) {
   return error;
 }
 
+void fail_on_rejection(const std::vector<exchange::Event>& events) {
+  for (const exchange::Event& event : events) {
+    const auto* reject = std::get_if<exchange::ActionRejected>(&event);
+    if (reject == nullptr) continue;
+    Error error = make_error("the action was rejected: {}", enum_to_string(reject->reason, ""));
+    if (reject->reason == exchange::RejectReason::market_stale) {
+      error.message +=
+          "; the market is paused, and takes only orders that do not cross. If `furrow markets` shows it as "
+          "mark_lagging, retry in a second; if stale, a majority of the oracles must run `furrow order publish-prices`";
+    }
+    fail_command(ExitCode::request_rejected, error);
+  }
+}
+
 }  // namespace
 
+void add_request_options(CLI::App& command, RequestOptions& options) {
+  command.add_flag("--json", options.print_json, "Print each status as one line of JSON");
+  command.add_option("--lifetime-ms", options.lifetime_ms,
+                     "The time within which the request can execute; by default 3000 for an order and otherwise 20000");
+}
+
 std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const crypto::Signer& signer,
-                                                std::vector<exchange::Action> actions, bool print_json,
+                                                std::vector<exchange::Action> actions, const RequestOptions& options,
                                                 const std::optional<PublicKey>& owner) {
   std::optional<RequestDisplay> display;
   std::vector<exchange::Event> events;
   client::RequestSequence sequence{.request_count = 1};
   sequence.make_submission = [&](std::size_t) {
-    // Half of the chain's limit leaves room for the difference between the clocks.
-    const Duration max_lifetime = 1ms * cluster.get_chain().get_genesis().max_request_lifetime_ms / 2;
-    EncodedRequest request =
-        client::sign_actions(cluster.get_chain(), signer, actions, std::min(kRequestLifetime, max_lifetime), owner);
-    display.emplace(cluster.get_chain(), print_json, request.id);
+    const Duration lifetime =
+        options.lifetime_ms ? 1ms * *options.lifetime_ms : client::get_default_lifetime(cluster.get_chain(), actions);
+    EncodedRequest request = client::sign_actions(cluster.get_chain(), signer, actions, lifetime, owner);
+    display.emplace(cluster.get_chain(), options.print_json, request.id);
     return client::Submission{.request = std::move(request), .send_pending_results = true};
   };
   sequence.on_committed = [&](std::size_t, const ExecutionHeader& header, ByteView encoded_events) {
@@ -162,19 +194,15 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
     if (!has_wrong_answer) log_message(LogLevel::warning, "wrong answer from {}", error.message);
     has_wrong_answer = true;
   };
-  if (const auto result = client::commit_requests(*cluster.verifier, {cluster.endpoints}, sequence, handlers);
-      !result) {
+  client::ClientOptions client_options{cluster.endpoints};
+  if (options.retry_refused_order) client_options.retry_policy = client::RetryPolicy::all;
+  if (const auto result = client::commit_requests(*cluster.verifier, client_options, sequence, handlers); !result) {
     fail_command(has_wrong_answer ? ExitCode::verification_failure
                  : display        ? ExitCode::request_rejected
                                   : ExitCode::resource_unavailable,
                  explain_failure(cluster, result.error()));
   }
-  for (const exchange::Event& event : events) {
-    if (const auto* reject = std::get_if<exchange::ActionRejected>(&event)) {
-      fail_command(ExitCode::request_rejected,
-                   make_error("the action was rejected: {}", enum_to_string(reject->reason, "")));
-    }
-  }
+  fail_on_rejection(events);
   return events;
 }
 

@@ -18,7 +18,9 @@ std::string describe_status(const Result<json::Value>& status) {
   const auto refusal = client::read_field<std::optional<ErrorCode>>(status, "/refusal");
   if (!status) return fmt::format("unreachable: {}", status.error().message);
   if (!height || !state_hash || !peer_count || !refusal) return "the response is not a validator's status";
-  return fmt::format("height {}  state {:.16}  peers {}  {}", *height, *state_hash, *peer_count,
+  const auto is_follower = client::read_field<bool>(status, "/is_follower");
+  return fmt::format("height {}  state {:.16}  {} {}  {}", *height, *state_hash,
+                     is_follower && *is_follower ? "upstreams" : "peers", *peer_count,
                      *refusal ? fmt::format("refusing orders: {}", boost::describe::enum_to_string(**refusal, ""))
                               : "accepting orders");
 }

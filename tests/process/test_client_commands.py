@@ -13,7 +13,16 @@ from typing import Any
 
 import pytest
 
-from localnet import REPOSITORY_DIRECTORY, TIMEOUT_S, ExitCode, Localnet, make_command, run_furrow
+from localnet import (
+    REPOSITORY_DIRECTORY,
+    TIMEOUT_S,
+    ExitCode,
+    Localnet,
+    make_command,
+    run_command,
+    run_furrow,
+    wait_until,
+)
 
 
 @pytest.fixture(scope="module")
@@ -83,7 +92,9 @@ def test_trade_key_trades_and_the_account_shows_the_result(
         assert expected in text
     assert "is cancelled (cancel_all)" in shared_localnet.run_client("order", "status", *owner, "--id", 3).stdout
     order_id = account["orders"][0]["order_id"]
-    assert "is open" in shared_localnet.run_client("order", "status", "--order-id", order_id).stdout
+    status = shared_localnet.run_client("order", "status", "--order-id", order_id).stdout
+    assert "is open" in status and "filled 0.5000 at an average of 1000.50" in status
+    assert f"of {account['allowance_capacity']} actions remain" in text and "liquidation price" in text
 
     run_order(shared_localnet, "revoke-trade-key", "--key", owner_file, "--trade-key", trade_key)
     shared_localnet.run_client(*cancel_all, *owner, expected_exit_code=ExitCode.REQUEST_REJECTED)
@@ -97,6 +108,57 @@ def test_deposit_with_an_id_is_credited_once(shared_localnet: Localnet, trader_k
     assert (
         "duplicate_deposit" in shared_localnet.run_client(*deposit, expected_exit_code=ExitCode.REQUEST_REJECTED).stderr
     )
+
+
+def test_collateral_is_withdrawn_transferred_and_given_to_the_fund(shared_localnet: Localnet) -> None:
+    sender, recipient = (shared_localnet.create_funded_key(name, "100") for name in ("sender", "recipient"))
+    transfer = ("transfer", "--recipient", json.loads(recipient.read_text())["public_key"])
+    for command, amount in ((("withdraw",), "0.5"), (("fund-insurance",), "2"), (transfer, "10.25")):
+        height = run_order(shared_localnet, *command, "--key", sender, "--amount", amount)[-1]["height"]
+    shared_localnet.wait_until_ready(height)
+    accounts = [shared_localnet.run_client("account", "--key", key, "--json").stdout for key in (sender, recipient)]
+    assert [json.loads(account)["collateral"] for account in accounts] == [87_250_000, 110_250_000]
+
+
+def test_published_prices_open_a_stale_market(start_localnet: Callable[..., Localnet], tmp_path: Path) -> None:
+    (tmp_path / "parameters.json").write_text(
+        '{"exchange": {"is_initial_price_tradable": false, "allows_deposit_without_id": true}}'
+    )
+    localnet = start_localnet("--parameters", tmp_path / "parameters.json", market_count=3)
+    trader, oracles = localnet.create_funded_key("trader"), localnet.description["oracle_key_files"]
+    order = ("order", "place", "--key", trader, "--side", "buy", "--price", 1000, "--quantity", 1)
+    order += ("--time-in-force", "immediate_or_cancel")
+    assert "publish-prices" in localnet.run_client(*order, expected_exit_code=ExitCode.REQUEST_REJECTED).stderr
+
+    publish = make_command("order", "publish-prices", "--localnet", localnet.directory, "--key")
+    assert "oracle_keys" in run_command(*publish, trader, expected_exit_code=ExitCode.CONFIGURATION_ERROR).stderr
+    run_command(*publish, oracles[0], "M0-PERP=1001.1", "1=7")
+    lines = '\ufeff{"M0-PERP": "5", "M1-PERP": 7}\r\n\r\n{"M2-PERP": 1, "M1-PERP": 0.001}\r\n{"M0-PERP": 1001.1}'
+    result = run_command(*publish, oracles[1], input_text=lines, expected_exit_code=ExitCode.FAILURE)
+    assert "line 3: price of M1-PERP: 0.001 is not a multiple of 0.01" in result.stderr
+    assert result.stdout.count("committed") == 1, "a backlog must be merged"
+    localnet.run_client(*order)
+    assert [line.split()[:3] for line in localnet.run_client("markets").stdout.splitlines()[2:]] == [
+        ["M0-PERP", "active", "1001.10"],
+        ["M1-PERP", "active", "7.00"],
+        ["M2-PERP", "stale", "1000.00"],
+    ]
+
+
+def test_without_quorum_an_order_fails_unless_it_is_retried(localnet: Localnet) -> None:
+    key = ("--key", localnet.create_funded_key("trader"))
+    order = ("order", "place", *key, "--side", "buy", "--price", 999, "--quantity", 1, "--lifetime-ms", 55_000)
+    for validator in localnet.validators[2:]:
+        validator.kill_process()
+    for validator in localnet.validators[:2]:
+        wait_until(lambda node=validator: node.fetch_json("/v1/status")["refusal"] == "no_quorum", "orders are refused")
+    cancel = localnet.start_client("order", "cancel", *key, "--id", 7, "--lifetime-ms", 55_000)
+    retried_order = localnet.start_client(*order, "--id", 1, "--retry")
+    result = localnet.run_client(*order, "--id", 2, expected_exit_code=ExitCode.REQUEST_REJECTED)
+    assert "no_quorum; retry after 500 ms" in result.stderr
+    for validator in localnet.validators[2:]:
+        validator.restart_process()
+    assert (cancel.wait(TIMEOUT_S), retried_order.wait(TIMEOUT_S)) == (0, 0)
 
 
 def test_order_id_is_decimal_and_empty_id_cancels_nothing(shared_localnet: Localnet, trader_key: Path) -> None:
