@@ -6,8 +6,34 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+// Changes `node` to equal `model`. The nodes that remain keep their tooltip and a selection that is being started.
+function updateNode(node, model) {
+  if (node.isEqualNode(model)) return;
+  if (node.nodeName !== model.nodeName) return node.replaceWith(model);
+  if (node instanceof Text) return node.replaceData(0, node.length, model.data);
+  for (const name of node.getAttributeNames()) if (!model.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of model.attributes) {
+    // The content security policy forbids setting a style as an attribute.
+    if (name === "style") node.style.cssText = value;
+    else node.setAttribute(name, value);
+  }
+  updateChildren(node, [...model.childNodes]);
+}
+
+function updateChildren(parent, models) {
+  const nodes = [...parent.childNodes];
+  nodes.forEach((node, index) => (index < models.length ? updateNode(node, models[index]) : node.remove()));
+  parent.append(...models.slice(nodes.length));
+}
+
+export function hasSelectedText(element) {
+  return !getSelection().isCollapsed && getSelection().containsNode(element, true);
+}
+
+// Content stays as it is while some of it is selected.
 export function setContent(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
+  const element = document.getElementById(id);
+  if (!hasSelectedText(element)) updateChildren(element, [...createElement("div", "", ...children).childNodes]);
 }
 
 // `value` is a number, a BigInt, or the decimal string that the API uses beyond 2^53.
@@ -39,8 +65,9 @@ export function formatTime(unixMs) {
   return date === DATE_FORMAT.format(Date.now()) ? TIME_FORMAT.format(unixMs) : date;
 }
 
-// A visible notice dims the content after it. An empty `text` hides the notice.
+// A notice is current even while it is selected. An empty `text` hides it.
 export function setNotice(id, text) {
-  setContent(id, text);
-  document.getElementById(id).hidden = !text;
+  const notice = document.getElementById(id);
+  updateChildren(notice, [new Text(text)]);
+  notice.hidden = !text;
 }

@@ -1,4 +1,4 @@
-const REQUEST_TIMEOUT_MS = 3000;
+export const REQUEST_TIMEOUT_MS = 3000;
 
 export async function fetchJson(path) {
   const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });

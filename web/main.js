@@ -1,58 +1,85 @@
-import { createElement, formatDuration, setContent, setNotice } from "./dom.js";
+import { createElement, formatDuration, hasSelectedText, setContent, setNotice } from "./dom.js";
 import { fetchJson, waitWhileVisible } from "./http.js";
 import { MarketFeed } from "./market_feed.js";
-import { resetBookDepth, showMarket } from "./market_view.js";
-import { NodeFeed } from "./node_feed.js";
+import { describePause, resetBookDepth, showMarket, showMarketState } from "./market_view.js";
 import { showNode } from "./pipeline_view.js";
+import { Poller } from "./poller.js";
 
 // Slow enough to read, at any block rate.
 const RENDER_INTERVAL_MS = 250;
+const PIPELINE_INTERVAL_MS = 400;
+const MARKET_INTERVAL_MS = 1000;
+// The list has about 200 kB with 400 markets.
+const MARKET_LIST_INTERVAL_MS = 5000;
 // The chain counts as halted after the longer of these without a commit.
 const MIN_HALT_MS = 2000;
 const HALT_INTERVAL_COUNT = 4;
 
-const node = new NodeFeed();
+const node = new Poller("v1/pipeline", PIPELINE_INTERVAL_MS);
+const marketList = new Poller("v1/markets", MARKET_LIST_INTERVAL_MS);
+const selectedMarket = new Poller("v1/markets/0", MARKET_INTERVAL_MS);
 let genesis = null;
 let feed = null;
 let unknownSymbol = null;
 
 // Returns why nothing on the page is current, or "".
 function describeOutage() {
-  if (node.isConnecting) return "connecting";
-  if (!node.isLive) return `node unreachable${node.pipeline ? ` for ${formatDuration(node.ageMs)}` : ""}`;
-  const { status } = node.pipeline;
-  const progress = status.syncing && status.sync_progress ? ` (${status.sync_progress})` : "";
-  const refusal = status.accepting_orders ? "" : `refusing orders: ${status.refusal}${progress}`;
-  if (status.syncing) return refusal || "syncing";
+  if (node.hasFailed) return `node unreachable${node.response ? ` for ${formatDuration(node.ageMs)}` : ""}`;
+  if (!node.isLive) return "connecting";
+  const { status } = node.response;
+  const refusal = status.accepting_orders ? "" : `; refusing orders: ${status.refusal}`;
+  if (status.syncing) return `syncing${status.sync_progress && ` (${status.sync_progress})`}${refusal}`;
   const haltMs = Math.max(MIN_HALT_MS, HALT_INTERVAL_COUNT * (genesis?.block_interval_ms ?? 0));
-  if (node.commitAgeMs !== null && node.commitAgeMs < haltMs) return "";
-  const halt = node.commitAgeMs === null ? "no commit yet" : `no commit for ${formatDuration(node.commitAgeMs)}`;
-  return refusal ? `${halt}; ${refusal}` : halt;
+  if (status.last_commit_age_ms === null) return `no commit yet${refusal}`;
+  return status.last_commit_age_ms < haltMs ? "" : `no commit for ${formatDuration(status.last_commit_age_ms)}${refusal}`;
+}
+
+function getSelectedState() {
+  return selectedMarket.isLive && selectedMarket.response.market === feed?.market ? selectedMarket.response : null;
+}
+
+function listMarketStates() {
+  const selected = getSelectedState();
+  return (marketList.isLive ? marketList.response.markets : []).map((state) => (state.market === selected?.market ? selected : state));
 }
 
 // Returns the class and the text of the page's status.
 function describeCondition(outage, isMarketCurrent) {
-  if (outage) return [node.isConnecting ? "degraded" : "unhealthy", outage];
-  const { status } = node.pipeline;
+  if (outage) return [node.isLive || node.hasFailed ? "unhealthy" : "degraded", outage];
+  const { status } = node.response;
   if (!status.accepting_orders) return ["unhealthy", `refusing orders: ${status.refusal}`];
-  if (unknownSymbol !== null) return ["degraded", `accepting orders; no market is named ${unknownSymbol}`];
-  if (feed?.isPolling && isMarketCurrent) return ["degraded", "WebSocket failed; polling market data each second"];
-  return isMarketCurrent ? ["healthy", "accepting orders"] : ["degraded", "market data is not live"];
+  if (hasSelectedText(document.querySelector("main"))) return ["degraded", "selected content is not updated"];
+  if (unknownSymbol !== null) return ["degraded", `no market is named ${unknownSymbol}`];
+  const selected = getSelectedState();
+  if (describePause(selected)) return ["degraded", `${selected.symbol} is paused: ${describePause(selected)}`];
+  if (!isMarketCurrent || !marketList.isLive) return ["degraded", "market data is not live"];
+  if (feed.isPolling) return ["degraded", "WebSocket failed; polling market data each second"];
+  const states = listMarketStates();
+  const pausedCount = states.filter(describePause).length;
+  return pausedCount ? ["degraded", `accepting orders; ${pausedCount} of ${states.length} markets paused`] : ["healthy", "accepting orders"];
+}
+
+function showMarketOptions() {
+  const states = listMarketStates();
+  const createOption = ({ symbol }, index) => createElement("option", "", describePause(states[index]) ? `${symbol} (paused)` : symbol);
+  setContent("market", ...genesis.exchange.markets.map(createOption));
 }
 
 function renderPage() {
-  if (genesis && node.isLive && node.pipeline.status.chain_id !== genesis.chain_id) forgetChain();
+  if (genesis && node.isLive && node.response.status.chain_id !== genesis.chain_id) forgetChain();
   const outage = describeOutage();
-  const chainTimeMs = node.pipeline?.status.committed_time_ms ?? 0;
+  const chainTimeMs = node.response?.status.committed_time_ms ?? 0;
   if (node.isLive) feed?.reconnectIfBehind(chainTimeMs);
   const isMarketCurrent = feed?.isCurrent(chainTimeMs) ?? false;
   const [className, text] = describeCondition(outage, isMarketCurrent);
-  const condition = document.getElementById("condition");
-  if (condition.textContent !== text) Object.assign(condition, { className, textContent: text });
+  setNotice("condition", text);
+  document.getElementById("condition").className = className;
   const marketCause = outage || (isMarketCurrent ? "" : "waiting for market data");
   setNotice("pipeline-notice", outage && `Not live: ${outage}`);
   for (const id of ["book-notice", "trades-notice"]) setNotice(id, marketCause && `Not live: ${marketCause}`);
-  if (node.pipeline) showNode(node, genesis?.chain_name ?? "", outage !== "");
+  if (node.response) showNode(node, genesis?.chain_name ?? "", outage !== "");
+  if (genesis) showMarketOptions();
+  showMarketState(outage ? null : getSelectedState());
   showMarket(feed, genesis?.exchange.markets[feed?.market]);
 }
 
@@ -72,18 +99,19 @@ function followMarketInUrl() {
   document.title = `${markets[index].symbol} · Furrow`;
   feed?.close();
   feed = new MarketFeed(index);
+  selectedMarket.path = `v1/markets/${index}`;
   resetBookDepth();
   renderPage();
 }
 
 async function loadGenesis() {
   while (!(genesis = await fetchJson("v1/genesis").catch(() => null))) await waitWhileVisible(RENDER_INTERVAL_MS);
-  setContent("market", ...genesis.exchange.markets.map((market) => createElement("option", "", market.symbol)));
+  showMarketOptions();
   followMarketInUrl();
 }
 
 document.getElementById("market").onchange = ({ target }) => {
-  location.hash = new URLSearchParams({ market: target.selectedOptions[0].textContent });
+  if (genesis) location.hash = new URLSearchParams({ market: genesis.exchange.markets[target.selectedIndex].symbol });
 };
 addEventListener("hashchange", followMarketInUrl);
 loadGenesis();

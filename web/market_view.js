@@ -1,4 +1,4 @@
-import { createElement, formatDecimal, formatTime, setContent } from "./dom.js";
+import { createElement, formatDecimal, formatTime, setContent, setNotice } from "./dom.js";
 
 const INITIAL_LEVEL_COUNT = 100;
 const DEPTH_GROWTH_FACTOR = 4;
@@ -6,16 +6,31 @@ const DEPTH_GROWTH_FACTOR = 4;
 const SCALE_LEVEL_COUNT = 8;
 const MAX_PENDING_TRADE_COUNT = 7;
 const SIDE_IDS = { buy: "bids", sell: "asks" };
+const PAUSE_CAUSES = { stale: "its oracle price is stale", mark_lagging: "its mark price is moving to the oracle price" };
+const PPM_DECIMALS_OF_PERCENT = 4;
 
-const levelLimits = {};
+let levelLimit = INITIAL_LEVEL_COUNT;
+
+document.getElementById("more-levels").onclick = () => (levelLimit *= DEPTH_GROWTH_FACTOR);
 
 export function resetBookDepth() {
-  for (const [side, id] of Object.entries(SIDE_IDS)) {
-    levelLimits[side] = INITIAL_LEVEL_COUNT;
-    const button = document.getElementById(`more-${id}`);
-    button.onclick = () => (levelLimits[side] *= DEPTH_GROWTH_FACTOR);
-    button.parentElement.scrollTop = 0;
-  }
+  levelLimit = INITIAL_LEVEL_COUNT;
+  for (const pane of document.querySelectorAll("#book .pane")) pane.scrollTop = 0;
+}
+
+// Returns why the market with this `state` is paused, or "".
+export function describePause(state) {
+  return PAUSE_CAUSES[state?.status] ?? "";
+}
+
+// `state` is the response of /v1/markets/{market}, or null while none is current.
+export function showMarketState(state) {
+  const cause = describePause(state);
+  setNotice("pause-notice", cause && `Paused: ${cause}. Orders can rest and be cancelled, but one that would trade gets market_stale.`);
+  if (!state) return setContent("market-state");
+  const formatPrice = (price) => (price ? formatDecimal(price, state.price_decimals) : "none");
+  const funding = formatDecimal(state.predicted_funding_rate_ppm, PPM_DECIMALS_OF_PERCENT);
+  setContent("market-state", `Mark ${formatPrice(state.mark_price)} · oracle ${formatPrice(state.oracle_price)} · accruing funding ${funding}%`);
 }
 
 function createRow(className, ...cells) {
@@ -61,14 +76,14 @@ function createTrade(trade, market) {
   return row;
 }
 
+// Returns the number of levels that are not shown.
 function showSide(side, book, pendingChanges, market) {
   const levels = listLevels(side, book, pendingChanges);
-  const hiddenCount = levels.splice(levelLimits[side]).length;
+  const hiddenCount = levels.splice(levelLimit).length;
   const maxQuantity = levels.slice(0, SCALE_LEVEL_COUNT).reduce((maximum, level) => Math.max(maximum, Number(level.quantity)), 1);
   if (side === "sell") levels.reverse();
   setContent(SIDE_IDS[side], ...levels.map((level) => createLevel(level, maxQuantity, market)));
-  const button = document.getElementById(`more-${SIDE_IDS[side]}`);
-  Object.assign(button, { hidden: hiddenCount === 0, textContent: `Show more (${formatDecimal(hiddenCount)} further levels)` });
+  return hiddenCount;
 }
 
 // `market` is the feed's MarketConfig. Both are absent until the genesis is loaded.
@@ -76,7 +91,8 @@ export function showMarket(feed, market) {
   const noLevels = { buy: new Map(), sell: new Map() };
   const book = feed?.book ?? noLevels;
   const pendingChanges = feed?.sumPendingChanges() ?? noLevels;
-  for (const side of Object.keys(SIDE_IDS)) showSide(side, book, pendingChanges, market);
+  const hiddenCount = showSide("buy", book, pendingChanges, market) + showSide("sell", book, pendingChanges, market);
+  setNotice("more-levels", hiddenCount ? `Show more (${formatDecimal(hiddenCount)} further levels)` : "");
   setContent("level-count", feed?.book ? `${formatDecimal(book.buy.size + book.sell.size)} levels` : "");
   setContent("spread", feed?.book ? describeSpread(book, market) : "");
   setContent("trades", ...(feed?.listTrades(MAX_PENDING_TRADE_COUNT) ?? []).map((trade) => createTrade(trade, market)));

@@ -1,7 +1,7 @@
 import { createElement, formatDecimal, formatDuration, formatMicroseconds, formatTime, setContent } from "./dom.js";
 
 const VISIBLE_BLOCK_COUNT = 10;
-// Above this count, each validator is a small tile, and only the leader and those that are down are listed by name.
+// Above this count, each validator is a small tile, and only the leader, upstreams and those that are down are named.
 const MAX_LISTED_VALIDATOR_COUNT = 14;
 // A request that has waited this long, and longer than the p99, replaces the percentiles of those that have committed.
 const MIN_REPORTED_WAIT_MS = 2000;
@@ -13,11 +13,11 @@ function formatLatency(latency) {
 }
 
 function showFigures(node, isHalted) {
-  const { status, rates, request_latency: latency } = node.pipeline;
+  const { status, rates, request_latency: latency } = node.response;
   const computeRate = (count) => (isHalted || !rates.window_ms ? 0 : (1000 * count) / rates.window_ms);
   const figures = {
     "committed-height": formatDecimal(status.committed_height),
-    "commit-age": node.commitAgeMs === null ? "–" : `${formatDuration(node.commitAgeMs)} ago`,
+    "commit-age": status.last_commit_age_ms === null ? "–" : `${formatDuration(status.last_commit_age_ms)} ago`,
     "block-rate": computeRate(rates.block_count).toFixed(1),
     "order-rate": formatDecimal(Math.round(computeRate(rates.order_count))),
     latency: formatLatency(isHalted ? { ...latency, sample_count: 0 } : latency),
@@ -32,7 +32,7 @@ function showFigures(node, isHalted) {
 }
 
 function createBlock(block, validators) {
-  const progress = block.has_shadow_state ? "shadow state" : "";
+  const progress = block.has_shadow_state ? "executed early" : "";
   const element = createElement(
     "li",
     block.stage,
@@ -46,32 +46,40 @@ function createBlock(block, validators) {
   return element;
 }
 
+// A follower has links only to its upstreams, and knows nothing about the other validators.
 function describeLink(validator) {
+  if (validator.is_link_up === null) return "no direct link";
   if (validator.is_link_up) return formatMicroseconds(validator.round_trip_us);
   return validator.link_state_age_ms === null ? "down" : `down for ${formatDuration(validator.link_state_age_ms)}`;
 }
 
 function createValidator(validator, index, status, isTile) {
   const isSelf = index === status.validator;
-  const role = index === status.leader ? "leader, " : validator.is_demoted ? "demoted, " : "";
-  const details = `${role}${isSelf ? "this validator" : describeLink(validator)}`;
+  const isUpstream = status.is_follower && validator.is_link_up !== null;
+  const roles = [index === status.leader && "leader", validator.is_demoted && "demoted", isUpstream && "upstream"].filter(Boolean);
+  const details = [...roles, isSelf ? "this validator" : describeLink(validator)].join(", ");
+  const linkState = isSelf || validator.is_link_up ? "up" : validator.is_link_up === null ? "unknown" : "down";
   const children = isTile ? [String(index)] : [createElement("span", "name", validator.name), createElement("span", "", details)];
-  const element = createElement("li", isSelf || validator.is_link_up ? "up" : "down", ...children);
-  element.classList.toggle("leader", index === status.leader);
+  const element = createElement("li", [linkState, ...roles].join(" "), ...children);
   element.title = `${validator.name}: ${details}; last committed proposal at height ${validator.last_committed_proposal}`;
   return element;
 }
 
+function describeConnections(status, validators) {
+  const upstreamCount = validators.filter((validator) => validator.is_link_up !== null).length;
+  if (status.is_follower) return `${status.connected_peer_count} of ${upstreamCount} upstreams connected.`;
+  const quorumSize = validators.length - Math.floor((validators.length - 1) / 3);
+  return `${status.connected_peer_count + 1} of ${validators.length} connected; a quorum is ${quorumSize}.`;
+}
+
 function showValidators({ status, validators }) {
   const hasTiles = validators.length > MAX_LISTED_VALIDATOR_COUNT;
-  const quorumSize = validators.length - Math.floor((validators.length - 1) / 3);
-  const upCount = status.connected_peer_count + (status.validator < validators.length ? 1 : 0);
   const createElements = (isTile) => validators.map((validator, index) => createValidator(validator, index, status, isTile));
   const rows = createElements(false);
   const selectRows = (selector) => rows.filter((row) => row.matches(selector));
-  setContent("quorum", `${upCount} of ${validators.length} connected; a quorum is ${quorumSize}.`);
+  setContent("quorum", describeConnections(status, validators));
   setContent("validator-tiles", ...(hasTiles ? createElements(true) : []));
-  setContent("validators", ...(hasTiles ? [...selectRows(".leader"), ...selectRows(".down:not(.leader)")] : rows));
+  setContent("validators", ...(hasTiles ? [...selectRows(".leader"), ...selectRows(":is(.down, .upstream):not(.leader)")] : rows));
 }
 
 function showViewChanges({ view_changes: changes, discarded_blocks: discardedBlocks, validators }) {
@@ -90,15 +98,15 @@ function showViewChanges({ view_changes: changes, discarded_blocks: discardedBlo
   setContent("view-changes", ...entries.map(createEntry));
 }
 
-// `node` is a NodeFeed that has had a response.
+// `node` is the Poller of /v1/pipeline, and has had a response.
 export function showNode(node, chainName, isHalted) {
-  const { status, blocks, validators } = node.pipeline;
-  setContent("identity", `${validators[status.validator]?.name ?? "follower"} on ${chainName}`);
+  const { status, blocks, validators } = node.response;
+  setContent("identity", `${status.is_follower ? "follower" : validators[status.validator].name} on ${chainName}`);
   setContent("pipeline", ...blocks.slice(-VISIBLE_BLOCK_COUNT).reverse().map((block) => createBlock(block, validators)));
   showFigures(node, isHalted);
-  showViewChanges(node.pipeline);
+  showViewChanges(node.response);
   if (node.isLive) {
-    showValidators(node.pipeline);
+    showValidators(node.response);
   } else {
     setContent("quorum", "Unknown while the node is unreachable.");
     for (const id of ["validator-tiles", "validators"]) setContent(id);

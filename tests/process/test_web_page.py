@@ -7,18 +7,24 @@ import select
 import shutil
 import socket
 import socketserver
+import subprocess
 import tempfile
 import threading
+import time
 from collections.abc import Iterator
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
 import furrow
-from localnet import wait_until
+from follower_node import create_follower_key, start_follower
+from localnet import REPOSITORY_DIRECTORY, reserve_address, wait_until
+from python_client_support import create_funded_keys
 
 MARKUP = '<img src="x" id="injected">'
 CHROMIUM_ARGUMENTS = (
@@ -76,6 +82,24 @@ def proxy(shared_localnet) -> Iterator[ReverseProxy]:
         server.shutdown()
 
 
+@contextlib.contextmanager
+def start_nginx(directory: Path, upstream_url: str) -> Iterator[str]:
+    """Serves `upstream_url` with the packaged configuration, and yields the proxy's URL."""
+    with contextlib.ExitStack() as stack:
+        address = reserve_address(stack)
+        location = (REPOSITORY_DIRECTORY / "packaging/nginx.conf").read_text()
+        location = location.replace("http://127.0.0.1:7401", upstream_url)
+        paths = "".join(f"{name}_temp_path {name};" for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
+        (directory / "nginx.conf").write_text(
+            "daemon off; master_process off; pid nginx.pid; events {}"
+            f"http {{ access_log off; {paths} server {{ listen {address}; {location} }} }}"
+        )
+        command = ["/usr/sbin/nginx", "-e", "stderr", "-p", directory, "-c", "nginx.conf"]
+        stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        wait_until((directory / "nginx.pid").exists, "nginx listens")
+        yield f"http://{address}/furrow/"
+
+
 def open_page(browser: webdriver.Chrome, url: str, width: int = 1400) -> None:
     browser.get("about:blank")
     browser.get_log("browser")
@@ -91,6 +115,17 @@ def read_texts(browser: webdriver.Chrome, selector: str) -> list[str]:
 
 def wait_for_element(browser: webdriver.Chrome, selector: str, text: str = "") -> None:
     wait_until(lambda: any(text in found for found in read_texts(browser, selector)), f"{selector} shows {text!r}")
+
+
+def is_visible(browser: webdriver.Chrome, selector: str) -> bool:
+    """Whether the first match is neither covered, clipped nor truncated."""
+    script = """
+        const element = document.querySelector(arguments[0]);
+        const { x, y, width, height } = element.getBoundingClientRect();
+        const isOnTop = element.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+        return isOnTop && element.scrollWidth <= element.clientWidth;
+    """
+    return browser.execute_script(script, selector)
 
 
 def test_shows_live_data_and_keeps_names_as_text(start_localnet, browser, tmp_path):
@@ -138,9 +173,12 @@ def test_shows_faults_and_recovers_after_a_restart(localnet, browser):
     script = "scrollTo(0, 9999); return [scrollY, document.getElementById('condition').getBoundingClientRect().top]"
     assert min(browser.execute_script(script)) > 0
 
+    restart_time = time.monotonic()
     for index in (0, 2):
         localnet.validators[index].restart_process()
     wait_for_element(browser, "#condition.healthy")
+    rates = localnet.validators[0].fetch_json("/v1/pipeline")["rates"]
+    assert rates["window_ms"] / 1000 <= time.monotonic() - restart_time, "the rates must not cover the downtime"
     wait_for_element(browser, "#view-changes li", "were skipped")
 
 
@@ -173,12 +211,81 @@ def test_trades_and_market_outlast_a_reload_but_not_their_chain(browser, proxy, 
     wait_until(lambda: read_texts(browser, "#trades tr, #condition") == ["accepting orders"], "the new chain is shown")
 
 
-def test_every_level_of_the_book_can_be_shown(browser, proxy, client):
+def test_tab_key_keeps_the_best_levels_and_every_level_can_be_shown(browser, proxy, client):
     client.execute_actions(*(furrow.PlaceOrder(4, "buy", 99_900 - index, 100, index) for index in range(150)))
     open_page(browser, f"{proxy.url}/#market=M4-PERP")
-    wait_for_element(browser, "#more-bids", "50 further levels")
-    browser.find_element("id", "more-bids").click()
+    wait_for_element(browser, "#more-levels", "50 further levels")
+    while browser.switch_to.active_element.get_attribute("id") != "trade-pane":
+        browser.switch_to.active_element.send_keys(Keys.TAB)
+    assert browser.execute_script("return [...document.querySelectorAll('.pane')].map((e) => e.scrollTop)") == [0] * 3
+    browser.find_element("id", "more-levels").click()
     wait_until(lambda: len(read_texts(browser, "#bids tr")) == 150, "all bids are shown")
+
+
+def test_follower_behind_nginx_claims_only_what_it_knows(start_localnet, browser, tmp_path):
+    localnet = start_localnet(*create_follower_key(tmp_path / "follower"))
+    (key,) = create_funded_keys(localnet, 1)
+    with (
+        start_follower(localnet, tmp_path / "follower", [1, 2]) as follower,
+        start_nginx(tmp_path, follower.api_url) as url,
+        furrow.BlockingClient([url], localnet.genesis_file, key) as client,
+    ):
+        open_page(browser, url, width=390)
+        wait_for_element(browser, "#condition.healthy")
+        wait_for_element(browser, "#quorum", "2 of 2 upstreams")
+        assert read_texts(browser, "#validators .unknown .name") == ["validator-0", "validator-3"]
+        assert read_texts(browser, ".down, .leader") == []
+        assert read_texts(browser, "#identity")[0].startswith("follower") and is_visible(browser, "#identity")
+        assert browser.find_element("id", "book").text.count("No ") == 2
+        client.execute_actions(client.get_market(0).make_order("buy", "987.65", "1"))
+        wait_for_element(browser, "#bids td", "987.65")
+        assert "No bids" not in browser.find_element("id", "book").text
+        assert (client.fetch_status().is_follower, client.fetch_status().leader) == (True, None)
+        assert browser.get_log("browser") == []
+        localnet.validators[1].kill_process()
+        wait_for_element(browser, "#validators .down", "validator-1")
+
+
+def test_stale_market_is_shown_as_paused_until_prices_resume(start_localnet, browser, tmp_path):
+    (tmp_path / "parameters.json").write_text('{"exchange": {"is_initial_price_tradable": false}}')
+    localnet = start_localnet("--parameters", tmp_path / "parameters.json", market_count=2)
+    open_page(browser, localnet.validators[0].api_url)
+    wait_for_element(browser, "#condition.degraded", "M0-PERP is paused: its oracle price is stale")
+    wait_for_element(browser, "#pause-notice", "market_stale")
+    for key_file in localnet.description["oracle_key_files"]:
+        localnet.run_client("order", "publish-prices", "--key", key_file, "M0-PERP=1001.25")
+    wait_for_element(browser, "#condition.degraded", "accepting orders; 1 of 2 markets paused")
+    wait_for_element(browser, "#market-state", "oracle 1,001.25")
+    assert read_texts(browser, "#market option, #pause-notice") == ["M0-PERP", "M1-PERP (paused)", ""]
+
+
+def test_selection_outlasts_redraws(browser, proxy):
+    open_page(browser, proxy.url)
+    wait_for_element(browser, "#condition.healthy")
+    read_selection = "return getSelection().toString()"
+    select = "getSelection().selectAllChildren(document.getElementById('committed-height'));"
+    height = browser.execute_script(select + read_selection)
+    blocks = read_texts(browser, "#pipeline strong")
+    wait_until(lambda: not set(blocks) & set(read_texts(browser, "#pipeline strong")), "the blocks are replaced")
+    assert browser.execute_script(read_selection) == height != ""
+    wait_for_element(browser, "#condition.degraded", "selected content is not updated")
+
+
+def test_slow_responses_do_not_make_the_node_unreachable(browser, proxy):
+    open_page(browser, proxy.url)
+    wait_for_element(browser, "#condition.healthy")
+    browser.execute_script("""
+        const fetchNow = fetch;
+        window.delayedCount = 0;
+        window.fetch = async (path, options) => {
+          await new Promise((resolve) => setTimeout(resolve, 900));
+          if (path === "v1/pipeline") ++delayedCount;
+          return fetchNow(path, options);
+        };
+    """)
+    while browser.execute_script("return delayedCount") < 3:
+        assert read_texts(browser, "#committed-height") != ["–"]
+        time.sleep(0.02)
 
 
 def test_layout_fits_each_width_and_names_a_validator_that_is_down(start_localnet, browser):
@@ -197,4 +304,6 @@ def test_layout_fits_each_width_and_names_a_validator_that_is_down(start_localne
         open_page(browser, localnet.validators[0].api_url, width)
         wait_for_element(browser, "#validators .down", "validator-11")
         assert browser.execute_script(list_overflows) == []
+        assert is_visible(browser, "#identity")
+        wait_until(lambda: is_visible(browser, "#pipeline .committed"), "a committed block is in view")
     assert browser.find_element("id", "market").size["height"] >= 44

@@ -65,13 +65,16 @@ void PipelineMonitor::record_totals(const StoreCommit& commit, const exchange::E
                                             .order_count = totals.last_order_id.value - totals_->last_order_id.value,
                                             .trade_count = totals.last_trade_id.value - totals_->last_trade_id.value});
     while (now - recent_commits_.front().first >= kRateWindow) recent_commits_.pop_front();
+  } else {
+    recent_commits_.clear();
+    rate_start_time_ = now;
   }
   totals_ = is_live ? std::optional{totals} : std::nullopt;
   certificate_ = commit.certificate;
 }
 
 ChainRates PipelineMonitor::sum_rates(MonotonicTime now) const {
-  ChainRates sum{kRateWindow.count()};
+  ChainRates sum{std::min(kRateWindow.count(), (now - rate_start_time_) / std::chrono::milliseconds{1})};
   for (const auto& [commit_time, counts] : recent_commits_) {
     if (now - commit_time >= kRateWindow) continue;
     sum.block_count += counts.block_count;
@@ -98,7 +101,9 @@ std::vector<PeerHealth> PipelineMonitor::list_peers(MonotonicTime now) const {
   for (const auto& [peer, time] : link_change_times_)
     peers[peer].link_state_age_ms = (now - time) / std::chrono::milliseconds{1};
   if (!certificate_) return peers;
-  for (const Demotion& demotion : certificate_->data.demotions) peers.at(demotion.validator).is_demoted = true;
+  for (const Demotion& demotion : certificate_->data.demotions) {
+    if (demotion.validator < peers.size()) peers[demotion.validator].is_demoted = true;
+  }
   return peers;
 }
 

@@ -111,6 +111,7 @@ class PipelineMonitor {
   boost::circular_buffer<ViewChange> view_changes_{kMaxIncidentCount};
   std::deque<std::pair<MonotonicTime, ChainRates>> recent_commits_;
   std::optional<exchange::ExchangeTotals> totals_;
+  MonotonicTime rate_start_time_;  // Of the latest commit that was not counted.
   std::shared_ptr<const QuorumCertificate> certificate_;
   std::map<PeerIndex, MonotonicTime> link_change_times_;
   UnixTimeMs committed_time_ms_ = 0;

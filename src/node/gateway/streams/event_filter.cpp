@@ -39,6 +39,7 @@ void route_event(const exchange::Event& event, std::uint32_t page_index, const K
   };
   if (const auto* mark = std::get_if<exchange::MarkPriceUpdated>(&event)) add_price_event(mark->market);
   if (const auto* funding = std::get_if<exchange::FundingApplied>(&event)) add_price_event(funding->market);
+  if (const auto* change = std::get_if<exchange::MarketStatusChanged>(&event)) add_price_event(change->market);
 }
 
 }  // namespace
