@@ -1,5 +1,6 @@
 """The Debian package, extracted outside the checkout."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -32,6 +33,14 @@ def test_package_has_the_configuration_rules_and_guide(root_directory: Path) -> 
     assert "ISC" in (documentation_directory / "third-party/libsodium").read_text()
     assert (root_directory / "usr/share/furrow/alerts.yml").is_file()
     assert list(root_directory.rglob("*.key")) == []
+
+
+def test_operator_pages_need_nothing_outside_the_package(root_directory: Path) -> None:
+    directory = root_directory / "usr/share/doc/furrow"
+    text = "".join((directory / name).read_text() for name in ("CHANGELOG.md", "operations.md", "upgrading.md"))
+    assert [link for link in re.findall(r"\]\(([^)#]+)", text) if not (directory / link).exists()] == []
+    assert "clients/python" not in (directory / "operations.md").read_text()
+    run_command(root_directory / "usr/bin/furrow", "order", "publish-prices", "--help")
 
 
 def test_unit_is_valid_and_confined(root_directory: Path, tmp_path: Path) -> None:
