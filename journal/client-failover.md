@@ -1,5 +1,7 @@
 # Failover that keeps an account's order
 
+Status: partly superseded by [order-lifetime](order-lifetime.md).
+
 Each request had its own 3 s timer. With the first validator paused, 13 orders and a cancel-all moved one by one, the cancel-all
 was sent straight to the new endpoint, and 10 orders rested after it.
 

@@ -1,5 +1,7 @@
 # The Python client
 
+Status: partly superseded by [client-failover](client-failover.md) and [order-lifetime](order-lifetime.md).
+
 ## What a request can end as
 
 The first design had a `refused` outcome, raised once `f + 1` validators had refused with a permanent code. It is unsound.
