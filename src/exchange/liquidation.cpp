@@ -3,13 +3,14 @@
 #include "common/assert.h"
 #include "exchange/cancel_actions.h"
 #include "exchange/matching.h"
+#include "exchange/prefetcher.h"
 
 namespace furrow::exchange {
 namespace {
 
-constexpr std::uint64_t kEventsPerLiquidationStep = 8;
+constexpr std::uint64_t kEventsPerLiquidationStep = 4;
 // An event takes as much budget as visiting this many positions.
-constexpr std::int64_t kEventCost = 64;
+constexpr std::int64_t kEventCost = 128;
 // The account's other orders can no longer fill, and the timed cancels remove them.
 constexpr std::uint32_t kMaxCancelCount = 16;
 
@@ -139,6 +140,7 @@ class Liquidator {
     const std::int64_t lag = values.get_lag(position.size);
     Taker taker = make_taker(position, quantity);
     taker.limit_price = compute_close_price(position, taker, lag + values.get_tolerance());
+    prefetch_fills(state_, position.account, {taker.market, taker.side, taker.limit_price, quantity});
     Int128 notional = 0;
     do {
       if (!is_crossing(books, taker.market, taker.side, taker.limit_price)) {

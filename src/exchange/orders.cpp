@@ -108,10 +108,6 @@ void Orders::rebuild_reduce_only_index() {
   });
 }
 
-PrefetchBatch<Slot> Orders::prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const {
-  return indexes_->prefetch_lookups(keys);
-}
-
 void Orders::prefetch_free_slots(std::size_t count) const {
   const std::uint32_t free_count = orders_.get_free_count();
   PrefetchBatch<Slot> slots;

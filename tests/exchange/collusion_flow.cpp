@@ -51,7 +51,7 @@ void CollusionFlow::draw_config() {
   if (draw_flag(0.3)) {
     for (MarketConfig& market : config_.markets) market.maker_fee_ppm = -market.taker_fee_ppm;
   }
-  if (draw_flag(0.4)) config_.limits.max_liquidation_steps_per_second = draw_element({2U, 12U});
+  if (draw_flag(0.4)) config_.limits.max_liquidation_steps_per_second = draw_element({4U, 24U});
   config_.resource_prices.min_notional_micros = draw_element<Micros>({0, 10 * kDollar});
   config_.max_stale_seconds = draw_element({3U, 86'400U});
   if (conditions_.has_foreseen_gap) {

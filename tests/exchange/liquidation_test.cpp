@@ -20,7 +20,7 @@ class LiquidationTest : public DefaultRulesTest {
 
 TEST_F(LiquidationTest, MarketIsPausedDuringBacklogAndNewPositionPaysForNoEarlierLoss) {
   constexpr std::uint32_t kMaker = 21;
-  config_.limits.max_liquidation_steps_per_second = 4;
+  config_.limits.max_liquidation_steps_per_second = 8;
   std::vector<Amount> deposits(kMaker + 1, 101);
   deposits[0] = deposits[kMaker] = 1'000'000;
   start_with_dollars(deposits);
@@ -192,12 +192,12 @@ TEST_F(LiquidationTest, SmallPositionIsDeleveragedCompletely) {
   EXPECT_THAT(get_account(1).positions, IsEmpty());
 }
 
-TEST_F(LiquidationTest, TenThousandSmallestAccountsDelayLargeLiquidationByLessThan100Ms) {
+TEST_F(LiquidationTest, TenThousandSmallestAccountsDelayLargeLiquidationByLessThan200Ms) {
   constexpr std::uint32_t kLargeAccount = 10'001;
   std::vector<Amount> deposits(kLargeAccount + 1, 3);
   deposits[0] = 1'000'000;
   deposits[kLargeAccount] = 10'100;
-  block_interval_ms_ = 100;
+  block_interval_ms_ = 200;
   start_with_dollars(deposits);
   for (std::uint32_t account = 1; account < kLargeAccount; ++account) add_trade(account, 0, 295, 1);
   add_trade(kLargeAccount, 0);
@@ -208,14 +208,15 @@ TEST_F(LiquidationTest, TenThousandSmallestAccountsDelayLargeLiquidationByLessTh
   EXPECT_EQ(liquidations.back().account.id.value, kLargeAccount);
 }
 
-TEST_F(LiquidationTest, OneLotBidsNeitherDelayLiquidationsNorForceDeleveraging) {
+TEST_F(LiquidationTest, OneLotBidsBeyondBlockBudgetForceNoDeleveraging) {
   config_.resource_prices.min_notional_micros = 0;
   start_with_dollars({1'000'000, 10'100, 10'100, 100'000});
   execute_trade(1, 0);
   execute_trade(2, 0);
   for (std::uint64_t id = 1; id <= 40'000; ++id) add_request(3, {make_order(id, Side::buy, 91'001, 1)});
   execute_request(0, {make_order(1, Side::buy, 91'000, 2 * kLots)});
-  const auto events = set_oracle_price(91'000);
+  auto events = set_oracle_price(91'000);
+  std::ranges::copy(execute_block(), std::back_inserter(events));
   EXPECT_EQ(count_filled_lots(events), 2 * kLots);
   EXPECT_EQ(std::ranges::count(select_events<Fill>(events), FillKind::deleverage, &Fill::kind), 0);
 }

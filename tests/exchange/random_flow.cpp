@@ -33,10 +33,11 @@ void RandomFlow::draw_config() {
   config_.allows_deposit_without_id = draw_flag(0.8);
   config_.max_stale_seconds = draw_element({1U, 2U, 86'400U});
   config_.resource_prices = {draw_element({0U, 20'000U}), draw_element({0U, 200U, 20'000U}), draw_element({0U, 1'000U}),
-                             draw_element({0U, 100'000U, 100'000'000U}), draw_element({0U, 30'000U})};
+                             draw_element({0U, 100'000U, 1'000'000U}), draw_element({0U, 30'000U})};
   for (MarketConfig& market : config_.markets) {
-    market.initial_price = {draw_element({40U, 1'000U, 5'000U})};
+    market.initial_price = {has_extreme_values_ ? 40'000U : draw_element({40U, 1'000U, 5'000U})};
     market.maintenance_margin_ppm = draw_element({20'000, 50'000, 100'000});
+    if (has_extreme_values_ && draw_flag(0.5)) market.initial_margin_ppm = market.maintenance_margin_ppm;
     market.maker_fee_ppm = draw_element({-400, 0, 100});
     market.max_funding_rate_ppm = draw_element({5'000, 100'000});
     market.price_band_ppm = draw_element({15'000, 100'000, 1'000'000});
@@ -85,7 +86,7 @@ Quantity RandomFlow::draw_quantity() {
 
 Amount RandomFlow::draw_amount() {
   if (draw_flag(0.05)) return draw_element<Amount>({0, -1, INT64_MIN, INT64_MAX});
-  return static_cast<Amount>(draw_integer(1, has_extreme_values_ ? kMaxNetDeposits / 20 : 300'000));
+  return static_cast<Amount>(draw_integer(1, has_extreme_values_ ? kMaxNetDeposits / 5 : 300'000));
 }
 
 UnixTimeMs RandomFlow::draw_deadline() {
@@ -144,6 +145,12 @@ RequestBody RandomFlow::draw_request(OrderId last_order_id) {
     request.owner = std::exchange(request.signer, draw_flag(0.9) ? draw_trade_key() : draw_owner_key());
   const std::size_t action_count = draw_flag(0.003) ? kMaxActionsPerRequest + draw_integer(0, 1) : draw_integer(0, 5);
   while (request.actions.size() < action_count) request.actions.push_back(draw_action(last_order_id));
+  // Repeated scans use up an allowance within a request.
+  if (draw_flag(0.003)) {
+    request.actions.assign(kMaxActionsPerRequest, CancelAllInMarket{draw_market()});
+    for (std::uint64_t index = 0; index < 100; ++index)
+      request.actions[index] = PlaceOrder{{0}, Side::buy, {1}, {1}, {1'000 + index}};
+  }
   if (draw_flag(0.1)) std::erase_if(request.actions, std::not_fn(is_cancel));
   return request;
 }
@@ -164,7 +171,8 @@ void RandomFlow::move_prices() {
     const std::int64_t max_permille = draw_flag(0.04) ? 300 : volatility_permille_;
     const std::int64_t permille = static_cast<std::int64_t>(draw_integer(0, 2 * max_permille)) - max_permille;
     price = std::clamp<std::int64_t>(price + (price * permille / 1'000), 10, kMaxPrice.value);
-    if (has_extreme_values_ && draw_flag(0.05)) price = draw_element<std::int64_t>({10, 1'000, kMaxPrice.value});
+    if (has_extreme_values_ && draw_flag(0.02))
+      price = draw_element<std::int64_t>({10, 1'000, 40'000, kMaxPrice.value});
   }
 }
 

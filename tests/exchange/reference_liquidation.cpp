@@ -2,10 +2,11 @@
 
 namespace furrow::exchange {
 
-bool ReferenceModel::has_budget() const { return liquidation_budget_ > 64 * std::ssize(events_); }
+bool ReferenceModel::has_budget() const { return liquidation_budget_ > 128 * std::ssize(events_); }
 
 void ReferenceModel::run_steps_and_passes() {
-  liquidation_budget_ = 64 * (get_budget(8ULL * config_.limits.max_liquidation_steps_per_second) + std::ssize(events_));
+  liquidation_budget_ =
+      128 * (get_budget(4ULL * config_.limits.max_liquidation_steps_per_second) + std::ssize(events_));
   if (is_funding_due() && !pass_index_) {
     apply_funding();
     pass_index_ = 0;
@@ -29,7 +30,7 @@ void ReferenceModel::run_steps_and_passes() {
       } else {
         liquidate_position(id);
       }
-      liquidation_budget_ -= std::max<std::int64_t>(1, std::ssize(accounts_[id.value].positions));
+      liquidation_budget_ -= accounts_[id.value].positions.empty() ? 1 : 4 + std::ssize(accounts_[id.value].positions);
       continue;
     }
     if (is_funding_due() || std::ranges::none_of(markets_, is_lagging)) return;

@@ -12,7 +12,7 @@ constexpr std::uint64_t kPositionCount = std::uint64_t{kHolderCount} * kMarketCo
 // These are for a block of 10 ms.
 constexpr std::uint64_t kSampleCount = 4;
 constexpr std::uint64_t kEventBudget = 80;
-constexpr std::uint64_t kVisitBudget = 64 * kEventBudget;
+constexpr std::uint64_t kVisitBudget = 128 * kEventBudget;
 constexpr std::uint64_t kCancelBudget = 100;
 
 struct BlockWork {
@@ -26,7 +26,7 @@ class WorkTest : public DefaultRulesTest {
   void SetUp() override {
     config_.markets = make_default_config(kMarketCount, kBridgeKey, kOracleKeys).markets;
     config_.resource_prices.min_notional_micros = 0;
-    config_.limits.max_liquidation_steps_per_second = kEventBudget * 100 / 8;
+    config_.limits.max_liquidation_steps_per_second = kEventBudget * 100 / 4;
     config_.limits.max_bulk_cancels_per_second = kCancelBudget * 100;
     block_interval_ms_ = 10;
     std::vector<Amount> deposits(kHolderCount + 1, 810);

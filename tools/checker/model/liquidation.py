@@ -9,8 +9,8 @@ from .matching import DELEVERAGE, LIQUIDATION, Match, Matching
 from .prices import Prices
 from .state import ACTIVE, BUY, EVENT, MAX_PRICE, SELL, SIGNS, Account, Market, Order, clamp_value, encode_amount
 
-UNITS_PER_EVENT = 64
-EVENTS_PER_LIQUIDATION_STEP = 8
+UNITS_PER_EVENT = 128
+EVENTS_PER_LIQUIDATION_STEP = 4
 CANCELS_PER_LIQUIDATION = 16
 SMALL_POSITION_FACTOR = 100
 MAX_PART_COUNT = 5

@@ -207,7 +207,7 @@ class State:
         if account.pass_index < 0:
             account.pass_index = len(self.visit_costs)
             self.visit_costs.append(1)
-        self.visit_costs[account.pass_index] = len(account.positions) or 1
+        self.visit_costs[account.pass_index] = 4 + len(account.positions) if account.positions else 1
         self.valuator.request_check(account)
 
     def settle_party(self, order: Order, price: int, lots: int, fee: int) -> Event:
