@@ -3,6 +3,8 @@ option(FURROW_BUILD_FUZZERS "Instrument for libFuzzer and define the fuzzer targ
 
 # Designated initializers may omit members, which are then value-initialized.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer)
+# Collecting garbage less often saves g++ a tenth of its time.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:--param=ggc-min-heapsize=500000>)
 add_link_options(-fuse-ld=mold)
 
 if(FURROW_SANITIZERS)

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <array>
 #include <compare>
@@ -12,6 +10,8 @@
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "common/format.h"
 
 namespace furrow {
 
@@ -69,8 +69,8 @@ using Signature = FixedBytes<64, struct SignatureTag>;
 }  // namespace furrow
 
 template <std::size_t Size, typename Tag>
-struct fmt::formatter<furrow::FixedBytes<Size, Tag>> : fmt::formatter<std::string_view> {
+struct fmt::formatter<furrow::FixedBytes<Size, Tag>> : furrow::WrapperFormatter<std::string_view> {
   auto format(const furrow::FixedBytes<Size, Tag>& value, fmt::format_context& context) const {
-    return fmt::formatter<std::string_view>::format(furrow::encode_hex(value.bytes), context);
+    return format_value(furrow::encode_hex(value.bytes), context);
   }
 };

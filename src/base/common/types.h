@@ -1,10 +1,10 @@
 #pragma once
 
-#include <fmt/format.h>
-
 #include <chrono>
 #include <compare>
 #include <cstdint>
+
+#include "common/format.h"
 
 namespace furrow {
 
@@ -45,8 +45,9 @@ Overloaded(Callables...) -> Overloaded<Callables...>;
 }  // namespace furrow
 
 template <typename Tag, typename Integer>
-struct fmt::formatter<furrow::StrongInteger<Tag, Integer>> : fmt::formatter<Integer> {
+struct fmt::formatter<furrow::StrongInteger<Tag, Integer>> : furrow::WrapperFormatter<std::uint64_t> {
+  static_assert(std::is_unsigned_v<Integer>);
   auto format(furrow::StrongInteger<Tag, Integer> integer, fmt::format_context& context) const {
-    return fmt::formatter<Integer>::format(integer.value, context);
+    return format_value(integer.value, context);
   }
 };

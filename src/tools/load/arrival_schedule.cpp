@@ -1,5 +1,6 @@
 #include "load/arrival_schedule.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace furrow::load {
