@@ -23,6 +23,8 @@ class BlockGenerator {
   Chain draw_chain() {
     Genesis genesis = draw_genesis();
     genesis.exchange.is_initial_price_tradable = draw_chance(50);
+    genesis.exchange.allows_deposit_without_id = true;
+    genesis.exchange.max_stale_seconds = draw_one_of({2, 86'400});
     if (draw_chance(20)) genesis.max_block_actions = 64;
     for (MarketConfig& market : genesis.exchange.markets) {
       market.price_band_ppm = draw_one_of({20'000, 100'000, 1'000'000});

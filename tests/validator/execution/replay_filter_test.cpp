@@ -112,6 +112,7 @@ TEST(ReplayFilterTest, AccountsWithLongLifetimesSpendTheirAllowanceBeforeTheLogR
   };
   Genesis genesis;
   genesis.exchange = exchange::make_default_config(1, make_key(kAccountCount), {});
+  genesis.exchange.allows_deposit_without_id = true;
   state::Store store;
   ReplayFilter filter{store, genesis.max_request_lifetime_ms, 1, 1'000};
   exchange::Exchange exchange{genesis.exchange, store, 1};

@@ -118,7 +118,7 @@ TEST_F(RequestTest, SpreadsTheEventsOfAMassExpiryOverSmallPages) {
   orders.reserve(200);
   for (std::uint64_t index = 0; index < 200; ++index) {
     orders.emplace_back(exchange::PlaceOrder{
-        .price = {1}, .quantity = {1}, .client_order_id = {1'000 + index}, .good_till_ms = get_next_time() + 1});
+        .price = {50'000}, .quantity = {200}, .client_order_id = {1'000 + index}, .good_till_ms = get_next_time() + 1});
   }
   commit_requests({factory_.make_request(BlockFactory::get_account_key(0), orders, get_next_time())});
   commit_requests({});
