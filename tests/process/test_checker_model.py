@@ -1,6 +1,7 @@
 """Sends random actions of every kind to a localnet with tight limits. The checker's model must agree on every event."""
 
 import contextlib
+import hashlib
 import json
 import random
 import time
@@ -9,11 +10,13 @@ import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 
+from nacl.bindings import crypto_core_ed25519_add, crypto_scalarmult_ed25519_base_noclamp
 from nacl.signing import SigningKey
 
 from localnet import TIMEOUT_S, Localnet
 from tools.checker.cluster import Cluster
 from tools.checker.codec import Record, encode
+from tools.checker.native import FIELD_ORDER, GROUP_ORDER, verify_cofactored_signature, verify_signature
 from tools.checker.proofs import Chain
 from tools.checker.replay import summarize_chain
 from tools.checker.schema import VARIANTS
@@ -130,6 +133,7 @@ class RandomTrader:
 def test_model_agrees_on_random_actions(start_localnet: Callable[..., Localnet], tmp_path: Path) -> None:
     parameters_file = tmp_path / "parameters.json"
     exchange = {
+        "markets": [{"symbol": f"M{index}", "max_open_interest": 60 * index} for index in range(MARKET_COUNT)],
         "limits": LIMITS,
         "resource_prices": RESOURCE_PRICES,
         "max_oracle_age_ms": 1000,
@@ -148,3 +152,21 @@ def test_model_agrees_on_random_actions(start_localnet: Callable[..., Localnet],
     assert dict(summary.examples) == {}
     assert summary.counters["chain_fills"] > 0
     assert summary.counters["chain_liquidations"] > 0
+
+
+def test_only_the_cofactored_rule_accepts_a_commitment_with_a_torsion_component() -> None:
+    def encode_integer(value: int) -> bytes:
+        return value.to_bytes(32, "little")
+
+    def sign_message(commitment: bytes, nonce: int, offset: int = 0) -> bytes:
+        challenge = int.from_bytes(hashlib.sha512(commitment + public_key + b"message").digest(), "little")
+        return commitment + encode_integer((nonce + 5 * challenge) % GROUP_ORDER + offset)
+
+    public_key, point = (crypto_scalarmult_ed25519_base_noclamp(encode_integer(scalar)) for scalar in (5, 7))
+    torsion = encode_integer(FIELD_ORDER - 1)
+    commitment = crypto_core_ed25519_add(point, torsion)
+    assert verify_signature(public_key, b"message", sign_message(point, 7))
+    assert not verify_signature(public_key, b"message", sign_message(commitment, 7))
+    assert verify_cofactored_signature(public_key, b"message", sign_message(commitment, 7))
+    for signature in (sign_message(commitment, 8), sign_message(commitment, 7, GROUP_ORDER), sign_message(torsion, 0)):
+        assert not verify_cofactored_signature(public_key, b"message", signature)

@@ -2,7 +2,7 @@
 
 Workers download, verify and decode blocks, the main process runs the model, and workers encode and hash its events.
 Equal Merkle roots show that every event is equal. Blocks and events travel in marshal's format, which is the fastest.
-The certified events also go to the checks of solvency and sequence numbers, which do not depend on the model.
+One more process checks solvency and sequence numbers in the certified events, without the model.
 """
 
 import gc
@@ -11,6 +11,7 @@ import sys
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import cache
 from itertools import zip_longest
 from multiprocessing.pool import AsyncResult, Pool
 from typing import Any
@@ -45,6 +46,8 @@ STATE_HASH_SAMPLE_COUNT = 8
 # The pool's threads read results in 64 KiB pieces and need the interpreter lock for each.
 THREAD_SWITCH_INTERVAL_S = 0.0002
 SMALL_VARINTS = {value: encode_varint(value) for value in range(1 << 14)}
+# The marshalled requests for the model, and the marshalled arguments of _EventChecker.check_block.
+PreparedBlock = tuple[bytes, bytes]
 
 
 def _list_entries(full_block: Record) -> list[bytes]:
@@ -86,7 +89,7 @@ def _select_requests(chain: Chain, header: Record, full_block: Record, summary: 
     return requests
 
 
-def _prepare_block(header: Record) -> tuple[bytes | None, Summary]:
+def _prepare_block(header: Record) -> tuple[PreparedBlock | None, Summary]:
     cluster = get_worker_cluster()
     summary = Summary()
     if (full_block := cluster.fetch_block(summary, header)) is None:
@@ -99,7 +102,34 @@ def _prepare_block(header: Record) -> tuple[bytes | None, Summary]:
     events = list(list_events(receipts))
     requests = _select_requests(cluster.chain, header, full_block, summary)
     money_events = [event for event in events if event["type"] in MONEY_EVENTS]
-    return marshal.dumps((block["rules_version"], requests, money_events, list_sequence_ranges(events))), summary
+    arguments = (header["height"], block["rules_version"], money_events, list_sequence_ranges(events))
+    return (marshal.dumps(requests), marshal.dumps(arguments)), summary
+
+
+class _EventChecker:
+    def __init__(self) -> None:
+        self.summary = Summary()
+        self.ledger = Ledger(get_worker_cluster().chain.genesis["exchange"], self.summary)
+        self.last_numbers: dict[int, int] = {}
+
+    def check_block(
+        self, height: int, rules_version: int, money_events: list[Record], sequence_ranges: list[tuple[int, int, int]]
+    ) -> None:
+        self.ledger.apply_block(height, rules_version, money_events)
+        check_sequence_ranges(height, sequence_ranges, self.last_numbers, self.summary)
+
+
+# The next two functions run in a pool of one process, which takes its tasks in order.
+_get_event_checker = cache(_EventChecker)
+
+
+def _check_events(marshalled_arguments: bytes) -> None:
+    _get_event_checker().check_block(*marshal.loads(marshalled_arguments))
+
+
+def _finish_event_checks() -> Summary:
+    _get_event_checker().ledger.check_total_equity()
+    return _get_event_checker().summary
 
 
 def _encode_pages(receipts: list[Receipt]) -> list[bytes]:
@@ -138,8 +168,8 @@ def _compare_results(header: Record, marshalled_receipts: bytes) -> Summary:
     return summary
 
 
-def _prefetch_blocks(pool: Pool, headers: list[Record], window: int) -> Iterator[tuple[bytes | None, Summary]]:
-    results: deque[AsyncResult[tuple[bytes | None, Summary]]] = deque()
+def _prefetch_blocks(pool: Pool, headers: list[Record], window: int) -> Iterator[tuple[PreparedBlock | None, Summary]]:
+    results: deque[AsyncResult[tuple[PreparedBlock | None, Summary]]] = deque()
     for header in headers:
         results.append(pool.apply_async(_prepare_block, (header,)))
         if len(results) > window:
@@ -182,28 +212,31 @@ def _create_model(genesis: Record) -> Exchange | None:
     return Exchange(convert_json("ExchangeConfig", genesis["exchange"]), max_event_count)
 
 
-def _replay_blocks(chain: Chain, pool: Pool, headers: list[Record], window: int, summary: Summary) -> None:
+def _replay_blocks(pool: Pool, event_pool: Pool, headers: list[Record], window: int, summary: Summary) -> None:
+    chain = get_worker_cluster().chain
     exchange = _create_model(chain.genesis)
-    ledger = Ledger(chain.genesis["exchange"], summary)
-    last_numbers: dict[int, int] = {}
+    event_checks: deque[AsyncResult[None]] = deque()
     request_log = _RequestLog(chain.genesis["max_request_lifetime_ms"])
     comparisons = []
     for header, (block, evidence) in zip(headers, _prefetch_blocks(pool, headers, window), strict=True):
         summary.merge_evidence(evidence)
         if block is None:
             break
-        rules_version, candidates, money_events, sequence_ranges = marshal.loads(block)
-        ledger.apply_block(header["height"], rules_version, money_events)
-        check_sequence_ranges(header["height"], sequence_ranges, last_numbers, summary)
+        event_checks.append(event_pool.apply_async(_check_events, (block[1],)))
+        if len(event_checks) > window:
+            event_checks.popleft().get()
         if exchange is None:
             summary.counters["chain_blocks_without_model"] += 1
             continue
+        candidates = marshal.loads(block[0])
         requests = request_log.remove_duplicates(candidates, header["time_ms"])
         summary.counters["chain_duplicates"] += len(candidates) - len(requests)
         receipts = exchange.execute_block(header["height"], header["time_ms"], requests, request_log.is_congested())
         request_log.add_receipts(receipts)
         comparisons.append(pool.apply_async(_compare_results, (header, marshal.dumps(receipts))))
-    ledger.check_total_equity()
+    for event_check in event_checks:
+        event_check.get()
+    summary.merge_evidence(event_pool.apply(_finish_event_checks))
     for comparison in comparisons:
         summary.merge_evidence(comparison.get())
     if exchange is None:
@@ -228,7 +261,7 @@ def _check_state_hashes(validator: int, headers: list[Record]) -> Summary:
 def summarize_chain(cluster: Cluster, worker_count: int) -> Summary:
     summary = Summary()
     switch_interval_s = sys.getswitchinterval()
-    with start_workers(cluster, worker_count) as pool:
+    with start_workers(cluster, worker_count) as pool, start_workers(cluster, 1) as event_pool:
         headers = fetch_headers(cluster, pool, summary)
         sample = headers[:: -(len(headers) // STATE_HASH_SAMPLE_COUNT + 1)]
         for evidence in pool.starmap(_check_state_hashes, [(validator, sample) for validator in cluster.sources]):
@@ -236,7 +269,7 @@ def summarize_chain(cluster: Cluster, worker_count: int) -> Summary:
         sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
         gc.disable()  # The model holds millions of objects, and full collections would dominate its time.
         try:
-            _replay_blocks(cluster.chain, pool, headers, worker_count * PREFETCHED_BLOCKS_PER_WORKER, summary)
+            _replay_blocks(pool, event_pool, headers, worker_count * PREFETCHED_BLOCKS_PER_WORKER, summary)
         finally:
             gc.freeze()
             gc.enable()

@@ -95,8 +95,10 @@ class Valuator(Generic[P]):
     def change_position(self, portfolio: P, market_index: int, size_change: int, cost_change: int) -> Position:
         """Also sets the position's funding_index."""
         values = self.lot_values[market_index]
-        position = portfolio.positions.pop(market_index, None) or Position()
-        self.add_position(portfolio, market_index, position, -1)
+        if position := portfolio.positions.pop(market_index, None):
+            self.add_position(portfolio, market_index, position, -1)
+        else:
+            position = Position()
         portfolio.exposure += max(0, abs(position.size + size_change) - abs(position.size)) * values.mark
         position.size += size_change
         position.cost += cost_change
@@ -118,6 +120,8 @@ class Valuator(Generic[P]):
 
     def get_equity_bound(self, portfolio: P) -> int:
         """Returns a lower bound of the equity. Minus one of the portfolio's margins, it bounds that difference."""
+        if portfolio.exposure == 0:
+            return portfolio.collateral
         if (drift := self.drift - portfolio.drift) > MAX_BOUNDED_DRIFT:
             return self.compute_equity(portfolio)
         return portfolio.collateral + portfolio.profit + -portfolio.exposure * drift // MAX_BOUNDED_DRIFT
