@@ -7,7 +7,7 @@ from dataclasses import dataclass, field, replace
 from ..codec import Record
 from ..valuation import apply_rate
 from .book import Book, describe_order
-from .state import EVENT, SIGNS, Account, Order
+from .state import EVENT, SIGNS, Account, Market, Order
 
 TRADE, LIQUIDATION, DELEVERAGE = range(3)
 MAX_OPEN_INTEREST = 2**60
@@ -45,13 +45,13 @@ def _iterate_best_orders(match: Match) -> Iterator[Order]:
         yield market.get_best_order(1 - side)
 
 
-def _copy_order(order: Order, accounts: dict[int, Account]) -> Order:
+def _copy_order(order: Order, accounts: dict[int, Account], market: Market) -> Order:
     """`accounts` holds one copy of each account, by id."""
     account = order.account
     if account.id not in accounts:
         positions = {index: copy(position) for index, position in account.positions.items()}
         accounts[account.id] = replace(account, positions=positions)
-    return replace(order, account=accounts[account.id])
+    return replace(order, account=accounts[account.id], market=market)
 
 
 class Matching(Book):
@@ -135,16 +135,17 @@ class Matching(Book):
                 self.fill_order(match, maker)
 
     def simulate_trade(self, order: Order) -> Match:
-        """Matches copies of the orders and accounts."""
+        """Matches copies of the orders, the accounts and the market."""
+        market = copy(order.market)
         accounts: dict[int, Account] = {}
-        match = start_trade(_copy_order(order, accounts))
+        match = start_trade(_copy_order(order, accounts, market))
 
         def iterate_makers() -> Iterator[Order]:
             for key in reversed(order.market.level_keys[1 - order.side]):
                 if key < -SIGNS[order.side] * match.price:
                     return
                 for resting_order in order.market.levels[key].values():
-                    maker = _copy_order(resting_order, accounts)
+                    maker = _copy_order(resting_order, accounts, market)
                     while maker.open_quantity:
                         yield maker
 

@@ -180,7 +180,7 @@ class State:
         self.valuator.set_lot_values({market.index: market.get_lot_values() for market in markets})
 
     def apply_fill(self, order: Order, price: int, lots: int, fee: int) -> tuple[Position, int, int]:
-        """Changes only the order and its account. Returns the position, realized profit and funding payment."""
+        """Changes only the order, its account and its market. Returns the position, profit and funding payment."""
         account, market, sign = order.account, order.market, SIGNS[order.side]
         order.open_quantity -= lots
         order.filled_quantity += lots
@@ -193,12 +193,12 @@ class State:
         account.collateral += realized_profit - fee - funding_payment
         cost_change = (lots - closed) * price - closed_cost
         position = self.valuator.change_position(account, market.index, sign * lots, cost_change)
+        market.open_interest += max(position.size, 0) - max(position.size - sign * lots, 0)
         return position, realized_profit, funding_payment
 
     def index_position(self, order: Order, position: Position, old_size: int) -> None:
         account, market = order.account, order.market
         self.position_count += (position.size != 0) - (old_size != 0)
-        market.open_interest += max(position.size, 0) - max(old_size, 0)
         if SIGNS[order.side] * position.size >= 0 and old_size:
             del market.holders[old_size < 0][account]
         if SIGNS[order.side] * position.size > 0:
