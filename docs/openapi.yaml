@@ -947,7 +947,7 @@ components:
     BlockContent:
       type: object
       additionalProperties: false
-      required: [rules_version, height, time_ms, proposer, parent_height, parent_id, batches, self_demotion_term_count]
+      required: [rules_version, height, time_ms, proposer, parent_height, parent_id, batches, successor, self_demotion_term_count]
       properties:
         rules_version: {$ref: '#/components/schemas/u32'}
         height: {$ref: '#/components/schemas/u64'}
@@ -956,6 +956,7 @@ components:
         parent_height: {$ref: '#/components/schemas/u64'}
         parent_id: {$ref: '#/components/schemas/bytes32'}
         batches: {type: array, items: {$ref: '#/components/schemas/BatchReference'}}
+        successor: {oneOf: [{$ref: '#/components/schemas/u16'}, {type: 'null'}]}
         self_demotion_term_count: {$ref: '#/components/schemas/u32'}
     BatchContent:
       type: object
@@ -1263,6 +1264,7 @@ components:
         commit_rule: {$ref: '#/components/schemas/CommitRule'}
         block_interval_ms: {$ref: '#/components/schemas/u32'}
         min_block_interval_ms: {$ref: '#/components/schemas/u32'}
+        max_round_trip_ms: {$ref: '#/components/schemas/u32'}
         term_length: {$ref: '#/components/schemas/u32'}
         max_clock_skew_ms: {$ref: '#/components/schemas/u32'}
         max_request_lifetime_ms: {$ref: '#/components/schemas/u32'}

@@ -28,6 +28,7 @@ void add_genesis_options(CLI::App& command, localnet::TestNetworkOptions& option
   command.add_option("--chain-name", genesis.chain_name, "A name that becomes part of the chain id");
   command.add_option("--block-interval-ms", genesis.block_interval_ms, "The time after which a block is due");
   command.add_option("--min-block-interval-ms", genesis.min_block_interval_ms, "The least time between blocks");
+  command.add_option("--max-round-trip-ms", genesis.max_round_trip_ms, "The longest round trip between validators");
   command.add_option("--term-length", genesis.term_length, "The heights in one leader's term");
   command
       .add_option_function<std::string>(

@@ -26,14 +26,16 @@ void run_node_command(const NodeArguments& arguments, const node::OutboxDecorato
 
 }  // namespace
 
-CLI::App& add_node_command(CLI::App& app, node::OutboxDecorator decorate_outbox) {
+CLI::App& add_node_command(CLI::App& app, node::OutboxDecorator decorate_outbox, std::vector<std::string> settings) {
   const auto arguments = std::make_shared<NodeArguments>();
   CLI::App* command = app.add_subcommand("node", "Run a node until SIGTERM or SIGINT");
   command->add_option("--config", arguments->config_file, "The node.toml from `furrow init`")->required();
   command->add_option("--data-directory", arguments->data_directory, "Overrides data_directory");
   command->add_option("--set", arguments->settings, "key=value that overrides node.toml; repeatable");
-  command->callback(
-      [arguments, decorate_outbox = std::move(decorate_outbox)] { run_node_command(*arguments, decorate_outbox); });
+  command->callback([arguments, decorate_outbox = std::move(decorate_outbox), settings = std::move(settings)] {
+    arguments->settings.insert(arguments->settings.end(), settings.begin(), settings.end());
+    run_node_command(*arguments, decorate_outbox);
+  });
   return *command;
 }
 

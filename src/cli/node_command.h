@@ -6,6 +6,8 @@
 namespace furrow::cli {
 
 // Adds the `node` subcommand with a decorated outbox, for test programs that alter what a validator sends.
-CLI::App& add_node_command(CLI::App& app, node::OutboxDecorator decorate_outbox);
+// `settings` are key=value assignments that override all others.
+CLI::App& add_node_command(CLI::App& app, node::OutboxDecorator decorate_outbox,
+                           std::vector<std::string> settings = {});
 
 }  // namespace furrow::cli

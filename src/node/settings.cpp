@@ -51,6 +51,21 @@ std::vector<Setting> list_network_settings(NodeConfig& config) {
        "Batches and sync messages from one peer, plus an allowance for each block."},
       {"network.max_unauthenticated_connections", refer_to_integer(network.max_unauthenticated_connections),
        "Unfinished handshakes, in addition to two for each peer."},
+      {"network.socket_buffer_bytes", IntegerReference{&network.socket_buffer_bytes, 0, 64 * kMebibyte},
+       "The send and receive buffers of each peer socket, if the kernel permits that size. 0 leaves them to the "
+       "kernel."},
+      {"network.use_cubic", &network.use_cubic,
+       "false leaves the peer sockets' congestion control to the system default."},
+  };
+}
+
+std::vector<Setting> list_consensus_settings(consensus::Options& consensus) {
+  return {
+      {"consensus.use_hand_over", &consensus.use_hand_over,
+       "Whether this validator hands the rest of its term to a faster one while it is slow or distant."},
+      {"consensus.max_round_processing_ms", refer_to_integer(consensus.max_round_processing_ms),
+       "If rounds take longer than this beyond two round trips, this validator pauses for the excess between its "
+       "proposals."},
   };
 }
 
@@ -177,7 +192,8 @@ std::vector<Setting> list_sync_settings(sync::Options& sync) {
 std::vector<Setting> list_settings(NodeConfig& config) {
   std::vector<Setting> settings;
   for (const auto& section :
-       {list_general_settings(config), list_network_settings(config), list_gateway_settings(config),
+       {list_general_settings(config), list_network_settings(config),
+        list_consensus_settings(config.components.consensus), list_gateway_settings(config),
         list_mempool_settings(config.components.mempool), list_execution_settings(config),
         list_storage_settings(config.components.storage), list_sync_settings(config.components.sync)}) {
     settings.insert(settings.end(), section.begin(), section.end());

@@ -55,9 +55,9 @@ struct BlockContent {
   Hash parent_id;
   std::vector<BatchReference> batches;
   RulesVersion rules_version = kRulesVersion;
-  // If not 0, the proposer asks to be left out of the leader schedule for this many terms.
-  std::uint32_t self_demotion_term_count = 0;
-  FURROW_RECORD(BlockContent, rules_version, height, time_ms, proposer, parent_height, parent_id, batches,
+  std::optional<PeerIndex> successor;          // The validator to which the proposer hands over the rest of its term.
+  std::uint32_t self_demotion_term_count = 0;  // In blocks of rules version 2 only, in the place of `successor`.
+  FURROW_RECORD(BlockContent, rules_version, height, time_ms, proposer, parent_height, parent_id, batches, successor,
                 self_demotion_term_count)
 
   [[nodiscard]] std::size_t get_payload_bytes() const {
@@ -72,7 +72,8 @@ struct BlockContent {
   }
 };
 
-// A zero byte, then the members. A block of kFirstRulesVersion keeps the encoding, and so the id, of that version.
+// A zero byte, then the members up to `successor`. A block of an earlier rules version keeps the encoding, and so the
+// id, of that version.
 template <>
 struct Codec<BlockContent> {
   static void write(Writer& writer, const BlockContent& block);

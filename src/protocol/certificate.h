@@ -6,6 +6,10 @@
 
 namespace furrow {
 
+// As Demotion::validator: no block may name a successor before `until_term`.
+inline constexpr PeerIndex kAnySuccessor = std::numeric_limits<PeerIndex>::max();
+static_assert(kAnySuccessor >= kMaxValidatorCount);
+
 // A validator that is left out of the leader schedule before `until_term`.
 struct Demotion {
   PeerIndex validator = 0;
@@ -17,7 +21,7 @@ struct Demotion {
 struct VoteData {
   Height height;
   Hash block_id;
-  PeerIndex proposer = 0;
+  PeerIndex proposer = 0;  // Who leads the rest of the term: the block's successor, or else its proposer.
   std::vector<Demotion> demotions;
   // Present if a certificate for this block satisfies the commit rule: the header of the block that it commits.
   std::optional<ExecutionHeader> committed_header;

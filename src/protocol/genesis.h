@@ -25,7 +25,7 @@ inline constexpr RulesVersion kFirstRulesVersion = 1;
 inline constexpr RulesVersion kRulesVersion = 3;
 
 inline constexpr std::uint32_t kGenesisFormatVersion = 3;
-inline constexpr std::uint32_t kDefaultMinBlockIntervalMs = 10;
+inline constexpr std::uint32_t kDefaultMinBlockIntervalMs = 5;
 inline constexpr std::size_t kMinValidatorCount = 4;
 inline constexpr std::size_t kMaxValidatorCount = 1000;
 
@@ -54,6 +54,9 @@ struct Genesis {
   std::uint32_t term_length = 4;
   // The most that a block's time may differ from a voter's clock.
   std::uint32_t max_clock_skew_ms = 2'000;
+  // The longest round trip between two honest validators. A peer outside the nearest quorum counts for no more, so it
+  // is also the most to which faulty validators can inflate the timers.
+  std::uint32_t max_round_trip_ms = 250;
   // A request executes only in a block with block time <= expiry_ms <= block time + max_request_lifetime_ms.
   std::uint32_t max_request_lifetime_ms = 60'000;
   // Limits on the encoded batches of one block, and of a block with its uncommitted ancestors.
@@ -63,8 +66,8 @@ struct Genesis {
   std::uint32_t max_block_actions = 600'000;
   exchange::ExchangeConfig exchange;
   FURROW_RECORD(Genesis, format_version, chain_name, validators, commit_rule, block_interval_ms, min_block_interval_ms,
-                term_length, max_clock_skew_ms, max_request_lifetime_ms, max_block_bytes, max_uncommitted_bytes,
-                max_block_actions, exchange)
+                term_length, max_clock_skew_ms, max_round_trip_ms, max_request_lifetime_ms, max_block_bytes,
+                max_uncommitted_bytes, max_block_actions, exchange)
 };
 
 [[nodiscard]] Result<void> validate_genesis(const Genesis& genesis);

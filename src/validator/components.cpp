@@ -10,7 +10,7 @@ Result<Components> make_components(const ComponentContext& context, const Option
   auto storage = storage::open_storage(context, std::move(file_system), options.storage);
   if (!storage) return storage.error();
   return Components{consensus::make_authenticator(context),
-                    consensus::make_consensus(context),
+                    consensus::make_consensus(context, options.consensus),
                     mempool::make_mempool(context, options.mempool),
                     execution::make_executor(context, options.execution),
                     execution::make_batch_checker(context),

@@ -4,6 +4,7 @@
 #include <memory>
 #include <tuple>
 
+#include "consensus/options.h"
 #include "execution/execution.h"
 #include "mempool/mempool.h"
 #include "messages/component.h"
@@ -23,6 +24,7 @@ struct Options {
   execution::Options execution;
   storage::Options storage;
   sync::Options sync;
+  consensus::Options consensus;
 };
 
 // Opens the data directory and constructs every component but the gateway, which the caller supplies. None is started.

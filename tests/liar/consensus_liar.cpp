@@ -36,6 +36,9 @@ void ConsensusLiar::send_message(Peers peers, ConsensusPeerMessage message) {
 }
 
 void ConsensusLiar::send_falsified(const Peers& peers, Proposal proposal) {
+  if (proposal.block->proposer == context_.self && context_.is_enabled(Behavior::false_hand_overs) &&
+      abuse_hand_over(proposal))
+    return;
   const auto behavior =
       context_.choose_behavior({Behavior::equivocating_proposals, Behavior::late_proposals, Behavior::partial_proposals,
                                 Behavior::stale_parents, Behavior::unopened_heights});
@@ -50,6 +53,30 @@ void ConsensusLiar::send_falsified(const Peers& peers, Proposal proposal) {
     return send_fork_tip(peers, context_.sign_proposal(std::move(block), proposal.certificates), false);
   }
   context_.outbox.send_to_peers(recipients, std::move(proposal));
+}
+
+// As a successor it proposes nothing. As a leader it names any validator, which may never see the block or its QC in
+// time.
+bool ConsensusLiar::abuse_hand_over(const Proposal& proposal) {
+  const VoteData& parent = proposal.certificates.highest_qc.data;
+  BlockContent block = *proposal.block;
+  const bool is_successor = context_.chain.get_term(parent.height) == context_.chain.get_term(block.height) &&
+                            schedule_.is_term_handed_over(parent);
+  if (is_successor || (fork_ && fork_->tip.block->successor && fork_->tip.block->height == block.height)) return true;
+  if (std::exchange(hand_over_height_, block.height) == block.height) return false;
+  Peers peers = context_.list_other_validators();
+  block.successor = context_.random.draw_element(peers);
+  if (!schedule_.may_hand_over(block.height, parent, *block.successor)) return false;
+  Proposal sibling = context_.sign_proposal(std::move(block), proposal.certificates);
+  sibling.inline_batches = proposal.inline_batches;
+  if (context_.random.draw_chance(50)) {
+    // Only with the liars' own votes do the others make a quorum.
+    std::erase_if(peers,
+                  [&](PeerIndex peer) { return context_.is_accomplice(peer) || peer == sibling.block->successor; });
+    peers.resize(std::min(peers.size(), context_.chain.get_quorum_size() - 1 - context_.options.accomplices.size()));
+  }
+  send_fork_tip(peers, std::move(sibling), false);
+  return true;
 }
 
 void ConsensusLiar::send_equivocation(Peers peers, const Proposal& proposal) {
@@ -105,6 +132,10 @@ void ConsensusLiar::handle_vote(PeerIndex peer, const Vote& vote) {
   if (signatures.size() != context_.chain.get_quorum_size()) return;
   QuorumCertificate certificate{vote.data};
   for (const auto& [signer, signature] : signatures) certificate.signatures.push_back({signer, signature});
+  if (fork_->tip.block->successor) {
+    Peers peers = context_.list_other_validators();
+    return context_.send_delayed(context_.split_peers(peers), Certificates{certificate}, kMaxProposalDelay);
+  }
   context_.outbox.send<ConsensusInput>(FromPeer<ConsensusPeerMessage>{peer, Certificates{certificate}});
   extend_fork(std::move(certificate));
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "consensus/leader_schedule.h"
 #include "liar/liar_context.h"
 
 namespace furrow::liar {
@@ -31,6 +32,8 @@ class ConsensusLiar {
   void send_falsified(const Peers& peers, CertificateAnswer answer);
   void send_falsified(const Peers& peers, auto message) { context_.outbox.send_to_peers(peers, std::move(message)); }
 
+  // Returns whether `proposal`, this validator's own, has been replaced or dropped.
+  [[nodiscard]] bool abuse_hand_over(const Proposal& proposal);
   void send_equivocation(Peers peers, const Proposal& proposal);
   void send_on_stale_parent(const Peers& peers, const Proposal& proposal);
   void send_fork_tip(const Peers& peers, Proposal proposal, bool is_parent_fixed);
@@ -41,6 +44,8 @@ class ConsensusLiar {
   LiarContext& context_;
   std::deque<QuorumCertificate> recent_certificates_;  // The genesis certificate first.
   std::optional<Fork> fork_;
+  consensus::LeaderSchedule schedule_{context_.chain};
+  Height hand_over_height_;  // The latest for which a hand-over was considered.
   Hash last_supported_block_id_;
 };
 

@@ -1,6 +1,7 @@
 #include "liar/lying_outbox.h"
 
 #include <mutex>
+#include <thread>
 
 #include "liar/consensus_liar.h"
 #include "liar/corruption.h"
@@ -13,7 +14,9 @@ namespace {
 
 class LyingOutbox final : public Outbox {
  public:
-  LyingOutbox(const ComponentContext& context, Options options) : context_{context, std::move(options)} {}
+  LyingOutbox(const ComponentContext& context, Options options) : context_{context, std::move(options)} {
+    if (!context_.options.start_timer) timer_thread_ = std::jthread{std::bind_front(&LyingOutbox::run_timer, this)};
+  }
 
   void send_envelope(Envelope envelope) override {
     const std::scoped_lock lock{mutex_};
@@ -21,9 +24,11 @@ class LyingOutbox final : public Outbox {
     if (const auto* committed = std::get_if<BlockCommitted>(std::get_if<ConsensusInput>(&envelope))) {
       context_.committed_time_ms = committed->header.time_ms;
     }
+    // The honest code would refuse the accomplices' blocks and its own.
+    if (std::get_if<RequiredBatches>(std::get_if<ConsensusInput>(&envelope)) != nullptr) return;
     timing_liar_.observe_envelope(envelope);
     consensus_liar_.intercept_envelope(envelope);
-    if (payload_liar_.intercept_envelope(envelope) && data_liar_.intercept_envelope(envelope)) {
+    if (data_liar_.intercept_envelope(envelope) && payload_liar_.intercept_envelope(envelope)) {
       context_.outbox.send_envelope(std::move(envelope));
     }
   }
@@ -31,7 +36,8 @@ class LyingOutbox final : public Outbox {
   void send_to_peers(std::span<const PeerIndex> peers, PeerMessage message) override {
     const std::scoped_lock lock{mutex_};
     context_.run_due_tasks();
-    timing_liar_.send_message({peers.begin(), peers.end()}, std::move(message));
+    if (!context_.is_enabled(Behavior::silence))
+      timing_liar_.send_message({peers.begin(), peers.end()}, std::move(message));
   }
 
   void stop_validator(StopReason reason, Error error) override {
@@ -39,6 +45,15 @@ class LyingOutbox final : public Outbox {
   }
 
  private:
+  void run_timer(const std::stop_token& stop_token) {
+    constexpr std::chrono::milliseconds kPollInterval{2};
+    while (!stop_token.stop_requested()) {
+      std::this_thread::sleep_for(kPollInterval);
+      const std::scoped_lock lock{mutex_};
+      context_.run_due_tasks();
+    }
+  }
+
   void send_falsified(Peers peers, PeerMessage message) {
     payload_liar_.intercept_peer_message(peers, message);
     if (context_.should_lie(Behavior::corrupt_messages)) send_corrupted_copy(peers, message);
@@ -62,6 +77,7 @@ class LyingOutbox final : public Outbox {
   DataLiar data_liar_{context_};
   PayloadLiar payload_liar_{context_};
   TimingLiar timing_liar_{context_, std::bind_front(&LyingOutbox::send_falsified, this)};
+  std::jthread timer_thread_;
 };
 
 }  // namespace

@@ -31,6 +31,22 @@ TEST(BlockTest, Version1BlockKeepsItsEncodingAndId) {
   EXPECT_FALSE(is_declared_correctly(kBlock, block->batches[0], kBlock.batches[0]));
 }
 
+TEST(BlockTest, Version2BlockKeepsItsEncodingAndId) {
+  const Bytes encoded = encode(0U, 2U, 5U, kBlock.time_ms, 1U, 4U, Hash{{7}}, 1U, Hash{{8}}, 300U, 20U, 1'600U);
+  BlockContent expected = kBlock;
+  expected.rules_version = 2;
+  expected.self_demotion_term_count = 1'600;
+  EXPECT_EQ(*decode<BlockContent>(encoded), expected);
+  EXPECT_EQ(Block{expected}.get_digest(), hash_in_domain(Domain::block, encoded));
+}
+
+TEST(BlockTest, SuccessorIsPartOfTheId) {
+  BlockContent block = kBlock;
+  block.successor = 0;
+  EXPECT_EQ(*decode<BlockContent>(encode(block)), block);
+  EXPECT_NE(Block{block}, Block{kBlock});
+}
+
 TEST(BlockTest, RejectsAnUnknownVersionAndASecondEncodingOfVersion1) {
   for (const RulesVersion version : {RulesVersion{0}, kFirstRulesVersion, kRulesVersion + 1}) {
     Bytes encoded = encode(kBlock);

@@ -76,7 +76,7 @@ Adversary::Strategy Adversary::draw_strategy() {
                             Behavior::stale_parents, Behavior::withheld_certificates, Behavior::withheld_payloads,
                             Behavior::unavailable_payloads, Behavior::understated_sizes, Behavior::expensive_blocks,
                             Behavior::censored_batches, Behavior::withheld_proposals, Behavior::stretched_terms,
-                            Behavior::late_certificates}));
+                            Behavior::late_certificates, Behavior::repeated_batches, Behavior::false_hand_overs}));
   }
   // Without the adversary's votes, an honest leader needs every honest vote.
   if (random.draw_chance(75))

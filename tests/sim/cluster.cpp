@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "common/assert.h"
+#include "consensus/view_timer.h"
 
 namespace furrow::sim {
 namespace {
@@ -21,7 +22,7 @@ Genesis make_genesis(const ClusterOptions& options, const std::vector<FakeSigner
   Genesis genesis{.chain_name = fmt::format("sim-{}", random.draw_bits()),
                   .commit_rule = options.commit_rule,
                   .block_interval_ms = options.block_interval_ms,
-                  .min_block_interval_ms = options.min_block_interval_ms.value_or(options.block_interval_ms),
+                  .min_block_interval_ms = std::min(options.min_block_interval_ms, options.block_interval_ms),
                   .term_length = options.term_length,
                   .max_request_lifetime_ms = 15'000,
                   .max_block_bytes = options.max_block_bytes,
@@ -101,6 +102,19 @@ void Cluster::install_liars(const std::map<PeerIndex, liar::Options>& liars) {
   }
 }
 
+Duration Cluster::compute_max_faulty_term_duration() const {
+  if (!options_.counts_misses) return {};
+  LinkTable links{chain_};
+  std::vector<Duration> round_trips(chain_.get_validator_count() - 1, options_.max_round_trip);
+  round_trips.back() += options_.liar_heartbeat_delay;
+  links.apply_measurement({round_trips});
+  const consensus::RoundEstimator rounds{links};
+  consensus::ViewTimer timer{chain_, rounds};
+  for (std::uint32_t index = 1; index < options_.term_length; ++index) timer.start_next_height(timer.get_expiry_time());
+  // The view change takes a round trip.
+  return timer.get_expiry_time().time_since_epoch() + options_.max_round_trip;
+}
+
 std::vector<Host*> Cluster::list_honest_hosts() const {
   std::vector<Host*> honest_hosts;
   for (const auto& host : hosts_) {
@@ -129,16 +143,6 @@ void Cluster::expect_progress(std::string_view description, Duration timeout, co
 void Cluster::expect_new_commit(const std::vector<Host*>& hosts) {
   const MonotonicTime start_time = simulator_.get_time();
   const bool has_byzantine_hosts = list_honest_hosts().size() < hosts_.size();
-  // A restarted validator counts among the f until it may vote, so with Byzantine validators the heal ends only then.
-  if (has_byzantine_hosts) {
-    expect_progress("the return of an honest quorum to voting", kResumeTimeout + 2 * options_.max_term_duration, [&] {
-      const auto is_voting = [](const Host* host) {
-        return host->is_running() && host->get_view().consensus.is_voting;
-      };
-      return std::cmp_greater_equal(std::ranges::count_if(hosts, is_voting),
-                                    std::min(hosts.size(), chain_.get_quorum_size()));
-    });
-  }
   liveness_checker_.expect_new_order(hosts);
   const Duration elapsed = simulator_.get_time() - start_time;
   raise_maximum(has_byzantine_hosts ? statistics_.max_byzantine_resume_ms : statistics_.max_resume_ms, elapsed / 1ms);

@@ -16,8 +16,8 @@ struct ClusterOptions {
   Duration liar_heartbeat_delay{};
   CommitRule commit_rule = CommitRule::three_chain;
   std::uint32_t block_interval_ms = 250;
-  // Without it, the cadence is fixed.
-  std::optional<std::uint32_t> min_block_interval_ms;
+  // From block_interval_ms upward, the cadence is fixed.
+  std::uint32_t min_block_interval_ms = kDefaultMinBlockIntervalMs;
   std::uint32_t term_length = 4;
   Duration max_round_trip = 500us;
   Duration max_scheduling_delay = 100us;
@@ -26,8 +26,8 @@ struct ClusterOptions {
   LinkOptions links;
   CostModel costs;
   std::uint32_t max_block_bytes = kMaxBatchBytes;
-  // See LivenessChecker. With zero, kResumeTimeout applies whatever the schedule is.
-  Duration max_term_duration{};
+  // Whether Byzantine leaders in a row that exceed kResumeTimeout count as a miss instead of a violation.
+  bool counts_misses = false;
 };
 
 // Lowers the limits of all caches and windows to some KiB.
@@ -69,6 +69,7 @@ class Cluster {
   void expect_stable_service(Duration duration);
 
  private:
+  [[nodiscard]] Duration compute_max_faulty_term_duration() const;
   void expect_progress(std::string_view description, Duration timeout, const std::function<bool()>& condition);
 
   Simulator& simulator_;
@@ -86,7 +87,7 @@ class Cluster {
   ChainChecker chain_checker_;
   ResourceChecker resource_checker_{environment_, hosts_, statistics_};
   DemotionChecker demotion_checker_{environment_, hosts_, statistics_};
-  LivenessChecker liveness_checker_{environment_, clients_, statistics_, hosts_, options_.max_term_duration};
+  LivenessChecker liveness_checker_{environment_, clients_, statistics_, hosts_, compute_max_faulty_term_duration()};
 };
 
 }  // namespace furrow::sim

@@ -8,7 +8,6 @@ namespace {
 
 constexpr Duration kProbeInterval = 150ms;
 constexpr Duration kPollInterval = 5ms;
-constexpr Duration kMinStallDuration = 1s;
 constexpr Duration kCommitSpreadTime = 500ms;
 constexpr std::ptrdiff_t kMaxExcusedTermCount = 10;
 
@@ -33,8 +32,12 @@ Duration LivenessChecker::wait_for_order(std::string_view description, const std
       simulator_.report_violation("liveness: {} took over {} ms, with {} terms of Byzantine leaders", description,
                                   timeout / 1ms, byzantine_terms.size());
     }
+    // Validators must refuse orders once nothing has committed for this long.
+    if (simulator_.get_time() - start_time >= kResumeTimeout)
+      miss_end_time_ = simulator_.get_time() + kCommitSpreadTime;
     simulator_.run_for(kPollInterval);
   }
+  if (simulator_.get_time() - start_time > kResumeTimeout) ++statistics_.late_orders;
   return simulator_.get_time() - start_time;
 }
 
@@ -53,10 +56,8 @@ void LivenessChecker::expect_new_order(const std::vector<Host*>& hosts) {
 void LivenessChecker::expect_continuous_commits(const std::vector<Host*>& hosts, Duration duration) {
   const MonotonicTime end_time = simulator_.get_time() + duration;
   probes_.clear();
-  commit_time_ = simulator_.get_time();
   const auto has_order_committed = [&] {
     if (simulator_.get_time() < end_time) submit_probe(hosts);
-    track_commits(hosts);
     std::erase_if(probes_, [&](const Probe& probe) { return check_failed_probe(probe); });
     const std::optional<Duration> latency = remove_committed_probes();
     if (latency) raise_maximum(statistics_.max_order_latency_ms, *latency / 1ms);
@@ -69,21 +70,11 @@ void LivenessChecker::expect_continuous_commits(const std::vector<Host*>& hosts,
   }
 }
 
-void LivenessChecker::track_commits(const std::vector<Host*>& hosts) {
-  const MonotonicTime now = simulator_.get_time();
-  if (max_term_duration_ > 0us && now > commit_time_ + kMinStallDuration) refusal_end_time_ = now + kCommitSpreadTime;
-  for (const Host* host : hosts) {
-    if (host->get_view().reported_height <= reported_height_) continue;
-    reported_height_ = host->get_view().reported_height;
-    commit_time_ = now;
-  }
-}
-
 bool LivenessChecker::check_failed_probe(const Probe& probe) {
   const auto& [host, request_id, submit_time] = probe;
   if (clients_.is_refused(request_id)) {
     ++statistics_.refused_probes;
-    if (simulator_.get_time() < refusal_end_time_) return true;
+    if (simulator_.get_time() < miss_end_time_) return true;
     const std::optional<ErrorCode> refusal = host->get_view().refusal;
     simulator_.report_violation("liveness: host {} refused an order ({}) on a stable network", host->get_index(),
                                 refusal ? boost::describe::enum_to_string(*refusal, "") : "transient");

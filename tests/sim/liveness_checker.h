@@ -11,10 +11,8 @@ inline constexpr Duration kResumeTimeout = 5s;
 // Byzantine leaders too. The caller injects no fault meanwhile.
 class LivenessChecker {
  public:
-  // The schedule can put several Byzantine leaders in a row. A wait may therefore exceed kResumeTimeout if it stays
-  // below
-  // half of that plus `max_term_duration` for each of their terms in it. Unless that is zero, validators may also
-  // refuse orders while no block commits.
+  // A wait beyond kResumeTimeout is a violation, unless Byzantine leaders in a row explain it: it stays below half of
+  // that limit plus `max_term_duration` for each of their terms. It then counts in Statistics::late_orders.
   LivenessChecker(HostEnvironment& environment, Clients& clients, Statistics& statistics, const Hosts& hosts,
                   Duration max_term_duration)
       : simulator_{environment.simulator},
@@ -39,8 +37,8 @@ class LivenessChecker {
   // Returns the time until `has_order_committed` held.
   Duration wait_for_order(std::string_view description, const std::vector<Host*>& hosts,
                           const std::function<bool()>& has_order_committed);
-  void track_commits(const std::vector<Host*>& hosts);
-  // Returns whether the probe was refused or has expired, and reports a violation unless a stall explains it.
+  // Returns whether the probe was refused or has expired, and reports a violation unless it was refused during a
+  // counted miss.
   bool check_failed_probe(const Probe& probe);
   // Sends an order to a random host, at most once in each probe interval.
   void submit_probe(const std::vector<Host*>& hosts);
@@ -55,9 +53,7 @@ class LivenessChecker {
   Duration max_term_duration_;
   std::vector<Probe> probes_;
   MonotonicTime next_probe_time_;
-  Height reported_height_;
-  MonotonicTime commit_time_;
-  MonotonicTime refusal_end_time_;
+  MonotonicTime miss_end_time_;
 };
 
 }  // namespace furrow::sim

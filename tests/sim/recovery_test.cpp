@@ -5,6 +5,7 @@
 
 #include <boost/describe/enum_to_string.hpp>
 
+#include "consensus/block_clock.h"
 #include "sim/running_cluster.h"
 
 namespace furrow::sim {
@@ -25,10 +26,23 @@ ClusterOptions make_snapshot_options(std::size_t validator_count) {
   return options;
 }
 
-TEST(RecoveryTest, PowerLossAtEveryDiskOperationOfALeaderAndItsVoters) {
+// The parameter is min_block_interval_ms.
+class RecoveryTest : public testing::TestWithParam<std::uint32_t> {
+ protected:
+  static RunningCluster start_cluster(ClusterOptions options = {}, std::uint64_t seed = 1,
+                                      Duration load_interval = 100ms) {
+    options.min_block_interval_ms = GetParam();
+    return RunningCluster{std::move(options), seed, load_interval};
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Pacings, RecoveryTest, testing::ValuesIn(kMinBlockIntervalsMs),
+                         [](const auto& info) { return fmt::format("{}Ms", info.param); });
+
+TEST_P(RecoveryTest, PowerLossAtEveryDiskOperationOfALeaderAndItsVoters) {
   for (std::uint64_t operation_count = 1; operation_count <= 40; ++operation_count) {
     SCOPED_TRACE(operation_count);
-    RunningCluster run{make_snapshot_options(4), operation_count};
+    RunningCluster run = start_cluster(make_snapshot_options(4), operation_count);
     Host& leader = run.get_leader();
     leader.schedule_power_loss(operation_count);
     ASSERT_TRUE(run.simulator.run_until([&] { return !leader.is_running(); }, 30s, 10us));
@@ -37,8 +51,41 @@ TEST(RecoveryTest, PowerLossAtEveryDiskOperationOfALeaderAndItsVoters) {
   }
 }
 
-TEST(RecoveryTest, RepairsAFlippedBitOrACutInEveryFile) {
-  RunningCluster run{make_snapshot_options(4)};
+// With small segments, the power losses meet spare segments, compaction and derived commits.
+TEST_P(RecoveryTest, RepeatedPowerLossesOnAllHostsKeepEveryReportedCommit) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    RunningCluster run = start_cluster({.commit_rule = seed % 2 == 0 ? CommitRule::three_chain : CommitRule::two_chain,
+                                        .validator = {.storage = {.segment_bytes = 16 * kKibibyte}}},
+                                       seed, 30ms);
+    Random& random = run.simulator.get_random();
+    for (int count = 0; count < 10 && !run.simulator.get_violation(); ++count) {
+      run.simulator.run_for(random.draw_duration(0us, 1'200ms));
+      Host& first_host = *random.draw_element(run.cluster.get_hosts());
+      first_host.schedule_power_loss(random.draw_between(1, 40));
+      run.simulator.run_until([&] { return !first_host.is_running(); }, 5s, 50us);
+      for (const auto& host : run.cluster.get_hosts()) host->lose_power();
+      run.expect_recovery();
+    }
+  }
+}
+
+TEST_P(RecoveryTest, OrdersCommitOnceAForwardStepOfAllClocksIsUndone) {
+  RunningCluster run = start_cluster();
+  for (const auto& host : run.cluster.get_hosts()) host->set_clock_offset(1h);
+  run.simulator.run_for(11s);
+  for (const auto& host : run.cluster.get_hosts()) host->set_clock_offset(0h);
+  run.expect_recovery();
+}
+
+TEST_P(RecoveryTest, BlockTimeFollowsAForwardStepThatLasts) {
+  RunningCluster run = start_cluster({}, 1, 1h);
+  for (const auto& host : run.cluster.get_hosts()) host->set_clock_offset(1h);
+  run.simulator.run_for(consensus::BlockClock::kMaxStepDuration + 1s);
+  run.expect_recovery();
+}
+
+TEST_P(RecoveryTest, RepairsAFlippedBitOrACutInEveryFile) {
+  RunningCluster run = start_cluster(make_snapshot_options(4));
   run.simulator.run_for(6s);
   Host& host = run.cluster.get_host(0);
   const SimulatedDisk::Image intact_image = host.get_disk().copy_image();
@@ -56,8 +103,8 @@ TEST(RecoveryTest, RepairsAFlippedBitOrACutInEveryFile) {
   }
 }
 
-TEST(RecoveryTest, CommitsResumeWhenAllRestartAfterSeveralTimedOutTerms) {
-  RunningCluster run{{.validator_count = 7}};
+TEST_P(RecoveryTest, CommitsResumeWhenAllRestartAfterSeveralTimedOutTerms) {
+  RunningCluster run = start_cluster({.validator_count = 7});
   const Height committed_height = run.cluster.get_committed_height();
   run.cluster.get_network().set_filter([](HostIndex, HostIndex, const PeerMessage& message) {
     return find_message<ConsensusPeerMessage, Proposal>(message) == nullptr;
@@ -70,8 +117,8 @@ TEST(RecoveryTest, CommitsResumeWhenAllRestartAfterSeveralTimedOutTerms) {
 }
 
 // Each failed term leaves an uncertified block, and together they exceed the block tree's capacity.
-TEST(RecoveryTest, CommitsResumeAfterHoursInWhichOnlyVotesWereLost) {
-  RunningCluster run{{.block_interval_ms = 25}, 1, 1h};
+TEST_P(RecoveryTest, CommitsResumeAfterHoursInWhichOnlyVotesWereLost) {
+  RunningCluster run = start_cluster({.block_interval_ms = 25}, 1, 1h);
   run.cluster.get_network().set_filter([](HostIndex, HostIndex, const PeerMessage& message) {
     return find_message<ConsensusPeerMessage, Vote>(message) == nullptr;
   });
@@ -88,11 +135,12 @@ struct Outage {
   Duration load_interval;
 };
 
-class QuorumLossTest : public testing::TestWithParam<Outage> {};
+class QuorumLossTest : public testing::TestWithParam<std::tuple<Outage, std::uint32_t>> {};
 
 TEST_P(QuorumLossTest, RefusesOrdersKeepsMemoryFlatAndResumesWithExactlyAQuorum) {
-  const auto [validator_count, duration, load_interval] = GetParam();
-  RunningCluster run{{.validator_count = validator_count}, 1, load_interval};
+  const auto [validator_count, duration, load_interval] = std::get<Outage>(GetParam());
+  RunningCluster run{
+      {.validator_count = validator_count, .min_block_interval_ms = std::get<1>(GetParam())}, 1, load_interval};
   const std::size_t quorum_size = run.cluster.get_chain().get_quorum_size();
   for (HostIndex index = quorum_size - 1; index < validator_count; ++index) run.cluster.set_isolated(index, true);
   run.simulator.run_for(1s);
@@ -111,10 +159,15 @@ TEST_P(QuorumLossTest, RefusesOrdersKeepsMemoryFlatAndResumesWithExactlyAQuorum)
   run.cluster.expect_new_commit({&run.cluster.get_host(0)});
 }
 
-INSTANTIATE_TEST_SUITE_P(Outages, QuorumLossTest, testing::Values(Outage{100, 30s, 50ms}, Outage{7, 1h, 200ms}),
-                         [](const auto& info) { return fmt::format("For{}Seconds", info.param.duration / 1s); });
+INSTANTIATE_TEST_SUITE_P(Outages, QuorumLossTest,
+                         testing::Combine(testing::Values(Outage{100, 30s, 50ms}, Outage{7, 1h, 200ms}),
+                                          testing::ValuesIn(kMinBlockIntervalsMs)),
+                         [](const auto& info) {
+                           return fmt::format("For{}Seconds{}Ms", std::get<0>(info.param).duration / 1s,
+                                              std::get<1>(info.param));
+                         });
 
-TEST(RecoveryTest, ContinuesFromASnapshotWhileAThirdOfThePeersLie) {
+TEST_P(RecoveryTest, ContinuesFromASnapshotWhileAThirdOfThePeersLie) {
   ClusterOptions options = make_snapshot_options(16);
   // Blocks are downloaded until a quorum has reported the gap; these limits keep that from finishing first.
   options.max_round_trip = 50ms;
@@ -122,7 +175,7 @@ TEST(RecoveryTest, ContinuesFromASnapshotWhileAThirdOfThePeersLie) {
   options.validator.sync.window_bytes = kKibibyte;
   // The empty disk is the fifth fault.
   for (PeerIndex liar = 1; liar <= 4; ++liar) options.liars[liar] = {.behaviors = {liar::Behavior::false_sync_data}};
-  RunningCluster run{options};
+  RunningCluster run = start_cluster(options);
   run.simulator.run_for(45s);
   run.cluster.get_host(0).replace_disk({});
   run.expect_recovery();
@@ -130,19 +183,19 @@ TEST(RecoveryTest, ContinuesFromASnapshotWhileAThirdOfThePeersLie) {
   EXPECT_GT(run.cluster.get_statistics().fills, 0);
 }
 
-TEST(RecoveryTest, CatchesUpThroughASmallWindowAfterThreeMinutesOffline) {
+TEST_P(RecoveryTest, CatchesUpThroughASmallWindowAfterThreeMinutesOffline) {
   ClusterOptions options;
   options.validator.sync.window_bytes = 64 * kKibibyte;
   options.validator.sync.response_bytes = 16 * kKibibyte;
-  RunningCluster run{options};
+  RunningCluster run = start_cluster(options);
   run.cluster.get_host(0).crash_process();
   run.simulator.run_for(3min);
   run.expect_recovery();
   EXPECT_GT(run.cluster.get_host(0).get_view().reported_height, Height{700});
 }
 
-TEST(RecoveryTest, KeepsTheBlockRateWithAThirdOfThePeersPaused) {
-  RunningCluster run{{.validator_count = 16}};
+TEST_P(RecoveryTest, KeepsTheBlockRateWithAThirdOfThePeersPaused) {
+  RunningCluster run = start_cluster({.validator_count = 16});
   for (HostIndex index = 0; index < 5; ++index) run.cluster.get_host(index).set_paused(true);
   run.simulator.run_for(2s);
   const std::uint64_t block_count = run.cluster.get_statistics().committed_blocks;
@@ -150,10 +203,10 @@ TEST(RecoveryTest, KeepsTheBlockRateWithAThirdOfThePeersPaused) {
   EXPECT_GE(run.cluster.get_statistics().committed_blocks - block_count, 78);
 }
 
-TEST(RecoveryTest, AStalledDiskLimitsTheCommitsThatWaitForIt) {
+TEST_P(RecoveryTest, AStalledDiskLimitsTheCommitsThatWaitForIt) {
   ClusterOptions options;
   options.validator.sync.window_bytes = 64 * kKibibyte;
-  RunningCluster run{options};
+  RunningCluster run = start_cluster(options);
   Host& host = run.cluster.get_host(0);
   host.get_disk().set_sync_latency(120s);
   run.simulator.run_for(50s);
@@ -166,11 +219,11 @@ TEST(RecoveryTest, AStalledDiskLimitsTheCommitsThatWaitForIt) {
 }
 
 // Hosts 0 to 4 measure a fast quorum, but every real one needs hosts 5 and 6.
-TEST(RecoveryTest, OrdersCommitWhenNearbyValidatorsDoNotVote) {
+TEST_P(RecoveryTest, OrdersCommitWhenNearbyValidatorsDoNotVote) {
   const liar::Options silent{.behaviors = {liar::Behavior::withheld_votes, liar::Behavior::partial_proposals}};
   for (const std::uint32_t block_interval_ms : {250, 25}) {
-    RunningCluster run{
-        {.validator_count = 7, .liars = {{0, silent}, {1, silent}}, .block_interval_ms = block_interval_ms}};
+    RunningCluster run = start_cluster(
+        {.validator_count = 7, .liars = {{0, silent}, {1, silent}}, .block_interval_ms = block_interval_ms});
     for (HostIndex nearby = 0; nearby < 5; ++nearby) {
       for (const HostIndex distant : {5, 6}) run.cluster.get_network().set_round_trip(nearby, distant, 200ms);
     }
@@ -180,8 +233,8 @@ TEST(RecoveryTest, OrdersCommitWhenNearbyValidatorsDoNotVote) {
 }
 
 // The restarted validator is needed for the quorum, so commits wait for its snapshot.
-TEST(RecoveryTest, SnapshotSyncSurvivesTheLossOfTheFirstPeer) {
-  RunningCluster run{make_snapshot_options(4)};
+TEST_P(RecoveryTest, SnapshotSyncSurvivesTheLossOfTheFirstPeer) {
+  RunningCluster run = start_cluster(make_snapshot_options(4));
   run.simulator.run_for(15s);
   run.cluster.get_host(0).replace_disk({});
   for (const HostIndex peer : {2, 3}) run.cluster.get_network().set_blocked(0, peer, true);
@@ -192,33 +245,33 @@ TEST(RecoveryTest, SnapshotSyncSurvivesTheLossOfTheFirstPeer) {
   run.cluster.expect_new_commit({&run.cluster.get_host(0)});
 }
 
-TEST(RecoveryTest, AStuckValidatorGivesTheReason) {
-  RunningCluster run;
+TEST_P(RecoveryTest, AValidatorThatReceivesNothingReportsAStall) {
+  RunningCluster run = start_cluster();
   run.cluster.get_network().set_filter([](HostIndex, HostIndex receiver, const PeerMessage&) { return receiver != 0; });
   run.simulator.run_for(2s);
   EXPECT_EQ(run.cluster.get_host(0).get_view().refusal, ErrorCode::consensus_stalled);
 }
 
-TEST(RecoveryTest, AValidatorThatTheLeadersIgnoreKeepsAcceptingOrders) {
-  RunningCluster run{{.term_length = 16}};
+TEST_P(RecoveryTest, AValidatorThatTheLeadersIgnoreKeepsAcceptingOrders) {
+  RunningCluster run = start_cluster({.term_length = 16});
   run.cluster.get_network().set_filter([&](HostIndex sender, HostIndex receiver, const PeerMessage&) {
     return receiver != 0 || sender != run.cluster.get_host(sender).get_view().consensus.leader;
   });
   EXPECT_FALSE(run.simulator.run_until([&] { return run.cluster.get_host(0).get_view().refusal.has_value(); }, 20s));
 }
 
-TEST(RecoveryTest, ALostBatchIsFetchedFromItsOfferUnderASmallQuota) {
+TEST_P(RecoveryTest, ALostBatchIsFetchedFromItsOfferUnderASmallQuota) {
   ClusterOptions options;
   use_small_memory_limits(options.validator);
-  RunningCluster run{options};
+  RunningCluster run = start_cluster(options);
   run.cluster.get_network().set_filter([](HostIndex sender, HostIndex, const PeerMessage& message) {
     return sender != 0 || find_message<MempoolPeerMessage, BatchMessage>(message) == nullptr;
   });
   run.cluster.expect_new_commit({&run.cluster.get_host(0)});
 }
 
-TEST(RecoveryTest, TheLeaderAfterManyTimedOutTermsFinishesItsTerm) {
-  RunningCluster run{{.term_length = 8}};
+TEST_P(RecoveryTest, TheLeaderAfterManyTimedOutTermsFinishesItsTerm) {
+  RunningCluster run = start_cluster({.term_length = 8});
   run.cluster.get_network().set_filter([](HostIndex, HostIndex, const PeerMessage& message) {
     return find_message<ConsensusPeerMessage, Proposal>(message) == nullptr;
   });
@@ -231,8 +284,8 @@ TEST(RecoveryTest, TheLeaderAfterManyTimedOutTermsFinishesItsTerm) {
   }
 }
 
-TEST(RecoveryTest, RequestsSentToThreeValidatorsInAnyOrderExecuteOnce) {
-  RunningCluster run;
+TEST_P(RecoveryTest, RequestsSentToThreeValidatorsInAnyOrderExecuteOnce) {
+  RunningCluster run = start_cluster();
   Clients& clients = run.cluster.get_clients();
   std::vector<SubmitRequests::Entry> entries;
   while (entries.size() < 1'000) entries.push_back({clients.sign_unsubmitted_request(1)});
@@ -245,43 +298,44 @@ TEST(RecoveryTest, RequestsSentToThreeValidatorsInAnyOrderExecuteOnce) {
       entries, [&](const auto& entry) { return clients.find_height(entry.request.id).has_value(); }));
 }
 
-TEST(RecoveryTest, ARequestCommitsAfterItsValidatorCrashedAndWasNeverRefused) {
-  RunningCluster run;
+TEST_P(RecoveryTest, ARequestCommitsAfterItsValidatorCrashedAndWasNeverRefused) {
+  RunningCluster run = start_cluster();
   Host& host = run.cluster.get_host(run.get_leader().get_index() == 0 ? 1 : 0);
   const RequestId request_id = run.cluster.get_clients().submit_probe_order(host);
-  run.simulator.run_for(300ms);
+  run.simulator.run_for(run.cluster.get_chain().get_min_block_interval() * 6 / 5);
   host.lose_power();
   EXPECT_FALSE(run.cluster.get_clients().find_height(request_id));
   run.simulator.run_for(kResumeTimeout);
   EXPECT_TRUE(run.cluster.get_clients().find_height(request_id));
 }
 
-TEST(RecoveryTest, FalseValidityClaimsOfAllLiarsAdmitNoForgedRequest) {
+TEST_P(RecoveryTest, FalseValidityClaimsOfAllLiarsAdmitNoForgedRequest) {
   const liar::Options liar{.behaviors = {liar::Behavior::forged_orders, liar::Behavior::false_validity_claims}};
   ClusterOptions options{.validator_count = 7, .liars = {{1, liar}, {2, liar}}};
   options.validator.mempool.shared_check_threshold_per_s = 1;
-  RunningCluster run{options};
+  RunningCluster run = start_cluster(options);
   run.simulator.run_for(10s);
   EXPECT_GT(run.cluster.get_statistics().invalid_signatures, 0);
 }
 
-TEST(RecoveryTest, AFloodStaysWithinTheMemoryLimitsAndDelaysNoOtherOrder) {
+TEST_P(RecoveryTest, AFloodStaysWithinTheMemoryLimitsAndDelaysNoOtherOrder) {
   const liar::Options liar{
       .behaviors = {liar::Behavior::floods}, .flood_message_count = 8, .flood_batch_bytes = 64 * kKibibyte};
   ClusterOptions options{.liars = {{1, liar}}};
   options.validator.mempool.author_quota_bytes = 256 * kKibibyte;
   options.validator.mempool.capacity_bytes = 512 * kKibibyte;
   options.validator.execution.max_prepared_bytes = 512 * kKibibyte;
-  RunningCluster run{options};
+  RunningCluster run = start_cluster(options);
   run.simulator.run_for(1s);
   run.cluster.expect_convergence();
 }
 
-class LiarTest : public testing::TestWithParam<std::size_t> {};
+class LiarTest : public testing::TestWithParam<std::tuple<std::size_t, std::uint32_t>> {};
 
 TEST_P(LiarTest, HonestValidatorsKeepEveryPromise) {
-  const liar::Options options{.behaviors = {static_cast<liar::Behavior>(GetParam())}};
-  RunningCluster run{{.validator_count = 7, .liars = {{1, options}, {2, options}}}};
+  const liar::Options options{.behaviors = {static_cast<liar::Behavior>(std::get<0>(GetParam()))}};
+  RunningCluster run{
+      {.validator_count = 7, .liars = {{1, options}, {2, options}}, .min_block_interval_ms = std::get<1>(GetParam())}};
   run.simulator.run_for(8s);
   run.cluster.get_host(0).lose_power();
   run.simulator.run_for(3s);
@@ -293,10 +347,14 @@ TEST_P(LiarTest, HonestValidatorsKeepEveryPromise) {
   EXPECT_EQ(statistics.rejected_false_replies > 0, behavior == liar::Behavior::false_client_replies);
 }
 
-INSTANTIATE_TEST_SUITE_P(Behaviors, LiarTest, testing::Range<std::size_t>(0, liar::kBehaviorCount),
+INSTANTIATE_TEST_SUITE_P(Behaviors, LiarTest,
+                         testing::Combine(testing::Range<std::size_t>(0, liar::kBehaviorCount),
+                                          testing::ValuesIn(kMinBlockIntervalsMs)),
                          [](const auto& info) {
-                           return std::string{
-                               boost::describe::enum_to_string(static_cast<liar::Behavior>(info.param), "")};
+                           return fmt::format("{}_{}_ms",
+                                              boost::describe::enum_to_string(
+                                                  static_cast<liar::Behavior>(std::get<0>(info.param)), ""),
+                                              std::get<1>(info.param));
                          });
 
 }  // namespace

@@ -7,6 +7,9 @@
 
 namespace furrow::sim {
 
+// The default pacing, and the fixed cadence.
+inline constexpr std::array<std::uint32_t, 2> kMinBlockIntervalsMs{kDefaultMinBlockIntervalMs, 250};
+
 // A test's cluster, which commits under load. Its destruction fails the test if any promise was broken. The
 // environment variable FURROW_SIM_VERBOSE turns on the trace.
 struct RunningCluster {

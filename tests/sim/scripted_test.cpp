@@ -77,7 +77,7 @@ TEST_F(VotingRuleTest, CommitsOnlyThreeConsecutiveHeights) {
 }
 
 // The signers of a TC hold only the certificate that opened the term before the one in which the subject voted.
-TEST_F(StartupRuleTest, SitsOutTwoTerms) {
+TEST_F(StartupRuleTest, AbstainsForTwoTerms) {
   const Certificates opening = open_term({5}, genesis_qc);
   extend_chain(opening);
   erase_subject_disk();
@@ -211,7 +211,7 @@ class AbandonedForkTest : public ScriptedTest<100>, public testing::WithParamInt
 
 // The fork fills, cancels and replaces the same orders as the committed branch, in another order. The chain checker
 // compares every committed header with a replay, and the clients check the sequence numbers.
-TEST_P(AbandonedForkTest, LeavesNoTrace) {
+TEST_P(AbandonedForkTest, IsRolledBack) {
   const std::vector<Batch> batches{make_batch(), make_batch(), make_batch(), make_batch()};
   const QuorumCertificate base_qc = certify_block(propose_batch(open_term({4}, genesis_qc), make_batch()));
   Certificates certificates{base_qc};

@@ -38,7 +38,9 @@ struct Statistics {
   std::uint64_t max_order_gap_ms = 0;
   std::uint64_t max_order_latency_ms = 0;
   std::uint64_t byzantine_demotions = 0;
-  std::uint64_t self_demotions = 0;
+  std::uint64_t hand_overs = 0;
+  std::uint64_t hand_over_suspensions = 0;
+  std::uint64_t late_orders = 0;  // Waits of any kind in which Byzantine leaders exceeded the 5 s limit.
   std::uint64_t max_block_kib = 0;
   std::uint64_t max_heap_mib = 0;
   FURROW_RECORD(Statistics, events, simulated_ms, committed_blocks, discarded_shadow_states, process_starts,
@@ -46,7 +48,7 @@ struct Statistics {
                 refused_requests, invalid_signatures, rejected_false_replies, fills, liquidations, funding_events,
                 heals, max_resume_ms, byzantine_heals, byzantine_heals_over_5_s, max_byzantine_resume_ms, stable_phases,
                 order_gaps_over_5_s, refused_probes, max_order_gap_ms, max_order_latency_ms, byzantine_demotions,
-                self_demotions, max_block_kib, max_heap_mib)
+                hand_overs, hand_over_suspensions, late_orders, max_block_kib, max_heap_mib)
 };
 
 inline void raise_maximum(std::uint64_t& maximum, std::uint64_t value) { maximum = std::max(maximum, value); }

@@ -126,8 +126,11 @@ def _make_variant_decoder(variant_name: str) -> Decoder:
     return decode_variant
 
 
+_BLOCK_TYPES = {b"\0\2": "Version2Block", b"\0\3": "Version3Block"}
+
+
 def _decode_block(data: bytes, offset: int) -> tuple[Record, int]:
-    block, offset = get_decoder("Version1Block" if data[offset] else "VersionedBlock")(data, offset)
+    block, offset = get_decoder(_BLOCK_TYPES.get(bytes(data[offset : offset + 2]), "Version1Block"))(data, offset)
     return {"rules_version": 1} | block, offset
 
 
@@ -188,7 +191,7 @@ def encode(type_name: str, value: Any) -> bytes:
     if type_name.endswith("?"):
         return b"\0" if value is None else b"\1" + encode(type_name[:-1], value)
     if type_name == "BlockContent":
-        type_name = "Version1Block" if value["rules_version"] == 1 else "VersionedBlock"
+        type_name = f"Version{value['rules_version']}Block"
     if type_name in RECORDS:
         return b"".join(encode(field_type, value[name]) for name, field_type in _list_fields(type_name))
     if type_name in VARIANTS:

@@ -65,9 +65,11 @@ RECORDS = {
     "QuorumCertificate": "data:VoteData signatures:ValidatorSignature[]",
     "FinalityProof": "headers:ExecutionHeader[] certificate:QuorumCertificate",
     "PageProof": "page_index:u32 page:bytes path:bytes32[]",
-    # A BlockContent is a VersionedBlock if its first byte is 0, and otherwise a Version1Block.
+    # A BlockContent is a Version1Block unless its first byte is 0. The second byte is then its version.
     "BatchReference": "digest:bytes32 size_bytes:u32 action_count:u32",
-    "VersionedBlock": "marker:u8 rules_version:u32 height:u64 time_ms:u64 proposer:u16 parent_height:u64 "
+    "Version3Block": "marker:u8 rules_version:u32 height:u64 time_ms:u64 proposer:u16 parent_height:u64 "
+    "parent_id:bytes32 batches:BatchReference[] successor:u16?",
+    "Version2Block": "marker:u8 rules_version:u32 height:u64 time_ms:u64 proposer:u16 parent_height:u64 "
     "parent_id:bytes32 batches:BatchReference[] self_demotion_term_count:u32",
     "Version1BatchReference": "digest:bytes32 size_bytes:u32",
     "Version1Block": "height:u64 time_ms:u64 proposer:u16 parent_height:u64 parent_id:bytes32 "

@@ -17,7 +17,7 @@ class Acceptor {
   Acceptor(asio::io_context& context, const TlsContext& tls_context, const Hello& hello, std::size_t max_pending_count,
            MetricRegistry& metrics, Callback on_finished);
 
-  [[nodiscard]] Result<void> listen(const Address& address);
+  [[nodiscard]] Result<void> listen(const Address& address, const SocketTuner& tuner);
   [[nodiscard]] std::uint16_t get_port() const { return port_; }
 
  private:

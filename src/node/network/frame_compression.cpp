@@ -2,6 +2,8 @@
 
 #include <zstd.h>
 
+#include <bit>
+
 namespace furrow::network {
 namespace {
 
@@ -26,6 +28,13 @@ Bytes compress_frame(Bytes frame) {
 }
 
 Result<Bytes> decompress_message(ByteView body) {
+  // The library would also run its decoders of older formats, and skip frames that carry no data.
+  constexpr std::array<std::uint8_t, 4> kMagicNumber{0x28, 0xB5, 0x2F, 0xFD};
+  static_assert(std::bit_cast<std::uint32_t>(kMagicNumber) == ZSTD_MAGICNUMBER);
+  if (!std::ranges::equal(body.first(std::min(body.size(), kMagicNumber.size())), kMagicNumber) ||
+      ZSTD_findFrameCompressedSize(body.data(), body.size()) != body.size()) {
+    return make_error("a compressed message of {} bytes is not exactly one zstd frame", body.size());
+  }
   // An unknown size and a malformed header are reported as the two largest values.
   const std::uint64_t declared_size = ZSTD_getFrameContentSize(body.data(), body.size());
   const std::size_t max_size = std::min(kMaxBulkMessageBytes, body.size() * kMaxCompressionRatio);

@@ -3,6 +3,7 @@
 #include "network/address.h"
 #include "network/event_loop.h"
 #include "network/frame.h"
+#include "network/socket_tuner.h"
 #include "network/tls.h"
 
 namespace furrow::network {
@@ -34,7 +35,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   Handshake(Socket socket, const TlsContext& tls_context, const Hello& hello, Callback on_finished);
 
   // For a closed socket.
-  void start_dialing(const Address& address, Duration connect_timeout);
+  void start_dialing(const Address& address, const SocketTuner& tuner, Duration connect_timeout);
   // For a connected socket.
   void start_tls(TlsRole role);
   void fail(HandshakeFailure failure);
@@ -42,7 +43,8 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
  private:
   enum class Step : std::uint8_t { tls, write_hello, read_hello, check_hello };
 
-  void connect_socket(const std::vector<asio::ip::tcp::endpoint>& endpoints, Duration timeout);
+  // Tries `endpoints`, which is not empty, in order.
+  void connect_socket(std::vector<asio::ip::tcp::endpoint> endpoints, const SocketTuner& tuner);
   void set_timeout(Duration timeout);
   void run_steps();
   TlsStatus run_step();

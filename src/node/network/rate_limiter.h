@@ -29,7 +29,9 @@ class RateLimiter {
 
   // Returns false if the frame must wait.
   [[nodiscard]] bool admit_frame(std::size_t size_bytes, MonotonicTime now) {
-    return frames_.take_tokens(1, now) && (!bytes_ || bytes_->take_tokens(size_bytes, now));
+    if (frames_.get_balance(now) < 1 || (bytes_ && !bytes_->take_tokens(size_bytes, now))) return false;
+    frames_.charge_tokens(1, now);
+    return true;
   }
 
  private:

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/assert.h"
 #include "protocol/peer_message.h"
 
 namespace furrow::consensus {
@@ -33,6 +34,9 @@ std::vector<Block> BlockTree::Branch::list_blocks() const {
 }
 
 void BlockTree::move_root(const ExecutionHeader& header, const Block& block) {
+  FURROW_ASSERT(header.height >= root_.height, "the committed height fell from {} to {}", root_.height, header.height);
+  FURROW_ASSERT(!block || block->parent_id == root_.block_id,
+                "the block committed at height {} does not extend height {}", header.height, root_.height);
   root_ = header;
   nodes_.erase(nodes_.begin(), nodes_.lower_bound({header.height + 1, {}}));
   if (!block) return;

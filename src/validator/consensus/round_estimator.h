@@ -22,6 +22,8 @@ class RoundEstimator {
   [[nodiscard]] Duration get_round_time() const;
   // How long a round takes if it needs the farthest peer's vote.
   [[nodiscard]] Duration get_round_bound() const { return std::max(get_round_time(), links_.get_round_trip_bound()); }
+  // The part of a round that message delays cannot explain, even with relays. It can be negative.
+  [[nodiscard]] Duration get_processing_time() const { return get_round_time() - 2 * links_.get_round_trip_bound(); }
 
  private:
   const LinkTable& links_;

@@ -8,7 +8,8 @@ using namespace std::chrono_literals;
 constexpr Duration kHeightSlack = 40ms;
 constexpr Duration kReserveSlack = 200ms;
 constexpr Duration kMaxLocalWait = 2s;
-constexpr std::size_t kAssumedFetchBytesPerSecond = 32 * kMebibyte;
+// A fetch asks several peers for each batch, and shares the link with new batches.
+constexpr int kFetchSlowdownFactor = 4;
 // Round trips and processing are measured, so growth is only a fallback. A grown reserve delays the recovery after a
 // heal.
 constexpr int kMaxGrowthStepCount = 8;
@@ -46,12 +47,12 @@ void ViewTimer::start_next_height(MonotonicTime now) {
   height_ = {now};
 }
 
-void ViewTimer::expect_prompt_block(MonotonicTime now) {
+void ViewTimer::set_work_pending(MonotonicTime now) {
   if (!height_.work_start_time) height_.work_start_time = now;
 }
 
-void ViewTimer::allow_for_inherited_block(std::size_t payload_bytes) {
-  height_.transfer_allowance = Duration{1s} * payload_bytes / kAssumedFetchBytesPerSecond;
+void ViewTimer::set_parent_transfer_time(Duration transfer_time) {
+  height_.transfer_allowance = kFetchSlowdownFactor * transfer_time;
 }
 
 void ViewTimer::begin_local_wait(MonotonicTime now) {

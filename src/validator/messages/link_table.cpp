@@ -25,7 +25,8 @@ void LinkTable::apply_measurement(RoundTripsMeasured measurement) {
 }
 
 Duration LinkTable::get_round_trip_bound() const {
-  return std::max(quorum_round_trip_, std::min<Duration>(max_round_trip_, std::chrono::milliseconds{250}));
+  const Duration limit = std::chrono::milliseconds{chain_.get_genesis().max_round_trip_ms};
+  return std::max(quorum_round_trip_, std::min(max_round_trip_, limit));
 }
 
 std::vector<PeerIndex> LinkTable::sample_peers(std::size_t count, std::mt19937_64& generator) const {

@@ -26,7 +26,7 @@ class LinkTable {
   // as the honest ones are connected.
   [[nodiscard]] Duration get_quorum_round_trip() const { return quorum_round_trip_; }
   // The time within which every honest peer is assumed to answer. Nearby faulty validators can withhold their answers,
-  // and the farthest peer's is then needed. One faulty peer can raise it to the genesis's cap.
+  // and the farthest peer's is then needed. One faulty peer can raise it to Genesis::max_round_trip_ms.
   [[nodiscard]] Duration get_round_trip_bound() const;
 
   // Up to `count` connected peers, drawn at random.

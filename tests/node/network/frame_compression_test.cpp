@@ -29,5 +29,16 @@ TEST(FrameCompressionTest, RefusesTruncatedInputAndDataBeyondTheDeclaredSize) {
   EXPECT_FALSE(decompress_message(compressed));
 }
 
+TEST(FrameCompressionTest, RefusesLegacyAndSkippableFrames) {
+  const Bytes version_07_frame{0x27, 0xB5, 0x2F, 0xFD, 0x20, 0x05, 0x40, 0x00, 0x05,
+                               'h',  'e',  'l',  'l',  'o',  0xC0, 0x00, 0x00};
+  EXPECT_FALSE(decompress_message(version_07_frame));
+  const Bytes skippable_frame{0x50, 0x2A, 0x4D, 0x18, 0, 0, 0, 0};
+  EXPECT_FALSE(decompress_message(skippable_frame));
+  Bytes compressed = compress_bytes({1, 2, 3});
+  compressed.insert(compressed.end(), skippable_frame.begin(), skippable_frame.end());
+  EXPECT_FALSE(decompress_message(compressed));
+}
+
 }  // namespace
 }  // namespace furrow::network

@@ -38,5 +38,12 @@ TEST(RateLimiterTest, LimitsBytesOnTheControlLaneOnly) {
   EXPECT_EQ(count_admitted_frames(bulk, kMaxBulkMessageBytes, {}), 600);
 }
 
+TEST(RateLimiterTest, AFrameThatWaitsForBytesSpendsNoFrameToken) {
+  RateLimiter limiter = make_limiter(Lane::control, 250);
+  const int large_count = count_admitted_frames(limiter, 500'000, {});
+  for (int attempt = 0; attempt < 100; ++attempt) EXPECT_FALSE(limiter.admit_frame(500'000, {}));
+  EXPECT_EQ(count_admitted_frames(limiter, 10, {}), 600 - large_count);
+}
+
 }  // namespace
 }  // namespace furrow::network

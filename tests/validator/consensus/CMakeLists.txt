@@ -1,1 +1,2 @@
 furrow_add_test(consensus DEPENDS furrow_consensus furrow_component_support)
+target_compile_definitions(consensus_test PRIVATE FURROW_DOCS_DIRECTORY="${PROJECT_SOURCE_DIR}/docs")

@@ -67,7 +67,9 @@ class ConsensusTest : public testing::Test {
                                    leader,
                                    parent.height,
                                    parent.block_id,
-                                   std::move(batches)}};
+                                   std::move(batches),
+                                   kRulesVersion,
+                                   std::exchange(successor, std::nullopt)}};
     const Hash digest = hash_proposal(network.chain, block->height, block.get_digest());
     return {block, certificates, network.sign_digest(leader, digest)};
   }
@@ -77,7 +79,8 @@ class ConsensusTest : public testing::Test {
     return proposal.block;
   }
   void certify_block(const Block& block, std::optional<ExecutionHeader> header = {}) {
-    certificates = {network.certify_vote({block->height, block.get_digest(), leader, {}, header})};
+    certificates = {network.certify_vote(
+        {block->height, block.get_digest(), block->successor.value_or(leader), demotions, header})};
   }
   std::size_t count_votes_after_fsync() {
     finish_fsync();
@@ -105,7 +108,10 @@ class ConsensusTest : public testing::Test {
   LeaderSchedule schedule{network.chain};
   PeerIndex self = find_validator_without_early_term();
   PeerIndex leader = get_term_leader(2);
-  ComponentDriver<ConsensusInput> driver{network, self, make_consensus};
+  ComponentDriver<ConsensusInput> driver{network, self,
+                                         [](const ComponentContext& context) { return make_consensus(context, {}); }};
+  std::optional<PeerIndex> successor;  // Of the next proposal.
+  std::vector<Demotion> demotions;     // Of the next QCs.
   Certificates certificates{make_genesis_certificate(network.chain)};
 };
 

@@ -158,6 +158,54 @@ TEST_F(ConsensusTest, SendsTheLastVoteOfATermToTheNextLeaderToo) {
   }
 }
 
+TEST_F(ConsensusTest, VotesForAHandOverToBothLeadersAndKeepsTheTermsTimer) {
+  enter_first_voting_term();
+  const Block first = propose_block(9);
+  ASSERT_EQ(count_votes_after_fsync(), 1U);
+  driver.advance_time(240ms);
+  certify_block(first, ExecutionHeader{});
+  successor = list_voters()[0];
+  certify_block(propose_block(10));
+  finish_fsync();
+  const auto vote = take_sent<Vote>().at(0);
+  EXPECT_EQ(vote.peers, (std::vector{list_voters()[0], leader}));
+  EXPECT_EQ(vote.message.data.proposer, list_voters()[0]);
+  receive_message(leader, certificates);
+  EXPECT_EQ(count_suspicions_after(100ms), 1U);
+}
+
+TEST_F(ConsensusTest, ASuccessorProposesWithoutAnotherFsync) {
+  enter_first_voting_term();
+  certify_block(propose_block(9), ExecutionHeader{});
+  successor = self;
+  certify_block(propose_block(10));
+  EXPECT_EQ((driver.take_messages<MempoolInput, ProposalScheduled>().back().leader), self);
+  finish_fsync();
+  receive_message(leader, certificates);
+  EXPECT_EQ((driver.take_messages<MempoolInput, SelectPayload>().at(0).height), Height{11});
+}
+
+TEST_F(ConsensusTest, RefusesAHandOverAfterAViewChange) {
+  enter_first_voting_term();
+  successor = self;
+  propose_block(9);
+  EXPECT_EQ(count_votes_after_fsync(), 0U);
+  EXPECT_EQ(get_count("consensus_vote_refusals_total", "invalid_successor"), 1);
+}
+
+TEST_F(ConsensusTest, SendsRefusedBlocksAgainOnlyWhenExecutionResumes) {
+  const auto count_executions = [&] { return driver.take_messages<ExecutionInput, ExecuteBlock>().size(); };
+  enter_first_voting_term();
+  const Block block = propose_block(9);
+  driver.deliver_message(BlockRefused{block.get_digest()});
+  certify_block(block);
+  propose_block(10);
+  driver.advance_time(5s);
+  EXPECT_EQ(count_executions(), 1U);
+  driver.deliver_message(ExecutionResumed{});
+  EXPECT_EQ(count_executions(), 2U);
+}
+
 TEST_F(ConsensusTest, ForwardsTheOpeningCertificateToALeaderThatHasNotProposed) {
   enter_first_voting_term();
   take_sent<Certificates>();

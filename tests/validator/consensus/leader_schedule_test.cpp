@@ -62,6 +62,30 @@ TEST_F(LeaderScheduleTest, RunOfTimeoutsReachesALeaderThatIgnoresDemotions) {
             leader);
 }
 
+TEST_F(LeaderScheduleTest, AllowsOneHandOverToAnUndemotedValidatorWhileBlocksCommit) {
+  VoteData parent{.height = {5}, .proposer = 42, .demotions = {{7, {900}}}, .committed_header = ExecutionHeader{}};
+  EXPECT_TRUE(schedule.may_hand_over({6}, parent, 8));
+  for (const PeerIndex successor : {7, 42, 100}) EXPECT_FALSE(schedule.may_hand_over({6}, parent, successor));
+  EXPECT_FALSE(schedule.may_hand_over({9}, parent, 8));
+  EXPECT_FALSE(schedule.may_hand_over({6}, {.height = {5}}, 8));
+  EXPECT_FALSE(schedule.may_hand_over({8}, {.height = {7}, .committed_header = ExecutionHeader{}}, 8));
+
+  parent = {{6}, {}, 8, schedule.compute_demotions({6}, parent, true), ExecutionHeader{}};
+  EXPECT_FALSE(schedule.may_hand_over({7}, parent, 9));
+  parent.height = {8};
+  EXPECT_TRUE(schedule.may_hand_over({9}, parent, get_term_leader(4)));
+  EXPECT_EQ(schedule.compute_demotions({9}, parent), (std::vector<Demotion>{{7, {900}}}));
+}
+
+TEST_F(LeaderScheduleTest, ATimeoutAfterAHandOverDemotesNobodyAndSuspendsHandOvers) {
+  const VoteData handed_over{{6}, {}, 8, schedule.compute_demotions({6}, {.height = {5}}, true)};
+  const std::vector<Demotion> demotions = schedule.compute_demotions({9}, handed_over);
+  EXPECT_EQ(demotions, (std::vector<Demotion>{{kAnySuccessor, {802}}}));
+  const VoteData parent{{14}, {}, 42, demotions, ExecutionHeader{}};
+  EXPECT_FALSE(schedule.may_hand_over({15}, parent, 8));
+  EXPECT_EQ(schedule.compute_demotions({17}, parent).back().validator, 42);
+}
+
 // Even 33 that are adjacent in the permutation.
 TEST_F(LeaderScheduleTest, LeadersThatAlwaysFailNeverComeTwiceInARow) {
   std::set<PeerIndex> faulty;

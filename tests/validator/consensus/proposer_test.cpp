@@ -95,6 +95,27 @@ TEST_F(ConsensusTest, RelaysOnlyTheLeadersFirstValidProposalAndOncePerRecipient)
   EXPECT_EQ(count_relayed(make_proposal(9, {}, 1)), 0U);
 }
 
+TEST_F(ConsensusTest, RelaysBeforeVerifyingUntilTheLeaderSendsAnInvalidProposal) {
+  enter_first_voting_term();
+  for (const std::uint64_t height : {9, 10}) {
+    certify_block(propose_block(height));
+    Proposal forged = make_proposal(height + 1);
+    forged.signature = {};
+    forged.recipients = {list_voters()[0]};
+    receive_message(leader, forged);
+    EXPECT_EQ(take_sent<Proposal>().size(), height == 9 ? 1U : 0U);
+  }
+}
+
+TEST_F(ConsensusTest, InvalidProposalsThatAPeerRelayedDoNotHideItsOwn) {
+  enter_first_voting_term();
+  const Proposal own_proposal = make_proposal(9);
+  const PeerIndex relay = std::exchange(leader, list_voters()[0]);
+  for (int count = 0; count < 200; ++count) receive_message(relay, make_proposal(9));
+  receive_message(relay, own_proposal);
+  EXPECT_EQ(count_votes_after_fsync(), 1U);
+}
+
 TEST_F(ConsensusTest, CopyWithoutInlineBatchesHidesNeitherThemNorTheRecipients) {
   enter_first_voting_term();
   const Batch batch{BatchContent{.requests = Bytes(100)}};

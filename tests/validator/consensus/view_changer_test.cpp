@@ -24,6 +24,38 @@ TEST_F(ConsensusTest, SuspectsAtOnceOnADeadLink) {
   EXPECT_EQ(get_count("consensus_suspicions_total", "leader_link_down"), 1);
 }
 
+// The last validator signs none of the fixture's QCs.
+class SilentLeaderTest : public ConsensusTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(SilentLeaderTest, IsSuspectedAtOnceUnlessOneOfItsVotesHasArrived) {
+  enter_first_voting_term();
+  const PeerIndex absent = list_peers().back();
+  demotions = {{leader, {1'000}}};
+  Height height{8};
+  for (int count = 0; count < 50 || schedule.get_leader(height + 1, certificates.highest_qc.data) != absent; ++count) {
+    driver.advance_time(100ms);
+    if (GetParam() && count % 10 == 0) receive_message(absent, Vote{});
+    certify_block(Block{BlockContent{height = height + 4}});
+    receive_message(leader, certificates);
+  }
+  EXPECT_EQ(get_count("consensus_suspicions_total", "leader_silent") == 0, GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Votes, SilentLeaderTest, testing::Bool());
+
+TEST_F(ConsensusTest, BroadcastsItsLatestVoteOnlyWhileAValidatorIsDemoted) {
+  enter_first_voting_term();
+  const Block block = propose_block(9);
+  ASSERT_EQ(count_votes_after_fsync(), 1U);
+  driver.advance_time(2s);
+  EXPECT_TRUE(take_sent<Vote>().empty());
+  demotions = {{list_voters()[0], {1'000}}};
+  certify_block(block);
+  receive_message(leader, certificates);
+  driver.advance_time(1s);
+  EXPECT_EQ(take_sent<Vote>().at(0).peers, list_peers());
+}
+
 TEST_F(ConsensusTest, GrantsNoReserveWhenFewerThanAQuorumCanVote) {
   enter_first_voting_term();
   for (const std::size_t index : {0, 1}) driver.deliver_message(LinkChanged{list_voters()[index], false});

@@ -2,7 +2,11 @@
 
 #include <gtest/gtest.h>
 
-#include "component_support/test_network.h"
+#include <fstream>
+
+#include "component_support/component_driver.h"
+#include "consensus/block_pacer.h"
+#include "consensus/consensus.h"
 
 namespace furrow::consensus {
 namespace {
@@ -37,7 +41,7 @@ class ViewTimerTest : public testing::Test {
 
 TEST_F(ViewTimerTest, AllowsForTheFarthestThirdEvenIfTheNearestQuorumIsLocal) {
   measure_round_trips(33, 200ms);
-  timer.expect_prompt_block(now);
+  timer.set_work_pending(now);
   EXPECT_GT(get_remaining_time(), 5 * 200ms);
 }
 
@@ -50,16 +54,64 @@ TEST_F(ViewTimerTest, InflatedRoundTripsCountUpToALimit) {
 
 TEST_F(ViewTimerTest, BoundsTheTermOfALeaderThatIsAlwaysAsLateAsPossible) {
   for (int height = 0; height < 4; ++height) {
-    timer.expect_prompt_block(now);
+    timer.set_work_pending(now);
     now = timer.get_expiry_time();
     timer.start_next_height(now);
   }
   EXPECT_LE(now - MonotonicTime{}, 400ms);
 }
 
+TEST_F(ViewTimerTest, TheManualGivesTheLongestTerms) {
+  Duration largest_transfer_time{};
+  const ComponentDriver<ConsensusInput> driver{
+      network, 0, [&](const ComponentContext& context) {
+        largest_transfer_time = context.get_transfer_time(network.chain.get_genesis().max_block_bytes);
+        return make_consensus(context, {});
+      }};
+  const auto measure_term_ms = [&](bool has_work, Duration parent_transfer_time) {
+    timer.start_term(now = {});
+    timer.set_parent_transfer_time(parent_transfer_time);
+    for (std::uint32_t index = 0; index < network.chain.get_genesis().term_length; ++index) {
+      if (has_work) timer.set_work_pending(now);
+      timer.start_next_height(now = timer.get_expiry_time());
+    }
+    return now.time_since_epoch() / 1ms;
+  };
+  std::stringstream manual;
+  manual << std::ifstream{FURROW_DOCS_DIRECTORY "/guarantees.md"}.rdbuf();
+  for (const Duration round_trip : {10ms, 100ms, 60'000ms}) {
+    measure_round_trips(1, round_trip);
+    const std::array terms_ms{measure_term_ms(true, {}), measure_term_ms(false, {}),
+                              measure_term_ms(false, largest_transfer_time)};
+    const std::string row =
+        fmt::format("| {} ms | {} ms |", links.get_round_trip_bound() / 1ms, fmt::join(terms_ms, " ms | "));
+    EXPECT_NE(manual.str().find(row), std::string::npos) << row;
+  }
+}
+
+TEST_F(ViewTimerTest, TheGenesisLimitsAnInflatedRoundTrip) {
+  const TestNetwork local_network{4, [](Genesis& genesis) { genesis.max_round_trip_ms = 10; }};
+  LinkTable local_links{local_network.chain};
+  local_links.apply_measurement({{0ms, 1ms, 1ms, 600ms}});
+  EXPECT_EQ(local_links.get_round_trip_bound(), 10ms);
+  local_links.apply_measurement({{0ms, 1ms, 30ms, 600ms}});
+  EXPECT_EQ(local_links.get_round_trip_bound(), 30ms);
+}
+
+TEST_F(ViewTimerTest, AllowsForThePauseOfALeaderWhoseRoundsAreShortOfProcessors) {
+  const BlockPacer pacer{network.chain, {}, rounds};
+  measure_round_trips(0, {});
+  for (int count = 0; count < 100; ++count) rounds.record_round(29ms);
+  EXPECT_EQ(pacer.get_round_time(), 29ms);
+  for (int count = 0; count < 100; ++count) rounds.record_round(80ms);
+  EXPECT_EQ(pacer.get_round_time(), 80ms + 51ms);
+  timer.set_work_pending(now);
+  EXPECT_GT(timer.get_allowance_end_time() - now, pacer.get_round_time());
+}
+
 TEST_F(ViewTimerTest, LateWorkDoesNotExpireTheTimerRetroactively) {
   now += 240ms;
-  timer.expect_prompt_block(now);
+  timer.set_work_pending(now);
   EXPECT_GE(get_remaining_time(), 240ms);
 }
 
@@ -71,7 +123,7 @@ TEST_F(ViewTimerTest, FollowsSlowRoundsOnlyIfMostAreSlow) {
 }
 
 TEST_F(ViewTimerTest, AllowsForFetchingThePreviousLeadersBlock) {
-  timer.allow_for_inherited_block(16 * kMebibyte);
+  timer.set_parent_transfer_time(125ms);
   EXPECT_EQ(get_remaining_time(), base + 500ms);
 }
 

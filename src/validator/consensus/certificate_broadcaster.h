@@ -5,9 +5,9 @@
 namespace furrow::consensus {
 
 // Sends the certificates that opened the current height, unless its proposal carries them to everyone first.
-class CertificateSpreader {
+class CertificateBroadcaster {
  public:
-  explicit CertificateSpreader(const Replica& replica) : replica_{replica} {}
+  explicit CertificateBroadcaster(const Replica& replica) : replica_{replica} {}
 
   // Peers may lack the QC that opened the current height. Only the first call at each height counts.
   void schedule_broadcast(bool is_proposal_imminent, MonotonicTime now);

@@ -1,0 +1,58 @@
+#include "network/socket_tuner.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "common/log.h"
+
+namespace furrow::network {
+namespace {
+
+// Returns whether the kernel granted the whole size. It reports twice what it grants.
+bool set_buffer_size(int descriptor, int option, int size_bytes) {
+  int reported_bytes = 0;
+  socklen_t length = sizeof reported_bytes;
+  return setsockopt(descriptor, SOL_SOCKET, option, &size_bytes, sizeof size_bytes) == 0 &&
+         getsockopt(descriptor, SOL_SOCKET, option, &reported_bytes, &length) == 0 && reported_bytes / 2 >= size_bytes;
+}
+
+bool set_buffer_sizes(int descriptor, int size_bytes) {
+  return set_buffer_size(descriptor, SO_RCVBUF, size_bytes) && set_buffer_size(descriptor, SO_SNDBUF, size_bytes);
+}
+
+bool select_cubic(int descriptor) {
+  constexpr std::string_view kName = "cubic";
+  return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size()) == 0;
+}
+
+}  // namespace
+
+SocketTuner::SocketTuner(const Options& options) {
+  // A set size turns off the kernel's own tuning for good, which is better than a size that the kernel has reduced.
+  const int probe = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (probe < 0) return;
+  const auto buffer_bytes = static_cast<int>(options.socket_buffer_bytes);
+  if (buffer_bytes > 0 && set_buffer_sizes(probe, buffer_bytes)) buffer_bytes_ = buffer_bytes;
+  use_cubic_ = options.use_cubic && select_cubic(probe);
+  close(probe);
+  if (buffer_bytes > 0 && !buffer_bytes_) {
+    log_message(
+        LogLevel::info,
+        "the kernel sizes the peer sockets' buffers, because net.core.rmem_max or net.core.wmem_max is below {}",
+        buffer_bytes);
+  }
+  if (options.use_cubic && !use_cubic_) {
+    log_message(
+        LogLevel::info,
+        "peer sockets use the default congestion control, because net.ipv4.tcp_allowed_congestion_control lacks cubic");
+  }
+}
+
+void SocketTuner::tune_socket(int descriptor) const {
+  if (buffer_bytes_) set_buffer_sizes(descriptor, *buffer_bytes_);
+  if (use_cubic_) select_cubic(descriptor);
+}
+
+}  // namespace furrow::network

@@ -1,0 +1,30 @@
+#include "consensus/block_clock.h"
+
+#include "common/log.h"
+
+namespace furrow::consensus {
+
+Instant BlockClock::filter_reading(Instant now) {
+  latest_reading_ = now;
+  if (!confirmed_reading_) return now;
+  const UnixTimeMs expected_ms =
+      confirmed_reading_->unix_ms + (now.monotonic - confirmed_reading_->monotonic) / std::chrono::milliseconds{1};
+  if (now.unix_ms <= expected_ms + kMinStepSkewCount * max_skew_ms_) {
+    step_time_.reset();
+    return now;
+  }
+  if (!step_time_) {
+    step_time_ = now.monotonic;
+    log_message(LogLevel::warning,
+                "the system clock stepped forward by {} ms; blocks follow it after {} s or a restart",
+                now.unix_ms - expected_ms, kMaxStepDuration.count());
+  }
+  return now.monotonic < *step_time_ + kMaxStepDuration ? Instant{now.monotonic, expected_ms} : now;
+}
+
+void BlockClock::record_certified_time(UnixTimeMs time_ms) {
+  const auto [earlier_ms, later_ms] = std::minmax(time_ms, latest_reading_.unix_ms);
+  if (later_ms - earlier_ms <= max_skew_ms_) confirmed_reading_ = latest_reading_;
+}
+
+}  // namespace furrow::consensus
