@@ -17,8 +17,8 @@ constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kSilenceSuspension = 2s;
 // The same for one that calls a request invalid which this node's gateway has checked.
 constexpr Duration kDisagreementSuspension = 30s;
-// Submissions within this interval share a message, which keeps messages and answers below the peers' rate limits.
-constexpr Duration kSendInterval = 10ms;
+// Submissions within one round share a message, which keeps messages and answers below the peers' rate limits.
+constexpr Duration kMaxSendInterval = 10ms;
 // Twice the time within which commits resume after a fault.
 constexpr Duration kStallTimeout = 10s;
 // Ids start at the start time shifted by this much, so that an answer to an earlier process matches nothing.
@@ -109,13 +109,15 @@ class Forwarder final : public Component<MempoolInput> {
   void forward_requests(SubmitRequests submission, MonotonicTime now) {
     std::size_t size_bytes = 0;
     for (const Entry& entry : submission.entries) size_bytes += entry.request.bytes.size();
-    if (!open_.entries.empty() && !has_room_for(submission.entries.size(), size_bytes)) send_open_forwarding(now);
+    if (!open_.entries.empty() && !fits_open_forwarding(submission.entries.size(), size_bytes))
+      send_open_forwarding(now);
     const bool has_capacity = reclaim_capacity();
     const std::size_t earlier_count = open_.entries.size();
     DeferredAnswer answer{submission.submission_id};
     for (Entry& entry : submission.entries) {
       std::optional<ErrorCode>& refusal = answer.refusals.emplace_back(find_refusal(entry.priority));
-      if (!refusal && !(has_capacity && has_room_for(1, entry.request.bytes.size()))) refusal = ErrorCode::overloaded;
+      if (!refusal && !(has_capacity && fits_open_forwarding(1, entry.request.bytes.size())))
+        refusal = ErrorCode::overloaded;
       if (refusal) continue;
       open_bytes_ += entry.request.bytes.size();
       open_.expiry_ms = std::max(open_.expiry_ms, get_expiry_ms(entry.request.id));
@@ -126,7 +128,7 @@ class Forwarder final : public Component<MempoolInput> {
     open_.answers.push_back(std::move(answer));
   }
 
-  [[nodiscard]] bool has_room_for(std::size_t request_count, std::size_t size_bytes) const {
+  [[nodiscard]] bool fits_open_forwarding(std::size_t request_count, std::size_t size_bytes) const {
     return open_.entries.size() + request_count <= ForwardedRequests::kMaxCount &&
            open_bytes_ + size_bytes <= ForwardedRequests::kMaxBytes;
   }
@@ -147,7 +149,7 @@ class Forwarder final : public Component<MempoolInput> {
   }
 
   void send_open_forwarding(MonotonicTime now) {
-    next_send_time_ = now + kSendInterval;
+    next_send_time_ = now + std::min(kMaxSendInterval, context_.chain.get_min_block_interval());
     send_forwarding(retain_open_forwarding(), now);
   }
 

@@ -26,6 +26,20 @@ TEST_F(SubmissionTest, ProvesABlockThatCommitsAsAnAncestor) {
   EXPECT_EQ(verify_proof(client.receive_frame<CommittedFrame>()), Height{1});
 }
 
+TEST_F(SubmissionTest, ReadsTheResultsAndStreamsOfAVeryLongCommitFromTheHistory) {
+  const EncodedRequest request = submit_accepted_request();
+  TestWebSocket subscriber{port};
+  subscriber.send_frame(SubscribeFrame{AccountStream{trader_key}});
+  EXPECT_EQ(subscriber.receive_frame<SubscribedFrame>().from_height, Height{1});
+  validator.append_block({{request.id, {make_placed(kTrader, 1)}}});
+  for (int count = 0; count < 300; ++count) validator.append_block({});
+  validator.announce_commit();
+  const auto committed = client.receive_frame<CommittedFrame>();
+  EXPECT_EQ(verify_proof(committed), Height{1});
+  EXPECT_TRUE(committed.finality.headers.empty());
+  EXPECT_THAT(subscriber.receive_frame<StreamFrame>().events, ElementsAre(make_placed(kTrader, 1)));
+}
+
 TEST_F(SubmissionTest, SplitsManyResultsOverSeveralFrames) {
   WatchFrame watch;
   std::vector<TestReceipt> receipts;

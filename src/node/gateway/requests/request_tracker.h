@@ -39,8 +39,8 @@ class RequestTracker {
   void handle_committed_block(const ProvenResults& block, MonotonicTime now);
   // `response` has been verified, and is of the block at `height`.
   void handle_fetched_receipts(const ReceiptResponse& response, Height height, MonotonicTime now);
-  // The committed state was replaced, so blocks were not searched.
-  void handle_restored_state(MonotonicTime now);
+  // The committed state has advanced by blocks that were not searched.
+  void handle_skipped_blocks(MonotonicTime now);
 
   [[nodiscard]] bool is_empty() const { return requests_.empty(); }
   [[nodiscard]] bool is_tracked(const RequestId& request_id) const { return requests_.contains(request_id); }

@@ -1,16 +1,17 @@
 #include "gateway/streams/event_filter.h"
 
 #include "gateway/committed_frames.h"
+#include "gateway/streams/order_event_skipper.h"
 
 namespace furrow::gateway {
 namespace {
 
 using Kind = StreamKey::Kind;
 
-void route_event(const exchange::Event& event, std::uint32_t page_index, const KeySelector& is_selected,
+void route_event(const exchange::Event& event, std::uint32_t page_index, const StreamKeySet& keys,
                  StreamContents& contents) {
   const auto select_content = [&](StreamKey key) -> StreamContent* {
-    if (!is_selected(key)) return nullptr;
+    if (!keys.contains(key)) return nullptr;
     StreamContent& content = contents[key];
     content.add_page(page_index);
     return &content;
@@ -72,10 +73,24 @@ StreamKey resolve_stream(const Stream& stream, const exchange::ExchangeReader& e
       stream);
 }
 
-StreamContents filter_events(const ResultPages& pages, const KeySelector& is_selected) {
+StreamContents filter_events(const ResultPages& pages, const StreamKeySet& keys) {
   StreamContents contents;
-  for_each_event(pages, [&](const exchange::Event& event, std::uint32_t page_index) {
-    route_event(event, page_index, is_selected, contents);
+  exchange::Event event;
+  for_each_receipt(pages, [&](const Receipt& receipt, std::uint32_t page_index) {
+    // The bytes after the receipt spare the skipper a slower path.
+    ByteView rest{receipt.encoded_events.data(), std::to_address(pages.bytes.end())};
+    while (rest.data() < std::to_address(receipt.encoded_events.end())) {
+      const std::optional<OrderEventSummary> order = summarize_order_event(rest);
+      if (order && !keys.contains({Kind::account, order->account.value}) &&
+          !keys.contains({Kind::book, order->market.value})) {
+        rest = rest.subspan(order->size_bytes);
+        continue;
+      }
+      Reader reader{rest};
+      read_value(reader, event);
+      if (!reader.has_failed()) route_event(event, page_index, keys, contents);
+      rest = rest.last(reader.get_remaining_size());
+    }
   });
   for (auto& [key, content] : contents) content.book_changes = sum_by_level(std::move(content.book_changes));
   std::erase_if(contents, [](const auto& entry) { return entry.second.is_empty(); });
@@ -83,7 +98,7 @@ StreamContents filter_events(const ResultPages& pages, const KeySelector& is_sel
 }
 
 StreamContent filter_events(const ResultPages& pages, StreamKey key) {
-  return std::move(filter_events(pages, [key](StreamKey candidate) { return candidate == key; })[key]);
+  return std::move(filter_events(pages, StreamKeySet{key})[key]);
 }
 
 EventProof make_event_proof(const ProvenResults& block, const StreamContent& content) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <functional>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 
 #include "messages/committed_history.h"
@@ -45,10 +45,10 @@ struct StreamContent {
   }
 };
 using StreamContents = std::map<StreamKey, StreamContent>;
-using KeySelector = std::function<bool(StreamKey)>;
+using StreamKeySet = boost::unordered_flat_set<StreamKey>;
 
-// Returns the content of each selected key that has any, decoding each event once.
-[[nodiscard]] StreamContents filter_events(const ResultPages& pages, const KeySelector& is_selected);
+// Returns the content of each of `keys` that has any. `pages` are this node's own or verified results.
+[[nodiscard]] StreamContents filter_events(const ResultPages& pages, const StreamKeySet& keys);
 [[nodiscard]] StreamContent filter_events(const ResultPages& pages, StreamKey key);
 
 // `changes` are in execution order. Returns them as in StreamContent::book_changes.

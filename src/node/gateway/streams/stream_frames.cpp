@@ -1,7 +1,5 @@
 #include "gateway/streams/stream_frames.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 namespace furrow::gateway {
 namespace {
 
@@ -52,7 +50,7 @@ OutgoingFrame& StreamBlock::get_finality_frame() {
 
 void read_history_slice(ResultsReader& reader, Height last_height, std::span<CatchUp> catch_ups) {
   if (catch_ups.empty()) return;
-  boost::unordered_flat_set<StreamKey> keys;
+  StreamKeySet keys;
   for (const CatchUp& catch_up : catch_ups) keys.insert(catch_up.position.key);
   CatchUp& owner = catch_ups.front();
   ReadBudget budget;
@@ -66,8 +64,7 @@ void read_history_slice(ResultsReader& reader, Height last_height, std::span<Cat
     budget.charge_block(*results);
     height = results->header.height + 1;
     const bool is_last = height > last_height || budget.is_exhausted();
-    StreamBlock block{*results,
-                      filter_events(results->results->pages, [&](StreamKey key) { return keys.contains(key); })};
+    StreamBlock block{*results, filter_events(results->results->pages, keys)};
     advance_catch_up(block, is_last, owner, budget);
     for (CatchUp& other : catch_ups.subspan(1)) {
       if (!shared_budget.is_exhausted()) advance_catch_up(block, is_last, other, shared_budget);

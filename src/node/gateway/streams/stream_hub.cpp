@@ -151,6 +151,7 @@ void StreamHub::continue_subscription(const SharedSubscription& subscription) {
 
 void StreamHub::add_route(const SharedSubscription& subscription) {
   std::list<SharedSubscription>& subscriptions = routes_[subscription->position.key];
+  routed_keys_.insert(subscription->position.key);
   subscription->route = subscriptions.insert(subscriptions.end(), subscription);
   if (subscription->send_pending_results) ++pending_route_count_;
 }
@@ -159,7 +160,10 @@ void StreamHub::remove_route(Subscription& subscription) {
   if (!subscription.route) return;
   const auto entry = routes_.find(subscription.position.key);
   entry->second.erase(*subscription.route);
-  if (entry->second.empty()) routes_.erase(entry);
+  if (entry->second.empty()) {
+    routed_keys_.erase(entry->first);
+    routes_.erase(entry);
+  }
   subscription.route.reset();
   subscription.conflated_frame.reset();
   if (subscription.send_pending_results) --pending_route_count_;
@@ -193,9 +197,8 @@ void StreamHub::end_subscription(const SharedSubscription& subscription, const s
 
 std::shared_ptr<StreamBlock> StreamHub::route_block(const ProvenResults& results, const ResultPages& pages,
                                                     Subscribers& recipients) {
-  const auto is_routed = [this](StreamKey key) { return routes_.contains(key); };
   auto block =
-      std::make_shared<StreamBlock>(results, routes_.empty() ? StreamContents{} : filter_events(pages, is_routed));
+      std::make_shared<StreamBlock>(results, routes_.empty() ? StreamContents{} : filter_events(pages, routed_keys_));
   for (const auto& [key, content] : block->get_contents()) {
     for (const SharedSubscription& subscription : routes_.at(key)) {
       if (!block->is_committed() && !subscription->send_pending_results) continue;
@@ -257,7 +260,7 @@ void StreamHub::handle_committed_blocks(std::span<const ProvenResults> blocks, H
   for (Subscriber* recipient : recipients) recipient->send_backlog();
 }
 
-void StreamHub::handle_restored_state() {
+void StreamHub::handle_skipped_blocks() {
   for (const auto& [client, subscriber] : subscribers_) {
     for (const SharedSubscription& subscription : subscriber->get_subscriptions()) {
       if (subscription->route) continue_subscription(subscription);

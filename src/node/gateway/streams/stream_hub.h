@@ -24,8 +24,8 @@ class StreamHub {
   void handle_shadow_block(const ShadowExecuted& block);
   // Environment::state is that after the last of `blocks`, and the state before them had `previous_height`.
   void handle_committed_blocks(std::span<const ProvenResults> blocks, Height previous_height);
-  // The committed state was replaced, so blocks were not reported.
-  void handle_restored_state();
+  // The committed state has advanced by blocks that were not reported.
+  void handle_skipped_blocks();
 
  private:
   using Subscribers = std::vector<Subscriber*>;
@@ -52,7 +52,8 @@ class StreamHub {
   std::map<SharedClient, std::shared_ptr<Subscriber>> subscribers_;
   // The live subscriptions. No list is empty.
   std::unordered_map<StreamKey, std::list<SharedSubscription>, boost::hash<StreamKey>> routes_;
-  std::size_t pending_route_count_ = 0;  // Of those with send_pending_results.
+  StreamKeySet routed_keys_;             // The keys of routes_, which this finds faster.
+  std::size_t pending_route_count_ = 0;  // Of the live subscriptions with send_pending_results.
   // By the block time of each subscriber's next finality frame and heartbeats.
   std::multimap<UnixTimeMs, std::weak_ptr<Subscriber>> heartbeat_schedule_;
 };

@@ -1,0 +1,1 @@
+furrow_add_benchmark(gateway DEPENDS furrow_gateway)
