@@ -20,6 +20,22 @@ waits for the proof or the expiry.
 A request with a cancel and an order counts as an order, because it is signed as a whole. The example maker therefore sends a
 separate cancel-all after a failure.
 
+With the maker above, 72 of 150 requests now fail, and the others execute within 0.1 s of their signature.
+
+### Paused validators
+
+That rule passed its tests with killed validators, and failed with paused ones. A queue avoided the endpoints that had refused it,
+which were exactly the live ones, so new orders waited at a silent endpoint until they expired. The Python client now reconnects to
+failed endpoints in the background and sends only to responsive ones, as the C++ client does.
+
+| Paused for 15 s, during which 150 orders are signed; one run each | Refused, before | Refused, after | Median time to that refusal |
+|---|---|---|---|
+| The last 2 of 4 endpoints | 144 | 145 | Under 10 ms |
+| The first 2 of 4 | 28 | 130 | Under 10 ms |
+| 4 of 10 | 15 | 148 | 10 ms |
+
+The remaining orders of the outage expired, and none executed late.
+
 ## Lifetime
 
 3 s was chosen by argument and not by measurement on a wide-area network. The expiry is compared with the time of the block that

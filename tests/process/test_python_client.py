@@ -14,7 +14,7 @@ import pytest
 
 import furrow
 from furrow import frames, market_history
-from localnet import TIMEOUT_S, Localnet
+from localnet import TIMEOUT_S, Localnet, wait_until
 from python_client_support import (
     EXAMPLE_ENVIRONMENT,
     FrameFilter,
@@ -197,7 +197,8 @@ def test_mark_prices_and_funding_are_streamed_and_kept(start_localnet, tmp_path:
             if any(isinstance(event, furrow.FundingApplied) and event.rate_ppm > 0 for event in streamed):
                 break
         assert furrow.MarkPriceUpdated(1, 99_900, False) in streamed
-        assert client.fetch_market(market).mark_price == 99_900
+        state = client.fetch_market(market)
+        assert (state.status, state.mark_price, state.oracle_price) == ("active", 99_900, 99_900)
         for event_type, method in {
             furrow.MarkPriceUpdated: client.iterate_mark_prices,
             furrow.FundingApplied: client.iterate_funding,
@@ -205,6 +206,34 @@ def test_mark_prices_and_funding_are_streamed_and_kept(start_localnet, tmp_path:
             expected = [event for event in streamed if isinstance(event, event_type)]
             history = [event for block in reversed(list(method(market))) for event in block.events]
             assert history[: len(expected)] == expected
+
+
+def test_bot_can_read_its_risk_and_sees_a_market_pause(start_localnet, tmp_path: Path) -> None:
+    (tmp_path / "parameters.json").write_text('{"exchange": {"max_oracle_age_ms": 4000}}')
+    localnet = start_localnet("--parameters", tmp_path / "parameters.json")
+    maker, taker = create_funded_keys(localnet, 2)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, taker) as client:
+        market = client.get_market(0)
+        client.execute_actions(market.make_order("buy", 1005, 1000), market.make_order("buy", 1003, 2000), key=maker)
+        client.execute_actions(market.make_order("sell", 1000, 2000, client_order_id=1)).raise_for_rejection()
+        assert client.fetch_order_status(1).average_fill_price == 100_400
+        account = client.fetch_account()
+        expected_price = (100_000 - account.equity / account.positions[0].size) / (
+            1 + market.config.maintenance_margin_ppm / 1e6
+        )
+        assert account.positions[0].liquidation_price == pytest.approx(expected_price, abs=2)
+
+        prices = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [market.make_oracle_price(1000)])
+        for key_file in localnet.description["oracle_key_files"]:
+            client.submit_request(client.sign_actions(prices, key=furrow.load_key(key_file)))
+        wait_until(lambda: client.fetch_market(market).predicted_funding_rate_ppm > 0, "funding accrues")
+        updates, expected_event = (
+            client.stream_prices(market, furrow.Cursor()),
+            furrow.MarketStatusChanged(0, "stale", 100_000),
+        )
+        wait_until(lambda: expected_event in next(updates).events, "the market is paused")
+        with pytest.raises(furrow.ActionRejectedError, match="market_stale.*oracles must publish"):
+            client.execute_actions(market.make_order("sell", 1000, 1)).raise_for_rejection()
 
 
 def tamper_with_page(frame: frames.ServerFrame) -> frames.ServerFrame:

@@ -9,14 +9,14 @@ import pytest
 
 import furrow
 from furrow import frames
-from localnet import TIMEOUT_S, Localnet, wait_until
+from localnet import TIMEOUT_S, Localnet, Validator, wait_until
 from python_client_support import Proxy, create_funded_keys, list_endpoints, run_behind_proxy, wait_for_condition
 
 BID = furrow.PlaceOrder(0, "buy", 99_000, 100, 1)
 
 
-def wait_for_refusal(localnet: Localnet) -> None:
-    for validator in localnet.list_running_validators():
+def wait_for_refusal(validators: list[Validator]) -> None:
+    for validator in validators:
         wait_until(lambda node=validator: node.fetch_json("/v1/status")["refusal"] == "no_quorum", "orders are refused")
 
 
@@ -25,7 +25,7 @@ def test_without_quorum_order_fails_and_cancel_is_retried(localnet: Localnet, ru
     (key,) = create_funded_keys(localnet, 1)
     for validator in localnet.validators[running_count:]:
         validator.kill_process()
-    wait_for_refusal(localnet)
+    wait_for_refusal(localnet.list_running_validators())
     with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key) as client:
         expiry_ms = time.time_ns() // 10**6 + 55_000
         *orders, cancel = [
@@ -40,6 +40,21 @@ def test_without_quorum_order_fails_and_cancel_is_retried(localnet: Localnet, ru
         for validator in localnet.validators[running_count:]:
             validator.restart_process()
         assert [type(event) for event in cancel.result(TIMEOUT_S).events] == [furrow.CancelAllAccepted]
+
+
+def test_orders_behind_a_retried_cancel_do_not_wait_at_paused_validators(localnet: Localnet) -> None:
+    (key,) = create_funded_keys(localnet, 1)
+    for validator in localnet.validators[:2]:
+        validator.pause_process()
+    wait_for_refusal(localnet.validators[2:])
+    settings = furrow.Settings(order_lifetime_s=30)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key, settings) as client:
+        cancel = client.sign_actions(furrow.CancelAll())
+        client.submit_request(cancel)
+        for _ in range(4):
+            with pytest.raises(furrow.RequestRefusedError, match="no_quorum"):
+                client.execute_actions(BID)
+        assert time.time() < cancel.expiry_ms / 1000, "the orders must fail while the cancel is still retried"
 
 
 def test_order_that_a_validator_holds_through_an_outage_expires(localnet: Localnet) -> None:
@@ -62,10 +77,10 @@ def test_order_beyond_the_allowance_says_when_to_retry(
 ) -> None:
     key = furrow.generate_key()
     client.execute_actions(furrow.Transfer(key.public_key, client.collateral.to_units(10)))
-    orders = [furrow.PlaceOrder(0, "buy", 99_000, 1, index, "immediate_or_cancel") for index in range(200)]
-    initial_account = client.fetch_account(key.public_key)
+    allowance = client.fetch_account(key.public_key).remaining_allowance
+    orders = [furrow.PlaceOrder(0, "buy", 99_000, 1, index, "immediate_or_cancel") for index in range(allowance)]
     shared_localnet.wait_until_ready(client.execute_actions(*orders, key=key).height)
-    assert client.fetch_account(key.public_key).remaining_allowance < len(orders) < initial_account.remaining_allowance
+    assert client.fetch_account(key.public_key).remaining_allowance < allowance
     with pytest.raises(furrow.RequestRefusedError, match="retry after.*rate_limited") as error:
         client.execute_actions(*orders, key=key)
     assert error.value.retry_after_s > 1

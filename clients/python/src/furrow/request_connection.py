@@ -69,9 +69,8 @@ class RequestConnection(Connection):
 
     def is_unresponsive(self, backoff_factor: int) -> bool:
         round_trip_count = 1 if self.is_open else CONNECT_ROUND_TRIP_COUNT
-        return self._silence_s > backoff_factor * self._transport.get_response_timeout_s(
-            self.endpoint, round_trip_count
-        )
+        timeout_s = backoff_factor * self._transport.get_response_timeout_s(self.endpoint, round_trip_count)
+        return self.received_count == self._previous_received_count and self._silence_s > timeout_s
 
     def take_frame(self) -> frames.ClientFrame | None:
         if batch := _take_batch(self._unsent_requests):

@@ -1,8 +1,9 @@
 """Sends each account's requests to one validator after another, until their outcomes are established."""
 
 import asyncio
+import itertools
 import time
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 from furrow import frames
 from furrow.account_queue import AccountQueue
@@ -50,6 +51,7 @@ class Submitter:
         self._queues: dict[bytes, AccountQueue] = {}
         self._watched: dict[bytes, Submission] = {}
         self._connections: dict[str, RequestConnection] = {}
+        self._failed_endpoints: set[str] = set()
         self._timer: asyncio.TimerHandle | None = None
         self._last_connection_failure = ""
 
@@ -76,7 +78,7 @@ class Submitter:
         submission.deadline += max(0.0, submission.get_remaining_lifetime_s())
         self._submissions[request.request_id] = submission
         if (queue := self._queues.get(request.account_key)) is None:
-            queue = self._queues[request.account_key] = AccountQueue(endpoint=self._ranking.endpoints[0])
+            queue = self._queues[request.account_key] = AccountQueue(endpoint=self._choose_best_endpoint())
         queue.submissions[request.request_id] = submission
         submission.send_time = now
         if queue.endpoint is not None and not queue.declined:
@@ -95,6 +97,19 @@ class Submitter:
             connection = RequestConnection(self._transport, endpoint, self._handle_frame, self._handle_failure)
             self._connections[endpoint] = connection
         return connection
+
+    def _iterate_responsive_endpoints(self, excluded: Container[str] = ()) -> Iterator[str]:
+        """Includes those that were never tried. It reconnects to failed ones, so that no request has to wait there."""
+        for endpoint in self._ranking.endpoints:
+            if endpoint in excluded:
+                continue
+            if endpoint in self._failed_endpoints and not self._open_connection(endpoint).is_open:
+                continue
+            if endpoint not in self._connections or not self._connections[endpoint].is_unresponsive(1):
+                yield endpoint
+
+    def _choose_best_endpoint(self) -> str:
+        return next(self._iterate_responsive_endpoints(), self._ranking.endpoints[0])
 
     def _remove_from_queue(self, submission: Submission) -> None:
         request = submission.request
@@ -159,9 +174,14 @@ class Submitter:
                 self._start_watching(submission)
         if not queue.submissions:
             return
-        if len(queue.excluded_endpoints) == len(self._ranking.endpoints):
+        candidates = self._iterate_responsive_endpoints(queue.excluded_endpoints)
+        queue.endpoint = next(candidates, None)
+        if queue.endpoint is None:
             queue.excluded_endpoints.clear()
-        queue.endpoint = self._ranking.choose_endpoint(queue.excluded_endpoints)
+            queue.endpoint = self._choose_best_endpoint()
+        # The connections for the next attempts open now, so that the timeouts of paused validators overlap.
+        for endpoint in itertools.islice(candidates, MAX_IMMEDIATE_RETRY_COUNT if queue.excluded_endpoints else 0):
+            self._open_connection(endpoint)
         queue.unanswered_ids = set(queue.submissions)
         queue.has_unsent_cancel = queue.has_refused_cancel = False
         connection = self._open_connection(queue.endpoint)
@@ -171,11 +191,9 @@ class Submitter:
         # The oldest request has no predecessor, so the confirmations of its failure can be collected concurrently.
         oldest = queue.get_oldest_submission()
         if len(reporters := oldest.refusing_endpoints | oldest.expired_endpoints) > 1:
-            for endpoint in self._list_other_endpoints(reporters)[: self._transport.confirmation_count]:
+            candidates = self._iterate_responsive_endpoints(reporters)
+            for endpoint in itertools.islice(candidates, self._transport.confirmation_count):
                 self._open_connection(endpoint).send_request(oldest)
-
-    def _list_other_endpoints(self, excluded: frozenset[str]) -> list[str]:
-        return [endpoint for endpoint in self._ranking.endpoints if endpoint not in excluded]
 
     def _is_near_expiry(self, submission: Submission) -> bool:
         """Validators refuse a request that has less than one block interval left."""
@@ -194,7 +212,8 @@ class Submitter:
             self._end_as_unknown(submission, reason + self._last_connection_failure)
             return
         endpoint_count = (required_count - report_count) << submission.watch_round_count
-        for endpoint in self._list_other_endpoints(submission.expired_endpoints)[:endpoint_count]:
+        endpoints = [endpoint for endpoint in self._ranking.endpoints if endpoint not in submission.expired_endpoints]
+        for endpoint in endpoints[:endpoint_count]:
             self._open_connection(endpoint).watch_request(submission)
         submission.send_time = now
         submission.watch_round_count += 1
@@ -214,8 +233,10 @@ class Submitter:
             self._schedule_timer(is_delayed)
 
     def _check_timeouts(self, now: float) -> None:
-        for endpoint in {queue.endpoint for queue in self._queues.values() if queue.endpoint is not None}:
-            self._connections[endpoint].add_waiting_time(TIMER_INTERVAL_S)
+        awaited_endpoints = {queue.endpoint for queue in self._queues.values()}
+        for endpoint, connection in self._connections.items():
+            if endpoint in awaited_endpoints or not connection.is_open:
+                connection.add_waiting_time(TIMER_INTERVAL_S)
         result_timeout_s = self._get_result_timeout_s()
         for queue in list(self._queues.values()):
             self._check_queue(queue, now, result_timeout_s)
@@ -238,11 +259,15 @@ class Submitter:
             self._ranking.demote_endpoint(queue.endpoint)
             queue.double_timeouts()
             self._move_queue(queue)
-        elif queue.is_declined() or (not queue.excluded_endpoints and queue.endpoint != self._ranking.endpoints[0]):
+        elif queue.is_declined() or (not queue.excluded_endpoints and self._has_better_endpoint(queue.endpoint)):
             self._move_queue(queue)
+
+    def _has_better_endpoint(self, endpoint: str) -> bool:
+        return self._ranking.endpoints.index(self._choose_best_endpoint()) < self._ranking.endpoints.index(endpoint)
 
     def _handle_failure(self, endpoint: str, error: Exception) -> None:
         del self._connections[endpoint]
+        self._failed_endpoints.add(endpoint)
         self._last_connection_failure = f"; the last connection failure was {error!r} at {endpoint}"
         try:
             self._transport.check_configuration()
