@@ -138,7 +138,9 @@ void publish_prices(const PublishArguments& arguments) {
 
   PriceReader reader{config};
   std::exception_ptr failure;
+  bool has_prices = false;
   while (const auto update = reader.read_prices()) {
+    has_prices = has_prices || !update->second.empty();
     try {
       std::apply(send_prices, *update);
     } catch (const CLI::RuntimeError&) {
@@ -147,6 +149,7 @@ void publish_prices(const PublishArguments& arguments) {
   }
   if (failure) std::rethrow_exception(failure);
   if (reader.has_invalid_line()) fail_command(ExitCode::failure, make_error("some lines were invalid"));
+  if (!has_prices) fail_command(ExitCode::failure, make_error("standard input ended without a price"));
 }
 
 }  // namespace

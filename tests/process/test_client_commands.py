@@ -132,6 +132,7 @@ def test_published_prices_open_a_stale_market(start_localnet: Callable[..., Loca
 
     publish = make_command("order", "publish-prices", "--localnet", localnet.directory, "--key")
     assert "oracle_keys" in run_command(*publish, trader, expected_exit_code=ExitCode.CONFIGURATION_ERROR).stderr
+    assert "without a price" in run_command(*publish, oracles[0], expected_exit_code=ExitCode.FAILURE).stderr
     run_command(*publish, oracles[0], "M0-PERP=1001.1", "1=7")
     lines = '\ufeff{"M0-PERP": "5", "M1-PERP": 7}\r\n\r\n{"M2-PERP": 1, "M1-PERP": 0.001}\r\n{"M0-PERP": 1001.1}'
     result = run_command(*publish, oracles[1], input_text=lines, expected_exit_code=ExitCode.FAILURE)

@@ -32,7 +32,6 @@ Client::Client(ProofVerifier& verifier, ClientOptions options, ClientHandlers ha
       pool_{io_context_, options_.endpoints, options_.response_timeout, options_.history,
             PoolHandlers{std::bind_front(&Client::handle_message, this),
                          std::bind_front(&Client::handle_disconnect, this)}} {
-  if (options_.retry_refusals) options_.retry_policy = RetryPolicy::all;
   run_maintenance(true);
 }
 

@@ -38,7 +38,6 @@ struct ClientOptions {
   // How long after its expiry a request ends as unanswered.
   Duration expiry_grace = std::chrono::seconds{5};
   RetryPolicy retry_policy = RetryPolicy::all_but_orders;
-  bool retry_refusals = false;  // Selects RetryPolicy::all.
   // A refusal or an expiry needs one endpoint more than this. The default is the chain's f.
   std::optional<std::size_t> max_faulty_endpoints;
   // Submissions beyond this many without an outcome are refused locally as `overloaded`. Cancels get twice as many.
