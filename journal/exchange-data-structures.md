@@ -1,5 +1,7 @@
 # Exchange data structures and prefetching
 
+Status: partly superseded by [stepped-marks](stepped-marks.md).
+
 ## Problem
 
 The target is about 1 µs per action with 1 million accounts and 2 million resting orders, in under 400 MiB. Every byte of

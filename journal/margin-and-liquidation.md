@@ -1,5 +1,7 @@
 # Constant-time margin checks and bounded liquidation
 
+Status: partly superseded by [stepped-marks](stepped-marks.md).
+
 [solvent-exchange.md](solvent-exchange.md) later replaced the cyclic scan, the match budget and the decision against a price band.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Testing the rules, not only their implementation
 
+Status: partly superseded by [stepped-marks](stepped-marks.md).
+
 ## Problem
 
 Release 0.1.0 agreed with two reference models on every event, and a trader could still deposit $100,000 and withdraw

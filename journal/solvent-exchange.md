@@ -1,5 +1,7 @@
 # Risk and resource rules that keep the exchange solvent
 
+Status: partly superseded by [stepped-marks](stepped-marks.md).
+
 ## Problem
 
 Under the first rules a trader deposited $100,000 and withdrew $239,464 without a price change, $8 filled the account table,

@@ -99,9 +99,7 @@ class LoadedExchange {
            count += begin++->actions.size()) {
         decoded.push_back(*begin);
       }
-      std::vector<const RequestBody*> pointers(decoded.size());
-      std::ranges::transform(decoded, pointers.begin(), [](const RequestBody& request) { return &request; });
-      run_timed(cost, [&] { exchange_.execute_requests(pointers, events_, event_end_offsets_); });
+      run_timed(cost, [&] { exchange_.execute_requests(resolve_accounts(decoded), events_, event_end_offsets_); });
     }
     run_timed(cost, [&] {
       exchange_.end_block(events_);
@@ -126,6 +124,19 @@ class LoadedExchange {
   void add_request(const PublicKey& signer, std::vector<Action> actions) {
     action_count_ += actions.size();
     requests_.push_back({.signer = signer, .expiry_ms = time_ms_ + 10'000, .actions = std::move(actions)});
+  }
+
+  [[nodiscard]] std::vector<ResolvedRequest> resolve_accounts(std::span<const RequestBody> bodies) const {
+    std::vector<ResolvedRequest> requests;
+    requests.reserve(bodies.size());
+    PrefetchBatch<const PublicKey*> keys;
+    for (const RequestBody& body : bodies) {
+      keys.push_back(&body.signer);
+      if (keys.size() < kPrefetchActionCount && &body != &bodies.back()) continue;
+      for (const auto account : exchange_.find_accounts(keys)) requests.push_back({&bodies[requests.size()], account});
+      keys.clear();
+    }
+    return requests;
   }
 
   template <typename Function>

@@ -1,4 +1,4 @@
-#include "exchange/account_actions.h"
+#include "exchange/rules.h"
 
 namespace furrow::exchange {
 namespace {

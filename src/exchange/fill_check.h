@@ -12,6 +12,10 @@ struct FillTerms {
   Quantity quantity;
   Int128 loss = 0;             // The decrease of its equity: the fee plus the loss against the mark price.
   Amount reserved_margin = 0;  // Equity that only a reducing fill may use.
+
+  [[nodiscard]] SignedQuantity get_size_change() const {
+    return get_sign(side) * static_cast<SignedQuantity>(quantity.value);
+  }
 };
 
 // An account's equity and margins, and its position in the fill's market.
@@ -20,11 +24,10 @@ struct PartyRisk {
   SignedQuantity size = 0;
 
   [[nodiscard]] PartyRisk compute_risk_after(const FillTerms& terms, const LotValues& values) const {
-    const SignedQuantity new_size = size + (get_sign(terms.side) * static_cast<SignedQuantity>(terms.quantity.value));
-    PartyRisk party{risk, new_size};
+    PartyRisk party{risk, size + terms.get_size_change()};
     party.risk.equity -= terms.loss;
     party.risk.add_margins(size, values, -1);
-    party.risk.add_margins(new_size, values, 1);
+    party.risk.add_margins(party.size, values, 1);
     return party;
   }
 
@@ -33,8 +36,7 @@ struct PartyRisk {
     const Int128 surplus = new_risk.equity - new_risk.initial_margin;
     if (terms.quantity > compute_reducible_quantity(size, terms.side)) return surplus >= terms.reserved_margin;
     if (surplus >= 0) return true;
-    // The closed lots may lose their share of the equity that the lag leaves, so the leverage of the others does not
-    // grow.
+    // The closed lots may lose their share of the equity that the lag leaves, which keeps the others' leverage.
     const Int128 equity = risk.equity - risk.lag;
     if (equity < 0)
       return terms.loss <= equity + compute_share(-equity, new_risk.maintenance_margin, risk.maintenance_margin);

@@ -1,7 +1,7 @@
 #include "common/assert.h"
 #include "exchange/exchange.h"
-#include "exchange/order_actions.h"
 #include "exchange/record_conversion.h"
+#include "exchange/rules.h"
 
 namespace furrow::exchange {
 namespace {

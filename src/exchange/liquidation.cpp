@@ -1,15 +1,13 @@
-#include "exchange/liquidation.h"
-
 #include "common/assert.h"
-#include "exchange/cancel_actions.h"
 #include "exchange/matching.h"
 #include "exchange/prefetcher.h"
+#include "exchange/rules.h"
 
 namespace furrow::exchange {
 namespace {
 
 constexpr std::uint64_t kEventsPerLiquidationStep = 4;
-// An event takes as much budget as visiting this many positions.
+// In the units of MarginScan::budget. Both costs are measured in journal/stepped-marks.md.
 constexpr std::int64_t kEventCost = 128;
 // The account's other orders can no longer fill, and the timed cancels remove them.
 constexpr std::uint32_t kMaxCancelCount = 16;
@@ -84,7 +82,7 @@ class Liquidator {
       const std::optional<MarketId> market = state_.markets.find_expired_market();
       if (!market) return;
       do {
-        const Position& position = state_.positions.get_last_increased(*market, Side::buy);
+        const Position& position = state_.positions.get_newest_position(*market, Side::buy);
         Taker taker = make_taker(position, Quantity{get_magnitude(position.size)});
         deleverage_counterparty(taker, state_.markets.get_market(kNewestLayer, *market).mark_price);
       } while (state_.markets.get_market(kNewestLayer, *market).open_interest != 0 && has_budget());
@@ -171,9 +169,9 @@ class Liquidator {
                        (get_sign(taker.side) * distance));
   }
 
-  // Fills against the opposite position that increased last. Positions opened for a gap thus pay for each other.
+  // Fills against the newest opposite position. Positions opened for a gap thus pay for each other.
   void deleverage_counterparty(Taker& taker, Price price) {
-    const Position counterparty = state_.positions.get_last_increased(taker.market, taker.side);
+    const Position counterparty = state_.positions.get_newest_position(taker.market, taker.side);
     const std::size_t first_event_index = block_.events.size();
     taker.kind = FillKind::deleverage;
     settle_fill(block_, taker, {.account = {counterparty.account}}, price,

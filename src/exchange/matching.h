@@ -28,7 +28,4 @@ struct MatchPrediction {
 // Returns exactly what match_taker() would do in its first `max_step_count` steps, and changes only cached valuations.
 [[nodiscard]] MatchPrediction predict_match(BlockContext& block, Taker taker, std::uint32_t max_step_count);
 
-// Cancels the best opposite orders while `taker` crosses them and they are unfillable or fail the fill check.
-void cancel_unfillable_orders(BlockContext& block, const Taker& taker);
-
 }  // namespace furrow::exchange

@@ -14,39 +14,26 @@ TreeIndex get_list_index(const Position& position) {
   return get_side_index(position.get_market(), position.get_side());
 }
 
-// Returns cost * closed_lots / |size|, rounded down, without forming the product.
-Int128 compute_closed_cost(const Position& position, std::uint64_t closed_lots) {
-  const std::uint64_t lots = get_magnitude(position.size);
-  const Int128 remainder = position.cost - (Int128{lots} * position.entry_price);
-  return (Int128{closed_lots} * position.entry_price) + (remainder * closed_lots / lots);
-}
-
 PositionChange compute_change(const Position& old_position, const Trade& trade, const LotValues& values) {
-  const auto [account, market, size_change, price, time_ms, trade_id] = trade;
-  Position position{old_position.cost,
-                    old_position.size + size_change,
-                    values.funding_index,
-                    account,
-                    market.value,
-                    0,
-                    old_position.increase_time_ms,
-                    old_position.increase_trade_id};
-  Int128 realized_profit = 0;
-  std::uint64_t opened_lots = get_magnitude(size_change);
-  if (old_position.size != 0 && (old_position.size > 0) != (size_change > 0)) {
-    const std::uint64_t closed_lots = std::min(opened_lots, get_magnitude(old_position.size));
-    const Int128 closed_cost = compute_closed_cost(old_position, closed_lots);
-    realized_profit = get_sign(old_position.get_side()) * ((Int128{closed_lots} * price.value) - closed_cost);
-    position.cost -= closed_cost;
-    opened_lots -= closed_lots;
+  Position position = old_position;
+  position.account = trade.account;
+  position.market_index = trade.market.value;
+  position.size += trade.size_change;
+  position.funding_index = values.funding_index;
+  const std::uint64_t old_lots = get_magnitude(old_position.size);
+  const std::uint64_t lots = get_magnitude(position.size);
+  const std::uint64_t kept_lots = position.get_side() == old_position.get_side() ? std::min(old_lots, lots) : 0;
+  const std::uint64_t closed_lots = old_lots - kept_lots;
+  const Int128 closed_cost = closed_lots == 0 ? 0 : compute_share(position.cost, closed_lots, old_lots);
+  position.cost += (Int128{lots - kept_lots} * trade.price.value) - closed_cost;
+  if (lots > kept_lots) position.increase_time_ms = trade.time_ms;
+  position.base_lots = std::min(position.base_lots, kept_lots);
+  if (lots >= 2 * position.base_lots) {
+    position.base_lots = lots;
+    position.renewal_trade_id = trade.id;
   }
-  if (opened_lots != 0) {
-    position.cost += Int128{opened_lots} * price.value;
-    position.increase_time_ms = time_ms;
-    position.increase_trade_id = trade_id;
-  }
-  if (position.size != 0)
-    position.entry_price = static_cast<std::uint64_t>(position.cost / get_magnitude(position.size));
+  const Int128 realized_profit =
+      get_sign(old_position.get_side()) * ((Int128{closed_lots} * trade.price.value) - closed_cost);
   return {old_position, position, realized_profit, old_position.compute_unsettled_funding(values)};
 }
 
@@ -59,9 +46,8 @@ Positions::Positions(state::Store& store, const ExchangeConfig& config)
       last_slots_{store, 2 * config.markets.size()} {}
 
 PositionChange Positions::import_position(const PositionRecord& record) {
-  const auto entry_price = static_cast<std::uint64_t>(record.cost / get_magnitude(record.size));
   const PositionChange change{.new_position = {record.cost, record.size, record.funding_index, record.account,
-                                               record.market.value, entry_price}};
+                                               record.market.value, get_magnitude(record.size)}};
   store_position(kNoSlot, change);
   return change;
 }
@@ -76,12 +62,12 @@ PositionChange Positions::apply_trade(const Trade& trade, const LotValues& value
 void Positions::store_position(Slot slot, const PositionChange& change) {
   const Position& old_position = change.old_position;
   const Position& position = change.new_position;
-  const bool is_increase = slot == kNoSlot || position.increase_trade_id != old_position.increase_trade_id;
+  const bool is_renewed = slot == kNoSlot || position.renewal_trade_id != old_position.renewal_trade_id;
   if (slot == kNoSlot) {
     slot = positions_.allocate_slot();
     positions_.prefetch_next_allocation();
     account_index_.insert_entry(get_account_tree(position.account), make_account_entry(position, slot));
-  } else if (is_increase || position.size == 0) {
+  } else if (is_renewed || position.size == 0) {
     remove_from_list(get_list_index(old_position), slot);
   }
   if (position.size == 0) {
@@ -90,7 +76,7 @@ void Positions::store_position(Slot slot, const PositionChange& change) {
     return;
   }
   positions_.mutate(slot) = position;
-  if (is_increase) append_to_list(get_list_index(position), slot);
+  if (is_renewed) append_to_list(get_list_index(position), slot);
 }
 
 void Positions::append_to_list(TreeIndex side_index, Slot slot) {
@@ -113,7 +99,7 @@ void Positions::rebuild_indexes() {
   });
   const auto enumerate = [&](const auto& add) {
     positions_.visit_records([&](Slot slot, const Position& position) {
-      const std::uint64_t trade_id = position.increase_trade_id.value;
+      const std::uint64_t trade_id = position.renewal_trade_id.value;
       add(get_list_index(position),
           TreeEntry{static_cast<std::uint32_t>(trade_id >> 32U), (trade_id << 32U) | position.account.value, slot});
     });
@@ -130,9 +116,6 @@ void Positions::prefetch_trades(const PrefetchBatch<Trade>& trades) const {
   account_index_.prefetch_searches(searches);
   prefetch_writes(positions_, searches, &Forest::Search::slot);
   prefetch_writes(links_, searches, &Forest::Search::slot);
-  for (const Trade& trade : trades)
-    links_.prefetch_for_write(
-        last_slots_.get(get_side_index(trade.market, trade.size_change > 0 ? Side::buy : Side::sell)));
   for (const Forest::Search& search : searches) {
     links_.prefetch_for_write(links_.get(search.slot).previous);
     links_.prefetch_for_write(links_.get(search.slot).next);

@@ -11,10 +11,9 @@ struct Position {
   std::int64_t funding_index;
   AccountId account;
   std::uint32_t market_index;
-  std::uint64_t entry_price;  // cost / |size|, rounded down.
-  // These two are of the last fill that increased |size|, and 0 in an imported position.
-  UnixTimeMs increase_time_ms;
-  TradeId increase_trade_id;
+  std::uint64_t base_lots;  // The least |size| since the last renewal, which is a fill that opens or doubles it.
+  TradeId renewal_trade_id;
+  UnixTimeMs increase_time_ms;  // Of the last fill that opened any lots.
 
   [[nodiscard]] bool is_used() const { return size != 0; }
   [[nodiscard]] MarketId get_market() const { return MarketId{static_cast<std::uint16_t>(market_index)}; }
@@ -52,18 +51,14 @@ struct PositionChange {
   Int128 funding_payment;
 };
 
-// The open positions, indexed by account, and in each market by their last increase.
+// The open positions, indexed by account, and in each market by their last renewal.
 class Positions {
  public:
   Positions(state::Store& store, const ExchangeConfig& config);
 
   [[nodiscard]] std::uint32_t get_count() const { return positions_.get_used_count(); }
-  // The size is 0 if the account has no position in `market`.
-  [[nodiscard]] const Position& get_position(AccountId account, MarketId market) const {
-    return positions_.get(find_slot(account, market));
-  }
   [[nodiscard]] SignedQuantity get_size(AccountId account, MarketId market) const {
-    return get_position(account, market).size;
+    return positions_.get(find_slot(account, market)).size;
   }
   [[nodiscard]] Quantity get_reducible_quantity(AccountId account, MarketId market, Side side) const {
     return compute_reducible_quantity(get_size(account, market), side);
@@ -75,8 +70,8 @@ class Positions {
     account_index_.visit_group(source, get_account_tree(account), account.value,
                                [&](Slot slot) { visit(source.get(positions_, slot)); });
   }
-  // Returns the position on `side` with the latest increase. The market has open interest.
-  [[nodiscard]] const Position& get_last_increased(MarketId market, Side side) const {
+  // Returns the position on `side` with the latest renewal. The market has open interest.
+  [[nodiscard]] const Position& get_newest_position(MarketId market, Side side) const {
     return positions_.get(last_slots_.get(get_side_index(market, side)));
   }
 
@@ -93,7 +88,7 @@ class Positions {
   void rebuild_indexes();
 
  private:
-  // The positions of one side of a market form a list, in the order of their last increase.
+  // The positions of one side of a market form a list, in the order of their last renewal.
   struct Links {
     Slot previous;
     Slot next;

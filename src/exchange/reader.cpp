@@ -1,7 +1,6 @@
-#include "exchange/reader.h"
-
 #include "exchange/order_reader.h"
 #include "exchange/request_rules.h"
+#include "exchange/rules.h"
 
 namespace furrow::exchange {
 namespace {

@@ -15,6 +15,7 @@ struct Taker {
   Side side{};
   Price limit_price;
   Quantity remaining_quantity;
+  bool is_post_only = false;  // It only cancels other accounts' orders that cannot fill.
   FillKind kind = FillKind::trade;
 };
 

@@ -46,7 +46,7 @@ class Chain {
 
  private:
   void execute_requests(const std::vector<RequestBody>& bodies, std::vector<Event>& events);
-  void execute_pipelined(const std::vector<RequestBody>& bodies, std::vector<Event>& events);
+  void execute_pipelined(std::span<const ResolvedRequest> requests, std::vector<Event>& events);
 
   ExchangeConfig config_;
   state::Store store_;

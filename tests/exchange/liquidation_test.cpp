@@ -75,6 +75,17 @@ TEST_F(LiquidationTest, QueriedLiquidationPriceIsLastMarkPriceWithoutLiquidation
   }
 }
 
+// The second move adds almost no drift, because it ends no further from the epoch's origin than the first.
+TEST_F(LiquidationTest, PriceThatReversesWithinOneDriftEpochLiquidates) {
+  start_with_dollars({10'100, 1'000'000});
+  execute_trade(0, 1);
+  const std::uint32_t price = get_account(0).positions.at(0).liquidation_price.value().value;
+  for (const std::uint32_t distance : {40, 200})
+    EXPECT_THAT(select_events<Fill>(set_oracle_price(price + distance)), IsEmpty());
+  execute_request(0, {Withdraw{1}});  // Caches a valuation at this price.
+  EXPECT_THAT(select_events<AccountLiquidated>(set_oracle_price(price - 30)), SizeIs(1));
+}
+
 TEST_F(LiquidationTest, HedgedGroupNeitherProfitsFromGapNorBlocksWithdrawals) {
   start_with_dollars({10'100, 40'200, 30'200, 1'000'000, 1'000'000});
   execute_trade(3, 4, 1'000);
@@ -93,7 +104,8 @@ TEST_F(LiquidationTest, PairThatOpensAfterFirstOracleReportGainsNothingFromGap) 
   exceed_max_oracle_age();
   add_oracle_prices({120'000});
   execute_trade(2, 3, 10 * kLots);
-  execute_request(2, {make_reduce_only(make_order(1, Side::sell, 120'000, 10 * kLots))});
+  add_request(2, {make_reduce_only(make_order(1, Side::sell, 120'000, 10 * kLots))});
+  execute_trade(0, 1, 100);  // Anyone can sell a few lots to an older long that quotes.
   const Amount fund = get_totals().insurance_fund;
   set_oracle_price(120'000);
   EXPECT_EQ(get_account(2).equity + get_account(3).equity, (311'000 - 500) * kDollar);
@@ -101,7 +113,7 @@ TEST_F(LiquidationTest, PairThatOpensAfterFirstOracleReportGainsNothingFromGap) 
   EXPECT_EQ(get_totals().insurance_fund, fund);
 }
 
-TEST_F(LiquidationTest, PositionThatIncreasedLastIsDeleveragedFirstEvenAfterSnapshot) {
+TEST_F(LiquidationTest, PositionThatOpenedOrDoubledLastIsDeleveragedFirstEvenAfterSnapshot) {
   start_with_dollars({20'200, 100'000, 100'000, 100'000});
   for (const std::uint32_t seller : {2, 3, 1, 2}) execute_trade(0, seller, kLots / 2);
   chain_ = chain_->restore_snapshot(2);

@@ -14,7 +14,7 @@ void ReferenceModel::run_steps_and_passes() {
   for (const ModelMarket& market : markets_) {
     const MarketId id = market.info.market;
     while (has_budget() && market.stale_seconds == config_.max_stale_seconds && get_open_interest(id) > 0) {
-      OrderInfo taker{.account = find_last_increase(id, Side::buy), .market = id, .side = Side::sell};
+      OrderInfo taker{.account = find_newest_position(id, Side::buy), .market = id, .side = Side::sell};
       taker.resting_quantity = {get_reducible_lots(taker.account, id, Side::sell)};
       deleverage_counterparty(taker, market.info.mark_price);
     }
@@ -114,17 +114,17 @@ Price ReferenceModel::get_close_price(const OrderInfo& taker, const Integer& max
                      get_sign(taker.side) * std::min<Integer>(max_distance, cover / taker.resting_quantity.value));
 }
 
-AccountId ReferenceModel::find_last_increase(MarketId market, Side side) const {
+AccountId ReferenceModel::find_newest_position(MarketId market, Side side) const {
   std::map<TradeId, AccountId> holders;
   for (const AccountId id : traders_) {
     if (get_reducible_lots(id, market, get_opposite_side(side)) > 0)
-      holders[accounts_[id.value].positions.at(market).increase_trade_id] = id;
+      holders[accounts_[id.value].positions.at(market).renewal_trade_id] = id;
   }
   return holders.rbegin()->second;
 }
 
 void ReferenceModel::deleverage_counterparty(OrderInfo& taker, Price price) {
-  OrderInfo maker{.account = find_last_increase(taker.market, taker.side),
+  OrderInfo maker{.account = find_newest_position(taker.market, taker.side),
                   .market = taker.market,
                   .side = get_opposite_side(taker.side),
                   .price = price};

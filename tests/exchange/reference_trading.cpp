@@ -168,10 +168,11 @@ FillParty ReferenceModel::settle_party(OrderInfo& order, Price price, std::uint6
   position.cost += (Integer{lots - closed} * price.value) - closed_cost;
   position.size += get_sign(order.side) * static_cast<std::int64_t>(lots);
   position.funding_index = markets_[order.market.value].info.funding_index;
-  if (lots > closed) {
-    position.increase_time_ms = now_ms_;
-    position.increase_trade_id = last_trade_id_;
-  }
+  if (lots > closed) position.increase_time_ms = now_ms_;
+  const bool is_renewal =
+      std::cmp_equal(lots - closed, std::abs(position.size)) || std::abs(position.size) >= 2 * position.base_lots;
+  if (is_renewal) position.renewal_trade_id = last_trade_id_;
+  if (is_renewal || std::abs(position.size) < position.base_lots) position.base_lots = std::abs(position.size);
   if (account.fill_heights.empty()) traders_.push_back(order.account);
   account.positions[order.market] = position;
   if (position.size == 0) account.positions.erase(order.market);

@@ -30,6 +30,7 @@ class Position:
     size: int = 0
     cost: int = 0
     funding_index: int = 0
+    base_lots: int = 0
     increase_time_ms: int = 0
 
 

@@ -42,18 +42,10 @@ std::optional<Error> validate_market(const MarketConfig& market, std::size_t ind
        {"max_open_interest", market.max_open_interest.value, 0, kMaxOpenInterest}});
 }
 
-std::optional<Error> validate_limits(const ExchangeLimits& limits) {
+std::optional<Error> check_members(std::string_view prefix, const auto& record, std::int64_t min, std::int64_t max) {
   std::optional<Error> error;
-  for_each_member(limits, [&](const char* name, std::uint32_t value) {
-    if (!error) error = check_ranges("limits.", {{name, value, 1, kMaxLimit}});
-  });
-  return error;
-}
-
-std::optional<Error> validate_resource_prices(const ResourcePrices& prices) {
-  std::optional<Error> error;
-  for_each_member(prices, [&](const char* name, Micros value) {
-    if (!error) error = check_ranges("resource_prices.", {{name, value, 0, kMaxMicros}});
+  for_each_member(record, [&](const char* name, std::uint64_t value) {
+    if (!error) error = check_ranges(prefix, {{name, value, min, max}});
   });
   return error;
 }
@@ -86,8 +78,8 @@ std::optional<Error> validate_config(const ExchangeConfig& config) {
   for (const PublicKey& key : config.oracle_keys) {
     if (!oracle_keys.insert(key).second) return make_error("oracle key={} is repeated", key);
   }
-  if (auto error = validate_resource_prices(config.resource_prices)) return error;
-  return validate_limits(config.limits);
+  if (auto error = check_members("resource_prices.", config.resource_prices, 0, kMaxMicros)) return error;
+  return check_members("limits.", config.limits, 1, kMaxLimit);
 }
 
 ExchangeConfig make_default_config(std::size_t market_count, const PublicKey& bridge_key,

@@ -35,14 +35,14 @@ class DefaultRulesTest : public testing::Test {
   }
 
   void execute_block(UnixTimeMs time_ms) {
-    std::vector<const exchange::RequestBody*> pointers(requests_.size());
-    std::ranges::transform(requests_, pointers.begin(), [](const auto& request) { return &request; });
+    std::vector<exchange::ResolvedRequest> requests(requests_.size());
+    for (std::size_t index = 0; index < requests.size(); ++index) requests[index].body = &requests_[index];
     std::vector<exchange::Event> events;
     std::vector<std::uint32_t> offsets;
     height_ = height_ + 1;
     store_.open_layer();
     exchange_.begin_block(height_, time_ms, events);
-    exchange_.execute_requests(pointers, events, offsets);
+    exchange_.execute_requests(requests, events, offsets);
     exchange_.end_block(events);
     static_cast<void>(store_.seal_layer());
     store_.promote_layer();

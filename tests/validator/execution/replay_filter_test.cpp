@@ -123,7 +123,7 @@ TEST(ReplayFilterTest, AccountsWithLongLifetimesSpendTheirAllowanceBeforeTheLogR
         .signer = signer, .expiry_ms = genesis.max_request_lifetime_ms, .actions = {action}};
     std::vector<exchange::Event> events;
     std::vector<std::uint32_t> offsets;
-    exchange.execute_requests(std::array{&body}, events, offsets);
+    exchange.execute_requests(std::array{exchange::ResolvedRequest{&body}}, events, offsets);
     if (!events.empty()) filter.record_request(make_id(++nonce, body.expiry_ms));
   };
   BlockContent block;

@@ -102,7 +102,7 @@ class Market:
     premium_sum: int = 0
     sample_count: int = 0
     open_interest: int = 0
-    # For each side, the accounts with a position, in the order of their last increases.
+    # For each side, the accounts with a position, in the order of their last renewals.
     holders: list[OrderedDict[Account, None]] = field(default_factory=lambda: [OrderedDict(), OrderedDict()])
     # For each side, the ascending sign(side) * price of its levels, so the best is last; and each level's orders by id.
     level_keys: list[list[int]] = field(default_factory=lambda: [[], []])
@@ -199,10 +199,13 @@ class State:
     def index_position(self, order: Order, position: Position, old_size: int) -> None:
         account, market = order.account, order.market
         self.position_count += (position.size != 0) - (old_size != 0)
-        if SIGNS[order.side] * position.size >= 0 and old_size:
-            del market.holders[old_size < 0][account]
+        position.base_lots = min(position.base_lots, abs(position.size)) if old_size * position.size > 0 else 0
+        if abs(position.size) >= 2 * position.base_lots:
+            position.base_lots = abs(position.size)
+            market.holders[old_size < 0].pop(account, None)
+            if position.size:
+                market.holders[order.side][account] = None
         if SIGNS[order.side] * position.size > 0:
-            market.holders[order.side][account] = None
             position.increase_time_ms = self.now_ms
         if account.pass_index < 0:
             account.pass_index = len(self.visit_costs)
