@@ -143,16 +143,16 @@ PlaceOrder Generator::make_order(exchange::ClientOrderId id, std::int32_t distan
   order.side = (random_() & 1U) == 0 ? exchange::Side::buy : exchange::Side::sell;
   const std::int64_t mid_price = prices_.get_mid_price(order.market.value);
   order.price = clamp_price(order.side == exchange::Side::buy ? mid_price - distance : mid_price + distance);
-  const std::uint32_t min_quantity = population_.get_options().min_order_quantity;
-  order.quantity = {
-      draw_integer(min_quantity, min_quantity - 1 + (distance < 0 ? kTakerQuantityCount : kMakerQuantityCount))};
+  order.quantity = {std::uint64_t{population_.get_options().quantity_step} *
+                    draw_integer(1, distance < 0 ? kTakerQuantityCount : kMakerQuantityCount)};
   return order;
 }
 
 PlaceOrder Generator::make_standing_order(exchange::ClientOrderId slot) {
   const bool is_far = draw_integer(1, kMiddleWeight + kFarWeight) > kMiddleWeight;
-  return make_order(slot, is_far ? draw_integer(kMiddleDistance + 1, kFarDistance)
-                                 : draw_integer(kNearDistance + 1, kMiddleDistance));
+  const std::uint32_t distance =
+      is_far ? draw_integer(kMiddleDistance + 1, kFarDistance) : draw_integer(kNearDistance + 1, kMiddleDistance);
+  return make_order(slot, distance * population_.get_options().standing_distance_factor);
 }
 
 PlaceOrder Generator::make_idle_order(exchange::ClientOrderId id) {

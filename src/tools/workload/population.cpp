@@ -54,7 +54,8 @@ std::vector<std::uint32_t> make_slot_offsets(const WorkloadOptions& options) {
 WorkloadOptions make_realistic(WorkloadOptions options) {
   options.idle_order_share = 0.9;
   options.leveraged_account_count = options.account_count / 10;
-  options.min_order_quantity = 150;
+  options.quantity_step = 150;
+  options.standing_distance_factor = 10;
   return options;
 }
 

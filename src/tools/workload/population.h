@@ -26,9 +26,11 @@ struct WorkloadOptions {
   // This share of the resting orders belongs to the least active accounts, which never cancel them.
   double idle_order_share = 0;
   std::uint32_t leveraged_account_count = 0;  // See LeveragedPosition.
-  std::uint32_t min_order_quantity = 1;
+  std::uint32_t quantity_step = 1;            // Every order's quantity is a multiple of it.
+  // Scales the standing orders' distance from the mid price, so that a moving price seldom reaches them.
+  std::uint32_t standing_distance_factor = 1;
   FURROW_RECORD(WorkloadOptions, account_count, resting_order_count, hot_market_share, shard_index, shard_count,
-                idle_order_share, leveraged_account_count, min_order_quantity)
+                idle_order_share, leveraged_account_count, quantity_step, standing_distance_factor)
 };
 
 // Returns `options` with mostly idle resting orders, leveraged positions, and orders of at least $15 at the default
