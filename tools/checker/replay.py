@@ -11,14 +11,13 @@ import sys
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import suppress
-from functools import cache
 from itertools import zip_longest
 from multiprocessing.pool import AsyncResult, Pool
 from typing import Any
 
 from .cluster import Cluster, fetch_headers, get_worker_cluster, start_workers
 from .codec import InvalidDataError, Record, convert_json, decode, decode_concatenation, encode, encode_varint
-from .events import list_events
+from .event_checks import check_events, finish_event_checks, reduce_receipts
 from .model.block_order import Request
 from .model.exchange import Exchange, Receipt
 from .native import verify_cofactored_signature, verify_signature
@@ -31,8 +30,6 @@ from .proofs import (
     make_request_id,
     match_results,
 )
-from .sequences import check_sequence_ranges, list_sequence_ranges
-from .solvency import MONEY_EVENTS, Ledger
 from .summary import Promise, Summary, shorten_digest
 
 MAX_REQUEST_BYTES = 16384
@@ -46,7 +43,7 @@ STATE_HASH_SAMPLE_COUNT = 8
 # The pool's threads read results in 64 KiB pieces and need the interpreter lock for each.
 THREAD_SWITCH_INTERVAL_S = 0.0002
 SMALL_VARINTS = {value: encode_varint(value) for value in range(1 << 14)}
-# The marshalled requests for the model, and the marshalled arguments of _EventChecker.check_block.
+# The marshalled requests for the model, and the argument of check_events.
 PreparedBlock = tuple[bytes, bytes]
 
 
@@ -99,37 +96,8 @@ def _prepare_block(header: Record) -> tuple[PreparedBlock | None, Summary]:
     summary.check_promise(Promise.COMMON_PREFIX, is_consistent, f"header {header['height']} differs from its block")
     if (receipts := cluster.fetch_receipts(summary, header)) is None:
         return None, summary
-    events = list(list_events(receipts))
     requests = _select_requests(cluster.chain, header, full_block, summary)
-    money_events = [event for event in events if event["type"] in MONEY_EVENTS]
-    arguments = (header["height"], block["rules_version"], money_events, list_sequence_ranges(events))
-    return (marshal.dumps(requests), marshal.dumps(arguments)), summary
-
-
-class _EventChecker:
-    def __init__(self) -> None:
-        self.summary = Summary()
-        self.ledger = Ledger(get_worker_cluster().chain.genesis["exchange"], self.summary)
-        self.last_numbers: dict[int, int] = {}
-
-    def check_block(
-        self, height: int, rules_version: int, money_events: list[Record], sequence_ranges: list[tuple[int, int, int]]
-    ) -> None:
-        self.ledger.apply_block(height, rules_version, money_events)
-        check_sequence_ranges(height, sequence_ranges, self.last_numbers, self.summary)
-
-
-# The next two functions run in a pool of one process, which takes its tasks in order.
-_get_event_checker = cache(_EventChecker)
-
-
-def _check_events(marshalled_arguments: bytes) -> None:
-    _get_event_checker().check_block(*marshal.loads(marshalled_arguments))
-
-
-def _finish_event_checks() -> Summary:
-    _get_event_checker().ledger.check_total_equity()
-    return _get_event_checker().summary
+    return (marshal.dumps(requests), reduce_receipts(header["height"], block["rules_version"], receipts)), summary
 
 
 def _encode_pages(receipts: list[Receipt]) -> list[bytes]:
@@ -222,7 +190,7 @@ def _replay_blocks(pool: Pool, event_pool: Pool, headers: list[Record], window: 
         summary.merge_evidence(evidence)
         if block is None:
             break
-        event_checks.append(event_pool.apply_async(_check_events, (block[1],)))
+        event_checks.append(event_pool.apply_async(check_events, (block[1],)))
         if len(event_checks) > window:
             event_checks.popleft().get()
         if exchange is None:
@@ -236,7 +204,7 @@ def _replay_blocks(pool: Pool, event_pool: Pool, headers: list[Record], window: 
         comparisons.append(pool.apply_async(_compare_results, (header, marshal.dumps(receipts))))
     for event_check in event_checks:
         event_check.get()
-    summary.merge_evidence(event_pool.apply(_finish_event_checks))
+    summary.merge_evidence(event_pool.apply(finish_event_checks))
     for comparison in comparisons:
         summary.merge_evidence(comparison.get())
     if exchange is None:

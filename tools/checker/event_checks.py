@@ -1,0 +1,37 @@
+"""The checks of the certified events that need no model: solvency and sequence numbers."""
+
+import marshal
+from functools import cache
+
+from .cluster import get_worker_cluster
+from .events import list_events
+from .sequences import check_sequence_ranges, list_sequence_ranges
+from .solvency import MONEY_EVENTS, Ledger
+from .summary import Summary
+
+
+def reduce_receipts(height: int, rules_version: int, receipts: bytes) -> bytes:
+    """Returns the argument of check_events."""
+    events = list(list_events(receipts))
+    money_events = [event for event in events if event["type"] in MONEY_EVENTS]
+    return marshal.dumps((height, rules_version, money_events, list_sequence_ranges(events)))
+
+
+@cache
+def _get_process_state() -> tuple[Ledger, dict[int, int]]:
+    """Returns the ledger and the last sequence numbers."""
+    return Ledger(get_worker_cluster().chain.genesis["exchange"], Summary()), {}
+
+
+def check_events(reduced_receipts: bytes) -> None:
+    """Call it for each block in order, and then finish_event_checks, in one new worker process."""
+    height, rules_version, money_events, sequence_ranges = marshal.loads(reduced_receipts)
+    ledger, last_numbers = _get_process_state()
+    ledger.apply_block(height, rules_version, money_events)
+    check_sequence_ranges(height, sequence_ranges, last_numbers, ledger.summary)
+
+
+def finish_event_checks() -> Summary:
+    ledger, _ = _get_process_state()
+    ledger.check_total_equity()
+    return ledger.summary
