@@ -1,5 +1,7 @@
 # The independent checker
 
+Status: current.
+
 ## Problem
 
 The node's own tests share its code and its authors' assumptions. A second implementation had to check recorded runs of
@@ -26,6 +28,28 @@ of the live flow 21 to 25 µs, so 11 million would take about 4 minutes there. T
 The profile is flat, and `dict.get` costs 1.6 µs per call, which suggests cache and TLB misses on 1.5 GiB of objects. The guess
 that huge pages would help was wrong: with `PYTHONMALLOC=malloc` and `glibc.malloc.hugetlb=1` the same chain took 99 s
 against 72 s, run side by side. Markets cannot be replayed in parallel, because accounts and ids are shared.
+
+## Rules version 3
+
+Three rules are expensive in Python if they are followed literally.
+
+| Rule | Literal cost | What the model does |
+|---|---|---|
+| A pass visits every account with a fill after each step | A million valuations a second | Only accounts that a drift bound cannot clear are valued, and the others' budget is summed 1,024 at a time. The earlier bound from cost and lots cleared no leveraged account. |
+| The allowance refills from equity | One valuation for each request | A lower bound of the equity decides whenever it refills all or nothing. |
+| Deleveraging takes the last increased position | A search for each fill | An `OrderedDict`. Reversed iteration of a plain `dict` skips all deleted entries each time. |
+
+The solvency ledger has no access to passes. It recognizes a step as a run of price events with ascending markets, and requires every
+account to have its maintenance margin before the run and no negative equity after it. Oracle prices are not in the events, so the
+model asserts that no fill increases a deficit at those prices. Under earlier rules the ledger only keeps the balances, and then
+repeats the conversion's write-down. It shares the valuation arithmetic with the model, and none with the node.
+
+On a chain with 750,000 actions, 270,000 fills and 20,000 liquidations, the profile was flat, and the ledger took 18 of the main
+process's 111 profiled seconds. It now has a process of its own. The machine's load average was about 100, and the gain in elapsed
+time was lost in the noise. The premium scan of version 2, which visited up to 67,000 orders in each block, is gone with its rule.
+
+The model was again written from the specification. Its one mismatch was its own: the prediction for a fill-or-kill order did not
+count its earlier fills against `max_open_interest`.
 
 ## What it found
 

@@ -1,5 +1,7 @@
 # Changing the rules of a running chain
 
+Status: partly superseded by [second-rules-upgrade](second-rules-upgrade.md).
+
 ## The problem
 
 The solvent trading rules change results and the state layout, and release 0.1.0 has no version in its blocks. Its chains had
@@ -40,6 +42,10 @@ Rewriting the pages in place would have tied the new layout to the old one's add
 second store from logical records. That costs memory for a moment (1.2 GB against 0.45 GB with 2 million orders) and about 4 s.
 The converted state is kept when the first new block is discarded, because 4 s exceeds the view timeout, and each view change
 would otherwise start the conversion again.
+
+Four validators on one busy 32-core machine, with 1 million accounts and 2 million resting orders, were killed at 20,000 orders a
+second and restarted on 0.2.0. Each took 4 to 10 s to restore and replay, and the last had caught up after 14 s. On 100 validators over
+34 machines, commits paused for 12 s. Two did not come up, because the old process still held the lock on their data directory.
 
 ## The chain id
 
