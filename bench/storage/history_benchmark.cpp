@@ -11,10 +11,10 @@
 namespace furrow::storage {
 namespace {
 
-constexpr std::size_t kValidatorCount = 100;
 constexpr PeerIndex kQuorumSize = 67;
 constexpr std::size_t kOrdersPerSecond = 20'000;
 constexpr std::size_t kDurationS = 20;
+constexpr UnixTimeMs kOracleIntervalMs = 1'000;
 
 // Signatures are random bytes, so that they compress no better than real ones.
 class AcceptingVerifier final : public crypto::Verifier {
@@ -41,10 +41,15 @@ class RoundSource {
     }
   }
 
+  [[nodiscard]] const Chain& get_chain() const { return factory_.get_chain(); }
+
   StoreCommit commit_next_block() {
     std::vector<Writer> writers(last_digests_.size());
     std::size_t request_index = 0;
-    for (EncodedRequest& request : factory_.generate_flow(factory_.get_child_time(tip_), order_count_)) {
+    const UnixTimeMs time_ms = factory_.get_child_time(tip_);
+    std::vector<EncodedRequest> requests = factory_.generate_flow(time_ms, order_count_);
+    if (time_ms % kOracleIntervalMs != 0) requests.erase(requests.begin());  // The oracle update.
+    for (EncodedRequest& request : requests) {
       std::ranges::copy(draw_signature().bytes, request.bytes.end() - Signature::size());
       write_value(writers[request_index++ % writers.size()], request.bytes);
     }
@@ -105,9 +110,9 @@ double compute_bytes_per_block(const std::vector<SegmentDescription>& segments, 
 void measure_history_bytes(benchmark::State& state) {
   const auto interval_ms = static_cast<std::uint32_t>(state.range(0));
   RoundSource source{interval_ms, static_cast<std::size_t>(state.range(1))};
-  const TestNetwork network{kValidatorCount};
-  const Options options{.segment_bytes = 16 * kMebibyte,
-                        .min_compaction_gain_percent = static_cast<std::uint64_t>(state.range(2))};
+  TestNetwork network{kMinValidatorCount};
+  network.chain = source.get_chain();
+  const Options options{.segment_bytes = 16 * kMebibyte};
   sim::SimulatedDisk disk;
   TestNode node{network, 0, disk.open_file_system(), {.storage = options}, TestNode::Parts::storage};
   for ([[maybe_unused]] const auto iteration : state) {
@@ -125,15 +130,16 @@ void measure_history_bytes(benchmark::State& state) {
   const auto directory = recover_directory({disk.open_file_system(), network.chain.get_id()}, RecoveryMode::read_only);
   const std::vector<SegmentDescription> segments = directory->history->get_catalog().list_segments();
   const double orders_per_block = static_cast<double>(kOrdersPerSecond * interval_ms) / 1000;
-  const double archive_bytes = compute_bytes_per_block(segments, Stream::archive);
-  const double block_bytes = archive_bytes > 0 ? archive_bytes : compute_bytes_per_block(segments, Stream::log);
-  state.counters["block_bytes_per_order"] = block_bytes / orders_per_block;
-  state.counters["result_bytes_per_order"] = compute_bytes_per_block(segments, Stream::results) / orders_per_block;
+  for (const auto& [name, stream] : {std::pair{"log_bytes_per_order", Stream::log},
+                                     {"result_bytes_per_order", Stream::results},
+                                     {"archive_bytes_per_order", Stream::archive}}) {
+    state.counters[name] = compute_bytes_per_block(segments, stream) / orders_per_block;
+  }
 }
 BENCHMARK(measure_history_bytes)
-    ->ArgNames({"interval_ms", "batches", "min_gain_percent"})
-    ->Args({250, 100, 100})
-    ->ArgsProduct({{10}, {1, 100}, {100, 10}})
+    ->ArgNames({"interval_ms", "batches"})
+    ->Args({250, 100})
+    ->ArgsProduct({{10, 5}, {1, 100}})
     ->Iterations(1)
     ->Unit(benchmark::kMillisecond);
 

@@ -54,8 +54,7 @@ void recover_sealed_segments(benchmark::State& state) {
   Catalog catalog{directory};
   for (std::uint64_t number = 1; std::cmp_less_equal(number, state.range(0)); ++number) {
     const SegmentNumber segment = SegmentWriter::create(catalog, Stream::results)->get_number();
-    catalog.add_entries(segment, std::array{IndexEntry{.heights = {{number - 1}, {number}}, .first_segment = segment}},
-                        0);
+    catalog.add_entries(segment, {IndexEntry{.heights = {{number - 1}, {number}}, .first_segment = segment}}, 0);
     if (!catalog.seal_segment(segment)) return state.SkipWithError("cannot write an index file");
   }
   const std::vector<std::string> names = *scratch.file_system->list_files();

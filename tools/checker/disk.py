@@ -6,17 +6,17 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from .archive import decode_archived_blocks, decode_archived_proof, decode_archived_statements
+from .archive import decode_archived_blocks, decode_archived_proof, decode_archived_run, decode_archived_statements
 from .codec import InvalidDataError, Record, decode, require
 from .native import compute_xxh3
 from .proofs import BATCH_DOMAIN, Chain, compute_digest, hash_block, hash_header
 from .summary import Promise, Summary, shorten_digest
 
-DISK_FORMAT_VERSIONS = (1, 2)
+DISK_FORMAT_VERSIONS = (1, 2, 3)
 FILE_HEADER = struct.Struct("<8sI32sQQ")
 FRAME = struct.Struct("<IBBQI")
 BATCH_TYPE, BLOCK_TYPE, SAFETY_TYPE, EQUIVOCATION_TYPE, COMMIT_TYPE = range(5)
-ARCHIVED_BLOCKS_TYPE, ARCHIVED_COMMIT_TYPE, ARCHIVED_STATEMENTS_TYPE = range(10, 13)
+ARCHIVED_BLOCKS_TYPE, ARCHIVED_COMMIT_TYPE, ARCHIVED_STATEMENTS_TYPE, ARCHIVED_RUN_TYPE = range(10, 14)
 # Where a frame may start: a payload size from 1 to 2^28 - 1, a record type and a flag.
 FRAME_CANDIDATE = re.compile(rb"(?!\x00{4})...[\x00-\x0f][\x00-\x0f][\x00\x01]", re.DOTALL)
 
@@ -55,10 +55,9 @@ def read_records(path: Path, chain: Chain) -> Iterator[tuple[int, bytes]]:
 
 
 def iterate_segments(data_directory: Path) -> Iterator[Path]:
-    """Yields the present segments, and then the archives that may have replaced some of them meanwhile."""
-    paths = {path for path in data_directory.iterdir() if path.suffix in (".log", ".backfill", ".archive")}
-    yield from sorted(paths)
-    yield from sorted(set(data_directory.glob("*.archive")) - paths)
+    """Yields the archives last, because a running validator moves log segments into them meanwhile."""
+    yield from sorted(path for path in data_directory.iterdir() if path.suffix in (".log", ".backfill"))
+    yield from sorted(data_directory.glob("*.archive"))
 
 
 class _DiskScan:
@@ -87,8 +86,9 @@ class _DiskScan:
             self.add_statement(evidence["validator"], evidence["second"])
         elif record_type == COMMIT_TYPE:
             self.add_commit(decode("CommitRecord", payload))
-        elif record_type == ARCHIVED_BLOCKS_TYPE:
-            for block in decode_archived_blocks(payload):
+        elif record_type in (ARCHIVED_BLOCKS_TYPE, ARCHIVED_RUN_TYPE):
+            decode_blocks = decode_archived_run if record_type == ARCHIVED_RUN_TYPE else decode_archived_blocks
+            for block in decode_blocks(payload):
                 self.add_block(block)
                 self.batch_digests.update(reference["digest"] for reference in block["batches"])
         elif record_type == ARCHIVED_COMMIT_TYPE:

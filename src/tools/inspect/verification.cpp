@@ -71,7 +71,10 @@ class DirectoryVerifier {
     for (const auto& [begin, end] : scan->damaged_ranges) report_.damage.push_back({name, begin, end});
     const std::uint64_t size_bytes = std::max(scan->used_size, segment.summary.size_bytes);
     if (scan->intact_size == size_bytes) return;
-    (segment.is_sealed ? report_.damage : report_.torn_tails).push_back({name, scan->intact_size, size_bytes});
+    // An interrupted compaction leaves bytes beyond the archive's index.
+    const bool is_damage = segment.is_sealed && (segment.id.stream != storage::Stream::archive ||
+                                                 scan->intact_size < segment.summary.size_bytes);
+    (is_damage ? report_.damage : report_.torn_tails).push_back({name, scan->intact_size, size_bytes});
   }
 
   void verify_snapshot() {

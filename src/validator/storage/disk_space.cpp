@@ -7,6 +7,8 @@
 namespace furrow::storage {
 namespace {
 
+constexpr Duration kPruningTimeout = std::chrono::seconds{5};
+
 std::string_view describe_status(DiskStatus status) {
   if (status.is_reserve_exhausted) return "all requests are refused";
   return status.is_nearly_full ? "only cancels and oracle prices are accepted" : "all requests are accepted";
@@ -20,17 +22,24 @@ bool has_space_for(const FileSystem& file_system, const Options& options, std::u
 }
 
 DiskSpaceMonitor::DiskSpaceMonitor(const ComponentContext& context, const Options& options,
-                                   const FileSystem& file_system)
+                                   const FileSystem& file_system, std::optional<Height> pruning_snapshot_height)
     : outbox_{context.outbox},
       options_{options},
       file_system_{file_system},
-      free_bytes_{context.metrics.get_gauge("storage_free_bytes", "Free space in the data directory's file system.")} {}
+      free_bytes_{context.metrics.get_gauge("storage_free_bytes", "Free space in the data directory's file system.")},
+      pruning_snapshot_height_{pruning_snapshot_height} {}
 
-Result<void> DiskSpaceMonitor::update_status() {
+void DiskSpaceMonitor::note_snapshot(const SnapshotFinished& finished, MonotonicTime now) {
+  if (!pruning_snapshot_height_ || (finished.height && finished.height < pruning_snapshot_height_)) return;
+  pruning_snapshot_height_.reset();
+  pruning_end_time_ = now + kPruningTimeout;
+}
+
+Result<void> DiskSpaceMonitor::update_status(MonotonicTime now) {
   const auto free_bytes = file_system_.get_free_bytes();
   if (!free_bytes) return free_bytes.error();
   free_bytes_.set(static_cast<std::int64_t>(*free_bytes));
-  if (*free_bytes < options_.min_free_bytes) {
+  if (*free_bytes < options_.min_free_bytes && !pruning_snapshot_height_ && now >= pruning_end_time_) {
     return make_error(
         "the disk is full: {} bytes are free, min_free_bytes is {}; enlarge it, or set or lower "
         "storage.retention_bytes, and restart",

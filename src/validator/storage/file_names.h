@@ -5,7 +5,8 @@
 namespace furrow::storage {
 
 // log: everything that a vote or commit waits for. results: recomputable, fsynced in the background.
-// backfill: commits, batches and results that were downloaded out of order. archive: a compacted log segment.
+// backfill: commits, batches and results that were downloaded out of order. archive: compacted log and results
+// segments.
 BOOST_DEFINE_ENUM_CLASS(Stream, log, results, backfill, archive)
 
 struct SegmentId {
@@ -16,6 +17,8 @@ struct SegmentId {
 inline constexpr const char* kSnapshotFileName = "snapshot";
 inline constexpr const char* kUnfinishedSnapshotFileName = "snapshot.tmp";
 inline constexpr const char* kSpareSegmentFileName = "segment.spare";
+inline constexpr const char* kRecycledSegmentFileName = "segment.recycled";
+inline constexpr const char* kHistoryIndexDirectoryName = "index";
 inline constexpr std::string_view kIndexSuffix = ".index";
 
 // Example: "0000000012.log".

@@ -19,8 +19,8 @@ class File {
   [[nodiscard]] virtual Result<std::uint64_t> get_size() const = 0;
   // Fills `destination`. Reaching the end of the file first is an error.
   [[nodiscard]] virtual Result<void> read_at(std::uint64_t offset, std::span<std::uint8_t> destination) const = 0;
-  // Writes the concatenation of `buffers`. The file must hold only zeros from `offset` on, which must not exceed its
-  // size. After an error, any prefix may have been written.
+  // Writes the concatenation of `buffers`. `offset` must not exceed the size of the file.
+  // After an error, any prefix may have been written.
   [[nodiscard]] virtual Result<void> write_at(std::uint64_t offset, std::span<const ByteView> buffers) = 0;
   // Requires that no other thread writes the file.
   [[nodiscard]] Result<void> append(std::span<const ByteView> buffers) {
@@ -29,8 +29,8 @@ class File {
   }
   [[nodiscard]] virtual Result<void> truncate(std::uint64_t size) = 0;
   // Makes the content and size durable, but not the name. Until then, a power loss may keep any part of the written
-  // bytes and replace the others with zeros. After an error those bytes may stay readable from the page cache, although
-  // no later call writes them.
+  // bytes and leave the others as they were, or zero beyond the previous size. After an error those bytes may stay
+  // readable from the page cache, although no later call writes them.
   [[nodiscard]] virtual Result<void> sync_data() = 0;
 
   // These have no effect on durable content. A `size` of 0 extends to the end of the file.
@@ -38,7 +38,7 @@ class File {
   virtual void evict_from_page_cache(std::uint64_t /*offset*/, std::uint64_t /*size*/) {}
 };
 
-// The data directory, which has no subdirectories. Thread-safe. Created, renamed and removed names are durable only
+// The data directory. Thread-safe. Created, renamed and removed names are durable only
 // after sync_directory().
 class FileSystem {
  public:
@@ -56,6 +56,8 @@ class FileSystem {
   [[nodiscard]] virtual Result<void> remove_file(const std::string& name) = 0;
   [[nodiscard]] virtual Result<void> sync_directory() = 0;
   [[nodiscard]] virtual Result<std::uint64_t> get_free_bytes() const = 0;
+  // The total size of the files in a subdirectory that others write, or 0 if it cannot be read.
+  [[nodiscard]] virtual std::uint64_t measure_subdirectory(const std::string& name) const = 0;
 };
 
 }  // namespace furrow::storage

@@ -1,7 +1,5 @@
 #include "storage/history.h"
 
-#include "storage/archive_codec.h"
-
 namespace furrow::storage {
 namespace {
 
@@ -38,6 +36,12 @@ Result<StoredCommit> read_stored_commit(const RecordReader& reader, const Locate
   return make_stored_commit(located, std::move(*record));
 }
 
+template <typename Run>
+Result<DecodedRun> read_and_decode_run(const RecordReader& reader, RecordLocation location) {
+  const auto record = reader.read_record<Run>(location);
+  return record ? decode_run(*record) : record.error();
+}
+
 Error describe_skipped_height(Height height) { return make_error("height {} was skipped and has no block", height); }
 
 }  // namespace
@@ -48,7 +52,7 @@ std::size_t StoredCommit::find_block_index(Height height) const {
 
 template <typename T, typename Read>
 Result<T> History::read_first_intact_copy(EntryKind kind, Height height, Read&& read) const {
-  while (const auto located = catalog_->find_entry(kind, height)) {
+  while (const auto located = catalog_->load_entry(kind, height)) {
     Result<T> result = read(*located);
     if (result) return result;
     catalog_->discard_entry(*located, result.error());
@@ -60,30 +64,53 @@ Result<T> History::read_first_intact_copy(EntryKind kind, Height height, Read&& 
 Result<StoredCommit> History::read_commit_record(const LocatedEntry& located) const {
   const auto reader = catalog_->open_segment(located.segment);
   if (!reader) return reader.error();
-  const auto frame = reader->read_frame(located.entry.location.offset);
-  if (!frame) return frame.error();
-  return frame->type == kRecordType<ArchivedCommit> ? read_stored_commit<ArchivedCommit>(*reader, located)
-                                                    : read_stored_commit<CommitRecord>(*reader, located);
+  return reader->has_record<ArchivedCommit>(located.entry.location.offset)
+             ? read_stored_commit<ArchivedCommit>(*reader, located)
+             : read_stored_commit<CommitRecord>(*reader, located);
 }
 
-Result<History::SharedBlocks> History::read_archived_blocks(const StoredCommit& commit) const {
+Result<History::SharedRun> History::read_run(BatchLocation location) const {
   std::unique_lock lock{mutex_};
-  for (const auto& [located, blocks] : cached_runs_) {
-    if (located == commit.located) return blocks;
+  for (const auto& [cached_location, run] : cached_runs_) {
+    if (cached_location == location) return run;
   }
   lock.unlock();
-  const auto reader = catalog_->open_segment(commit.located.segment);
-  const auto record =
-      reader ? reader->read_record<ArchivedBlocks>(std::get<RecordLocation>(commit.blocks)) : reader.error();
-  auto blocks = record ? decompress_blocks(*record, commit.headers) : record.error();
-  if (!blocks) {
-    catalog_->discard_entry(commit.located, blocks.error());
-    return blocks.error();
-  }
-  auto shared_blocks = std::make_shared<const std::vector<CommittedBlock>>(std::move(*blocks));
+  const auto reader = catalog_->open_segment(location.segment);
+  if (!reader) return reader.error();
+  auto run = reader->has_record<ArchivedBlocks>(location.record.offset)
+                 ? read_and_decode_run<ArchivedBlocks>(*reader, location.record)
+                 : read_and_decode_run<ArchivedRun>(*reader, location.record);
+  if (!run) return run.error();
+  auto shared_run = std::make_shared<const DecodedRun>(std::move(*run));
   lock.lock();
-  cached_runs_.push_back({commit.located, shared_blocks});
-  return shared_blocks;
+  cached_runs_.push_back({location, shared_run});
+  return shared_run;
+}
+
+Result<History::SharedRun> History::read_archived_blocks(const StoredCommit& commit) const {
+  const auto& [segment, entry] = commit.located;
+  const auto location = std::get<RecordLocation>(commit.blocks);
+  auto run = read_run({segment, location});
+  const auto get_block_id = [](const CommittedBlock& block) { return block.full_block.block.get_digest(); };
+  if (run && std::ranges::equal((*run)->blocks, commit.headers, {}, get_block_id, &ExecutionHeader::block_id))
+    return run;
+  const Error error = run ? make_error("the archived blocks differ from their headers") : run.error();
+  catalog_->discard_entry(commit.located, error);
+  catalog_->discard_entry(
+      {segment, make_index_entry(ResultsRecordPrefix{entry.heights, entry.time_ms}, segment, location)}, error);
+  return error;
+}
+
+Result<ResultPages> History::read_result_pages(const LocatedEntry& located, Height height) const {
+  const auto reader = catalog_->open_segment(located.segment);
+  if (!reader) return reader.error();
+  if (reader->has_record<ArchivedRun>(located.entry.location.offset)) {
+    const auto run = read_run({located.segment, located.entry.location});
+    return run ? decode_results(catalog_->get_directory().chain_id, **run, height) : run.error();
+  }
+  auto record = reader->read_record<ResultsRecord>(located.entry.location);
+  if (!record) return record.error();
+  return std::move(record->pages);
 }
 
 Result<StoredCommit> History::read_commit(Height height) const {
@@ -124,9 +151,9 @@ Result<BlockSummary> History::read_summary(const StoredCommit& commit, Height he
   if (const auto* records = std::get_if<std::vector<CommittedBlockRecord>>(&commit.blocks)) {
     return BlockSummary{(*records)[index].stored.block, (*records)[index].invalid_signature_indexes};
   }
-  const auto blocks = read_archived_blocks(commit);
-  if (!blocks) return blocks.error();
-  return BlockSummary{(**blocks)[index].full_block.block, (**blocks)[index].invalid_signature_indexes};
+  const auto run = read_archived_blocks(commit);
+  if (!run) return run.error();
+  return BlockSummary{(*run)->blocks[index].full_block.block, (*run)->blocks[index].invalid_signature_indexes};
 }
 
 Result<std::vector<Batch>> History::read_batch_span(const StoredCommit& commit, BatchSpan span) const {
@@ -136,9 +163,9 @@ Result<std::vector<Batch>> History::read_batch_span(const StoredCommit& commit, 
     if (!batches) catalog_->discard_entry(commit.located, batches.error());
     return batches;
   }
-  const auto blocks = read_archived_blocks(commit);
-  if (!blocks) return blocks.error();
-  const auto batches = std::span{(**blocks)[index].full_block.batches}.subspan(span.first_index, span.count);
+  const auto run = read_archived_blocks(commit);
+  if (!run) return run.error();
+  const auto batches = std::span{(*run)->blocks[index].full_block.batches}.subspan(span.first_index, span.count);
   return std::vector<Batch>{batches.begin(), batches.end()};
 }
 
@@ -208,16 +235,16 @@ Result<ProvenResults> History::read_results(Height height) const {
   const auto commit = read_commit(height);
   if (!commit) return commit.error();
   const ExecutionHeader& header = commit->get_headers_from(height).front();
-  const auto read = [&](const LocatedEntry& located) -> Result<ProvenResults> {
-    const auto reader = catalog_->open_segment(located.segment);
-    if (!reader) return reader.error();
-    auto record = reader->read_record<ResultsRecord>(located.entry.location);
-    if (!record) return record.error();
-    auto results = verify_results(header, std::move(record->pages));
-    if (!results) return results.error();
-    return ProvenResults{header, make_finality_proof(*commit, height), std::move(*results)};
-  };
-  return read_first_intact_copy<ProvenResults>(EntryKind::results, header.height, read);
+  auto results = read_block_results(header);
+  if (!results) return results.error();
+  return ProvenResults{header, make_finality_proof(*commit, height), std::move(*results)};
+}
+
+Result<SharedResults> History::read_block_results(const ExecutionHeader& header) const {
+  return read_first_intact_copy<SharedResults>(EntryKind::results, header.height, [&](const LocatedEntry& located) {
+    auto pages = read_result_pages(located, header.height);
+    return pages ? verify_results(header, std::move(*pages)) : pages.error();
+  });
 }
 
 HeightRange History::find_heights_at_time(UnixTimeMs time_ms) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "messages/committed_history.h"
+#include "storage/archive_codec.h"
 #include "storage/catalog.h"
 
 namespace furrow::storage {
@@ -11,7 +12,7 @@ struct StoredCommit {
   std::vector<ExecutionHeader> headers;
   QuorumCertificate certificate;
   std::uint64_t payload_bytes = 0;
-  // One record for each header, or the location of the ArchivedBlocks.
+  // One record for each header, or the location of the archived run.
   std::variant<std::vector<CommittedBlockRecord>, RecordLocation> blocks;
 
   // Reading any of an archived commit's blocks reads all of them.
@@ -46,6 +47,7 @@ class History final : public CommittedHistory {
   // The blocks above `after_height` of the commit that contains the next height, and its certificate.
   [[nodiscard]] Result<std::pair<std::vector<CommittedBlock>, QuorumCertificate>> read_blocks_after(
       Height after_height) const;
+  [[nodiscard]] Result<SharedResults> read_block_results(const ExecutionHeader& header) const;
   // These two read from the first block of `commit` at or above a height, and discard the commit on failure.
   [[nodiscard]] Result<BlockSummary> read_summary(const StoredCommit& commit, Height height) const;
   // `span` must lie within the block.
@@ -56,12 +58,14 @@ class History final : public CommittedHistory {
   [[nodiscard]] Catalog& get_catalog() const { return *catalog_; }
 
  private:
-  using SharedBlocks = std::shared_ptr<const std::vector<CommittedBlock>>;
-  // Each holds at most kMaxArchivedRunBytes of batches.
+  using SharedRun = std::shared_ptr<const DecodedRun>;
+  // Each holds at most kMaxArchivedRunBytes of batches and results.
   static constexpr std::size_t kMaxCachedRuns = 4;
 
+  [[nodiscard]] Result<SharedRun> read_run(BatchLocation location) const;
+  [[nodiscard]] Result<ResultPages> read_result_pages(const LocatedEntry& located, Height height) const;
   // These two discard `commit` on failure.
-  [[nodiscard]] Result<SharedBlocks> read_archived_blocks(const StoredCommit& commit) const;
+  [[nodiscard]] Result<SharedRun> read_archived_blocks(const StoredCommit& commit) const;
   [[nodiscard]] Result<CommittedBlock> read_committed_block(const StoredCommit& commit,
                                                             const ExecutionHeader& header) const;
   template <typename T, typename Read>
@@ -73,7 +77,7 @@ class History final : public CommittedHistory {
   mutable std::mutex mutex_;
   std::optional<ExecutionHeader> genesis_header_;
   std::optional<ExecutionHeader> restored_header_;
-  mutable boost::circular_buffer<std::pair<LocatedEntry, SharedBlocks>> cached_runs_{kMaxCachedRuns};
+  mutable boost::circular_buffer<std::pair<BatchLocation, SharedRun>> cached_runs_{kMaxCachedRuns};
 };
 
 }  // namespace furrow::storage

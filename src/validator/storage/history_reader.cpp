@@ -72,12 +72,9 @@ class HistoryReader final : public Component<HistoryReaderInput> {
   // Reads the highest commit at or below scrub_height_, which discards it if it is damaged. Returns the bytes read.
   std::uint64_t scrub_next_commit() {
     Catalog& catalog = history_->get_catalog();
-    const auto located = catalog.find_entry(EntryKind::commit, scrub_height_);
+    const auto located = catalog.load_entry(EntryKind::commit, scrub_height_);
     if (!located) {
-      const Height missing_height = std::exchange(scrub_height_, {});
-      for (const HeightRange& range : catalog.get_ranges(EntryKind::commit)) {
-        if (range.last < missing_height) scrub_height_ = range.last;
-      }
+      scrub_height_ = find_highest_height(catalog.get_ranges(EntryKind::commit), scrub_height_);
       return 0;
     }
     scrub_height_ = located->entry.heights.after;

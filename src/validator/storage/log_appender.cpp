@@ -15,17 +15,20 @@ Result<void> LogAppender::start_segment(bool uses_spare) {
 }
 
 Result<void> LogAppender::restore_derived_commit(const History& history) {
-  const auto commit = checkpoint_.derive_commit(catalog_.get_last_commit_height());
+  const auto commit = checkpoint_.derive_commit(last_commit_height_);
   if (!commit) return {};
   const BlockRecord& block = commit->blocks.front().stored;
-  if (history.read_batches(block, 0, block.batch_locations.size())) segment_->append_commit(*commit);
+  if (history.read_batches(block, 0, block.batch_locations.size())) {
+    segment_->append_commit(*commit);
+    last_commit_height_ = block.block->height;
+  }
   checkpoint_.uncommitted_blocks.erase(block.block.get_digest());
   return sync_records();
 }
 
 Result<void> LogAppender::sync_records() {
   FURROW_RETURN_IF_ERROR(segment_->sync_and_publish());
-  const auto commit = checkpoint_.derive_commit(catalog_.get_last_commit_height());
+  const auto commit = checkpoint_.derive_commit(last_commit_height_);
   derivable_height_ = commit ? std::optional{commit->certificate.get_committed_height()} : std::nullopt;
   return {};
 }
@@ -59,7 +62,8 @@ bool LogAppender::append_equivocation(const Equivocation& equivocation) {
 
 bool LogAppender::append_commit(const StoreCommit& commit) {
   const HeightRange heights = get_heights(commit.blocks);
-  const bool is_new = !catalog_.contains_range(EntryKind::commit, heights);
+  const bool is_new = heights.last > last_commit_height_ || !catalog_.contains_range(EntryKind::commit, heights);
+  last_commit_height_ = std::max(last_commit_height_, heights.last);
   if (is_new) {
     CommitRecord record{.certificate = *commit.certificate};
     for (const auto& [committed, results] : commit.blocks) {

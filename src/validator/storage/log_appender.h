@@ -48,6 +48,8 @@ class LogAppender {
   Checkpoint checkpoint_;
   std::optional<SegmentWriter> segment_;
   SegmentNumber previous_segment_number_ = 0;
+  // The catalog holds no higher commit, so only a replay needs to ask it.
+  Height last_commit_height_ = catalog_.get_last_commit_height();
   // The height of the commit that Checkpoint::derive_commit() finds in the durable records.
   std::optional<Height> derivable_height_;
   BatchLocations recent_batches_;

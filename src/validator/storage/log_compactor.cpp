@@ -3,8 +3,8 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "common/log.h"
-#include "storage/archive_codec.h"
 #include "storage/disk_space.h"
+#include "storage/spare_segment.h"
 #include "storage/statements.h"
 
 namespace furrow::storage {
@@ -12,23 +12,24 @@ namespace {
 
 static_assert(LogCompactor::kRunTargetBytes <= kMaxArchivedRunBytes);
 
-// The commits that need `source` and have no copy in an archive.
-std::vector<HeightRange> list_dependent_heights(const std::vector<SegmentDescription>& segments,
-                                                const SegmentDescription& source) {
+constexpr Duration kLogGrowthWindow = std::chrono::seconds{2};
+
+// The commits that need the first of `segments`.
+std::vector<HeightRange> list_dependent_heights(std::span<const SegmentDescription> segments) {
+  const SegmentDescription& source = segments.front();
   std::vector<HeightRange> heights = source.summary.commit_ranges;
-  std::vector<HeightRange> archived_heights;
-  for (const SegmentDescription& segment : segments) {
+  for (const SegmentDescription& segment : segments.subspan(1)) {
     const SegmentSummary& summary = segment.summary;
-    const bool may_refer = segment.id.number > source.id.number && summary.first_referred_segment <= source.id.number;
+    if (summary.first_referred_segment > source.id.number) continue;
     for (const HeightRange& range : summary.commit_ranges) {
-      if (segment.id.stream == Stream::archive) add_height_range(archived_heights, range);
-      if (may_refer) add_height_range(heights, {range.after, std::min(range.last, summary.last_referring_height)});
+      add_height_range(heights, {range.after, std::min(range.last, summary.last_referring_height)});
     }
   }
-  return subtract_height_ranges(heights, archived_heights);
+  return heights;
 }
 
-std::uint64_t count_batch_bytes(const StoredCommit& commit, SegmentNumber segment) {
+// What an archive takes for the batches of `commit` that are in `segment`.
+std::uint64_t estimate_archived_bytes(const StoredCommit& commit, SegmentNumber segment) {
   if (commit.is_archived()) return 0;
   std::uint64_t byte_count = 0;
   for (const CommittedBlockRecord& block : std::get<std::vector<CommittedBlockRecord>>(commit.blocks)) {
@@ -36,7 +37,8 @@ std::uint64_t count_batch_bytes(const StoredCommit& commit, SegmentNumber segmen
       if (location.segment == segment) byte_count += location.record.size;
     }
   }
-  return byte_count;
+  // A run has space for results of the batches' size. It saves at least a quarter of the batches.
+  return 2 * commit.payload_bytes <= kMaxArchivedRunBytes ? byte_count * 3 / 4 : byte_count;
 }
 
 }  // namespace
@@ -44,12 +46,21 @@ std::uint64_t count_batch_bytes(const StoredCommit& commit, SegmentNumber segmen
 LogCompactor::LogCompactor(const History& history, const Options& options, MetricRegistry& metrics)
     : history_{history},
       options_{options},
-      saved_bytes_{metrics.get_counter("storage_compacted_bytes_total", "Disk space that log compaction has freed.")} {
+      saved_bytes_{metrics.get_counter("storage_compacted_bytes_total", "Disk space that log compaction has freed.")},
+      log_growth_{make_pacer((options.compaction_bytes_per_s + 1) / 2, kLogGrowthWindow)} {
   const std::vector<SegmentDescription> segments = catalog_.list_segments();
   std::size_t count = 0;
   for (const SegmentDescription& segment : boost::adaptors::reverse(segments)) {
     if (segment.id.stream == Stream::log && ++count <= kReexaminedSegmentCount) next_segment_ = segment.id.number;
   }
+}
+
+void LogCompactor::allow_segments_below(SegmentNumber first_live_segment, MonotonicTime now) {
+  const std::uint64_t growth_bytes = catalog_.get_logged_bytes() - logged_bytes_;
+  logged_bytes_ += growth_bytes;
+  log_growth_.charge_tokens(growth_bytes, now);
+  log_growth_.limit_debt(kLogGrowthWindow, now);
+  first_live_segment_ = log_growth_.is_in_debt(now) ? next_segment_ : first_live_segment;
 }
 
 Result<std::uint64_t> LogCompactor::run_step() {
@@ -60,43 +71,62 @@ Result<std::uint64_t> LogCompactor::run_step() {
     FURROW_RETURN_IF_ERROR(finish_job(copy_statements()));
   } else {
     const Result<void> copied = copy_next_run();
-    FURROW_RETURN_IF_ERROR(copied ? job_->archive.flush() : finish_job(copied));
+    FURROW_RETURN_IF_ERROR(copied ? archive_->flush() : finish_job(copied));
   }
   return step_read_bytes_;
 }
 
+Result<void> LogCompactor::seal_archive() {
+  if (job_) next_segment_ = job_->source.id.number;
+  job_.reset();
+  FURROW_RETURN_IF_ERROR(archive_->flush());
+  return catalog_.seal_segment(std::exchange(archive_, {})->get_number());
+}
+
 Result<void> LogCompactor::start_next_job() {
-  const std::vector<SegmentDescription> segments = catalog_.list_segments();
-  const auto source = std::ranges::find_if(segments, [&](const SegmentDescription& segment) {
-    return segment.id.stream == Stream::log && segment.id.number >= next_segment_;
-  });
+  const std::vector<SegmentDescription> segments = catalog_.list_segments(next_segment_);
+  const auto source =
+      std::ranges::find(segments, Stream::log, [](const SegmentDescription& segment) { return segment.id.stream; });
   if (source == segments.end() || source->id.number >= first_live_segment_ || !source->is_sealed ||
       !has_space_for(*catalog_.get_directory().file_system, options_, source->summary.size_bytes)) {
     first_live_segment_ = next_segment_;  // Until the next allow_segments_below().
     return {};
   }
   next_segment_ = source->id.number + 1;
-  std::vector<HeightRange> heights = list_dependent_heights(segments, *source);
-  if (source->has_modified_entries || !is_worth_compacting(*source, heights)) return {};
+  Job job{*source, archive_ ? archive_->get_size() : 0, list_dependent_heights({source, segments.end()})};
+  job.remaining_heights = list_unarchived_heights(EntryKind::commit, job.heights);
+  if (source->has_modified_entries || !exceeds_compaction_threshold(job)) return {};
+  job_ = std::move(job);
+  if (archive_) return {};
   auto archive = SegmentWriter::create(catalog_, Stream::archive);
   if (!archive) return archive.error();
-  job_ = Job{*source, std::move(heights), std::move(*archive)};
+  archive_ = std::move(*archive);
   return {};
 }
 
-bool LogCompactor::is_worth_compacting(const SegmentDescription& segment,
-                                       const std::vector<HeightRange>& dependent_heights) {
+std::vector<HeightRange> LogCompactor::list_unarchived_heights(EntryKind kind, const std::vector<HeightRange>& ranges) {
+  std::vector<HeightRange> heights = ranges;
+  for (const HeightRange& range : ranges) {
+    for (const SegmentDescription& segment : catalog_.list_segments_with(kind, range)) {
+      if (segment.id.stream == Stream::archive)
+        heights = subtract_height_ranges(heights, segment.summary.get_ranges(kind));
+    }
+  }
+  return heights;
+}
+
+bool LogCompactor::exceeds_compaction_threshold(const Job& job) {
   // Smaller segments, which restarts leave, would gain too little.
   constexpr std::uint64_t kMinSizeDivisor = 64;
-  const std::uint64_t size_bytes = segment.summary.size_bytes;
+  const std::uint64_t size_bytes = job.source.summary.size_bytes;
   if (size_bytes < options_.segment_bytes / kMinSizeDivisor) return false;
   std::uint64_t kept_bytes = 0;
-  for (HeightRange heights : dependent_heights) {
+  for (HeightRange heights : job.remaining_heights) {
     while (heights.after < heights.last) {
       const auto commit = history_.read_commit(heights.after + 1);
       if (!commit) return false;
       step_read_bytes_ += commit->located.entry.location.size;
-      kept_bytes += count_batch_bytes(*commit, segment.id.number);
+      kept_bytes += estimate_archived_bytes(*commit, job.source.id.number);
       heights.after = commit->headers.back().height;
     }
   }
@@ -105,21 +135,27 @@ bool LogCompactor::is_worth_compacting(const SegmentDescription& segment,
 
 Result<void> LogCompactor::copy_next_run() {
   HeightRange& heights = job_->remaining_heights.front();
-  std::vector<CommittedBlock> run;
+  std::vector<ExecutedBlock> run;
   std::size_t run_bytes = 0;
   QuorumCertificate run_certificate;
   while (heights.after < heights.last && run.size() < kRunTargetBlocks && run_bytes < kRunTargetBytes) {
     auto commit = history_.read_blocks_after(heights.after);
     if (!commit) return commit.error();
-    auto& [blocks, certificate] = *commit;
+    std::vector<ExecutedBlock> blocks;
+    for (CommittedBlock& committed : commit->first) {
+      const auto results = history_.read_block_results(committed.header);
+      blocks.push_back({std::move(committed), results ? *results : nullptr});
+    }
     run_bytes += estimate_run_bytes(blocks);
     if (!run.empty() && (run.size() + blocks.size() > kRunTargetBlocks || run_bytes > kRunTargetBytes)) break;
     std::ranges::move(blocks, std::back_inserter(run));
-    run_certificate = std::move(certificate);
+    run_certificate = std::move(commit->second);
     heights.after = run_certificate.get_committed_height();
   }
   step_read_bytes_ += run_bytes;
-  job_->archive.append_self_contained_commit(run, run_certificate);
+  if (!has_space_for(*catalog_.get_directory().file_system, options_, run_bytes))
+    return make_error("the disk is nearly full");
+  archive_->append_self_contained_commit(run, run_certificate);
   if (heights.after >= heights.last) job_->remaining_heights.erase(job_->remaining_heights.begin());
   return {};
 }
@@ -130,23 +166,43 @@ Result<void> LogCompactor::copy_statements() {
   auto statements = scan ? read_logged_statements(*reader, *scan) : scan.error();
   if (!statements) return statements.error();
   step_read_bytes_ += scan->file_size;
-  job_->archive.append_record(ArchivedStatements{job_->source.id.number, std::move(*statements)});
+  archive_->append_record(ArchivedStatements{job_->source.id.number, std::move(*statements)});
   return {};
 }
 
 Result<void> LogCompactor::finish_job(const Result<void>& copy_result) {
-  Job job = std::move(*job_);
-  job_.reset();
-  FURROW_RETURN_IF_ERROR(job.archive.sync_and_publish());
-  FURROW_RETURN_IF_ERROR(catalog_.seal_segment(job.archive.get_number()));
+  const Job job = *std::exchange(job_, {});
+  FURROW_RETURN_IF_ERROR(archive_->sync_and_publish());
+  const std::uint64_t archived_bytes = archive_->get_size() - job.archive_offset;
+  FURROW_RETURN_IF_ERROR(archive_->is_full(options_.segment_bytes) ? seal_archive()
+                                                                   : catalog_.write_index(archive_->get_number()));
   if (!copy_result) {  // The source is damaged, or has been pruned meanwhile.
     log_message(LogLevel::info, "not compacting {}: {}", format_segment_name(job.source.id),
                 copy_result.error().message);
     return {};
   }
-  const std::uint64_t source_bytes = job.source.summary.size_bytes;
-  saved_bytes_.add(static_cast<std::int64_t>(source_bytes - std::min(source_bytes, job.archive.get_size())));
-  return catalog_.remove_segment(job.source.id, Height{});
+  const auto removed_bytes = remove_sources(job);
+  if (!removed_bytes) return removed_bytes.error();
+  saved_bytes_.add(static_cast<std::int64_t>(*removed_bytes - std::min(*removed_bytes, archived_bytes)));
+  return {};
+}
+
+// The log segment goes last, so that a start after an interruption repeats the job.
+Result<std::uint64_t> LogCompactor::remove_sources(const Job& job) {
+  const std::uint64_t log_bytes = job.source.summary.size_bytes;
+  std::uint64_t removed_bytes = log_bytes;
+  for (const HeightRange& range : job.heights) {
+    for (const SegmentDescription& segment : catalog_.list_segments_with(EntryKind::results, range)) {
+      if (segment.id.stream != Stream::results || !segment.is_sealed) continue;
+      if (!list_unarchived_heights(EntryKind::results, segment.summary.results_ranges).empty()) continue;
+      FURROW_RETURN_IF_ERROR(catalog_.remove_segment(segment.id, Height{}));
+      removed_bytes += segment.summary.size_bytes;
+    }
+  }
+  const bool is_reusable = options_.max_prezeroed_bytes_per_s > 0 && log_bytes <= 2 * get_max_spare_bytes(options_);
+  FURROW_RETURN_IF_ERROR(is_reusable ? catalog_.recycle_segment(job.source.id)
+                                     : catalog_.remove_segment(job.source.id, Height{}));
+  return removed_bytes;
 }
 
 }  // namespace furrow::storage

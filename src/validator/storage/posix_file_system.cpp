@@ -168,6 +168,17 @@ class PosixFileSystem final : public FileSystem {
     return std::uint64_t{status.f_bavail} * status.f_frsize;
   }
 
+  [[nodiscard]] std::uint64_t measure_subdirectory(const std::string& name) const override {
+    std::uint64_t total_bytes = 0;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry{directory_.get_path() / name, error}; !error && entry != end(entry);
+         entry.increment(error)) {
+      const std::uintmax_t size_bytes = entry->file_size(error);
+      if (!error) total_bytes += size_bytes;
+    }
+    return total_bytes;
+  }
+
  private:
   Result<std::shared_ptr<File>> open_with_flags(const std::string& name, int flags) {
     constexpr mode_t kPermissions = 0644;

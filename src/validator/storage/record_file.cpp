@@ -5,6 +5,7 @@
 
 #include <bit>
 #include <boost/endian/buffers.hpp>
+#include <boost/endian/conversion.hpp>
 
 #include "common/assert.h"
 
@@ -63,6 +64,13 @@ std::optional<Frame> parse_frame(ByteView bytes, std::uint64_t salt, std::uint64
   return frame;
 }
 
+// Spares the checksum at nearly all offsets of a recycled or zeroed file. `bytes` holds at least kFrameBytes.
+bool may_be_frame(ByteView bytes) {
+  return bytes[offsetof(Frame, follows_sync)] <= 1 &&
+         bytes[offsetof(Frame, type)] < boost::mp11::mp_size<RecordTypes>::value &&
+         boost::endian::load_little_u64(&bytes[offsetof(Frame, payload_checksum)]) != 0;
+}
+
 // Serves mostly ascending reads from large reads of the file.
 class ScanWindow {
  public:
@@ -78,14 +86,28 @@ class ScanWindow {
     return ByteView{buffer_}.subspan(offset - begin_, size);
   }
 
-  // The offset of the first nonzero byte from `offset` on, or the file size.
-  Result<std::uint64_t> find_nonzero_byte(std::uint64_t offset) {
-    while (offset < file_size_) {
-      const auto bytes = read_range(offset, std::min(kPageBytes, file_size_ - offset));
+  // The offset of the first valid frame from `offset` on, or the file size.
+  Result<std::uint64_t> find_frame(std::uint64_t offset, std::uint64_t salt) {
+    while (offset + kFrameBytes <= file_size_) {
+      const auto page = read_range(offset, std::min(kPageBytes, file_size_ - offset));
+      if (!page) return page.error();
+      for (ByteView bytes = *page; bytes.size() >= kFrameBytes; bytes = bytes.subspan(1), ++offset) {
+        if (may_be_frame(bytes) && parse_frame(bytes, salt, offset)) return offset;
+      }
+    }
+    return file_size_;
+  }
+
+  // Where the zeros at the end of the file begin, but at least `min_offset`.
+  Result<std::uint64_t> find_trailing_zeros(std::uint64_t min_offset) {
+    std::uint64_t offset = file_size_;
+    while (offset > min_offset) {
+      const std::uint64_t size = std::min<std::uint64_t>(kScanWindowBytes, offset - min_offset);
+      const auto bytes = read_range(offset - size, size);
       if (!bytes) return bytes.error();
-      const auto found = std::ranges::find_if(*bytes, [](std::uint8_t byte) { return byte != 0; });
-      offset += found - bytes->begin();
-      if (found != bytes->end()) break;
+      const auto nonzero = std::find_if(bytes->rbegin(), bytes->rend(), [](std::uint8_t byte) { return byte != 0; });
+      offset -= nonzero - bytes->rbegin();
+      if (nonzero != bytes->rend()) break;
     }
     return offset;
   }
@@ -163,18 +185,15 @@ Result<FileScan> RecordReader::scan_records() const {
         continue;
       }
     }
-    // A frame is never all zeros, so the next one ends after the next nonzero byte.
-    const auto nonzero_offset = window.find_nonzero_byte(offset);
-    if (!nonzero_offset) return nonzero_offset.error();
-    if (*nonzero_offset < *file_size) scan.used_size = *nonzero_offset + 1;
-    const std::uint64_t next_offset = std::max(offset, *nonzero_offset - kFrameBytes) + 1;
-    add_damaged_range(scan, {offset, next_offset});
-    offset = next_offset;
+    const auto next_offset = window.find_frame(offset + 1, salt_);
+    if (!next_offset) return next_offset.error();
+    add_damaged_range(scan, {offset, *next_offset});
+    offset = *next_offset;
   }
   if (offset < *file_size) add_damaged_range(scan, {offset, *file_size});
-  const auto nonzero_offset = window.find_nonzero_byte(offset);
-  if (!nonzero_offset) return nonzero_offset.error();
-  if (*nonzero_offset < *file_size) scan.used_size = *file_size;
+  const auto used_size = window.find_trailing_zeros(scan.used_size);
+  if (!used_size) return used_size.error();
+  scan.used_size = *used_size;
   cut_torn_tail(scan, synced_size);
   return scan;
 }
@@ -208,13 +227,13 @@ Error RecordReader::describe_damage(std::uint64_t offset) const {
 
 Result<RecordWriter> RecordWriter::create(std::shared_ptr<File> file, const std::string& name, const Hash& chain_id,
                                           std::uint64_t salt) {
-  const auto zeroed_size = file->get_size();
-  if (!zeroed_size) return zeroed_size.error();
+  const auto allocated_size = file->get_size();
+  if (!allocated_size) return allocated_size.error();
   FileHeader header{kMagic, little_uint32_buf_t{kDiskFormatVersion}, chain_id.bytes, little_uint64_buf_t{salt}};
   header.checksum = compute_checksum(header);
   const auto bytes = std::bit_cast<std::array<std::uint8_t, kFileHeaderBytes>>(header);
   FURROW_RETURN_IF_ERROR(file->write_at(0, std::array<ByteView, 2>{bytes, bytes}));
-  return RecordWriter{RecordReader{std::move(file), name, salt}, *zeroed_size};
+  return RecordWriter{RecordReader{std::move(file), name, salt}, *allocated_size};
 }
 
 RecordLocation RecordWriter::finish_record(std::uint8_t type, std::size_t payload_begin) {
@@ -243,7 +262,8 @@ void RecordWriter::write_buffered_records() {
   if (buffers.empty()) return;
   // The kernel would read a page from the device before it overwrites only a part of it.
   static constexpr std::array<std::uint8_t, kPageBytes> kZeroPage{};
-  if (size_ + kPageBytes <= zeroed_size_) buffers.push_back(ByteView{kZeroPage}.subspan((size_ - 1) % kPageBytes + 1));
+  if (size_ + kPageBytes <= allocated_size_)
+    buffers.push_back(ByteView{kZeroPage}.subspan((size_ - 1) % kPageBytes + 1));
   const std::uint64_t offset = size_ - payloads_.size() - buffered_records_.size() * kFrameBytes;
   if (status_) status_ = reader_.file_->write_at(offset, buffers);
   buffered_records_.clear();

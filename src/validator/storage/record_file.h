@@ -60,8 +60,12 @@ class RecordReader {
     return read_record<T>(frame->location);
   }
 
-  // The type and size of the record at `offset`, whose payload is not verified.
-  [[nodiscard]] Result<ScannedRecord> read_frame(std::uint64_t offset) const;
+  // Whether the record at `offset` has type T. Its payload is not verified.
+  template <typename T>
+  [[nodiscard]] bool has_record(std::uint64_t offset) const {
+    const auto frame = read_frame(offset);
+    return frame && frame->type == kRecordType<T>;
+  }
 
   // Decodes the start of a record that scan_records() has verified.
   template <typename Prefix>
@@ -86,6 +90,7 @@ class RecordReader {
   RecordReader(std::shared_ptr<File> file, std::string name, std::uint64_t salt)
       : file_{std::move(file)}, name_{std::move(name)}, salt_{salt} {}
 
+  [[nodiscard]] Result<ScannedRecord> read_frame(std::uint64_t offset) const;
   [[nodiscard]] Result<Bytes> read_framed_payload(std::uint8_t type, RecordLocation location) const;
   [[nodiscard]] Error describe_damage(std::uint64_t offset) const;
 
@@ -97,8 +102,8 @@ class RecordReader {
 // Appends records to a new file. After a failure, every later flush() and sync() returns the same error.
 class RecordWriter {
  public:
-  // `salt` seeds the checksums. It must be secret, or a client could embed a valid record in a request. `file` must be
-  // empty or hold only zeros.
+  // `salt` seeds the checksums. It must be secret, or a client could embed a valid record in a request. Whatever
+  // `file` holds is overwritten, and its records must have another salt.
   [[nodiscard]] static Result<RecordWriter> create(std::shared_ptr<File> file, const std::string& name,
                                                    const Hash& chain_id, std::uint64_t salt);
 
@@ -120,7 +125,7 @@ class RecordWriter {
 
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
   // The size of the file before its header was written.
-  [[nodiscard]] std::uint64_t get_zeroed_size() const { return zeroed_size_; }
+  [[nodiscard]] std::uint64_t get_allocated_size() const { return allocated_size_; }
   [[nodiscard]] const RecordReader& get_reader() const { return reader_; }
 
  private:
@@ -129,14 +134,14 @@ class RecordWriter {
     std::size_t payload_size;
   };
 
-  RecordWriter(RecordReader reader, std::uint64_t zeroed_size)
-      : reader_{std::move(reader)}, zeroed_size_{zeroed_size} {}
+  RecordWriter(RecordReader reader, std::uint64_t allocated_size)
+      : reader_{std::move(reader)}, allocated_size_{allocated_size} {}
   RecordLocation finish_record(std::uint8_t type, std::size_t payload_begin);
   void write_buffered_records();
   void start_write_back();
 
   RecordReader reader_;
-  std::uint64_t zeroed_size_;
+  std::uint64_t allocated_size_;
   Writer payloads_;
   std::vector<BufferedRecord> buffered_records_;
   Result<void> status_;

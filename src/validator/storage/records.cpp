@@ -86,6 +86,12 @@ std::vector<HeightRange> intersect_height_ranges(const std::vector<HeightRange>&
   return intersection;
 }
 
+std::uint64_t count_heights(const std::vector<HeightRange>& ranges) {
+  std::uint64_t count = 0;
+  for (const HeightRange& range : ranges) count += range.last.value - range.after.value;
+  return count;
+}
+
 Height find_highest_height(const std::vector<HeightRange>& ranges, Height max_height) {
   const auto above = std::ranges::lower_bound(ranges, max_height, {}, &HeightRange::after);
   return above == ranges.begin() ? Height{} : std::min(max_height, std::prev(above)->last);

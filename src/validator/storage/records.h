@@ -6,9 +6,8 @@
 // The records in a data directory. docs/storage.md specifies them.
 namespace furrow::storage {
 
-// Raise it with any change to the framing or to a record's encoding. Every record of version 1 is valid in version 2,
-// which adds versioned blocks and the archived records.
-inline constexpr std::uint32_t kDiskFormatVersion = 2;
+// Raise it with any change to the framing or to a record's encoding. Each version so far only adds records.
+inline constexpr std::uint32_t kDiskFormatVersion = 3;
 
 // Segments of all streams share one ascending sequence of numbers.
 using SegmentNumber = std::uint64_t;
@@ -50,7 +49,7 @@ struct CommitRecord {
 };
 
 // A committed block without what can be recomputed. The digests in `block` are zero, and each previous_digest is XORed
-// with the digest of its author's preceding batch in the same ArchivedBlocks, if there is one.
+// with the digest of its author's preceding batch in the same run, if there is one.
 struct ArchivedBlock {
   BlockContent block;
   std::vector<BatchContent> batches;
@@ -58,6 +57,7 @@ struct ArchivedBlock {
   FURROW_RECORD(ArchivedBlock, block, batches, invalid_signature_indexes)
 };
 
+// Written only by version 2.
 struct ArchivedBlocks {
   Bytes zstd_frame;  // Of an encoded std::vector<ArchivedBlock>.
   FURROW_RECORD(ArchivedBlocks, zstd_frame)
@@ -68,7 +68,7 @@ struct ArchivedCommit {
   Height parent_height;
   FinalityProof proof;
   std::uint64_t payload_bytes = 0;
-  RecordLocation blocks;  // An ArchivedBlocks record in the same segment.
+  RecordLocation blocks;  // An ArchivedRun or ArchivedBlocks record in the same segment.
   FURROW_RECORD(ArchivedCommit, parent_height, proof, payload_bytes, blocks)
 
   [[nodiscard]] bool is_well_formed() const;
@@ -94,6 +94,13 @@ struct ResultsRecord {
   ResultsRecordPrefix prefix;
   ResultPages pages;
   FURROW_RECORD(ResultsRecord, prefix, pages)
+};
+
+// Consecutive committed blocks, and their results unless `results.heights` is empty. See archive_codec.h.
+struct ArchivedRun {
+  ResultsRecordPrefix results;
+  std::vector<Bytes> zstd_frames;
+  FURROW_RECORD(ArchivedRun, results, zstd_frames)
 };
 
 // The two kinds of history that are looked up by height.
@@ -140,15 +147,21 @@ struct SnapshotHeader {
   FURROW_RECORD(SnapshotHeader, certificate, manifest, chunk_count)
 };
 
+// Written only by versions 1 and 2.
 struct SnapshotChunk {
   Bytes bytes;
   FURROW_RECORD(SnapshotChunk, bytes)
 };
 
+struct CompressedSnapshotChunk {
+  Bytes zstd_frame;
+  FURROW_RECORD(CompressedSnapshotChunk, zstd_frame)
+};
+
 // A frame's type byte is the index of its record in this list.
 using RecordTypes = boost::mp11::mp_list<Batch, BlockRecord, SafetyRecord, Equivocation, CommitRecord, ResultsRecord,
                                          SegmentSummary, SegmentIndex, SnapshotHeader, SnapshotChunk, ArchivedBlocks,
-                                         ArchivedCommit, ArchivedStatements>;
+                                         ArchivedCommit, ArchivedStatements, ArchivedRun, CompressedSnapshotChunk>;
 
 template <typename T>
   requires boost::mp11::mp_contains<RecordTypes, T>::value
@@ -166,6 +179,7 @@ void add_height_range(std::vector<HeightRange>& ranges, HeightRange range);
                                                               const std::vector<HeightRange>& removed_ranges);
 [[nodiscard]] std::vector<HeightRange> intersect_height_ranges(const std::vector<HeightRange>& ranges,
                                                                HeightRange bounds);
+[[nodiscard]] std::uint64_t count_heights(const std::vector<HeightRange>& ranges);
 // The highest height of `ranges` up to `max_height`, or 0.
 [[nodiscard]] Height find_highest_height(const std::vector<HeightRange>& ranges, Height max_height);
 [[nodiscard]] std::optional<HeightRange> find_height_range(const std::vector<HeightRange>& ranges, Height height);

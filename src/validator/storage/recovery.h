@@ -11,6 +11,8 @@ struct RecoveredDirectory {
   std::optional<SnapshotFileReader> snapshot;
   // Why an existing snapshot file cannot be opened.
   std::optional<Error> snapshot_error;
+  // Set if the disk is full and pruning needs a snapshot of this height, which may therefore use the last free space.
+  std::optional<Height> pruning_snapshot_height;
 };
 
 enum class RecoveryMode : std::uint8_t { repair, read_only };

@@ -32,9 +32,10 @@ Result<SegmentScan> scan_segment(const RecordReader& reader, SegmentNumber segme
       const auto commit = reader.read_record<ArchivedCommit>(location);
       if (!commit || !commit->is_well_formed() || is_damaged(commit->blocks, scan.file)) continue;
       scan.entries.push_back(make_index_entry(*commit, segment, location));
-    } else if (type == kRecordType<ResultsRecord>) {
+    } else if (type == kRecordType<ResultsRecord> || type == kRecordType<ArchivedRun>) {
       const auto prefix = reader.read_scanned_prefix<ResultsRecordPrefix>(location);
-      if (prefix) scan.entries.push_back(make_index_entry(*prefix, segment, location));
+      if (prefix && prefix->heights != HeightRange{})
+        scan.entries.push_back(make_index_entry(*prefix, segment, location));
     }
   }
   return scan;

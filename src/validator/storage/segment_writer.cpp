@@ -1,7 +1,6 @@
 #include "storage/segment_writer.h"
 
 #include "common/assert.h"
-#include "storage/archive_codec.h"
 
 namespace furrow::storage {
 
@@ -11,7 +10,9 @@ Result<SegmentWriter> SegmentWriter::create(Catalog& catalog, Stream stream, boo
   auto records =
       uses_spare ? catalog.get_directory().create_writer_from_spare(name) : catalog.get_directory().create_writer(name);
   if (!records) return records.error();
-  FURROW_RETURN_IF_ERROR(catalog.get_directory().file_system->sync_directory());
+  if (stream != Stream::results) {
+    FURROW_RETURN_IF_ERROR(catalog.get_directory().file_system->sync_directory());
+  }
   catalog.add_unsealed_segment(id, records->get_reader());
   return SegmentWriter{catalog, id.number, std::move(*records)};
 }
@@ -21,28 +22,40 @@ void SegmentWriter::append_commit(const CommitRecord& commit) {
   unpublished_entries_.push_back(make_index_entry(commit, number_, records_.append_record(commit)));
 }
 
-void SegmentWriter::append_self_contained_commit(std::span<const CommittedBlock> blocks,
+void SegmentWriter::append_self_contained_commit(std::span<const ExecutedBlock> blocks,
                                                  const QuorumCertificate& certificate) {
-  FURROW_ASSERT(!blocks.empty() && certificate.data.committed_header == blocks.back().header,
+  FURROW_ASSERT(!blocks.empty() && certificate.data.committed_header == blocks.back().committed.header,
                 "block_count={} committed_height={}", blocks.size(), certificate.get_committed_height());
   if (estimate_run_bytes(blocks) > kMaxArchivedRunBytes) {
     CommitRecord commit{.certificate = certificate};
-    for (const auto& [full_block, header, invalid_signature_indexes] : blocks) {
-      BlockRecord stored{full_block.block};
-      for (const Batch& batch : full_block.batches) stored.batch_locations.push_back(append_batch(batch));
-      commit.blocks.push_back({std::move(stored), header, invalid_signature_indexes});
+    for (const auto& [committed, results] : blocks) {
+      BlockRecord stored{committed.full_block.block};
+      for (const Batch& batch : committed.full_block.batches) stored.batch_locations.push_back(append_batch(batch));
+      commit.blocks.push_back({std::move(stored), committed.header, committed.invalid_signature_indexes});
     }
-    return append_commit(commit);
+    append_commit(commit);
+  } else if (append_archived_run(blocks, certificate)) {
+    return;
   }
-  ArchivedCommit commit{.parent_height = blocks.front().full_block.block->parent_height,
+  for (const ExecutedBlock& block : blocks) {
+    if (block.results) append_results(block);
+  }
+}
+
+bool SegmentWriter::append_archived_run(std::span<const ExecutedBlock> blocks, const QuorumCertificate& certificate) {
+  const ArchivedRun run = encode_run(catalog_->get_directory().chain_id, blocks);
+  ArchivedCommit commit{.parent_height = get_heights(blocks).after,
                         .proof = {.certificate = certificate},
-                        .blocks = records_.append_record(compress_blocks(blocks))};
-  for (const CommittedBlock& block : blocks) {
-    commit.proof.headers.push_back(block.header);
-    commit.payload_bytes += block.full_block.block->get_payload_bytes();
+                        .blocks = records_.append_record(run)};
+  for (const auto& [committed, results] : blocks) {
+    commit.proof.headers.push_back(committed.header);
+    commit.payload_bytes += committed.full_block.block->get_payload_bytes();
   }
   commit.proof.headers.pop_back();
   unpublished_entries_.push_back(make_index_entry(commit, number_, records_.append_record(commit)));
+  const bool has_results = run.results.heights != HeightRange{};
+  if (has_results) unpublished_entries_.push_back(make_index_entry(run.results, number_, commit.blocks));
+  return has_results;
 }
 
 void SegmentWriter::append_results(const ExecutedBlock& block) {
@@ -64,9 +77,10 @@ Result<void> SegmentWriter::sync_and_publish() {
 }
 
 void SegmentWriter::publish_entries() {
-  catalog_->add_entries(number_, unpublished_entries_, get_size());
+  if (published_size_ == get_size()) return;
+  published_size_ = get_size();
   entry_count_ += unpublished_entries_.size();
-  unpublished_entries_.clear();
+  catalog_->add_entries(number_, std::exchange(unpublished_entries_, {}), published_size_);
 }
 
 }  // namespace furrow::storage

@@ -1,5 +1,8 @@
 #include "storage/snapshot_file.h"
 
+#include "messages/committed_state.h"
+#include "storage/compression.h"
+
 namespace furrow::storage {
 
 Result<SnapshotFileReader> SnapshotFileReader::open(const DataDirectory& directory) {
@@ -13,11 +16,20 @@ Result<SnapshotFileReader> SnapshotFileReader::open(const DataDirectory& directo
 }
 
 Result<Bytes> SnapshotFileReader::read_next_chunk() {
-  auto chunk = reader_.read_next_record<SnapshotChunk>(offset_);
+  auto chunk = read_chunk_record();
   if (!chunk) return chunk.error();
   ++next_index_;
   if (is_finished()) reader_.get_file().evict_from_page_cache(0, offset_);
-  return std::move(chunk->bytes);
+  return chunk;
+}
+
+Result<Bytes> SnapshotFileReader::read_chunk_record() {
+  if (reader_.has_record<SnapshotChunk>(offset_)) {
+    auto chunk = reader_.read_next_record<SnapshotChunk>(offset_);
+    return chunk ? Result<Bytes>{std::move(chunk->bytes)} : chunk.error();
+  }
+  const auto chunk = reader_.read_next_record<CompressedSnapshotChunk>(offset_);
+  return chunk ? decompress_bytes(chunk->zstd_frame, kMaxSnapshotPieceBytes) : chunk.error();
 }
 
 }  // namespace furrow::storage

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/catalog.h"
+#include "storage/data_directory.h"
 
 namespace furrow::storage {
 
@@ -21,6 +21,7 @@ class SnapshotFileReader {
  private:
   SnapshotFileReader(RecordReader reader, SnapshotHeader header, std::uint64_t first_chunk_offset)
       : reader_{std::move(reader)}, header_{std::move(header)}, first_chunk_offset_{first_chunk_offset} {}
+  [[nodiscard]] Result<Bytes> read_chunk_record();
 
   RecordReader reader_;
   SnapshotHeader header_;

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "storage/options.h"
 #include "storage/segment_writer.h"
+#include "storage/spare_segment.h"
 
 namespace furrow::storage {
 
-// Decides when a zeroed spare segment is prepared for the log, and how large. The sizes double after a start, so that a
+// Decides when a spare segment is prepared for the log, and how large. The sizes double after a start, so that a
 // node that logs little takes little space.
 class SpareSchedule {
  public:
@@ -13,18 +13,17 @@ class SpareSchedule {
 
   // Call it about once a second. The caller sends the result to the snapshot writer.
   [[nodiscard]] std::optional<PrepareSpareSegment> plan_spare(const SegmentWriter& log, MonotonicTime now) {
-    const std::uint64_t logged_bytes = log.get_size() - (log.get_number() == sampled_segment_ ? sampled_size_ : 0);
+    const std::uint64_t logged_bytes = replaced_bytes_ + log.get_size() - sampled_bytes_;
     const Duration elapsed = std::max<Duration>(now - sample_time_, std::chrono::seconds{1});
     const std::uint64_t bytes_per_s = logged_bytes * Duration::period::den / elapsed.count();
-    sampled_segment_ = log.get_number();
-    sampled_size_ = log.get_size();
+    sampled_bytes_ += logged_bytes;
     sample_time_ = now;
     const std::uint64_t planned_bytes =
-        std::min(options_.segment_bytes, std::max(log.get_zeroed_size(), kFirstSegmentBytes));
+        std::min(get_max_spare_bytes(options_), std::max(log.get_allocated_size(), kFirstSegmentBytes));
     if (spare_bytes_ != 0 || bytes_per_s >= options_.max_prezeroed_bytes_per_s || !log.is_half_full(planned_bytes)) {
       return std::nullopt;
     }
-    spare_bytes_ = std::min(options_.segment_bytes, kLeadFactor * log.get_size());
+    spare_bytes_ = std::min(get_max_spare_bytes(options_), kLeadFactor * log.get_size());
     return PrepareSpareSegment{spare_bytes_, std::max(kMinZeroingBytesPerSecond, kLeadFactor * bytes_per_s)};
   }
 
@@ -35,11 +34,12 @@ class SpareSchedule {
 
   // Whether the log would append although a spare is ready.
   [[nodiscard]] bool should_replace(const SegmentWriter& log) const {
-    return is_ready_ && log.get_size() >= log.get_zeroed_size();
+    return is_ready_ && log.get_size() >= log.get_allocated_size();
   }
 
-  // Returns whether a spare is ready, which the caller must then use.
-  [[nodiscard]] bool take_spare() {
+  // Call it whenever `log` is replaced. Returns whether a spare is ready, which the caller must then use.
+  [[nodiscard]] bool take_spare(const SegmentWriter& log) {
+    replaced_bytes_ += log.get_size();
     if (!is_ready_) return false;
     finish_spare({.is_ready = false});
     return true;
@@ -54,8 +54,8 @@ class SpareSchedule {
   Options options_;
   std::uint64_t spare_bytes_ = 0;  // Of the spare that is ready or being written.
   bool is_ready_ = false;
-  SegmentNumber sampled_segment_ = 0;
-  std::uint64_t sampled_size_ = 0;
+  std::uint64_t replaced_bytes_ = 0;
+  std::uint64_t sampled_bytes_ = 0;  // All that was logged up to sample_time_.
   MonotonicTime sample_time_;
 };
 

@@ -1,13 +1,26 @@
 #include "storage/spare_segment.h"
 
 #include "storage/file_names.h"
+#include "storage/record_file.h"
 
 namespace furrow::storage {
 
 Result<SpareSegmentWriter> SpareSegmentWriter::create(FileSystem& file_system, PrepareSpareSegment request) {
-  auto file = file_system.create_file(kSpareSegmentFileName);
-  if (!file) return file.error();
-  return SpareSegmentWriter{std::move(*file), request};
+  auto file = file_system.open_file(kRecycledSegmentFileName);
+  if (!file) {
+    file = file_system.create_file(kSpareSegmentFileName);
+    if (!file) return file.error();
+    return SpareSegmentWriter{std::move(*file), request, 0};
+  }
+  // After a power loss, the old name must not return with new content, nor the old header under a new name.
+  FURROW_RETURN_IF_ERROR(file_system.rename_file(kRecycledSegmentFileName, kSpareSegmentFileName));
+  FURROW_RETURN_IF_ERROR(file_system.sync_directory());
+  const Bytes zeros(kFirstRecordOffset);
+  FURROW_RETURN_IF_ERROR((*file)->write_at(0, std::array{ByteView{zeros}}));
+  const auto size = (*file)->get_size();
+  if (!size) return size.error();
+  if (*size > request.size_bytes) FURROW_RETURN_IF_ERROR((*file)->truncate(request.size_bytes));
+  return SpareSegmentWriter{std::move(*file), request, std::min(*size, request.size_bytes)};
 }
 
 Result<bool> SpareSegmentWriter::run_step(MonotonicTime now) {

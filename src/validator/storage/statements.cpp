@@ -19,11 +19,12 @@ Result<std::map<SegmentNumber, StatementSource>> list_sources(Catalog& catalog) 
     const auto reader = catalog.open_segment(number);
     const auto scan = reader ? reader->scan_records() : reader.error();
     if (!scan) return scan.error();
-    const auto record = std::ranges::find(scan->records, kRecordType<ArchivedStatements>, &ScannedRecord::type);
-    if (record == scan->records.end()) continue;
-    const auto archived = reader->read_record<ArchivedStatements>(record->location);
-    if (!archived) return archived.error();
-    sources[archived->log_segment] = {number, record->location};
+    for (const auto& [type, location] : scan->records) {
+      if (type != kRecordType<ArchivedStatements>) continue;
+      const auto archived = reader->read_record<ArchivedStatements>(location);
+      if (!archived) return archived.error();
+      sources[archived->log_segment] = {number, location};
+    }
   }
   return sources;
 }

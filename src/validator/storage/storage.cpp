@@ -11,13 +11,13 @@ Result<StorageComponents> open_storage(const ComponentContext& context, std::sha
                                        const Options& options) {
   FURROW_RETURN_IF_ERROR(file_system->lock_directory());
   const DataDirectory directory{std::move(file_system), context.chain.get_id(), context.random_seed};
-  const auto recovered = recover_directory(directory, RecoveryMode::repair);
+  auto recovered = recover_directory(directory, RecoveryMode::repair);
   if (!recovered) return recovered.error();
   FURROW_RETURN_IF_ERROR(prune_full_disk(*recovered, options));
   auto log_writer = make_log_writer(context, options, *recovered);
   if (!log_writer) return log_writer.error();
   return StorageComponents{std::move(*log_writer), make_history_reader(context, options, *recovered),
-                           make_snapshot_writer(context, options, recovered->history)};
+                           make_snapshot_writer(context, options, *recovered)};
 }
 
 }  // namespace furrow::storage

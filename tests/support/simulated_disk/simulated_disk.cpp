@@ -64,13 +64,15 @@ class SimulatedDisk::OpenFile final : public storage::File {
     const std::uint64_t free_bytes = disk_.capacity_bytes_ - std::min(disk_.capacity_bytes_, disk_.get_used_bytes());
     const std::size_t size = inode_->visible.size();
     FURROW_ASSERT(offset <= size, "offset={} size={}", offset, size);
-    const ByteView overwritten = ByteView{inode_->visible}.subspan(offset, std::min(bytes.size(), size - offset));
-    FURROW_ASSERT(std::ranges::count(overwritten, 0) == std::ssize(overwritten), "offset {} holds data", offset);
-    const bool is_full = bytes.size() > overwritten.size() + free_bytes;
-    if (is_full) bytes.resize(overwritten.size() + free_bytes);
+    const bool is_full = offset + bytes.size() > size + free_bytes;
+    if (is_full) bytes.resize(size + free_bytes - offset);
     auto issued = disk_.issue_operation(generation_, false, [inode = inode_, offset, bytes] {
-      if (offset < inode->synced_size) inode->zeroed_size = std::max(inode->zeroed_size, inode->synced_size);
+      if (offset < inode->synced_size) inode->allocated_size = std::max(inode->allocated_size, inode->synced_size);
       inode->synced_size = std::min(inode->synced_size, offset);
+      const ByteView overwritten =
+          ByteView{inode->written}.subspan(offset, std::min(bytes.size(), inode->written.size() - offset));
+      if (!overwritten.empty())
+        inode->overwritten_ranges.emplace_back(offset, Bytes{overwritten.begin(), overwritten.end()});
       overwrite_bytes(inode->written, offset, bytes);
     });
     if (!issued) return issued;
@@ -88,7 +90,7 @@ class SimulatedDisk::OpenFile final : public storage::File {
         }
         inode->synced_size = size;
       }
-      inode->zeroed_size = std::min(inode->zeroed_size, size);
+      inode->allocated_size = std::min(inode->allocated_size, size);
       inode->written.resize(size);
     });
     if (!issued) return issued;
@@ -102,6 +104,7 @@ class SimulatedDisk::OpenFile final : public storage::File {
     auto issued = disk_.issue_operation(generation_, true, [inode = inode_] {
       inode->synced_size = inode->written.size();
       inode->content_before_truncation.reset();
+      inode->overwritten_ranges.clear();
     });
     if (generation_ != disk_.generation_) return issued;
     const std::pair dirty_range{inode_->clean_size, inode_->visible.size()};
@@ -181,6 +184,8 @@ class SimulatedDisk::Handle final : public storage::FileSystem {
   Result<std::uint64_t> get_free_bytes() const override {
     return disk_.capacity_bytes_ - std::min(disk_.capacity_bytes_, disk_.get_used_bytes());
   }
+
+  std::uint64_t measure_subdirectory(const std::string& /*name*/) const override { return disk_.subdirectory_bytes_; }
 
  private:
   SimulatedDisk& disk_;
@@ -284,13 +289,21 @@ void SimulatedDisk::drop_unsynced_data(Inode& inode) {
     inode.synced_size = inode.written.size();
   }
   Bytes& content = inode.written;
+  Bytes previous = content;
+  for (const auto& [offset, bytes] : inode.overwritten_ranges | std::views::reverse)
+    overwrite_bytes(previous, offset, bytes);
+  fill_with_zeros(previous, inode.allocated_size, previous.size());
+  const auto undo_writes = [&](std::size_t begin, std::size_t end) {
+    std::copy(previous.begin() + begin, previous.begin() + end, content.begin() + begin);
+  };
   const std::size_t torn_size = random_.draw_between(inode.synced_size, content.size());
-  content.resize(random_.draw_one_of({inode.synced_size, torn_size, content.size()}));
-  content.resize(std::max(content.size(), inode.zeroed_size));
+  const std::size_t kept_size = random_.draw_one_of({inode.synced_size, torn_size, content.size()});
+  undo_writes(kept_size, content.size());
+  content.resize(std::max(kept_size, inode.allocated_size));
   if (random_.draw_chance(50)) return;
-  for (std::size_t begin = inode.synced_size; begin < content.size();) {
-    const std::size_t end = std::min(content.size(), (begin / kSectorSize + 1) * kSectorSize);
-    if (random_.draw_chance(50)) fill_with_zeros(content, begin, end);
+  for (std::size_t begin = inode.synced_size; begin < kept_size;) {
+    const std::size_t end = std::min(kept_size, (begin / kSectorSize + 1) * kSectorSize);
+    if (random_.draw_chance(50)) undo_writes(begin, end);
     begin = end;
   }
 }

@@ -42,6 +42,7 @@ class SimulatedDisk {
   // A write that would exceed the capacity writes a prefix and fails.
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   [[nodiscard]] std::uint64_t get_used_bytes() const;
+  void set_subdirectory_bytes(std::uint64_t size_bytes) { subdirectory_bytes_ = size_bytes; }
 
   // Ends the process. Unsynced data stays readable, and a later power loss can still drop it.
   void crash_process();
@@ -63,8 +64,10 @@ class SimulatedDisk {
     Bytes visible;
     Bytes written;  // After the completed operations.
     std::size_t synced_size = 0;
-    // The synced size of the file, if zeros at its end are being overwritten.
-    std::size_t zeroed_size = 0;
+    // The synced size of the file, if its end is being overwritten.
+    std::size_t allocated_size = 0;
+    // The offset and the previous content of each overwrite since the last sync.
+    std::vector<std::pair<std::size_t, Bytes>> overwritten_ranges;
     // The synced content, if a truncation that cut into it has not been synced.
     std::optional<Bytes> content_before_truncation;
     // The bytes of `visible` from this offset on are dirty in the page cache.
@@ -97,6 +100,7 @@ class SimulatedDisk {
   std::uint64_t operation_count_ = 0;
   std::uint64_t first_failing_operation_ = std::numeric_limits<std::uint64_t>::max();
   std::uint64_t capacity_bytes_ = std::uint64_t{1} << 40U;
+  std::uint64_t subdirectory_bytes_ = 0;
   const Handle* lock_holder_ = nullptr;
 };
 

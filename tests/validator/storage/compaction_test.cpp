@@ -56,6 +56,7 @@ TEST_F(CompactionTest, EveryBlockResultProofAndVoteIsKept) {
   restart_node();
   store_and_compact(chain.commits);
   EXPECT_THAT(list_file_names(disk.copy_image(), ".log"), SizeIs(2));
+  EXPECT_THAT(list_file_names(disk.copy_image(), ".results"), SizeIs(2));
   for (int restart = 0; restart < 2; ++restart, disk.lose_power(), restart_node()) {
     for (const StoreCommit& commit : chain.commits) node->process_message<StorageInput>(commit);
     EXPECT_EQ(find_difference(chain.list_blocks()), "");
@@ -94,6 +95,70 @@ TEST_F(CompactionTest, PowerLossAtEveryOperationLosesNoBlockOrVote) {
   EXPECT_THAT(list_file_names(disk.copy_image(), ".archive"), Not(IsEmpty()));
 }
 
+TEST_F(CompactionTest, RecycledSegmentNeverShowsItsOldRecords) {
+  options.storage.segment_bytes = 12'000;
+  chain.append_commits(70, {});
+  restart_node();
+  std::size_t count = 0;
+  const auto has_recycled_file = [&] { return disk.copy_image().contains(kRecycledSegmentFileName); };
+  while (!has_recycled_file()) store_commits(std::span{chain.commits}.subspan(count++, 1));
+  for (std::uint64_t operation_count = 0; operation_count < 250; ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    restart_from_image({});
+    for (std::size_t index = 0; index < chain.commits.size() && !node->stop_error; ++index) {
+      if (index == count) disk.fail_operations_from(disk.get_operation_count() + operation_count);
+      store_commits(std::span{chain.commits}.subspan(index, 1));
+    }
+    const std::uint64_t answered_height = node->list_messages<ConsensusInput, SafetyPersisted>().back().sequence;
+    disk.lose_power();
+    restart_node();
+    const Height voted_height = get_loaded_safety().record.value().last_voted_height;
+    ASSERT_GE(voted_height.value, answered_height);
+    ASSERT_GE(get_stored_height() + 1, voted_height);
+    ASSERT_EQ(list_voted_heights(), list_block_heights(voted_height));
+  }
+}
+
+class OpenArchiveTest : public CompactionTest {
+ protected:
+  OpenArchiveTest() {
+    options.storage.segment_bytes = 64'000;
+    options.storage.snapshot_interval_blocks = 10;
+    chain.append_commits(160, {});
+  }
+};
+
+TEST_F(OpenArchiveTest, TakesSeveralLogSegmentsAndIsNotScannedAtAStart) {
+  restart_node();
+  store_and_compact(chain.commits);
+  chain.append_commits(60, {});
+  store_and_compact(std::span{chain.commits}.last(60));
+  auto image = disk.copy_image();
+  const std::string name = list_file_names(image, ".archive").back();
+  ASSERT_LT(image.at(name).size(), options.storage.segment_bytes);
+  image.at(name).resize(image.at(name).size() + 100, 1);  // As an interrupted compaction does.
+  restart_from_image(image);
+  const auto archive = open_read_only().history->get_catalog().list_segments_with(EntryKind::commit, {{0}, {1}}).at(0);
+  EXPECT_GT(archive.summary.last_height, Height{90});
+  EXPECT_EQ(disk.copy_image().at(name), image.at(name));
+  EXPECT_EQ(find_difference(chain.list_blocks()), "");
+  EXPECT_EQ(list_voted_heights(), list_block_heights(chain.get_height()));
+  EXPECT_THAT(inspect::verify_directory(chain.network.chain, open_read_only(), Height{1}).damage, IsEmpty());
+}
+
+TEST_F(OpenArchiveTest, IsPrunedBeforeAnyLaterSegment) {
+  options.storage.retention_bytes = 120'000;
+  restart_node();
+  for (const StoreCommit& commit : chain.commits) {
+    store_commits({&commit, 1});
+    Catalog& catalog = dynamic_cast<const History&>(*node->get_history()).get_catalog();
+    ASSERT_THAT(catalog.get_ranges(EntryKind::commit), SizeIs(1));
+    ASSERT_THAT(catalog.get_ranges(EntryKind::results), SizeIs(1));
+  }
+  EXPECT_GT(node->metrics.get_counter("storage_compacted_bytes_total", "").get(), 0);
+  EXPECT_FALSE(node->get_history()->read_block({1}));
+}
+
 TEST_F(CompactionTest, UnlistedBatchesAreDroppedAndLargeBlocksAreKept) {
   constexpr std::size_t kUnlistedBytes = 250'000;
   chain.append_commit({.batch_count = 6, .padding_bytes = 200'000});
@@ -107,7 +172,7 @@ TEST_F(CompactionTest, UnlistedBatchesAreDroppedAndLargeBlocksAreKept) {
 
 TEST_F(CompactionTest, SegmentsOfLargeBlocksAreNotRewritten) {
   options.storage.segment_bytes = 1'500'000;
-  chain.append_commits(60, {.padding_bytes = 50'000});
+  chain.append_commits(10, {.batch_count = 4, .padding_bytes = 200'000});
   restart_node();
   store_and_compact(chain.commits);
   EXPECT_GT(list_file_names(disk.copy_image(), ".log").size(), 3U);

@@ -153,7 +153,7 @@ void read_directory(const FuzzedFiles& files) {
   for (Height height; height <= chain.get_height(); height = height + 1) {
     static_cast<void>(node.get_history()->read_header(height));
     static_cast<void>(node.get_history()->read_results(height));
-    static_cast<void>(node.get_history()->find_height_at_time(TestChain::kStartTimeMs + 250 * height.value));
+    static_cast<void>(node.get_history()->find_heights_at_time(TestChain::kStartTimeMs + 250 * height.value));
   }
 }
 

@@ -48,6 +48,17 @@ TEST_F(RetentionTest, ByteLimitBoundsTheHistory) {
   EXPECT_EQ(find_missing_history(), std::nullopt);
 }
 
+TEST_F(RetentionTest, ByteLimitIncludesTheHistoryIndex) {
+  options.storage.retention_bytes = 60'000;
+  disk.set_subdirectory_bytes(20'000);
+  restart_node();
+  store_commits(chain.commits);
+  node->run_for(3s);
+  EXPECT_LE(node->metrics.get_gauge("storage_history_bytes", "").get(), 40'000);
+  EXPECT_EQ(find_difference(list_last_blocks(15)), "");
+  EXPECT_EQ(find_missing_history(), std::nullopt);
+}
+
 TEST_F(RetentionTest, BlocksAboveTheSnapshotAreKeptBeyondTheLimit) {
   options.storage.retention_bytes = 1;
   options.storage.snapshot_interval_blocks = 110;
@@ -122,6 +133,23 @@ TEST_F(RetentionTest, RestartWithALimitPrunesADiskWithoutAFreeByte) {
   store_commits(std::span{chain.commits}.last(5));
   ASSERT_FALSE(node->stop_error) << node->stop_error->message;
   EXPECT_EQ(find_difference(list_last_blocks(15)), "");
+}
+
+TEST_F(RetentionTest, DiskThatFilledBeforeItsFirstSnapshotRecoversOnlyWithALowEnoughLimit) {
+  options.storage.min_free_bytes = 2 * kMebibyte;
+  options.storage.snapshot_interval_blocks = 1000;
+  restart_node();
+  store_commits(chain.commits);
+  const auto image = disk.copy_image();
+  ASSERT_FALSE(image.contains("snapshot"));
+  disk.set_capacity(disk.get_used_bytes() + options.storage.min_free_bytes - 10'000);
+  for (const bool is_limit_low : {true, false}) {
+    options.storage.retention_bytes = is_limit_low ? 20'000 : kMebibyte;
+    restart_from_image(image);
+    for (const StoreCommit& commit : chain.commits) node->process_message<StorageInput>(commit);
+    node->run_for(10s);
+    EXPECT_EQ(node->stop_error.has_value(), !is_limit_low);
+  }
 }
 
 TEST_F(RetentionTest, FullDiskWithADamagedSnapshotIsNotPruned) {

@@ -312,12 +312,26 @@ TEST_F(CatchUpTest, DamagedLogIsRepairedByDownloadingTheGapOnly) {
 }
 
 TEST_F(CatchUpTest, DamageBelowTheSnapshotIsRepairedByBackfill) {
-  options.storage = {.segment_bytes = 4000, .snapshot_interval_blocks = 2};
+  options.storage = {.segment_bytes = 4000, .snapshot_interval_blocks = 2, .min_compaction_gain_percent = 100};
   chain.append_commits(60, {});
   connect_and_catch_up();
   run_for(1s);
   restart_with_flipped_bit(encode(chain.commits[3].blocks[0].results->pages));
   run_for(5s);
+  EXPECT_EQ(find_difference(), "");
+}
+
+TEST_F(CatchUpTest, DamagedArchiveIsRepairedByBackfill) {
+  options.storage = {.segment_bytes = 4000, .snapshot_interval_blocks = 2};
+  options.sync.window_bytes = 1;
+  chain.append_commits(90, {});
+  connect_and_catch_up();
+  run_for(2s);
+  const auto image = disk.copy_image();
+  const auto archives = list_file_names(image, ".archive");
+  restart_with_flipped_bit(ByteView{image.at(archives.at(0))}.subspan(500, 100));
+  run_for(5s);
+  EXPECT_GT(count_requests<ResultsRequest>(), 0U);
   EXPECT_EQ(find_difference(), "");
 }
 
