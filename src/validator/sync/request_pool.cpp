@@ -25,14 +25,15 @@ RequestPool::RequestPool(const ComponentContext& context, SyncRequestId first_re
                                                     "Sync requests that a peer did not answer in time.")},
       generator_{context.random_seed + first_request_id},
       next_request_id_{first_request_id},
-      peers_(context.chain.get_validator_count()) {}
+      peers_(context.chain.get_validator_count()),
+      congestion_peer_count_{std::min(kCongestionPeerCount, context.chain.get_max_faulty_count() + 1)} {}
 
 bool RequestPool::is_link_congested() const {
   std::set<PeerIndex> late_peers;
   for (const auto& [request_id, request] : requests_) {
     if (is_bulk_request(request.body) && request.send_time > answered_send_time_) late_peers.insert(request.peer);
   }
-  return late_peers.size() >= kCongestionPeerCount;
+  return late_peers.size() >= congestion_peer_count_;
 }
 
 void RequestPool::expire_requests(NextDeadline& deadline) {

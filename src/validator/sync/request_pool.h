@@ -38,9 +38,9 @@ class RequestPool {
   static constexpr std::size_t kMaxAwaitedRequests = 16;
   static constexpr std::size_t kMaxRequestsPerPeer = 4;
   static constexpr Duration kTargetResponseTime = std::chrono::seconds{1};
-  // If this many random peers are all late, the cause is the node's own link, and repeating their requests would only
-  // slow it further. With a third of the peers silent, that conclusion is wrong once in 6,561 times.
-  static constexpr std::size_t kCongestionPeerCount = 8;
+  // If this many random peers are all late, or more than can be faulty, the cause is the node's own link, and repeating
+  // their requests would only slow it further. With a third of the peers silent, that is wrong once in 729 times.
+  static constexpr std::size_t kCongestionPeerCount = kInitialAwaitedRequests;
   // A later response is ignored.
   static constexpr Duration kResponseTimeout = 2 * ResponseTimer::kMaxTimeout;
   // For this long after an overdue request or an oversized response, a peer is used only if no other one can be.
@@ -109,6 +109,7 @@ class RequestPool {
   Requests requests_;
   std::size_t awaited_count_ = 0;
   std::vector<Peer> peers_;
+  std::size_t congestion_peer_count_;
   std::array<ResponseTimer, std::variant_size_v<SyncRequestBody>> timers_;
   std::size_t max_awaited_count_ = kInitialAwaitedRequests;
   // Of the answered requests for bulk data, when the latest was sent.

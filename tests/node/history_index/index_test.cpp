@@ -146,7 +146,8 @@ TEST_F(IndexTest, KeepsItsFilesAcrossARestart) {
 TEST_F(IndexTest, WritesTheSameFileAsTheFirstReleaseWithAnIndex) {
   commit_blocks(16);
   const auto [name, content] = *disk.copy_image().begin();
-  EXPECT_EQ(fmt::format("{} {}", name, crypto::compute_sha256(content)), "000000000001-000000000020-1.run 40a615b5a699072be1a74cc5f0bbad51e18095ab4ee70f04679fbe568afc8482");
+  EXPECT_EQ(fmt::format("{} {}", name, crypto::compute_sha256(content)),
+            "000000000001-000000000020-1.run 40a615b5a699072be1a74cc5f0bbad51e18095ab4ee70f04679fbe568afc8482");
 }
 
 TEST_F(IndexTest, MissesNoBlockAfterAPowerLossOrCrashAtAnyWrite) {
