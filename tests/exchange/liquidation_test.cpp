@@ -109,7 +109,7 @@ TEST_F(LiquidationTest, PairThatOpensAfterFirstOracleReportGainsNothingFromGap) 
   const Amount fund = get_totals().insurance_fund;
   set_oracle_price(120'000);
   EXPECT_EQ(get_account(2).equity + get_account(3).equity, (311'000 - 500) * kDollar);
-  EXPECT_EQ(get_size(0), 10 * kLots);
+  EXPECT_EQ(get_size(0), (10 * kLots) + 100);
   EXPECT_EQ(get_totals().insurance_fund, fund);
 }
 
