@@ -1,5 +1,7 @@
 # One adversary in the simulator
 
+Status: partly superseded by [strict-simulator-checks](strict-simulator-checks.md).
+
 ## Problem
 
 Commit `a11e3c2` passed 100,000 seeds. Yet 33 colluding validators stopped a real wide-area cluster for as long as they stayed, and

@@ -1,5 +1,7 @@
 # Three-chain against two-chain commits
 
+Status: current.
+
 Timeouts sign the height of their sender's highest QC, and a proposal after a TC must extend the highest of those. That was
 added for liveness, so that a faulty validator cannot pass a TC to the next leader without the QC that goes with it. It is also
 all that Jolteon's two-chain rule needs, so the two rules differ in one function, `find_block_to_commit`, and the simulator runs both.

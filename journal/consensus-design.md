@@ -1,5 +1,7 @@
 # Consensus: decisions beyond the textbook rules
 
+Status: partly superseded by [view-change](view-change.md).
+
 | Problem | Options | Choice |
 |---|---|---|
 | The leader must persist before it proposes, and that fsync lands on top of the batches that were sealed just in time | Persist the block, then send; or persist a reservation of the height when it opens, and sign once in memory | The reservation. It is as safe, because a restart forfeits the height, and it takes the fsync off the path. The signed proposal is logged afterwards for audits. Its gain was not measured alone; an fsync takes 1 to 3 ms here. |

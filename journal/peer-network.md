@@ -1,5 +1,7 @@
 # The peer network
 
+Status: current.
+
 ## Problem
 
 100 validators on one 32-core machine have 9,900 connections and a third of a core each for everything. The same code

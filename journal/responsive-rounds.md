@@ -1,5 +1,7 @@
 # Responsive rounds
 
+Status: partly superseded by [hand-over](hand-over.md).
+
 All runs had 100 validators on 34 eight-core machines, 2 million resting orders and 20,000 orders/s. Pairs are p50 / p99 in ms.
 
 ## Against a11e3c2

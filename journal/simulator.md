@@ -1,5 +1,7 @@
 # The simulator
 
+Status: partly superseded by [adversary](adversary.md).
+
 ## Problem
 
 The promises concern power loss, stale disks and lying validators at once. Real processes reach one such interleaving in

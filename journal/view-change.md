@@ -1,5 +1,7 @@
 # Changing leaders when every honest vote is needed
 
+Status: current.
+
 ## Problem
 
 On four sites with round trips of 70 to 215 ms, 33 validators that withheld their votes and certificates stopped all commits. The

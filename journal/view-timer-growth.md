@@ -1,5 +1,7 @@
 # Keeping a grown view timeout
 
+Status: superseded by [view-change](view-change.md).
+
 ## Problem
 
 A fault run with 100 validators, 10 of them lying, on a 32-core machine at a load average near 400 committed only twice in

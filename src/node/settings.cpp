@@ -54,6 +54,8 @@ std::vector<Setting> list_network_settings(NodeConfig& config) {
       {"network.socket_buffer_bytes", IntegerReference{&network.socket_buffer_bytes, 0, 64 * kMebibyte},
        "The send and receive buffers of each peer socket, if the kernel permits that size. 0 leaves them to the "
        "kernel."},
+      {"network.request_hold_us", IntegerReference{&network.request_hold_us, 0, 20'000},
+       "How long requests for the leader wait to share the packet of this validator's vote."},
       {"network.use_cubic", &network.use_cubic,
        "false leaves the peer sockets' congestion control to the system default."},
   };

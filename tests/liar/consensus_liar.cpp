@@ -63,7 +63,9 @@ bool ConsensusLiar::abuse_hand_over(const Proposal& proposal) {
   const bool is_successor = context_.chain.get_term(parent.height) == context_.chain.get_term(block.height) &&
                             schedule_.is_term_handed_over(parent);
   if (is_successor || (fork_ && fork_->tip.block->successor && fork_->tip.block->height == block.height)) return true;
-  if (std::exchange(hand_over_height_, block.height) == block.height) return false;
+  if (std::exchange(hand_over_height_, block.height) == block.height ||
+      !context_.should_lie(Behavior::false_hand_overs))
+    return false;
   Peers peers = context_.list_other_validators();
   block.successor = context_.random.draw_element(peers);
   if (!schedule_.may_hand_over(block.height, parent, *block.successor)) return false;

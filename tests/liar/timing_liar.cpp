@@ -11,9 +11,17 @@ const Certificates* find_certificates(const PeerMessage& message) {
 
 void TimingLiar::observe_envelope(const Envelope& envelope) {
   if (const auto* status = std::get_if<ConsensusStatus>(std::get_if<GatewayInput>(&envelope))) leader_ = status->leader;
+  const auto* proposed = std::get_if<BlockProposed>(std::get_if<GatewayInput>(&envelope));
+  if (proposed != nullptr && late_certificate_ && proposed->block->proposer != context_.self &&
+      proposed->block->height > late_certificate_->height)
+    reveal_certificate();
+  if (const auto* persist = std::get_if<PersistSafety>(std::get_if<StorageInput>(&envelope));
+      persist != nullptr && persist->record.statement) {
+    if (const auto* vote = std::get_if<Vote>(&*persist->record.statement))
+      observe_own_vote(vote->data, persist->record.certificates);
+  }
   const auto* received = std::get_if<FromPeer<ConsensusPeerMessage>>(std::get_if<ConsensusInput>(&envelope));
   if (received == nullptr) return;
-  if (const auto* proposal = std::get_if<Proposal>(&received->message)) observe_proposal(*proposal);
   if (const auto* timeout = std::get_if<Timeout>(&received->message)) observe_timeout(received->peer, *timeout);
   const auto* suspicion = std::get_if<Suspicion>(&received->message);
   if (suspicion != nullptr && suspicion->height == held_height_ && !context_.is_accomplice(received->peer))
@@ -51,18 +59,17 @@ void TimingLiar::start_own_term(Height first_height) {
                        .is_revealed_after_proposal = context_.random.draw_chance(25)};
 }
 
-void TimingLiar::observe_proposal(const Proposal& proposal) {
-  if (late_certificate_ && proposal.block->height > late_certificate_->height) reveal_certificate();
-  if (context_.is_accomplice(proposal.block->proposer) || !context_.should_lie(Behavior::false_timeouts)) return;
+void TimingLiar::observe_own_vote(const VoteData& data, const Certificates& certificates) {
+  if (context_.is_accomplice(data.proposer) || !context_.should_lie(Behavior::false_timeouts)) return;
   // Accomplices are left out, because their honest consensus components would count these messages.
   Peers peers = context_.list_other_validators();
   std::erase_if(peers, [&](PeerIndex peer) { return context_.is_accomplice(peer); });
-  const Height next_height = proposal.block->height + 1;
-  const Term term = context_.chain.get_term(proposal.block->height);
+  const Height next_height = data.height + 1;
+  const Term term = context_.chain.get_term(data.height);
   if (context_.chain.get_term(next_height) > term) context_.outbox.send_to_peers(peers, Suspicion{next_height});
   if (false_timeout_term_ >= term) return;
   false_timeout_term_ = term;
-  Timeout timeout{term, proposal.certificates};
+  Timeout timeout{term, certificates};
   context_.sign_timeout(timeout);
   context_.outbox.send_to_peers(peers, std::move(timeout));
 }

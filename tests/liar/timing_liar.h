@@ -30,7 +30,7 @@ class TimingLiar {
   };
 
   void start_own_term(Height first_height);
-  void observe_proposal(const Proposal& proposal);
+  void observe_own_vote(const VoteData& data, const Certificates& certificates);
   void observe_timeout(PeerIndex signer, const Timeout& timeout);
   void reveal_certificate();
   void release_proposal();

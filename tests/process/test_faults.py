@@ -49,10 +49,11 @@ def try_kill_leader_with_full_pipeline(localnet: Localnet) -> Validator | None:
     return None
 
 
+@pytest.mark.parametrize("pacing_options", [(), ("--min-block-interval-ms", 50)], ids=["default", "fixed_cadence"])
 def test_leader_killed_with_three_blocks_in_flight_leaves_state_equal_to_replay(
-    start_localnet: Callable[..., Localnet],
+    start_localnet: Callable[..., Localnet], pacing_options: tuple[object, ...]
 ) -> None:
-    localnet = start_localnet("--min-block-interval-ms", 50, block_interval_ms=50)
+    localnet = start_localnet(*pacing_options, block_interval_ms=50)
     load = BackgroundLoad(localnet)
     leader = wait_until(lambda: try_kill_leader_with_full_pipeline(localnet), "the third block in flight is discarded")
     survivors = localnet.list_running_validators()

@@ -36,6 +36,10 @@ CostModel::Nanoseconds CostModel::compute_cost(const Envelope& envelope, std::si
   if (const auto* received = find_message<AuthenticatorInput, FromPeer<ConsensusPeerMessage>>(envelope)) {
     return message_cost + signature_cost * count_signatures(received->message);
   }
+  if (const auto* received = find_message<ConsensusInput, FromPeer<ConsensusPeerMessage>>(envelope);
+      received != nullptr && std::holds_alternative<Proposal>(received->message)) {
+    return message_cost + signature_cost * count_signatures(received->message);
+  }
   Nanoseconds request_cost{};
   if (const auto* job = find_message<BatchCheckerInput, BatchCheckJob>(envelope)) {
     request_cost = signature_cost * count_signatures(*job) / kBatchCheckerThreadCount;

@@ -78,7 +78,7 @@ TEST_P(RecoveryTest, OrdersCommitOnceAForwardStepOfAllClocksIsUndone) {
 }
 
 TEST_P(RecoveryTest, BlockTimeFollowsAForwardStepThatLasts) {
-  RunningCluster run = start_cluster({}, 1, 1h);
+  RunningCluster run = start_cluster({.block_interval_ms = 1'000}, 1, 1h);
   for (const auto& host : run.cluster.get_hosts()) host->set_clock_offset(1h);
   run.simulator.run_for(consensus::BlockClock::kMaxStepDuration + 1s);
   run.expect_recovery();

@@ -91,11 +91,7 @@ void ResourceChecker::check_disk(Host& host) {
   const std::size_t used_bytes = host.get_disk().get_used_bytes();
   if (used_bytes <= limit_bytes) return;
   // The open log segment and the spare end in zeros that the log will overwrite.
-  std::size_t zero_count = 0;
-  for (const auto& [name, content] : host.get_disk().copy_image()) {
-    zero_count +=
-        std::find_if(content.rbegin(), content.rend(), [](std::uint8_t byte) { return byte != 0; }) - content.rbegin();
-  }
+  const std::size_t zero_count = host.get_disk().count_trailing_zeros();
   if (used_bytes - std::min(zero_count, 2 * environment_.options.storage.segment_bytes) <= limit_bytes) return;
   environment_.simulator.report_violation("disk: host {} uses {} bytes; expected at most {}", host.get_index(),
                                           used_bytes, limit_bytes);

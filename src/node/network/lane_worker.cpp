@@ -5,6 +5,7 @@ namespace furrow::network {
 LaneWorker::LaneWorker(Lane lane, std::size_t peer_count, const Options& options, const NetworkContext& context)
     : max_queue_bytes_{lane == Lane::control ? options.max_control_queue_bytes : options.max_bulk_queue_bytes},
       max_total_queue_bytes_{options.max_total_queue_bytes},
+      hold_time_{options.request_hold_us},
       queue_bytes_gauge_{context.metrics.get_gauge("peer_send_queue_bytes", "Unsent messages to peers.",
                                                    fmt::format("lane=\"{}\"", kLaneNames[lane]))},
       queue_overflows_{
@@ -33,7 +34,7 @@ void LaneWorker::attach_connection(std::shared_ptr<Link> link, AuthenticatedStre
 
 void LaneWorker::drop_closed_connection(PeerIndex peer) { submit_command(DropClosedConnection{peer}); }
 
-void LaneWorker::send_frame(std::span<const PeerIndex> peers, Bytes frame) {
+void LaneWorker::send_frame(std::span<const PeerIndex> peers, Bytes frame, bool is_held) {
   total_frame_bytes_ += frame.size();
   queue_bytes_gauge_.add(std::ssize(frame));
   SharedFrame shared_frame{new Bytes{std::move(frame)}, [this](const Bytes* sent_frame) {
@@ -41,7 +42,8 @@ void LaneWorker::send_frame(std::span<const PeerIndex> peers, Bytes frame) {
                              queue_bytes_gauge_.add(-std::ssize(*sent_frame));
                              delete sent_frame;
                            }};
-  submit_command(SendFrame{{peers.begin(), peers.end()}, std::move(shared_frame)});
+  submit_command(
+      SendFrame{{peers.begin(), peers.end()}, std::move(shared_frame), is_held && hold_time_ > Duration::zero()});
 }
 
 void LaneWorker::submit_command(Command command) {
@@ -59,13 +61,23 @@ void LaneWorker::run_commands() {
   lock.unlock();
   for (const Command& command : commands) std::visit([this](const auto& body) { run_command(body); }, command);
   commands.clear();
-  for (const auto& connection : connections_) {
-    if (connection) connection->flush_queue();
-  }
+  flush_connections(due_peers_);
   enforce_total_queue_limit();
 }
 
+void LaneWorker::flush_connections(std::vector<PeerIndex>& peers) {
+  for (const PeerIndex peer : peers) {
+    if (peer < connections_.size() && connections_[peer]) connections_[peer]->flush_queue();
+  }
+  peers.clear();
+}
+
 void LaneWorker::run_command(const SendFrame& command) {
+  if (command.is_held && held_peers_.empty()) {
+    hold_timer_.expires_after(hold_time_);
+    hold_timer_.async_wait([this](const SystemError&) { flush_connections(held_peers_); });
+  }
+  std::ranges::copy(command.peers, std::back_inserter(command.is_held ? held_peers_ : due_peers_));
   for (const PeerIndex peer : command.peers) {
     if (peer >= connections_.size() || !connections_[peer]) continue;
     Connection& connection = *connections_[peer];

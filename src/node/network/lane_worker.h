@@ -20,7 +20,8 @@ class LaneWorker {
   void attach_connection(std::shared_ptr<Link> link, AuthenticatedStream stream);
   // Drops the peer's connection if its link has closed.
   void drop_closed_connection(PeerIndex peer);
-  void send_frame(std::span<const PeerIndex> peers, Bytes frame);
+  // A held frame is written with the next frame to its peer, or after Options::request_hold_us.
+  void send_frame(std::span<const PeerIndex> peers, Bytes frame, bool is_held);
 
   [[nodiscard]] EventLoop& get_loop() { return loop_; }
   // By PeerIndex, and null where the link is down. Only for this worker's thread.
@@ -30,6 +31,7 @@ class LaneWorker {
   struct SendFrame {
     std::vector<PeerIndex> peers;
     SharedFrame frame;
+    bool is_held = false;
   };
   struct DropClosedConnection {
     PeerIndex peer;
@@ -41,11 +43,13 @@ class LaneWorker {
   void run_command(const SendFrame& command);
   void run_command(DropClosedConnection command);
   void run_command(const std::shared_ptr<Connection>& connection);
+  void flush_connections(std::vector<PeerIndex>& peers);
   void close_overflowed_link(Connection& connection, std::string_view limit_name, std::size_t limit_bytes);
   void enforce_total_queue_limit();
 
   std::size_t max_queue_bytes_;
   std::size_t max_total_queue_bytes_;
+  Duration hold_time_;
   // The frames in existence. A frame that several queues share counts once.
   std::atomic<std::size_t> total_frame_bytes_{0};
   Metric& queue_bytes_gauge_;
@@ -56,6 +60,10 @@ class LaneWorker {
   std::vector<RateLimiter> rate_limiters_;
   EventLoop loop_;
   std::vector<std::shared_ptr<Connection>> connections_;
+  // The peers with newly queued frames, in the order of the commands.
+  std::vector<PeerIndex> due_peers_;
+  std::vector<PeerIndex> held_peers_;
+  asio::steady_timer hold_timer_{loop_.get_context()};
   std::mutex mutex_;
   std::vector<Command> commands_;
 };

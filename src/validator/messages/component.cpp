@@ -10,9 +10,14 @@ void send_from_peer(Outbox& outbox, PeerIndex peer, Message& message) {
 
 }  // namespace
 
+// Consensus verifies a proposal itself, so it skips the authenticator's thread.
 void route_peer_message(Outbox& outbox, PeerIndex peer, PeerMessage message) {
   std::visit(
-      Overloaded{[&](ConsensusPeerMessage& body) { send_from_peer<AuthenticatorInput>(outbox, peer, body); },
+      Overloaded{[&](ConsensusPeerMessage& body) {
+                   if (std::holds_alternative<Proposal>(body))
+                     return send_from_peer<ConsensusInput>(outbox, peer, body);
+                   send_from_peer<AuthenticatorInput>(outbox, peer, body);
+                 },
                  [&](MempoolPeerMessage& body) { send_from_peer<MempoolInput>(outbox, peer, body); },
                  [&](SyncPeerMessage& body) { send_from_peer<SyncInput>(outbox, peer, body); },
                  [&](GatewayPeerMessage& body) { outbox.send<GatewayInput>(FromGatewayPeer{peer, std::move(body)}); }},

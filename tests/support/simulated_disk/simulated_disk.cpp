@@ -30,17 +30,17 @@ void fill_with_zeros(Bytes& content, std::size_t begin, std::size_t end) {
   if (begin < end) std::fill(content.begin() + begin, content.begin() + end, 0);
 }
 
-// Removes zeroed blocks from the end of `content`, but keeps at least `kept_size` of the trailing zeros.
-ByteView trim_trailing_zeros(ByteView content, std::size_t kept_size) {
+}  // namespace
+
+std::size_t SimulatedDisk::Inode::get_data_size() const {
+  if (data_size) return *data_size;
   static constexpr std::array<char, kKibibyte> kZeros{};
-  std::size_t size = content.size();
-  while (size >= kZeros.size() && std::memcmp(&content[size - kZeros.size()], kZeros.data(), kZeros.size()) == 0) {
+  std::size_t size = written.size();
+  while (size >= kZeros.size() && std::memcmp(&written[size - kZeros.size()], kZeros.data(), kZeros.size()) == 0) {
     size -= kZeros.size();
   }
-  return content.first(std::min(content.size(), size + kept_size));
+  return data_size.emplace(size);
 }
-
-}  // namespace
 
 class SimulatedDisk::OpenFile final : public storage::File {
  public:
@@ -74,6 +74,7 @@ class SimulatedDisk::OpenFile final : public storage::File {
       if (!overwritten.empty())
         inode->overwritten_ranges.emplace_back(offset, Bytes{overwritten.begin(), overwritten.end()});
       overwrite_bytes(inode->written, offset, bytes);
+      inode->data_size.reset();
     });
     if (!issued) return issued;
     overwrite_bytes(inode_->visible, offset, bytes);
@@ -92,6 +93,7 @@ class SimulatedDisk::OpenFile final : public storage::File {
       }
       inode->allocated_size = std::min(inode->allocated_size, size);
       inode->written.resize(size);
+      inode->data_size.reset();
     });
     if (!issued) return issued;
     inode_->visible.resize(size);
@@ -243,13 +245,20 @@ void SimulatedDisk::restore_image(const Image& image) {
   synced_directory_ = visible_directory_;
 }
 
+std::uint64_t SimulatedDisk::count_trailing_zeros() const {
+  std::uint64_t count = 0;
+  for (const auto& [name, inode] : visible_directory_) count += inode->written.size() - inode->get_data_size();
+  return count;
+}
+
 bool SimulatedDisk::contains_durably(ByteView bytes) const {
   // The searched tails grow geometrically, so the cost depends on the age of the write and not on the file size.
   bool has_unsearched_bytes = true;
   for (std::size_t max_size = 4 * kKibibyte; has_unsearched_bytes; max_size *= 4) {
     has_unsearched_bytes = false;
     for (const auto& [name, inode] : synced_directory_ | std::views::reverse) {
-      const ByteView synced = trim_trailing_zeros(ByteView{inode->written}.first(inode->synced_size), bytes.size());
+      const ByteView synced =
+          ByteView{inode->written}.first(std::min(inode->synced_size, inode->get_data_size() + bytes.size()));
       if (contains_bytes(synced.last(std::min(max_size, synced.size())), bytes)) return true;
       has_unsearched_bytes |= synced.size() > max_size;
     }
@@ -288,6 +297,7 @@ void SimulatedDisk::drop_unsynced_data(Inode& inode) {
     inode.written = *inode.content_before_truncation;
     inode.synced_size = inode.written.size();
   }
+  inode.data_size.reset();
   Bytes& content = inode.written;
   Bytes previous = content;
   for (const auto& [offset, bytes] : inode.overwritten_ranges | std::views::reverse)

@@ -55,6 +55,8 @@ class SimulatedDisk {
 
   // Whether `bytes` are in a file and would survive a power loss at the time given to set_time().
   [[nodiscard]] bool contains_durably(ByteView bytes) const;
+  // The whole KiB of zeros at the ends of all files.
+  [[nodiscard]] std::uint64_t count_trailing_zeros() const;
 
  private:
   class Handle;
@@ -74,6 +76,10 @@ class SimulatedDisk {
     std::size_t clean_size = visible.size();
     // The begin and end offsets of clean bytes that only the page cache holds.
     std::vector<std::pair<std::size_t, std::size_t>> unwritten_ranges;
+    mutable std::optional<std::size_t> data_size;  // A cache.
+
+    // The size of `written` without the whole KiB of zeros at its end.
+    [[nodiscard]] std::size_t get_data_size() const;
   };
   using Directory = std::map<std::string, std::shared_ptr<Inode>>;
   using DirectoryChange = std::function<void(Directory&)>;

@@ -162,6 +162,7 @@ TEST_F(ConsensusTest, VotesForAHandOverToBothLeadersAndKeepsTheTermsTimer) {
   enter_first_voting_term();
   const Block first = propose_block(9);
   ASSERT_EQ(count_votes_after_fsync(), 1U);
+  driver.deliver_message(RequestsOverdue{true});
   driver.advance_time(240ms);
   certify_block(first, ExecutionHeader{});
   successor = list_voters()[0];
@@ -254,7 +255,7 @@ TEST_F(ConsensusTest, StaysStalledUntilACertificateFormsEvenIfTheTimeoutGrows) {
   driver.advance_time(1100ms);
   ASSERT_EQ(list_statuses().back().health, ChainHealth::stalled);
   driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 3s)});
-  EXPECT_TRUE(list_statuses().empty());
+  for (const ConsensusStatus& status : list_statuses()) EXPECT_EQ(status.health, ChainHealth::stalled);
   certificates.highest_tc = network.certify_timeout({2}, {0});
   receive_message(leader, certificates);
   EXPECT_EQ(list_statuses().at(0).health, ChainHealth::healthy);

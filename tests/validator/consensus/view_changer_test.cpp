@@ -34,7 +34,9 @@ TEST_P(SilentLeaderTest, IsSuspectedAtOnceUnlessOneOfItsVotesHasArrived) {
   Height height{8};
   for (int count = 0; count < 50 || schedule.get_leader(height + 1, certificates.highest_qc.data) != absent; ++count) {
     driver.advance_time(100ms);
-    if (GetParam() && count % 10 == 0) receive_message(absent, Vote{});
+    for (const PeerIndex peer : list_peers()) {
+      if (GetParam() && count % 10 == 0) receive_message(peer, Vote{});
+    }
     certify_block(Block{BlockContent{height = height + 4}});
     receive_message(leader, certificates);
   }

@@ -1,0 +1,21 @@
+# Validators that stay connected and send nothing
+
+Status: current.
+
+## Problem
+
+On four sites with round trips of up to 215 ms, each silent leader cost a whole view timeout before its demotion. With 33 of them, orders took
+2.65 s at p50 and 5.25 s at p99, and only 38% of them were demoted after 40 to 90 s. A crashed leader costs only the view change.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| After a view change, skip the validators that signed no recent QC | Rejected. If the 33 faulty validators vote fast, those are the 33 slowest honest ones. One stall would then raise the faulty share of terms from a third to a half. |
+| Give such a leader no reserve | Rejected. An honest distant leader needs the reserve when its predecessor withholds a block. |
+| Suspect a leader at once if none of its votes has been seen, in a QC or directly | Chosen. Each validator sends its latest vote to all peers once a second, but only while some validator is demoted, so a healthy network pays nothing. |
+
+In the simulator, with 31 validators on those sites, the p99 from 20 to 40 s after the onset is 1,746 ms with ten silent and 1,632 ms with ten crashed.
+In the first 20 s it is 4,560 against 2,046 ms. No order is refused.
+
+A validator that sends those votes and nothing else still costs one view timeout, like one that votes normally and then stalls.
