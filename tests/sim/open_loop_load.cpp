@@ -1,0 +1,62 @@
+#include "sim/open_loop_load.h"
+
+namespace furrow::sim {
+
+OpenLoopLoad::OpenLoopLoad(Cluster& cluster) : cluster_{cluster} {
+  cluster.add_observer(*this);
+  cluster.expect_new_commit(cluster.list_honest_hosts());
+}
+
+void OpenLoopLoad::observe_envelope(Host& host, const Envelope& envelope) {
+  const auto* commit = find_message<GatewayInput, StoreCommit>(envelope);
+  if (commit != nullptr && !host.is_byzantine())
+    commit_times_.try_emplace(commit->get_header().height, cluster_.get_simulator().get_time());
+}
+
+OpenLoopLoad::Interval OpenLoopLoad::run_phase(std::size_t orders_per_s, Duration duration, std::vector<Host*> hosts) {
+  if (hosts.empty()) hosts = cluster_.list_honest_hosts();
+  std::erase_if(hosts, [](const Host* host) { return !host->is_running() || host->is_paused(); });
+  Simulator& simulator = cluster_.get_simulator();
+  const MonotonicTime start_time = simulator.get_time();
+  std::size_t order_count = 0;
+  for (std::size_t elapsed_ms = 1; elapsed_ms * 1ms <= duration && !simulator.get_violation(); ++elapsed_ms) {
+    for (; order_count < orders_per_s * elapsed_ms / 1000; ++order_count) {
+      Host* const host = simulator.get_random().draw_element(hosts);
+      orders_.push_back({cluster_.get_clients().submit_probe_order(*host), host, simulator.get_time()});
+    }
+    simulator.run_for(1ms);
+  }
+  return {start_time, start_time + duration};
+}
+
+OpenLoopLoad::Report OpenLoopLoad::make_report(Interval interval, const Host* host) const {
+  const auto is_within = [&](MonotonicTime time) { return time >= interval.start_time && time < interval.end_time; };
+  const Clients& clients = cluster_.get_clients();
+  Report report;
+  std::vector<std::int64_t> latencies_ms;
+  for (const Order& order : orders_) {
+    if (host != nullptr && order.host != host) continue;
+    const auto height = clients.find_height(order.request_id);
+    const auto commit = height ? commit_times_.find(*height) : commit_times_.end();
+    if (commit != commit_times_.end() && is_within(commit->second)) ++report.committed_per_s;
+    if (!is_within(order.submit_time)) continue;
+    ++report.submitted_count;
+    if (commit != commit_times_.end()) {
+      latencies_ms.push_back((commit->second - order.submit_time) / 1ms);
+    } else {
+      ++(clients.is_refused(order.request_id) ? report.refused_count : report.uncommitted_count);
+    }
+  }
+  report.committed_per_s /= std::chrono::duration<double>{interval.end_time - interval.start_time}.count();
+  std::ranges::sort(latencies_ms);
+  if (!latencies_ms.empty()) {
+    report.p50_ms = latencies_ms[latencies_ms.size() / 2];
+    report.p99_ms = latencies_ms[latencies_ms.size() * 99 / 100];
+  }
+  fmt::print("submitted {}, refused {}, uncommitted {}, committed {:.0f}/s, p50 {} ms, p99 {} ms\n",
+             report.submitted_count, report.refused_count, report.uncommitted_count, report.committed_per_s,
+             report.p50_ms, report.p99_ms);
+  return report;
+}
+
+}  // namespace furrow::sim

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "sim/cluster.h"
+
+namespace furrow::sim {
+
+// Submits orders at a set rate whatever the answers are, and never resends one.
+class OpenLoopLoad final : public HostObserver {
+ public:
+  struct Interval {
+    MonotonicTime start_time;
+    MonotonicTime end_time;
+  };
+
+  // `committed_per_s` counts the commits within an interval, and the other members the orders submitted in it.
+  struct Report {
+    std::size_t submitted_count = 0;
+    std::size_t refused_count = 0;
+    std::size_t uncommitted_count = 0;  // Among those that were not refused.
+    double committed_per_s = 0;
+    // From the submission until the first honest validator has the commit on its disk.
+    std::int64_t p50_ms = 0;
+    std::int64_t p99_ms = 0;
+  };
+
+  // Runs the simulation until the orders' account is funded. It must not run after this object's destruction.
+  explicit OpenLoopLoad(Cluster& cluster);
+
+  void observe_envelope(Host& host, const Envelope& envelope) override;
+
+  // Runs the simulation. Each order goes to one of `hosts` that is not paused; by default, to any honest one.
+  Interval run_phase(std::size_t orders_per_s, Duration duration, std::vector<Host*> hosts = {});
+  // If `host` is set, only the orders that were sent to it count.
+  [[nodiscard]] Report make_report(Interval interval, const Host* host = nullptr) const;
+
+ private:
+  struct Order {
+    RequestId request_id;
+    const Host* host = nullptr;
+    MonotonicTime submit_time;
+  };
+
+  Cluster& cluster_;
+  std::vector<Order> orders_;
+  std::map<Height, MonotonicTime> commit_times_;
+};
+
+}  // namespace furrow::sim
