@@ -8,6 +8,8 @@ namespace furrow::node {
 // Keys that a released node.toml may contain and that are no longer settings. They are ignored with a warning.
 inline constexpr auto kRemovedSettingKeys = std::to_array<std::string_view>({
     "mempool.early_check_threshold_per_s",
+    "mempool.fixed_seal_interval_ms",
+    "mempool.seal_margin_ms",
 });
 
 }  // namespace furrow::node

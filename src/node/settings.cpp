@@ -104,16 +104,15 @@ std::vector<Setting> list_gateway_settings(NodeConfig& config) {
 }
 
 std::vector<Setting> list_mempool_settings(mempool::Options& mempool) {
-  constexpr std::int64_t kMaxIntervalMs = 2'000;
   return {
       {"mempool.author_quota_bytes", refer_to_integer(mempool.author_quota_bytes, kMaxBatchBytes),
        "Batches of one author that no block lists yet. This validator admits no more than that itself."},
       {"mempool.capacity_bytes", refer_to_integer(mempool.capacity_bytes, kMaxBatchBytes),
        "Batches of all authors that no block lists yet."},
-      {"mempool.seal_margin_ms", IntegerReference{&mempool.seal_margin_ms, 0, kMaxIntervalMs},
-       "At a fixed cadence, a batch is sealed this long, plus the round trip to a quorum, before a proposal is due."},
-      {"mempool.fixed_seal_interval_ms", IntegerReference{&mempool.fixed_seal_interval_ms, 0, kMaxIntervalMs},
-       "If not 0, every request is broadcast, in batches that are sealed at this age. Use it to compare the routes."},
+      {"mempool.target_queue_delay_ms", refer_to_integer(mempool.target_queue_delay_ms),
+       "Under overload, admitted requests commit within about this time plus six unloaded rounds."},
+      {"mempool.use_inline_route", &mempool.use_inline_route,
+       "false broadcasts every request, also at loads that the leaders' proposals could carry."},
       {"mempool.relay_threshold_bytes_per_s", refer_to_integer(mempool.relay_threshold_bytes_per_s, 0),
        "The upload rate above which a popular validator sends its batches through relays. 0 turns relaying off."},
       {"mempool.shared_check_threshold_per_s", refer_to_integer(mempool.shared_check_threshold_per_s, 0),

@@ -9,8 +9,10 @@ OpenLoopLoad::OpenLoopLoad(Cluster& cluster) : cluster_{cluster} {
 
 void OpenLoopLoad::observe_envelope(Host& host, const Envelope& envelope) {
   const auto* commit = find_message<GatewayInput, StoreCommit>(envelope);
-  if (commit != nullptr && !host.is_byzantine())
-    commit_times_.try_emplace(commit->get_header().height, cluster_.get_simulator().get_time());
+  if (commit == nullptr || host.is_byzantine()) return;
+  const Height height = commit->get_header().height;
+  if (commit_times_.lower_bound(height) == commit_times_.end())
+    commit_times_[height] = cluster_.get_simulator().get_time();
 }
 
 OpenLoopLoad::Interval OpenLoopLoad::run_phase(std::size_t orders_per_s, Duration duration, std::vector<Host*> hosts) {
@@ -37,7 +39,7 @@ OpenLoopLoad::Report OpenLoopLoad::make_report(Interval interval, const Host* ho
   for (const Order& order : orders_) {
     if (host != nullptr && order.host != host) continue;
     const auto height = clients.find_height(order.request_id);
-    const auto commit = height ? commit_times_.find(*height) : commit_times_.end();
+    const auto commit = height ? commit_times_.lower_bound(*height) : commit_times_.end();
     if (commit != commit_times_.end() && is_within(commit->second)) ++report.committed_per_s;
     if (!is_within(order.submit_time)) continue;
     ++report.submitted_count;

@@ -42,6 +42,7 @@ class OpenLoopLoad final : public HostObserver {
 
   Cluster& cluster_;
   std::vector<Order> orders_;
+  // A block without an entry committed together with the next one that has one.
   std::map<Height, MonotonicTime> commit_times_;
 };
 

@@ -18,6 +18,11 @@ struct BlockSpace {
     return {size_bytes + item.size_bytes, action_count + item.action_count, item_count + 1};
   }
 
+  // `used` must be within this space.
+  [[nodiscard]] BlockSpace operator-(const BlockSpace& used) const {
+    return {size_bytes - used.size_bytes, action_count - used.action_count, item_count - used.item_count};
+  }
+
   [[nodiscard]] bool is_within(const BlockSpace& limit) const {
     return size_bytes <= limit.size_bytes && action_count <= limit.action_count && item_count <= limit.item_count;
   }

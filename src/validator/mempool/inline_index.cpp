@@ -31,8 +31,8 @@ std::vector<const InlineIndex::IndexedBatch*> InlineIndex::index_blocks(const st
   return batches;
 }
 
-void InlineIndex::commit_block(Height height, const Block& block, MonotonicTime now) {
-  if (const IndexedBatch* const batch = block ? index_block(block) : nullptr) {
+void InlineIndex::commit_block(const Block& block, MonotonicTime now) {
+  if (const IndexedBatch* const batch = index_block(block)) {
     for (const std::uint64_t fingerprint : batch->fingerprints) {
       if (committed_.insert(fingerprint).second) committed_order_.emplace_back(now, fingerprint);
     }
@@ -42,7 +42,7 @@ void InlineIndex::commit_block(Height height, const Block& block, MonotonicTime 
     committed_.erase(committed_order_.front().second);
     committed_order_.pop_front();
   }
-  uncommitted_.erase(uncommitted_.begin(), uncommitted_.lower_bound({height + 1, {}}));
+  uncommitted_.erase(uncommitted_.begin(), uncommitted_.lower_bound({block->height + 1, {}}));
 }
 
 const InlineIndex::IndexedBatch* find_request(std::span<const InlineIndex::IndexedBatch* const> batches,

@@ -24,8 +24,8 @@ class InlineIndex {
   // Null if the block has no inline batch, or the pool lacks it. Valid until commit_block().
   [[nodiscard]] const IndexedBatch* index_block(const Block& block);
   [[nodiscard]] std::vector<const IndexedBatch*> index_blocks(const std::vector<Block>& blocks);
-  // Call it while the pool still holds the block's batches. `block` may be empty.
-  void commit_block(Height height, const Block& block, MonotonicTime now);
+  // Call it while the pool still holds the block's batches.
+  void commit_block(const Block& block, MonotonicTime now);
   [[nodiscard]] bool is_committed(std::uint64_t fingerprint) const { return committed_.contains(fingerprint); }
 
  private:

@@ -3,7 +3,8 @@
 #include "mempool/options.h"
 #include "messages/component.h"
 
-// Spreads clients' requests in batches ahead of consensus. docs/mempool.md states the rules.
+// Gets clients' requests into blocks. The subdirectories hold a validator's three roles: entry validator, leader and
+// voter. docs/mempool.md explains the design.
 namespace furrow::mempool {
 
 [[nodiscard]] std::unique_ptr<Component<MempoolInput>> make_mempool(const ComponentContext& context,

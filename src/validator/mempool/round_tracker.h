@@ -1,38 +1,53 @@
 #pragma once
 
 #include "common/deadline.h"
+#include "mempool/digest_table.h"
 #include "messages/link_table.h"
-#include "messages/mempool.h"
 
 namespace furrow::mempool {
 
-// Whether blocks follow the rounds, as opposed to a timer that is longer than a round.
-[[nodiscard]] bool has_responsive_rounds(const Chain& chain);
-
-// Follows who proposes next and when, and paces this validator's messages to that leader.
+// Follows who proposes next and when, and derives the mempool's delays from the round time. A fixed cadence is merely
+// a long round.
 class RoundTracker {
  public:
-  RoundTracker(const Chain& chain, const LinkTable& links) : chain_{chain}, links_{links} {}
+  // A message is repeated after this fraction of the time that it has been waiting for its effect.
+  static constexpr int kBackoffDivisor = 4;
 
+  RoundTracker(const ComponentContext& context, const LinkTable& links)
+      : chain_{context.chain}, links_{links}, listed_digests_{0, DigestHasher{context}} {}
+
+  // `schedule` must not list committed blocks.
   void apply_schedule(ProposalScheduled schedule, MonotonicTime now);
 
   // Absent until consensus has started.
   [[nodiscard]] const std::optional<ProposalScheduled>& get_schedule() const { return schedule_; }
-  [[nodiscard]] bool is_responsive() const { return has_responsive_rounds(chain_); }
-  // The smoothed time between proposals while there is work.
-  [[nodiscard]] Duration get_round_time() const { return round_time_; }
-  // The part of a round that is not propagation. It grows when processors are short.
-  [[nodiscard]] Duration get_processing_time() const { return round_time_ - links_.get_quorum_round_trip(); }
-  // The leader hears from all n validators, so each sends one message just in time for a proposal, and more only while
-  // the proposal is late. Requires a schedule.
+  // The batches in the schedule's uncommitted blocks.
+  [[nodiscard]] const DigestSet& get_listed_digests() const { return listed_digests_; }
+
+  [[nodiscard]] Duration get_round_time() const;
+  // The round time that the links and the genesis allow. Unlike get_round_time(), it does not grow with the load.
+  [[nodiscard]] Duration get_unloaded_round_time() const;
+  // The part of a round that is neither propagation nor pacing. It grows when processors are short.
+  [[nodiscard]] Duration get_processing_time() const;
+  // A working leader lists a request within this time.
+  [[nodiscard]] Duration get_listing_timeout() const;
+  // A request that is unlisted for this long is overdue: it was lost or omitted.
+  [[nodiscard]] Duration get_overdue_age() const;
+
+  // The remaining functions require a schedule.
+
+  // The last time at which a batch can be broadcast and reported to the leader before the next proposal.
+  [[nodiscard]] MonotonicTime get_last_seal_time() const;
+  // The leader hears from all n validators, so each sends it one message at the start of a round, and more only in a
+  // long round.
   [[nodiscard]] MonotonicTime get_next_send_time(MonotonicTime previous_send_time) const;
 
  private:
   const Chain& chain_;
   const LinkTable& links_;
   std::optional<ProposalScheduled> schedule_;
+  DigestSet listed_digests_;
   MonotonicTime height_start_time_;
-  Duration round_time_ = chain_.get_min_block_interval();
 };
 
 }  // namespace furrow::mempool

@@ -1,6 +1,6 @@
 #include <numeric>
 
-#include "mempool/payload_fetcher.h"
+#include "mempool/voter/payload_fetcher.h"
 #include "mempool_fixture.h"
 
 namespace furrow::mempool {
@@ -134,6 +134,17 @@ TEST_F(FetchingTest, LeaderThatFillsItsBlocksWithUselessBatchesNeedsACertificate
   EXPECT_EQ(block_count, 14U) << "the burst is 260 MiB";
   EXPECT_TRUE(is_payload_ready(1, true));
   EXPECT_TRUE(is_payload_ready(3, false));
+}
+
+TEST_F(FetchingTest, LeaderThatKeepsListingCommittedBatchesNeedsACertificateForThem) {
+  const Batch batch = receive_batch(make_batch(2, 250'000));
+  commit_block(make_block(1, {batch}));
+  for (std::uint64_t height = 2; height < 20; ++height)
+    driver.deliver_message(FetchPayload{make_block(height, {batch})});
+  EXPECT_EQ(count_ready_payloads(), network.chain.get_genesis().term_length);
+  driver.deliver_message(FetchPayload{make_block(19, {batch}), true});
+  driver.deliver_message(FetchPayload{make_block(20, {receive_batch(make_batch(2))})});
+  EXPECT_EQ(count_ready_payloads(), 2U);
 }
 
 TEST_F(FetchingTest, PinLimitAppliesOnlyToUncertifiedBlocksAndIgnoresAbandonedFetches) {

@@ -1,4 +1,3 @@
-#include "mempool/payload_selector.h"
 #include "mempool_fixture.h"
 
 namespace furrow::mempool {
@@ -10,7 +9,7 @@ using Numbers = std::vector<std::uint64_t>;
 // Each request is identified by the number that it starts with.
 class InlineRouteTest : public MempoolFixture {
  protected:
-  InlineRouteTest() : MempoolFixture{100, 10} {}
+  InlineRouteTest() : MempoolFixture{100} {}
 
   static Bytes make_request(std::uint64_t number, std::size_t size_bytes) {
     Bytes request = encode(number);
@@ -72,8 +71,8 @@ class InlineRouteTest : public MempoolFixture {
 };
 
 TEST_F(InlineRouteTest, SendsOneMessageARoundToTheLeaderAloneUntilTheRequestsCommit) {
-  schedule_proposal(1, 1);
   for (const std::uint64_t number : {1, 2}) submit_number(number);
+  schedule_proposal(1, 1);
   EXPECT_EQ(collect_sent_numbers(1), (Numbers{1, 2}));
   const Block block = receive_proposal(1, encode_requests({1}));
   schedule_proposal(1, 2, {block});
@@ -93,8 +92,8 @@ TEST_F(InlineRouteTest, SendsOneMessageARoundToTheLeaderAloneUntilTheRequestsCom
 }
 
 TEST_F(InlineRouteTest, ResendsInOrderAfterAnAbandonedBlockOrANewLink) {
-  schedule_proposal(1, 1);
   for (const std::uint64_t number : {1, 2}) submit_number(number);
+  schedule_proposal(1, 1);
   collect_sent_numbers(1);
   schedule_proposal(2, 5, {receive_proposal(4, encode_requests({1}))});
   EXPECT_EQ(collect_sent_numbers(2), Numbers{2});
@@ -117,8 +116,8 @@ TEST_F(InlineRouteTest, CorruptedCopyInABlockDoesNotEndTheDelivery) {
 }
 
 TEST_F(InlineRouteTest, ReportsAndThenBroadcastsWhatLeadersLeaveOut) {
-  schedule_proposal(1, 1);
   for (const std::uint64_t number : {1, 2}) submit_number(number);
+  schedule_proposal(1, 1);
   collect_sent_numbers(1);
   schedule_proposal(1, 2, {receive_proposal(1, encode_requests({1}))});
   driver.advance_time(40ms);
@@ -139,7 +138,7 @@ TEST_F(InlineRouteTest, RouteFollowsTheLoadOfTheNetwork) {
   const auto is_inline_at = [&](std::size_t requests_per_s, Duration round_time) {
     for (int round = 0; round < 200; ++round) {
       const Block block = make_block(++counter, {receive_batch(make_batch(1, requests_per_s * 124 * round_time / 1s))});
-      schedule_proposal(1, ++height, {block});
+      driver.deliver_message(ProposalScheduled{1, driver.now.monotonic, {block}, {++height}, round_time});
       commit_block(block);
       driver.advance_time(round_time);
     }
@@ -153,8 +152,8 @@ TEST_F(InlineRouteTest, RouteFollowsTheLoadOfTheNetwork) {
     return is_inline;
   };
   EXPECT_TRUE(is_inline_at(20'000, 10ms));
-  EXPECT_TRUE(is_inline_at(40'000, 11ms));
-  EXPECT_FALSE(is_inline_at(40'000, 20ms));
+  EXPECT_TRUE(is_inline_at(33'000, 10ms));
+  EXPECT_FALSE(is_inline_at(33'000, 20ms));
   EXPECT_TRUE(is_inline_at(20'000, 10ms));
   EXPECT_FALSE(is_inline_at(120'000, 10ms));
   EXPECT_TRUE(is_inline_at(20'000, 10ms));
@@ -225,17 +224,47 @@ TEST_F(InlineRouteTest, LeaderIgnoresOnlyTheSenderOfInvalidRequests) {
   EXPECT_EQ(select_numbers(2), Numbers{4});
 }
 
-TEST_F(InlineRouteTest, BroadcastBatchesNeedNoHintsUntilVotersHaveToFetchOne) {
-  const Batch withheld = receive_batch(make_batch(1));
-  receive_batch(make_batch(2));
-  receive_batch(make_batch(3, PayloadSelector::kMaxTrustedBytes));
-  EXPECT_EQ(select_payload(1).batches.size(), 2U);
-  for (PeerIndex peer = 4; peer < 38; ++peer) receive_message(peer, BatchRequest{{withheld.get_digest()}});
-  EXPECT_TRUE(select_payload(1).batches.empty());
-  driver.advance_time(2s);
-  const std::vector<BatchReference> batches = select_payload(1).batches;
-  ASSERT_EQ(batches.size(), 1U);
-  EXPECT_NE(batches[0].digest, withheld.get_digest());
+TEST_F(InlineRouteTest, SendsAsSoonAsARoundStartsAndEverythingToASuccessorInTheSameTerm) {
+  schedule_proposal(1, 1);
+  for (const std::uint64_t number : {1, 2}) submit_number(number);
+  EXPECT_EQ(take_sent<InlineRequests>().size(), 1U);
+  driver.advance_time(1ms);
+  schedule_proposal(1, 2);
+  EXPECT_EQ(decode_numbers(take_sent<InlineRequests>().at(0).message.requests), Numbers{2});
+  driver.advance_time(1ms);
+  schedule_proposal(2, 2);
+  EXPECT_EQ(decode_numbers(take_sent<InlineRequests>().at(0).message.requests), (Numbers{1, 2}));
+}
+
+TEST_F(InlineRouteTest, BroadcastsPromptlyWhileItDoesNotSeeTheContentsOfBlocks) {
+  const auto is_broadcast = [&] {
+    submit_number(++counter);
+    driver.advance_time(10ms);
+    return !take_sent<BatchMessage>().empty();
+  };
+  schedule_proposal(1, 1);
+  driver.deliver_message(SyncStatus{.is_syncing = true});
+  EXPECT_TRUE(is_broadcast());
+  driver.deliver_message(SyncStatus{.is_syncing = false});
+  commit_block(make_block(1, {make_batch(1)}));
+  EXPECT_TRUE(is_broadcast());
+  commit_block(receive_proposal(2, encode_requests({0})));
+  EXPECT_FALSE(is_broadcast());
+}
+
+TEST_F(InlineRouteTest, BroadcastsAtOnceWhatWouldOverflowTheLeadersQueue) {
+  schedule_proposal(1, 1);
+  for (int count = 0; count < 20; ++count) ASSERT_FALSE(submit_request(10'000));
+  EXPECT_FALSE(take_sent<RelayedBatch>().empty());
+}
+
+TEST_F(InlineRouteTest, StaysOnTheBroadcastRouteWhileABatchIsOverdue) {
+  schedule_proposal(1, 1);
+  submit_number(1);
+  driver.advance_time(400ms);
+  submit_number(2);
+  driver.advance_time(10ms);
+  EXPECT_EQ(take_sent<BatchMessage>().size(), 2U);
 }
 
 }  // namespace

@@ -13,18 +13,23 @@ class MempoolFixture : public testing::Test {
   static constexpr Options kOptions{
       .author_quota_bytes = kMebibyte, .capacity_bytes = 2 * kMebibyte, .relay_threshold_bytes_per_s = 4 * kMebibyte};
 
-  explicit MempoolFixture(std::size_t validator_count = 7, std::uint32_t min_block_interval_ms = 250)
-      : network{validator_count, [&](Genesis& genesis) {
+  explicit MempoolFixture(std::size_t validator_count = 7,
+                          std::uint32_t min_block_interval_ms = kDefaultMinBlockIntervalMs,
+                          const Options& options = kOptions)
+      : network{validator_count,
+                [&](Genesis& genesis) {
                   genesis.min_block_interval_ms = min_block_interval_ms;
                   genesis.max_block_actions = 100'000;
-                }} {
+                }},
+        driver{network, 0, [&](const ComponentContext& context) { return make_mempool(context, options); }} {
     for (std::size_t peer = 1; peer < validator_count; ++peer) {
       driver.deliver_message(LinkChanged{static_cast<PeerIndex>(peer), true});
     }
-    driver.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = true});
+    report_health(ChainHealth::healthy);
     driver.deliver_message(SyncStatus{.is_syncing = false});
   }
 
+  void report_health(ChainHealth health) { driver.deliver_message(ConsensusStatus{.health = health}); }
   Batch make_batch(PeerIndex author, std::size_t size_bytes = 100, const Hash& previous_digest = {}) {
     return Batch{
         BatchContent{author, previous_digest, driver.now.unix_ms + 10'000 + ++counter, encode(Bytes(size_bytes))}};
@@ -53,6 +58,26 @@ class MempoolFixture : public testing::Test {
     receive_message(6, BatchRequest{{batch.get_digest()}});
     return !take_sent<BatchResponse>().empty();
   }
+  std::vector<BatchReference> select_batches(std::vector<Block> ancestors = {}, std::size_t max_bytes = kMebibyte) {
+    driver.deliver_message(SelectPayload{{}, {}, std::move(ancestors), max_bytes});
+    return driver.take_messages<ConsensusInput, PayloadSelected>().at(0).batches;
+  }
+  static std::vector<BatchReference> list_references(const std::vector<Batch>& batches) {
+    return make_block(0, batches)->batches;
+  }
+  // Afterwards the author's batches are not listed optimistically.
+  void delay_vote(PeerIndex author, Duration delay = std::chrono::milliseconds{250}) {
+    const Batch batch = make_batch(author);
+    const Block block = make_block(counter, {batch});
+    driver.deliver_message(FetchPayload{block});
+    driver.advance_time(delay);
+    receive_batch(batch);
+    commit_block(block);
+  }
+  std::size_t count_batches_after(Duration duration) {
+    driver.advance_time(duration);
+    return take_sent<BatchMessage>().size();
+  }
   std::size_t count_ready_payloads() { return driver.take_messages<ConsensusInput, PayloadReady>().size(); }
   // Commits an empty block every second meanwhile.
   void advance_chain(std::chrono::seconds duration) {
@@ -67,8 +92,7 @@ class MempoolFixture : public testing::Test {
   }
 
   TestNetwork network;
-  ComponentDriver<MempoolInput> driver{network, 0,
-                                       [](const ComponentContext& context) { return make_mempool(context, kOptions); }};
+  ComponentDriver<MempoolInput> driver;
   std::uint64_t counter = 0;
 };
 

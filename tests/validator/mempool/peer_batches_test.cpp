@@ -1,5 +1,5 @@
-#include "mempool/batch_server.h"
-#include "mempool/payload_builder.h"
+#include "mempool/leader/payload_builder.h"
+#include "mempool/voter/batch_server.h"
 #include "mempool_fixture.h"
 
 namespace furrow::mempool {
@@ -14,13 +14,6 @@ class PeerBatchesTest : public MempoolFixture {
     AvailabilityHint hint;
     for (const Batch& batch : batches) hint.digest_prefixes.push_back(batch.get_digest().get_prefix());
     for (PeerIndex peer = 1; peer <= peer_count; ++peer) receive_message(peer, hint);
-  }
-  std::vector<BatchReference> select_batches(std::vector<Block> ancestors = {}, std::size_t max_bytes = kMebibyte) {
-    driver.deliver_message(SelectPayload{{}, {}, std::move(ancestors), max_bytes});
-    return driver.take_messages<ConsensusInput, PayloadSelected>().at(0).batches;
-  }
-  static std::vector<BatchReference> list_references(const std::vector<Batch>& batches) {
-    return make_block(0, batches)->batches;
   }
   void commit_fetched_batch(PeerIndex author, PeerIndex proposer) {
     const Batch batch = make_batch(author);
@@ -48,6 +41,7 @@ class PeerBatchesTest : public MempoolFixture {
 };
 
 TEST_F(PeerBatchesTest, SelectsOnlyWhatAQuorumHolds) {
+  delay_vote(1);
   const Batch batch = receive_batch(make_batch(1));
   receive_hints({batch, batch}, 3);
   EXPECT_TRUE(select_batches().empty());
@@ -55,9 +49,29 @@ TEST_F(PeerBatchesTest, SelectsOnlyWhatAQuorumHolds) {
   EXPECT_EQ(select_batches(), list_references({batch}));
 }
 
+TEST_F(PeerBatchesTest, ListsAFewBytesWithoutHintsUnlessTheirAuthorHasDelayedVotes) {
+  delay_vote(1, 20ms);
+  delay_vote(2, 5ms);
+  const std::vector<Batch> batches{receive_batch(make_batch(1)), receive_batch(make_batch(2))};
+  receive_batch(make_batch(3, kMaxInlineBytes));
+  EXPECT_EQ(select_batches(), list_references({batches[1]}));
+  driver.advance_time(1s);
+  EXPECT_TRUE(std::ranges::is_permutation(select_batches(), list_references(batches)));
+}
+
+TEST_F(PeerBatchesTest, IdleLeaderAnswersEarlyIfMoreThanFAuthorsWait) {
+  driver.deliver_message(SelectPayload{{1}, {}, {}, kMebibyte, driver.now.monotonic + 240ms});
+  for (const PeerIndex author : {1, 2, 3}) {
+    receive_batch(make_batch(author, kMaxInlineBytes));
+    driver.advance_time(60ms);
+    EXPECT_EQ((driver.take_messages<ConsensusInput, PayloadSelected>().size()), author == 3 ? 1U : 0U);
+  }
+}
+
 TEST_F(PeerBatchesTest, OverdueBatchIsNotBlockedByOneValidatorThatMissedIt) {
+  delay_vote(1);
   const Batch batch = receive_batch(make_batch(1));
-  driver.advance_time(401ms);
+  driver.advance_time(200ms);
   receive_hints({batch}, 2);
   EXPECT_TRUE(select_batches().empty());
   receive_hints({batch}, 3);
@@ -81,6 +95,7 @@ TEST_F(PeerBatchesTest, SkipsBatchesOfAncestorsAndOfCommittedBlocks) {
 }
 
 TEST_F(PeerBatchesTest, KeepsAnAuthorsOrder) {
+  delay_vote(1);
   const Batch first = make_batch(1);
   const Batch second = receive_batch(make_batch(1, 100, first.get_digest()));
   receive_hints({first, second});
@@ -139,12 +154,9 @@ TEST_F(PeerBatchesTest, FloodOfActionsStaysWithinTheBlockLimitAndDelaysOnlyItsAu
 }
 
 TEST_F(PeerBatchesTest, BacklogDoesNotLengthenTheProposal) {
-  std::vector<Batch> batches;
-  while (batches.size() < 6 * PayloadSelector::kMaxHintedBatchesPerAuthor)
-    batches.push_back(receive_batch(make_batch(static_cast<PeerIndex>(1 + batches.size() % 6))));
-  receive_hints(batches);
+  for (int index = 0; index < 600; ++index) receive_batch(make_batch(static_cast<PeerIndex>(1 + index % 6)));
   EXPECT_EQ(select_batches().size(), PayloadBuilder::kMinListedBatchLimit);
-  driver.advance_time(5s);
+  report_health(ChainHealth::stalled);
   EXPECT_TRUE(select_batches().empty()) << "blocks are empty while nothing commits";
 }
 
@@ -161,10 +173,10 @@ TEST_F(PeerBatchesTest, LeaderCannotUseUpTheBudgetOfAnotherAuthor) {
   const Batch real_batch = receive_batch(make_batch(2, 200'000));
   for (int count = 0; count < 30; ++count) {
     const Batch invented_batch = make_batch(2, 200'000);
-    const Block block = make_block(++counter, {real_batch, real_batch, invented_batch});
+    const Block block = make_block(++counter, {real_batch, invented_batch});
     driver.deliver_message(FetchPayload{block});
     receive_message(1, BatchResponse{{invented_batch}});
-    driver.deliver_message(RequestsSkipped{block->height, {{0, {ignored}}, {1, {ignored}}, {2, {invalid}}}});
+    driver.deliver_message(RequestsSkipped{block->height, {{0, {ignored}}, {1, {invalid}}}});
     commit_block(block);
   }
   EXPECT_GT(count_listed_bytes(2, executed, 1s), 4U * 100'000);
@@ -189,7 +201,7 @@ TEST_F(PeerBatchesTest, RequestsOnlyTheOfferedBatchesThatItLacks) {
   EXPECT_EQ(take_sent<BatchRequest>().at(0).message, BatchRequest{{lost_batch.get_digest()}});
   receive_message(1, BatchResponse{{lost_batch}});
   receive_hints({lost_batch});
-  EXPECT_EQ(select_batches(), list_references({lost_batch}));
+  EXPECT_EQ(select_batches(), list_references({held_batch, lost_batch}));
 }
 
 TEST_F(PeerBatchesTest, QuotasDropTheExcessOfTheLargestAuthor) {
@@ -262,7 +274,8 @@ TEST_F(PeerBatchesTest, LimitsTheUploadToOnePeer) {
   const Batch batch = receive_batch(make_batch(1, 200'000));
   std::size_t served_count = 0;
   while (served_count < 1000 && is_held(batch)) ++served_count;
-  EXPECT_EQ(served_count, 16 * kMebibyte / batch.get_encoded_size());
+  EXPECT_EQ(served_count,
+            kDefaultUplinkBytesPerS / 4 / network.chain.get_max_faulty_count() / batch.get_encoded_size());
 }
 
 }  // namespace

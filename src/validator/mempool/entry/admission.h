@@ -1,0 +1,53 @@
+#pragma once
+
+#include "common/token_bucket.h"
+#include "mempool/entry/admission_window.h"
+
+namespace furrow::mempool {
+
+// Decides whether this validator accepts a client's request, from the chain's health, the disk and the window. How far
+// this validator's own execution lags does not matter.
+class Admission {
+ public:
+  // What cancels and oracle prices may add to a full window, per second and in one burst.
+  static constexpr std::size_t kCancelReserveBytes = 64 * kKibibyte;
+  static constexpr std::size_t kOracleReserveBytes = 128 * kKibibyte;
+  // After a pause of this process, its links and the chain's health have this long to become current.
+  static constexpr Duration kResumeTimeout = std::chrono::seconds{1};
+
+  Admission(const NetworkView& view, const OpenRequests& requests, AdmissionWindow& window)
+      : view_{view}, requests_{requests}, window_{window} {}
+
+  void set_health(ChainHealth health) { health_ = health; }
+  [[nodiscard]] ChainHealth get_health() const { return health_; }
+  void set_disk_status(DiskStatus status) { disk_ = status; }
+  void handle_resumption(MonotonicTime now) { resume_end_time_ = now + kResumeTimeout; }
+  void update_follower_link(LinkChanged change);
+
+  // Whether answers should wait for the next health, which shows either a certificate or a reason to refuse.
+  [[nodiscard]] bool is_health_uncertain(MonotonicTime now) const {
+    return health_ == ChainHealth::uncertain || (health_ != ChainHealth::healthy && now < resume_end_time_);
+  }
+  // Returns the refusal, if any.
+  [[nodiscard]] std::optional<ErrorCode> admit_request(const SubmitRequests::Entry& entry, MonotonicTime now);
+  // Tells the gateway and the followers if the answer for a new order has changed.
+  void report_change(NextDeadline& deadline);
+
+ private:
+  // The refusals that no reserve overrides.
+  [[nodiscard]] std::optional<ErrorCode> find_refusal(RequestPriority priority, MonotonicTime now) const;
+  [[nodiscard]] bool is_within_peer_quotas(RequestPriority priority, MonotonicTime now) const;
+
+  const NetworkView& view_;
+  const OpenRequests& requests_;
+  AdmissionWindow& window_;
+  ChainHealth health_ = ChainHealth::no_quorum;
+  DiskStatus disk_;
+  MonotonicTime resume_end_time_ = MonotonicTime::min();
+  TokenBucket cancel_reserve_{kCancelReserveBytes, kCancelReserveBytes};
+  TokenBucket oracle_reserve_{kOracleReserveBytes, kOracleReserveBytes};
+  std::optional<ErrorCode> reported_refusal_ = ErrorCode::recovering;
+  std::vector<PeerIndex> followers_;  // Those with a live link.
+};
+
+}  // namespace furrow::mempool

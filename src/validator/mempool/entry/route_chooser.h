@@ -1,0 +1,35 @@
+#pragma once
+
+#include "mempool/network_view.h"
+#include "mempool/rate_meter.h"
+
+namespace furrow::mempool {
+
+// Decides from the load how this validator's requests reach the others. Inline requests cost O(n) messages a round,
+// but their bytes pass through the leader and lengthen every round. Broadcast batches cost O(n²) messages, and their
+// bytes travel beside consensus. Validators need not agree, because a block can hold both.
+class RouteChooser {
+ public:
+  explicit RouteChooser(const NetworkView& view);
+
+  void count_own_bytes(std::size_t size_bytes, MonotonicTime now) { own_rate_.add_count(size_bytes, now); }
+  // For every batch, whoever made it and however it arrived.
+  void count_network_bytes(std::size_t size_bytes, MonotonicTime now) { total_rate_.add_count(size_bytes, now); }
+  void update_route(bool needs_broadcast, Instant now);
+
+  [[nodiscard]] bool is_inline() const { return is_inline_; }
+  // 0 if broadcast batches should go directly to every peer.
+  [[nodiscard]] std::size_t choose_relay_count(MonotonicTime now) const;
+
+ private:
+  // The share that the present load takes of what the inline route can carry.
+  [[nodiscard]] double get_inline_utilization(MonotonicTime now) const;
+
+  const NetworkView& view_;
+  RateMeter own_rate_;
+  RateMeter total_rate_;
+  bool is_inline_ = false;
+  Metric& inline_gauge_;
+};
+
+}  // namespace furrow::mempool

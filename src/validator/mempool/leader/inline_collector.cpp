@@ -1,0 +1,110 @@
+#include "mempool/leader/inline_collector.h"
+
+#include "mempool/entry/open_requests.h"
+
+namespace furrow::mempool {
+
+InlineCollector::InlineCollector(const ComponentContext& context, const BatchPool& pool, InlineIndex& index,
+                                 AuthorBudgets& budgets)
+    : context_{context},
+      pool_{pool},
+      index_{index},
+      budgets_{budgets},
+      dropped_queue_count_{
+          context.metrics.get_counter("mempool_dropped_inline_queues_total",
+                                      "Times that a sender's inline requests were malformed or over a limit.")} {
+  const TokenBucket limit{kBytesOfFaultySendersPerS / static_cast<double>(context.chain.get_max_faulty_count()),
+                          static_cast<double>(kMaxInlineBytes * context.chain.get_genesis().term_length)};
+  senders_.assign(context.chain.get_validator_count(), {limit});
+}
+
+void InlineCollector::add_requests(PeerIndex sender, const InlineRequests& message, MonotonicTime now) {
+  auto& [received_bytes, queue] = senders_[sender];
+  if (message.previous_digest) queue = Queue{message.term, *message.previous_digest};
+  if (!queue || queue->term != message.term) return;
+  if (budgets_.is_inline_exhausted(sender, now) || queue->size_bytes + message.requests.size() > kMaxInlineBytes ||
+      !received_bytes.take_tokens(message.requests.size(), now) || !append_requests(*queue, message.requests)) {
+    dropped_queue_count_.add();
+    queue.reset();
+  }
+}
+
+bool InlineCollector::append_requests(Queue& queue, ByteView requests) const {
+  for (Reader reader{requests}; reader.get_remaining_size() > 0;) {
+    ByteView request;
+    read_value(reader, request);
+    if (request.size() <= Signature::size() || request.size() > kMaxRequestBytes) return false;
+    queue.requests.push_back({{request.begin(), request.end()}, index_.compute_fingerprint(request)});
+    queue.size_bytes += request.size();
+  }
+  return true;
+}
+
+Batch InlineCollector::merge_requests(const SelectPayload& request, const DigestSet& listed_digests, BlockSpace limit,
+                                      std::mt19937_64& generator) {
+  struct Item {
+    const QueuedRequest* request = nullptr;
+    PeerIndex sender = 0;
+    std::size_t size_bytes = 0;
+    std::size_t action_count = 0;
+  };
+  const auto ancestor_batches = index_.index_blocks(request.uncommitted_ancestors);
+  std::vector<std::vector<Item>> queues;
+  for (PeerIndex sender = 0; context_.chain.is_validator(sender); ++sender) {
+    std::optional<Queue>& queue = senders_[sender].queue;
+    if (!queue || queue->term != context_.chain.get_term(request.height) ||
+        !pool_.is_listed_or_committed(queue->previous_digest, listed_digests)) {
+      continue;
+    }
+    std::erase_if(queue->requests, [&](const QueuedRequest& queued) {
+      return index_.is_committed(queued.fingerprint) || find_request(ancestor_batches, queued.fingerprint) != nullptr;
+    });
+    queue->size_bytes = 0;
+    std::vector<Item>& items = queues.emplace_back();
+    for (const QueuedRequest& queued : queue->requests) {
+      queue->size_bytes += queued.bytes.size();
+      items.push_back({&queued, sender, queued.bytes.size() + OpenRequests::kLengthPrefixBytes,
+                       count_request_actions(queued.bytes)});
+    }
+  }
+  limit.size_bytes =
+      std::clamp(limit.size_bytes, OpenRequests::kBatchHeaderBytes, kMaxInlineBytes) - OpenRequests::kBatchHeaderBytes;
+  limit.item_count = limit.size_bytes;
+  std::ranges::shuffle(queues, generator);
+  truncate_to_fair_shares(queues, limit);
+
+  Writer writer;
+  InlineIndex::Fingerprints merged;
+  std::vector<PeerIndex> senders;
+  for (const std::vector<Item>& items : queues) {
+    for (const Item& item : items) {
+      if (!merged.insert(item.request->fingerprint).second) continue;
+      write_value(writer, item.request->bytes);
+      senders.push_back(item.sender);
+    }
+  }
+  if (senders.empty()) return {};
+  Batch batch{BatchContent{.author = context_.self, .requests = writer.take_bytes()}};
+  merged_senders_[{request.height, batch.get_digest()}] = std::move(senders);
+  return batch;
+}
+
+void InlineCollector::charge_senders(Height height, const Batch& batch,
+                                     std::span<const RequestsSkipped::Outcome> outcomes, MonotonicTime now) {
+  const auto senders = merged_senders_.find({height, batch.get_digest()});
+  if (senders == merged_senders_.end()) return;
+  for_each_outcome(*batch, outcomes, [&](std::size_t index, RequestsSkipped::Outcome outcome, std::size_t size_bytes) {
+    RequestUsage usage;
+    usage.add_bytes(outcome, size_bytes);
+    budgets_.record_inline_usage(senders->second.at(index), usage, now);
+  });
+}
+
+void InlineCollector::forget_blocks_up_to(Height height) {
+  merged_senders_.erase(merged_senders_.begin(), merged_senders_.lower_bound({height + 1, {}}));
+  for (Sender& sender : senders_) {
+    if (sender.queue && sender.queue->term < context_.chain.get_term(height + 1)) sender.queue.reset();
+  }
+}
+
+}  // namespace furrow::mempool

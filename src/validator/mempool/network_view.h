@@ -1,0 +1,38 @@
+#pragma once
+
+#include "mempool/author_budgets.h"
+#include "mempool/batch_pool.h"
+#include "mempool/round_tracker.h"
+
+namespace furrow::mempool {
+
+// What every role reads. The referenced objects outlive the roles.
+struct NetworkView {
+  const ComponentContext& context;
+  const Options& options;
+  const LinkTable& links;
+  const RoundTracker& rounds;
+  const BatchPool& pool;
+  const AuthorBudgets& budgets;
+
+  // The most that a block may make its leader upload to the voters: for the inline batch, and again for batches that
+  // turn out to need fetches.
+  [[nodiscard]] std::size_t get_leader_upload_bytes() const {
+    constexpr Duration kMaxCopyTime = std::chrono::milliseconds{2};
+    return std::clamp<std::size_t>(context.uplink_bytes_per_s * kMaxCopyTime / std::chrono::seconds{1},
+                                   2 * kMaxRequestBytes, kMaxInlineBytes);
+  }
+
+  // When this validator sealed its oldest batch that is neither listed nor expired.
+  [[nodiscard]] std::optional<MonotonicTime> find_own_unlisted_time(UnixTimeMs unix_ms) const {
+    return pool.find_oldest_unlisted_time(context.self, rounds.get_listed_digests(), unix_ms);
+  }
+};
+
+// With f silent validators, a quorum is every honest one, and a single one that missed a batch would block it. An
+// overdue batch is therefore listed if only a few would have to fetch it.
+[[nodiscard]] inline std::size_t get_min_overdue_holder_count(const Chain& chain) {
+  return chain.get_quorum_size() - (chain.get_max_faulty_count() + 2) / 3;
+}
+
+}  // namespace furrow::mempool

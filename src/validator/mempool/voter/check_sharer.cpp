@@ -1,0 +1,183 @@
+#include "mempool/voter/check_sharer.h"
+
+namespace furrow::mempool {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A claim of its own is a message to every peer, so digests wait this long for a batch to travel with.
+constexpr Duration kClaimPeriod = 50ms;
+constexpr Duration kMinClaimTimeout = 250ms;
+constexpr Duration kListedClaimSlack = 20ms;
+constexpr Duration kMaxClaimTimeoutExtension = 750ms;
+// Claims are requested, and old ones are dropped, once in this period.
+constexpr Duration kRefreshPeriod = 1s;
+// Sharing outlasts its cause by this long, because the rate of finished checks dips whenever admission pauses.
+constexpr Duration kMinSharingPeriod = 3s;
+static_assert(kMinSharingPeriod > 2 * kRefreshPeriod, "one late ClaimRequest must not end the claims");
+// Beyond f + 1, this share of the validators checks each batch too, so that a few slow ones do not matter.
+constexpr std::size_t kSpareCheckerPercent = 8;
+// More validators check each batch while over this share of the deferred batches gets too few claims.
+constexpr std::size_t kMaxUnclaimedPercent = 5;
+
+Metric& get_outcome_counter(MetricRegistry& metrics, std::string_view outcome) {
+  return metrics.get_counter("mempool_deferred_checks_total", "Batches whose signature checks were left to peers.",
+                             fmt::format("outcome=\"{}\"", outcome));
+}
+
+}  // namespace
+
+CheckSharer::CheckSharer(const NetworkView& view)
+    : view_{view},
+      claims_{0, DigestHasher{view.context}},
+      early_claim_counts_(view.context.chain.get_validator_count()),
+      trusted_batch_count_{get_outcome_counter(view.context.metrics, "trusted")},
+      unclaimed_batch_count_{get_outcome_counter(view.context.metrics, "unclaimed")} {}
+
+bool CheckSharer::needs_shared_checks(MonotonicTime now) const {
+  return claim_requests_.size() + (is_sharing(now) ? 1 : 0) > view_.context.chain.get_max_faulty_count();
+}
+
+// Peers' checks queue about as long as this validator's. With a fixed timeout, a long queue would make every validator
+// check every batch, which lengthens the queue.
+void CheckSharer::check_unclaimed_batches(WaitQueue& queue, Duration min_wait, NextDeadline& deadline) {
+  const Duration timeout =
+      min_wait + view_.links.get_quorum_round_trip() + std::min(2 * check_delay_, kMaxClaimTimeoutExtension);
+  for (; !queue.empty(); queue.pop_front()) {
+    const auto& [start_time, digest] = queue.front();
+    const auto entry = claims_.find(digest);
+    if (entry == claims_.end() || !entry->second.deferred_batch) continue;
+    if (!deadline.poll_timer(start_time + timeout)) return;
+    settle_batch(entry->second, PrepareBatch::Mode::check);
+  }
+}
+
+void CheckSharer::limit_waits(const BlockContent& block, MonotonicTime now) {
+  if (deferral_order_.empty()) return;
+  for (const BatchReference& reference : block.batches) {
+    if (claims_.contains(reference.digest)) listing_order_.emplace_back(now, reference.digest);
+  }
+}
+
+// The checkers are a run of the connected validators, in index order, that starts where the digest says.
+bool CheckSharer::is_assigned(const Hash& digest) const {
+  const std::size_t validator_count = view_.context.chain.get_validator_count();
+  const std::size_t checker_count = view_.context.chain.get_max_faulty_count() + 1 +
+                                    (validator_count * kSpareCheckerPercent + 99) / 100 + extra_checker_count_;
+  const std::vector<PeerIndex>& peers = view_.links.get_connected_peers();
+  const auto first_index = static_cast<PeerIndex>(digest.get_prefix() % validator_count);
+  const std::ptrdiff_t distance =
+      std::ranges::lower_bound(peers, view_.context.self) - std::ranges::lower_bound(peers, first_index);
+  const std::ptrdiff_t predecessor_count = distance + (first_index > view_.context.self ? std::ssize(peers) : 0);
+  return static_cast<std::size_t>(predecessor_count) < checker_count;
+}
+
+void CheckSharer::prepare_batch(const Batch& batch, bool is_listed, MonotonicTime now) {
+  if (!is_sharing(now)) return view_.context.outbox.send<ExecutionInput>(PrepareBatch{batch});
+  Claims& claims = claims_[batch.get_digest()];
+  if (claims.deferred_batch) return;
+  claims.creation_time = now;
+  claims.is_assigned = is_assigned(batch.get_digest());
+  claims.is_settled = claims.is_assigned || deferred_bytes_ > kMaxDeferredBytes;
+  if (claims.is_settled) return view_.context.outbox.send<ExecutionInput>(PrepareBatch{batch});
+
+  view_.context.outbox.send<ExecutionInput>(PrepareBatch{batch, PrepareBatch::Mode::defer});
+  claims.deferred_batch = batch;
+  deferred_bytes_ += batch.get_encoded_size();
+  deferral_order_.emplace_back(now, batch.get_digest());
+  if (is_listed) listing_order_.emplace_back(now, batch.get_digest());
+  if (claims.claimants.size() > view_.context.chain.get_max_faulty_count())
+    settle_batch(claims, PrepareBatch::Mode::trust);
+}
+
+void CheckSharer::settle_batch(Claims& claims, PrepareBatch::Mode mode) {
+  (mode == PrepareBatch::Mode::trust ? trusted_batch_count_ : unclaimed_batch_count_).add();
+  ++recent_settled_count_;
+  recent_unclaimed_count_ += mode == PrepareBatch::Mode::check ? 1 : 0;
+  deferred_bytes_ -= claims.deferred_batch.get_encoded_size();
+  claims.is_settled = true;
+  view_.context.outbox.send<ExecutionInput>(PrepareBatch{std::exchange(claims.deferred_batch, {}), mode});
+}
+
+// Honest validators all miss the same claims, so they lengthen their runs of checkers together.
+void CheckSharer::adapt_checker_count() {
+  const std::size_t max_faulty_count = view_.context.chain.get_max_faulty_count();
+  if (recent_unclaimed_count_ * 100 > recent_settled_count_ * kMaxUnclaimedPercent) {
+    extra_checker_count_ = std::min(max_faulty_count, extra_checker_count_ + (max_faulty_count + 1) / 2);
+  } else if (recent_unclaimed_count_ == 0 && extra_checker_count_ > 0) {
+    --extra_checker_count_;
+  }
+  recent_settled_count_ = 0;
+  recent_unclaimed_count_ = 0;
+}
+
+void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now) {
+  load_.record_checks(checked, is_sharing(now), now);
+  const auto threshold = static_cast<double>(view_.options.shared_check_threshold_per_s);
+  if (threshold > 0 && (load_.get_request_rate(now) > threshold || load_.is_above_limit(now)))
+    sharing_end_time_ = now + kMinSharingPeriod;
+  for (const Hash& digest : checked.valid_digests) {
+    const auto entry = claims_.find(digest);
+    if (entry != claims_.end() && entry->second.is_assigned) check_delay_ = now - entry->second.creation_time;
+  }
+  // Without a queue, the delay was the wait of a small batch for its block, which a faulty leader can lengthen.
+  if (checked.queued_bytes == 0) check_delay_ = {};
+  if (claim_requests_.empty()) return;
+  if (unsent_claim_.digests.empty()) oldest_unsent_time_ = now;
+  for (const Hash& digest : checked.valid_digests) {
+    if (unsent_claim_.digests.size() < ValidityClaim::kMaxCount) unsent_claim_.digests.push_back(digest);
+  }
+}
+
+void CheckSharer::record_claim(PeerIndex peer, const ValidityClaim& claim, MonotonicTime now) {
+  if (claim.digests.empty() || (!is_sharing(now) && deferral_order_.empty())) return;
+  const std::size_t max_faulty_count = view_.context.chain.get_max_faulty_count();
+  for (const Hash& digest : claim.digests) {
+    auto entry = claims_.find(digest);
+    if (entry == claims_.end()) {
+      if (++early_claim_counts_[peer] > kMaxEarlyClaimsPerPeer) continue;
+      entry = claims_.emplace(digest, Claims{.creation_time = now}).first;
+    }
+    Claims& claims = entry->second;
+    if (claims.is_settled || claims.claimants.size() > max_faulty_count ||
+        std::ranges::count(claims.claimants, peer) > 0) {
+      continue;
+    }
+    claims.claimants.push_back(peer);
+    if (claims.deferred_batch && claims.claimants.size() > max_faulty_count)
+      settle_batch(claims, PrepareBatch::Mode::trust);
+  }
+}
+
+void CheckSharer::record_claim_request(PeerIndex peer, MonotonicTime now) {
+  claim_requests_[peer] = now + kMinSharingPeriod;
+}
+
+ValidityClaim CheckSharer::take_broadcast_claim(MonotonicTime now) {
+  return needs_shared_checks(now) ? std::exchange(unsent_claim_, {}) : ValidityClaim{};
+}
+
+void CheckSharer::send_claims(NextDeadline& deadline) {
+  std::erase_if(claim_requests_, [&](const auto& request) { return request.second <= deadline.get_now(); });
+  if (unsent_claim_.digests.empty() || !deadline.poll_timer(oldest_unsent_time_ + kClaimPeriod)) return;
+  std::vector<PeerIndex> peers;
+  peers.reserve(claim_requests_.size());
+  for (const auto& [peer, expiry_time] : claim_requests_) peers.push_back(peer);
+  view_.context.outbox.send_to_peers(peers, std::exchange(unsent_claim_, {}));
+}
+
+void CheckSharer::advance(NextDeadline& deadline) {
+  send_claims(deadline);
+  if (is_sharing(deadline.get_now()) && deadline.consume_period(next_request_time_, kRefreshPeriod))
+    view_.context.outbox.send_to_peers(view_.links.get_connected_peers(), ClaimRequest{});
+  check_unclaimed_batches(deferral_order_, kMinClaimTimeout, deadline);
+  check_unclaimed_batches(listing_order_, kClaimPeriod + kListedClaimSlack, deadline);
+  if (claims_.empty() || !deadline.consume_period(next_cleanup_time_, kRefreshPeriod)) return;
+  adapt_checker_count();
+  std::ranges::fill(early_claim_counts_, 0);
+  boost::unordered::erase_if(claims_, [&](const auto& entry) {
+    return !entry.second.deferred_batch && entry.second.creation_time + kRefreshPeriod < deadline.get_now();
+  });
+}
+
+}  // namespace furrow::mempool

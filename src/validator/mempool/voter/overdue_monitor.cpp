@@ -1,0 +1,168 @@
+#include "mempool/voter/overdue_monitor.h"
+
+#include <numeric>
+
+namespace furrow::mempool {
+namespace {
+
+void sort_report(OverdueReport& report) {
+  std::ranges::sort(report.batches, {}, &BatchReference::digest);
+  report.batches.erase(std::ranges::unique(report.batches, {}, &BatchReference::digest).begin(), report.batches.end());
+  std::ranges::sort(report.held_digests);
+}
+
+}  // namespace
+
+OverdueMonitor::OverdueMonitor(const NetworkView& view, BatchPool& pool)
+    : view_{view},
+      pool_{pool},
+      reports_(view.context.chain.get_validator_count()),
+      generator_{derive_secret(view.context.random_seed, "overdue batch sources")},
+      attested_batch_count_{view.context.metrics.get_counter(
+          "mempool_attested_batches_total", "Batches that more than f validators reported as overdue.")} {}
+
+// An attested batch takes space in more than a third of the reports.
+BlockSpace OverdueMonitor::get_report_limit() const {
+  static_assert(3 * OverdueReport::kMaxCount < kMaxBatchesPerBlock);
+  const Genesis& genesis = view_.context.chain.get_genesis();
+  return {std::min<std::size_t>(RequiredBatches::kMaxBytes, genesis.max_block_bytes) / 3, genesis.max_block_actions / 3,
+          OverdueReport::kMaxCount};
+}
+
+void OverdueMonitor::record_report(PeerIndex peer, OverdueReport report) {
+  if (!std::accumulate(report.batches.begin(), report.batches.end(), BlockSpace{}).is_within(get_report_limit()))
+    report = {};
+  sort_report(report);
+  reports_[peer] = std::move(report);
+  has_new_reports_ = true;
+}
+
+void OverdueMonitor::handle_link_change(LinkChanged change) {
+  const OverdueReport& own_report = reports_[view_.context.self];
+  if (!change.is_up) reports_[change.peer] = {};
+  if (change.is_up && own_report != OverdueReport{}) view_.context.outbox.send_to_peer(change.peer, own_report);
+}
+
+void OverdueMonitor::accept_batch(const Batch& batch) {
+  if (attested_batches_.contains(batch.get_digest())) pool_.add_pinned(batch);
+}
+
+void OverdueMonitor::advance(const std::function<bool(PeerIndex)>& is_reportable, Instant now, NextDeadline& deadline) {
+  OverdueReport& own_report = reports_[view_.context.self];
+  const bool has_work = has_new_reports_ || !attested_batches_.empty() || pool_.get_total_candidate_bytes() > 0 ||
+                        own_report != OverdueReport{};
+  if (!has_work || !deadline.consume_period(next_review_time_, kReviewPeriod)) return;
+  count_reports(now.monotonic);
+  OverdueReport report = make_report(is_reportable, now);
+  has_new_reports_ = report != own_report;
+  if (has_new_reports_) view_.context.outbox.send_to_peers(view_.links.get_connected_peers(), report);
+  own_report = std::move(report);
+  send_required_batches(now.monotonic);
+}
+
+void OverdueMonitor::count_reports(MonotonicTime now) {
+  // A faulty reporter can declare a wrong size for a real digest.
+  std::map<std::tuple<Hash, std::uint32_t, std::uint32_t>, std::vector<PeerIndex>> reporters_by_reference;
+  for (PeerIndex peer = 0; view_.context.chain.is_validator(peer); ++peer) {
+    for (const auto& [digest, size_bytes, action_count] : reports_[peer].batches) {
+      if (!pool_.is_committed(digest)) reporters_by_reference[{digest, size_bytes, action_count}].push_back(peer);
+    }
+  }
+  std::map<PeerIndex, BatchRequest> requests;
+  for (const auto& [key, reporters] : reporters_by_reference) {
+    if (reporters.size() <= view_.context.chain.get_max_faulty_count()) continue;
+    const auto& [digest, size_bytes, action_count] = key;
+    update_attested_batch({digest, size_bytes, action_count}, reporters, now);
+    if (pool_.find_batch(digest) != nullptr) continue;
+    std::array<PeerIndex, 2> sources{};
+    std::sample(reporters.begin(), reporters.end(), sources.begin(), sources.size(), generator_);
+    for (const PeerIndex source : sources) {
+      if (view_.links.is_up(source)) requests[source].digests.push_back(digest);
+    }
+  }
+  for (auto& [peer, request] : requests) view_.context.outbox.send_to_peer(peer, std::move(request));
+
+  for (auto position = attested_batches_.begin(); position != attested_batches_.end();) {
+    auto& [digest, attested] = *position;
+    if (attested.last_time != now) attested.quorum_time.reset();
+    const bool has_ended = pool_.is_committed(digest) || attested.last_time + get_grace_period() < now;
+    if (has_ended) pool_.unpin_batch(digest);
+    position = has_ended ? attested_batches_.erase(position) : std::next(position);
+  }
+}
+
+void OverdueMonitor::update_attested_batch(const BatchReference& reference, const std::vector<PeerIndex>& reporters,
+                                           MonotonicTime now) {
+  const Chain& chain = view_.context.chain;
+  const auto [position, is_new] = attested_batches_.try_emplace(reference.digest, AttestedBatch{reference, now});
+  AttestedBatch& attested = position->second;
+  if (is_new) {
+    pool_.pin_batch(reference.digest);
+    attested_batch_count_.add();
+  }
+  attested.last_time = now;
+  if (reporters.size() < chain.get_quorum_size()) {
+    attested.quorum_time.reset();
+  } else if (!attested.quorum_time) {
+    attested.quorum_time = now;
+  }
+  std::size_t holder_count = 0;
+  for (PeerIndex peer = 0; chain.is_validator(peer); ++peer) {
+    if (std::ranges::binary_search(reporters, peer) ||
+        std::ranges::binary_search(reports_[peer].held_digests, reference.digest)) {
+      ++holder_count;
+    }
+  }
+  attested.is_available = attested.is_available || holder_count >= get_min_overdue_holder_count(chain);
+}
+
+OverdueReport OverdueMonitor::make_report(const std::function<bool(PeerIndex)>& is_reportable, Instant now) const {
+  const DigestSet& listed_digests = view_.rounds.get_listed_digests();
+  const MonotonicTime overdue_time = now.monotonic - view_.rounds.get_overdue_age();
+  std::vector<std::vector<BatchReference>> queues;
+  for (const auto& [oldest_time, author] : pool_.list_waiting_authors(listed_digests, now.unix_ms)) {
+    if (oldest_time > overdue_time || !is_reportable(author)) continue;
+    std::vector<BatchReference>& queue = queues.emplace_back();
+    for (const BatchPool::Candidate& candidate : pool_.get_candidates(author)) {
+      if (candidate.arrival_time > overdue_time) break;
+      if (candidate.is_waiting(listed_digests, now.unix_ms))
+        queue.push_back(*pool_.find_reference(candidate.batch.get_digest()));
+    }
+  }
+  truncate_to_fair_shares(queues, get_report_limit());
+  OverdueReport report;
+  for (const auto& queue : queues) report.batches.insert(report.batches.end(), queue.begin(), queue.end());
+  sort_report(report);
+  for (const auto& [digest, attested] : attested_batches_) {
+    if (attested.last_time == now.monotonic && pool_.find_batch(digest) != nullptr &&
+        !std::ranges::binary_search(report.batches, digest, {}, &BatchReference::digest)) {
+      report.held_digests.push_back(digest);
+    }
+  }
+  return report;
+}
+
+void OverdueMonitor::send_required_batches(MonotonicTime now) {
+  RequiredBatches required{.committed_height = pool_.get_executed_height()};
+  for (const auto& [digest, attested] : attested_batches_) {
+    const Batch* const batch = pool_.find_batch(digest);
+    if (batch == nullptr || pool_.is_committed(digest) || attested.quorum_time.value_or(now) + get_grace_period() > now)
+      continue;
+    const Hash& previous_digest = (*batch)->previous_digest;
+    required.entries.push_back({digest, pool_.is_committed(previous_digest) ? Hash{} : previous_digest});
+  }
+  const bool had_required_batches = std::exchange(has_required_batches_, !required.entries.empty());
+  if (had_required_batches || has_required_batches_) view_.context.outbox.send<ConsensusInput>(std::move(required));
+}
+
+std::vector<BatchReference> OverdueMonitor::list_mandatory_batches() const {
+  std::vector<BatchReference> references;
+  for (const auto& [digest, attested] : attested_batches_) {
+    if (attested.is_available && !pool_.is_committed(digest)) references.push_back(attested.reference);
+  }
+  std::ranges::stable_sort(references, {},
+                           [&](const BatchReference& entry) { return attested_batches_.at(entry.digest).first_time; });
+  return references;
+}
+
+}  // namespace furrow::mempool

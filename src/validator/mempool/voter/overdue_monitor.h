@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+
+#include "mempool/fair_share.h"
+#include "mempool/network_view.h"
+
+namespace furrow::mempool {
+
+// Finds the batches that no honest leader omits, so that voters can refuse the blocks of one that does.
+//
+// Each validator tells all others which overdue batches it holds. A batch with more than f reports is *attested*: it
+// exists, and everyone fetches it. Once most hold it, a leader lists it whatever else waits. A batch that has had a
+// quorum of reports for a grace period is *required*, because the honest ones among these attest it everywhere. A
+// report is limited to a third of the space that every block has. So all attested batches fit one block together,
+// under any load and whatever f validators report.
+class OverdueMonitor {
+ public:
+  static constexpr Duration kReviewPeriod = std::chrono::milliseconds{50};
+  // The grace period is this long plus two round trips: for the reports, two attempts to fetch, and the confirmation.
+  static constexpr Duration kGraceSlack = 5 * kReviewPeriod;
+
+  OverdueMonitor(const NetworkView& view, BatchPool& pool);
+
+  // A report that exceeds the limit counts as empty.
+  void record_report(PeerIndex peer, OverdueReport report);
+  void handle_link_change(LinkChanged change);
+  // Adds `batch` to the pool if it is attested.
+  void accept_batch(const Batch& batch);
+  // `is_reportable(author)` says whether honest leaders list that author's batches promptly.
+  void advance(const std::function<bool(PeerIndex)>& is_reportable, Instant now, NextDeadline& deadline);
+
+  // What this validator must list as leader, oldest first, unless an ancestor does.
+  [[nodiscard]] std::vector<BatchReference> list_mandatory_batches() const;
+
+ private:
+  // It is pinned in the pool, and kept for a grace period after its last attestation, because voters may lag.
+  struct AttestedBatch {
+    BatchReference reference;
+    MonotonicTime first_time;
+    MonotonicTime last_time;
+    std::optional<MonotonicTime> quorum_time;  // Since when it has had a quorum of reports.
+    bool is_available = false;
+  };
+
+  [[nodiscard]] BlockSpace get_report_limit() const;
+  [[nodiscard]] Duration get_grace_period() const { return kGraceSlack + 2 * view_.links.get_round_trip_bound(); }
+  void count_reports(MonotonicTime now);
+  void update_attested_batch(const BatchReference& reference, const std::vector<PeerIndex>& reporters,
+                             MonotonicTime now);
+  [[nodiscard]] OverdueReport make_report(const std::function<bool(PeerIndex)>& is_reportable, Instant now) const;
+  void send_required_batches(MonotonicTime now);
+
+  const NetworkView& view_;
+  BatchPool& pool_;
+  // The latest of each validator, this one included. Both lists of each are sorted and without repetitions.
+  std::vector<OverdueReport> reports_;
+  std::map<Hash, AttestedBatch> attested_batches_;
+  std::mt19937_64 generator_;
+  MonotonicTime next_review_time_;
+  bool has_new_reports_ = false;
+  bool has_required_batches_ = false;
+  Metric& attested_batch_count_;
+};
+
+}  // namespace furrow::mempool

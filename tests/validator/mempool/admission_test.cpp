@@ -1,0 +1,205 @@
+#include "mempool/entry/admission.h"
+
+#include "mempool/entry/submission_queue.h"
+#include "mempool_fixture.h"
+
+namespace furrow::mempool {
+namespace {
+
+using namespace std::chrono_literals;
+
+class AdmissionTest : public MempoolFixture {
+ protected:
+  void send_submission(std::size_t size_bytes = 100) {
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000);
+    driver.deliver_message(SubmitRequests{++counter, {{{id, Bytes(size_bytes)}}}});
+  }
+  std::vector<RequestsAdmitted> take_answers() { return driver.take_messages<GatewayInput, RequestsAdmitted>(); }
+};
+
+TEST_F(AdmissionTest, RefusedRequestNeverLeaves) {
+  for (const auto& [health, code] : {std::pair{ChainHealth::stalled, ErrorCode::consensus_stalled},
+                                     {ChainHealth::recovering, ErrorCode::recovering},
+                                     {ChainHealth::no_quorum, ErrorCode::no_quorum}}) {
+    report_health(health);
+    EXPECT_EQ(submit_request(), code);
+    EXPECT_EQ((driver.take_messages<GatewayInput, AdmissionChanged>().back().refusal), code);
+  }
+  EXPECT_EQ(count_batches_after(5s), 0U);
+}
+
+TEST_F(AdmissionTest, AfterAPauseSubmissionsBrieflyWaitForTheLinks) {
+  for (const bool is_quorum_restored : {true, false}) {
+    driver.now.monotonic += 20s;
+    report_health(ChainHealth::no_quorum);
+    send_submission();
+    driver.advance_time(Admission::kResumeTimeout / 2);
+    EXPECT_TRUE(take_answers().empty());
+    if (is_quorum_restored) report_health(ChainHealth::healthy);
+    driver.advance_time(Admission::kResumeTimeout / 2);
+    EXPECT_EQ(take_answers().at(0).refusals.at(0),
+              is_quorum_restored ? std::nullopt : std::optional{ErrorCode::no_quorum});
+  }
+}
+
+TEST_F(AdmissionTest, SyncingValidatorFreesItsQuotaByTheCommitsThatCertificatesShow) {
+  driver.deliver_message(SyncStatus{.is_syncing = true});
+  for (Height height{1}; height.value < 2 * BatchPool::kMaxCandidatesPerAuthor; ++height.value) {
+    ASSERT_FALSE(submit_request()) << height.value;
+    driver.advance_time(10ms);
+    const Block block = make_block(height.value, {take_sent<BatchMessage>().at(0).message.batch});
+    driver.deliver_message(ProposalScheduled{.uncommitted_blocks = {block}, .committed_height = height});
+  }
+}
+
+TEST_F(AdmissionTest, ForkBelowTheCommittedHeightDoesNotCountAsCommitted) {
+  const Batch batch = receive_batch(make_batch(1));
+  driver.deliver_message(
+      ProposalScheduled{.uncommitted_blocks = {make_block(1, {batch}), make_block(9, {})}, .committed_height = {5}});
+  EXPECT_EQ(select_batches(), list_references({batch}));
+}
+
+TEST_F(AdmissionTest, NearlyFullDiskAdmitsCancelsAndOraclePricesUntilItsReserveIsUsed) {
+  driver.deliver_message(DiskStatus{.is_nearly_full = true});
+  EXPECT_EQ(submit_request(), ErrorCode::disk_full);
+  EXPECT_FALSE(submit_request(100, RequestPriority::cancel));
+  EXPECT_FALSE(submit_request(100, RequestPriority::oracle));
+  driver.deliver_message(DiskStatus{.is_nearly_full = true, .is_reserve_exhausted = true});
+  EXPECT_EQ(submit_request(100, RequestPriority::cancel), ErrorCode::disk_full);
+}
+
+TEST_F(AdmissionTest, ReservesRemainWhenOtherAuthorsOverfillTheWindow) {
+  for (int count = 0; count < 60; ++count) ASSERT_FALSE(submit_request(10'000));
+  for (const PeerIndex author : {1, 1, 2, 2, 3}) receive_batch(make_batch(author, 250'000));
+  EXPECT_EQ(submit_request(), ErrorCode::overloaded);
+  std::size_t cancel_count = 0;
+  while (!submit_request(kKibibyte, RequestPriority::cancel)) ++cancel_count;
+  EXPECT_EQ(cancel_count, Admission::kCancelReserveBytes / kKibibyte);
+  EXPECT_FALSE(submit_request(kMaxRequestBytes, RequestPriority::oracle));
+}
+
+TEST_F(AdmissionTest, ShedsOrdersThenCancelsThenOraclePricesAndStaysWithinTheQuota) {
+  std::size_t accepted_bytes = 0;
+  while (!submit_request(10'000)) accepted_bytes += 10'000;
+  EXPECT_EQ(submit_request(), ErrorCode::overloaded);
+  EXPECT_FALSE(submit_request(100, RequestPriority::cancel));
+  while (!submit_request(10'000, RequestPriority::cancel)) accepted_bytes += 10'000;
+  EXPECT_FALSE(submit_request(100, RequestPriority::oracle));
+  while (!submit_request(10'000, RequestPriority::oracle)) accepted_bytes += 10'000;
+  EXPECT_LE(accepted_bytes, kOptions.author_quota_bytes);
+  advance_chain(12s);
+  EXPECT_FALSE(submit_request());
+}
+
+TEST_F(AdmissionTest, WindowCountsOtherAuthorsOnlyUpToThisValidatorsOwnBytes) {
+  const auto count_accepted_requests = [&] {
+    std::size_t count = 0;
+    while (!submit_request(10'000)) ++count;
+    return count;
+  };
+  for (const PeerIndex author : {1, 1, 1, 2, 2, 2}) receive_batch(make_batch(author, 250'000));
+  // The window is 1.25 MiB, so each of the three authors gets 436,906 bytes.
+  EXPECT_EQ(count_accepted_requests(), 44U);
+}
+
+class UncertainHealthTest : public AdmissionTest {
+ protected:
+  UncertainHealthTest() { report_health(ChainHealth::uncertain); }
+};
+
+TEST_F(UncertainHealthTest, AcceptsWaitingSubmissionsInOrderWithTheNextCertificate) {
+  send_submission();
+  send_submission();
+  EXPECT_EQ(count_batches_after(1s), 0U);
+  EXPECT_TRUE(take_answers().empty());
+  report_health(ChainHealth::healthy);
+  const auto answers = take_answers();
+  ASSERT_EQ(answers.size(), 2U);
+  EXPECT_LT(answers[0].submission_id, answers[1].submission_id);
+  EXPECT_EQ(answers[0].refusals.at(0), std::nullopt);
+  EXPECT_EQ(count_batches_after(250ms), 1U);
+}
+
+TEST_F(UncertainHealthTest, RefusesWaitingSubmissionsOnceConsensusHasStalled) {
+  send_submission();
+  report_health(ChainHealth::stalled);
+  EXPECT_EQ(take_answers().at(0).refusals.at(0), ErrorCode::consensus_stalled);
+  EXPECT_EQ(count_batches_after(1s), 0U);
+}
+
+TEST_F(UncertainHealthTest, RefusesAtOnceWhenTheQueueIsFull) {
+  for (std::size_t count = 0; count < SubmissionQueue::kCapacityBytes / kMaxRequestBytes; ++count)
+    send_submission(kMaxRequestBytes);
+  EXPECT_EQ(submit_request(), ErrorCode::consensus_stalled);
+}
+
+// The chain commits this validator's batches in order, at a set capacity.
+class AdmissionWindowTest : public MempoolFixture {
+ protected:
+  static constexpr std::size_t kRequestBytes = 10'000;
+
+  struct Outcome {
+    std::size_t refused_count = 0;
+    Duration last_delay{};
+  };
+
+  AdmissionWindowTest()
+      : MempoolFixture{7, kDefaultMinBlockIntervalMs, {.use_inline_route = false, .relay_threshold_bytes_per_s = 0}} {}
+
+  Outcome run_load(std::size_t offered_mb_per_s, std::size_t capacity_mb_per_s, Duration duration) {
+    Outcome outcome;
+    std::size_t credit_bytes = 0;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 10ms) {
+      for (std::size_t count = 0; count < offered_mb_per_s; ++count)
+        outcome.refused_count += submit_request(kRequestBytes) ? 1 : 0;
+      driver.advance_time(10ms);
+      for (const auto& sent : take_sent<BatchMessage>()) backlog.emplace_back(sent.message.batch, driver.now.monotonic);
+      credit_bytes = backlog.empty() ? 0 : credit_bytes + capacity_mb_per_s * kRequestBytes;
+      std::vector<Batch> batches;
+      for (; !backlog.empty() && backlog.front().first.get_encoded_size() <= credit_bytes; backlog.pop_front()) {
+        batches.push_back(backlog.front().first);
+        credit_bytes -= batches.back().get_encoded_size();
+        outcome.last_delay = driver.now.monotonic - backlog.front().second;
+      }
+      commit_block(make_block(++counter, batches));
+      driver.take_messages<ExecutionInput, PrepareBatch>();
+      driver.take_messages<StorageInput, StoreBatch>();
+    }
+    return outcome;
+  }
+
+  std::deque<std::pair<Batch, MonotonicTime>> backlog;
+};
+
+TEST_F(AdmissionWindowTest, RefusesNothingInAStepFromIdleToNearlyTheCapacity) {
+  EXPECT_EQ(run_load(100, 110, 1s).refused_count, 0U);
+}
+
+TEST_F(AdmissionWindowTest, RefusesNothingInABriefStallAtAHighLoad) {
+  run_load(20, 60, 1s);
+  EXPECT_EQ(run_load(20, 0, 500ms).refused_count, 0U);
+  EXPECT_EQ(run_load(20, 60, 1s).refused_count, 0U);
+}
+
+TEST_F(AdmissionWindowTest, RefusesNothingWhileLeadersDelayTheDailyLoadByASecond) {
+  run_load(2, 60, 1s);
+  EXPECT_EQ(run_load(2, 0, 900ms).refused_count, 0U);
+}
+
+TEST_F(AdmissionWindowTest, KeepsTheTargetDelayAsTheCapacityFallsAndThenReopens) {
+  EXPECT_NEAR(run_load(44, 40, 5s).last_delay / 1ms, 270, 40);
+  EXPECT_NEAR(run_load(44, 20, 4s).last_delay / 1ms, 270, 40);
+  run_load(2, 20, 2s);
+  EXPECT_EQ(run_load(100, 110, 1s).refused_count, 0U);
+}
+
+TEST_F(AdmissionWindowTest, BacklogDrainsInBlocksOfARoundsWork) {
+  run_load(40, 20, 2s);
+  AvailabilityHint hint;
+  for (const auto& [batch, seal_time] : backlog) hint.digest_prefixes.push_back(batch.get_digest().get_prefix());
+  for (const PeerIndex peer : {1, 2, 3, 4}) receive_message(peer, hint);
+  EXPECT_NEAR(BlockContent{.batches = select_batches({}, 24 * kMebibyte)}.get_payload_bytes(), 0.9e6, 0.25e6);
+}
+
+}  // namespace
+}  // namespace furrow::mempool

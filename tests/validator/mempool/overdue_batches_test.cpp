@@ -1,0 +1,102 @@
+#include "mempool/voter/overdue_monitor.h"
+#include "mempool_fixture.h"
+
+namespace furrow::mempool {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kReviewPeriod = OverdueMonitor::kReviewPeriod;
+
+// Of the 7 validators, 3 attest a batch, 4 holders make it mandatory, and 5 are a quorum.
+class OverdueBatchesTest : public MempoolFixture {
+ protected:
+  void receive_reports(std::initializer_list<PeerIndex> peers, const std::vector<Batch>& batches) {
+    OverdueReport report;
+    for (const Batch& batch : batches) report.batches.push_back(make_batch_reference(batch));
+    for (const PeerIndex peer : peers) receive_message(peer, report);
+    driver.advance_time(kReviewPeriod);
+  }
+  std::vector<RequiredBatches> take_requirements() { return driver.take_messages<ConsensusInput, RequiredBatches>(); }
+};
+
+TEST_F(OverdueBatchesTest, ReportsABatchOnceWhileItIsOverdueAndAgainToANewLink) {
+  const Batch batch = receive_batch(make_batch(1));
+  driver.advance_time(150ms);
+  EXPECT_TRUE(take_sent<OverdueReport>().empty());
+  driver.advance_time(1s);
+  driver.deliver_message(LinkChanged{3, true});
+  const auto reports = take_sent<OverdueReport>();
+  ASSERT_EQ(reports.size(), 2U);
+  EXPECT_EQ(reports[0].peers.size(), 6U);
+  EXPECT_EQ(reports[1].message.batches, list_references({batch}));
+  driver.deliver_message(ProposalScheduled{.uncommitted_blocks = {make_block(1, {batch})}});
+  driver.advance_time(kReviewPeriod);
+  EXPECT_EQ(take_sent<OverdueReport>().at(0).message, OverdueReport{});
+}
+
+TEST_F(OverdueBatchesTest, ReportUnderOverloadIsBoundedAndFairBetweenAuthors) {
+  for (int count = 0; count < 9; ++count) receive_batch(make_batch(1, 100'000));
+  const Batch small_batch = receive_batch(make_batch(2));
+  driver.advance_time(300ms);
+  const BlockContent reported{.batches = take_sent<OverdueReport>().back().message.batches};
+  EXPECT_LE(reported.get_payload_bytes(), RequiredBatches::kMaxBytes / 3);
+  EXPECT_EQ(std::ranges::count(reported.batches, make_batch_reference(small_batch)), 1);
+}
+
+TEST_F(OverdueBatchesTest, FetchesAndConfirmsOnlyWhatMoreThanFValidatorsReport) {
+  const Batch batch = make_batch(1);
+  receive_reports({1, 2}, {batch, batch});
+  EXPECT_TRUE(take_sent<BatchRequest>().empty());
+  receive_reports({3}, {batch});
+  EXPECT_EQ(take_sent<BatchRequest>().size(), 2U);
+  EXPECT_TRUE(select_batches().empty());
+  receive_message(3, BatchResponse{{batch}});
+  driver.advance_time(2 * kReviewPeriod);
+  EXPECT_EQ(take_sent<OverdueReport>().at(0).message.held_digests, std::vector{batch.get_digest()});
+  EXPECT_EQ(select_batches(), list_references({batch}));
+  receive_reports({1, 2, 3}, {});
+  driver.advance_time(1s);
+  EXPECT_FALSE(is_held(batch));
+}
+
+TEST_F(OverdueBatchesTest, RequiresABatchOnlyAfterAQuorumHasReportedItForTheGracePeriod) {
+  const Batch batch = receive_batch(make_batch(1));
+  receive_reports({1, 2, 3}, {batch});
+  driver.advance_time(1s);
+  receive_reports({4}, {batch});
+  driver.advance_time(OverdueMonitor::kGraceSlack - 2 * kReviewPeriod);
+  EXPECT_TRUE(take_requirements().empty());
+  driver.advance_time(2 * kReviewPeriod);
+  EXPECT_EQ(take_requirements().at(0).entries.at(0).digest, batch.get_digest());
+  commit_block(make_block(1, {batch}));
+  driver.advance_time(kReviewPeriod);
+  EXPECT_TRUE(take_requirements().at(0).entries.empty());
+}
+
+TEST_F(OverdueBatchesTest, LeaderListsThemBeyondItsQuotasAndItsBudgetAndEvenWithoutHoldingThem) {
+  for (int count = 0; count < 4; ++count) receive_batch(make_batch(1, 250'000));
+  const std::vector<Batch> batches{receive_batch(make_batch(1, 250'000)), make_batch(2, 250'000)};
+  report_health(ChainHealth::stalled);
+  receive_reports({1, 2, 3, 4}, batches);
+  EXPECT_TRUE(std::ranges::is_permutation(select_batches(), list_references(batches)));
+  receive_reports({1, 2, 3, 4}, {});
+  EXPECT_EQ(select_batches({make_block(1, {batches[0]})}), list_references({batches[1]})) << "voters may lag";
+}
+
+TEST_F(OverdueBatchesTest, IgnoresAReportThatCouldOverfillTheBlock) {
+  receive_reports({1, 2, 3, 4}, {make_batch(1, 250'000), make_batch(1, 250'000), make_batch(1, 250'000)});
+  EXPECT_TRUE(select_batches().empty());
+}
+
+TEST_F(OverdueBatchesTest, OverdueBatchDoesNotOvertakeItsPredecessor) {
+  const Batch first = receive_batch(make_batch(1));
+  const Batch second = receive_batch(make_batch(1, 100, first.get_digest()));
+  receive_reports({1, 2, 3, 4}, {second});
+  EXPECT_EQ(select_batches(), list_references({first, second}));
+  report_health(ChainHealth::stalled);
+  EXPECT_TRUE(select_batches().empty());
+}
+
+}  // namespace
+}  // namespace furrow::mempool
