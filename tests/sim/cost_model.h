@@ -12,6 +12,8 @@ struct CostModel {
   Nanoseconds signature_cost{};
   Nanoseconds action_cost{};
   Nanoseconds written_byte_cost{};
+  // What the validator is told about its link. LinkOptions has the true speed.
+  std::uint64_t uplink_setting_bytes_per_s = kDefaultUplinkBytesPerS;
 
   // Each request in `envelope` counts as `request_weight` requests.
   [[nodiscard]] Nanoseconds compute_cost(const Envelope& envelope, std::size_t request_weight) const;
