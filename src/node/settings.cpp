@@ -111,6 +111,8 @@ std::vector<Setting> list_mempool_settings(mempool::Options& mempool) {
        "Batches of all authors that no block lists yet."},
       {"mempool.target_queue_delay_ms", refer_to_integer(mempool.target_queue_delay_ms),
        "Under overload, admitted requests commit within about this time plus six unloaded rounds."},
+      {"mempool.usual_load_bytes_per_s", refer_to_integer(mempool.usual_load_bytes_per_s, 0),
+       "The network's usual rate of requests. Up to it, four times that delay is tolerated before any is refused."},
       {"mempool.use_inline_route", &mempool.use_inline_route,
        "false broadcasts every request, also at loads that the leaders' proposals could carry."},
       {"mempool.relay_threshold_bytes_per_s", refer_to_integer(mempool.relay_threshold_bytes_per_s, 0),

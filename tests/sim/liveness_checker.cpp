@@ -47,7 +47,9 @@ void LivenessChecker::expect_new_order(const std::vector<Host*>& hosts) {
   wait_for_order("the commit of a new order", hosts, [&] {
     // A client that is refused fails over to another validator.
     std::vector<Host*> ready_hosts = hosts;
-    std::erase_if(ready_hosts, [](const Host* host) { return !host->is_running() || host->get_view().refusal; });
+    std::erase_if(ready_hosts, [](const Host* host) {
+      return !host->is_running() || host->get_view().refusal || host->get_view().sync.is_syncing;
+    });
     submit_probe(ready_hosts);
     return remove_committed_probes().has_value();
   });

@@ -12,6 +12,9 @@ struct Options {
   std::size_t capacity_bytes = 96 * kMebibyte;
   // Under overload, admitted requests commit within about this time plus six unloaded rounds.
   std::uint32_t target_queue_delay_ms = 220;
+  // The network's usual rate of requests. Up to this commit rate, four times the target delay is tolerated: faulty
+  // leaders are then a likelier cause than the load, and slow machines need long rounds.
+  std::size_t usual_load_bytes_per_s = 3'000'000;
   // false broadcasts every request. That keeps proposals small, but at the daily load it is slower and takes more
   // messages. Use it to compare the routes. See journal/request-routes.md.
   bool use_inline_route = true;
@@ -22,8 +25,8 @@ struct Options {
   // A validator whose checkers saturate starts earlier. 0 makes it check everything itself. See
   // journal/shared-signature-checks.md.
   std::size_t shared_check_threshold_per_s = 160'000;
-  FURROW_RECORD(Options, author_quota_bytes, capacity_bytes, target_queue_delay_ms, use_inline_route,
-                relay_threshold_bytes_per_s, shared_check_threshold_per_s)
+  FURROW_RECORD(Options, author_quota_bytes, capacity_bytes, target_queue_delay_ms, usual_load_bytes_per_s,
+                use_inline_route, relay_threshold_bytes_per_s, shared_check_threshold_per_s)
 };
 
 }  // namespace furrow::mempool

@@ -183,7 +183,8 @@ TEST_F(AdmissionWindowTest, RefusesNothingInABriefStallAtAHighLoad) {
 
 TEST_F(AdmissionWindowTest, RefusesNothingWhileLeadersDelayTheDailyLoadByASecond) {
   run_load(2, 60, 1s);
-  EXPECT_EQ(run_load(2, 0, 900ms).refused_count, 0U);
+  run_load(0, 60, 10s);
+  EXPECT_EQ(run_load(2, 0, 1s).refused_count, 0U);
 }
 
 TEST_F(AdmissionWindowTest, KeepsTheTargetDelayAsTheCapacityFallsAndThenReopens) {

@@ -29,6 +29,11 @@ void InlineCollector::add_requests(PeerIndex sender, const InlineRequests& messa
   }
 }
 
+void InlineCollector::drop_sealed_requests(PeerIndex sender, const Batch& batch) {
+  std::optional<Queue>& queue = senders_[sender].queue;
+  if (queue && queue->previous_digest != batch.get_digest()) queue.reset();
+}
+
 bool InlineCollector::append_requests(Queue& queue, ByteView requests) const {
   for (Reader reader{requests}; reader.get_remaining_size() > 0;) {
     ByteView request;

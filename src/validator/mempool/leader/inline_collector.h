@@ -20,7 +20,8 @@ class InlineCollector {
   // A message that is malformed or exceeds a limit drops the sender's queue until its next first message, so that no
   // request overtakes an earlier one.
   void add_requests(PeerIndex sender, const InlineRequests& message, MonotonicTime now);
-  void drop_queue(PeerIndex sender) { senders_[sender].queue.reset(); }
+  // `batch` holds every request that `sender` sent inline before it. Later ones can overtake it on the other lane.
+  void drop_sealed_requests(PeerIndex sender, const Batch& batch);
   // `listed_digests` are the batches of the request's ancestors and of its own block. The result is empty if no
   // request is eligible.
   [[nodiscard]] Batch merge_requests(const SelectPayload& request, const DigestSet& listed_digests, BlockSpace limit,

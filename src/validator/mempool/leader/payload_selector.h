@@ -19,6 +19,8 @@ class PayloadSelector {
   // `listed_digests` are the batches of the uncommitted ancestors, and those that the block lists anyway.
   [[nodiscard]] std::vector<BatchReference> select_batches(DigestSet listed_digests, const BlockSpace& limit,
                                                            Instant now) const;
+  // Among the first unlisted batches of the authors.
+  [[nodiscard]] std::size_t get_largest_first_batch_bytes(const DigestSet& listed_digests, UnixTimeMs unix_ms) const;
   // Returns `batches` with the authors in a random order and each batch after its predecessor. Those whose predecessor
   // still waits are left out. `listed_digests` are the batches of the uncommitted ancestors, and receive the result.
   [[nodiscard]] std::vector<BatchReference> order_batches(std::vector<BatchReference> batches,
