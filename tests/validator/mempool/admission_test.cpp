@@ -181,10 +181,10 @@ TEST_F(AdmissionWindowTest, RefusesNothingInABriefStallAtAHighLoad) {
   EXPECT_EQ(run_load(20, 60, 1s).refused_count, 0U);
 }
 
-TEST_F(AdmissionWindowTest, RefusesNothingWhileLeadersDelayTheDailyLoadByASecond) {
+TEST_F(AdmissionWindowTest, RefusesNothingWhileLeadersOmitTheUsualLoadForThreeTargetDelays) {
   run_load(2, 60, 1s);
   run_load(0, 60, 10s);
-  EXPECT_EQ(run_load(2, 0, 1s).refused_count, 0U);
+  EXPECT_EQ(run_load(2, 0, 750ms).refused_count, 0U);
 }
 
 TEST_F(AdmissionWindowTest, KeepsTheTargetDelayAsTheCapacityFallsAndThenReopens) {
