@@ -139,7 +139,7 @@ void verify_batches(benchmark::State& state) {
 }
 BENCHMARK(verify_batches)
     ->ArgNames({"zipf", "call_size"})
-    ->ArgsProduct({{0, 1}, {128, 256, 512, 1024, 2048}})
+    ->ArgsProduct({{0, 1}, {384, 512, 1024, 2048}})
     ->UseManualTime();
 
 std::unique_ptr<Verifier> shared_verifier;

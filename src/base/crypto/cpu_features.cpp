@@ -8,6 +8,8 @@ namespace furrow::crypto {
 
 bool has_avx2() { return CPU_FEATURE_ACTIVE(AVX2); }
 
+bool has_sha_extensions() { return CPU_FEATURE_ACTIVE(SHA) && CPU_FEATURE_ACTIVE(SSSE3); }
+
 bool has_avx512_ifma() {
   return CPU_FEATURE_ACTIVE(AVX512F) && CPU_FEATURE_ACTIVE(AVX512BW) && CPU_FEATURE_ACTIVE(AVX512DQ) &&
          CPU_FEATURE_ACTIVE(AVX512_IFMA);

@@ -4,6 +4,7 @@
 namespace furrow::crypto {
 
 [[nodiscard]] bool has_avx2();
+[[nodiscard]] bool has_sha_extensions();
 // Includes AVX-512 BW and DQ.
 [[nodiscard]] bool has_avx512_ifma();
 

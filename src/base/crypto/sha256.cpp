@@ -31,6 +31,7 @@ void compute_sha256_many(ByteView prefix, std::span<const ByteView> messages, st
     compute_sha256_in_lanes(prefix, messages, digests);
     return;
   }
+  if (messages.size() > 1 && has_sha_extensions()) return compute_sha256_in_pairs(prefix, messages, digests);
   for (std::size_t index = 0; index < messages.size(); ++index) {
     digests[index] = compute_sha256({prefix, messages[index]});
   }

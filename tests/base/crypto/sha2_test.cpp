@@ -31,7 +31,13 @@ TEST(Sha256Test, ManyMatchesSingleForEverySizeAndCount) {
     const auto messages = generate_messages(random);
     for (const std::size_t count : {0, 1, 5, 6, 15, 16, 17, 402}) {
       std::vector<Hash> digests(count);
-      compute_sha256_many(prefix, std::vector<ByteView>(messages.begin(), messages.begin() + count), digests);
+      const std::vector<ByteView> views(messages.begin(), messages.begin() + count);
+      compute_sha256_many(prefix, views, digests);
+      if (has_sha_extensions()) {
+        std::vector<Hash> pair_digests(count);
+        compute_sha256_in_pairs(prefix, views, pair_digests);
+        ASSERT_EQ(pair_digests, digests) << "prefix_size=" << prefix_size;
+      }
       for (std::size_t index = 0; index < count; ++index) {
         ASSERT_EQ(digests[index], compute_sha256({prefix, messages[index]}))
             << "prefix_size=" << prefix_size << " message_size=" << messages[index].size();
