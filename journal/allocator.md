@@ -1,5 +1,7 @@
 # The memory allocator
 
+Status: current.
+
 ## Problem
 
 After an overload on a cluster, a validator with 550 MiB of state stayed at 1.4 GiB, and glibc's `_int_malloc` and

@@ -1,5 +1,7 @@
 # The order of requests within a block
 
+Status: current.
+
 ## The problem
 
 Requests ran in the order of the leader's batches, smallest batch first. A taker that was sent 20 ms after ten cancels, through

@@ -1,5 +1,7 @@
 # Ed25519 verification kernel and key cache
 
+Status: partly superseded by [batch-verification](batch-verification.md).
+
 ## Problem
 
 libsodium takes 50 to 76 µs per signature, so 400,000 signatures per second need 20 to 30 cores per validator. The budget

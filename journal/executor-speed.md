@@ -1,5 +1,7 @@
 # The executor's time per action, and the snapshot restore
 
+Status: current.
+
 ## Problem
 
 At 5fafa10 the executor thread limited capacity: on 100 validators it was 83 to 89% busy at 500,000 actions/s with 10 actions

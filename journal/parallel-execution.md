@@ -1,5 +1,7 @@
 # Execution on several threads
 
+Status: partly superseded by [execution-capacity](execution-capacity.md).
+
 ## Problem
 
 One thread decoded, looked up, executed, indexed and encoded every request, in 1.4 µs per action at one action per request and

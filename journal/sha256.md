@@ -1,5 +1,7 @@
 # Bulk SHA-256
 
+Status: current.
+
 ## Problem
 
 State pages, Merkle nodes and request identifiers are thousands of short independent messages per block. OpenSSL's SHA-NI

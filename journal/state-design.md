@@ -1,5 +1,7 @@
 # The state store and the state hash
 
+Status: current.
+
 ## Problem
 
 One structure has to give three or four shadow states with cheap promotion and discard, a hash of the whole state at every

@@ -1,5 +1,7 @@
 # Thread priorities and wake-ups
 
+Status: partly superseded by [execution-capacity](execution-capacity.md).
+
 ## Problem
 
 With 100 validators on one machine, the work of each block arrives in bursts: 9,900 batches, then 100 executions. A vote
