@@ -11,7 +11,10 @@ from .history import FILE_HEADER, RECEIVED, read_records
 from .proofs import verify_page
 from .summary import Promise, Summary
 
-MARKET_EVENT_TYPES = {"TradeStream": ("Fill",), "PriceStream": ("MarkPriceUpdated", "FundingApplied")}
+MARKET_EVENT_TYPES = {
+    "TradeStream": ("Fill",),
+    "PriceStream": ("MarkPriceUpdated", "FundingApplied", "MarketStatusChanged"),
+}
 
 
 @dataclass
