@@ -103,7 +103,6 @@ class BlockOperations {
     return std::nullopt;
   }
 
-  [[nodiscard]] MarketId get_end_market() const { return {static_cast<std::uint16_t>(config_.markets.size())}; }
   [[nodiscard]] std::int64_t get_mark_price(MarketId market) const { return state_.get_lot_values(market).mark_price; }
 
   // Executes `action`, and calls note_report(market) for each report that is newer than the oracle's last one.
@@ -115,7 +114,7 @@ class BlockOperations {
     if (action.publish_time_ms > globals_.time_ms + config_.max_oracle_age_ms) return RejectReason::invalid_time;
     if (action.prices.size() > config_.markets.size()) return RejectReason::too_many_prices;
     for (const auto& [market, price] : action.prices) {
-      if (market >= get_end_market()) return RejectReason::unknown_market;
+      if (market >= state_.end_market) return RejectReason::unknown_market;
       if (!is_valid_price(price)) return RejectReason::invalid_price;
     }
     for (const auto& [market, price] : action.prices) {
@@ -167,7 +166,7 @@ class BlockOperations {
     return std::nullopt;
   }
   [[nodiscard]] Rejection check_new_order(const PlaceOrder& action) const {
-    if (action.market >= get_end_market()) return RejectReason::unknown_market;
+    if (action.market >= state_.end_market) return RejectReason::unknown_market;
     if (const Rejection rejection = check_price_and_quantity(action.price, action.quantity)) return rejection;
     if (!is_valid_deadline(action.good_till_ms, globals_.time_ms)) return RejectReason::invalid_time;
     if (account_->is_cancelling_all(globals_.time_ms)) return RejectReason::cancel_all_in_progress;

@@ -7,6 +7,7 @@ constexpr std::uint64_t kUnitDrift = 1U << 24U;  // 100%.
 // Over a drift d of at most one half, the exposure grows by a factor of at most e^d < 2. Equity minus maintenance
 // margin therefore changes by at most exposure * d / kMaxBoundedDrift.
 constexpr std::uint64_t kMaxBoundedDrift = kUnitDrift / 2;
+constexpr Slot kGroupSize = 64;
 
 std::uint32_t get_position_capacity(const exchange::ExchangeLimits& limits) {
   return limits.max_positions + limits.max_orders;
@@ -52,19 +53,20 @@ void Risk::add_position(const Position& position, const LotValues& values, int s
 }
 
 Ledger::Ledger(state::Store& store, const exchange::ExchangeConfig& capacities, const SeededHasher& hasher)
-    : accounts{store, capacities.limits, hasher},
+    : end_market{capacities.get_end_market()},
+      accounts{store, capacities.limits, hasher},
       orders{store, capacities, hasher},
       recorded_cancels{store, capacities.limits, hasher},
       positions{store, get_position_capacity(capacities.limits)},
       portfolios{store, capacities.limits.max_accounts},
       positions_by_account_{store, count_account_trees(capacities.limits.max_accounts),
                             get_position_capacity(capacities.limits)},
-      positions_by_entry_price_{store, get_side_index(capacities.get_end_market(), Side::buy),
-                                get_position_capacity(capacities.limits)},
+      positions_by_entry_price_{store, get_side_index(end_market, Side::buy), get_position_capacity(capacities.limits)},
       lot_values_{store, capacities.markets.size()},
       drift_{store, 1},
       risks_{store, capacities.limits.max_accounts + 1},
-      drift_limits_{store, capacities.limits.max_accounts + 1} {}
+      drift_limits_{store, capacities.limits.max_accounts + 1},
+      group_drift_limits_{store, (capacities.limits.max_accounts / kGroupSize) + 1} {}
 
 void Ledger::rebuild_ledger_indexes() {
   accounts.rebuild_indexes();
@@ -129,7 +131,7 @@ void Ledger::store_position(AccountHandle account, Position position) {
   Risk& risk = risks_.mutate(account->portfolio).risk;
   risk.add_position(old_position, get_lot_values(position.get_market()), -1);
   risk.add_position(position, get_lot_values(position.get_market()));
-  drift_limits_.mutate(account->portfolio) = 0;
+  reset_drift_limit(account->portfolio);
 
   if (slot == kNoSlot) {
     slot = positions.allocate_slot();
@@ -163,16 +165,37 @@ Risk Ledger::compute_risk(AccountId id) {
 
 void Ledger::debit_account(AccountHandle account, Int128 amount) {
   account->collateral -= amount;
-  drift_limits_.mutate(account->portfolio) = 0;
+  reset_drift_limit(account->portfolio);
 }
 
-bool Ledger::check_margin(Slot slot) {
+void Ledger::reset_drift_limit(Slot slot) {
+  drift_limits_.mutate(slot) = 0;
+  group_drift_limits_.mutate(slot / kGroupSize) = 0;
+}
+
+bool Ledger::try_renew_drift_limit(Slot slot) {
   const Risk risk = compute_risk(portfolios.get(slot).account);
   const Int128 surplus = risk.equity - risk.maintenance_margin;
-  if (surplus < 0) return true;
+  if (surplus < 0) return false;
   const Int128 covered_drift = surplus < risk.exposure ? surplus * kMaxBoundedDrift / risk.exposure : kMaxBoundedDrift;
   drift_limits_.mutate(slot) = drift_.get(0) + static_cast<Drift>(covered_drift) + 1;
-  return false;
+  return true;
+}
+
+Slot Ledger::find_shortfall(Slot slot, Slot last_slot) {
+  const Drift drift = drift_.get(0);
+  for (Slot group = slot / kGroupSize; slot <= last_slot; slot = ++group * kGroupSize) {
+    if (drift < group_drift_limits_.get(group)) continue;
+    const Slot end_slot = std::min(last_slot + 1, (group + 1) * kGroupSize);
+    const bool is_whole_group = end_slot - slot == kGroupSize;
+    Drift group_limit = UINT64_MAX;
+    for (; slot < end_slot; ++slot) {
+      if (drift >= drift_limits_.get(slot) && !try_renew_drift_limit(slot)) return slot;
+      group_limit = std::min(group_limit, drift_limits_.get(slot));
+    }
+    if (is_whole_group) group_drift_limits_.mutate(group) = group_limit;
+  }
+  return kNoSlot;
 }
 
 }  // namespace furrow::migration

@@ -122,9 +122,10 @@ class Ledger {
   // Takes constant time, except for the first call for an account after set_lot_values().
   [[nodiscard]] Risk compute_risk(AccountId id);
   void debit_account(AccountHandle account, Int128 amount);
-  // Returns whether the account of the portfolio in `slot` is below its maintenance margin.
-  [[nodiscard]] bool has_shortfall(Slot slot) { return drift_.get(0) >= drift_limits_.get(slot) && check_margin(slot); }
+  // Returns the first portfolio from `slot` to `last_slot` whose account is below its maintenance margin, or kNoSlot.
+  [[nodiscard]] Slot find_shortfall(Slot slot, Slot last_slot);
 
+  const MarketId end_market;  // One past the last.
   Accounts accounts;
   Orders orders;
   RecordedCancels recorded_cancels;
@@ -144,7 +145,9 @@ class Ledger {
   [[nodiscard]] Slot find_position(AccountId id, MarketId market) const {
     return positions_by_account_.find_slot(kNewestLayer, get_account_tree(id), {id.value, market.value});
   }
-  [[nodiscard]] bool check_margin(Slot slot);
+  void reset_drift_limit(Slot slot);
+  // Returns false if the account is below its maintenance margin.
+  [[nodiscard]] bool try_renew_drift_limit(Slot slot);
 
   Forest positions_by_account_;
   Forest positions_by_entry_price_;  // One tree per side index.
@@ -153,6 +156,7 @@ class Ledger {
   // Both are by portfolio. While the drift is below its limit, an account is known to have its maintenance margin.
   state::DerivedTable<CachedRisk> risks_;
   state::DerivedTable<Drift> drift_limits_;
+  state::DerivedTable<Drift> group_drift_limits_;  // At most the limit of each portfolio in a group of slots.
 };
 
 // Returns how many lots a position of `size` can trade on `side` before it is 0.

@@ -46,7 +46,7 @@ class LegacyReader final : public OrderReader {
 
   [[nodiscard]] std::vector<MarketInfo> list_markets() const override {
     std::vector<MarketInfo> markets;
-    for (MarketId id; id.value < state_->config.markets.size(); ++id.value) {
+    for (MarketId id; id < state_->end_market; ++id.value) {
       const auto market = view_.get(state_->markets, id.value);
       const LotValues values = state_->get_lot_values(id, view_);
       markets.push_back({.market = id,

@@ -3,20 +3,23 @@
 namespace furrow::migration::v1 {
 
 void BlockExecution::end_block() {
-  for (MarketId id; id < get_end_market(); ++id.value) update_market(id);
+  for (MarketId id; id < state_.end_market; ++id.value) update_market(id);
   if (!events_.empty()) state_.update_lot_values();
   apply_due_funding();
 
   const std::uint32_t portfolio_count = state_.portfolios.get_used_count();
   std::int64_t step_budget = limits_.max_liquidation_steps_per_block;
-  auto slot = static_cast<Slot>(globals_.margin_check_cursor);
-  for (std::uint32_t count = std::min(limits_.margin_checks_per_block, portfolio_count); count != 0 && step_budget > 0;
-       --count) {
-    if (state_.has_shortfall(++slot))
+  auto cursor = static_cast<Slot>(globals_.margin_check_cursor);
+  for (std::uint32_t count = std::min(limits_.margin_checks_per_block, portfolio_count);
+       count != 0 && step_budget > 0;) {
+    Slot last_slot = std::min(cursor + count, portfolio_count);
+    if (const Slot slot = state_.find_shortfall(cursor + 1, last_slot); slot != kNoSlot) {
       liquidate_account(mutate_account(state_.portfolios.get(slot).account), step_budget);
-    if (slot == portfolio_count) slot = 0;
+      last_slot = slot;
+    }
+    count -= last_slot - std::exchange(cursor, last_slot % portfolio_count);
   }
-  globals_.margin_check_cursor = slot;
+  globals_.margin_check_cursor = cursor;
 }
 
 // Sets the mark price and samples the premium.
@@ -46,7 +49,7 @@ void BlockExecution::apply_due_funding() {
   const bool is_first_block = clock.sample_count++ == 0 && clock.interval_number == 0;
   const std::uint64_t interval_number = globals_.time_ms / config_.funding_interval_ms;
   if (std::exchange(clock.interval_number, interval_number) >= interval_number || is_first_block) return;
-  for (MarketId id; id < get_end_market(); ++id.value) {
+  for (MarketId id; id < state_.end_market; ++id.value) {
     Market& market = state_.markets.mutate(id.value);
     const auto rate_ppm = static_cast<std::int32_t>(std::exchange(market.premium_sum_ppm, 0) / clock.sample_count);
     market.funding_rate_ppm = market.is_fresh != 0 ? rate_ppm : 0;
@@ -76,7 +79,7 @@ void BlockExecution::liquidate_account(AccountHandle account, std::int64_t& step
     later_exposure -= get_exposure(position);
     close_position(position, later_exposure);
     step_budget -= std::max<std::int64_t>(std::ssize(events_) - event_count, 1);
-    if (step_budget <= 0 || !state_.has_shortfall(account->portfolio)) break;
+    if (step_budget <= 0 || state_.find_shortfall(account->portfolio, account->portfolio) == kNoSlot) break;
   }
 
   const bool is_flat = state_.portfolios.get(account->portfolio).position_count == 0;

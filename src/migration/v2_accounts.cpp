@@ -121,7 +121,7 @@ Rejection BlockExecution::execute_action(const CancelAll& /*action*/) {
 
 Rejection BlockExecution::execute_action(const CancelAllInMarket& action) {
   constexpr std::uint32_t kScannedOrdersPerAction = 16;
-  if (action.market >= get_end_market()) return RejectReason::unknown_market;
+  if (action.market >= state_.end_market) return RejectReason::unknown_market;
   if (state_.allowances.is_reserve_spent(*account_.record)) return RejectReason::rate_limited;
   Allowances::charge_actions(*account_.record, account_->order_count / kScannedOrdersPerAction);
   const std::vector<Slot> slots = state_.orders.list_market_orders(account_.id, action.market);

@@ -6,8 +6,9 @@ namespace furrow::migration::v2 {
 // Liquidates by descending shortfall per position while the budget lasts, and records the deficit of the others.
 void BlockExecution::run_liquidations() {
   std::vector<std::tuple<Int128, AccountId, Int128>> shortfalls;
-  for (Slot slot = 1, last_slot = state_.portfolios.get_used_count(); slot <= last_slot; ++slot) {
-    if (!state_.has_shortfall(slot)) continue;
+  const Slot last_slot = state_.portfolios.get_used_count();
+  for (Slot slot = state_.find_shortfall(1, last_slot); slot != kNoSlot;
+       slot = state_.find_shortfall(slot + 1, last_slot)) {
     const Portfolio& portfolio = state_.portfolios.get(slot);
     const Risk risk = state_.compute_risk(portfolio.account);
     shortfalls.emplace_back((risk.equity - risk.maintenance_margin) / std::max(portfolio.position_count, 1U),

@@ -40,7 +40,7 @@ void BlockExecution::update_mark_prices() {
   if (globals_.time_ms < state_.price_schedule.get(0).next_update_ms) return;
   PriceSchedule& schedule = state_.price_schedule.mutate(0);
   schedule.next_update_ms = UINT64_MAX;
-  for (MarketId id; id < get_end_market(); ++id.value) {
+  for (MarketId id; id < state_.end_market; ++id.value) {
     const Price price = evaluate_reports(id);
     const UnixTimeMs valid_until_ms = state_.price_statuses.get(id.value).valid_until_ms;
     const bool is_fresh = valid_until_ms != 0 && globals_.time_ms <= valid_until_ms;
@@ -63,7 +63,7 @@ void BlockExecution::apply_due_funding() {
   if (interval_number < clock.next_interval_number) return;
   state_.funding_clock.mutate(0) = {interval_number + 1, 0};
   if (clock.next_interval_number == 0) return;
-  for (MarketId id; id < get_end_market(); ++id.value) {
+  for (MarketId id; id < state_.end_market; ++id.value) {
     const std::int64_t premium_sum = std::exchange(state_.premium_sums.mutate(id.value), 0);
     const auto rate_ppm = static_cast<std::int32_t>(premium_sum / std::max<std::int64_t>(clock.total_weight_ms, 1));
     const bool is_stale = state_.get_lot_values(id).is_stale != 0;
@@ -136,7 +136,7 @@ void BlockExecution::sample_premiums() {
   const auto weight_ms = static_cast<std::int64_t>(std::min(globals_.elapsed_ms, kMaxWeightMs));
   state_.funding_clock.mutate(0).total_weight_ms += weight_ms;
   std::uint32_t order_budget = kOrderBudget;
-  for (MarketId id; id < get_end_market(); ++id.value) {
+  for (MarketId id; id < state_.end_market; ++id.value) {
     if (!are_current) {
       std::optional<Price> price;
       for (const Side side : {Side::buy, Side::sell}) {

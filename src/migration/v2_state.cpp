@@ -132,7 +132,7 @@ void State::rebuild_indexes() {
 void State::update_lot_values() {
   const bool is_initial_price_tradable = config.is_initial_price_tradable || config.oracle_keys.empty();
   std::vector<LotValues> values;
-  for (MarketId id; id.value < config.markets.size(); ++id.value) {
+  for (MarketId id; id < end_market; ++id.value) {
     const Market& market = markets.get(id.value);
     const MarketConfig& market_config = config.markets[id.value];
     const bool is_stale = market.is_fresh == 0 && (market.oracle_price != Price{} || !is_initial_price_tradable);
@@ -163,8 +163,7 @@ void State::import_records(const StateRecords& records) {
     funding_clock.mutate(0) = {(records.time_ms / config.funding_interval_ms) + 1,
                                static_cast<std::int64_t>(records.time_ms % config.funding_interval_ms)};
   }
-  for (MarketId id; id.value < records.markets.size(); ++id.value)
-    import_market(*this, id, records.markets[id.value], records.time_ms);
+  for (MarketId id; id < end_market; ++id.value) import_market(*this, id, records.markets[id.value], records.time_ms);
   update_lot_values();
   for (const AccountRecord& record : records.accounts) import_account(*this, record, records.time_ms);
   for (const auto& [account, market, size, cost, funding_index] : records.positions) {

@@ -62,7 +62,7 @@ TEST_F(Version1GenesisTest, IsKeptForTheSameOptionsOnly) {
   const auto kept = config::write_genesis_file(path_, Chain{requested});
   ASSERT_TRUE(kept) << kept.error().message;
   EXPECT_EQ(kept->get_id(), chain.get_id());
-  requested.min_block_interval_ms = 5;
+  requested.min_block_interval_ms = kDefaultMinBlockIntervalMs - 1;
   EXPECT_FALSE(config::write_genesis_file(path_, Chain{requested}));
 }
 
