@@ -4,13 +4,21 @@ import asyncio
 import pickle
 import time
 from collections.abc import Callable
+from contextlib import AsyncExitStack
 
 import pytest
 
 import furrow
 from furrow import frames
 from localnet import TIMEOUT_S, Localnet, Validator, wait_until
-from python_client_support import Proxy, create_funded_keys, list_endpoints, run_behind_proxy, wait_for_condition
+from python_client_support import (
+    Proxy,
+    create_funded_keys,
+    list_endpoints,
+    run_async,
+    run_behind_proxy,
+    wait_for_condition,
+)
 
 BID = furrow.PlaceOrder(0, "buy", 99_000, 100, 1)
 
@@ -86,6 +94,15 @@ def test_order_beyond_the_allowance_says_when_to_retry(
     assert error.value.retry_after_s > 1
 
 
+def test_account_without_refill_gets_no_retry_time(client: furrow.BlockingClient, shared_localnet: Localnet) -> None:
+    key = furrow.generate_key()
+    client.execute_actions(furrow.Transfer(key.public_key, 1))
+    shared_localnet.wait_until_ready(client.execute_actions(BID, key=key).height)
+    with pytest.raises(furrow.RequestRefusedError, match="rate_limited") as error:
+        client.execute_actions(*[BID] * 256, key=key)
+    assert error.value.retry_after_s is None
+
+
 class RateLimitingProxy(Proxy):
     """Refuses `order` while it is set."""
 
@@ -130,6 +147,77 @@ def test_cancel_waits_neither_for_a_retry_delay_nor_for_capacity(
         assert order.exception().code == "rate_limited"
 
     (proxy := RateLimitingProxy()).run_scenario(shared_localnet, key, run_scenario)
+
+
+def run_behind_proxies(localnet: Localnet, key: furrow.Key, proxies: list[Proxy], scenario: Callable) -> None:
+    """Only all of `proxies` together confirm a refusal, as on a chain with many validators."""
+
+    async def run_client() -> None:
+        async with AsyncExitStack() as stack:
+            for proxy in proxies:
+                await stack.enter_async_context(proxy.serve_upstream(localnet.validators[0].api_url))
+            settings = furrow.Settings(max_faulty_endpoints=len(proxies) - 1, order_lifetime_s=30)
+            async with furrow.Client([proxy.url for proxy in proxies], localnet.genesis_file, key, settings) as client:
+                await scenario(client)
+
+    run_async(run_client())
+
+
+@pytest.fixture
+def disabled_timeouts(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("furrow.submitter.TIMER_INTERVAL_S", 2 * TIMEOUT_S)
+
+
+@pytest.mark.usefixtures("disabled_timeouts")
+def test_refused_order_does_not_execute_after_a_later_cancel_all(shared_localnet: Localnet, key: furrow.Key) -> None:
+    has_third_attempt, has_cancel, has_cancel_result = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+    class ThirdProxy(RateLimitingProxy):
+        async def forward_client_frame(self, frame, upstream, socket) -> None:
+            has_third_attempt.set()
+            await has_cancel.wait()
+            await super().forward_client_frame(frame, upstream, socket)
+
+    class DelayingProxy(Proxy):
+        async def forward_client_frame(self, frame, upstream, socket) -> None:
+            await has_cancel_result.wait()
+            await super().forward_client_frame(frame, upstream, socket)
+
+    async def run_scenario(client: furrow.Client) -> None:
+        request = client.sign_actions(BID)
+        for proxy in proxies:
+            proxy.order = request
+        order = await client.submit_request(request)
+        await has_third_attempt.wait()
+        cancel = await client.submit_request(client.sign_actions(furrow.CancelAll()))
+        has_cancel.set()
+        await cancel
+        has_cancel_result.set()
+        await client.execute_actions(furrow.Withdraw(1))
+        assert await client.fetch_open_orders() == []
+        assert order.exception().code == "rate_limited"
+
+    proxies = [RateLimitingProxy(), RateLimitingProxy(), ThirdProxy()]
+    run_behind_proxies(shared_localnet, key, [*proxies, DelayingProxy()], run_scenario)
+
+
+@pytest.mark.usefixtures("disabled_timeouts")
+def test_next_order_tries_other_endpoints_after_an_unconfirmed_refusal(
+    shared_localnet: Localnet, key: furrow.Key
+) -> None:
+    async def execute_order(client: furrow.Client) -> furrow.Result:
+        request = client.sign_actions(BID)
+        for proxy in proxies:
+            proxy.order = request
+        return await (await client.submit_request(request))
+
+    async def run_scenario(client: furrow.Client) -> None:
+        with pytest.raises(furrow.RequestRefusedError, match="rate_limited"):
+            await execute_order(client)
+        (await execute_order(client)).raise_for_rejection()
+
+    proxies = [RateLimitingProxy() for _ in range(5)]
+    run_behind_proxies(shared_localnet, key, [*proxies, Proxy()], run_scenario)
 
 
 def test_unknown_outcome_is_resolved_with_the_request_in_the_error(

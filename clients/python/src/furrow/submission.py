@@ -26,6 +26,8 @@ PERMANENT_REFUSALS = {
     "expiry_too_late": "check expiry_ms and this machine's clock",
     "unknown_account": "deposit collateral first; a trade key needs AddTradeKey, and signs as key.as_trade_key(owner)",
 }
+# The retry time of a request that the account's allowance will never cover.
+INFINITE_RETRY_AFTER_S = (2**32 - 1) / 1000
 
 
 @dataclass(slots=True)
@@ -77,9 +79,11 @@ class Submission:
 
     def make_refusal_error(self, refusal: Refused, reason: str) -> RequestRefusedError:
         self.last_refusal = refusal
-        retry_after_s = None if refusal.code in PERMANENT_REFUSALS else refusal.retry_after_s
-        remedy = PERMANENT_REFUSALS.get(refusal.code, f"retry after {retry_after_s} s")
-        message = self.describe_failure(f"{reason} ({remedy})")
+        remedy = PERMANENT_REFUSALS.get(refusal.code)
+        if refusal.retry_after_s == INFINITE_RETRY_AFTER_S:
+            remedy = "deposit collateral, or send fewer actions"
+        retry_after_s = None if remedy else refusal.retry_after_s
+        message = self.describe_failure(f"{reason} ({remedy or f'retry after {retry_after_s} s'})")
         return RequestRefusedError(message, self.request, refusal.code, retry_after_s)
 
     def set_outcome(self, outcome: Result | FurrowError) -> None:

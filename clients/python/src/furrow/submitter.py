@@ -160,6 +160,10 @@ class Submitter:
         failures = [pair for pair in refusals if not pair[0].unrefused_sends and self._ends_retries(*pair)]
         for submission, refusal in failures:
             self._end_submission(submission, submission.make_refusal_error(refusal, "no endpoint accepted it"))
+        # All of these endpoints can be faulty, so the next order tries others after the preferred one.
+        for endpoint in self._ranking.endpoints[1:]:
+            if failures and endpoint in queue.excluded_endpoints:
+                self._ranking.demote_endpoint(endpoint)
         return 0 < len(failures) == len(refusals)
 
     def _ends_retries(self, submission: Submission, refusal: Refused) -> bool:
@@ -188,9 +192,11 @@ class Submitter:
         for submission in queue.submissions.values():
             submission.send_time = now
             connection.send_request(submission)
-        # The oldest request has no predecessor, so the confirmations of its failure can be collected concurrently.
+        # The oldest request has no predecessor, so the confirmations of a permanent failure are collected concurrently.
+        # After a temporary refusal, one validator could accept it while another accepts only its successors.
         oldest = queue.get_oldest_submission()
-        if len(reporters := oldest.refusing_endpoints | oldest.expired_endpoints) > 1:
+        is_temporary = oldest.last_refusal is not None and oldest.last_refusal.code not in PERMANENT_REFUSALS
+        if not is_temporary and len(reporters := oldest.refusing_endpoints | oldest.expired_endpoints) > 1:
             candidates = self._iterate_responsive_endpoints(reporters)
             for endpoint in itertools.islice(candidates, self._transport.confirmation_count):
                 self._open_connection(endpoint).send_request(oldest)
@@ -385,6 +391,8 @@ class Submitter:
                 self._end_submission(
                     submission, submission.make_refusal_error(refusal, f"{count} endpoints refused it")
                 )
+                if queue is not None and queue.is_declined():
+                    self._move_queue(queue)
                 return
         self._handle_declined(refusal.endpoint, submission, refusal)
 
