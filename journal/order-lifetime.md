@@ -17,6 +17,11 @@ resent every refused request for its 20 s lifetime, the oldest first, so the bac
 An order is called refused only if every copy that left the client was refused. Otherwise it may be in a mempool, and the client
 waits for the proof or the expiry.
 
+At first, an order that two endpoints had refused went to `f + 1` at once, as an invalid request does. With 4 validators that never
+happens. With more, one correct validator accepted the order while another accepted only the cancel-all behind it, and the order rested
+although it was reported as refused. A temporarily refused request now goes to one endpoint at a time. The Python client stops after
+four, which can all be faulty, so it demotes three of them for the next order.
+
 A request with a cancel and an order counts as an order, because it is signed as a whole. The example maker therefore sends a
 separate cancel-all after a failure.
 

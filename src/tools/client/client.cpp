@@ -148,7 +148,8 @@ void Client::start_attempt(std::uint32_t route_key, MonotonicTime now) {
 // The oldest request of a route has no predecessor, so it can be sent to several endpoints at once.
 void Client::collect_confirmations(OpenRequest& request, EndpointIndex current_endpoint, MonotonicTime now) {
   std::vector<EndpointIndex> asked = request.list_reporting_endpoints();
-  if (asked.size() <= 1) return;
+  // After a temporary refusal, one validator could accept it while another accepts only its successors.
+  if (asked.size() <= 1 || (request.refusal && !is_about_request(*request.refusal))) return;
   asked.push_back(current_endpoint);
   if (asked.size() >= agreement_count_) return;
   for (const EndpointIndex endpoint :

@@ -22,11 +22,6 @@ constexpr std::size_t kFirstStreamFrameTag = boost::mp11::mp_find<ServerFrame, S
 
 bool is_overload(ErrorCode code) { return code == ErrorCode::overloaded || code == ErrorCode::rate_limited; }
 
-bool is_about_request(ErrorCode code) {
-  return code == ErrorCode::malformed || code == ErrorCode::too_large || code == ErrorCode::invalid_signature ||
-         code == ErrorCode::expiry_too_soon || code == ErrorCode::expiry_too_late || code == ErrorCode::unknown_account;
-}
-
 bool is_outage(ErrorCode code) { return !is_overload(code) && !is_about_request(code); }
 
 // Returns whether `endpoint` is new in `endpoints`.

@@ -51,6 +51,11 @@ bool is_cancel_only(const EncodedRequest& request) {
   return decoded && exchange::is_cancel_only(decoded->body);
 }
 
+bool is_about_request(ErrorCode code) {
+  return code == ErrorCode::malformed || code == ErrorCode::too_large || code == ErrorCode::invalid_signature ||
+         code == ErrorCode::expiry_too_soon || code == ErrorCode::expiry_too_late || code == ErrorCode::unknown_account;
+}
+
 void OpenRequest::record_refusal(ErrorCode code, std::uint32_t delay_ms) {
   // Every refused request gets expiry_too_soon in the end, which would hide the cause.
   if (refusal && code == ErrorCode::expiry_too_soon) return;

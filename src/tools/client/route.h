@@ -16,6 +16,8 @@ enum class Answer : std::uint8_t { unsent, awaited, accepted, declined };
 // Both decode `request`, so they are called only after a refusal or at a limit.
 [[nodiscard]] bool contains_order(const EncodedRequest& request);
 [[nodiscard]] bool is_cancel_only(const EncodedRequest& request);
+// Any other refusal is temporary.
+[[nodiscard]] bool is_about_request(ErrorCode code);
 
 struct OpenRequest : boost::intrusive::list_base_hook<> {
   Submission submission;

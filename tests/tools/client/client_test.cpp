@@ -210,6 +210,17 @@ TEST_F(ClientTest, ResendsRefusedOrderBehindIndependentOrder) {
   EXPECT_EQ(run_requests({request_, other}), FinalStatus::committed);
 }
 
+TEST_F(ClientTest, SendsTemporarilyRefusedOrderToOneEndpointAtATime) {
+  options_.max_faulty_endpoints = 3;
+  for (int index = 0; index < 2; ++index) add_server({make_refusal(ErrorCode::rate_limited)});
+  for (int index = 0; index < 2; ++index) add_server({make_reply(make_commit())});
+  Client client{verifier_, options_, {.on_outcome = [](const Submission&, const Outcome&) {}}};
+  ASSERT_TRUE(client.connect_endpoints());
+  client.submit_request({request_});
+  while (client.get_open_request_count() > 0) client.get_io_context().run_one();
+  EXPECT_EQ(client.get_counters().resend_count, 2U) << "a concurrent copy could execute after a later cancel-all";
+}
+
 TEST_F(ClientTest, BelievesNoClaimOfOneValidator) {
   for (const Reply& lie : {make_refusal(ErrorCode::unknown_account), make_refusal(ErrorCode::invalid_signature),
                            make_refusal(ErrorCode::overloaded), make_reply(ExpiredFrame{{request_.id}}),
