@@ -13,9 +13,10 @@ On four sites with round trips of up to 215 ms, each silent leader cost a whole 
 |---|---|
 | After a view change, skip the validators that signed no recent QC | Rejected. If the 33 faulty validators vote fast, those are the 33 slowest honest ones. One stall would then raise the faulty share of terms from a third to a half. |
 | Give such a leader no reserve | Rejected. An honest distant leader needs the reserve when its predecessor withholds a block. |
-| Suspect a leader at once if none of its votes has been seen, in a QC or directly | Chosen. Each validator sends its latest vote to all peers once a second, but only while some validator is demoted, so a healthy network pays nothing. |
+| Suspect a leader at once if none of its votes has been seen, in a QC or directly | Chosen. Each validator sends its latest vote to all peers once a second, but only from a TC on and while some validator is demoted, so a healthy network pays nothing. |
 
-In the simulator, with 31 validators on those sites, the p99 from 20 to 40 s after the onset is 1,746 ms with ten silent and 1,632 ms with ten crashed.
-In the first 20 s it is 4,560 against 2,046 ms. No order is refused.
+In the simulator, with 31 validators on those sites, the p99 from 20 to 40 s after the onset is 1,578 ms with ten silent and 1,660 ms with ten crashed.
+In the first 20 s it is 4,890 against 2,022 ms, and no order is refused. A first version needed 16 QCs and 4 s without a vote. No QC forms
+during a run of silent leaders, so four in a row at the onset stalled the chain for over 5 s, and 35 of 1,000 orders were refused.
 
 A validator that sends those votes and nothing else still costs one view timeout, like one that votes normally and then stalls.

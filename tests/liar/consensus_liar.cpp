@@ -17,6 +17,12 @@ ConsensusLiar::ConsensusLiar(LiarContext& context)
 
 void ConsensusLiar::intercept_envelope(Envelope& envelope) {
   if (const auto* persisted = std::get_if<PersistSafety>(std::get_if<StorageInput>(&envelope))) {
+    // Once a quorum suspects this validator, the QC comes too late for the successor, but in time for the next leader.
+    if (hidden_hand_over_ &&
+        persisted->record.first_signing_term > context_.chain.get_term(hidden_hand_over_->data.height)) {
+      context_.outbox.send_to_peers(context_.list_other_validators(),
+                                    Certificates{*std::exchange(hidden_hand_over_, std::nullopt)});
+    }
     const QuorumCertificate& highest = persisted->record.certificates.highest_qc;
     if (highest.data.height > recent_certificates_.back().data.height) recent_certificates_.push_back(highest);
     if (recent_certificates_.size() > kMaxRecentCertificateCount) {
@@ -135,8 +141,8 @@ void ConsensusLiar::handle_vote(PeerIndex peer, const Vote& vote) {
   QuorumCertificate certificate{vote.data};
   for (const auto& [signer, signature] : signatures) certificate.signatures.push_back({signer, signature});
   if (fork_->tip.block->successor) {
-    Peers peers = context_.list_other_validators();
-    return context_.send_delayed(context_.split_peers(peers), Certificates{certificate}, kMaxProposalDelay);
+    hidden_hand_over_ = std::move(certificate);
+    return;
   }
   context_.outbox.send<ConsensusInput>(FromPeer<ConsensusPeerMessage>{peer, Certificates{certificate}});
   extend_fork(std::move(certificate));

@@ -46,6 +46,7 @@ class ConsensusLiar {
   std::optional<Fork> fork_;
   consensus::LeaderSchedule schedule_{context_.chain};
   Height hand_over_height_;  // The latest for which a hand-over was considered.
+  std::optional<QuorumCertificate> hidden_hand_over_;
   Hash last_supported_block_id_;
 };
 

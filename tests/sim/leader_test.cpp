@@ -105,8 +105,8 @@ TEST(HandOverTest, DistantLeadersDelayOrdersLess) {
   EXPECT_LT(measure_median(true), measure_median(false) * 19 / 20);
 }
 
-TEST(FaultyLeaderTest, APausedLeaderDelaysNoOrderBeyond400Ms) {
-  RunningCluster run{make_local_options()};
+TEST(FaultyLeaderTest, APausedLeaderDelaysNoOrderBeyond400MsUnderContinuousLoad) {
+  RunningCluster run{make_local_options(), 1, 2ms};
   measure_latencies(run, 1s);
   std::vector<Host*> hosts = run.cluster.list_honest_hosts();
   Host* const leader = hosts.back();

@@ -212,7 +212,7 @@ TEST_P(RecoveryTest, AStalledDiskLimitsTheCommitsThatWaitForIt) {
   run.simulator.run_for(50s);
   EXPECT_GT(run.cluster.get_committed_height(), Height{150});
   EXPECT_LT(host.get_view().committed_height, host.get_view().reported_height + 64);
-  EXPECT_EQ(host.get_view().refusal, ErrorCode::syncing);
+  EXPECT_TRUE(host.get_view().sync.is_syncing);
   host.get_disk().set_sync_latency(options.sync_latency);
   run.simulator.run_for(75s);
   run.cluster.expect_convergence();

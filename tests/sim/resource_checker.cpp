@@ -36,11 +36,15 @@ void ResourceChecker::observe_committed_block(const ExecutedBlock& block) {
   storable_bytes_ += block.results->pages.bytes.size();
 }
 
-// An honest leader's payload consists of clients' requests and of the faulty authors' budgets.
+// An honest leader's payload consists of clients' requests and of the faulty authors' budgets. A faulty leader can add
+// only the batches that it has uploaded.
 void ResourceChecker::record_block(const Block& block) {
-  if (!stored_block_ids_.insert(block.get_digest()).second) return;
-  storable_bytes_ +=
-      block.get_encoded_size() + (hosts_[block->proposer]->is_byzantine() ? block->get_payload_bytes() : 0);
+  if (!stored_digests_.insert(block.get_digest()).second) return;
+  storable_bytes_ += block.get_encoded_size();
+  if (!hosts_[block->proposer]->is_byzantine()) return;
+  for (const BatchReference& reference : block->batches) {
+    if (stored_digests_.insert(reference.digest).second) storable_bytes_ += reference.size_bytes;
+  }
 }
 
 // Beyond its capacity the mempool holds its own clients' requests and the batches that abandoned blocks return.

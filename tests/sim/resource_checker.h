@@ -32,9 +32,9 @@ class ResourceChecker final : public HostObserver {
   const Hosts& hosts_;
   Statistics& statistics_;
   std::map<HostIndex, std::vector<LimitedGauge>> gauges_;
-  std::size_t committed_bytes_ = 0;  // Blocks, batches and results.
-  std::size_t storable_bytes_ = 0;   // Clients' requests, committed results, and blocks.
-  boost::unordered_flat_set<Hash> stored_block_ids_;
+  std::size_t committed_bytes_ = 0;                 // Blocks, batches and results.
+  std::size_t storable_bytes_ = 0;                  // Clients' requests, committed results, and blocks.
+  boost::unordered_flat_set<Hash> stored_digests_;  // Of blocks and batches.
   Height highest_height_;
 };
 

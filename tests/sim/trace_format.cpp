@@ -65,7 +65,8 @@ std::string format_details(const Message& message) {
   if constexpr (std::is_same_v<Message, ConsensusStatus>) {
     return fmt::format("height={} certified={} locked={} leader={} recovering={} voting={} quorum={} stalled={}",
                        message.current_height, message.certified_height, message.locked_height, message.leader,
-                       message.is_recovering, message.is_voting, message.has_quorum_links, message.is_stalled);
+                       message.is_recovering, message.is_voting, message.has_quorum_links,
+                       message.health == ChainHealth::stalled);
   }
   if constexpr (std::is_same_v<Message, SyncStatus>) {
     return fmt::format("syncing={} target={} {}", message.is_syncing, message.target_height, message.progress);

@@ -29,7 +29,6 @@ class BlockTree {
     bool is_payload_requested = false;
     bool is_requested_as_certified = false;
     std::optional<std::vector<Batch>> batches;
-    MonotonicTime execution_request_time;
     std::optional<ExecutionHeader> header;
   };
 

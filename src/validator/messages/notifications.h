@@ -62,10 +62,8 @@ struct ConsensusStatus {
   Height locked_height;
   PeerIndex leader = 0;
   bool is_recovering = true;  // The start-up query has not finished.
-  bool is_voting = false;     // The terms that the start-up rule sits out have passed.
+  bool is_voting = false;     // The terms in which the start-up rule abstains have passed.
   bool has_quorum_links = false;
-  bool is_certificate_overdue = false;  // It may be a faulty leader or a loss of quorum.
-  bool is_stalled = false;              // Certificates have stopped forming.
   ChainHealth health = ChainHealth::no_quorum;
   Height committed_height;  // The highest that a certificate commits. Execution may be behind it.
   Duration round_time{};    // As in ProposalScheduled.

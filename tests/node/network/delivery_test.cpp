@@ -35,6 +35,21 @@ class DeliveryTest : public testing::Test {
   TestNode second_peer_{{.self = 2, .network = {.validator_addresses = {node_.get_address()}}}};
 };
 
+TEST_F(DeliveryTest, InlineRequestsWaitForTheNextFrameOrTheHoldTime) {
+  first_peer_.send_message(0, InlineRequests{});
+  EXPECT_TRUE(node_.wait_for_messages(1, Lane::control, 1));
+
+  TestNode holder{
+      {.self = 3, .network = {.validator_addresses = {node_.get_address()}, .request_hold_us = UINT32_MAX}}};
+  ASSERT_TRUE(holder.wait_for_link_changes(0, 1));
+  holder.send_message(0, InlineRequests{});
+  holder.send_message(0, make_bulk_message(0, 1));
+  ASSERT_TRUE(node_.wait_for_messages(3, Lane::bulk, 1));
+  EXPECT_TRUE(node_.get_messages(3, Lane::control).empty());
+  holder.send_message(0, make_control_message(0));
+  EXPECT_TRUE(node_.wait_for_messages(3, Lane::control, 2));
+}
+
 TEST_F(DeliveryTest, BroadcastsEachLaneInOrderAcrossRecordAndTurnBoundaries) {
   PerLane<std::vector<PeerMessage>> expected;
   for (const std::size_t size : {0, 1, 16'300, 16'384, 16'400, 100, 262'100, 262'200, 5, 4'000'000, 7}) {

@@ -27,6 +27,26 @@ TEST_F(ConsensusTest, VoteWaitsForPayloadAndFsync) {
   EXPECT_EQ(count_votes_after_fsync(), 1U);
 }
 
+TEST_F(ConsensusTest, VoteSkipsTheMempoolOnlyForInlineBatchesThatAreDeclaredCorrectly) {
+  enter_first_voting_term();
+  for (const std::uint32_t height : {9, 10}) {
+    const Batch batch{BatchContent{.requests = Bytes(height)}};
+    BatchReference reference = make_batch_reference(batch);
+    reference.size_bytes -= height - 9;
+    Proposal proposal = make_proposal(height, {reference});
+    proposal.inline_batches = {batch};
+    receive_message(leader, proposal);
+    EXPECT_EQ(count_votes_after_fsync(), height == 9 ? 1U : 0U);
+    certify_block(proposal.block);
+  }
+}
+
+TEST_F(ConsensusTest, IgnoresAFollowersProposal) {
+  enter_first_voting_term();
+  receive_message(7, make_proposal(9));
+  EXPECT_EQ(count_votes_after_fsync(), 0U);
+}
+
 TEST_F(ConsensusTest, ThirdVoteSignsTheFirstHeaderAndItsCertificateCommits) {
   enter_first_voting_term();
   const Block first = propose_block(9);

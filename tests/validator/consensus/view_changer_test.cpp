@@ -32,7 +32,7 @@ TEST_P(SilentLeaderTest, IsSuspectedAtOnceUnlessOneOfItsVotesHasArrived) {
   const PeerIndex absent = list_peers().back();
   demotions = {{leader, {1'000}}};
   Height height{8};
-  for (int count = 0; count < 50 || schedule.get_leader(height + 1, certificates.highest_qc.data) != absent; ++count) {
+  for (int count = 0; count < 120 || schedule.get_leader(height + 1, certificates.highest_qc.data) != absent; ++count) {
     driver.advance_time(100ms);
     for (const PeerIndex peer : list_peers()) {
       if (GetParam() && count % 10 == 0) receive_message(peer, Vote{});
@@ -49,10 +49,12 @@ TEST_F(ConsensusTest, BroadcastsItsLatestVoteOnlyWhileAValidatorIsDemoted) {
   enter_first_voting_term();
   const Block block = propose_block(9);
   ASSERT_EQ(count_votes_after_fsync(), 1U);
+  certify_block(block);
+  receive_message(leader, certificates);
   driver.advance_time(2s);
   EXPECT_TRUE(take_sent<Vote>().empty());
   demotions = {{list_voters()[0], {1'000}}};
-  certify_block(block);
+  certify_block(Block{BlockContent{{10}}});
   receive_message(leader, certificates);
   driver.advance_time(1s);
   EXPECT_EQ(take_sent<Vote>().at(0).peers, list_peers());

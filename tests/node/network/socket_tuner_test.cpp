@@ -1,0 +1,25 @@
+#include "network/socket_tuner.h"
+
+#include <gtest/gtest.h>
+
+#include "network/event_loop.h"
+
+namespace furrow::network {
+namespace {
+
+int get_tuned_buffer_bytes(std::uint32_t socket_buffer_bytes) {
+  asio::io_context context;
+  Socket socket{context, asio::ip::tcp::v4()};
+  SocketTuner{{.socket_buffer_bytes = socket_buffer_bytes}}.tune_socket(socket.native_handle());
+  Socket::receive_buffer_size size;
+  socket.get_option(size);
+  return size.value();
+}
+
+TEST(SocketTunerTest, SetsABufferSizeOnlyIfTheKernelGrantsAllOfIt) {
+  EXPECT_EQ(get_tuned_buffer_bytes(50'000), 50'000);
+  EXPECT_EQ(get_tuned_buffer_bytes(INT32_MAX), get_tuned_buffer_bytes(0));
+}
+
+}  // namespace
+}  // namespace furrow::network
