@@ -146,7 +146,6 @@ void CatchUp::choose_first_snapshot(NextDeadline& deadline) {
 }
 
 Duration CatchUp::get_stall_timeout() const {
-  if (applied_height_ != executed_height_) return kStallTimeout;
   if (gap_poll_.are_blocks_available()) return ResponseTimer::kMaxTimeout;
   // The few peers that are ahead may all lack the blocks, and be outvoted in the poll by those that are behind too.
   return gap_poll_.count_large_answers() > 0 ? GapPoll::kPollInterval : kStallTimeout;
@@ -156,15 +155,7 @@ bool CatchUp::check_stall(NextDeadline& deadline) {
   if (!context_.pool.poll_stall_timer(progress_time_, get_stall_timeout(), deadline)) return false;
   progress_time_ = deadline.get_now();
   deadline.schedule_wakeup(progress_time_ + kStallTimeout);
-  if (applied_height_ == executed_height_) return stored_height_ == executed_height_ && !is_log_read_pending_;
-  // Execution drops blocks while its backlog is full.
-  applied_height_ = executed_height_;
-  for (; !unstored_commits_.empty() && unstored_commits_.back().height > executed_height_;
-       unstored_commits_.pop_back()) {
-    unstored_bytes_ -= unstored_commits_.back().window_bytes;
-  }
-  block_download_.reset();
-  return false;
+  return stored_height_ == applied_height_ && !is_log_read_pending_;
 }
 
 bool CatchUp::needs_snapshot(NextDeadline& deadline) {

@@ -12,7 +12,7 @@ namespace furrow::sync {
 // from peers' blocks, or from their snapshot if that is shorter or the blocks cannot be had.
 class CatchUp {
  public:
-  // After this long without progress, the blocks sent to execution are sent again, or a snapshot is tried.
+  // After this long without progress, a snapshot is tried.
   static constexpr Duration kStallTimeout = std::chrono::seconds{3};
   // At start, the stored snapshot's last chunk waits this long for the gap poll, which may show that it is too old.
   static constexpr Duration kStoredSnapshotDelay = std::chrono::milliseconds{500};
@@ -33,6 +33,9 @@ class CatchUp {
 
   template <typename Check>
   void handle_check(const Check& check, MonotonicTime now) {
+    if constexpr (std::is_same_v<Check, SnapshotManifestChecked>) {
+      if (check.chunk_count) gap_poll_.set_chunk_count(*check.chunk_count);
+    }
     if (stored_snapshot_) stored_snapshot_->handle_check(check, now);
     if (snapshot_download_) snapshot_download_->handle_check(check, now);
   }

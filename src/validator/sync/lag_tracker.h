@@ -35,7 +35,7 @@ class LagTracker {
   static constexpr Duration kTargetResolution = std::chrono::milliseconds{25};
   static constexpr std::size_t kMaxUnreachedTargets = 256;
 
-  // Execution may have dropped blocks that consensus submitted, so they too are downloaded after this many grace
+  // Execution may have refused blocks that consensus submitted, so they too are downloaded after this many grace
   // periods.
   static constexpr int kSubmittedGraceFactor = 4;
 
