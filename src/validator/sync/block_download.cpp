@@ -31,11 +31,11 @@ void BlockDownload::send_requests(std::uint64_t window_bytes, NextDeadline& dead
   const Height last_header_height = get_height_before(blocks_.size());
   const std::size_t queued_header_bytes = (blocks_.size() - summarized_count_) * sizeof(PendingBlock);
   if (last_header_height < heights_.last && queued_header_bytes < kMaxQueuedHeaderBytes) {
-    ensure_request(headers_request_id_, HeadersRequest{{last_header_height, heights_.last}}, deadline);
+    ensure_request(headers_request_id_, HeadersRequest{limit_heights({last_header_height, heights_.last})}, deadline);
   }
   if (summarized_count_ < blocks_.size() && queued_summary_bytes_ < kMaxQueuedSummaryBytes) {
     const HeightRange heights{blocks_[summarized_count_].get_height() - 1, last_header_height};
-    ensure_request(summaries_request_id_, SummariesRequest{heights}, deadline);
+    ensure_request(summaries_request_id_, SummariesRequest{limit_heights(heights)}, deadline);
   }
   if (content_ == Content::blocks_and_results) request_results(deadline);
   // An overdue response may be on its way over a slow link, so its request is repeated only if there is no new one.
@@ -45,6 +45,12 @@ void BlockDownload::send_requests(std::uint64_t window_bytes, NextDeadline& dead
         return;
     }
   }
+}
+
+// A full response then holds about kMaxProofsPerResponse proofs, and a slow link gets smaller ones.
+HeightRange BlockDownload::limit_heights(HeightRange heights) const {
+  const std::uint64_t max_count = context_.pool.scale_response_bytes(kMebibyte) / kKibibyte;
+  return {heights.after, std::min(heights.last, heights.after + max_count)};
 }
 
 bool BlockDownload::ensure_request(std::optional<SyncRequestId>& request_id, const SyncRequestBody& body,
