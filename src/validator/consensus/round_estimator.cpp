@@ -2,18 +2,25 @@
 
 namespace furrow::consensus {
 
-void RoundEstimator::record_round(Duration duration) {
-  samples_.push_back(duration);
+void RoundEstimator::record_round(Duration duration, std::size_t action_count) {
+  samples_.push_back({duration, action_count});
   if (samples_.size() > kMaxSampleCount) samples_.pop_front();
   if (samples_.size() < kMinSampleCount) return;
-  std::vector<Duration> samples{samples_.begin(), samples_.end()};
+  std::vector<Sample> samples{samples_.begin(), samples_.end()};
   const auto tercile = samples.begin() + std::ssize(samples) / 3;
-  std::ranges::nth_element(samples, tercile);
+  std::ranges::nth_element(samples, tercile, {}, &Sample::duration);
   tercile_ = *tercile;
 }
 
 Duration RoundEstimator::get_round_time() const {
-  return std::clamp(tercile_, links_.get_quorum_round_trip(), links_.get_round_trip_bound() + kMaxProcessingTime);
+  return std::clamp(tercile_.duration, links_.get_quorum_round_trip(),
+                    links_.get_round_trip_bound() + kMaxProcessingTime);
+}
+
+Duration RoundEstimator::get_overhead_time() const {
+  constexpr Duration kTimePerAction = std::chrono::microseconds{5};
+  return get_round_time() - 2 * links_.get_round_trip_bound() -
+         kTimePerAction * static_cast<Duration::rep>(tercile_.action_count);
 }
 
 }  // namespace furrow::consensus

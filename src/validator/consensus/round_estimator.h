@@ -17,18 +17,23 @@ class RoundEstimator {
   explicit RoundEstimator(const LinkTable& links) : links_{links} {}
 
   // `duration` runs from a proposal's arrival to that of its QC.
-  void record_round(Duration duration);
+  void record_round(Duration duration, std::size_t action_count = 0);
   // The lower tercile of the recent rounds, which excludes those of faulty leaders unless they lead two thirds.
   [[nodiscard]] Duration get_round_time() const;
   // How long a round takes if it needs the farthest peer's vote.
   [[nodiscard]] Duration get_round_bound() const { return std::max(get_round_time(), links_.get_round_trip_bound()); }
-  // The part of a round that message delays cannot explain, even with relays. It can be negative.
-  [[nodiscard]] Duration get_processing_time() const { return get_round_time() - 2 * links_.get_round_trip_bound(); }
+  // The part of a round that neither message delays, with relays, nor its block's actions explain. It can be negative.
+  [[nodiscard]] Duration get_overhead_time() const;
 
  private:
+  struct Sample {
+    Duration duration{};
+    std::size_t action_count = 0;
+  };
+
   const LinkTable& links_;
-  std::deque<Duration> samples_;
-  Duration tercile_{};
+  std::deque<Sample> samples_;
+  Sample tercile_;
 };
 
 }  // namespace furrow::consensus
