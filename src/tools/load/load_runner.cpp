@@ -24,7 +24,8 @@ constexpr Duration kProgressInterval = 2s;
 
 std::uint32_t choose_lane_count(const LoadContext& context) {
   if (context.options.lane_count > 0) return context.options.lane_count;
-  const double order_rate = context.options.rate * context.population.get_shard_share();
+  const double order_rate =
+      std::max(context.options.rate, context.options.step_rate) * context.population.get_shard_share();
   const double lane_count = std::max(order_rate / context.options.orders_per_request / kRequestsPerSecondPerLane,
                                      order_rate / kOrdersPerSecondPerLane);
   const std::uint32_t max_lane_count = std::clamp(count_available_cores(), 1U, Lane::kMaxLaneCount);
