@@ -33,6 +33,7 @@ ExchangeConfig make_config() {
   config.limits.max_orders_per_account = kMaxLimit;
   config.is_initial_price_tradable = true;
   config.allows_deposit_without_id = true;
+  config.resource_prices.min_notional_micros = 0;
   config.funding_interval_ms = 60'000;
   return config;
 }
@@ -203,7 +204,7 @@ double measure_daily_load(benchmark::State& state, LoadedExchange& exchange, con
   return total_ms / 1'000;
 }
 
-// One minute on each side of a 20% drop of all prices.
+// The 15 s after a 20% drop of all prices, and one minute on each side of them.
 void execute_daily_load(benchmark::State& state) {
   LoadedExchange exchange{
       {kAccountCount, kOrderCount}, 1, state.range(0) != 0 ? workload::PriceOptions::kRealisticVolatility : 0};
@@ -211,7 +212,7 @@ void execute_daily_load(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) {
     double seconds = measure_daily_load(state, exchange, "before", 6'000);
     exchange.set_price_ratio(0.8);
-    seconds += measure_daily_load(state, exchange, "crash", 200);
+    seconds += measure_daily_load(state, exchange, "crash", 1'500);
     state.SetIterationTime(seconds + measure_daily_load(state, exchange, "after", 6'000));
   }
 }

@@ -26,6 +26,7 @@ class DefaultRulesTest : public testing::Test {
     exchange::ExchangeConfig config = exchange::make_default_config(400, {}, {});
     config.is_initial_price_tradable = true;
     config.allows_deposit_without_id = true;
+    config.resource_prices.min_notional_micros = 0;
     return config;
   }
 
