@@ -194,6 +194,20 @@ TEST_F(AdmissionWindowTest, KeepsTheTargetDelayAsTheCapacityFallsAndThenReopens)
   EXPECT_EQ(run_load(100, 110, 1s).refused_count, 0U);
 }
 
+TEST_F(AdmissionWindowTest, LastingOverloadWellAboveTheUsualLoadGetsTheTargetDelay) {
+  EXPECT_NEAR(run_load(20, 7, 4s).last_delay / 1ms, 270, 50);
+}
+
+TEST_F(AdmissionWindowTest, AuthorWhoseBatchesAreNotListedKeepsToItsShare) {
+  std::size_t accepted_count = 0;
+  for (int round = 0; round < 150; ++round) {
+    accepted_count += submit_request(kRequestBytes) ? 0 : 1;
+    driver.advance_time(10ms);
+    commit_block(make_block(++counter, {make_batch(1, 30'000)}));
+  }
+  EXPECT_LT(accepted_count, 50U);
+}
+
 TEST_F(AdmissionWindowTest, BacklogDrainsInBlocksOfARoundsWork) {
   run_load(40, 20, 2s);
   AvailabilityHint hint;

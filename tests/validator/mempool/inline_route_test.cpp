@@ -258,6 +258,25 @@ TEST_F(InlineRouteTest, BroadcastsAtOnceWhatWouldOverflowTheLeadersQueue) {
   EXPECT_FALSE(take_sent<RelayedBatch>().empty());
 }
 
+TEST_F(InlineRouteTest, BroadcastsAfterTwoFullInlineBatchesInARow) {
+  const Metric& is_inline = driver.metrics.get_gauge("mempool_inline_route", "");
+  receive_proposal(1, encode_requests({1}, 240'000));
+  EXPECT_EQ(is_inline.get(), 1);
+  receive_proposal(2, encode_requests({2}, 240'000));
+  EXPECT_EQ(is_inline.get(), 0);
+  driver.advance_time(500ms);
+  EXPECT_EQ(is_inline.get(), 1);
+}
+
+TEST_F(InlineRouteTest, LeaderDropsTheRequestsThatASealedBatchRepeatsButNotLaterOnes) {
+  receive_first_message(1, {1});
+  receive_batch(make_batch(1));
+  const Batch batch = make_batch(2);
+  receive_message(2, InlineRequests{{}, batch.get_digest(), encode_requests({2})});
+  receive_batch(batch);
+  EXPECT_EQ(select_numbers(1), Numbers{2});
+}
+
 TEST_F(InlineRouteTest, StaysOnTheBroadcastRouteWhileABatchIsOverdue) {
   schedule_proposal(1, 1);
   submit_number(1);

@@ -44,6 +44,15 @@ TEST_F(OverdueBatchesTest, ReportUnderOverloadIsBoundedAndFairBetweenAuthors) {
   EXPECT_EQ(std::ranges::count(reported.batches, make_batch_reference(small_batch)), 1);
 }
 
+TEST_F(OverdueBatchesTest, WaitOfAFewSlowRoundsIsNotReported) {
+  driver.deliver_message(ProposalScheduled{.round_time = 100ms});
+  receive_batch(make_batch(1));
+  driver.advance_time(400ms);
+  EXPECT_TRUE(take_sent<OverdueReport>().empty());
+  driver.advance_time(300ms);
+  EXPECT_EQ(take_sent<OverdueReport>().size(), 1U);
+}
+
 TEST_F(OverdueBatchesTest, FetchesAndConfirmsOnlyWhatMoreThanFValidatorsReport) {
   const Batch batch = make_batch(1);
   receive_reports({1, 2}, {batch, batch});

@@ -45,7 +45,7 @@ std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& e
           ? window_.has_capacity(1)
           : window_.has_capacity(kPriorityWindowScale) || reserve.take_tokens(entry.request.bytes.size(), now);
   if (is_admitted) return std::nullopt;
-  window_.record_congestion(now);
+  window_.record_refusal(now);
   return ErrorCode::overloaded;
 }
 

@@ -56,7 +56,7 @@ void EntryValidator::seal_due_batch(UnixTimeMs unix_ms, NextDeadline& deadline) 
   if (!sealer_.is_due(route_.is_inline(), unix_ms, deadline)) return;
   const MonotonicTime now = deadline.get_now();
   if (requests_.find_oldest_unlisted()->accept_time + view_.rounds.get_overdue_age() <= now)
-    window_.record_congestion(now);
+    window_.record_overdue_request(now);
   seal_batch(now);
 }
 

@@ -23,6 +23,7 @@ class EntryValidator {
 
   [[nodiscard]] Admission& get_admission() { return admission_; }
   [[nodiscard]] InlineSender& get_inline_sender() { return inline_sender_; }
+  [[nodiscard]] bool is_overloaded() const { return window_.is_overloaded(); }
   // The most that this validator puts in a block as leader.
   [[nodiscard]] std::size_t get_block_budget_bytes() const;
 

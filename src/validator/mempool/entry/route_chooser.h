@@ -13,8 +13,10 @@ class RouteChooser {
   explicit RouteChooser(const NetworkView& view);
 
   void count_own_bytes(std::size_t size_bytes, MonotonicTime now) { own_rate_.add_count(size_bytes, now); }
-  // For every batch, whoever made it and however it arrived.
+  // For every other batch, whoever made it and however it arrived.
   void count_network_bytes(std::size_t size_bytes, MonotonicTime now) { total_rate_.add_count(size_bytes, now); }
+  // For each proposal; `size_bytes` is that of its inline batch.
+  void count_inline_bytes(std::size_t size_bytes, MonotonicTime now);
   void update_route(bool needs_broadcast, Instant now);
 
   [[nodiscard]] bool is_inline() const { return is_inline_; }
@@ -28,6 +30,8 @@ class RouteChooser {
   const NetworkView& view_;
   RateMeter own_rate_;
   RateMeter total_rate_;
+  std::size_t full_proposal_count_ = 0;  // In a row.
+  MonotonicTime saturation_end_time_ = MonotonicTime::min();
   bool is_inline_ = false;
   Metric& inline_gauge_;
 };

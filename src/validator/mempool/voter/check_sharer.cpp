@@ -143,6 +143,7 @@ void CheckSharer::record_claim(PeerIndex peer, const ValidityClaim& claim, Monot
         std::ranges::count(claims.claimants, peer) > 0) {
       continue;
     }
+    claims.claimants.reserve(max_faulty_count + 1);
     claims.claimants.push_back(peer);
     if (claims.deferred_batch && claims.claimants.size() > max_faulty_count)
       settle_batch(claims, PrepareBatch::Mode::trust);

@@ -118,15 +118,16 @@ void OverdueMonitor::update_attested_batch(const BatchReference& reference, cons
 
 OverdueReport OverdueMonitor::make_report(const std::function<bool(PeerIndex)>& is_reportable, Instant now) const {
   const DigestSet& listed_digests = view_.rounds.get_listed_digests();
-  const MonotonicTime overdue_time = now.monotonic - view_.rounds.get_overdue_age();
+  // Under overload every batch waits for a few long rounds, and reporting them all would add to the load.
+  const MonotonicTime overdue_time =
+      now.monotonic - view_.rounds.get_overdue_age() - 4 * view_.rounds.get_processing_time();
   std::vector<std::vector<BatchReference>> queues;
   for (const auto& [oldest_time, author] : pool_.list_waiting_authors(listed_digests, now.unix_ms)) {
     if (oldest_time > overdue_time || !is_reportable(author)) continue;
     std::vector<BatchReference>& queue = queues.emplace_back();
     for (const BatchPool::Candidate& candidate : pool_.get_candidates(author)) {
       if (candidate.arrival_time > overdue_time) break;
-      if (candidate.is_waiting(listed_digests, now.unix_ms))
-        queue.push_back(*pool_.find_reference(candidate.batch.get_digest()));
+      if (candidate.is_waiting(listed_digests, now.unix_ms)) queue.push_back(*pool_.find_reference(candidate.digest));
     }
   }
   truncate_to_fair_shares(queues, get_report_limit());
