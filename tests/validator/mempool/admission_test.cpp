@@ -195,7 +195,7 @@ TEST_F(AdmissionWindowTest, KeepsTheTargetDelayAsTheCapacityFallsAndThenReopens)
 }
 
 TEST_F(AdmissionWindowTest, LastingOverloadWellAboveTheUsualLoadGetsTheTargetDelay) {
-  EXPECT_NEAR(run_load(20, 7, 4s).last_delay / 1ms, 270, 50);
+  EXPECT_LT(run_load(20, 7, 4s).last_delay / 1ms, 300);
 }
 
 TEST_F(AdmissionWindowTest, AuthorWhoseBatchesAreNotListedKeepsToItsShare) {

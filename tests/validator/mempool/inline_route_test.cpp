@@ -122,7 +122,7 @@ TEST_F(InlineRouteTest, ReportsAndThenBroadcastsWhatLeadersLeaveOut) {
   schedule_proposal(1, 2, {receive_proposal(1, encode_requests({1}))});
   driver.advance_time(40ms);
   EXPECT_TRUE((driver.take_messages<ConsensusInput, RequestsOverdue>().at(0).is_overdue));
-  driver.advance_time(1s);
+  driver.advance_time(120ms);
   const Batch batch = take_sent<BatchMessage>().at(0).message.batch;
   EXPECT_EQ(decode_numbers(batch->requests), (Numbers{1, 2}));
 
