@@ -1,5 +1,6 @@
 #include "consensus/block_tree.h"
 
+#include <ranges>
 #include <set>
 
 #include "common/assert.h"
@@ -47,7 +48,11 @@ void BlockTree::move_root(const ExecutionHeader& header, const Block& block) {
 void BlockTree::add_block(const Block& block, const std::vector<Batch>& inline_batches) {
   if (block->height <= root_.height) return;
   Node& added = nodes_.try_emplace({block->height, block.get_digest()}, Node{.block = block}).first->second;
-  if (!added.batches && nodes_.size() <= kInlineBatchNodeCapacity) add_inline_batches(added, inline_batches);
+  if (!added.batches) add_inline_batches(added, inline_batches);
+  std::size_t holder_count = 0;
+  for (auto& [key, node] : std::views::reverse(nodes_)) {
+    if (!node.inline_batches.empty() && ++holder_count > kInlineBatchNodeCapacity) node.inline_batches.clear();
+  }
   if (nodes_.size() <= kCapacity) return;
   std::set<BlockKey> parents;
   for (const auto& [key, node] : nodes_) parents.insert({node.block->parent_height, node.block->parent_id});

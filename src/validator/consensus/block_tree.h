@@ -15,7 +15,7 @@ class BlockTree {
   // Without one the lowest block is dropped if its commit is certified, because sync can supply it. Certified blocks
   // that have not committed are all kept: nothing else holds them, and each one took a quorum of votes.
   static constexpr std::size_t kCapacity = 512;
-  // Past this count, a new block's inline batches are dropped. The mempool fetches them if the block is needed.
+  // At most this many blocks, the highest, keep inline batches that have yet to go to the mempool.
   static constexpr std::size_t kInlineBatchNodeCapacity = 64;
   // Further inline batches of one proposal are ignored. An honest leader merges its requests into one.
   static constexpr std::size_t kMaxInlineBatchCount = 8;

@@ -19,7 +19,9 @@ Duration RoundEstimator::get_round_time() const {
 
 Duration RoundEstimator::get_overhead_time() const {
   constexpr Duration kTimePerAction = std::chrono::microseconds{5};
-  return get_round_time() - 2 * links_.get_round_trip_bound() -
+  // The tercile alone would take many slow rounds to notice that the shortage is over.
+  const Duration round_time = std::min(get_round_time(), samples_.empty() ? Duration{} : samples_.back().duration);
+  return round_time - 2 * links_.get_round_trip_bound() -
          kTimePerAction * static_cast<Duration::rep>(tercile_.action_count);
 }
 

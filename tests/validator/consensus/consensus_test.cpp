@@ -41,6 +41,19 @@ TEST_F(ConsensusTest, VoteSkipsTheMempoolOnlyForInlineBatchesThatAreDeclaredCorr
   }
 }
 
+TEST_F(ConsensusTest, AValidatorWhoseExecutionLagsFetchesNoBatchThatCameInline) {
+  enter_first_voting_term();
+  for (std::uint64_t height = 9; height < 200; ++height) {
+    leader = schedule.get_leader({height}, certificates.highest_qc.data);
+    const Batch batch{BatchContent{.requests = Bytes(height)}};
+    Proposal proposal = make_proposal(height, {make_batch_reference(batch)});
+    proposal.inline_batches = {batch};
+    receive_message(list_peers()[0], proposal);
+    ASSERT_EQ((driver.take_messages<MempoolInput, FetchPayload>().back().inline_batches.size()), 1U) << height;
+    certify_block(proposal.block);
+  }
+}
+
 TEST_F(ConsensusTest, IgnoresAFollowersProposal) {
   enter_first_voting_term();
   receive_message(7, make_proposal(9));

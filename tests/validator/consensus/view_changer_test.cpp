@@ -93,6 +93,24 @@ TEST_F(ConsensusTest, TimesOutOnceAQuorumSuspectsAtTheCurrentHeight) {
   EXPECT_EQ(get_count("consensus_timeouts_total", "quorum_suspects_leader"), 1);
 }
 
+TEST_F(ConsensusTest, SuspectsOnceMoreThanFValidatorsHaveRefusedTheProposal) {
+  enter_first_voting_term();
+  propose_block(9);
+  for (const std::size_t index : {0, 1, 2}) receive_message(list_voters()[index], Suspicion{{9}, index < 2});
+  EXPECT_EQ(count_suspicions_after(0ms), 0U);
+  receive_message(list_voters()[3], Suspicion{{9}, true});
+  EXPECT_EQ(count_suspicions_after(0ms), 1U);
+}
+
+TEST_F(ConsensusTest, ALeaderThatLacksTheChainTimesOutAtOnce) {
+  enter_first_voting_term();
+  Height height{1'000};
+  while (schedule.get_leader(height + 1, {.height = height}) != self) height = height + 4;
+  certify_block(Block{BlockContent{height}}, ExecutionHeader{.height = height - 2});
+  receive_message(leader, certificates);
+  EXPECT_EQ(get_count("consensus_timeouts_total", "far_behind"), 1);
+}
+
 TEST_F(ConsensusTest, FollowsTheTimeoutOfTheLeader) {
   enter_first_voting_term();
   receive_message(leader, Timeout{{2}, certificates});

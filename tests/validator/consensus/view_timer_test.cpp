@@ -107,6 +107,8 @@ TEST_F(ViewTimerTest, AllowsForThePauseOfALeaderWhoseRoundsAreShortOfProcessors)
   EXPECT_EQ(pacer.get_round_time(), 80ms + 51ms);
   timer.set_work_pending(now);
   EXPECT_GT(timer.get_allowance_end_time() - now, pacer.get_round_time());
+  rounds.record_round(10ms);
+  EXPECT_EQ(pacer.get_due_time() - pacer.get_earliest_time(), 245ms);
   for (int count = 0; count < 100; ++count) rounds.record_round(80ms, 16'000);
   EXPECT_EQ(pacer.get_round_time(), 80ms);
 }
