@@ -94,7 +94,7 @@ def maker(shared_localnet: Localnet) -> Trader:
 
 
 def test_specification_lists_every_route():
-    sources = "".join(path.read_text() for path in (REPOSITORY_DIRECTORY / "src/node/gateway").glob("*_routes.cpp"))
+    sources = "".join(path.read_text() for path in (REPOSITORY_DIRECTORY / "src/node/gateway").rglob("*_routes.cpp"))
     assert set(re.findall(r'"(/v1/[^"]*|/\w+z)"', sources)) == set(SPECIFICATION["paths"])
 
 

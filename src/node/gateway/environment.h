@@ -19,6 +19,8 @@ struct Environment {
   static constexpr Duration kStaleLag = std::chrono::milliseconds{250};
   // A node that has just been resumed knows of no later commit, so the age of the state's block must show the lag.
   static constexpr UnixTimeMs kStaleAgeMs = 5'000;
+  // A node normally has its links and has finished the start-up query by then.
+  static constexpr Duration kStartupTimeout = std::chrono::seconds{1};
 
   ComponentContext context;
   Options options;
@@ -30,6 +32,8 @@ struct Environment {
   JobQueue queries;
   JobQueue scans;
   CommitClock commit_clock;
+  // Has the parts' advance() called soon. Each message from the validator does that too.
+  std::function<void()> request_advance;
 
   // Both are null until storage has opened the disk.
   SharedState state;
@@ -40,8 +44,8 @@ struct Environment {
   ConsensusStatus consensus;
   SyncStatus sync;
   std::optional<ErrorCode> admission_refusal = ErrorCode::recovering;
-  MonotonicTime start_time;
-  MonotonicTime last_message_time = start_time;  // From any part of the validator.
+  MonotonicTime startup_end_time;
+  MonotonicTime last_message_time;  // From any part of the validator.
 
   [[nodiscard]] const Genesis& get_genesis() const { return context.chain.get_genesis(); }
   [[nodiscard]] bool is_follower() const { return !context.chain.is_validator(context.self); }
@@ -84,6 +88,13 @@ struct Environment {
     if (!is_open()) return ErrorCode::recovering;
     if (commit_clock.is_skewed(now)) return ErrorCode::clock_skew;
     return admission_refusal == ErrorCode::overloaded ? std::nullopt : admission_refusal;
+  }
+
+  // Whether submissions wait for the start-up instead of being refused.
+  [[nodiscard]] bool is_starting(Instant now) const {
+    if (now.monotonic >= startup_end_time) return false;
+    const std::optional<ErrorCode> refusal = get_order_refusal(now);
+    return refusal == ErrorCode::recovering || refusal == ErrorCode::no_quorum;
   }
 };
 

@@ -178,7 +178,8 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
   exchange::OrderId last_order_id_;
 };
 
-FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms, std::uint64_t uplink_bytes_per_s)
+FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms, std::uint64_t uplink_bytes_per_s,
+                             std::optional<ErrorCode> initial_refusal)
     : chain_{make_genesis(block_interval_ms)},
       header_{.block_id = chain_.get_id()},
       block_time_ms_{read_unix_time_ms() - 10'000} {
@@ -194,7 +195,7 @@ FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms, s
   announce_restored_state();
   deliver_message(ConsensusStatus{.is_recovering = false, .is_voting = true, .has_quorum_links = true});
   deliver_message(SyncStatus{.is_syncing = false});
-  deliver_message(AdmissionChanged{});
+  deliver_message(AdmissionChanged{initial_refusal});
 }
 
 FakeValidator::~FakeValidator() = default;

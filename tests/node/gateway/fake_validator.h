@@ -35,7 +35,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   static constexpr std::size_t kMarketCount = 2;
 
   explicit FakeValidator(Options options = {}, std::uint32_t block_interval_ms = 250,
-                         std::uint64_t uplink_bytes_per_s = kDefaultUplinkBytesPerS);
+                         std::uint64_t uplink_bytes_per_s = kDefaultUplinkBytesPerS,
+                         std::optional<ErrorCode> initial_refusal = {});
   ~FakeValidator() override;
 
   [[nodiscard]] const Chain& get_chain() const { return chain_; }

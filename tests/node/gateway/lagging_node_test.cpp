@@ -1,3 +1,4 @@
+#include "common/clock.h"
 #include "gateway/receipts/receipt_server.h"
 #include "gateway_test_fixture.h"
 
@@ -150,6 +151,20 @@ TEST_F(LaggingNodeTest, LimitsTheReplayOfRequestsThatItsStateHasNotSeenExecute) 
   EXPECT_TRUE(is_accepted(owner, validator.make_request()));
 }
 
+TEST(StartingNodeTest, HoldsASubmissionUntilItHasAQuorumOrTheTimeoutEnds) {
+  for (const bool gets_quorum : {true, false}) {
+    const MonotonicTime timeout_time = read_monotonic_time() + Environment::kStartupTimeout;
+    FakeValidator validator{{}, 250, kDefaultUplinkBytesPerS, ErrorCode::no_quorum};
+    TestWebSocket client{validator.get_gateway().get_listen_port()};
+    client.send_frame(SubmitFrame{{validator.make_request().bytes}});
+    EXPECT_EQ(send_get(validator.get_gateway().get_listen_port(), "/v1/status").get_field("/refusal"), "no_quorum");
+    if (gets_quorum) validator.deliver_message(AdmissionChanged{});
+    const bool was_in_time = gets_quorum && read_monotonic_time() < timeout_time;
+    const bool is_refused = std::holds_alternative<RefusedFrame>(client.receive_any_frame());
+    EXPECT_TRUE(is_refused ? !was_in_time && read_monotonic_time() >= timeout_time : gets_quorum);
+  }
+}
+
 class ReceiptServerTest : public GatewayTest {
  protected:
   void request_receipt(const RequestId& request_id, PeerIndex peer = kPeer) {
@@ -218,7 +233,7 @@ TEST_F(ReceiptServerTest, SearchesNoHistoryAndLimitsTheLookupsOfAPeer) {
 }
 
 TEST(ReceiptBudgetTest, RefusesAPeerThatHasUsedUpItsShareOfTheUplink) {
-  FakeValidator validator{{}, 250, 1'000};
+  FakeValidator validator{{}, 250, 10'000};
   const std::vector<Event> events{4'000, make_fill(1)};
   for (int count = 0; count < 3; ++count) {
     const RequestId request_id = validator.make_request().id;

@@ -90,6 +90,7 @@ std::optional<RequestPriority> RequestSubmitter::admit_submission(Submission& su
     return std::nullopt;
   };
   if (submission.is_signature_valid == false) return refuse_request(make_refusal(ErrorCode::invalid_signature));
+  if (environment_.is_starting(now) && try_defer_submission(submission)) return std::nullopt;
   if (!environment_.is_open()) return refuse_request(make_refusal(ErrorCode::recovering));
   if (tracker_.try_answer_resend(submission, now.unix_ms, replies)) return std::nullopt;
   // A wrong clock cannot judge the expiry.
@@ -129,12 +130,14 @@ bool RequestSubmitter::try_defer_submission(Submission& submission) {
   if (is_new) deferred_heights_.emplace(submission.chain_height, account);
   account->second.reservations.emplace_back(share, Resource::unverified_bytes, size_bytes);
   account->second.submissions.push_back(std::move(submission));
+  environment_.request_advance();
   return true;
 }
 
 void RequestSubmitter::advance(Instant now, NextDeadline& deadline) {
   if (deferred_heights_.empty()) return;
-  const bool is_stale = environment_.is_state_stale(now);
+  if (environment_.is_starting(now)) return deadline.schedule_wakeup(environment_.startup_end_time);
+  const bool is_stale = !environment_.is_open() || environment_.is_state_stale(now);
   std::vector<Submission> submissions;
   while (!deferred_heights_.empty() &&
          (is_stale || deferred_heights_.begin()->first <= environment_.get_committed_height())) {

@@ -55,7 +55,8 @@ class RequestSubmitter {
 
   // Anyone can name an account, so a deferred request must delay only its own connection.
   using DeferralKey = std::pair<const Share*, PublicKey>;
-  // A request that waits for the state to reach its chain_height, and the later ones of its connection and account.
+  // A request that waits for the start-up or for the state to reach its chain_height, and the later ones of its
+  // connection and account.
   struct DeferredAccount {
     std::vector<Submission> submissions;
     std::vector<Reservation> reservations;

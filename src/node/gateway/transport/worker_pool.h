@@ -3,22 +3,18 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
-#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "common/thread.h"
-#include "common/token_bucket.h"
 
 namespace furrow::gateway {
 
 // Named threads that run posted functions and sleep when there are none.
 class WorkerPool {
  public:
-  // A thread that exceeds `wakeup_limit` sleeps on, so that events accumulate and share its next wakeup.
-  WorkerPool(std::string name, std::size_t thread_count, ThreadPriority priority,
-             std::optional<TokenBucket> wakeup_limit = {});
+  WorkerPool(std::string name, std::size_t thread_count, ThreadPriority priority);
   ~WorkerPool() { stop_threads(); }
 
   void start_threads();
@@ -34,12 +30,9 @@ class WorkerPool {
   }
 
  private:
-  void run_thread();
-
   std::string name_;
   std::size_t thread_count_;
   ThreadPriority priority_;
-  std::optional<TokenBucket> wakeup_limit_;
   boost::asio::io_context context_;
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> work_guard_{context_.get_executor()};
   std::vector<std::jthread> threads_;
