@@ -13,6 +13,15 @@ constexpr std::ptrdiff_t kMaxExcusedTermCount = 10;
 
 }  // namespace
 
+// A restarted validator abstains for two terms. Byzantine voters then decide whether an honest leader succeeds.
+bool LivenessChecker::needs_byzantine_votes(const std::vector<Host*>& hosts) const {
+  const std::size_t abstaining_count = std::ranges::count_if(hosts, [](const Host* host) {
+    return host->is_running() && !host->get_view().consensus.is_recovering && !host->get_view().consensus.is_voting;
+  });
+  return abstaining_count > 0 && hosts.size() - abstaining_count < chain_.get_quorum_size() &&
+         std::ranges::any_of(hosts_, &Host::is_byzantine);
+}
+
 Duration LivenessChecker::wait_for_order(std::string_view description, const std::vector<Host*>& hosts,
                                          const std::function<bool()>& has_order_committed) {
   const MonotonicTime start_time = simulator_.get_time();
@@ -23,14 +32,14 @@ Duration LivenessChecker::wait_for_order(std::string_view description, const std
       if (host->is_running() && host->get_view().consensus.current_height > highest.current_height)
         highest = host->get_view().consensus;
     }
-    if (highest.current_height > Height{} && hosts_[highest.leader]->is_byzantine())
+    if (highest.current_height > Height{} && (hosts_[highest.leader]->is_byzantine() || needs_byzantine_votes(hosts)))
       byzantine_terms.insert(chain_.get_term(highest.current_height));
     const Duration timeout =
         std::max(kResumeTimeout,
                  kResumeTimeout / 2 + std::min(std::ssize(byzantine_terms), kMaxExcusedTermCount) * max_term_duration_);
     if (simulator_.get_time() - start_time >= timeout) {
-      simulator_.report_violation("liveness: {} took over {} ms, with {} terms of Byzantine leaders", description,
-                                  timeout / 1ms, byzantine_terms.size());
+      simulator_.report_violation("liveness: {} took over {} ms, with {} terms that Byzantine validators controlled",
+                                  description, timeout / 1ms, byzantine_terms.size());
     }
     // Validators must refuse orders once nothing has committed for this long.
     if (simulator_.get_time() - start_time >= kResumeTimeout)

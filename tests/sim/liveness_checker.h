@@ -34,6 +34,7 @@ class LivenessChecker {
     MonotonicTime submit_time;
   };
 
+  [[nodiscard]] bool needs_byzantine_votes(const std::vector<Host*>& hosts) const;
   // Returns the time until `has_order_committed` held.
   Duration wait_for_order(std::string_view description, const std::vector<Host*>& hosts,
                           const std::function<bool()>& has_order_committed);
