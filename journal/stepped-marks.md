@@ -32,6 +32,15 @@ The rules were first tried in a Python model. Building them changed these:
 | A pass closes the positions of an expired market | They are closed from the market's own list | A pass skips accounts by a cached bound, which knows nothing of expiry |
 | The allowance stores its points | It stores the missing points | A refill from equity would otherwise value all positions for each request. A lower bound now usually shows that the allowance is full |
 
+A review on a running network then found four more faults:
+
+| Finding | Change |
+|---|---|
+| A hedged account with $5,332 at the oracle prices ended with $0 and cost the fund $1,712, because its losing leg closed at the oracle price and its winning leg at the mark price | A pass skips an account that awaits a gain, while it can survive any step. Scaling the lag by the net loss was rejected: counterparties would pay while the account kept equity. To keep a skipped account safe, a reducing fill must now leave the maintenance margin |
+| A $10 bid above the oracle price blocked all better asks of a paused market | Such an order is rejected |
+| Storing missing points let equity that arrived by a trade fill the allowance at once: 5,986 actions for $3.20 | A trade whose gain exceeds five times its fees counts as a transfer, which raises the price to about $0.02 an action |
+| Levels of the sampled block's own orders counted towards the 1,000th | They are left out |
+
 ## The budget
 
 The model assumed two events for each liquidation. In the benchmark's crash, each of 100,000 liquidations takes about 12 fills against

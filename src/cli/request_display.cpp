@@ -151,7 +151,7 @@ void fail_on_rejection(const std::vector<exchange::Event>& events) {
     Error error = make_error("the action was rejected: {}", enum_to_string(reject->reason, ""));
     if (reject->reason == exchange::RejectReason::market_stale) {
       error.message +=
-          "; the market is paused, and takes only orders that do not cross. If `furrow markets` shows it as "
+          "; the market is paused, and takes only passive resting orders. If `furrow markets` shows it as "
           "mark_lagging, retry in a second; if stale, a majority of the oracles must run `furrow order publish-prices`";
     }
     fail_command(ExitCode::request_rejected, error);

@@ -37,7 +37,7 @@ std::int64_t Allowance::compute_savings(std::int64_t earnings) {
 void Allowance::apply_credit(const ResourceAmounts& amounts, Account& account,
                              const std::optional<Allowance>& old_allowance, Amount deposit) const {
   const std::int64_t old_points = old_allowance ? old_allowance->points_ : kInitialPoints;
-  store_points(account, old_points + compute_savings(compute_earnings(amounts, deposit)));
+  store_points(account, old_points + (deposit == 0 ? 0 : compute_savings(compute_earnings(amounts, deposit))));
 }
 
 std::uint32_t Allowance::compute_wait_ms(std::size_t action_count) const {

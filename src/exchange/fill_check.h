@@ -36,6 +36,7 @@ struct PartyRisk {
     const Int128 surplus = new_risk.equity - new_risk.initial_margin;
     if (terms.quantity > compute_reducible_quantity(size, terms.side)) return surplus >= terms.reserved_margin;
     if (surplus >= 0) return true;
+    if (new_risk.equity < new_risk.maintenance_margin) return false;
     // The closed lots may lose their share of the equity that the lag leaves, which keeps the others' leverage.
     const Int128 equity = risk.equity - risk.lag;
     if (equity < 0)

@@ -69,8 +69,10 @@ class Liquidator {
     while (scan_.cursor != kNoSlot && scan_.cursor != state_.portfolios.get_end_slot()) {
       if (!has_budget()) return false;
       if (const std::optional<AccountId> id = state_.portfolios.find_shortfall(state_.accounts, scan_)) {
-        liquidate_position(find_largest_position(*id));
+        const std::optional<Position> position = select_position(*id);
+        if (position) liquidate_position(*position);
         scan_.budget -= state_.portfolios.get_visit_cost(scan_.cursor);
+        if (!position) ++scan_.cursor;
       }
     }
     scan_.cursor = kNoSlot;
@@ -89,18 +91,27 @@ class Liquidator {
     }
   }
 
-  [[nodiscard]] Position find_largest_position(AccountId id) const {
+  // Returns the largest position, or nothing if the account can wait for a gain that a lagging mark price still owes
+  // it.
+  [[nodiscard]] std::optional<Position> select_position(AccountId id) const {
     Position largest_position{};
     Int128 largest_margin = 0;
+    Int128 worst_equity = state_.portfolios.compute_risk(state_.accounts.get_account(kNewestLayer, id)).equity;
+    FURROW_ASSERT(worst_equity >= 0, "account={} has equity={}", id.value, worst_equity);
+    bool has_pending_gain = false;
+    std::uint32_t position_count = 0;
     state_.positions.visit_positions(kNewestLayer, id, [&](const Position& position) {
-      ++state_.work.position_count;
-      const Int128 margin = Int128{get_magnitude(position.size)} *
-                            state_.markets.get_lot_values(kNewestLayer, position.get_market()).maintenance_margin;
-      if (margin <= largest_margin) return;
+      ++position_count;
+      const LotValues values = state_.markets.get_lot_values(kNewestLayer, position.get_market());
+      const Int128 lots = get_magnitude(position.size);
+      worst_equity -= lots * values.get_max_step();
+      has_pending_gain |= values.get_lag(-position.size) > values.get_tolerance();
+      if (lots * values.maintenance_margin <= largest_margin) return;
       largest_position = position;
-      largest_margin = margin;
+      largest_margin = lots * values.maintenance_margin;
     });
-    FURROW_ASSERT(largest_position.is_used(), "account={} has negative collateral and no position", id.value);
+    state_.work.position_count += position_count;
+    if (position_count > 1 && has_pending_gain && worst_equity >= 0) return std::nullopt;
     return largest_position;
   }
 
@@ -116,7 +127,6 @@ class Liquidator {
   void liquidate_position(const Position& position) {
     const AccountHandle account = state_.accounts.mutate_account(position.account);
     const AccountRisk risk = state_.portfolios.compute_risk(*account.record);
-    FURROW_ASSERT(risk.equity >= 0, "account={} has equity={}", account.id.value, risk.equity);
     cancel_all_orders(block_, account, CancelReason::liquidation, kMaxCancelCount);
     const LotValues values = state_.markets.get_lot_values(kNewestLayer, position.get_market());
     const std::int32_t fee_ppm = state_.config.markets[position.market_index].liquidation_fee_ppm;

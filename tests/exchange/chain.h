@@ -18,6 +18,7 @@ struct TestBlock {
 };
 
 [[nodiscard]] PublicKey make_key(std::uint64_t number);
+inline constexpr Amount kDollar = 1'000'000;
 inline const PublicKey kBridgeKey = make_key(1ULL << 40U);
 inline const std::vector<PublicKey> kOracleKeys{make_key(1ULL << 41U), make_key(1ULL << 42U), make_key(1ULL << 43U)};
 

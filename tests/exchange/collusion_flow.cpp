@@ -4,7 +4,6 @@ namespace furrow::exchange {
 namespace {
 
 constexpr std::uint16_t kMarketCount = 3;
-constexpr Amount kDollar = 1'000'000;
 constexpr Amount kLargeDeposit = 1'000'000'000 * kDollar;
 constexpr Height kForeseenGapHeight{40};
 constexpr Amount kMaxSeriesAmount = Amount{1} << 40U;

@@ -59,7 +59,7 @@ class CollusionFlow : public SeededRandom {
   void add_group_step(const EventLedger& ledger, TestBlock& block);
   void add_outside_quotes(TestBlock& block);
   void move_prices(const EventLedger& ledger);
-  [[nodiscard]] TestBlock start_block() { return start_block(draw_element({10U, 250U, 500U, 1'000U})); }
+  [[nodiscard]] TestBlock start_block() { return start_block(draw_element({10U, 250U, 500U, 1'000U, 1'000U, 1'000U})); }
   [[nodiscard]] TestBlock start_block(UnixTimeMs elapsed_ms);
 
   struct Market {

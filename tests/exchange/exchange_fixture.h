@@ -112,8 +112,6 @@ class ExchangeTest : public testing::Test {
   std::unique_ptr<Chain> chain_;
 };
 
-inline constexpr Amount kDollar = 1'000'000;
-
 // Two markets with the default parameters: a lot is worth $0.10 at the mark price.
 class DefaultRulesTest : public ExchangeTest {
  protected:

@@ -130,6 +130,16 @@ TEST_F(FillRulesTest, StaleMarketRejectsTakersAndKeepsItsBook) {
   EXPECT_EQ(get_totals().resting_order_count, 2);
 }
 
+TEST_F(FillRulesTest, BidAboveOraclePriceCannotBlockAsksOfPausedMarket) {
+  start_with_dollars({1'000, 1'000});
+  set_oracle_price(kMarkPrice);
+  exceed_max_oracle_age();
+  add_request(0, {make_order(1, Side::buy, 107'199, 100)});
+  EXPECT_THAT(list_rejections(execute_request(1, {make_order(1, Side::sell, 106'010, 100)})),
+              ElementsAre(RejectReason::market_stale));
+  EXPECT_EQ(get_account(1).open_order_count, 1);
+}
+
 TEST_F(FillRulesTest, MarketOpensWithItsFirstOraclePriceInTheSameBlock) {
   config_.is_initial_price_tradable = ExchangeConfig{}.is_initial_price_tradable;
   start_with_dollars({10'000});

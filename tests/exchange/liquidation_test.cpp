@@ -86,6 +86,20 @@ TEST_F(LiquidationTest, PriceThatReversesWithinOneDriftEpochLiquidates) {
   EXPECT_THAT(select_events<AccountLiquidated>(set_oracle_price(price - 30)), SizeIs(1));
 }
 
+TEST_F(LiquidationTest, HedgedAccountKeepsItsEquityAtOraclePricesAndCostsFundNothing) {
+  config_.initial_insurance_fund = 50'000 * kDollar;
+  start_with_dollars({18'200, 1'000'000});
+  execute_trade(0, 1, kLots, 0);
+  execute_trade(1, 0, 700'000, 1);
+  exceed_max_oracle_age();
+  set_oracle_price(90'200);
+  const Amount fund = get_totals().insurance_fund;
+  add_oracle_prices({85'000, 85'000}, 1);
+  EXPECT_THAT(select_events<AccountLiquidated>(set_oracle_price(76'670)), SizeIs(1));
+  EXPECT_EQ(get_account(0).equity, 5'332 * kDollar);
+  EXPECT_EQ(get_totals().insurance_fund, fund);
+}
+
 TEST_F(LiquidationTest, HedgedGroupNeitherProfitsFromGapNorBlocksWithdrawals) {
   start_with_dollars({10'100, 40'200, 30'200, 1'000'000, 1'000'000});
   execute_trade(3, 4, 1'000);

@@ -52,6 +52,17 @@ TEST_F(PriceRulesTest, BidThatNeverRestsForWholeBlockSetsNoFunding) {
   EXPECT_EQ(run_until_funding({CancelAll{}, make_order(1, Side::buy, 100'500, kLots)}), 0);
 }
 
+TEST_F(PriceRulesTest, ThousandLevelsThatNeverRestForWholeBlockSetNoFunding) {
+  add_request(0, {CancelAll{}});
+  for (int count = 0; count < 8; ++count) {
+    add_request(1, {CancelAll{}});
+    for (std::uint32_t level = 1; level <= 1'000; ++level)
+      add_request(1, {make_order(level, Side::buy, 101'000 + level, 1)});
+    ASSERT_THAT(list_rejections(execute_block()), IsEmpty());
+  }
+  EXPECT_EQ(get_market().predicted_funding_rate_ppm, 0);
+}
+
 TEST_F(PriceRulesTest, LargePremiumPaysMaxFundingRate) {
   execute_request(0, {CancelAll{}, make_order(3, Side::buy, 106'000, kLots)});
   run_until_funding();

@@ -25,7 +25,7 @@ void ReferenceModel::run_steps_and_passes() {
     if (!has_budget()) return;
     if (pass_index_) {
       const AccountId id = traders_[*pass_index_];
-      if (get_equity(id) >= get_maintenance_margin(id)) {
+      if (get_equity(id) >= get_maintenance_margin(id) || can_await_gain(id)) {
         ++*pass_index_;
       } else {
         liquidate_position(id);
@@ -59,6 +59,16 @@ void ReferenceModel::move_marks() {
     if (move != 0)
       events_.emplace_back(MarkPriceUpdated{market.info.market, market.info.mark_price, market.info.is_stale});
   }
+}
+
+bool ReferenceModel::can_await_gain(AccountId id) const {
+  Integer max_loss;
+  bool has_gain = false;
+  for (const auto& [market, position] : accounts_[id.value].positions) {
+    max_loss += std::abs(position.size) * divide_up(get_lot_maintenance(market), 2);
+    has_gain = has_gain || get_lot_lag(market, -position.size) > get_tolerance(market);
+  }
+  return accounts_[id.value].positions.size() > 1 && has_gain && get_equity(id) >= max_loss;
 }
 
 OrderInfo ReferenceModel::plan_liquidation(AccountId id) const {

@@ -121,7 +121,7 @@ AccountId ReferenceModel::credit_account(const PublicKey& key, Amount amount, Am
   const std::int64_t points = id.value == accounts_.size() ? 2'000 : get_points(id);
   if (id.value == accounts_.size()) accounts_.push_back({.owner = key});
   accounts_[id.value].collateral += amount;
-  set_points(id, points + get_savings(deposit));
+  set_points(id, points + (deposit > 0 ? get_savings(deposit) : 0));
   return id;
 }
 

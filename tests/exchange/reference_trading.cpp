@@ -148,14 +148,16 @@ std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_reduce_only_orders(
 
 void ReferenceModel::apply_fill(OrderInfo& maker, OrderInfo& taker, std::uint64_t lots, const FillTerms& terms) {
   const Integer notional = Integer{lots} * maker.price.value;
-  Integer taker_fee = apply_rate(notional, terms.taker_fee_ppm);
-  if (terms.kind == FillKind::liquidation) {
-    taker_fee = std::min(taker_fee, Integer{lots} * std::abs(std::int64_t{maker.price.value} - taker.price.value));
-  }
+  const Integer maker_fee = apply_rate(notional, terms.maker_fee_ppm);
+  const Integer taker_fee = apply_rate(notional, terms.taker_fee_ppm);
+  const Integer maker_gain = get_sign(maker.side) * ((Integer{lots} * get_mark(maker.market)) - notional);
+  const AccountId winner = maker_gain > 0 ? maker.account : taker.account;
+  const std::int64_t points = get_points(winner);
   last_trade_id_ = last_trade_id_ + 1;
   events_.emplace_back(Fill{last_trade_id_, terms.kind, taker.market, taker.side, maker.price, Quantity{lots},
-                            settle_party(maker, maker.price, lots, apply_rate(notional, terms.maker_fee_ppm)),
+                            settle_party(maker, maker.price, lots, maker_fee),
                             settle_party(taker, maker.price, lots, taker_fee)});
+  if (terms.kind == FillKind::trade && abs(maker_gain) > 5 * (maker_fee + taker_fee)) set_points(winner, points);
 }
 
 FillParty ReferenceModel::settle_party(OrderInfo& order, Price price, std::uint64_t lots, const Integer& fee) {

@@ -260,6 +260,16 @@ TEST_F(ResourceTest, TransferredCollateralEarnsNoAllowanceForThePast) {
   EXPECT_THAT(select_events<Withdrawn>(execute_block()), SizeIs(50 + 60));  // What $1 earned.
 }
 
+TEST_F(ResourceTest, EquityThatArrivesByTradeAddsNoAllowance) {
+  block_interval_ms_ = 1;
+  start_with_dollars({20, 1'000});
+  execute_request(0, {make_order(1, Side::buy, 90'000, 1'900)});
+  const AccountInfo account = get_account(0);
+  execute_request(1, {make_taker(Side::sell, 90'000, 1'900)});
+  EXPECT_GT(get_account(0).allowance_capacity, account.allowance_capacity);
+  EXPECT_EQ(get_account(0).remaining_allowance, account.remaining_allowance);
+}
+
 TEST_F(ResourceTest, TenMillionDollarsSustain100000ActionsPerSecond) {
   start_with_dollars({10'000'000});
   block_interval_ms_ = 10;

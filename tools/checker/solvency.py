@@ -125,7 +125,12 @@ class Ledger:
             self.check_solvency(is_bounded, "market {} moved from {} to {} in one step", market, old.mark, mark)
         is_checked = self.is_enforced and any(self.open_interests[market] for market in changes)
         for balance in self.valuator.list_shortfalls() if is_checked else ():
-            self.check_solvency(False, "a step began with account {} below its maintenance margin", balance.id)
+            lot_values = self.valuator.lot_values
+            losses = [
+                abs(item.size) * ((lot_values[key].maintenance + 1) // 2) for key, item in balance.positions.items()
+            ]
+            may_await_gain = len(losses) > 1 and self.valuator.compute_equity(balance) >= sum(losses)
+            self.check_solvency(may_await_gain, "a step began with account {} below its maintenance margin", balance.id)
         self.valuator.set_lot_values(changes)
         for balance, deficit in self.list_deficits() if is_checked else ():
             self.check_solvency(False, "a step left account {} with an equity of {}", balance.id, -deficit)

@@ -62,7 +62,7 @@ class Liquidation(Matching, Prices):
         elif self.pass_cursor is None:
             return not self.is_funding_due() and self.take_step()
         elif self.shortfalls and (account := self.shortfalls[-1]).pass_index == self.pass_cursor:
-            if self.valuator.compute_surplus_bound(account) < 0:
+            if self.valuator.compute_surplus_bound(account) < 0 and not self.awaits_gain(account):
                 self.liquidate_position(account)
             else:
                 self.pass_cursor = self.shortfalls.pop().pass_index + 1
@@ -75,6 +75,12 @@ class Liquidation(Matching, Prices):
             self.pass_cursor += len(costs)
             self.unit_count -= sum(costs)
         return True
+
+    def awaits_gain(self, account: Account) -> bool:
+        positions = [(self.markets[index], entry.size) for index, entry in account.positions.items()]
+        max_loss = sum(abs(size) * ((market.get_lot_maintenance() + 1) // 2) for market, size in positions)
+        has_gain = any(market.get_lot_lag(-size) > market.get_tolerance() for market, size in positions)
+        return len(positions) > 1 and has_gain and self.valuator.compute_equity(account) >= max_loss
 
     def start_pass(self) -> None:
         """No action takes an account below its maintenance margin, which the solvency ledger checks."""

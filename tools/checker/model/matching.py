@@ -11,6 +11,7 @@ from .state import EVENT, SIGNS, Account, Market, Order
 
 TRADE, LIQUIDATION, DELEVERAGE = range(3)
 MAX_OPEN_INTEREST = 2**60
+MAX_GAIN_PER_FEE = 5
 
 
 @dataclass(slots=True)
@@ -59,6 +60,15 @@ class Matching(Book):
         super().__init__(config)
         self.deficit_growth_count = 0  # Of accepted fills that increase a deficit at the oracle prices.
 
+    def emit_fill(self, kind: int, maker: Order, taker: Order, lots: int, fees: tuple[int, int]) -> None:
+        maker_gain = SIGNS[maker.side] * (maker.market.mark - maker.price) * lots
+        recipient = maker.account if maker_gain > 0 else taker.account
+        is_transfer = kind == TRADE and abs(maker_gain) > MAX_GAIN_PER_FEE * sum(fees)
+        points = self.compute_points(recipient) if is_transfer else 0
+        super().emit_fill(kind, maker, taker, lots, fees)
+        if is_transfer:
+            self.set_points(recipient, points)
+
     def can_fill(self, order: Order, price: int, lots: int, fee_ppm: int, order_margin: int = 0) -> bool:
         account, market, sign, valuator = order.account, order.market, SIGNS[order.side], self.valuator
         size = position.size if (position := account.positions.get(market.index)) else 0
@@ -76,6 +86,8 @@ class Matching(Book):
         ]
         lag = -sum(gain for gain in gains if gain < 0)
         if not is_reducing or loss * account.maintenance_margin > (equity - lag) * (old_maintenance - maintenance):
+            return False
+        if equity - loss < account.maintenance_margin - old_maintenance + maintenance:
             return False
         oracle_loss = loss - sign * lots * (market.oracle - market.mark)
         self.deficit_growth_count += oracle_loss > max(0, equity + sum(gains))

@@ -52,7 +52,8 @@ class Orders(Matching):
             return reason
         if can_rest and self.is_too_small(order.price, order.open_quantity):
             return "below_min_notional"
-        if market.get_status() != ACTIVE and (not can_rest or market.is_crossed_by(order.side, price)):
+        is_passive = can_rest and SIGNS[order.side] * (order.price - market.oracle) <= 0
+        if market.get_status() != ACTIVE and (not is_passive or market.is_crossed_by(order.side, price)):
             return "market_stale"
         if can_rest and price != order.price and (order.is_post_only or not market.is_crossed_by(order.side, price)):
             return "price_outside_band"

@@ -12,11 +12,14 @@ MAX_SAMPLED_LEVEL_COUNT = 1000
 
 def _find_impact_price(market: Market, missing_notional: int, max_order_id: int) -> int:
     side = BUY if market.is_crossed_by(SELL, market.oracle + 1) else SELL
-    for level_count, key in enumerate(reversed(market.level_keys[side]), 1):
+    level_count = 0
+    for key in reversed(market.level_keys[side]):
         if key <= SIGNS[side] * market.oracle:
             break
         orders = market.levels[key].values()
-        missing_notional -= abs(key) * sum([order.open_quantity for order in orders if order.id <= max_order_id])
+        lots = sum([order.open_quantity for order in orders if order.id <= max_order_id])
+        missing_notional -= abs(key) * lots
+        level_count += lots > 0
         if missing_notional <= 0 or level_count == MAX_SAMPLED_LEVEL_COUNT:
             return abs(key)
     return market.oracle

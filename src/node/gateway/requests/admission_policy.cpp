@@ -30,7 +30,7 @@ RefusedFrame describe_refusal(const exchange::RequestAdmission& verdict) {
   }
   if (verdict.refusal != exchange::RejectReason::rate_limited) return make_refusal(ErrorCode::unknown_account);
   RefusedFrame refusal = make_refusal(ErrorCode::rate_limited,
-                                      "the account has used up its request allowance, which grows with its collateral");
+                                      "the account has used up its request allowance, which grows with its equity");
   refusal.retry_after_ms = std::max(verdict.retry_after_ms, std::uint32_t{1});
   return refusal;
 }
