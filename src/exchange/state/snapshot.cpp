@@ -1,5 +1,7 @@
 #include "state/snapshot.h"
 
+#include <emmintrin.h>
+
 #include <array>
 #include <bit>
 
@@ -13,22 +15,25 @@ constexpr std::uint32_t kChunkPositionCount = kHashedPageCount / kPagesPerChunk;
 constexpr std::size_t kGroupSize = 8;
 constexpr std::size_t kGroupsPerPage = kPageSize / kGroupSize;
 
+// Returns one bit for each byte of a cache line.
+std::uint64_t find_nonzero_bytes(const std::byte* line) {
+  std::uint64_t zero_mask = 0;
+  for (std::size_t offset = 0; offset < kCacheLineSize; offset += sizeof(__m128i)) {
+    const __m128i bytes = _mm_load_si128(reinterpret_cast<const __m128i*>(line + offset));
+    zero_mask |= static_cast<std::uint64_t>(_mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_setzero_si128()))) << offset;
+  }
+  return ~zero_mask;
+}
+
 // Most bytes of a page are the zero high bytes of integers. A packed page is one mask byte for each group of 8 bytes,
 // with a bit set for each byte that is not zero, followed by those bytes.
 void write_packed_page(Writer& writer, const std::byte* page) {
   std::array<std::uint8_t, kGroupsPerPage + kPageSize> packed;
   std::size_t size = kGroupsPerPage;
-  for (std::size_t group = 0; group < kGroupsPerPage; ++group) {
-    unsigned mask = 0;
-#pragma GCC unroll 8
-    for (std::size_t offset = 0; offset < kGroupSize; ++offset) {
-      const auto byte = static_cast<std::uint8_t>(page[(group * kGroupSize) + offset]);
-      const unsigned is_nonzero = byte != 0 ? 1 : 0;
-      packed[size] = byte;
-      size += is_nonzero;
-      mask |= is_nonzero << offset;
-    }
-    packed[group] = static_cast<std::uint8_t>(mask);
+  for (std::size_t line = 0; line < kPageSize; line += kCacheLineSize) {
+    std::uint64_t mask = find_nonzero_bytes(page + line);
+    std::memcpy(&packed[line / kGroupSize], &mask, sizeof mask);
+    for (; mask != 0; mask &= mask - 1) packed[size++] = static_cast<std::uint8_t>(page[line + std::countr_zero(mask)]);
   }
   writer.write_bytes({packed.data(), size});
 }
