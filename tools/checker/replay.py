@@ -7,12 +7,13 @@ One more process checks solvency and sequence numbers in the certified events, w
 
 import gc
 import marshal
-import sys
 from collections import defaultdict, deque
 from collections.abc import Iterator
 from contextlib import suppress
-from itertools import zip_longest
+from itertools import islice, zip_longest
 from multiprocessing.pool import AsyncResult, Pool
+from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 from .cluster import Cluster, fetch_headers, get_worker_cluster, start_workers
@@ -40,11 +41,7 @@ MAX_EVENTS_PER_BLOCK_ACTION = 4
 PAGE_BYTES = 512
 PREFETCHED_BLOCKS_PER_WORKER = 4
 STATE_HASH_SAMPLE_COUNT = 8
-# The pool's threads read results in 64 KiB pieces and need the interpreter lock for each.
-THREAD_SWITCH_INTERVAL_S = 0.0002
 SMALL_VARINTS = {value: encode_varint(value) for value in range(1 << 14)}
-# The marshalled requests for the model, and the argument of check_events.
-PreparedBlock = tuple[bytes, bytes]
 
 
 def _list_entries(full_block: Record) -> list[bytes]:
@@ -86,7 +83,8 @@ def _select_requests(chain: Chain, header: Record, full_block: Record, summary: 
     return requests
 
 
-def _prepare_block(header: Record) -> tuple[PreparedBlock | None, Summary]:
+def _prepare_block(header: Record, directory: Path) -> tuple[Path | None, Summary]:
+    """Returns a file, because a Pool's threads slow down the model's thread while they read a long result."""
     cluster = get_worker_cluster()
     summary = Summary()
     if (full_block := cluster.fetch_block(summary, header)) is None:
@@ -97,7 +95,9 @@ def _prepare_block(header: Record) -> tuple[PreparedBlock | None, Summary]:
     if (receipts := cluster.fetch_receipts(summary, header)) is None:
         return None, summary
     requests = _select_requests(cluster.chain, header, full_block, summary)
-    return (marshal.dumps(requests), reduce_receipts(header["height"], block["rules_version"], receipts)), summary
+    path = directory / str(header["height"])
+    path.write_bytes(marshal.dumps((requests, reduce_receipts(header["height"], block["rules_version"], receipts))))
+    return path, summary
 
 
 def _encode_pages(receipts: list[Receipt]) -> list[bytes]:
@@ -136,14 +136,24 @@ def _compare_results(header: Record, marshalled_receipts: bytes) -> Summary:
     return summary
 
 
-def _prefetch_blocks(pool: Pool, headers: list[Record], window: int) -> Iterator[tuple[PreparedBlock | None, Summary]]:
-    results: deque[AsyncResult[tuple[PreparedBlock | None, Summary]]] = deque()
-    for header in headers:
-        results.append(pool.apply_async(_prepare_block, (header,)))
-        if len(results) > window:
-            yield results.popleft().get()
-    while results:
-        yield results.popleft().get()
+def _prefetch_blocks(
+    pool: Pool, headers: list[Record], window: int, summary: Summary
+) -> Iterator[tuple[Record, list[Request], bytes]]:
+    """Yields each header with its requests and its argument of check_events, up to the first block that is missing."""
+    results: deque[AsyncResult[tuple[Path | None, Summary]]] = deque()
+    with TemporaryDirectory() as directory:
+        tasks = (pool.apply_async(_prepare_block, (header, Path(directory))) for header in headers)
+        for header in headers:
+            results.extend(islice(tasks, window - len(results)))
+            path, evidence = results.popleft().get()
+            summary.merge_evidence(evidence)
+            if path is None:
+                break
+            requests, reduced_receipts = marshal.loads(path.read_bytes())
+            path.unlink()
+            yield header, requests, reduced_receipts
+        for result in results:
+            result.wait()
 
 
 class _RequestLog:
@@ -186,17 +196,13 @@ def _replay_blocks(pool: Pool, event_pool: Pool, headers: list[Record], window: 
     event_checks: deque[AsyncResult[None]] = deque()
     request_log = _RequestLog(chain.genesis["max_request_lifetime_ms"])
     comparisons = []
-    for header, (block, evidence) in zip(headers, _prefetch_blocks(pool, headers, window), strict=True):
-        summary.merge_evidence(evidence)
-        if block is None:
-            break
-        event_checks.append(event_pool.apply_async(check_events, (block[1],)))
+    for header, candidates, reduced_receipts in _prefetch_blocks(pool, headers, window, summary):
+        event_checks.append(event_pool.apply_async(check_events, (reduced_receipts,)))
         if len(event_checks) > window:
             event_checks.popleft().get()
         if exchange is None:
             summary.counters["chain_blocks_without_model"] += 1
             continue
-        candidates = marshal.loads(block[0])
         requests = request_log.remove_duplicates(candidates, header["time_ms"])
         summary.counters["chain_duplicates"] += len(candidates) - len(requests)
         receipts = exchange.execute_block(header["height"], header["time_ms"], requests, request_log.is_congested())
@@ -228,20 +234,17 @@ def _check_state_hashes(validator: int, headers: list[Record]) -> Summary:
 
 def summarize_chain(cluster: Cluster, worker_count: int) -> Summary:
     summary = Summary()
-    switch_interval_s = sys.getswitchinterval()
     with start_workers(cluster, worker_count) as pool, start_workers(cluster, 1) as event_pool:
         headers = fetch_headers(cluster, pool, summary)
         sample = headers[:: -(len(headers) // STATE_HASH_SAMPLE_COUNT + 1)]
         for evidence in pool.starmap(_check_state_hashes, [(validator, sample) for validator in cluster.sources]):
             summary.merge_evidence(evidence)
-        sys.setswitchinterval(THREAD_SWITCH_INTERVAL_S)
         gc.disable()  # The model holds millions of objects, and full collections would dominate its time.
         try:
             _replay_blocks(pool, event_pool, headers, worker_count * PREFETCHED_BLOCKS_PER_WORKER, summary)
         finally:
             gc.freeze()
             gc.enable()
-            sys.setswitchinterval(switch_interval_s)
     summary.data = {
         "step": "chain",
         "time_s": cluster.query_time_s,
