@@ -48,6 +48,10 @@ On a chain with 750,000 actions, 270,000 fills and 20,000 liquidations, the prof
 process's 111 profiled seconds. It now has a process of its own. The machine's load average was about 100, and the gain in elapsed
 time was lost in the noise. The premium scan of version 2, which visited up to 67,000 orders in each block, is gone with its rule.
 
+On a chain with 570,000 actions, the pool's threads took 15 of the main process's 46 s of CPU time. Handing the prepared blocks over in
+files gave 42, 48 and 49 s, against 52, 54 and 52 s in alternating runs. The model's own thread, at about 55 µs for each action on that loaded
+machine, still bounds the step.
+
 The model was again written from the specification. Its one mismatch was its own: the prediction for a fill-or-kill order did not
 count its earlier fills against `max_open_interest`.
 

@@ -38,6 +38,9 @@ CPU time of `furrow inspect state` on that quiet chain, with 18,000 blocks in al
 
 The guess that one comparison for each account would be cheap enough was wrong: 900 million of them were half of the profile.
 
+With four validators, that chain paused for 2.7 s on a restart of 0.1.0 and for 2.8 s on the upgrade. From 0.2.0 the pauses were 3.8
+and 2.4 s. A further restart 5 s later took 0.7 s. Each is one run.
+
 Version 2's premium scan visits up to 67,000 orders in a block, and its sums are hashed, so it cannot be skipped. A cache for each market
 was rejected, because a change to any visited account can invalidate it. The scan now adds up level totals first, and visits orders
 only where those reach the impact notional. That change was not timed by itself. A chain with 300,000 resting orders and 15 s of
