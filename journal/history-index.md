@@ -1,5 +1,7 @@
 # An index of the history
 
+Status: current.
+
 ## The problem
 
 The status of an expired request read every block of its lifetime: 109 ms at 20,000 orders/s, for any id that a client cared to
@@ -42,3 +44,19 @@ the thread fell from 0.16 to 0.11 of the executor's time at 80,000 orders/s (two
 
 Decoding remains. The executor could hand over the keys while it has the events, but that would put the work on the critical
 thread, and history that sync downloads would still need the decoder.
+
+## Under heavy load
+
+At a million orders a second the index would take a fifth of a core and about 30 MB/s of writes from a validator that has neither.
+
+| Option | Verdict |
+|---|---|
+| `SCHED_IDLE` for its thread | Not built. It shares the mutex of the recent blocks with the thread that answers commits, and could lose its core while it holds it. |
+| A budget per second, spent on the latest blocks | Not built. It leaves a gap after every run, and runs with gaps between them never merge. |
+| No indexing above 8 MiB/s of results, on validators only | Chosen. It needs no clock, and leaves one gap, which the existing backfill closes. The gain at capacity was not measured. |
+
+## Gaps
+
+One lost range made every older result `unknown`. The search by time used only the highest range of heights, and lookups and the
+indexer stopped at the first unreadable block. The search now returns an interval, which is a gap if the time falls into one, and the
+others step over gaps wherever that cannot change the answer.

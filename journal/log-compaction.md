@@ -1,5 +1,7 @@
 # The history's size at 100 blocks a second
 
+Status: partly superseded by [disk-writes](disk-writes.md).
+
 ## Problem
 
 A round logs two certificates of 4.5 kB, one in the safety record and one in the commit record. Each batch adds about 145 bytes of

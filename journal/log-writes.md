@@ -1,5 +1,7 @@
 # How the log is written
 
+Status: partly superseded by [disk-writes](disk-writes.md).
+
 ## Problem
 
 Every vote waits for an fsync of the block's batches. Two set-ups strain the disk in different ways: 100 validators on one disk at

@@ -1,5 +1,7 @@
 # How a node catches up
 
+Status: current.
+
 ## Problem
 
 A restarted validator must catch up at 10 times the chain's speed from peers of which 33 may lie or stall. A block can have 24 MiB
@@ -94,3 +96,27 @@ snapshot's size.
 
 Round-robin serving was fair in requests but not in bytes: 33 peers that ask for 4 MiB each delayed a follower's 4 KiB request by 2 s, by
 calculation. Start-time fair queueing limits that to one response.
+
+## Sizes that a peer chooses
+
+A peer served valid proofs of 4,096 headers. The node stored each as one commit, built a proof with all later headers for each block, and
+reached 2 GB. Another peer sent slices of zeros as results, ever more slowly. They were the response timer's only samples, so none was
+overdue, and backfill stalled for hours.
+
+| Option | Verdict |
+|---|---|
+| Fixed limits | Not built. An honest commit can have any number of blocks, and one receipt any size, so some history could never be downloaded. |
+| Results as Merkle subtrees, each verified on arrival | Not built. One page can exceed a message, so unverified slices would still be needed. |
+| Accept a large size once f + 1 peers state it | Not built. Old history may have fewer holders. |
+| An expected size that doubles at every third rejection | Chosen. Peers are drawn at random, so liars gain a doubling once in 27 times, and an honest size always passes in the end. |
+
+## More on slow links
+
+- One pruning peer turned a catch-up of 17 s into a snapshot download of 105 s. The first guess was the stall timer alone, but the test still
+  failed: the other peers' gap answers queued behind their blocks, so the pruning peer's was the whole median. A peer's last answer now
+  stands until its next one. The same case then took 11 s.
+- A snapshot of 6 chunks took 52 s instead of 30, because 8 late peers were needed to recognize a slow link, and each chunk was requested
+  twice before that. The first 6, or f + 1, now suffice.
+- A headers response held up to 4,096 headers, of which the requester used 1,024. It now asks for no more, and for fewer on a slow link.
+- Snapshot pieces are now compressed. With the last change, this took a case with 400,000 resting orders and a link of about 300 kB/s from
+  over 150 s to about 80, in one run each.

@@ -6,7 +6,7 @@
 namespace furrow::storage {
 namespace {
 
-// See journal/log-compaction.md.
+// See journal/disk-writes.md.
 constexpr int kCompressionLevel = 3;
 
 template <typename T>
