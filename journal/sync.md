@@ -118,5 +118,9 @@ overdue, and backfill stalled for hours.
 - A snapshot of 6 chunks took 52 s instead of 30, because 8 late peers were needed to recognize a slow link, and each chunk was requested
   twice before that. The first 6, or f + 1, now suffice.
 - A headers response held up to 4,096 headers, of which the requester used 1,024. It now asks for no more, and for fewer on a slow link.
-- Snapshot pieces are now compressed. With the last change, this took a case with 400,000 resting orders and a link of about 300 kB/s from
-  over 150 s to about 80, in one run each.
+- Snapshot pieces are now compressed, which saves 35% of a large state. The gain in time was not measured alone.
+
+A wrong guess: `snapshot_sync_gap_bytes` should grow with the state, because replaying the log seemed about as fast as a download. With
+the limit doubled for 2 million orders, a validator that had been down for 30 s replayed and downloaded blocks for 10.6 s, whereas an
+empty disk took 2.7 s on the same busy machine. Either way restores one snapshot, so the download adds only its transfer. The change was
+reverted.

@@ -182,7 +182,7 @@ std::vector<Setting> list_sync_settings(sync::Options& sync) {
       {"sync.window_bytes", refer_to_integer(sync.window_bytes), "Data that is requested or waits for execution."},
       {"sync.response_bytes", refer_to_integer(sync.response_bytes), "The data in one response to a peer."},
       {"sync.snapshot_sync_gap_bytes", refer_to_integer(sync.snapshot_sync_gap_bytes),
-       "A snapshot is downloaded when the missing blocks exceed this size, plus as much for each 128 MiB of state."},
+       "A snapshot is downloaded instead of blocks when the missing blocks exceed this size."},
       {"sync.backfill_bytes_per_s", refer_to_integer(sync.backfill_bytes_per_s),
        "The rate at which history below a downloaded snapshot is fetched."},
       {"sync.serve_bytes_per_s", refer_to_integer(sync.serve_bytes_per_s),

@@ -119,10 +119,10 @@ ArchivedRun encode_run(const Hash& chain_id, std::span<const ExecutedBlock> bloc
     for (BatchContent& batch : archived_blocks.back().batches) columns.extract_requests(batch.requests);
   }
   ArchivedRun record;
-  if (write_results(chain_id, blocks, columns.get_column(kReceipts), columns.get_column(kEvents))) {
+  if (write_results(chain_id, blocks, columns.get_column(receipt_column), columns.get_column(event_column))) {
     record.results = {get_heights(blocks), blocks.back().committed.header.time_ms};
   }
-  write_value(columns.get_column(kBlocks), archived_blocks);
+  write_value(columns.get_column(block_column), archived_blocks);
   record.zstd_frames = columns.compress_columns(kMaxDecompressedBytes);
   return record;
 }
@@ -138,16 +138,16 @@ Result<DecodedRun> decode_run(const ArchivedRun& record) {
   }
   ColumnReader columns{contents};
   std::vector<ArchivedBlock> archived_blocks;
-  read_value(columns.get_column(kBlocks), archived_blocks);
+  read_value(columns.get_column(block_column), archived_blocks);
   DecodedRun run;
   for (DigestCodec digests; ArchivedBlock & archived : archived_blocks) {
     for (BatchContent& batch : archived.batches) columns.restore_requests(batch.requests);
     run.blocks.push_back(digests.restore_digests(std::move(archived)));
-    if (contents[kEvents].empty()) continue;
+    if (contents[event_column].empty()) continue;
     ArchivedResults& results = run.results.emplace_back();
-    read_value(columns.get_column(kReceipts), results.request_references);
-    read_value(columns.get_column(kReceipts), results.page_end_offsets);
-    read_value(columns.get_column(kEvents), results.events);
+    read_value(columns.get_column(receipt_column), results.request_references);
+    read_value(columns.get_column(receipt_column), results.page_end_offsets);
+    read_value(columns.get_column(event_column), results.events);
   }
   if (columns.has_failed()) return make_error("an archived run is malformed");
   return run;

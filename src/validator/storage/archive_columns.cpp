@@ -34,24 +34,24 @@ void ColumnWriter::extract_requests(Bytes& requests) {
   std::size_t remaining_size = requests.size();
   while (const auto parts = split_request(read_next<ByteView>(reader))) {
     write_key(parts->signer);
-    write_value(columns_[kActions], parts->owner.has_value());
+    write_value(columns_[action_column], parts->owner.has_value());
     if (parts->owner) write_key(*parts->owner);
-    write_value(columns_[kNonces], static_cast<std::int64_t>(parts->nonce - previous_.nonce));
-    write_value(columns_[kExpiries], static_cast<std::int64_t>(parts->expiry_ms - previous_.expiry_ms));
-    write_value(columns_[kActions], parts->actions);
-    columns_[kKeysAndSignatures].write_bytes(parts->signature);
+    write_value(columns_[nonce_column], static_cast<std::int64_t>(parts->nonce - previous_.nonce));
+    write_value(columns_[expiry_column], static_cast<std::int64_t>(parts->expiry_ms - previous_.expiry_ms));
+    write_value(columns_[action_column], parts->actions);
+    columns_[literal_column].write_bytes(parts->signature);
     previous_ = {.nonce = parts->nonce, .expiry_ms = parts->expiry_ms};
     remaining_size = reader.get_remaining_size();
     ++request_count;
   }
-  columns_[kRequestCounts].write_varint(request_count);
+  columns_[request_count_column].write_varint(request_count);
   requests.erase(requests.begin(), requests.end() - static_cast<std::ptrdiff_t>(remaining_size));
 }
 
 void ColumnWriter::write_key(const PublicKey& key) {
   const auto [entry, is_new] = key_indexes_.try_emplace(key, key_indexes_.size() + 1);
-  columns_[kKeyIndexes].write_varint(is_new ? 0 : entry->second);
-  if (is_new) write_value(columns_[kKeysAndSignatures], key);
+  columns_[key_index_column].write_varint(is_new ? 0 : entry->second);
+  if (is_new) write_value(columns_[literal_column], key);
 }
 
 std::vector<Bytes> ColumnWriter::compress_columns(std::size_t max_column_bytes) const {
@@ -66,16 +66,17 @@ std::vector<Bytes> ColumnWriter::compress_columns(std::size_t max_column_bytes) 
 void ColumnReader::restore_requests(Bytes& requests) {
   Writer restored;
   Writer request;
-  Reader& signatures = columns_[kKeysAndSignatures];
-  for (std::uint64_t count = columns_[kRequestCounts].read_varint(); count > 0 && !signatures.has_failed(); --count) {
+  Reader& signatures = columns_[literal_column];
+  for (std::uint64_t count = columns_[request_count_column].read_varint(); count > 0 && !signatures.has_failed();
+       --count) {
     request.clear();
     write_value(request, read_key());
-    write_value(request, read_next<bool>(columns_[kActions]) ? std::optional{read_key()} : std::nullopt);
-    parts_.nonce += static_cast<std::uint64_t>(read_next<std::int64_t>(columns_[kNonces]));
-    parts_.expiry_ms += static_cast<std::uint64_t>(read_next<std::int64_t>(columns_[kExpiries]));
+    write_value(request, read_next<bool>(columns_[action_column]) ? std::optional{read_key()} : std::nullopt);
+    parts_.nonce += static_cast<std::uint64_t>(read_next<std::int64_t>(columns_[nonce_column]));
+    parts_.expiry_ms += static_cast<std::uint64_t>(read_next<std::int64_t>(columns_[expiry_column]));
     request.write_varint(parts_.nonce);
     request.write_varint(parts_.expiry_ms);
-    request.write_bytes(read_next<ByteView>(columns_[kActions]));
+    request.write_bytes(read_next<ByteView>(columns_[action_column]));
     request.write_bytes(signatures.read_bytes(Signature::size()));
     write_value(restored, request.get_view());
   }
@@ -84,8 +85,8 @@ void ColumnReader::restore_requests(Bytes& requests) {
 }
 
 PublicKey ColumnReader::read_key() {
-  const std::uint64_t index = columns_[kKeyIndexes].read_varint(keys_.size());
-  return index == 0 ? keys_.emplace_back(read_next<PublicKey>(columns_[kKeysAndSignatures])) : keys_[index - 1];
+  const std::uint64_t index = columns_[key_index_column].read_varint(keys_.size());
+  return index == 0 ? keys_.emplace_back(read_next<PublicKey>(columns_[literal_column])) : keys_[index - 1];
 }
 
 }  // namespace furrow::storage

@@ -9,17 +9,17 @@ namespace furrow::storage {
 
 // Indexes into ArchivedRun::zstd_frames.
 enum Column : std::uint8_t {
-  kBlocks,
-  kRequestCounts,
-  kKeysAndSignatures,
-  kKeyIndexes,
-  kNonces,
-  kExpiries,
-  kActions,
-  kReceipts,
-  kEvents,
-  kColumnCount
+  block_column,
+  request_count_column,
+  literal_column,  // New keys, and signatures.
+  key_index_column,
+  nonce_column,
+  expiry_column,
+  action_column,
+  receipt_column,
+  event_column,
 };
+inline constexpr std::size_t kColumnCount = event_column + 1;
 
 // An encoded SignedRequest, with its actions left encoded. They need not be valid.
 struct RequestParts {

@@ -94,7 +94,7 @@ Result<History::SharedRun> History::read_archived_blocks(const StoredCommit& com
   const auto get_block_id = [](const CommittedBlock& block) { return block.full_block.block.get_digest(); };
   if (run && std::ranges::equal((*run)->blocks, commit.headers, {}, get_block_id, &ExecutionHeader::block_id))
     return run;
-  const Error error = run ? make_error("the archived blocks differ from their headers") : run.error();
+  Error error = run ? make_error("the archived blocks differ from their headers") : run.error();
   catalog_->discard_entry(commit.located, error);
   catalog_->discard_entry(
       {segment, make_index_entry(ResultsRecordPrefix{entry.heights, entry.time_ms}, segment, location)}, error);

@@ -105,7 +105,7 @@ bool CatchUp::advance_snapshots(NextDeadline& deadline) {
 }
 
 void CatchUp::advance_snapshot_download(NextDeadline& deadline) {
-  const Result<bool> is_finished = snapshot_download_->advance(executed_height_, deadline);
+  const Result<bool> is_finished = snapshot_download_->advance(executed_height_, lag_.get_target_height(), deadline);
   if (is_finished.has_error()) {
     log_message(LogLevel::warning, "sync: abandoning a download at \"{}\": {}", snapshot_download_->describe_progress(),
                 is_finished.error().message);

@@ -33,9 +33,6 @@ class CatchUp {
 
   template <typename Check>
   void handle_check(const Check& check, MonotonicTime now) {
-    if constexpr (std::is_same_v<Check, SnapshotManifestChecked>) {
-      if (check.chunk_count) gap_poll_.set_chunk_count(*check.chunk_count);
-    }
     if (stored_snapshot_) stored_snapshot_->handle_check(check, now);
     if (snapshot_download_) snapshot_download_->handle_check(check, now);
   }

@@ -12,8 +12,6 @@ class GapPoll {
  public:
   static constexpr SyncRequestId kRequestId = 0;
   static constexpr Duration kPollInterval = std::chrono::seconds{1};
-  // Options::snapshot_sync_gap_bytes applies once more for this many chunks, which is about 128 MiB of state.
-  static constexpr std::uint64_t kChunksPerGapLimit = 256;
 
   explicit GapPoll(const DownloadContext& context) : context_{context} {}
 
@@ -25,7 +23,6 @@ class GapPoll {
   void remove_peer(PeerIndex peer) { block_holders_.erase(peer); }
   // A gap below the size of a snapshot is not large. On a slow link, one download would otherwise lead to the next.
   void set_snapshot_bytes(std::uint64_t size_bytes) { snapshot_bytes_ = size_bytes; }
-  void set_chunk_count(std::uint32_t chunk_count) { chunk_count_ = chunk_count; }
   void clear_answers() { answers_.clear(); }
 
   // Polls periodically, and returns whether the answers call for a snapshot, or nothing while
@@ -68,9 +65,7 @@ class GapPoll {
 
  private:
   [[nodiscard]] std::uint64_t get_max_gap_bytes() const {
-    constexpr std::uint64_t kMaxBaseBytes = std::uint64_t{1} << 44U;  // Prevents an overflow.
-    const std::uint64_t base_bytes = std::min(context_.options.snapshot_sync_gap_bytes, kMaxBaseBytes);
-    return std::max(base_bytes + base_bytes / kChunksPerGapLimit * chunk_count_, snapshot_bytes_);
+    return std::max(context_.options.snapshot_sync_gap_bytes, snapshot_bytes_);
   }
   // A tie could be f false answers of 2f. A holder's previous answer stands until its next one arrives.
   [[nodiscard]] bool is_median_large() const {
@@ -84,7 +79,6 @@ class GapPoll {
   // Kept from poll to poll, because on a slow link the answers queue behind the blocks.
   std::set<PeerIndex> block_holders_;
   std::uint64_t snapshot_bytes_ = 0;
-  std::uint32_t chunk_count_ = 0;  // Of the last snapshot, stored or downloaded.
   MonotonicTime next_poll_time_ = MonotonicTime::min();
 };
 

@@ -7,8 +7,8 @@
 
 namespace furrow::sync {
 
-Result<bool> SnapshotDownload::advance(Height committed_height, NextDeadline& deadline) {
-  if (!sources_.advance(deadline)) return make_error("no peer offered a newer state");
+Result<bool> SnapshotDownload::advance(Height committed_height, Height target_height, NextDeadline& deadline) {
+  if (!sources_.advance(target_height, deadline)) return make_error("no peer offered a newer state");
   if (!sources_.get_certificate()) return false;
   if (!height_) {
     height_ = sources_.get_certificate()->get_committed_height();

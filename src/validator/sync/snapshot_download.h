@@ -36,7 +36,7 @@ class SnapshotDownload {
   void handle_check(const SnapshotManifestChecked& check, MonotonicTime now);
   void handle_check(const SnapshotChunkChecked& check, MonotonicTime now);
   // Returns whether `committed_height` has reached the snapshot, or why the attempt has failed.
-  [[nodiscard]] Result<bool> advance(Height committed_height, NextDeadline& deadline);
+  [[nodiscard]] Result<bool> advance(Height committed_height, Height target_height, NextDeadline& deadline);
 
   [[nodiscard]] bool is_waiting_for_offers() const { return !height_; }
   [[nodiscard]] std::uint64_t get_verified_bytes() const { return verified_bytes_; }

@@ -16,6 +16,7 @@ SnapshotSources::SnapshotSources(const DownloadContext& context, SnapshotAttempt
     : context_{context},
       history_{history},
       after_height_{after_height},
+      stalled_offer_time_{now + get_commit_timeout(context.component.chain, history.pin_class)},
       offer_due_time_{now + get_pin_period(history.pin_class) + kOfferTransitTime},
       selection_time_{offer_due_time_ + get_commit_timeout(context.component.chain, history.pin_class)},
       peers_(context.component.chain.get_validator_count()) {}
@@ -34,12 +35,13 @@ void SnapshotSources::add_offer(PeerIndex peer, SnapshotOffer offer, MonotonicTi
   peers_[peer].height = height;
 }
 
-bool SnapshotSources::advance(NextDeadline& deadline) {
+bool SnapshotSources::advance(Height target_height, NextDeadline& deadline) {
+  if (!first_target_height_) first_target_height_ = target_height;
   if (!certificate_) {
     query_new_peers();
     const auto has_offered = [&](PeerIndex peer) { return peers_[peer].has_offered; };
     const bool have_all_offered = std::ranges::all_of(context_.links.get_connected_peers(), has_offered);
-    select_offer(have_all_offered || deadline.poll_timer(get_offer_deadline()), deadline.get_now());
+    select_offer(have_all_offered || deadline.poll_timer(get_offer_deadline(target_height)), deadline.get_now());
     if (!certificate_) return !have_all_offered && !deadline.poll_timer(selection_time_ + kSlowLinkAllowance);
   }
   if (deadline.consume_period(next_renewal_time_, kPinRenewalInterval)) {
@@ -57,12 +59,15 @@ void SnapshotSources::query_new_peers() {
   context_.component.outbox.send_to_peers(peers, SyncPeerMessage{SnapshotQuery{history_.pin_class}});
 }
 
-// Validators without a state never offer, and a stalled chain may need them all. Once more than f peers have offered,
-// the first attempt therefore does not wait for the other peers' commit timeouts.
-MonotonicTime SnapshotSources::get_offer_deadline() const {
+// Validators without a state never offer, and a stalled chain may need them all. The first attempt therefore
+// waits less once more than f peers have offered, or one has offered the last commit of a stalled chain.
+MonotonicTime SnapshotSources::get_offer_deadline(Height target_height) const {
+  if (!history_.failure_counts.empty()) return selection_time_;
+  if (target_height == first_target_height_ && offered_certificates_.contains(target_height))
+    return stalled_offer_time_;
   const auto offer_count = static_cast<std::size_t>(std::ranges::count_if(peers_, &Peer::has_offered));
   const bool has_honest_offer = offer_count > context_.component.chain.get_max_faulty_count();
-  return has_honest_offer && history_.failure_counts.empty() ? offer_due_time_ : selection_time_;
+  return has_honest_offer ? offer_due_time_ : selection_time_;
 }
 
 // More than f offers include an honest one. After the timeout fewer must do, and the peers take turns.

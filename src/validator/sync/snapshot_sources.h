@@ -24,8 +24,8 @@ class SnapshotSources {
   void withdraw_offer(PeerIndex peer, Height height) {
     if (peers_[peer].height == height) peers_[peer].has_withdrawn = true;
   }
-  // Returns false if no usable offer has arrived in time.
-  [[nodiscard]] bool advance(NextDeadline& deadline);
+  // `target_height` is the highest certified commit. Returns false if no usable offer has arrived in time.
+  [[nodiscard]] bool advance(Height target_height, NextDeadline& deadline);
   // Updates the history.
   void record_failure(MonotonicTime now);
 
@@ -49,7 +49,7 @@ class SnapshotSources {
   };
 
   void query_new_peers();
-  [[nodiscard]] MonotonicTime get_offer_deadline() const;
+  [[nodiscard]] MonotonicTime get_offer_deadline(Height target_height) const;
   void select_offer(bool has_timed_out, MonotonicTime now);
   [[nodiscard]] std::vector<PeerIndex> list_peers(Height height, MonotonicTime now) const;
   [[nodiscard]] unsigned count_failures(const std::vector<PeerIndex>& peers) const;
@@ -57,6 +57,9 @@ class SnapshotSources {
   DownloadContext context_;
   SnapshotAttemptHistory& history_;
   Height after_height_;
+  std::optional<Height> first_target_height_;
+  // If the chain commits nothing, every honest peer with a state sends its offer before this time.
+  MonotonicTime stalled_offer_time_;
   // While the chain commits, every honest offer arrives before this time.
   MonotonicTime offer_due_time_;
   MonotonicTime selection_time_;

@@ -171,19 +171,14 @@ TEST_F(CatchUpTest, OldStoredSnapshotIsUsedOnlyIfPeersOfferNone) {
   }
 }
 
-TEST_F(CatchUpTest, LargerStateNeedsALargerGapForASnapshotDownload) {
-  options.sync.snapshot_sync_gap_bytes = 10'000;
-  options.sync.window_bytes = 1;
-  chain.append_commits(60, {});
-  start_server();
-  for (const std::uint32_t chunk_count : {1U, 5000U}) {
-    disk.restore_image({});
-    restart_client();
-    client->send<SyncInput>(SnapshotManifestChecked{.chunk_count = chunk_count});
-    set_links(true);
-    wait_until([&] { return !is_syncing(); });
-    EXPECT_EQ(count_restored_snapshots(), chunk_count == 1 ? 1U : 0U);
-  }
+TEST_F(CatchUpTest, OnlyOfferOnAStalledChainIsTakenAfterTheCommitTimeout) {
+  options.sync.snapshot_sync_gap_bytes = 1;
+  chain.append_commits(5, {});
+  behaviors[1] = behaviors[2] = [](SyncPeerMessage& message) {
+    return std::holds_alternative<SnapshotOffer>(message) ? std::nullopt : std::optional{Duration{}};
+  };
+  EXPECT_LT(connect_and_catch_up(), 2s);
+  EXPECT_EQ(count_restored_snapshots(), 1U);
 }
 
 TEST_F(CatchUpTest, ShortLagIsClosedWithoutReportingSyncing) {
