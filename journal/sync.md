@@ -124,3 +124,6 @@ A wrong guess: `snapshot_sync_gap_bytes` should grow with the state, because rep
 the limit doubled for 2 million orders, a validator that had been down for 30 s replayed and downloaded blocks for 10.6 s, whereas an
 empty disk took 2.7 s on the same busy machine. Either way restores one snapshot, so the download adds only its transfer. The change was
 reverted.
+
+Backfill began with a step of 256 heights. If the peers had pruned part of it, even the latest block waited 3 s for the stall, and a follower
+of that node skipped it by a snapshot. The step now starts at 1.

@@ -68,6 +68,7 @@ void Backfill::finish_pass(MonotonicTime now) {
   lost_heights_.set(count_heights(unavailable_gaps_));
   reported_gaps_ = std::move(unavailable_gaps_);
   unavailable_gaps_.clear();
+  step_heights_ = 1;
 }
 
 void Backfill::advance_download(NextDeadline& deadline) {
@@ -88,7 +89,7 @@ void Backfill::advance_download(NextDeadline& deadline) {
     context_.component.outbox.send<SnapshotWriterInput>(std::move(*commit));
   }
   if (download_->is_finished()) {
-    step_heights_ = std::clamp(2 * step_heights_, std::uint64_t{16}, kMaxStepHeights);
+    step_heights_ = std::min(2 * step_heights_, kMaxStepHeights);
     next_poll_time_ = now;
     return download_.reset();
   }

@@ -15,7 +15,6 @@ class Backfill {
   static constexpr Duration kStallTimeout = std::chrono::seconds{3};
   // The pause after a pass that left a gap.
   static constexpr Duration kRetryInterval = std::chrono::seconds{20};
-  static constexpr std::uint64_t kInitialStepHeights = 256;
   static constexpr std::uint64_t kMaxStepHeights = 4096;
   static constexpr std::uint64_t kMaxWindowBytes = 16 * kMebibyte;
 
@@ -41,7 +40,8 @@ class Backfill {
   // The gaps that could not be filled in this pass over the history, descending, and those of the last pass.
   std::vector<HeightRange> unavailable_gaps_;
   std::vector<HeightRange> reported_gaps_;
-  std::uint64_t step_heights_ = kInitialStepHeights;
+  // Each pass starts at 1 and doubles, so that the latest blocks never wait for a step that stalls.
+  std::uint64_t step_heights_ = 1;
   std::deque<std::uint64_t> unstored_commit_bytes_;
   std::uint64_t unstored_bytes_ = 0;
   bool is_poll_pending_ = false;

@@ -238,8 +238,10 @@ TEST_F(CatchUpTest, PrunedPeersServeASnapshotAndWhatHistoryTheyKeep) {
   run_for(5s);
   connect_and_catch_up();
   EXPECT_EQ(count_restored_snapshots(), 1U);
-  run_for(40s);
   const std::vector<ExecutedBlock> blocks = chain.list_blocks();
+  run_for(1s);
+  EXPECT_EQ(find_history_difference(*client->get_history(), chain.network, std::span{blocks}.last(20)), "");
+  run_for(39s);
   EXPECT_EQ(find_history_difference(*client->get_history(), chain.network, std::span{blocks}.last(40)), "");
   const auto lost_height_count = client->metrics.get_gauge("sync_lost_heights", "").get();
   EXPECT_GT(lost_height_count, 0);

@@ -67,8 +67,9 @@ TEST_P(OversizedResponseTest, EndlessSlicesWithGrowingDelaysDoNotStallBackfill) 
     return delay;
   });
   connect_and_catch_up();
-  const Metric& block_count = client->metrics.get_counter("sync_backfilled_blocks_total", "");
-  EXPECT_LT(wait_until([&] { return std::cmp_equal(block_count.get(), chain.get_height().value); }), 15s);
+  const MonotonicTime start_time = now;
+  wait_for_backfill();
+  EXPECT_LT(now - start_time, 15s);
   EXPECT_GT(count_oversized_responses(), 0);
 }
 
