@@ -13,7 +13,7 @@ namespace furrow::gateway {
 // What the gateway's parts share: the configuration and the validator's latest reports. For the I/O thread only; a job
 // copies the pointers that it needs.
 struct Environment {
-  // A commit normally becomes durable here one fsync after its certificate. With long rounds, one round is normal.
+  // A commit normally becomes durable here one fsync after its certificate. With slow commits, the limit is higher.
   static constexpr Duration kMaxNormalLag = std::chrono::milliseconds{15};
   // No submission waits for a state that is further behind.
   static constexpr Duration kStaleLag = std::chrono::milliseconds{250};
@@ -57,7 +57,7 @@ struct Environment {
 
   // When `state` is abnormally far behind the chain, unless it advances.
   [[nodiscard]] MonotonicTime get_lag_deadline() const {
-    return lag.get_deadline(std::max(kMaxNormalLag, consensus.round_time));
+    return lag.get_deadline(std::max(kMaxNormalLag, lag.get_commit_delay() / 2));
   }
 
   // A follower downloads a block only after its commit.

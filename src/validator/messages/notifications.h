@@ -66,7 +66,6 @@ struct ConsensusStatus {
   bool has_quorum_links = false;
   ChainHealth health = ChainHealth::no_quorum;
   Height committed_height;  // The highest that a certificate commits. Execution may be behind it.
-  Duration round_time{};    // As in ProposalScheduled.
   bool operator==(const ConsensusStatus&) const = default;
 };
 

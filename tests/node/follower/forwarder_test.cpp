@@ -108,7 +108,7 @@ TEST_F(ForwarderTest, CombinesTheSubmissionsOfOneSendInterval) {
   submit_requests({{2}}, 1ms);
   submit_requests({{3}, {4}}, 1ms);
   EXPECT_THAT(take_forwardings(2), IsEmpty());
-  driver.advance_time(8ms);
+  driver.advance_time(kDefaultMinBlockIntervalMs * 1ms - 2ms);
   answer_forwarding(2, {std::nullopt, ErrorCode::overloaded, std::nullopt});
   EXPECT_THAT(take_refusals(), ElementsAre(std::nullopt, ErrorCode::overloaded, std::nullopt));
   submit_requests({{5}}, 0ms);

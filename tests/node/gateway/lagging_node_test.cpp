@@ -7,6 +7,22 @@ namespace {
 
 constexpr PeerIndex kPeer = 2;
 
+TEST(LagMonitorTest, MeasuresFromTheOldestMissingCommitAndIgnoresOneStall) {
+  using namespace std::chrono_literals;
+  LagMonitor lag;
+  MonotonicTime now{1h};
+  for (std::uint64_t height = 1; height <= 20; ++height) {
+    lag.record_proposal({height}, now);
+    now += height == 20 ? 30s : 300ms;
+    lag.record_chain_height({height}, now);
+  }
+  EXPECT_EQ(lag.get_commit_delay(), 300ms);
+  lag.record_local_height({18});
+  EXPECT_EQ(lag.get_deadline(1s), now - 29s);
+  lag.record_local_height({20});
+  EXPECT_EQ(lag.get_deadline(1s), MonotonicTime::max());
+}
+
 // The blocks that the test appends are committed on the chain, and the gateway's own state lacks them.
 class LaggingNodeTest : public GatewayTest {
  protected:
@@ -111,13 +127,29 @@ TEST_F(LaggingNodeTest, KeepsTheOrderOfAnAccountWhoseAllowanceOnlyAStaleStateDen
   EXPECT_THAT(validator.list_submitted_ids(), ElementsAre(requests[0].id, requests[1].id));
 }
 
-TEST_F(LaggingNodeTest, AdmitsAnUnknownAccountWithoutLimitWhileItsRequestsExecute) {
+TEST_F(LaggingNodeTest, AdmitsMoreOfAnUnknownAccountAsItsRequestsExecute) {
   start_syncing();
-  for (std::size_t size_bytes = 0; size_bytes < AdmissionPolicy::kMaxOptimisticBytes;) {
-    const EncodedRequest request = make_large_request(FakeValidator::kStrangerIndex);
-    ASSERT_TRUE(is_accepted(client, request));
-    answer_as_peer(request.id, validator.append_block({{request.id}}).height);
-    size_bytes += request.bytes.size();
+  const std::size_t size_bytes = make_large_request(0).bytes.size();
+  std::vector<TestReceipt> receipts;
+  for (int round = 0; receipts.size() * size_bytes <= AdmissionPolicy::kMinOptimisticBytes; ++round) {
+    ASSERT_LT(round, 10);
+    std::vector<SubmitFrame> frames(2);
+    for (SubmitFrame& frame : frames) {
+      while (frame.requests.size() < 100)
+        frame.requests.push_back(make_large_request(FakeValidator::kStrangerIndex).bytes);
+    }
+    validator.commit_block(receipts);
+    if (!receipts.empty()) std::ignore = client.receive_frame<CommittedFrame>();
+    receipts.clear();
+    for (const SubmitFrame& frame : frames) client.send_frame(frame);
+    for (std::size_t refused_count = 0; receipts.size() + refused_count < 200;) {
+      const ServerFrame frame = client.receive_any_frame();
+      if (const auto* refusal = std::get_if<RefusedFrame>(&frame)) {
+        refused_count += refusal->request_ids.size();
+      } else {
+        for (const RequestId& request_id : std::get<AcceptedFrame>(frame).request_ids) receipts.push_back({request_id});
+      }
+    }
   }
 }
 
@@ -126,7 +158,7 @@ TEST_F(LaggingNodeTest, LimitsAFloodOfUnknownAccountsBeyondTheirExpiryAndServesO
   TestWebSocket flooding_client{port};
   const std::size_t size_bytes = make_large_request(0).bytes.size();
   for (std::uint8_t count = 0; is_accepted(flooding_client, make_large_request(20 + count)); ++count) {
-    ASSERT_LT(count * size_bytes, AdmissionPolicy::kMaxOptimisticBytes);
+    ASSERT_LT(count * size_bytes, AdmissionPolicy::kMinOptimisticBytes);
   }
   EXPECT_TRUE(is_accepted(client, make_large_request(FakeValidator::kStrangerIndex)));
   validator.advance_block_time(600'000);
@@ -145,7 +177,7 @@ TEST_F(LaggingNodeTest, LimitsTheReplayOfRequestsThatItsStateHasNotSeenExecute) 
     report_chain_height(height);
     if (!is_accepted(client, request)) break;
     answer_as_peer(request.id, height);
-    ASSERT_LT(size_bytes += request.bytes.size(), AdmissionPolicy::kMaxOptimisticBytes);
+    ASSERT_LT(size_bytes += request.bytes.size(), AdmissionPolicy::kMinOptimisticBytes);
   }
   TestWebSocket owner{port};
   EXPECT_TRUE(is_accepted(owner, validator.make_request()));

@@ -25,7 +25,7 @@ class DrivenFetcher final : public Component<Step> {
   void handle_message(Step step, Instant /*now*/) override { step(fetcher_); }
   std::optional<MonotonicTime> advance(Instant now) override {
     NextDeadline deadline{now.monotonic};
-    fetcher_.advance(10ms, now.unix_ms, deadline);
+    fetcher_.advance(30ms, now.unix_ms, deadline);
     return deadline.get_earliest();
   }
 

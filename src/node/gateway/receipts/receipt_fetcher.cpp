@@ -10,7 +10,8 @@ using namespace std::chrono_literals;
 // Requests share a message for this long. It is less than a commit takes, so it delays no result.
 constexpr Duration kSendInterval = 8ms;
 // About twice the time that a request takes to commit.
-constexpr int kRetryRoundCount = 12;
+constexpr int kRetryCommitDelayCount = 4;
+constexpr int kMinRetryRoundCount = 12;
 constexpr Duration kMinRetryTimeout = 100ms;
 constexpr Duration kRefusalSuspension = 250ms;
 constexpr Duration kInvalidProofSuspension = 60s;
@@ -125,11 +126,11 @@ void ReceiptFetcher::remove_resolved(std::vector<RequestId>& request_ids) const 
   std::erase_if(request_ids, [this](const RequestId& request_id) { return !is_awaited_(request_id); });
 }
 
-void ReceiptFetcher::advance(Duration round_time, UnixTimeMs now_ms, NextDeadline& deadline) {
+void ReceiptFetcher::advance(Duration commit_delay, UnixTimeMs now_ms, NextDeadline& deadline) {
   const bool has_due_group = !groups_.empty() && (is_primary_new_ || deadline.poll_timer(groups_.begin()->first));
   if ((unsent_ids_.empty() && !has_due_group) || !deadline.consume_period(next_send_time_, kSendInterval)) return;
-  const Duration timeout =
-      std::max(kMinRetryTimeout, kRetryRoundCount * std::max(round_time, context_.chain.get_min_block_interval()));
+  const Duration timeout = std::max({kMinRetryTimeout, kRetryCommitDelayCount * commit_delay,
+                                     kMinRetryRoundCount * context_.chain.get_min_block_interval()});
   if (!primary_) set_primary(choose_peer(deadline));
   if (primary_ && is_primary_new_) resend_groups();
   send_new_requests(timeout, deadline);

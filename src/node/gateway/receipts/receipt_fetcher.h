@@ -27,8 +27,8 @@ class ReceiptFetcher {
   void handle_refusal(PeerIndex peer, MonotonicTime now);
   void handle_link_change(LinkChanged change);
   void handle_round_trips(RoundTripsMeasured measurement) { links_.apply_measurement(std::move(measurement)); }
-  // Sends what is due.
-  void advance(Duration round_time, UnixTimeMs now_ms, NextDeadline& deadline);
+  // Sends what is due. `commit_delay` is the typical time from a proposal to its commit, or 0.
+  void advance(Duration commit_delay, UnixTimeMs now_ms, NextDeadline& deadline);
 
  private:
   struct Peer {

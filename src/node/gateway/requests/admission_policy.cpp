@@ -63,7 +63,7 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::admit_requ
     share.set_account(verdict.account ? verdict.account->value : std::numeric_limits<std::uint64_t>::max());
   // A state that is behind also approves requests that have already executed, so the limit applies to every request.
   if ((is_stale || now.monotonic >= environment_.get_lag_deadline()) &&
-      !share.can_acquire(Resource::optimistic_bytes, submission.request.bytes.size(), kMaxOptimisticBytes)) {
+      !share.can_acquire(Resource::optimistic_bytes, submission.request.bytes.size(), get_optimistic_limit())) {
     return make_refusal(ErrorCode::syncing,
                         "this validator is behind the chain, and too many of this client's requests have not executed");
   }
@@ -140,10 +140,11 @@ void AdmissionPolicy::settle_charge(Charge charge, std::optional<Height> height,
     charge.load->last_order_height = std::max(charge.load->last_order_height, *height);
   }
   const bool was_useless = height ? *height <= charge.chain_height : charge.optimistic_bytes.get_amount() != 0;
+  if (height && !was_useless) executed_bytes_ += charge.size_bytes;
   if (!was_useless) return;
   // A penalty beyond the client's share would take that of the others.
   const bool is_within_share =
-      charge.optimistic_bytes.get_share().can_acquire(Resource::optimistic_bytes, 1, kMaxOptimisticBytes);
+      charge.optimistic_bytes.get_share().can_acquire(Resource::optimistic_bytes, 1, get_optimistic_limit());
   if (is_within_share) charge.optimistic_bytes.set_amount(charge.size_bytes);
   if (charge.optimistic_bytes.get_amount() != 0)
     penalties_.emplace_back(now + kWastePenalty, std::move(charge.optimistic_bytes));
@@ -152,6 +153,7 @@ void AdmissionPolicy::settle_charge(Charge charge, std::optional<Height> height,
 void AdmissionPolicy::remove_expired_entries(MonotonicTime now) {
   if (now < next_cleanup_time_) return;
   next_cleanup_time_ = now + kCleanupInterval;
+  previous_executed_bytes_ = std::exchange(executed_bytes_, 0);
   std::erase_if(loads_, [&](const auto& entry) {
     const SenderLoad& load = entry.second;
     return load.pending_cost == 0 && load.last_request_time + kCleanupInterval <= now &&

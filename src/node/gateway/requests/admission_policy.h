@@ -10,7 +10,7 @@ namespace furrow::gateway {
 //
 // Only a state that includes every commit known at the request's arrival can tell that. If the state is a little
 // behind, the decision waits for it. If it is stale, the request is admitted optimistically, and counts against its
-// client's share of kMaxOptimisticBytes until it executes. For the I/O thread only.
+// client's share of a budget until it executes. For the I/O thread only.
 class AdmissionPolicy {
   // What one account, or one key without an account, has sent through this node.
   struct SenderLoad {
@@ -38,7 +38,8 @@ class AdmissionPolicy {
   };
 
  public:
-  static constexpr std::size_t kMaxOptimisticBytes = kMebibyte;
+  // The budget is this, plus twice what executes through this node in a second.
+  static constexpr std::size_t kMinOptimisticBytes = kMebibyte;
   // A request that a current state would not have admitted counts for this long after its outcome is known.
   static constexpr Duration kWastePenalty = std::chrono::seconds{64};
 
@@ -65,6 +66,9 @@ class AdmissionPolicy {
 
  private:
   void remove_expired_entries(MonotonicTime now);
+  [[nodiscard]] std::size_t get_optimistic_limit() const {
+    return kMinOptimisticBytes + 2 * std::max(executed_bytes_, previous_executed_bytes_);
+  }
   [[nodiscard]] std::optional<ErrorCode> check_node_and_expiry(const Submission& submission, Instant now) const;
   [[nodiscard]] exchange::RequestAdmission check_account(const exchange::RequestBody& body, UnixTimeMs now_ms) const;
   [[nodiscard]] RefusalOr<std::optional<Admission>> charge_sender(const Submission& submission,
@@ -78,6 +82,9 @@ class AdmissionPolicy {
   std::unordered_map<PublicKey, SenderLoad, boost::hash<PublicKey>> loads_;
   std::deque<std::pair<MonotonicTime, Reservation>> penalties_;  // With their end times.
   MonotonicTime next_cleanup_time_;
+  // Since the last cleanup, and in the interval before it.
+  std::size_t executed_bytes_ = 0;
+  std::size_t previous_executed_bytes_ = 0;
 };
 
 // The highest priority that the request's form and signer allow.

@@ -20,7 +20,8 @@ void LookupScheduler::start_job(const SharedClient& client, JobQueue& queue, std
   }
   Reservation request_count{share, Resource::lookup_requests, requests.size()};
   auto lookup = std::make_shared<ResultLookup>(environment_.results, environment_.state->get_header(),
-                                               environment_.get_genesis().max_request_lifetime_ms, std::move(requests));
+                                               environment_.get_genesis().max_request_lifetime_ms, std::move(requests),
+                                               RequestIdHash{environment_.context.random_seed});
   continue_job(std::make_shared<Job>(Job{client, queue, std::move(request_count), std::move(lookup)}));
 }
 

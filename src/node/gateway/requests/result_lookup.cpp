@@ -13,11 +13,13 @@ constexpr std::size_t kReadsPerTimeSearch = 32;
 }  // namespace
 
 ResultLookup::ResultLookup(std::shared_ptr<ResultsReader> reader, const ExecutionHeader& committed_header,
-                           std::uint32_t max_request_lifetime_ms, std::vector<DecidedRequest> requests)
+                           std::uint32_t max_request_lifetime_ms, std::vector<DecidedRequest> requests,
+                           RequestIdHash hash)
     : reader_{std::move(reader)},
       committed_header_{committed_header},
       max_request_lifetime_ms_{max_request_lifetime_ms},
       requests_{std::move(requests)},
+      unresolved_ids_{2 * requests_.size(), hash},
       search_height_{committed_header.height} {
   std::ranges::sort(requests_, std::greater{}, [](const DecidedRequest& request) { return get_expiry_ms(request.id); });
   for (const DecidedRequest& request : requests_) unresolved_ids_.insert(request.id);

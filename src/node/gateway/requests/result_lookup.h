@@ -1,9 +1,10 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
-#include <set>
 
 #include "gateway/queries/results_reader.h"
+#include "gateway/requests/request_id_hash.h"
 #include "protocol/client_frames.h"
 
 namespace furrow::gateway {
@@ -20,7 +21,7 @@ class ResultLookup {
  public:
   // The state with `committed_header` has decided `requests`.
   ResultLookup(std::shared_ptr<ResultsReader> reader, const ExecutionHeader& committed_header,
-               std::uint32_t max_request_lifetime_ms, std::vector<DecidedRequest> requests);
+               std::uint32_t max_request_lifetime_ms, std::vector<DecidedRequest> requests, RequestIdHash hash);
 
   // Reads for one ReadBudget and returns the frames for the requests that this resolved. Blocks on the disk.
   [[nodiscard]] std::vector<ServerFrame> read_next_blocks();
@@ -38,7 +39,7 @@ class ResultLookup {
   // In descending order of expiry, and resolved in that order.
   std::vector<DecidedRequest> requests_;
   std::size_t next_index_ = 0;
-  std::set<RequestId> unresolved_ids_;
+  boost::unordered_flat_set<RequestId, RequestIdHash> unresolved_ids_;
   std::map<UnixTimeMs, HeightRange> heights_by_time_;
   // The search for requests_[next_index_] continues here and goes downwards.
   Height search_height_;
