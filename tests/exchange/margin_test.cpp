@@ -126,9 +126,11 @@ TEST_F(MarginTest, AccountThatWasFoundSafeIsCheckedAgainAfterWithdrawal) {
   add_request(0, {make_order(1, Side::sell, 1'000, 10 * kAccountCount)});
   for (std::uint32_t account = 1; account < kAccountCount; ++account)
     add_request(account, {make_order(1, Side::buy, 1'000, 10)});
-  set_oracle_price(1'000);
+  execute_block();
+  set_oracle_price(1'001);
   execute_request(50, {Withdraw{998'900}});
-  EXPECT_EQ(select_events<AccountLiquidated>(set_oracle_price(850)).at(0).account.id, AccountId{50});
+  set_oracle_price(930);
+  EXPECT_LT(get_account(50).positions.at(0).size, 10) << "no liquidation";
 }
 
 TEST_F(MarginTest, OpenInterestIsLimited) {

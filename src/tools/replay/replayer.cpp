@@ -68,6 +68,42 @@ void record_events(RowSpan rows, Height height, ByteView encoded_events, ReplayR
   }
 }
 
+// Records the results in the order of the file. Those of different blocks can arrive in any order.
+class ResultRecorder {
+ public:
+  ResultRecorder(const std::vector<RowSpan>& groups, std::ostream& fills_output)
+      : groups_{groups}, fills_output_{fills_output} {}
+
+  [[nodiscard]] const ReplayResult& get_result() const { return result_; }
+
+  Result<void> add_result(std::size_t index, const ExecutionHeader& header, ByteView encoded_events) {
+    waiting_results_[index] = {{header.height, ++arrival_count_}, {encoded_events.begin(), encoded_events.end()}};
+    while (const auto entry = waiting_results_.extract(recorded_count_)) {
+      const auto& [position, events] = entry.mapped();
+      if (position < last_position_) {
+        return make_error("line {} committed before line {}; replay on a fresh cluster with a smaller --window",
+                          groups_[recorded_count_][0].line_number, groups_[recorded_count_ - 1][0].line_number);
+      }
+      last_position_ = position;
+      record_events(groups_[recorded_count_], position.first, events, result_, fills_output_);
+      if (++recorded_count_ % kProgressStep == 0)
+        log_message(LogLevel::info, "committed {} of {} requests", recorded_count_, groups_.size());
+    }
+    return {};
+  }
+
+ private:
+  using ChainPosition = std::pair<Height, std::size_t>;  // One block's results arrive in their order of execution.
+
+  const std::vector<RowSpan>& groups_;
+  std::ostream& fills_output_;
+  ReplayResult result_;
+  std::map<std::size_t, std::pair<ChainPosition, Bytes>> waiting_results_;  // By index in groups_.
+  ChainPosition last_position_;
+  std::size_t arrival_count_ = 0;
+  std::size_t recorded_count_ = 0;
+};
+
 }  // namespace
 
 Result<ReplayResult> replay_actions(load::Cluster& cluster, const std::vector<ActionRow>& rows,
@@ -95,27 +131,15 @@ Result<ReplayResult> replay_actions(load::Cluster& cluster, const std::vector<Ac
     const crypto::Signer& signer = signers.at(groups[index][0].account);
     return client::Submission{client::sign_actions(cluster.get_chain(), signer, std::move(actions), kRequestLifetime)};
   };
-  ReplayResult result;
-  std::size_t committed_count = 0;
-  sequence.on_committed = [&](std::size_t index, const ExecutionHeader& header,
-                              ByteView encoded_events) -> Result<void> {
-    if (index != committed_count++) {
-      return make_error("line {} committed before line {}; replay on a fresh cluster with a smaller --window",
-                        groups[index][0].line_number, groups[committed_count - 1][0].line_number);
-    }
-    record_events(groups[index], header.height, encoded_events, result, fills_output);
-    if (committed_count % kProgressStep == 0) {
-      log_message(LogLevel::info, "committed {} of {} requests", committed_count, groups.size());
-    }
-    return {};
-  };
+  ResultRecorder recorder{groups, fills_output};
+  sequence.on_committed = std::bind_front(&ResultRecorder::add_result, &recorder);
   fills_output << "line,height,trade_id,market,taker_side,price_ticks,quantity_lots,maker_order_id,taker_order_id\n";
   const client::ClientOptions client_options{
       .endpoints = cluster.endpoints,
       .retry_policy = options.window_size == 1 ? client::RetryPolicy::all : client::RetryPolicy::none};
   FURROW_RETURN_IF_ERROR(client::commit_requests(*cluster.verifier, client_options, sequence));
   if (!fills_output.flush()) return make_error("cannot write the fills");
-  return result;
+  return recorder.get_result();
 }
 
 }  // namespace furrow::replay
