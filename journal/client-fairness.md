@@ -1,5 +1,7 @@
 # Sharing the gateway among clients
 
+Status: current.
+
 ## The problem
 
 Four floods, none of which needs an account, harmed the other clients of a validator. Each total was first come, first served, and

@@ -1,6 +1,6 @@
 # Forwarding a follower's requests
 
-Status: current.
+Status: partly superseded by [lagging-nodes](lagging-nodes.md).
 
 **Problem.** A follower has no mempool, but must give the same answers as a validator: `refused` only for a request that
 never executes, and an account's requests in order. Its upstream can fail at any point, and must not have to trust it.

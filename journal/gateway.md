@@ -1,5 +1,7 @@
 # The gateway: threads, JSON output and stream catch-up
 
+Status: partly superseded by [client-fairness](client-fairness.md), [history-index](history-index.md) and [lagging-nodes](lagging-nodes.md).
+
 ## Structure
 
 One I/O thread owns every connection, tracked request and subscription, so none of them needs a lock and the path from a

@@ -106,8 +106,8 @@ std::string TestWebSocket::send_frame_and_close(const ClientFrame& frame) {
   asio::write(socket, asio::buffer("\x88\x82\0\0\0\0\x03\xe8"sv));
   set_cork(0);
   std::string output;
-  run_operation(connection_->context,
-                [&](auto handler) { asio::async_read(socket, asio::dynamic_buffer(output), handler); });
+  std::ignore = run_operation(connection_->context,
+                              [&](auto handler) { asio::async_read(socket, asio::dynamic_buffer(output), handler); });
   return output;
 }
 
