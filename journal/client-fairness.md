@@ -57,3 +57,10 @@ A forwarder could not tell an upstream that withholds requests from an honest on
 returning to the first upstream fails when that one is the liar. Trying the others periodically puts a liar's delay into the p99.
 The follower now leaves only an upstream that is slow compared with the chain's own commit delay. With `withheld_batches` at 100% on
 its first upstream it moved after 3 s of orders, and p99 was then 70 ms against 50 ms at a validator (one run).
+
+## Trusted proxies after all
+
+The claim that a forged `X-Forwarded-For` only subdivides the forger's share was wrong behind a proxy that passes the header through: there
+the forger's share is everyone's. With `max_connections` at 50, 70 connections with a different address each kept all 10 new clients
+out, because each looked like a client with one connection. The header is now read only from `gateway.trusted_proxies`, and still
+subdivides the proxy's share.
