@@ -1,0 +1,39 @@
+#include "consensus/block_fetcher.h"
+
+namespace furrow::consensus {
+namespace {
+
+constexpr Duration kBlockRetryDelay = std::chrono::milliseconds{50};
+constexpr std::size_t kBlockResponseTargetBytes = 16 * kKibibyte;
+// A faulty leader can give a certified block to only f + 1 honest validators. A retry asks every peer.
+constexpr std::size_t kPeersPerFirstBlockRequest = 8;
+
+}  // namespace
+
+void BlockFetcher::request_block(const BlockTree::BlockKey& key, NextDeadline& deadline) {
+  if (tree_.is_below_recent_commits(key.height) || pipeline_.is_far_behind()) return;
+  const bool is_first = requested_block_id_ != key.id;
+  if (is_first) next_request_time_ = deadline.get_now();
+  requested_block_id_ = key.id;
+  if (!deadline.consume_period(next_request_time_, kBlockRetryDelay + links_.get_quorum_round_trip())) return;
+  context_.outbox.send_to_peers(
+      is_first ? links_.sample_peers(kPeersPerFirstBlockRequest, generator_) : links_.get_connected_peers(),
+      BlockRequest{key.id, tree_.get_root().height});
+}
+
+void BlockFetcher::handle_request(PeerIndex peer, const BlockRequest& request, MonotonicTime now) {
+  if (!answer_buckets_[peer].take_tokens(1, now)) return;
+  BlockResponse response{tree_.list_ancestry(request.block_id, request.committed_height, kBlockResponseTargetBytes)};
+  if (!response.blocks.empty()) context_.outbox.send_to_peer(peer, std::move(response));
+}
+
+void BlockFetcher::handle_response(const BlockResponse& response) {
+  std::optional<Hash> expected_id = requested_block_id_;
+  for (const Block& block : response.blocks) {
+    if (block.get_digest() != expected_id) return;
+    tree_.add_block(block);
+    expected_id = block->parent_id;
+  }
+}
+
+}  // namespace furrow::consensus
