@@ -16,8 +16,12 @@ using Slot = std::atomic<PositionIndex::Element>;
 // Returns empty slots. A large index is in huge pages, because every access to it is random.
 std::shared_ptr<Slot[]> allocate_slots(std::size_t count) {
   if (count * sizeof(Slot) < state::VirtualMemory::kHugePageSize) return std::make_unique<Slot[]>(count);
-  const auto memory = std::make_shared<state::VirtualMemory>(count * sizeof(Slot));
+  const std::size_t size_bytes = count * sizeof(Slot);
+  const auto memory =
+      std::make_shared<state::VirtualMemory>(size_bytes + ((0 - size_bytes) % state::VirtualMemory::kHugePageSize));
   memory->enable_huge_pages(0);
+  for (std::size_t offset = 0; offset < size_bytes; offset += state::VirtualMemory::kHugePageSize)
+    memory->populate_page(offset);
   return {memory, memory->get_array<Slot>()};
 }
 
