@@ -25,7 +25,7 @@ scan all tracked requests. Each block visited every subscription. A stalled read
 - **An address** makes all clients of a proxy one. A list of trusted proxies repairs that only for operators who set it.
 - **An account** is unknown until a signature has been checked, and readers have none.
 - **All of them, nested** (chosen). `X-Forwarded-For` subdivides the peer's share instead of replacing the peer's address, so
-  forging it gains nothing and there is nothing to configure.
+  forging it seemed to gain nothing. The last section corrects that.
 
 ## Time and memory
 

@@ -212,15 +212,22 @@ EncodedRequest FakeValidator::make_request(std::int64_t lifetime_ms, std::uint8_
 
 void FakeValidator::deliver_message(GatewayInput message) {
   gateway_->handle_message(std::move(message), {});
-  // The gateway ignores a shadow block of height 0, and releases its pages after the earlier message is handled.
-  std::promise<void> released;
-  std::future<void> is_released = released.get_future();
+  const auto handled = std::make_shared<std::promise<void>>();
+  const std::future<void> is_handled = handled->get_future();
+  post_callback([handled] { handled->set_value(); });
+  is_handled.wait();
+}
+
+// The gateway ignores a shadow block of height 0, and releases its pages.
+void FakeValidator::post_callback(std::function<void()> callback) {
   static const ResultPages no_pages;
-  const auto release_pages = [promise = std::make_shared<std::promise<void>>(std::move(released))](const ResultPages*) {
-    promise->set_value();
-  };
+  const auto release_pages = [callback = std::move(callback)](const ResultPages*) { callback(); };
   gateway_->handle_message(ShadowExecuted{.pages = {&no_pages, release_pages}}, {});
-  is_released.wait();
+}
+
+void FakeValidator::post_admission(RequestsAdmitted admitted, int delay_turn_count) {
+  if (delay_turn_count == 0) return gateway_->handle_message(std::move(admitted), {});
+  post_callback([=, this] { post_admission(admitted, delay_turn_count - 1); });
 }
 
 void FakeValidator::set_mempool_refusal(std::optional<ErrorCode> refusal) {
@@ -249,8 +256,8 @@ void FakeValidator::send_envelope(Envelope envelope) {
   const std::lock_guard lock{mutex_};
   for (const SubmitRequests::Entry& entry : submission.entries) submitted_ids_.push_back(entry.request.id);
   last_priority_ = submission.entries.back().priority;
-  gateway_->handle_message(RequestsAdmitted{submission.submission_id, {submission.entries.size(), mempool_refusal_}},
-                           {});
+  post_admission({submission.submission_id, {submission.entries.size(), mempool_refusal_}},
+                 admission_delay_turn_count_);
 }
 
 void FakeValidator::send_to_peers(std::span<const PeerIndex> /*peers*/, PeerMessage message) {

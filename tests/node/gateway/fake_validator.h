@@ -53,6 +53,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   [[nodiscard]] std::unique_lock<std::mutex> block_verifier() { return std::unique_lock{verifier_mutex_}; }
   [[nodiscard]] std::unique_lock<std::mutex> block_history();
   [[nodiscard]] std::size_t get_history_read_count() const;
+  // The mempool's answers pass through the gateway's queue this many more times.
+  void set_admission_delay(int turn_count) { admission_delay_turn_count_ = turn_count; }
   void set_mempool_refusal(std::optional<ErrorCode> refusal);
   [[nodiscard]] std::vector<RequestId> list_submitted_ids();
   [[nodiscard]] RequestPriority get_last_priority() const { return last_priority_; }
@@ -95,6 +97,9 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   void send_to_peers(std::span<const PeerIndex> peers, PeerMessage message) override;
   [[nodiscard]] GatewayPeerMessage receive_any_peer_message();
   void stop_validator(StopReason /*reason*/, Error /*error*/) override { std::abort(); }
+  // Calls `callback` on the gateway's thread, after the messages that are queued for it.
+  void post_callback(std::function<void()> callback);
+  void post_admission(RequestsAdmitted admitted, int delay_turn_count);
   [[nodiscard]] SharedState make_state() const;
 
   TemporaryDirectory index_directory_;
@@ -118,6 +123,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   std::vector<RequestId> submitted_ids_;
   std::deque<GatewayPeerMessage> peer_messages_;
   std::condition_variable peer_message_sent_;
+  std::atomic<int> admission_delay_turn_count_ = 0;
   std::atomic<RequestPriority> last_priority_{};
   std::unique_ptr<Gateway> gateway_;
 };

@@ -53,9 +53,13 @@ TEST_F(MessageLimitTest, ClosesAConnectionThatFloodsPings) {
 }
 
 TEST_F(MessageLimitTest, SendsNoDataFrameAfterItsCloseFrame) {
-  // The mempool's answer to the submission arrives while the library answers the close frame.
-  const std::string output = client.send_frame_and_close(SubmitFrame{{validator.make_request().bytes}});
-  EXPECT_THAT(output, testing::EndsWith("\x88\x02\x03\xe8"));
+  // With some of these delays, the mempool's answer arrives while the library answers the close frame.
+  for (int turn_count = 0; turn_count < 6; ++turn_count) {
+    validator.set_admission_delay(turn_count);
+    const std::string output = TestWebSocket{port}.send_frame_and_close(SubmitFrame{{validator.make_request().bytes}});
+    EXPECT_THAT(output, testing::EndsWith("\x88\x02\x03\xe8")) << turn_count;
+    for (int turn = 0; turn <= turn_count; ++turn) validator.deliver_message(AdmissionChanged{});
+  }
 }
 
 void limit_connections(Options& options) { options.max_connections = 1; }

@@ -154,6 +154,20 @@ TEST_F(ReceiptFetcherTest, MovesAtOnceAfterARefusalOrALostLink) {
   EXPECT_EQ((std::set{first, second, expect_request(request_id)}.size()), 3);
 }
 
+TEST_F(ReceiptFetcherTest, SendsLittleWhileEveryPeerRefuses) {
+  add_request();
+  std::size_t message_count = 0;
+  for (int step = 0; step < 1'000; ++step) {
+    driver.advance_time(10ms);
+    for (const auto& request : take_requests()) {
+      ++message_count;
+      driver.deliver_message(
+          [&](ReceiptFetcher& fetcher) { fetcher.handle_refusal(request.peers[0], driver.now.monotonic); });
+    }
+  }
+  EXPECT_THAT(message_count, testing::AllOf(testing::Gt(10), testing::Lt(60)));
+}
+
 TEST_F(ReceiptFetcherTest, AsksTheFirstPeerThatConnects) {
   for (PeerIndex peer = 1; peer < kValidatorCount; ++peer) set_link(peer, false);
   const RequestId request_id = add_request();

@@ -131,7 +131,10 @@ void ReceiptFetcher::advance(Duration commit_delay, UnixTimeMs now_ms, NextDeadl
   if ((unsent_ids_.empty() && !has_due_group) || !deadline.consume_period(next_send_time_, kSendInterval)) return;
   const Duration timeout = std::max({kMinRetryTimeout, kRetryCommitDelayCount * commit_delay,
                                      kMinRetryRoundCount * context_.chain.get_min_block_interval()});
-  if (!primary_) set_primary(choose_peer(deadline));
+  if (!primary_ && !primary_choices_.is_in_debt(deadline.get_now())) {
+    set_primary(choose_peer(deadline));
+    if (primary_) primary_choices_.charge_tokens(1, deadline.get_now());
+  }
   if (primary_ && is_primary_new_) resend_groups();
   send_new_requests(timeout, deadline);
   retry_overdue_groups(timeout, now_ms, deadline);

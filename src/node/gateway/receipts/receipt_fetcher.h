@@ -62,6 +62,8 @@ class ReceiptFetcher {
   std::vector<Peer> peers_;
   std::optional<PeerIndex> primary_;
   bool is_primary_new_ = false;  // It has not been sent groups_.
+  // Each new primary is sent every awaited id, and when the whole network is behind, each refuses.
+  TokenBucket primary_choices_{4, 8};
   std::optional<PeerIndex> backup_;
   MonotonicTime next_backup_time_;
 
