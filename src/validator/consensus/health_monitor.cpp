@@ -6,7 +6,8 @@ ChainHealth HealthMonitor::poll_health(NextDeadline& deadline) {
   if (!replica_.links.has_quorum()) return ChainHealth::no_quorum;
   if (replica_.safety.is_recovering()) return ChainHealth::recovering;
   const MonotonicTime start_time = replica_.height_start_time;
-  const Duration stall_timeout = std::max(kMinStallTimeout, 2 * replica_.timer.get_idle_timeout());
+  // A view change waits for the timers of a quorum, and a faulty leader can make some of them start late.
+  const Duration stall_timeout = std::max(kMinStallTimeout, 2 * replica_.timer.get_longest_idle_timeout());
   const Duration commit_timeout = kMaxCommitDelay +
                                   std::max(kMinStallTimeout, 4 * replica_.chain.get_block_interval()) +
                                   2 * replica_.links.get_quorum_round_trip();

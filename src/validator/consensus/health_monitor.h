@@ -9,7 +9,6 @@ class HealthMonitor {
  public:
   // Beyond the block interval. Faulty peers can lengthen the view timeout, but cannot move this time.
   static constexpr Duration kMaxCertificateDelay = std::chrono::milliseconds{600};
-  // A view change waits for the timers of a quorum, which can be much longer than this validator's.
   static constexpr Duration kMinStallTimeout = std::chrono::seconds{1};
   // Beyond four block intervals. It detects a run of view changes, in which certificates form and commit nothing.
   static constexpr Duration kMaxCommitDelay = std::chrono::seconds{4};

@@ -88,4 +88,12 @@ MonotonicTime ViewTimer::get_expiry_time() const { return get_allowance_end_time
 
 Duration ViewTimer::get_idle_timeout() const { return get_allowance(chain_.get_block_interval()) + get_reserve(); }
 
+Duration ViewTimer::get_longest_idle_timeout() const {
+  const Duration own_bound = rounds_.get_round_bound();
+  const Duration limit = std::chrono::milliseconds{chain_.get_genesis().max_round_trip_ms};
+  // Two peers are at most twice as far from each other as from this validator. Allowance and reserve each count that
+  // twice.
+  return get_idle_timeout() + 4 * std::clamp(limit - own_bound, Duration{}, own_bound);
+}
+
 }  // namespace furrow::consensus

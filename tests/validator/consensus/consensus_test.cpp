@@ -294,6 +294,15 @@ TEST_F(ConsensusTest, StaysStalledUntilACertificateFormsEvenIfTheTimeoutGrows) {
   EXPECT_EQ(list_statuses().at(0).health, ChainHealth::healthy);
 }
 
+TEST_F(ConsensusTest, ACentralValidatorReportsNoStallWhileRemoteTimersMayStillRun) {
+  enter_first_voting_term();
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 100ms)});
+  driver.advance_time(2s);
+  EXPECT_EQ((driver.take_messages<GatewayInput, ConsensusStatus>().back().health), ChainHealth::uncertain);
+  driver.advance_time(300ms);
+  EXPECT_EQ((driver.take_messages<GatewayInput, ConsensusStatus>().back().health), ChainHealth::stalled);
+}
+
 TEST_F(ConsensusTest, ReportsAStallIfCertificatesFormAndCommitNothing) {
   enter_first_voting_term();
   for (std::uint64_t term = 2; term < 12; ++term) {
