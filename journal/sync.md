@@ -127,3 +127,7 @@ reverted.
 
 Backfill began with a step of 256 heights. If the peers had pruned part of it, even the latest block waited 3 s for the stall, and a follower
 of that node skipped it by a snapshot. The step now starts at 1.
+
+With 20 million orders, the gap was just below the limit at the start and above it once the stored snapshot was restored. The node then
+downloaded a second state: 44 s, at 1.9 times its peers' memory. The rule that a gap must exceed the last snapshot's size now covers the stored
+one too.

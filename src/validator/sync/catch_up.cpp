@@ -92,6 +92,7 @@ bool CatchUp::advance_snapshots(NextDeadline& deadline) {
   if (candidate_snapshot_ && !snapshot_download_) choose_first_snapshot(deadline);
   if (snapshot_download_) advance_snapshot_download(deadline);
   if (stored_snapshot_ && stored_snapshot_->is_finished(executed_height_)) {
+    gap_poll_.set_snapshot_bytes(stored_snapshot_->get_restored_bytes());
     stored_snapshot_.reset();
     candidate_snapshot_.reset();
   }

@@ -21,7 +21,8 @@ class GapPoll {
     if (response.gap_bytes > 0 && response.gap_bytes <= get_max_gap_bytes()) block_holders_.insert(peer);
   }
   void remove_peer(PeerIndex peer) { block_holders_.erase(peer); }
-  // A gap below the size of a snapshot is not large. On a slow link, one download would otherwise lead to the next.
+  // A gap below the size of the snapshot that was just restored is not large. The gap grows during a restore, so one
+  // would otherwise lead to the next, which takes the memory of two states.
   void set_snapshot_bytes(std::uint64_t size_bytes) { snapshot_bytes_ = size_bytes; }
   void clear_answers() { answers_.clear(); }
 

@@ -15,6 +15,7 @@ class StoredSnapshotRestore {
 
   void handle_chunk(StoredSnapshotChunkRead read) {
     if (!read.chunk) return fail_restore();
+    read_bytes_ += read.chunk->size();
     if (!has_failed_) outbox_.send<ExecutionInput>(RestoreSnapshotChunk{height_, read.index, std::move(*read.chunk)});
   }
 
@@ -36,6 +37,7 @@ class StoredSnapshotRestore {
   }
 
   [[nodiscard]] bool is_finished(Height committed_height) const { return has_failed_ || committed_height >= height_; }
+  [[nodiscard]] std::uint64_t get_restored_bytes() const { return has_failed_ ? 0 : read_bytes_; }
   [[nodiscard]] std::string describe_progress() const {
     return fmt::format("stored snapshot: {} of {} chunks", restored_count_, chunk_count_);
   }
@@ -59,6 +61,7 @@ class StoredSnapshotRestore {
   std::size_t chunk_count_ = 0;
   std::size_t read_count_ = 0;
   std::size_t restored_count_ = 0;
+  std::uint64_t read_bytes_ = 0;
   bool is_completion_allowed_ = false;
   bool has_failed_ = false;
 };

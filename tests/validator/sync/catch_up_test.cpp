@@ -181,6 +181,24 @@ TEST_F(CatchUpTest, OnlyOfferOnAStalledChainIsTakenAfterTheCommitTimeout) {
   EXPECT_EQ(count_restored_snapshots(), 1U);
 }
 
+TEST_F(CatchUpTest, GapSmallerThanTheRestoredSnapshotCausesNoSecondRestore) {
+  server_options.storage = {.segment_bytes = 4000, .min_compaction_gain_percent = 100};
+  options.storage.snapshot_interval_blocks = 2;
+  chain.append_commit({.batch_count = 600});
+  connect_and_catch_up();
+  run_for(1s);
+  const auto image = disk.copy_image();
+  for (int index = 0; index < 4; ++index) commit_block();
+  options.sync.snapshot_sync_gap_bytes = 1000;
+  disk.restore_image(image);
+  restart_client();
+  client->send<SyncInput>(CommitCertified{chain.commits.back().certificate});
+  run_for(1s);
+  set_links(true);
+  wait_until([&] { return get_client_height() == chain.get_height(); });
+  EXPECT_EQ(count_restored_snapshots(), 1U);
+}
+
 TEST_F(CatchUpTest, ShortLagIsClosedWithoutReportingSyncing) {
   connect_and_catch_up();
   const std::size_t status_count = count_status_messages();
