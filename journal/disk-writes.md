@@ -59,6 +59,10 @@ log segments would have multiplied the archives, so one archive now takes many, 
 On 100 validators, commits resumed 4.6 s after all were killed. The fastest, with almost no log to replay, needed 2 s, so no snapshot
 period reaches the target of 2 s. A period of 25 s would gain an estimated 0.7 s for 130 GB a day, and was not adopted.
 
+A later run took 6.7 s. The first suspect was the orders that validators accept while they restore. The logs showed instead that most
+spent over 4 s on about 110 blocks: those of a test at 200,000 orders/s, which had ended within the same snapshot period. A snapshot now
+follows within 9 to 18 s of the end of such a load. More frequent snapshots during it were not adopted, because they would take capacity.
+
 ## The catalog
 
 Pruning, compaction and a metric each visited every segment once a second, under the mutex that commits took. With 770,000 segments, p99

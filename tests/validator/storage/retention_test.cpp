@@ -176,6 +176,20 @@ TEST(SnapshotScheduleTest, ByteLimitIsCheckedOncePerPeriodAtThePhase) {
   EXPECT_THAT(start_times_s, ::testing::ElementsAre(45, 65, 85));
 }
 
+TEST(SnapshotScheduleTest, HeavyLoadCausesOneMoreSnapshotOnceItEnds) {
+  SnapshotSchedule schedule{{}, 0, {}};
+  std::vector<std::uint64_t> start_times_s;
+  for (std::uint64_t time_s = 1; time_s < 150; ++time_s) {
+    const MonotonicTime now{std::chrono::seconds{time_s} + 1ms};
+    const std::uint32_t action_count = time_s > 20 && time_s <= 54 ? 200'000 : 20'000;
+    schedule.count_block({.batches = {{.size_bytes = 120 * action_count, .action_count = action_count}}});
+    if (!schedule.try_start_snapshot({time_s}, now)) continue;
+    start_times_s.push_back(time_s);
+    schedule.finish_snapshot({Height{time_s}}, now);
+  }
+  EXPECT_THAT(start_times_s, ::testing::ElementsAre(45, 63, 90, 135));
+}
+
 TEST(SnapshotScheduleTest, PhaseStaggersTheFirstSnapshotAndDurationSpacesTheNext) {
   const auto count_blocks_until_start = [](SnapshotSchedule& schedule, Height height, MonotonicTime now) {
     std::size_t count = 0;
