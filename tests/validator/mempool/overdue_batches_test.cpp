@@ -88,9 +88,23 @@ TEST_F(OverdueBatchesTest, LeaderListsThemBeyondItsQuotasAndItsBudgetAndEvenWith
   const std::vector<Batch> batches{receive_batch(make_batch(1, 250'000)), make_batch(2, 250'000)};
   report_health(ChainHealth::stalled);
   receive_reports({1, 2, 3, 4}, batches);
+  driver.advance_time(OverdueMonitor::kGraceSlack - 2 * kReviewPeriod);
   EXPECT_TRUE(std::ranges::is_permutation(select_batches(), list_references(batches)));
   receive_reports({1, 2, 3, 4}, {});
   EXPECT_EQ(select_batches({make_block(1, {batches[0]})}), list_references({batches[1]})) << "voters may lag";
+}
+
+// Faulty reporters can change the set of attested batches in each review.
+TEST_F(OverdueBatchesTest, FormerlyAttestedBatchesDoNotDisplaceOneThatAQuorumReports) {
+  for (int review_index = 0; review_index < 3; ++review_index) {
+    const std::vector batches{make_batch(5, 232'000), make_batch(5, 232'000), make_batch(5, 232'000)};
+    receive_reports({1, 2, 5, 6}, batches);
+    receive_message(5, BatchResponse{batches});
+  }
+  const Batch batch = make_batch(3, 20'000);
+  receive_reports({1, 2, 3, 4, 5}, {batch});
+  receive_message(4, BatchResponse{{batch}});
+  EXPECT_EQ(std::ranges::count(select_batches({}, RequiredBatches::kMaxBytes), make_batch_reference(batch)), 1);
 }
 
 TEST_F(OverdueBatchesTest, IgnoresAReportThatCouldOverfillTheBlock) {
@@ -105,6 +119,16 @@ TEST_F(OverdueBatchesTest, OverdueBatchDoesNotOvertakeItsPredecessor) {
   EXPECT_EQ(select_batches(), list_references({first, second}));
   report_health(ChainHealth::stalled);
   EXPECT_TRUE(select_batches().empty());
+}
+
+TEST_F(OverdueBatchesTest, BatchesThatTheLeaderIsStillFetchingKeepTheirAuthorsOrder) {
+  std::vector batches{make_batch(1)};
+  while (batches.size() < 6) batches.push_back(make_batch(1, 100, batches.back().get_digest()));
+  receive_reports({1, 2, 3, 4}, batches);
+  receive_message(2, BatchResponse{{batches.back()}});
+  EXPECT_TRUE(select_batches().empty());
+  receive_message(3, BatchResponse{batches});
+  EXPECT_EQ(select_batches(), list_references(batches));
 }
 
 }  // namespace

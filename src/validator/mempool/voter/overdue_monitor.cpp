@@ -156,13 +156,24 @@ void OverdueMonitor::send_required_batches(MonotonicTime now) {
   if (had_required_batches || has_required_batches_) view_.context.outbox.send<ConsensusInput>(std::move(required));
 }
 
-std::vector<BatchReference> OverdueMonitor::list_mandatory_batches() const {
-  std::vector<BatchReference> references;
+std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(MonotonicTime now) const {
+  std::vector<AttestedBatch> batches;
   for (const auto& [digest, attested] : attested_batches_) {
-    if (attested.is_available && !pool_.is_committed(digest)) references.push_back(attested.reference);
+    if (attested.is_available && !pool_.is_committed(digest)) batches.push_back(attested);
   }
-  std::ranges::stable_sort(references, {},
-                           [&](const BatchReference& entry) { return attested_batches_.at(entry.digest).first_time; });
+  // Only its content names a batch's predecessor. No voter requires a batch during the first two attempts to fetch it.
+  const auto is_new = [&](const AttestedBatch& batch) {
+    return now < batch.first_time + 2 * kReviewPeriod + view_.links.get_quorum_round_trip();
+  };
+  const auto is_awaited = [&](const AttestedBatch& batch) {
+    return is_new(batch) && pool_.find_batch(batch.reference.digest) == nullptr;
+  };
+  if (std::ranges::any_of(batches, is_awaited)) std::erase_if(batches, is_new);
+  // Only the batches of one review are certain to fit a block, and the latest review has the required ones.
+  std::ranges::stable_sort(
+      batches, {}, [&](const AttestedBatch& batch) { return std::pair{now - batch.last_time, batch.first_time}; });
+  std::vector<BatchReference> references;
+  std::ranges::transform(batches, std::back_inserter(references), &AttestedBatch::reference);
   return references;
 }
 

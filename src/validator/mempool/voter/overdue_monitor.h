@@ -30,8 +30,8 @@ class OverdueMonitor {
   // `is_reportable(author)` says whether honest leaders list that author's batches promptly.
   void advance(const std::function<bool(PeerIndex)>& is_reportable, Instant now, NextDeadline& deadline);
 
-  // What this validator must list as leader, oldest first, unless an ancestor does.
-  [[nodiscard]] std::vector<BatchReference> list_mandatory_batches() const;
+  // What this validator must list as leader, unless an ancestor does. The most recently attested come first.
+  [[nodiscard]] std::vector<BatchReference> list_mandatory_batches(MonotonicTime now) const;
 
  private:
   // It is pinned in the pool, and kept for a grace period after its last attestation, because voters may lag.
