@@ -33,3 +33,25 @@ h. The start-up rule locks on that QC and abstains for two terms, which covers t
 Liveness fails. The QC for h + 2 can exist while its block is on no disk. If every machine then loses power, and one validator or client has kept
 that QC, it becomes everyone's highest. Each later block must extend it, and nobody has it, so the chain stops for good. Repairing that needs a way
 to abandon a certified block, for a gain of about 1 ms a round.
+
+## Longer rounds when processors are short
+
+With 100 validators on one machine, the fixed cost of each round takes the time that requests need. A leader therefore pauses when rounds are far
+longer than message delays explain. Two versions were wrong:
+
+| Version | Fault |
+|---|---|
+| Pause for any excess over 25 ms | At 200,000 orders/s a round takes 50 ms because of its orders, and the pause only added to that. Each action now explains 5 µs. |
+| Judge by the round time alone | After a simulated overload, blocks stayed 150 ms apart for over 3 s, because the estimate needed 21 new rounds at the paused rate. The latest round must now be slow too. |
+
+## A lagging validator slowed every round
+
+With ten starved executors, everyone's p99 rose to 264 ms. A validator with 64 blocks waiting dropped each proposal's inline batch, and then fetched
+it from the leader. Keeping it removed those fetches, from up to 1,413 per validator to 8, but the p99 stayed at 244 ms. In the remaining spikes a leader that was
+seconds behind tried to propose for 60 ms before it timed out. It now times out at once.
+
+## With 33 crashed
+
+The p99 was 546 ms on real machines, and is 68 ms on 100 equal simulated ones. The view changes are not the cause: there were 14, of 10 to 35 ms. Every
+round needs the slowest of the 67 machines and takes 30 ms, although the median vote takes 2. In a burst, such a round holds more requests than a proposal
+can carry, so they take the slower broadcast route.

@@ -53,3 +53,9 @@ The simulator found the first four, a unit test the fifth, and a review of the c
 
 A leader that commits empty blocks as late as the timer allows is not demoted. If a liar also inflates its round trip, such a term lasts 2.9 s, and two in
 a row delay orders by more than 5 s. Voters would have to refuse blocks that omit an overdue batch with an availability certificate. That was not built.
+
+## A block that only some voters refuse
+
+Validators start to require an overdue batch at slightly different times. When half of them refused a censoring block, no QC could form, and the
+others waited 1.1 s for their timers. A suspicion now says whether its sender refused the block, and more than f refusals make everyone suspect. With 16
+simulated validators on four sites, the p99 under censorship fell from 3,850 to 3,246 ms.
