@@ -18,6 +18,7 @@ RESUME_AGE_S = 60
 FAILOVER_AGE_S = 10
 RESUME_TIMEOUT_S = 20
 MAX_LIVE_AGE_MS = 2000
+CONCURRENT_HANDSHAKE_COUNT = 200
 
 
 class Target:
@@ -171,10 +172,11 @@ async def hold_connections(targets: list[Target], pid: int, arguments: argparse.
                 message_count += 1
 
     readers = []
-    for index in range(arguments.connections):
-        is_open = asyncio.Event()
-        readers.append(asyncio.create_task(read_messages(index, is_open)))
-        await asyncio.wait_for(is_open.wait(), timeout=30)
+    for first_index in range(0, arguments.connections, CONCURRENT_HANDSHAKE_COUNT):
+        indexes = range(first_index, min(first_index + CONCURRENT_HANDSHAKE_COUNT, arguments.connections))
+        open_events = {index: asyncio.Event() for index in indexes}
+        readers += [asyncio.create_task(read_messages(index, is_open)) for index, is_open in open_events.items()]
+        await asyncio.wait_for(asyncio.gather(*(is_open.wait() for is_open in open_events.values())), timeout=30)
     print(f"opened {len(readers)} connections", flush=True)
     message_count, start_cpu_s = 0, read_gateway_cpu_s(pid)
     await asyncio.sleep(arguments.duration_s)
@@ -189,7 +191,7 @@ async def resume_connections(target: Target, connection_count: int) -> None:
     await target.collect_keys(connection_count + 100)
     keys = target.keys[100:]
     block_count = await target.count_blocks(FAILOVER_AGE_S)
-    handshake_limit = asyncio.Semaphore(200)
+    handshake_limit = asyncio.Semaphore(CONCURRENT_HANDSHAKE_COUNT)
 
     async def resume_stream(index: int) -> bool:
         stream = {"type": "account", "key": keys[index % len(keys)]}
