@@ -77,6 +77,8 @@ Result<void> validate_options(const WorkloadOptions& options) {
 
 Population::Population(const WorkloadOptions& options, const exchange::ExchangeConfig& config)
     : options_{options},
+      min_collateral_{exchange::convert_micros(
+          config, config.resource_prices.entry_fee_micros + (3 * config.resource_prices.min_position_margin_micros))},
       market_distribution_{make_market_weights(config.markets.size(), options.hot_market_share)},
       slot_offsets_{make_slot_offsets(options)},
       slot_cursors_(slot_offsets_.size()),

@@ -53,6 +53,8 @@ class Population {
   [[nodiscard]] double get_maker_share() const { return maker_share_; }
   // Enough that the account is never short of margin.
   [[nodiscard]] exchange::Amount get_deposit_amount(AccountIndex account) const;
+  // Enough to create an account and to open a position with the least margin, fees included.
+  [[nodiscard]] exchange::Amount get_min_collateral() const { return min_collateral_; }
 
   [[nodiscard]] AccountIndex draw_account(Random& random) const;
   [[nodiscard]] exchange::MarketId draw_market(Random& random) const;
@@ -78,6 +80,7 @@ class Population {
 
  private:
   WorkloadOptions options_;
+  exchange::Amount min_collateral_;
   std::vector<exchange::Price> initial_prices_;
   boost::random::discrete_distribution<std::uint32_t> market_distribution_;
   boost::random::discrete_distribution<std::uint32_t> account_distribution_;
