@@ -105,7 +105,7 @@ class LoadedExchange {
     run_timed(cost, [&] {
       exchange_.end_block(events_);
       cost.hashed_page_count = static_cast<double>(store_.seal_layer().hashed_pages.size());
-      if (store_.get_shadow_layer_count() == kBlocksInFlight) store_.promote_layer();
+      if (height_.value >= kBlocksInFlight) store_.promote_layer();
     });
     requests_.clear();
     action_count_ = 0;

@@ -95,11 +95,8 @@ void Accounts::rebuild_indexes() {
   trade_key_index_.load_slots(trade_keys_.get_used_count(), [&](const auto& add) {
     trade_keys_.visit_records([&](Slot slot, const TradeKey& record) { add(hash_trade_key(record), slot); });
   });
-  trade_keys_by_account_.load_entries([&](const auto& add) {
-    trade_keys_.visit_records([&](Slot slot, const TradeKey& record) {
-      add(get_account_tree(record.account), TreeEntry{record.account.value, slot, slot});
-    });
-  });
+  trade_keys_by_account_.load_account_entries(
+      trade_keys_, [](const TradeKey& record, Slot slot) { return TreeEntry{record.account.value, slot, slot}; });
 }
 
 PrefetchBatch<std::optional<AccountId>> Accounts::find_by_owner_keys(

@@ -44,7 +44,6 @@ struct ClientOrderKey {
   AccountId account;
   ClientOrderId id;
 
-  [[nodiscard]] Forest::Search make_search() const { return {{account.value, id.value}, get_account_tree(account)}; }
   bool operator==(const ClientOrderKey&) const = default;
 };
 

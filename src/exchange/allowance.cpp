@@ -1,6 +1,6 @@
 #include "exchange/allowance.h"
 
-#include "exchange_api/actions.h"
+#include "exchange_api/queries.h"
 
 namespace furrow::exchange {
 
@@ -43,9 +43,9 @@ void Allowance::apply_credit(const ResourceAmounts& amounts, Account& account,
 std::uint32_t Allowance::compute_wait_ms(std::size_t action_count) const {
   const std::int64_t missing_points = (static_cast<std::int64_t>(action_count) * kPointsPerAction) - points_;
   if (missing_points <= 0) return 0;
-  if (refill_ == 0) return UINT32_MAX;
+  if (refill_ == 0) return kInfiniteWaitMs;
   return static_cast<std::uint32_t>(
-      std::min<std::int64_t>(divide_rounding_up(missing_points, refill_) * kPeriodMs, UINT32_MAX));
+      std::min<std::int64_t>(divide_rounding_up(missing_points, refill_) * kPeriodMs, kInfiniteWaitMs));
 }
 
 }  // namespace furrow::exchange

@@ -21,7 +21,7 @@ class Allowance {
   [[nodiscard]] std::uint32_t count_actions_per_minute() const {
     return convert_to_actions(kPeriodsPerMinute * refill_);
   }
-  // Returns the time to earn what is missing for `action_count` actions, or UINT32_MAX for never.
+  // Returns the time to earn what is missing for `action_count` actions, or kInfiniteWaitMs for never.
   [[nodiscard]] std::uint32_t compute_wait_ms(std::size_t action_count) const;
 
   // `action_count` is at most count_available_actions().

@@ -26,12 +26,14 @@ void DepositIds::add_id(std::uint64_t id) {
   index_.insert_entry(0, make_entry(id));
 }
 
-void DepositIds::export_ids(StateRecords& records) const {
+std::vector<std::uint64_t> DepositIds::list_ids() const {
   const auto [added_count, max_evicted_id] = header_.get(0);
   const std::uint64_t evicted_count = added_count - std::min(added_count, ring_.get_capacity());
-  if (evicted_count != 0) records.max_evicted_deposit_id = max_evicted_id;
+  std::vector<std::uint64_t> ids;
+  if (evicted_count != 0) ids.push_back(max_evicted_id);
   for (std::uint64_t number = evicted_count; number < added_count; ++number)
-    records.deposit_ids.push_back(ring_.get(number % ring_.get_capacity()));
+    ids.push_back(ring_.get(number % ring_.get_capacity()));
+  return ids;
 }
 
 void DepositIds::rebuild_index() {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "exchange/forest.h"
-#include "exchange/state_records.h"
 
 namespace furrow::exchange {
 
@@ -17,7 +16,8 @@ class DepositIds {
   void add_id(std::uint64_t id);
 
   void rebuild_index();
-  void export_ids(StateRecords& records) const;
+  // The highest evicted id, if any, and then the ring from its oldest id. Adding them reproduces is_duplicate().
+  [[nodiscard]] std::vector<std::uint64_t> list_ids() const;
 
  private:
   struct Header {

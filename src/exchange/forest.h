@@ -7,6 +7,13 @@
 
 namespace furrow::exchange {
 
+// Consecutive accounts share a tree, so that an account with few entries does not need a node of its own.
+inline constexpr std::uint32_t kAccountsPerTree = 64;
+[[nodiscard]] constexpr TreeIndex get_account_tree(AccountId account) { return account.value / kAccountsPerTree; }
+[[nodiscard]] constexpr std::uint32_t count_account_trees(std::uint32_t max_accounts) {
+  return get_account_tree(AccountId{max_accounts}) + 1;
+}
+
 // Derived ordered maps from keys to slots: many B+ trees in one table. Splitting one index into many
 // trees by a prefix of the key removes the upper levels from each search. A key's group is below UINT32_MAX.
 //
@@ -20,6 +27,14 @@ class Forest {
   template <typename Enumerator>
   void load_entries(const Enumerator& enumerate) {
     visit_sorted_entries(enumerate, [this](TreeIndex tree, std::span<TreeEntry> entries) { load_tree(tree, entries); });
+  }
+  // Fills an empty forest of account trees with make_entry(record, slot) for each record.
+  template <typename Record, typename EntryFactory>
+  void load_account_entries(const HashedPool<Record>& records, const EntryFactory& make_entry) {
+    load_entries([&](const auto& add) {
+      records.visit_records(
+          [&](Slot slot, const Record& record) { add(get_account_tree(record.account), make_entry(record, slot)); });
+    });
   }
   // The entry's key is not in the tree.
   void insert_entry(TreeIndex tree, TreeEntry entry);
@@ -160,12 +175,5 @@ class Forest {
 }
 // Returns the first `max_count` slots with a time before `end_ms`. `queue` has one tree of make_expiry_entry().
 [[nodiscard]] PrefetchBatch<Slot> list_expired_slots(const Forest& queue, UnixTimeMs end_ms, std::size_t max_count);
-
-// Consecutive accounts share a tree, so that an account with few entries does not need a node of its own.
-inline constexpr std::uint32_t kAccountsPerTree = 64;
-[[nodiscard]] constexpr TreeIndex get_account_tree(AccountId account) { return account.value / kAccountsPerTree; }
-[[nodiscard]] constexpr std::uint32_t count_account_trees(std::uint32_t max_accounts) {
-  return get_account_tree(AccountId{max_accounts}) + 1;
-}
 
 }  // namespace furrow::exchange

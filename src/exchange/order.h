@@ -1,6 +1,7 @@
 #pragma once
 
 #include "exchange/arithmetic.h"
+#include "exchange_api/queries.h"
 
 namespace furrow::exchange {
 
@@ -34,5 +35,33 @@ struct Order {
   }
 };
 static_assert(sizeof(Order) == 48);
+
+// Leaves the id and margin_per_lot at 0.
+[[nodiscard]] inline Order make_order(AccountId account, const PlaceOrder& action) {
+  return {.client_order_id = action.client_order_id,
+          .resting_lots = action.quantity.value,
+          .market_index = action.market.value,
+          .is_sell = action.side == Side::sell,
+          .is_post_only = action.time_in_force == TimeInForce::post_only,
+          .is_reduce_only = action.is_reduce_only,
+          .good_till_high_bits = action.good_till_ms >> 32U,
+          .good_till_low_bits = static_cast<std::uint32_t>(action.good_till_ms),
+          .price = action.price,
+          .account = account};
+}
+
+[[nodiscard]] inline OrderInfo describe_order(const Order& order) {
+  return {.account = order.account,
+          .order_id = order.id,
+          .client_order_id = order.client_order_id,
+          .market = order.get_market(),
+          .side = order.get_side(),
+          .price = order.price,
+          .filled_quantity = Quantity{order.filled_lots},
+          .resting_quantity = order.get_resting_quantity(),
+          .is_post_only = order.is_post_only != 0,
+          .is_reduce_only = order.is_reduce_only != 0,
+          .good_till_ms = order.get_good_till_ms()};
+}
 
 }  // namespace furrow::exchange

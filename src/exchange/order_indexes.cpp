@@ -10,17 +10,14 @@ TreeEntry make_queue_entry(const OrderChange& change) {
 }  // namespace
 
 void ClientIdIndex::apply_change(const OrderChange& change) {
-  const TreeEntry entry{change.account.value, change.client_order_id.value, change.slot};
-  if (change.is_removal) {
-    forest_.erase_entry(get_account_tree(change.account), entry);
-  } else {
-    forest_.insert_entry(get_account_tree(change.account), entry);
-  }
+  const ClientOrderKey key{change.account, change.client_order_id};
+  if (change.is_removal) return erase_key(key);
+  insert_slot(key, change.slot);
 }
 
 PrefetchBatch<Slot> ClientIdIndex::prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const {
   PrefetchBatch<Forest::Search> searches;
-  for (const ClientOrderKey& key : keys) searches.push_back(key.make_search());
+  for (const ClientOrderKey& key : keys) searches.push_back({make_entry(key), get_account_tree(key.account)});
   forest_.prefetch_searches(searches);
   PrefetchBatch<Slot> slots;
   for (const Forest::Search& search : searches) slots.push_back(search.slot);
@@ -31,14 +28,6 @@ void ClientIdIndex::prefetch_changes(std::span<const OrderChange> changes) const
   PrefetchBatch<ClientOrderKey> keys;
   for (const OrderChange& change : changes) keys.push_back({change.account, change.client_order_id});
   prefetch_lookups(keys);
-}
-
-void ClientIdIndex::rebuild_index(const HashedPool<Order>& orders) {
-  forest_.load_entries([&](const auto& add) {
-    orders.visit_records([&](Slot slot, const Order& order) {
-      add(get_account_tree(order.account), TreeEntry{order.account.value, order.client_order_id.value, slot});
-    });
-  });
 }
 
 void OrderIdIndex::apply_change(const OrderChange& change) {

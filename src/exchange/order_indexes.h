@@ -6,23 +6,27 @@
 // The indexes of resting orders that matching does not read. Each reads and writes only its own tables.
 namespace furrow::exchange {
 
+// By account and client order id. RecordedCancels has one too.
 class ClientIdIndex {
  public:
   ClientIdIndex(state::Store& store, const ExchangeLimits& limits)
       : forest_{store, count_account_trees(limits.max_accounts), limits.max_orders} {}
 
+  void insert_slot(ClientOrderKey key, Slot slot) {
+    forest_.insert_entry(get_account_tree(key.account), make_entry(key, slot));
+  }
+  void erase_key(ClientOrderKey key) { forest_.erase_entry(get_account_tree(key.account), make_entry(key)); }
   void apply_change(const OrderChange& change);
 
   // Returns kNoSlot if there is no such order.
   template <typename Source>
   [[nodiscard]] Slot find_slot(const Source& source, ClientOrderKey key) const {
-    return forest_.find_slot(source, get_account_tree(key.account), {key.account.value, key.id.value});
+    return forest_.find_slot(source, get_account_tree(key.account), make_entry(key));
   }
   // Calls visit(slot) for the account's orders by client order id, from `first_key` until it returns false.
   template <typename Source, typename Visitor>
   void visit_slots(const Source& source, ClientOrderKey first_key, Visitor&& visit) const {
-    const Forest::Search search = first_key.make_search();
-    forest_.visit_entries(source, search.tree, search.key, [&](TreeEntry entry) {
+    forest_.visit_entries(source, get_account_tree(first_key.account), make_entry(first_key), [&](TreeEntry entry) {
       return entry.get_group() == first_key.account.value && visit(entry.get_slot());
     });
   }
@@ -30,9 +34,18 @@ class ClientIdIndex {
   // Returns find_slot() of each key.
   PrefetchBatch<Slot> prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const;
   void prefetch_changes(std::span<const OrderChange> changes) const;
-  void rebuild_index(const HashedPool<Order>& orders);
+  template <typename Record>
+  void rebuild_index(const HashedPool<Record>& records) {
+    forest_.load_account_entries(records, [](const Record& record, Slot slot) {
+      return make_entry({record.account, record.client_order_id}, slot);
+    });
+  }
 
  private:
+  [[nodiscard]] static TreeEntry make_entry(ClientOrderKey key, Slot slot = kNoSlot) {
+    return {key.account.value, key.id.value, slot};
+  }
+
   Forest forest_;
 };
 

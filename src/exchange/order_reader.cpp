@@ -1,7 +1,5 @@
 #include "exchange/order_reader.h"
 
-#include "exchange/record_conversion.h"
-
 namespace furrow::exchange {
 
 std::optional<AccountId> OrderReader::find_account_id(const PublicKey& key) const {

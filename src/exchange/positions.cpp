@@ -45,13 +45,6 @@ Positions::Positions(state::Store& store, const ExchangeConfig& config)
       links_{store, get_position_capacity(config.limits) + 1},
       last_slots_{store, 2 * config.markets.size()} {}
 
-PositionChange Positions::import_position(const PositionRecord& record) {
-  const PositionChange change{.new_position = {record.cost, record.size, record.funding_index, record.account,
-                                               record.market.value, get_magnitude(record.size)}};
-  store_position(kNoSlot, change);
-  return change;
-}
-
 PositionChange Positions::apply_trade(const Trade& trade, const LotValues& values) {
   const Slot slot = find_slot(trade.account, trade.market);
   const PositionChange change = compute_change(positions_.get(slot), trade, values);
@@ -92,11 +85,7 @@ void Positions::remove_from_list(TreeIndex side_index, Slot slot) {
 }
 
 void Positions::rebuild_indexes() {
-  account_index_.load_entries([&](const auto& add) {
-    positions_.visit_records([&](Slot slot, const Position& position) {
-      add(get_account_tree(position.account), make_account_entry(position, slot));
-    });
-  });
+  account_index_.load_account_entries(positions_, make_account_entry);
   const auto enumerate = [&](const auto& add) {
     positions_.visit_records([&](Slot slot, const Position& position) {
       const std::uint64_t trade_id = position.renewal_trade_id.value;

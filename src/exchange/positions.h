@@ -77,9 +77,8 @@ class Positions {
 
   // Also settles the position's funding.
   [[nodiscard]] PositionChange apply_trade(const Trade& trade, const LotValues& values);
-
-  // The account has no position in that market yet.
-  [[nodiscard]] PositionChange import_position(const PositionRecord& record);
+  // `slot` holds change.old_position, or is kNoSlot for a new position.
+  void store_position(Slot slot, const PositionChange& change);
 
   void prefetch_trades(const PrefetchBatch<Trade>& trades) const;
   // For visit_positions().
@@ -97,7 +96,6 @@ class Positions {
   [[nodiscard]] Slot find_slot(AccountId account, MarketId market) const {
     return account_index_.find_slot(kNewestLayer, get_account_tree(account), {account.value, market.value});
   }
-  void store_position(Slot slot, const PositionChange& change);
   void append_to_list(TreeIndex side_index, Slot slot);
   void remove_from_list(TreeIndex side_index, Slot slot);
 

@@ -75,7 +75,7 @@ class ViewReader final : public OrderReader {
     if (is_free && pending_cost <= kMaxActionsPerRequest) return 0;
     const Allowance allowance{state_->amounts, account, compute_risk(id, account).equity, time_ms};
     const std::uint32_t wait_ms =
-        cost > allowance.count_capacity_actions() ? UINT32_MAX : allowance.compute_wait_ms(cost + pending_cost);
+        cost > allowance.count_capacity_actions() ? kInfiniteWaitMs : allowance.compute_wait_ms(cost + pending_cost);
     return is_free ? std::min<std::uint32_t>(wait_ms, kPeriodMs) : wait_ms;
   }
 

@@ -102,7 +102,9 @@ void Ledger::export_ledger(StateRecords& records) const {
   records.orders.reserve(orders.get_count(kNewestLayer));
   orders.visit_orders([&](Slot /*slot*/, const Order& order) { records.orders.push_back(describe_order(order)); });
   std::ranges::sort(records.orders, {}, &OrderInfo::order_id);
-  records.cancels = recorded_cancels.list_records();
+  recorded_cancels.visit_records([&](AccountId account, ClientOrderId id, UnixTimeMs expiry_ms) {
+    records.cancels.push_back({account, id, expiry_ms});
+  });
 }
 
 void Ledger::set_lot_values(std::span<const LotValues> values) {

@@ -1,14 +1,10 @@
 #pragma once
 
 #include "exchange/orders.h"
-#include "exchange/record_conversion.h"
 #include "exchange/recorded_cancels.h"
+#include "migration/record_conversion.h"
 
 namespace furrow::migration {
-
-// The legacy rules use the current actions, events and containers. A name that this namespace defines hides the
-// current one.
-using namespace exchange;
 
 // What one lot of a market is worth and needs as margin.
 struct LotValues {

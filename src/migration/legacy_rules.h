@@ -3,8 +3,8 @@
 #include <functional>
 #include <span>
 
-#include "exchange/state_records.h"
 #include "exchange_api/events.h"
+#include "migration/state_records.h"
 #include "protocol/block.h"
 #include "protocol/request.h"
 #include "state/store.h"
@@ -26,7 +26,7 @@ struct ExecutedRequest {
 };
 
 struct ExportedState {
-  exchange::StateRecords exchange;
+  StateRecords exchange;
   std::vector<ExecutedRequest> executed_requests;
 };
 

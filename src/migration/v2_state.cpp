@@ -43,7 +43,7 @@ void import_account(State& state, const AccountRecord& record, UnixTimeMs time_m
 
 void import_order(State& state, const OrderInfo& record) {
   const AccountHandle account = state.accounts.mutate_account(record.account);
-  Order order = make_order(record);
+  Order order = convert_order(record);
   const std::uint64_t max_margin = (INT64_MAX - account->order_margin) / record.resting_quantity.value;
   order.margin_per_lot =
       std::min<std::uint64_t>(state.compute_margin_per_lot(order, state.clamp_to_band(order)), max_margin);
@@ -181,7 +181,7 @@ void State::complete_records(StateRecords& records) const {
     records.markets[index].mean_premium_ppm = static_cast<std::int32_t>(premium_sums.get(index) / weight_ms);
   for (AccountId id; id.value < records.accounts.size(); ++id.value)
     records.accounts[id.value].is_idle = is_idle(accounts.get_account(kNewestLayer, id));
-  deposit_ids.export_ids(records);
+  records.deposit_ids = deposit_ids.list_ids();
 }
 
 Price State::clamp_to_band(const Order& order) const {

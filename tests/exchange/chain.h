@@ -4,6 +4,7 @@
 #include <ostream>
 
 #include "exchange/exchange.h"
+#include "migration/import.h"
 #include "state/state_hasher.h"
 
 namespace furrow::exchange {
@@ -32,7 +33,7 @@ class Chain {
   // Executes `block` in a new shadow layer.
   std::vector<Event> execute_block(const TestBlock& block);
   // Commits `records` as the first state.
-  void import_records(const StateRecords& records);
+  void import_records(const migration::StateRecords& records);
   void commit_block() { store_.promote_layer(); }
   void discard_block() { store_.discard_layer(); }
 

@@ -137,7 +137,7 @@ TEST_F(LiquidationTest, PositionThatOpenedOrDoubledLastIsDeleveragedFirstEvenAft
 }
 
 TEST_F(LiquidationTest, ImportedDebtIsWrittenDownAndSparesIdleAccountsAndNewDeposits) {
-  StateRecords records{.net_deposits = 390 * kDollar, .insurance_fund = 10 * kDollar};
+  migration::StateRecords records{.net_deposits = 390 * kDollar, .insurance_fund = 10 * kDollar};
   records.markets.resize(config_.markets.size());
   records.accounts = {{make_key(0), 100 * kDollar},
                       {make_key(1), -90 * kDollar},

@@ -101,7 +101,7 @@ TEST_F(ResourceTest, FillOrKillOrderTakesOnlyTheStepsThatItsAllowanceCovers) {
 
 TEST_F(ResourceTest, ReviewVisitsAtMost32ImportedReduceOnlyOrdersAndTheOthersCannotOpenPosition) {
   constexpr std::uint64_t kOrderCount = 100;
-  StateRecords records{.net_deposits = 2'000 * kDollar, .last_order_id = {kOrderCount}};
+  migration::StateRecords records{.net_deposits = 2'000 * kDollar, .last_order_id = {kOrderCount}};
   records.markets.resize(config_.markets.size());
   for (const std::uint32_t account : {0, 1}) {
     records.accounts.push_back({make_key(account), 1'000 * kDollar});

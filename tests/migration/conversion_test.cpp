@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "exchange/exchange.h"
+#include "migration/import.h"
 #include "migration/legacy_rules.h"
 #include "migration/released_genesis.h"
 #include "random_history.h"
@@ -101,7 +101,7 @@ void expect_equal_exchanges(const exchange::ExchangeReader& actual, const exchan
 
 // The fund pays each deficit, and only what it cannot pay falls on the accounts that are not idle.
 void expect_written_down_balances(const exchange::ExchangeReader& converted, const exchange::ExchangeReader& old,
-                                  const exchange::StateRecords& records) {
+                                  const StateRecords& records) {
   exchange::Int128 fund_after_deficits = records.insurance_fund;
   exchange::Int128 total_charge = 0;
   for (exchange::AccountId id; id.value < records.accounts.size(); ++id.value) {
@@ -186,8 +186,8 @@ TEST_P(ConversionTest, KeepsEveryAccountPositionAndOrder) {
   state::Store store;
   exchange::Exchange converted{chain_.get_genesis().exchange, store, 4};
   store.open_layer();
-  const exchange::StateRecords records = rules->export_state().exchange;
-  converted.import_records(records);
+  const StateRecords records = rules->export_state().exchange;
+  import_records(converted, records);
   store.seal_layer();
   store.promote_layer();
   const auto reader = converted.create_reader(store.create_view());

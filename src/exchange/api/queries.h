@@ -106,6 +106,9 @@ struct ExchangeTotals {
                 insurance_fund, funding_balance, uncovered_deficit)
 };
 
+// The retry_after_ms of a request that the account's allowance will never cover.
+inline constexpr std::uint32_t kInfiniteWaitMs = UINT32_MAX;
+
 // Whether a validator should accept a request from a client.
 struct RequestAdmission {
   // too_many_actions, unknown_account, unauthorized or rate_limited. Absent if the request should be accepted.

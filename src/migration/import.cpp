@@ -1,9 +1,10 @@
-#include "common/assert.h"
-#include "exchange/exchange.h"
-#include "exchange/record_conversion.h"
-#include "exchange/rules.h"
+#include "migration/import.h"
 
-namespace furrow::exchange {
+#include "common/assert.h"
+#include "exchange/rules.h"
+#include "migration/record_conversion.h"
+
+namespace furrow::migration {
 namespace {
 
 void import_account(State& state, const AccountRecord& record) {
@@ -13,14 +14,17 @@ void import_account(State& state, const AccountRecord& record) {
 }
 
 void import_position(State& state, const PositionRecord& record) {
-  state.portfolios.record_change(state.accounts.mutate_account(record.account), state.positions.import_position(record),
+  const PositionChange change{.new_position = {record.cost, record.size, record.funding_index, record.account,
+                                               record.market.value, get_magnitude(record.size)}};
+  state.positions.store_position(kNoSlot, change);
+  state.portfolios.record_change(state.accounts.mutate_account(record.account), change,
                                  state.markets.get_lot_values(kNewestLayer, record.market));
   state.markets.add_open_interest(record.market, std::max<SignedQuantity>(record.size, 0));
 }
 
 void import_order(State& state, const OrderInfo& record) {
   const AccountHandle account = state.accounts.mutate_account(record.account);
-  Order order = make_order(record);
+  Order order = convert_order(record);
   // The mark price may have risen since the order was admitted, and Account::order_margin has 63 bits.
   const Price price = state.markets.clamp_to_band(record.market, record.side, record.price);
   order.margin_per_lot = static_cast<std::uint32_t>(
@@ -51,8 +55,8 @@ void write_down_debt(State& state, Globals& globals, std::span<const AccountReco
 
 }  // namespace
 
-void Exchange::import_records(const StateRecords& records) {
-  State& state = *state_;
+void import_records(Exchange& target, const StateRecords& records) {
+  State& state = target.get_state();
   FURROW_ASSERT(state.accounts.get_count(kNewestLayer) == 0, "the exchange already has {} accounts",
                 state.accounts.get_count(kNewestLayer));
   FURROW_ASSERT(std::ranges::is_sorted(records.orders, {}, &OrderInfo::order_id),
@@ -76,10 +80,8 @@ void Exchange::import_records(const StateRecords& records) {
     state.recorded_cancels.add_record(state.accounts.mutate_account(account), client_order_id, expiry_ms,
                                       ++globals.recorded_cancel_number);
   }
-  // The ring is full if an id has left it, so the others evict this one again.
-  if (records.max_evicted_deposit_id) state.deposit_ids.add_id(*records.max_evicted_deposit_id);
   for (const std::uint64_t id : records.deposit_ids) state.deposit_ids.add_id(id);
   write_down_debt(state, globals, records.accounts);
 }
 
-}  // namespace furrow::exchange
+}  // namespace furrow::migration

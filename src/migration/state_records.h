@@ -5,10 +5,14 @@
 
 #include <vector>
 
-#include "exchange/arithmetic.h"
+#include "exchange/market.h"
 #include "exchange_api/queries.h"
 
-namespace furrow::exchange {
+namespace furrow::migration {
+
+// The legacy rules use the current actions, events and containers. A name that this namespace defines hides the
+// current one.
+using namespace exchange;
 
 struct AccountRecord {
   PublicKey owner;
@@ -37,20 +41,6 @@ struct CancelRecord {
   UnixTimeMs expiry_ms = 0;
 };
 
-struct OracleReportRecord {
-  UnixTimeMs publish_time_ms = 0;
-  Price price;  // 0 until the first report.
-};
-
-struct MarketRecord {
-  Price oracle_price;  // 0 until the oracles publish one.
-  bool is_fresh = false;
-  std::int64_t funding_index = 0;
-  std::int32_t funding_rate_ppm = 0;        // Of the last funding interval.
-  std::int32_t mean_premium_ppm = 0;        // Of the current funding interval so far.
-  std::vector<OracleReportRecord> reports;  // By index in ExchangeConfig::oracle_keys.
-};
-
 struct StateRecords {
   Height height;  // Of the last block.
   UnixTimeMs time_ms = 0;
@@ -64,8 +54,7 @@ struct StateRecords {
   std::vector<PositionRecord> positions;   // By account, then by market.
   std::vector<OrderInfo> orders;           // By order_id, which is the order of each queue.
   std::vector<CancelRecord> cancels;       // In the order in which they expire.
-  std::vector<std::uint64_t> deposit_ids;  // The stored ones, oldest first.
-  std::optional<std::uint64_t> max_evicted_deposit_id;
+  std::vector<std::uint64_t> deposit_ids;  // The result of DepositIds::list_ids().
 };
 
-}  // namespace furrow::exchange
+}  // namespace furrow::migration

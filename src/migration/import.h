@@ -1,0 +1,12 @@
+#pragma once
+
+#include "exchange/exchange.h"
+#include "migration/state_records.h"
+
+namespace furrow::migration {
+
+// Fills an exchange that has no state yet, derived tables included. Requires an open layer. The records fit in the
+// tables that ExchangeLimits defines, but need not meet any other rule. Bad debt is written down.
+void import_records(Exchange& target, const StateRecords& records);
+
+}  // namespace furrow::migration
