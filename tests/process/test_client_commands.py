@@ -278,3 +278,15 @@ def test_demo_prints_address_and_stops_on_sigint() -> None:
         finally:
             demo.send_signal(signal.SIGINT)
         assert demo.wait(TIMEOUT_S) == 0
+
+
+def test_refusal_that_waiting_cannot_end_names_the_remedy(shared_localnet: Localnet) -> None:
+    # An emptied account earns no allowance, and started with about 50 actions.
+    key = ("--key", shared_localnet.create_funded_key("emptied", "1"))
+    run_order(shared_localnet, "withdraw", *key, "--amount", 1)
+    for _ in range(100):
+        withdrawal = ("order", "withdraw", *key, "--amount", 1)
+        message = shared_localnet.run_client(*withdrawal, expected_exit_code=ExitCode.REQUEST_REJECTED).stderr
+        if "rate_limited" in message:
+            break
+    assert "deposit collateral" in message and "retry after" not in message

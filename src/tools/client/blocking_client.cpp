@@ -4,6 +4,7 @@
 #include <random>
 
 #include "common/clock.h"
+#include "exchange_api/queries.h"
 
 namespace furrow::client {
 namespace {
@@ -17,6 +18,11 @@ constexpr int kMinLifetimeIntervalCount = 4;
 std::string describe_outcome(const RequestId& id, const Outcome& outcome) {
   using boost::describe::enum_to_string;
   if (outcome.status == FinalStatus::refused) {
+    if (outcome.retry_after_ms == exchange::kInfiniteWaitMs) {
+      return fmt::format(
+          "was refused: {}; the account's allowance will never cover it: deposit collateral, or send fewer actions",
+          enum_to_string(outcome.refusal_code, ""));
+    }
     return fmt::format("was refused: {}{}", enum_to_string(outcome.refusal_code, ""),
                        outcome.retry_after_ms > 0 ? fmt::format("; retry after {} ms", outcome.retry_after_ms) : "");
   }

@@ -124,8 +124,8 @@ void Client::handle_refusal(OpenRequest& request, EndpointIndex endpoint, const 
   const std::uint32_t route_key = request.submission.route_key;
   Route* route = find_route(request, endpoint);
   const bool is_awaited = request.answer == Answer::awaited && route != nullptr;
-  const bool is_new_report =
-      is_decisive_refusal(request, code, now) && insert_endpoint(request.refusing_endpoints, endpoint);
+  const bool is_decisive = frame.retry_after_ms == exchange::kInfiniteWaitMs || is_decisive_refusal(request, code, now);
+  const bool is_new_report = is_decisive && insert_endpoint(request.refusing_endpoints, endpoint);
   // A refusal offsets a send only if that send went to its endpoint.
   if (is_awaited || std::erase(request.confirming_endpoints, endpoint) > 0) ++request.refusal_count;
   request.record_refusal(code, frame.retry_after_ms);
