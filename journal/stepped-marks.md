@@ -77,8 +77,12 @@ These are CPU ms per block without decoding and hashing, in three runs on a shar
 | Random walk | The first 15 s after a 20% drop | 0.94, 1.37, 1.37 | 0.40, 0.62, 0.84 | 10.6, 12.7, 10.9 |
 | Random walk | The next minute | 0.54, 0.60, 0.60 | 0.50, 0.56, 0.52 | 1.03, 1.25, 1.33 |
 
-The random walk doubles the number of fills. The slowest block of each minute outside the crash took 8 to 16 ms; its cause was not
-isolated. With 1.6 million positions near their margin, the slowest block of 250 ms took 81 ms.
+The random walk doubles the number of fills. The slowest block of each minute outside the crash took 8 to 16 ms. A profile showed the
+kernel zeroing one huge page for a growing table, which takes 11 ms in this virtual machine. The derived tables now allocate theirs on
+another thread, which moved 0.7 s of one run off the executor's. In a node the hasher does the same for the hashed pages. This benchmark
+has no hasher and counts the CPU time of all threads, so its maximum did not change. The undo log's own growth still stalls the executor.
+
+With 1.6 million positions near their margin, the slowest block of 250 ms took 81 ms.
 
 The cost per action did not fall. At 100,000 actions per block and constant prices, versions 2 and 3 took 1.32 and 1.29 µs side by
 side, under a load of 150. The profile is flat and bound by memory latency. Searches in the B+ trees are its largest part, at a
