@@ -33,3 +33,13 @@ binary varied by 30% between runs. These runs were consecutive, not alternating,
 
 One template serves SHA-256 in 16 lanes and the SHA-512 of Ed25519 in 8. Lanes are refilled individually instead of being
 grouped by length, and masked loads assemble prefix, body and padding without a copy.
+
+## Without AVX-512
+
+There the hasher took twice as long per order, so two messages are interleaved on the SHA extensions. Three runs on an
+AMD EPYC without AVX-512:
+
+| | One at a time | Two at a time |
+|---|---|---|
+| A 256-byte message, ns | 234, 242, 225 | 131, 130, 130 |
+| The hasher, ns per order in blocks of 20,000 | 721, 727, 715 | 508, 511, 497 |

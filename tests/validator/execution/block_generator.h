@@ -105,7 +105,7 @@ class BlockGenerator {
     UpdateOraclePrices update{time_ms_};
     const bool moves_all_markets = draw_chance(30);
     const std::uint64_t moved_market = draw_below(prices_.size());
-    for (std::uint16_t market = 0; market < prices_.size(); ++market) {
+    for (std::size_t market = 0; market < prices_.size(); ++market) {
       std::uint32_t& price = prices_[market];
       if (moves_all_markets || market == moved_market) {
         const std::uint64_t range = draw_one_of({2, 2, 20, 20, 60, 300});
@@ -113,7 +113,7 @@ class BlockGenerator {
             ((price * (1'000 - range + draw_below((2 * range) + 1))) + draw_below(1'000)) / 1'000, 1, kMaxPrice.value));
         if (is_extreme_ && draw_chance(4)) price = draw_one_of({1U, 3'000U, kMaxPrice.value});
       }
-      update.prices.push_back({{market}, {price}});
+      update.prices.push_back({{static_cast<std::uint16_t>(market)}, {price}});
     }
     return update;
   }
