@@ -49,6 +49,26 @@ TEST_F(RestoreTest, RestoredValidatorContinuesWithTheSameResults) {
   }
 }
 
+// The second snapshot is the older one, so some pages of the first are zero in it.
+TEST_F(RestoreTest, ReusesOnlyTheEqualChunksOfAnUnfinishedSnapshot) {
+  commit_child(factory_.generate_flow_block(tip_, 5'000));
+  const auto other_snapshot = validator_.get_state()->create_snapshot();
+  const ExecutionHeader other_header = validator_.get_state()->get_header();
+  peer_.process_message(BeginSnapshotRestore{make_certificate(other_header), other_snapshot->read_manifest()});
+  for (std::uint32_t index = 1; index < other_snapshot->get_chunk_count(); ++index)
+    peer_.process_message(RestoreSnapshotChunk{other_header.height, index, other_snapshot->read_chunk(index)});
+
+  ASSERT_TRUE(begin_restore(snapshot_->read_manifest()));
+  const auto reused_indexes = peer_.list_messages<SyncInput, SnapshotManifestChecked>().back().reused_indexes;
+  EXPECT_GT(reused_indexes.size(), 0);
+  EXPECT_LT(reused_indexes.size(), snapshot_->get_chunk_count() - 1);
+  for (std::uint32_t index = 0; index < snapshot_->get_chunk_count(); ++index) {
+    if (std::ranges::binary_search(reused_indexes, index)) continue;
+    EXPECT_TRUE(restore_chunk(index, snapshot_->read_chunk(index)));
+  }
+  EXPECT_EQ(peer_.get_state()->get_header(), snapshot_header_);
+}
+
 TEST_F(RestoreTest, RejectsBadPiecesAndStillFinishes) {
   commit_flow(1);
   EXPECT_EQ(begin_restore(validator_.get_state()->create_snapshot()->read_manifest()), std::nullopt);
