@@ -270,6 +270,17 @@ TEST_F(PeerBatchesTest, PassesBatchesToStorageInGroupsUntilABlockArrives) {
   EXPECT_EQ(count_stored_batches(), 0U);
 }
 
+// Voters refuse a repeated batch, and a faulty leader knows what its accomplices will send to the next one.
+TEST_F(PeerBatchesTest, LeaderDoesNotRepeatAnInlineBatchThatAnEarlierBlockListedInItsName) {
+  const Batch predicted_batch{BatchContent{.author = 0, .requests = encode(Bytes(100))}};
+  const Block block = make_block(1, {predicted_batch, make_batch(1)});
+  receive_message(2, InlineRequests{{}, Hash{}, predicted_batch->requests});
+  EXPECT_TRUE(select_batches({block}).empty());
+  EXPECT_EQ(select_batches(), list_references({predicted_batch}));
+  commit_block(block);
+  EXPECT_TRUE(select_batches().empty());
+}
+
 TEST_F(PeerBatchesTest, LimitsTheUploadToOnePeer) {
   const Batch batch = receive_batch(make_batch(1, 200'000));
   std::size_t served_count = 0;

@@ -90,6 +90,8 @@ Batch InlineCollector::merge_requests(const SelectPayload& request, const Digest
   }
   if (senders.empty()) return {};
   Batch batch{BatchContent{.author = context_.self, .requests = writer.take_bytes()}};
+  // A faulty leader can predict this batch and list it first. Voters would refuse the repetition.
+  if (pool_.is_listed_or_committed(batch.get_digest(), listed_digests)) return {};
   merged_senders_[{request.height, batch.get_digest()}] = std::move(senders);
   return batch;
 }
