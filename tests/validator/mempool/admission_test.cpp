@@ -208,6 +208,24 @@ TEST_F(AdmissionWindowTest, AuthorWhoseBatchesAreNotListedKeepsToItsShare) {
   EXPECT_LT(accepted_count, 50U);
 }
 
+TEST_F(AdmissionWindowTest, WideAreaNetworkAdmitsTheUsualLoadBeforeAnyCommitRateIsKnown) {
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 150ms)});
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_FALSE(submit_request(kRequestBytes)) << count;
+    driver.advance_time(30ms);
+  }
+}
+
+TEST_F(AdmissionWindowTest, StaysNarrowWhileRequestsAreLateAgainAndAgain) {
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_FALSE(submit_request());
+    run_load(0, 0, 280ms);
+    run_load(0, 1, 10ms);
+  }
+  run_load(0, 1, 200ms);
+  EXPECT_EQ(driver.metrics.get_gauge("mempool_admission_window_bytes", "").get(), kMaxBatchBytes);
+}
+
 TEST_F(AdmissionWindowTest, BacklogDrainsInBlocksOfARoundsWork) {
   run_load(40, 20, 2s);
   AvailabilityHint hint;

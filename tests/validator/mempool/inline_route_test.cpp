@@ -277,6 +277,18 @@ TEST_F(InlineRouteTest, LeaderDropsTheRequestsThatASealedBatchRepeatsButNotLater
   EXPECT_EQ(select_numbers(1), Numbers{2});
 }
 
+TEST_F(InlineRouteTest, OverdueRequestNarrowsTheWindowAndLastingCongestionEndsTheRoute) {
+  schedule_proposal(1, 1);
+  submit_number(1);
+  driver.advance_time(170ms);
+  schedule_proposal(1, 2, {make_block(1, {take_sent<BatchMessage>().at(0).message.batch})});
+  EXPECT_EQ(driver.metrics.get_gauge("mempool_admission_window_bytes", "").get(), kMaxBatchBytes);
+  const Metric& is_inline = driver.metrics.get_gauge("mempool_inline_route", "");
+  EXPECT_EQ(is_inline.get(), 1);
+  driver.advance_time(500ms);
+  EXPECT_EQ(is_inline.get(), 0);
+}
+
 TEST_F(InlineRouteTest, StaysOnTheBroadcastRouteWhileABatchIsOverdue) {
   schedule_proposal(1, 1);
   submit_number(1);

@@ -42,6 +42,19 @@ TEST_F(OwnBatchesTest, HeavyIngressGoesThroughRelaysThatCoverEveryPeerOnce) {
   EXPECT_EQ(reached_peers, (std::multiset<PeerIndex>{1, 2, 3, 4, 5, 6}));
 }
 
+class RelayTest : public MempoolFixture {
+ protected:
+  RelayTest()
+      : MempoolFixture{7, kDefaultMinBlockIntervalMs, {.use_inline_route = false, .relay_threshold_bytes_per_s = 1}} {}
+};
+
+TEST_F(RelayTest, SendsDirectlyAfterARelayedBatchWasNotListed) {
+  ASSERT_FALSE(submit_request());
+  EXPECT_EQ(count_batches_after(800ms), 0U);
+  ASSERT_FALSE(submit_request());
+  EXPECT_EQ(count_batches_after(10ms), 1U);
+}
+
 class LongRoundTest : public MempoolFixture {
  protected:
   LongRoundTest() : MempoolFixture{7, 250, kBroadcastOptions} {
