@@ -18,12 +18,17 @@ class RoundTracker {
 
   // `schedule` must not list committed blocks.
   void apply_schedule(ProposalScheduled schedule, MonotonicTime now);
+  // Call it after each measurement. While `is_congested`, a longer round trip is mostly queueing, and is adopted
+  // slowly.
+  void update_round_trip(bool is_congested);
 
   // Absent until consensus has started.
   [[nodiscard]] const std::optional<ProposalScheduled>& get_schedule() const { return schedule_; }
   // The batches in the schedule's uncommitted blocks.
   [[nodiscard]] const DigestSet& get_listed_digests() const { return listed_digests_; }
 
+  // The shortest round trip to a quorum since the start, or zero.
+  [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
   [[nodiscard]] Duration get_round_time() const;
   // The round time that the links and the genesis allow. Unlike get_round_time(), it does not grow with the load.
   [[nodiscard]] Duration get_unloaded_round_time() const;
@@ -48,6 +53,8 @@ class RoundTracker {
   std::optional<ProposalScheduled> schedule_;
   DigestSet listed_digests_;
   MonotonicTime height_start_time_;
+  Duration unloaded_round_trip_{};
+  Duration min_round_trip_{};
 };
 
 }  // namespace furrow::mempool

@@ -85,7 +85,7 @@ TEST_F(CheckSharingTest, WaitsLongerForClaimsWhileOwnChecksAreSlow) {
   driver.deliver_message(
       BatchesChecked{.valid_digests = {assigned_batch.get_digest()}, .request_count = 1, .queued_bytes = 1});
   receive_batch(make_batch_with_first_checker(1));
-  driver.advance_time(649ms);
+  driver.advance_time(699ms);
   EXPECT_EQ(take_modes(), (std::vector{Mode::check, Mode::defer}));
   driver.advance_time(2ms);
   EXPECT_EQ(take_modes(), std::vector{Mode::check});

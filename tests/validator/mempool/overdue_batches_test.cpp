@@ -74,7 +74,7 @@ TEST_F(OverdueBatchesTest, RequiresABatchOnlyAfterAQuorumHasReportedItForTheGrac
   receive_reports({1, 2, 3}, {batch});
   driver.advance_time(1s);
   receive_reports({4}, {batch});
-  driver.advance_time(OverdueMonitor::kGraceSlack - 2 * kReviewPeriod);
+  driver.advance_time(OverdueMonitor::kGraceSlack - kReviewPeriod);
   EXPECT_TRUE(take_requirements().empty());
   driver.advance_time(2 * kReviewPeriod);
   EXPECT_EQ(take_requirements().at(0).entries.at(0).digest, batch.get_digest());

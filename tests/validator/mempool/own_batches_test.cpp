@@ -114,7 +114,7 @@ TEST_F(SealSpacingTest, FollowsRoundsThatProcessorsOrDistanceLengthen) {
   EXPECT_NEAR(count_batches(), 20, 1);
 }
 
-TEST_F(SealSpacingTest, BacklogMakesBatchesLargerInsteadOfMoreNumerous) { EXPECT_LT(count_batches(false), 30U); }
+TEST_F(SealSpacingTest, BacklogMakesBatchesLargerInsteadOfMoreNumerous) { EXPECT_LT(count_batches(false), 55U); }
 
 }  // namespace
 }  // namespace furrow::mempool

@@ -46,16 +46,17 @@ void EntryValidator::handle_commit(const Block& block, MonotonicTime now) {
   inline_sender_.remove_committed_requests(block);
   std::size_t own_bytes = open_bytes - requests_.get_size_bytes();
   for (const auto& [digest, size_bytes, action_count] : block->batches) {
-    if (view_.pool.is_candidate(digest) && (*view_.pool.find_batch(digest))->author == view_.context.self)
-      own_bytes += size_bytes;
+    if (!view_.pool.is_candidate(digest) || (*view_.pool.find_batch(digest))->author != view_.context.self) continue;
+    own_bytes += size_bytes;
+    sealer_.record_commit(digest);
   }
   window_.record_commit(block->get_payload_bytes(), own_bytes, now);
 }
 
-void EntryValidator::seal_due_batch(UnixTimeMs unix_ms, NextDeadline& deadline) {
-  if (!sealer_.is_due(route_.is_inline(), unix_ms, deadline)) return;
+void EntryValidator::seal_due_batch(NextDeadline& deadline) {
+  if (!sealer_.is_due(route_.is_inline(), deadline)) return;
   const MonotonicTime now = deadline.get_now();
-  if (requests_.find_oldest_unlisted()->accept_time + view_.rounds.get_overdue_age() <= now)
+  if (route_.is_inline() && requests_.find_oldest_unlisted()->accept_time + view_.rounds.get_overdue_age() <= now)
     window_.record_overdue_request(now);
   seal_batch(now);
 }

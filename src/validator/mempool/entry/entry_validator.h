@@ -23,7 +23,7 @@ class EntryValidator {
 
   [[nodiscard]] Admission& get_admission() { return admission_; }
   [[nodiscard]] InlineSender& get_inline_sender() { return inline_sender_; }
-  [[nodiscard]] bool is_overloaded() const { return window_.is_overloaded(); }
+  [[nodiscard]] const AdmissionWindow& get_window() const { return window_; }
   // The most that this validator puts in a block as leader.
   [[nodiscard]] std::size_t get_block_budget_bytes() const;
 
@@ -32,7 +32,7 @@ class EntryValidator {
   void update_admission(MonotonicTime now);
   // A certificate commits `block`, which is above all earlier ones. Call it before the pool learns of that.
   void handle_commit(const Block& block, MonotonicTime now);
-  void seal_due_batch(UnixTimeMs unix_ms, NextDeadline& deadline);
+  void seal_due_batch(NextDeadline& deadline);
   // Tells the gateway whether orders are refused, and consensus whether the leader is late with any.
   void report_changes(UnixTimeMs unix_ms, NextDeadline& deadline);
 

@@ -5,9 +5,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A claim of its own is a message to every peer, so digests wait this long for a batch to travel with.
-constexpr Duration kClaimPeriod = 50ms;
-constexpr Duration kMinClaimTimeout = 250ms;
+// A claim of its own is a message to every peer, so digests wait at least this long for a batch to travel with.
+constexpr Duration kMinClaimPeriod = 50ms;
+constexpr Duration kClaimSlack = 200ms;
 constexpr Duration kListedClaimSlack = 20ms;
 constexpr Duration kMaxClaimTimeoutExtension = 750ms;
 // Claims are requested, and old ones are dropped, once in this period.
@@ -36,6 +36,11 @@ CheckSharer::CheckSharer(const NetworkView& view)
 
 bool CheckSharer::needs_shared_checks(MonotonicTime now) const {
   return claim_requests_.size() + (is_sharing(now) ? 1 : 0) > view_.context.chain.get_max_faulty_count();
+}
+
+Duration CheckSharer::get_claim_period() const {
+  return std::max(
+      {kMinClaimPeriod, view_.rounds.get_processing_time() / 2, std::min(check_delay_, kMaxClaimTimeoutExtension) / 2});
 }
 
 // Peers' checks queue about as long as this validator's. With a fixed timeout, a long queue would make every validator
@@ -160,7 +165,7 @@ ValidityClaim CheckSharer::take_broadcast_claim(MonotonicTime now) {
 
 void CheckSharer::send_claims(NextDeadline& deadline) {
   std::erase_if(claim_requests_, [&](const auto& request) { return request.second <= deadline.get_now(); });
-  if (unsent_claim_.digests.empty() || !deadline.poll_timer(oldest_unsent_time_ + kClaimPeriod)) return;
+  if (unsent_claim_.digests.empty() || !deadline.poll_timer(oldest_unsent_time_ + get_claim_period())) return;
   std::vector<PeerIndex> peers;
   peers.reserve(claim_requests_.size());
   for (const auto& [peer, expiry_time] : claim_requests_) peers.push_back(peer);
@@ -171,8 +176,8 @@ void CheckSharer::advance(NextDeadline& deadline) {
   send_claims(deadline);
   if (is_sharing(deadline.get_now()) && deadline.consume_period(next_request_time_, kRefreshPeriod))
     view_.context.outbox.send_to_peers(view_.links.get_connected_peers(), ClaimRequest{});
-  check_unclaimed_batches(deferral_order_, kMinClaimTimeout, deadline);
-  check_unclaimed_batches(listing_order_, kClaimPeriod + kListedClaimSlack, deadline);
+  check_unclaimed_batches(deferral_order_, get_claim_period() + kClaimSlack, deadline);
+  check_unclaimed_batches(listing_order_, get_claim_period() + kListedClaimSlack, deadline);
   if (claims_.empty() || !deadline.consume_period(next_cleanup_time_, kRefreshPeriod)) return;
   adapt_checker_count();
   std::ranges::fill(early_claim_counts_, 0);

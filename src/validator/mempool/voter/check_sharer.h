@@ -47,6 +47,7 @@ class CheckSharer {
 
   [[nodiscard]] bool is_assigned(const Hash& digest) const;
   [[nodiscard]] bool is_sharing(MonotonicTime now) const { return now < sharing_end_time_; }
+  [[nodiscard]] Duration get_claim_period() const;
   // Checks the batches that have been in `queue` for `min_wait`, plus the time that claims need.
   void check_unclaimed_batches(WaitQueue& queue, Duration min_wait, NextDeadline& deadline);
   void settle_batch(Claims& claims, PrepareBatch::Mode mode);

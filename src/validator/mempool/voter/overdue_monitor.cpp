@@ -29,6 +29,16 @@ BlockSpace OverdueMonitor::get_report_limit() const {
           OverdueReport::kMaxCount};
 }
 
+Duration OverdueMonitor::get_report_spacing() const {
+  const auto validator_count = static_cast<int>(view_.context.chain.get_validator_count());
+  return std::max(kReviewPeriod, kReportSpacingPerValidator * validator_count) + 2 * view_.rounds.get_processing_time();
+}
+
+// It allows for the reports, a fetch, and the report that confirms the fetch.
+Duration OverdueMonitor::get_grace_period() const {
+  return kGraceSlack + get_report_spacing() + 2 * view_.links.get_round_trip_bound();
+}
+
 void OverdueMonitor::record_report(PeerIndex peer, OverdueReport report) {
   if (!std::accumulate(report.batches.begin(), report.batches.end(), BlockSpace{}).is_within(get_report_limit()))
     report = {};
@@ -48,15 +58,13 @@ void OverdueMonitor::accept_batch(const Batch& batch) {
 }
 
 void OverdueMonitor::advance(const std::function<bool(PeerIndex)>& is_reportable, Instant now, NextDeadline& deadline) {
-  OverdueReport& own_report = reports_[view_.context.self];
+  const OverdueReport& own_report = reports_[view_.context.self];
   const bool has_work = has_new_reports_ || !attested_batches_.empty() || pool_.get_total_candidate_bytes() > 0 ||
                         own_report != OverdueReport{};
   if (!has_work || !deadline.consume_period(next_review_time_, kReviewPeriod)) return;
   count_reports(now.monotonic);
-  OverdueReport report = make_report(is_reportable, now);
-  has_new_reports_ = report != own_report;
-  if (has_new_reports_) view_.context.outbox.send_to_peers(view_.links.get_connected_peers(), report);
-  own_report = std::move(report);
+  has_new_reports_ = false;
+  if (now.monotonic >= next_report_time_) send_report(is_reportable, now);
   send_required_batches(now.monotonic);
 }
 
@@ -116,7 +124,8 @@ void OverdueMonitor::update_attested_batch(const BatchReference& reference, cons
   attested.is_available = attested.is_available || holder_count >= get_min_overdue_holder_count(chain);
 }
 
-OverdueReport OverdueMonitor::make_report(const std::function<bool(PeerIndex)>& is_reportable, Instant now) const {
+OverdueReport OverdueMonitor::list_overdue_batches(const std::function<bool(PeerIndex)>& is_reportable,
+                                                   Instant now) const {
   const DigestSet& listed_digests = view_.rounds.get_listed_digests();
   // Under overload every batch waits for a few long rounds, and reporting them all would add to the load.
   const MonotonicTime overdue_time =
@@ -130,17 +139,35 @@ OverdueReport OverdueMonitor::make_report(const std::function<bool(PeerIndex)>& 
       if (candidate.is_waiting(listed_digests, now.unix_ms)) queue.push_back(*pool_.find_reference(candidate.digest));
     }
   }
-  truncate_to_fair_shares(queues, get_report_limit());
+  // One omitted batch is enough to refuse a block, and each one costs every peer a lookup in every review.
+  BlockSpace limit = get_report_limit();
+  limit.item_count /= 8;
+  truncate_to_fair_shares(queues, limit);
   OverdueReport report;
   for (const auto& queue : queues) report.batches.insert(report.batches.end(), queue.begin(), queue.end());
   sort_report(report);
+  return report;
+}
+
+void OverdueMonitor::send_report(const std::function<bool(PeerIndex)>& is_reportable, Instant now) {
+  OverdueReport& own_report = reports_[view_.context.self];
+  OverdueReport report = list_overdue_batches(is_reportable, now);
+  if (!report.batches.empty() && report.batches != own_report.batches && !list_changes_.take_tokens(1, now.monotonic))
+    report.batches = own_report.batches;
   for (const auto& [digest, attested] : attested_batches_) {
     if (attested.last_time == now.monotonic && pool_.find_batch(digest) != nullptr &&
         !std::ranges::binary_search(report.batches, digest, {}, &BatchReference::digest)) {
       report.held_digests.push_back(digest);
     }
   }
-  return report;
+  // A digest that is no longer attested needs no message.
+  if (report.batches == own_report.batches && !report.held_digests.empty() &&
+      std::ranges::includes(own_report.held_digests, report.held_digests))
+    return;
+  if (report == own_report) return;
+  view_.context.outbox.send_to_peers(view_.links.get_connected_peers(), report);
+  own_report = std::move(report);
+  next_report_time_ = now.monotonic + get_report_spacing();
 }
 
 void OverdueMonitor::send_required_batches(MonotonicTime now) {

@@ -17,8 +17,10 @@ namespace furrow::mempool {
 class OverdueMonitor {
  public:
   static constexpr Duration kReviewPeriod = std::chrono::milliseconds{50};
-  // The grace period is this long plus two round trips: for the reports, two attempts to fetch, and the confirmation.
-  static constexpr Duration kGraceSlack = 5 * kReviewPeriod;
+  // The part of the grace period that is for noticing the reports and for two attempts to fetch.
+  static constexpr Duration kGraceSlack = 4 * kReviewPeriod;
+  // Times n, the least time between a validator's reports. All of them together are n² messages.
+  static constexpr Duration kReportSpacingPerValidator = std::chrono::microseconds{1500};
 
   OverdueMonitor(const NetworkView& view, BatchPool& pool);
 
@@ -44,11 +46,14 @@ class OverdueMonitor {
   };
 
   [[nodiscard]] BlockSpace get_report_limit() const;
-  [[nodiscard]] Duration get_grace_period() const { return kGraceSlack + 2 * view_.links.get_round_trip_bound(); }
+  [[nodiscard]] Duration get_grace_period() const;
+  [[nodiscard]] Duration get_report_spacing() const;
   void count_reports(MonotonicTime now);
   void update_attested_batch(const BatchReference& reference, const std::vector<PeerIndex>& reporters,
                              MonotonicTime now);
-  [[nodiscard]] OverdueReport make_report(const std::function<bool(PeerIndex)>& is_reportable, Instant now) const;
+  void send_report(const std::function<bool(PeerIndex)>& is_reportable, Instant now);
+  [[nodiscard]] OverdueReport list_overdue_batches(const std::function<bool(PeerIndex)>& is_reportable,
+                                                   Instant now) const;
   void send_required_batches(MonotonicTime now);
 
   const NetworkView& view_;
@@ -58,6 +63,9 @@ class OverdueMonitor {
   std::map<Hash, AttestedBatch> attested_batches_;
   std::mt19937_64 generator_;
   MonotonicTime next_review_time_;
+  MonotonicTime next_report_time_;
+  // Under overload the overdue batches change all the time, and an old list does no harm.
+  TokenBucket list_changes_{1, 4};
   bool has_new_reports_ = false;
   bool has_required_batches_ = false;
   Metric& attested_batch_count_;
