@@ -226,12 +226,20 @@ TEST_F(AdmissionWindowTest, StaysNarrowWhileRequestsAreLateAgainAndAgain) {
   EXPECT_EQ(driver.metrics.get_gauge("mempool_admission_window_bytes", "").get(), kMaxBatchBytes);
 }
 
+TEST_F(AdmissionWindowTest, RoundTripThatTheOverloadInflatesDoesNotWidenIt) {
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 1ms)});
+  run_load(40, 20, 1s);
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 100ms)});
+  driver.deliver_message(ProposalScheduled{.round_time = 200ms});
+  EXPECT_LT(run_load(40, 20, 3s).last_delay / 1ms, 310);
+}
+
 TEST_F(AdmissionWindowTest, BacklogDrainsInBlocksOfARoundsWork) {
   run_load(40, 20, 2s);
   AvailabilityHint hint;
   for (const auto& [batch, seal_time] : backlog) hint.digest_prefixes.push_back(batch.get_digest().get_prefix());
   for (const PeerIndex peer : {1, 2, 3, 4}) receive_message(peer, hint);
-  EXPECT_NEAR(BlockContent{.batches = select_batches({}, 24 * kMebibyte)}.get_payload_bytes(), 0.9e6, 0.25e6);
+  EXPECT_NEAR(BlockContent{.batches = select_batches({}, 24 * kMebibyte)}.get_payload_bytes(), 1.3e6, 0.25e6);
 }
 
 }  // namespace

@@ -147,6 +147,14 @@ TEST_F(FetchingTest, LeaderThatKeepsListingCommittedBatchesNeedsACertificateForT
   EXPECT_EQ(count_ready_payloads(), 2U);
 }
 
+TEST_F(FetchingTest, BatchThatCommitsAgainIsKeptForSlowerPeers) {
+  const Batch batch = make_batch(2);
+  commit_block(make_block(1, {batch}));
+  driver.deliver_message(FetchPayload{.block = make_block(2, {batch}), .inline_batches = {batch}});
+  commit_block(make_block(2, {batch}));
+  EXPECT_TRUE(is_held(batch));
+}
+
 TEST_F(FetchingTest, PinLimitAppliesOnlyToUncertifiedBlocksAndIgnoresAbandonedFetches) {
   const BatchReference huge{{}, 2 * network.chain.get_genesis().max_uncommitted_bytes};
   driver.deliver_message(FetchPayload{Block{BlockContent{.height = {1}, .batches = {huge}}}});

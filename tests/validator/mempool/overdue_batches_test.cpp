@@ -53,6 +53,14 @@ TEST_F(OverdueBatchesTest, WaitOfAFewSlowRoundsIsNotReported) {
   EXPECT_EQ(take_sent<OverdueReport>().size(), 1U);
 }
 
+TEST_F(OverdueBatchesTest, EverChangingListIsSentAboutOnceASecond) {
+  for (int count = 0; count < 100; ++count) {
+    receive_batch(make_batch(1));
+    driver.advance_time(kReviewPeriod);
+  }
+  EXPECT_NEAR(take_sent<OverdueReport>().size(), 8, 1);
+}
+
 TEST_F(OverdueBatchesTest, FetchesAndConfirmsOnlyWhatMoreThanFValidatorsReport) {
   const Batch batch = make_batch(1);
   receive_reports({1, 2}, {batch, batch});

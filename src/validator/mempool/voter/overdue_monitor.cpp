@@ -5,10 +5,16 @@
 namespace furrow::mempool {
 namespace {
 
+bool lists_batch(const OverdueReport& report, const Hash& digest) {
+  return std::ranges::binary_search(report.batches, digest, {}, &BatchReference::digest);
+}
+
 void sort_report(OverdueReport& report) {
   std::ranges::sort(report.batches, {}, &BatchReference::digest);
   report.batches.erase(std::ranges::unique(report.batches, {}, &BatchReference::digest).begin(), report.batches.end());
   std::ranges::sort(report.held_digests);
+  report.held_digests.erase(std::ranges::unique(report.held_digests).begin(), report.held_digests.end());
+  std::erase_if(report.held_digests, [&](const Hash& digest) { return lists_batch(report, digest); });
 }
 
 }  // namespace
@@ -64,32 +70,35 @@ void OverdueMonitor::advance(const std::function<bool(PeerIndex)>& is_reportable
   if (!has_work || !deadline.consume_period(next_review_time_, kReviewPeriod)) return;
   count_reports(now.monotonic);
   has_new_reports_ = false;
+  request_missing_batches();
   if (now.monotonic >= next_report_time_) send_report(is_reportable, now);
   send_required_batches(now.monotonic);
 }
 
 void OverdueMonitor::count_reports(MonotonicTime now) {
-  // A faulty reporter can declare a wrong size for a real digest.
-  std::map<std::tuple<Hash, std::uint32_t, std::uint32_t>, std::vector<PeerIndex>> reporters_by_reference;
-  for (PeerIndex peer = 0; view_.context.chain.is_validator(peer); ++peer) {
-    for (const auto& [digest, size_bytes, action_count] : reports_[peer].batches) {
-      if (!pool_.is_committed(digest)) reporters_by_reference[{digest, size_bytes, action_count}].push_back(peer);
-    }
+  // A faulty reporter can declare a wrong size for a real digest, so whole references are counted.
+  const auto hash_reference = [this](const BatchReference& reference) { return hasher_(reference.digest); };
+  boost::unordered_flat_map<BatchReference, std::size_t, decltype(hash_reference)> report_counts{0, hash_reference};
+  DigestMap<std::size_t> other_holder_counts{0, hasher_};
+  for (const OverdueReport& report : reports_) {
+    for (const BatchReference& reference : report.batches) ++report_counts[reference];
+    for (const Hash& digest : report.held_digests) ++other_holder_counts[digest];
   }
-  std::map<PeerIndex, BatchRequest> requests;
-  for (const auto& [key, reporters] : reporters_by_reference) {
-    if (reporters.size() <= view_.context.chain.get_max_faulty_count()) continue;
-    const auto& [digest, size_bytes, action_count] = key;
-    update_attested_batch({digest, size_bytes, action_count}, reporters, now);
-    if (pool_.find_batch(digest) != nullptr) continue;
-    std::array<PeerIndex, 2> sources{};
-    std::sample(reporters.begin(), reporters.end(), sources.begin(), sources.size(), generator_);
-    for (const PeerIndex source : sources) {
-      if (view_.links.is_up(source)) requests[source].digests.push_back(digest);
+  const Chain& chain = view_.context.chain;
+  for (const auto& [reference, report_count] : report_counts) {
+    if (report_count <= chain.get_max_faulty_count() || pool_.is_committed(reference.digest)) continue;
+    const auto [position, is_new] = attested_batches_.try_emplace(reference.digest, AttestedBatch{reference, now});
+    if (is_new) {
+      pool_.pin_batch(reference.digest);
+      attested_batch_count_.add();
     }
+    AttestedBatch& attested = position->second;
+    attested.last_time = now;
+    attested.quorum_time =
+        report_count < chain.get_quorum_size() ? std::nullopt : std::optional{attested.quorum_time.value_or(now)};
+    if (report_count + other_holder_counts[reference.digest] >= get_min_overdue_holder_count(chain))
+      attested.is_available = true;
   }
-  for (auto& [peer, request] : requests) view_.context.outbox.send_to_peer(peer, std::move(request));
-
   for (auto position = attested_batches_.begin(); position != attested_batches_.end();) {
     auto& [digest, attested] = *position;
     if (attested.last_time != now) attested.quorum_time.reset();
@@ -99,29 +108,20 @@ void OverdueMonitor::count_reports(MonotonicTime now) {
   }
 }
 
-void OverdueMonitor::update_attested_batch(const BatchReference& reference, const std::vector<PeerIndex>& reporters,
-                                           MonotonicTime now) {
-  const Chain& chain = view_.context.chain;
-  const auto [position, is_new] = attested_batches_.try_emplace(reference.digest, AttestedBatch{reference, now});
-  AttestedBatch& attested = position->second;
-  if (is_new) {
-    pool_.pin_batch(reference.digest);
-    attested_batch_count_.add();
-  }
-  attested.last_time = now;
-  if (reporters.size() < chain.get_quorum_size()) {
-    attested.quorum_time.reset();
-  } else if (!attested.quorum_time) {
-    attested.quorum_time = now;
-  }
-  std::size_t holder_count = 0;
-  for (PeerIndex peer = 0; chain.is_validator(peer); ++peer) {
-    if (std::ranges::binary_search(reporters, peer) ||
-        std::ranges::binary_search(reports_[peer].held_digests, reference.digest)) {
-      ++holder_count;
+// Asks two random reporters for each.
+void OverdueMonitor::request_missing_batches() {
+  std::map<PeerIndex, BatchRequest> requests;
+  for (const auto& [digest, attested] : attested_batches_) {
+    if (pool_.find_batch(digest) != nullptr) continue;
+    std::vector<PeerIndex> reporters;
+    for (const PeerIndex peer : view_.links.get_connected_peers()) {
+      if (lists_batch(reports_[peer], digest)) reporters.push_back(peer);
     }
+    std::ranges::shuffle(reporters, generator_);
+    reporters.resize(std::min<std::size_t>(reporters.size(), 2));
+    for (const PeerIndex peer : reporters) requests[peer].digests.push_back(digest);
   }
-  attested.is_available = attested.is_available || holder_count >= get_min_overdue_holder_count(chain);
+  for (auto& [peer, request] : requests) view_.context.outbox.send_to_peer(peer, std::move(request));
 }
 
 OverdueReport OverdueMonitor::list_overdue_batches(const std::function<bool(PeerIndex)>& is_reportable,
@@ -139,10 +139,7 @@ OverdueReport OverdueMonitor::list_overdue_batches(const std::function<bool(Peer
       if (candidate.is_waiting(listed_digests, now.unix_ms)) queue.push_back(*pool_.find_reference(candidate.digest));
     }
   }
-  // One omitted batch is enough to refuse a block, and each one costs every peer a lookup in every review.
-  BlockSpace limit = get_report_limit();
-  limit.item_count /= 8;
-  truncate_to_fair_shares(queues, limit);
+  truncate_to_fair_shares(queues, get_report_limit());
   OverdueReport report;
   for (const auto& queue : queues) report.batches.insert(report.batches.end(), queue.begin(), queue.end());
   sort_report(report);
@@ -155,8 +152,7 @@ void OverdueMonitor::send_report(const std::function<bool(PeerIndex)>& is_report
   if (!report.batches.empty() && report.batches != own_report.batches && !list_changes_.take_tokens(1, now.monotonic))
     report.batches = own_report.batches;
   for (const auto& [digest, attested] : attested_batches_) {
-    if (attested.last_time == now.monotonic && pool_.find_batch(digest) != nullptr &&
-        !std::ranges::binary_search(report.batches, digest, {}, &BatchReference::digest)) {
+    if (attested.last_time == now.monotonic && pool_.find_batch(digest) != nullptr && !lists_batch(report, digest)) {
       report.held_digests.push_back(digest);
     }
   }

@@ -49,8 +49,7 @@ class OverdueMonitor {
   [[nodiscard]] Duration get_grace_period() const;
   [[nodiscard]] Duration get_report_spacing() const;
   void count_reports(MonotonicTime now);
-  void update_attested_batch(const BatchReference& reference, const std::vector<PeerIndex>& reporters,
-                             MonotonicTime now);
+  void request_missing_batches();
   void send_report(const std::function<bool(PeerIndex)>& is_reportable, Instant now);
   [[nodiscard]] OverdueReport list_overdue_batches(const std::function<bool(PeerIndex)>& is_reportable,
                                                    Instant now) const;
@@ -61,6 +60,7 @@ class OverdueMonitor {
   // The latest of each validator, this one included. Both lists of each are sorted and without repetitions.
   std::vector<OverdueReport> reports_;
   std::map<Hash, AttestedBatch> attested_batches_;
+  DigestHasher hasher_{view_.context};
   std::mt19937_64 generator_;
   MonotonicTime next_review_time_;
   MonotonicTime next_report_time_;
