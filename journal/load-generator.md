@@ -1,5 +1,7 @@
 # The load generator
 
+Status: current. [A moving market](#a-moving-market) replaced the static prices of the first section as the default.
+
 All figures are from one 32-core virtual machine that compilers and other clusters shared, with single runs.
 
 ## Keeping the book at its size
@@ -62,3 +64,26 @@ request committed in turn. All 284 fills matched in maker, price and size.
 On four validators at 20,000 orders/s with 2 million resting orders, a 20% drop liquidated all 10,000 leveraged accounts at 4.0
 blocks/s, with p99 789 ms and a longest commit gap of 261 ms. In a second run with 200,000 resting orders, the independent
 checker's reference model reproduced every receipt.
+
+## A moving market
+
+Release 0.2.0 refused 3 to 21% of the daily load once prices wandered, and no benchmark showed it. Constant prices, and sine waves
+of 20 ticks, never leave resting orders beyond the mark price, where the funding scan did its work.
+
+The default is now a random walk with trends, computed from the seed and the start time, so that shards agree without communicating.
+Nine tenths of the book is idle, 100,000 accounts hold leveraged positions, and arrivals are bursty. The report also counts
+refusals on the first attempt, which a resend used to hide.
+
+| Attempt | Result |
+|---|---|
+| Standing orders 11 to 50 ticks from the mid price, as before | The walk moves 20 ticks in a second, so most were filled before their requote. The cancel then blocked the slot's id: at 200,000 orders/s, 24% of the actions were late cancels and 15% were rejected. Rejections are cheap, so this flatters the node. |
+| Quantities of 150 to 249 lots | 40% of the fills left a remainder below the minimum notional, and each liquidation took about 12 fills. |
+| Ten times the distances, and quantities in steps of 150 lots (chosen) | No rejections at 20,000 orders/s and 0.5% at 200,000, with 0.18 to 0.24 fills per order against 0.08 at constant prices. |
+
+A fresh id for each requote would avoid the blocked ids, but a later run could not know which ids are open, so it was not built.
+
+One distortion remains. The generator does not retry a refused cancel, so under overload more orders are left to be filled:
+0.36 fills per committed order at twice the capacity. The committed rate under overload therefore understates the work done.
+
+Two faults of the generator appeared on 100 validators. It chose its number of lanes from `--rate` alone, and fell 305 ms behind during
+a step to five times that rate. And a failed query in the final liquidation check discarded the report of a five-minute run.
