@@ -1,5 +1,7 @@
 # Admission control
 
+Status: superseded by [admission-window](admission-window.md).
+
 All runs: 100 validators on 34 eight-core machines, 2 ms round trips, 250 ms blocks, 2 million resting orders, one order per
 signature, 12 to 15 s, one run each. The executor got faster between the rows, so compare the shapes, not the capacities.
 

@@ -1,5 +1,7 @@
 # When batches are sealed, and how popular validators spread them
 
+Status: superseded by [admission-window](admission-window.md).
+
 All runs: commit 8d7a836, 100 validators on 34 eight-core machines, 2 ms round trips, 1 Gbit/s per machine, 250 ms blocks,
 20,000 orders/s at one per signature, 100,000 resting orders, 6 to 7 s each. The variants ran in turn, three times.
 

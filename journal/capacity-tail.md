@@ -1,5 +1,7 @@
 # The latency tail near capacity
 
+Status: partly superseded by [admission-window](admission-window.md).
+
 All runs: 100 validators on 34 eight-vCPU machines, 3 ms round trips, 250 ms blocks, 2 million resting orders, 8 to 10 s each.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Validators that flood
 
+Status: current.
+
 The simulator passed with 33 liars long before real machines did, because its network has no processor cost. All runs: 100
 validators on 34 eight-core machines, 20,000 orders/s at one per signature, 2 million resting orders, 250 ms blocks, 33 running
 `furrow-liar` with every behaviour. One run each.

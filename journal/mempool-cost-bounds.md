@@ -1,5 +1,7 @@
 # Bounding what faulty validators cost the mempool
 
+Status: current.
+
 ## Problem
 
 Reproductions against a11e3c2 showed costs that nothing bounded.

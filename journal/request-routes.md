@@ -1,5 +1,7 @@
 # How requests reach a block between responsive rounds
 
+Status: partly superseded by [admission-window](admission-window.md) and [overdue-batches](overdue-batches.md).
+
 ## Problem
 
 A round takes 10 to 15 ms. If 100 validators each broadcast a batch every round, each would receive up to 10,000 messages a second, and

@@ -1,5 +1,7 @@
 # Dividing signature checks between validators
 
+Status: current.
+
 ## Problem
 
 At one order per signature, the batch checkers took 3.7 µs per order, as much as the executor, even with the vector kernel.

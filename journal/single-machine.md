@@ -1,5 +1,7 @@
 # 100 validators on one machine, one order per signature
 
+Status: partly superseded by [admission-window](admission-window.md).
+
 ## Problem
 
 The target is a p99 of at most 850 ms with all 100 validators on 32 cores.

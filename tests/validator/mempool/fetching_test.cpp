@@ -155,6 +155,13 @@ TEST_F(FetchingTest, BatchThatCommitsAgainIsKeptForSlowerPeers) {
   EXPECT_TRUE(is_held(batch));
 }
 
+TEST_F(FetchingTest, WaitsLongerForTheAuthorWhileRoundsAreSlow) {
+  driver.deliver_message(ProposalScheduled{.round_time = 200ms});
+  driver.deliver_message(FetchPayload{make_block(1, {make_batch(2)})});
+  EXPECT_TRUE(collect_requested_digests(100ms).empty());
+  EXPECT_EQ(collect_requested_digests(50ms).size(), 1U);
+}
+
 TEST_F(FetchingTest, PinLimitAppliesOnlyToUncertifiedBlocksAndIgnoresAbandonedFetches) {
   const BatchReference huge{{}, 2 * network.chain.get_genesis().max_uncommitted_bytes};
   driver.deliver_message(FetchPayload{Block{BlockContent{.height = {1}, .batches = {huge}}}});

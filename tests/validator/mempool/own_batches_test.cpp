@@ -114,6 +114,14 @@ TEST_F(SealSpacingTest, FollowsRoundsThatProcessorsOrDistanceLengthen) {
   EXPECT_NEAR(count_batches(), 20, 1);
 }
 
+TEST_F(SealSpacingTest, LargeBatchDoesNotWaitForASlowRound) {
+  driver.deliver_message(ProposalScheduled{.round_time = 200ms});
+  ASSERT_FALSE(submit_request());
+  EXPECT_EQ(count_batches_after(1ms), 1U);
+  for (int count = 0; count < 7; ++count) ASSERT_FALSE(submit_request(10'000));
+  EXPECT_EQ(count_batches_after(10ms), 1U);
+}
+
 TEST_F(SealSpacingTest, BacklogMakesBatchesLargerInsteadOfMoreNumerous) { EXPECT_LT(count_batches(false), 55U); }
 
 }  // namespace

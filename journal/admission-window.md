@@ -1,0 +1,59 @@
+# One admission window from the commit rate
+
+Status: current.
+
+## Problem
+
+Six signals decided overload, with 142 constants, and one of them never fired at the default block rate. At 110% of the capacity, admitted orders took 1.1 s. A validator
+that lagged refused all its clients.
+
+## The design, and what each part answers
+
+The window is the peak commit rate times a target delay. Each further rule answers one failure. Unless stated, the figures are single simulator runs of 4 to 13 validators.
+
+| Without the rule | Rule |
+|---|---|
+| On paper: a window that grows from a small start refuses a step, because the commit rate of an idle chain is no capacity. | Fully open until an own request is late, and then narrowing from four target delays to one. |
+| On paper: faulty leaders and slow machines look alike, and one needs a large window where the other needs a small one. | Four target delays up to the usual load. |
+| Ten times a signature capacity of 2,000/s: blocks that were checked during a stall committed at once, the window grew sixfold, and p50 returned to 6.5 s. | The rate is measured over the age of the oldest request. p50 stayed between 1.1 and 2.1 s. |
+| The same: 11,000 orders were admitted before the first was late, and took 5.8 s. | An overdue inline request narrows the window early: 4,600 orders and 2.7 s. A resent duplicate also becomes overdue, so it counts only if nothing else commits. |
+| Twice the execution capacity: the route kept returning to inline, whose fallback sends requests twice. 87% of the capacity at a p99 of 552 ms. | Broadcast while overloaded: 95% at 467 ms. |
+| 110%: a validator that refused nothing for a moment reopened its window. p99 580 to 660 ms. | A late request counts for one more target delay: 430 ms. |
+| Three times the links' capacity: batches queue where no peer sees them. With twice an author's share, p99 was 2.4 s. | Each author keeps its unlisted bytes within its share: 1.1 s. The margin applies only until refusals last; without it, 100 real validators refused 0.06% under censors, probably for this reason. |
+| 100 real validators, from idle to 200,000/s: 19,000 orders refused in the first half second. The measured rate cannot exceed what the proposals carry. | Two full inline batches end the inline route. |
+
+## Wrong guesses
+
+- **Small blocks.** I limited a block to a sixth of the window, to keep a reserve of checked batches. On real machines over half of the window then waited unlisted, and 200,000/s committed
+  75% in a run that also suffered from [overdue reports](overdue-batches.md). With a quarter, and earlier seals of large batches, the simulator went from 94 and 95% of the capacity to 97 and 98%,
+  and p99 from 430 and 440 ms to 340 and 380. An eighth to a thirteenth gained nothing.
+- **The round trip is distance.** Queueing inflates it, and the target delay and the window's minimum followed it. This is the likely reason that 100 validators on one machine
+  admitted up to 50,000 orders that never committed. It now rises slowly during congestion.
+- **The simulator's costs.** A component paid for its whole inbox before it handled the first message, which exaggerated every queue.
+
+## Lagging validators
+
+Forwarding to a current peer, as followers do, would trust one peer that is faulty a third of the time, and lose the order of requests at each switch. Broadcasting needs no peer's goodwill. What
+kept a lagging validator from it was that it learned of commits from its own execution, so its quota never emptied. It now learns of them from the proposals' certificates. On 100 real validators, p99 was
+127 ms for the clients of rejoining validators against 120 and 121 for the others.
+
+## Results in the simulator
+
+After 3 s of each overload; the first seconds hold what the open window admitted.
+
+| Limit | Offered | Committed, of a resource that is never idle | p50 / p99, ms |
+|---|---|---|---|
+| Execution | 110% | 97% | 271 / 338 |
+| Execution | 200% | 98% | 286 / 381 |
+| Disks, below the usual load | 300% | 99% | 870 / 1,111 |
+| Links, near the usual load | 300% | 98% | 860 / 942 |
+| Signatures, 2,000/s before sharing | 1,000% | 127% | 1,449 / 1,929 |
+
+The previous design, at 200% of an execution capacity of 100,000/s, had 739 / 1,184 ms in its third second.
+
+## What fails without each mechanism
+
+Each was disabled in turn. One failing test is named.
+
+| Mechanism | Test |
+|---|---|

@@ -1,0 +1,49 @@
+# Refusing blocks that omit overdue batches
+
+Status: current.
+
+## Problem
+
+Omission did not demote a leader, so 33 leaders that omitted orders and stretched their terms delayed orders by up to 8.7 s, for as long as they liked.
+A voter cannot simply refuse a block that lacks a batch which it holds: a faulty author could give the batch to everyone but an honest leader.
+
+## Options
+
+| Design | Verdict |
+|---|---|
+| Each validator reports each overdue batch once. Leaders list those with f + 1 reports first. Voters require those with a quorum of reports, unless the block has 128 KiB of reported batches. | A prototype passed 1,497 seeds. Rejected on paper: faulty reporters can attest batches at the leader only, and so fill its block with what voters do not count; the leader's quota can drop a required batch; and a censor complies with 128 KiB. |
+| A report is a bounded list that replaces the previous one. | Kept. An attested batch is in over a third of the lists, so all of them fit three lists' worth of space, and the voters' rule needs no exception for full blocks. |
+| The leader lists a batch as soon as it is attested. | Rejected on paper: it may have one honest holder, and every voter would fetch it within the round. Validators fetch it first and confirm that. |
+| Lists of 16 batches, to save work. | Rejected on paper: distant validators would choose disjoint lists, and with an agreed order faulty authors could fill them. |
+
+## Measurements
+
+100 validators, 20,000 orders/s, 33 that omit orders and stretch their terms, one run each, before the reports were slowed as described below:
+
+| Network | p50 / p99 | Refused |
+|---|---|---|
+| 3 ms round trips | 176 / 672 ms | 0.06% |
+| Four sites, 70 to 215 ms | 1,677 / 4,270 ms; the aim is 3,500 | 0.05% |
+
+In the simulator with 16 validators, afterwards, p99 is 706 ms on a local network, 2,120 ms if the censors also inflate the round trip, and 2,428 ms on four sites.
+
+## The wrong guess
+
+I bounded each report's size and took that for a bound on the cost. Under overload the lists change all the time, so each validator sent 20 reports a second to 99 peers.
+That took 0.07 to 0.1 cores per validator on a cluster. With 100 validators on one machine, the mempool and control threads took 11 to 14 of 32 cores and the chain stopped.
+No simulator test showed it, because the simulator gives every component a core of its own. A list now changes about once a second, which only delays detection. Confirmations
+cannot be delayed without bound, because voters rely on them, so the grace period includes their spacing.
+
+## Repeated and late batches
+
+A leader could list committed batches again for free. Refusing the first repetition would let a faulty author frame a restarted leader, so each leader has a small budget.
+
+An author that gave its batch to the voters 20 ms after the leader slowed every round without causing a fetch. Voters now charge the wait to the author of the last batch to
+arrive. That alone left 282 of 361 blocks among ten simulated validators, because the one leader that kept listing such batches never saw the wait. With the leader charging its own
+slow rounds too, 326 remain.
+
+## Left open
+
+- A censor that lists exactly the required batches is not demoted, and is forced to list only about 680 KiB for each change of the lists.
+- Junk in an attested batch is charged to the leader's budget by every validator that did not get the batch from its author. Faulty authors could thus drain an honest leader's budget
+  faster than it assumes. This was not reproduced.
