@@ -51,9 +51,91 @@ After 3 s of each overload; the first seconds hold what the open window admitted
 
 The previous design, at 200% of an execution capacity of 100,000/s, had 739 / 1,184 ms in its third second.
 
+## Misses on real machines
+
+100 validators on 34 eight-core machines, one run each. The aim is 95% of the capacity at a p99 of 500 ms.
+
+| Build | Offered | Committed | p50 / p99 of those, ms |
+|---|---|---|---|
+| The previous design | 600,000/s, ten per signature | 578,000/s | p99 1,600 |
+| First attempt | 1,100,000/s, ten per signature, moving prices | 361,000/s | 665 / 922 |
+| Second: no inline route and less tolerance under overload | 600,000/s; 1,200,000/s, constant prices | 482,000/s; 401,000/s | 509 / 725; 565 / 766 |
+
+In the first attempt 3.5 MB of a 5 MB window were unlisted, at 12 blocks/s, and the executor was 61% busy. Small blocks hardly use the executor's workers, and a round cannot be
+shorter than the checks and the execution of its block allow, so a short delay costs throughput. The third attempt is the larger block and the slower reports. `mempool.target_queue_delay_ms` sets the trade-off.
+
+With 100 validators on one 32-core machine without AVX-512, offered 20,000 orders/s, the second attempt collapsed: 1,030 orders/s with the AVX2 kernel, and 100 to 200 with libsodium. The
+mempool and network threads took 14 to 20 cores.
+
 ## What fails without each mechanism
 
 Each was disabled in turn. One failing test is named.
 
 | Mechanism | Test |
 |---|---|
+| The window | `AuthorWhoseBatchesAreNotListedKeepsToItsShare` |
+| Open until late | `ReservesRemainWhenOtherAuthorsOverfillTheWindow` |
+| Gradual narrowing | `RefusesNothingInABriefStallAtAHighLoad` |
+| Tolerance at the usual load | `RefusesNothingWhileLeadersOmitTheUsualLoadForThreeTargetDelays` |
+| Less tolerance once refusals last | `LastingOverloadWellAboveTheUsualLoadGetsTheTargetDelay` |
+| Peak kept while idle | `RefusesNothingWhileLeadersOmitTheUsualLoadForThreeTargetDelays` |
+| Decay of the peak | `KeepsTheTargetDelayAsTheCapacityFallsAndThenReopens` |
+| Max-min fairness | `WindowCountsOtherAuthorsOnlyUpToThisValidatorsOwnBytes` |
+| An author's share | `AuthorWhoseBatchesAreNotListedKeepsToItsShare` |
+| Rate over the oldest age | `TenTimesWhatTheSignatureChecksAllow` |
+| Memory of a late request | `StaysNarrowWhileRequestsAreLateAgainAndAgain` |
+| Early narrowing | `OverdueRequestNarrowsTheWindowAndLastingCongestionEndsTheRoute` |
+| Minimum for long rounds | `WideAreaNetworkAdmitsTheUsualLoadBeforeAnyCommitRateIsKnown` |
+| Damped round trip | `RoundTripThatTheOverloadInflatesDoesNotWidenIt` |
+| Block limit | `BacklogDrainsInBlocksOfARoundsWork` |
+| Empty blocks in a stall | `BacklogDoesNotLengthenTheProposal` |
+| Priority reserves | `ReservesRemainWhenOtherAuthorsOverfillTheWindow` |
+| Own quota | `ShedsOrdersThenCancelsThenOraclePricesAndStaysWithinTheQuota` |
+| Waiting for a certificate | `AcceptsWaitingSubmissionsInOrderWithTheNextCertificate` |
+| Waiting after a pause | `AfterAPauseSubmissionsBrieflyWaitForTheLinks` |
+| Commits from certificates | `SyncingValidatorFreesItsQuotaByTheCommitsThatCertificatesShow` |
+| Broadcast while behind | `BroadcastsPromptlyWhileItDoesNotSeeTheContentsOfBlocks` |
+| Broadcast while overloaded | `OverdueRequestNarrowsTheWindowAndLastingCongestionEndsTheRoute` |
+| Broadcast for shared checks | `ClaimTravelsWithAnOwnBatch` |
+| Broadcast by rate | `RouteFollowsTheLoadOfTheNetwork` |
+| Broadcast after full proposals | `BroadcastsAfterTwoFullInlineBatchesInARow` |
+| Broadcast behind an overdue batch | `StaysOnTheBroadcastRouteWhileABatchIsOverdue` |
+| Relays | `HeavyIngressGoesThroughRelaysThatCoverEveryPeerOnce` |
+| Fallback to broadcast | `ReportsAndThenBroadcastsWhatLeadersLeaveOut` |
+| Seal at the leader's limit | `BroadcastsAtOnceWhatWouldOverflowTheLeadersQueue` |
+| Seal just in time | `SealsOnceMoreJustInTimeForTheProposal` |
+| Seal spacing by authors | `FollowsTheNumberOfValidatorsThatBroadcast` |
+| Seal spacing by rounds | `FollowsRoundsThatProcessorsOrDistanceLengthen` |
+| Seal spacing by backlog | `BacklogMakesBatchesLargerInsteadOfMoreNumerous` |
+| Early seal of large batches | `LargeBatchDoesNotWaitForASlowRound` |
+| Send at the start of a round | `SendsAsSoonAsARoundStartsAndEverythingToASuccessorInTheSameTerm` |
+| Notice to the view timer | `ReportsAndThenBroadcastsWhatLeadersLeaveOut` |
+| Offers | `OffersDigestsUntilListedOrExpiredAndSendsOnlyWhatIsRequested` |
+| Suspension of relays | `SendsDirectlyAfterARelayedBatchWasNotListed` |
+| Optimistic listing | `ForkBelowTheCommittedHeightDoesNotCountAsCommitted` |
+| Vote delay budget | `ListsAFewBytesWithoutHintsUnlessTheirAuthorHasDelayedVotes` |
+| Leader's charge for a slow round | `OneFaultyAuthorDoesNotLowerTheBlockRate` |
+| Deferral | `DefersAnAuthorWhoseBatchesKeepNeedingAFetch` |
+| Fewer holders when overdue | `OverdueBatchIsNotBlockedByOneValidatorThatMissedIt` |
+| Wait for a predecessor | `KeepsAnAuthorsOrder` |
+| Early empty block | `IdleLeaderAnswersEarlyIfMoreThanFAuthorsWait` |
+| One batch always fits | `TenTimesWhatTheSignatureChecksAllow` |
+| Listing attested batches | `FetchesAndConfirmsOnlyWhatMoreThanFValidatorsReport` |
+| Required batches | `RequiresABatchOnlyAfterAQuorumHasReportedItForTheGracePeriod` |
+| Report size limit | `IgnoresAReportThatCouldOverfillTheBlock` |
+| Later reports in slow rounds | `WaitOfAFewSlowRoundsIsNotReported` |
+| Report rate limit | `EverChangingListIsSentAboutOnceASecond` |
+| Repetition budget | `LeaderThatKeepsListingCommittedBatchesNeedsACertificateForThem` |
+| Leader budget | `LeaderThatFillsItsBlocksWithUselessBatchesNeedsACertificateForThem` |
+| Fetch fan-out | `CertifiedBlockArrivesInAFewRoundTripsFromTheHonestSigners` |
+| Later fetches in slow rounds | `WaitsLongerForTheAuthorWhileRoundsAreSlow` |
+| Unexecuted budget | `RequestsThatDoNotExecuteAreLimitedToASustainedRate` |
+| Early work budget | `BatchesThatAreNeverListedStopBeingWritten` |
+| Inline budget | `LeaderIgnoresOnlyTheSenderOfInvalidRequests` |
+| Serving limits | `LimitsTheRelayedBatchesOfOneAuthor` |
+| Early writes | `BatchesThatAreNeverListedStopBeingWritten` |
+| Sharing on saturation | `SharesChecksAtAnyRateOnceTheCheckersSaturateAndLaterRetriesAlone` |
+| Longer wait for claims | `WaitsLongerForClaimsWhileOwnChecksAreSlow` |
+| Longer claim period | `WaitsLongerForClaimsWhileOwnChecksAreSlow` |
+| Shorter wait once listed | `BlockShortensTheWaitForClaims` |
+| Extra checkers | `ChecksMoreBatchesWhilePeersWithholdTheirClaims` |
