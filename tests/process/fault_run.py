@@ -50,6 +50,7 @@ class FaultRun:
         self.localnet = localnet
         self.validators = localnet.validators
         self.random = random.Random(seed)
+        self.checker_job_count = CHECKER_JOB_COUNT
         self.max_faulty_count = (len(self.validators) - 1) // 3
         self.honest = self.validators[: len(self.validators) - liar_count]
         self.liars = self.validators[len(self.honest) :]
@@ -86,7 +87,7 @@ class FaultRun:
     def run_checker(self, step: str, *arguments: object) -> subprocess.CompletedProcess[str]:
         options: list[object] = ["--genesis", self.localnet.genesis_file]
         if step != "verdict":
-            options += ["--output-directory", self.summary_directory, "--jobs", CHECKER_JOB_COUNT]
+            options += ["--output-directory", self.summary_directory, "--jobs", self.checker_job_count]
         if step != "disk":
             options += ["--faulty", ",".join(str(self.validators.index(liar)) for liar in self.liars)]
         if step in ("history", "streams", "chain"):

@@ -5,6 +5,7 @@ Validator 0 is killed only by the first and the last fault, so that its memory s
 
 import argparse
 import csv
+import os
 import statistics
 import threading
 import time
@@ -85,6 +86,7 @@ def run_soak() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--max-gap-s", type=float, default=10, help="the longest time between two faults")
     parser.add_argument("--block-interval-ms", type=int, default=250)
+    parser.add_argument("--checker-jobs", type=int, default=len(os.sched_getaffinity(0)), help="worker processes")
     parser.add_argument("--set", action="append", default=[], help="key=value for every node.toml")
     options = parser.parse_args()
     settings = [argument for setting in (*STORAGE_SETTINGS, *options.set) for argument in ("--set", setting)]
@@ -93,6 +95,7 @@ def run_soak() -> None:
     settings += create_follower_key(directory / FOLLOWER_DIRECTORY_NAME)
     with Localnet(directory / "localnet", *settings, **sizes) as localnet:
         run = FaultRun(localnet, options.seed, options.rate, liar_count=options.liars, protected=[0])
+        run.checker_job_count = options.checker_jobs
         run.kill_all_validators()
         stop_event = threading.Event()
         memory_file = directory / "memory.csv"

@@ -156,8 +156,8 @@ void Cluster::expect_convergence() {
   for (Host* host : hosts) {
     expect_progress(fmt::format("host {} catching up", host->get_index()), kCatchUpTimeout, [&] {
       return host->is_running() && host->get_view().reported_height >= height && !host->get_view().refusal &&
-             !host->get_view().sync.is_syncing && !host->get_view().sync.is_syncing &&
-             host->get_view().consensus.is_voting && chain_checker_.check_history(*host, height);
+             !host->get_view().sync.is_syncing && host->get_view().consensus.is_voting &&
+             chain_checker_.check_history(*host, height);
     });
   }
   liveness_checker_.expect_new_order(hosts);
