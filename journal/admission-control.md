@@ -2,6 +2,9 @@
 
 Status: superseded by [admission-window](admission-window.md).
 
+Capacity reports and the other overload signals below are gone. One window on the network's uncommitted bytes remains, and it follows
+the commit rate.
+
 All runs: 100 validators on 34 eight-core machines, 2 ms round trips, 250 ms blocks, 2 million resting orders, one order per
 signature, 12 to 15 s, one run each. The executor got faster between the rows, so compare the shapes, not the capacities.
 
@@ -16,7 +19,7 @@ points and no coordinator.
 |---|---|---|---|---|---|
 | 1. A window per validator on its own unexecuted bytes, starting at its quota and shrunk by measured delay | 980fd00 | 400,000/s | 1,700/s | 10.3 s | Collapse |
 | 2. One window on the network's unexecuted bytes, from the validator's own capacity | 50fc112 | 400,000/s | 162,000/s | 2.2 s | Stable, but slow |
-| 3. One window on the network's uncommitted bytes, from the quorum's capacity | 49cba84 | 450,000/s | 208,000/s | 1.2 s | Kept |
+| 3. One window on the network's uncommitted bytes, from the quorum's capacity | 49cba84 | 450,000/s | 208,000/s | 1.2 s | Chosen then |
 
 **Design 1** waited for three slow blocks before it shrank anything. By then 100 windows of 13 MB had overfilled every pool.
 Each validator dropped different batches (1,200 a second), so none reached a quorum of hints, and they expired while their

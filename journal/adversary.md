@@ -2,9 +2,11 @@
 
 Status: partly superseded by [strict-simulator-checks](strict-simulator-checks.md).
 
+A wait of over 5 s under faulty leaders now counts as a miss, not as a pass.
+
 ## Problem
 
-Commit `a11e3c2` passed 100,000 seeds. Yet 33 colluding validators stopped a real wide-area cluster for as long as they stayed, and
+Release 0.1.0 passed 100,000 seeds. Yet 33 colluding validators stopped a real wide-area cluster for as long as they stayed, and
 small scripts showed a double signature, a 70 s halt, and two ways to demote honest leaders. The simulator could not see these:
 its liveness clock stopped under Byzantine leaders, an empty block counted as progress, liars drew their behaviors independently,
 links and processors were infinitely fast, and nothing checked demotions, allocated memory, or votes against proposals.
@@ -33,7 +35,7 @@ and the scripted tests keep the plain limit.
 
 ## What it finds in the old logic
 
-The first version of the adversary, on the components of `a11e3c2`, failed 115 of the seeds 1 to 2,000 of `--scenario mixed`.
+The first version of the adversary, on the components of release 0.1.0, failed 115 of the seeds 1 to 2,000 of `--scenario mixed`.
 Failures are attributed by the violated check and the strategy in force; only a few traces of each kind were read.
 
 | Fault | Failed seeds | First seeds | Check |

@@ -1,8 +1,12 @@
 # The baseline
 
+Status: superseded by [responsive-rounds](responsive-rounds.md).
+
+These are the first measurements, at a fixed cadence of 250 ms.
+
 Commit c48b03f is the first that meets the end-to-end goals on 100 validators: at 20,000 orders/s with 10 orders per
 signature and 2 million resting orders, at least 99.9% committed, 3.9 blocks/s, a p99 of at most 1.5 s and at most 1 GiB per
-validator. Later optimizations are measured against it.
+validator. The optimizations of release 0.1.0 were measured against it.
 
 ## One machine
 

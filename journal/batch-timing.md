@@ -1,6 +1,9 @@
 # When batches are sealed, and how popular validators spread them
 
-Status: superseded by [admission-window](admission-window.md).
+Status: partly superseded by [request-routes](request-routes.md) and [admission-window](admission-window.md).
+
+At moderate load requests now travel inline, and the two seal settings are gone. The seal just in time remains for long rounds, and so
+do the relays of popular validators.
 
 All runs: commit 8d7a836, 100 validators on 34 eight-core machines, 2 ms round trips, 1 Gbit/s per machine, 250 ms blocks,
 20,000 orders/s at one per signature, 100,000 resting orders, 6 to 7 s each. The variants ran in turn, three times.
@@ -15,7 +18,7 @@ processor time.
 | At an age of 50 ms (`fixed_seal_interval_ms = 50`) | up to 20 | 710, 705, 704 | 851, 843, 841 | 2.7, 2.4, 2.4 |
 | Just in time, twice per block | 8 | 680, 680, 678 | 805, 804, 803 | 1.5, 1.4, 1.4 |
 
-Just in time wins on both counts and is the default. It needs the time of the next proposal. Wall clocks that differ by tens of
+Just in time won on both counts and became the default of release 0.1.0. It needs the time of the next proposal. Wall clocks that differ by tens of
 milliseconds would make batches miss their block at each change of leader, so every validator tracks the schedule on its
 monotonic clock from the proposals that it receives.
 
@@ -39,7 +42,7 @@ the proposal and votes queue behind them in the machines' network stacks. Shorte
 
 ## Relay groups
 
-Commits a36fad2 and dcaaab1 cut those messages, and 1fcb171 removes them again. Ten authors form a group and send their signed batches
+Commits a36fad2 and dcaaab1 cut those messages, and 1fcb171 removed them again. Ten authors form a group and send their signed batches
 to one member, which collects them for a few milliseconds and sends one message to each peer. The machines had 3 ms round trips and more
 competition from other tenants than above; 200,000 resting orders, 6 s, one run each.
 

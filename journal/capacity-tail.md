@@ -1,6 +1,9 @@
 # The latency tail near capacity
 
-Status: partly superseded by [admission-window](admission-window.md).
+Status: partly superseded by [admission-window](admission-window.md), [lagging-nodes](lagging-nodes.md) and [block-order](block-order.md).
+
+A slow validator no longer refuses orders as `syncing`, the admission window has other limits, and a block again waits for all its
+checks.
 
 All runs: 100 validators on 34 eight-vCPU machines, 3 ms round trips, 250 ms blocks, 2 million resting orders, 8 to 10 s each.
 
@@ -19,7 +22,7 @@ and become more frequent towards it.
 ## Execution waited for the last check
 
 A block started only when all its batches were checked. With shared checks the last claims come about 100 ms after the proposal,
-which used a fifth of the two intervals of slack. The executor now runs the batches that are ready.
+which used a fifth of the two intervals of slack. The executor was changed to run the batches that were ready.
 
 These two changes were measured together, and with part of the [executor's speed-up](executor-speed.md); one run each. The empty
 blocks show the first change's own effect, and the execution delay that of the other two.
@@ -36,7 +39,7 @@ blocks show the first change's own effect, and the execution delay that of the o
 
 The chain now kept 4 blocks/s, but one or two machines that lost processor time to other tenants executed up to 4 s late. They accepted orders
 until three blocks had been 1 s late, and then refused them as `overloaded`, which tells a client that the whole network is full.
-A validator that finishes a block 150 ms after a quorum has committed it now answers `syncing`, and clients go elsewhere. At most f can be in that state.
+After this change, a validator that finished a block 150 ms after a quorum had committed it answered `syncing`, and clients went elsewhere.
 
 Three alternating runs on fresh chains, with this change alone:
 
@@ -47,7 +50,7 @@ Three alternating runs on fresh chains, with this change alone:
 | 600,000/s, 10 per signature: refused | 5.4%, 5.8%, 8.0% | 0.004%, 0.02%, 0.14% |
 | p99 of the committed orders, ms | 1,474, 1,485, 1,557 | 1,053, 1,022, 996 |
 
-The cost falls on a client that knows one validator only: it is refused where it would have been answered late.
+The cost fell on a client that knew one validator only: it was refused where it would have been answered late.
 
 ## No gain
 
@@ -65,7 +68,7 @@ The wait for validity claims now grows with the local check delay, to stop the f
 ## Overload of a slow network
 
 The admission window had a fixed minimum of 6 MiB. Where checks are slow, that is more work than a request's lifetime, so admitted requests expired in the
-queue and blocks outlasted the view timeout. The minimum is now at most 3 s of work, and the estimate's prior weighs a quarter as much.
+queue and blocks outlasted the view timeout. The minimum became at most 3 s of work, and the estimate's prior weighed a quarter as much.
 
 25 validators on 8 cores with libsodium, which can check about 3,000 orders/s; one run of 35 to 40 s each:
 

@@ -4,7 +4,7 @@ Status: current.
 
 ## Problem
 
-The node's own tests share its code and its authors' assumptions. A second implementation had to check recorded runs of
+The node's own tests share its code and its assumptions. A second implementation had to check recorded runs of
 100 validators on 34 machines: about 11 million actions, histories and disks of gigabytes, and only 64 MiB that could be
 copied to one place. The machines have Python and the base system's libraries, and nothing else.
 
@@ -37,7 +37,7 @@ Three rules are expensive in Python if they are followed literally.
 |---|---|---|
 | A pass visits every account with a fill after each step | A million valuations a second | Only accounts that a drift bound cannot clear are valued, and the others' budget is summed 1,024 at a time. The earlier bound from cost and lots cleared no leveraged account. |
 | The allowance refills from equity | One valuation for each request | A lower bound of the equity decides whenever it refills all or nothing. |
-| Deleveraging takes the last increased position | A search for each fill | An `OrderedDict`. Reversed iteration of a plain `dict` skips all deleted entries each time. |
+| Deleveraging takes the last renewed position | A search for each fill | An `OrderedDict`. Reversed iteration of a plain `dict` skips all deleted entries each time. |
 
 The solvency ledger has no access to passes. It recognizes a step as a run of price events with ascending markets, and requires every
 account to have its maintenance margin before the run and no negative equity after it. Oracle prices are not in the events, so the
@@ -57,7 +57,7 @@ count its earlier fills against `max_open_interest`.
 
 ## What it found
 
-The model was written from docs/exchange.md without reading the C++. It agreed with the node on every event from its first
+The model was written from the specification without reading the C++. It agreed with the node on every event from its first
 run, including liquidation and deleveraging. The only mismatch was the division of the exchange's own events into receipts,
 a rule that had changed while the model was being written.
 
@@ -72,7 +72,7 @@ A second false violation came from starting the `chain` step while the load was 
 the downloaded chain. The step now records its time, and the verdict rejects such input. A height that was heard before the step
 began and is missing from the chain is still a violation.
 
-A second reading of the brief found a promise without a check. Any certificate with a committed header passed as a proof, so a
+One promise had no check. Any certificate with a committed header passed as a proof, so a
 node that committed one block early would have passed. The `disk` step now checks heights and parent links (`commit_rule`).
 
 A soak with 10 validators found one bug in the node. Four were paused, among them a liar. One honest validator kept its link to

@@ -2,6 +2,8 @@
 
 Status: partly superseded by [order-lifetime](order-lifetime.md).
 
+A refused order now fails after its immediate failovers. The failover itself is as described.
+
 Each request had its own 3 s timer. With the first validator paused, 13 orders and a cancel-all moved one by one, the cancel-all
 was sent straight to the new endpoint, and 10 orders rested after it.
 

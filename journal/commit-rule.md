@@ -19,4 +19,4 @@ Two-chain saves one block interval, under faults too. Its cost is slack: a vote 
 has one interval instead of two. At 400,000 orders/s a block takes 180 to 320 ms to execute and hash, which fits two intervals but
 not one. Two-chain's capacity was not measured.
 
-Three-chain stays the default because it is the specified rule. `commit_rule = "two_chain"` in the genesis selects the other.
+Three-chain stays the default because Furrow is specified as chained HotStuff. `commit_rule = "two_chain"` in the genesis selects the other.

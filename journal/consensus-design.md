@@ -1,6 +1,9 @@
 # Consensus: decisions beyond the textbook rules
 
-Status: partly superseded by [view-change](view-change.md).
+Status: partly superseded by [view-change](view-change.md) and [short-hops](short-hops.md).
+
+A leader now reserves its whole term, gets the opening certificates only if its proposal is late, and times out at once if it is far
+behind.
 
 | Problem | Options | Choice |
 |---|---|---|

@@ -2,10 +2,12 @@
 
 Status: partly superseded by [batch-verification](batch-verification.md).
 
+Requests now follow the cofactored rule and are verified in batches. The kernel and the cache below still do all individual checks.
+
 ## Problem
 
 libsodium takes 50 to 76 µs per signature, so 400,000 signatures per second need 20 to 30 cores per validator. The budget
-is 1.3 cores, or 3.25 µs. The verdict must equal libsodium's on every input, which excludes randomized batch verification.
+is 1.3 cores, or 3.25 µs. The verdict had to equal libsodium's on every input, which excluded randomized batch verification.
 With 1 million keys and Zipf exponent 1.1, about 18% of the checks use a key outside the most frequent 11,000, so the
 uncached path matters as much as the cached one.
 
@@ -102,5 +104,5 @@ The AVX2 kernel replaces only the field arithmetic, with four lanes of ten limbs
 are the same sources compiled a second time. On Zipf keys it takes 9.4 to 10.2 µs, against 2.2 with IFMA and 57 with libsodium. A
 field multiplication needs 100 limb products for four lanes, where IFMA needs 50 instructions for eight, which explains the factor of four.
 
-Batch verification was not built. It needs the cofactored equation, which accepts signatures that the released rule rejects, and
-the profile on 100 machines shows the executor as the first limit.
+Batch verification was left until [later](batch-verification.md). It needs the cofactored equation, which accepts signatures that the
+released rule rejected, and the profile on 100 machines showed the executor as the first limit.

@@ -2,6 +2,8 @@
 
 Status: partly superseded by [stepped-marks](stepped-marks.md).
 
+Positions are no longer ranked. The containers of accounts and orders, and their prefetching, remain.
+
 ## Problem
 
 The target is about 1 µs per action with 1 million accounts and 2 million resting orders, in under 400 MiB. Every byte of

@@ -1,6 +1,8 @@
 # The executor's time per action, and the snapshot restore
 
-Status: current.
+Status: partly superseded by [parallel-execution](parallel-execution.md) and [stepped-marks](stepped-marks.md).
+
+Decoding and receipt encoding now run on other threads at high rates, and the ring before the expiry queue is gone.
 
 ## Problem
 

@@ -2,6 +2,8 @@
 
 Status: partly superseded by [lagging-nodes](lagging-nodes.md).
 
+A follower now gets its clients' receipts from an upstream, so they no longer wait for its own execution. Forwarding is as described.
+
 **Problem.** A follower has no mempool, but must give the same answers as a validator: `refused` only for a request that
 never executes, and an account's requests in order. Its upstream can fail at any point, and must not have to trust it.
 

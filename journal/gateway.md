@@ -2,6 +2,8 @@
 
 Status: partly superseded by [client-fairness](client-fairness.md), [history-index](history-index.md) and [lagging-nodes](lagging-nodes.md).
 
+The I/O thread is now shared by fair queueing, an index finds expired requests, and a node that is behind reports its peers' receipts.
+
 ## Structure
 
 One I/O thread owns every connection, tracked request and subscription, so none of them needs a lock and the path from a
@@ -16,7 +18,7 @@ request is looked up again, and becomes `unknown` if the history has a gap.
 ## Four gaps that measuring found
 
 The first version passed its tests. `bench/gateway/run-measurements` compared it (75c8866) with b82ca14, alternating, three
-runs each, on an idle 32-core machine; docs/performance-api.md has the setup. Other parts of the node also changed between
+runs each, on an idle 32-core machine; [api-baseline.md](api-baseline.md) has the setup. Other parts of the node also changed between
 those commits (idle p99 went from 785 to 777 ms), and the fixes were not run separately. Each row is the figure that
 its fix mainly affects.
 
@@ -57,7 +59,7 @@ signatures inline, and only after a millisecond without submissions, so that a h
 - A cursor is a height, not an event number. A frame holds a whole block, so every validator agrees on it without an index.
 - Book streams carry changes, not new totals, because only changes can be derived from stored results after a resume.
 
-## Not solved
+## Not solved in release 0.1.0
 
 - 10,000 live connections at one validator still add about 40 ms to the order p99. A block's stream frames are written in
   one run of about 65 ms (0.27 of a core at four blocks per second). Yielding between groups of frames should remove that.

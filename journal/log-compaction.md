@@ -2,6 +2,8 @@
 
 Status: partly superseded by [disk-writes](disk-writes.md).
 
+Compaction remains. An archive now also holds the results, in columns and in runs of 64 blocks, so the sizes below are outdated.
+
 ## Problem
 
 A round logs two certificates of 4.5 kB, one in the safety record and one in the commit record. Each batch adds about 145 bytes of

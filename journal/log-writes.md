@@ -2,6 +2,9 @@
 
 Status: partly superseded by [disk-writes](disk-writes.md).
 
+Below 16 MiB/s the log now overwrites spare files, as the last section explains. Most spares are recycled segments, which that section
+rejected.
+
 ## Problem
 
 Every vote waits for an fsync of the block's batches. Two set-ups strain the disk in different ways: 100 validators on one disk at
@@ -38,7 +41,7 @@ evicted everything but the last 16 MiB (`POSIX_FADV_DONTNEED`), so that pages ar
 The 100-writer figures also improved between the series, with no eviction, so part of the gain is a quieter disk. The gain of
 eviction alone was not isolated.
 
-## Choice
+## The choice for 250 ms blocks
 
 Buffered appends with early write-back and eviction. They are within 2 ms of the best method and write each byte once.
 Pre-zeroing would double 150 MB/s of batches to more than the disk sustains. `O_DIRECT` would save 2% of a core at 50 MB/s, but needs

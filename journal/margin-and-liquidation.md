@@ -1,8 +1,9 @@
 # Constant-time margin checks and bounded liquidation
 
-Status: partly superseded by [stepped-marks](stepped-marks.md).
+Status: partly superseded by [solvent-exchange](solvent-exchange.md) and [stepped-marks](stepped-marks.md).
 
-[solvent-exchange.md](solvent-exchange.md) later replaced the cyclic scan, the match budget and the decision against a price band.
+The cyclic scan and the match budget are gone, and there is a price band. The drift-bounded cache, the 128-bit balances and the lazy
+cancel-all remain.
 
 ## Problem
 

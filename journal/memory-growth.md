@@ -1,5 +1,7 @@
 # Memory growth in a soak
 
+Status: current.
+
 ## Problem
 
 In a one-hour soak at 1,000 orders/s and 4 blocks/s, a validator that was never restarted grew from 53 to 62 MiB over the last

@@ -4,9 +4,9 @@ Status: current.
 
 ## Problem
 
-Reproductions against a11e3c2 showed costs that nothing bounded.
+Reproductions against release 0.1.0 showed costs that nothing bounded.
 
-| Behaviour | Effect |
+| Behavior | Effect |
 |---|---|
 | A leader gives its last block's 512 batches to 34 honest validators | 33 honest leaders demoted; 14.5 s between order commits |
 | A leader lists 4,096 batches that do not exist | Fetch requests filled the control lane for 70 s |

@@ -1,5 +1,7 @@
 # Why the metrics do not use prometheus-cpp
 
+Status: current.
+
 ## Problem
 
 `src/base/common/metrics.*` has about 140 lines, of which about 35 write Prometheus's text format. Debian packages prometheus-cpp 1.0.1,

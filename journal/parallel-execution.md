@@ -2,6 +2,8 @@
 
 Status: partly superseded by [execution-capacity](execution-capacity.md).
 
+The design remains. The threshold is now 150,000 actions/s, and the figures below are from a workload with constant prices.
+
 ## Problem
 
 One thread decoded, looked up, executed, indexed and encoded every request, in 1.4 µs per action at one action per request and
@@ -63,11 +65,11 @@ Under a load of 55 on 32 cores, the pipeline was slower than one thread: 1872 ag
 the threads need 20 to 40% more CPU time in total. A block therefore uses them only from 400,000 actions/s, or in a backlog. That
 threshold and the minimum of 4,096 actions are estimates, which no cluster run has tuned.
 
-## One thread against a11e3c2
+## One thread against release 0.1.0
 
 The new rules and block order may cost 15% more per action. On the idle machine, alternating, in ns:
 
-| Actions per block, per request | a11e3c2 | Now | Medians |
+| Actions per block, per request | Release 0.1.0 | Now | Medians |
 |---|---|---|---|
 | 500, 1 | 1882, 1659, 1784 | 1904, 1940, 2066 | +9% |
 | 5,000, 1 | 1423, 1308, 1371 | 1401, 1436, 1502 | +5% |
@@ -80,7 +82,7 @@ Before the funding samples were prefetched, the first row was 2152, 2019, 2432 a
 Chunks that arrive together, the indexes and the hash are tasks of the same runner. The books were the longest index, so three tasks share
 them. Elapsed ms on the idle machine:
 
-| Resting orders | a11e3c2 | 1 thread | 4 threads |
+| Resting orders | Release 0.1.0 | 1 thread | 4 threads |
 |---|---|---|---|
 | 2 million | 1510, 1154, 1150 | 1517, 1245, 1160 | 1221, 845, 812 |
 | 20 million | | | 6740, 5266, 5341 |

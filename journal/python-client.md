@@ -2,6 +2,8 @@
 
 Status: partly superseded by [client-failover](client-failover.md) and [order-lifetime](order-lifetime.md).
 
+An order now expires after 3 s, and also fails on a temporary refusal.
+
 ## What a request can end as
 
 The first design had a `refused` outcome, raised once `f + 1` validators had refused with a permanent code. It is unsound.

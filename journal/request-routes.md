@@ -2,6 +2,9 @@
 
 Status: partly superseded by [admission-window](admission-window.md) and [overdue-batches](overdue-batches.md).
 
+Both routes remain, but the choice between them now follows the uplink setting and the overload state. Voters do refuse blocks that
+omit overdue batches.
+
 ## Problem
 
 A round takes 10 to 15 ms. If 100 validators each broadcast a batch every round, each would receive up to 10,000 messages a second, and
@@ -51,7 +54,7 @@ Runs on 100 real validators showed three. The corrections were made together, so
 Terms are four blocks and every leader gets the waiting requests, so censorship ends with the run of faulty leaders. With 33 leaders that list only junk, at 300 orders/s
 for 10 s, p50 was 63 ms and p99 294 ms. If they also use their whole view timeout, the calculated p99 is about 1.9 s.
 
-Refusing votes for blocks that omit overdue batches would let censors be demoted. It was not built: with exactly 67 honest validators, one honest voter that
+Refusing votes for blocks that omit overdue batches would let censors be demoted. It was left until [later](overdue-batches.md): with exactly 67 honest validators, one honest voter that
 judges differently from an honest leader ends that leader's term.
 
 ## Fewer bytes

@@ -1,16 +1,18 @@
 # Responsive rounds
 
-Status: partly superseded by [hand-over](hand-over.md).
+Status: partly superseded by [hand-over](hand-over.md) and [short-hops](short-hops.md).
+
+Responsive rounds remain. A slow leader now hands its term over instead of demoting itself, and the figures below are of release 0.2.0.
 
 All runs had 100 validators on 34 eight-core machines, 2 million resting orders and 20,000 orders/s. Pairs are p50 / p99 in ms.
 
-## Against a11e3c2
+## Against release 0.1.0
 
 Alternating runs of 10 s at a steady rate, each on a new chain:
 
 | | Run 1 | Run 2 | Run 3 | Pending p99 |
 |---|---|---|---|---|
-| a11e3c2 | 689 / 816 | 688 / 814 | 691 / 818 | 311 to 322 |
+| Release 0.1.0 | 689 / 816 | 688 / 814 | 691 / 818 | 311 to 322 |
 | Responsive rounds | 65 / 130 | 71 / 147 | 69 / 119 | 59 to 87 |
 
 ## The steps
@@ -20,7 +22,7 @@ These are single runs on different hosts, not alternating ones, so only the larg
 | Build | Result | What the traces showed |
 |---|---|---|
 | Responsive rounds with inline requests | 115 / 619 | A round took 19 ms, of which two serial fsyncs took 6.9. A leader that had fallen back to direct sends took 50 to 270 ms a round. |
-| The same with terms of 16 blocks | 123 / 559 | The tail is slow leaders, not hand-overs. Not kept. |
+| The same with terms of 16 blocks | 123 / 559 | The tail is slow leaders, not changes of leader. Not kept. |
 | One fsync per block; always relay; a slow leader demotes itself | 71 / 139 | An fsync took 3.7 to 4.5 ms. |
 | The same with CUBIC in place of BBR | 65 / 107 | Most of the difference was a faster fsync in that run. |
 | Pre-zeroed log segments | 65 / 130 to 71 / 147 | An fsync takes 1.6 ms. |
@@ -53,7 +55,7 @@ commits, whose cause was not traced. The runs with overloaded machines and with 
 ## Capacity
 
 With three validators per machine, 600,000 and 700,000 orders/s at ten per signature committed about 508,000/s and 455,000/s on
-intermediate builds, from one load machine. a11e3c2 held 600,000/s. The new rules cost 5 to 12% more per action in such requests, which does not explain all of
+intermediate builds, from one load machine. Release 0.1.0 held 600,000/s. The new rules cost 5 to 12% more per action in such requests, which does not explain all of
 it. The cause has not been found.
 
 ## Colluding validators on four sites

@@ -2,6 +2,8 @@
 
 Status: partly superseded by [second-rules-upgrade](second-rules-upgrade.md).
 
+The switch and the conversion remain. The old rules now run on the current containers instead of an index of their own.
+
 ## The problem
 
 The solvent trading rules change results and the state layout, and release 0.1.0 has no version in its blocks. Its chains had

@@ -44,8 +44,8 @@ the local queue's length was added later; see [capacity-tail.md](capacity-tail.m
 
 ## Choice
 
-On above 60,000 requests/s. Below that the checks are a small share of the processor, and waiting for claims delays `pending`
-results by up to 100 ms.
+Sharing starts when a validator's own checkers saturate, or above 160,000 requests/s. At low rates the checks are a small share of the
+processor, and waiting for claims delays `pending` results by up to 100 ms.
 
-A fixed rate never helped a processor without the vector kernel, and with responsive rounds the wait for claims delays commits too. Sharing now starts
-when a validator's own checkers saturate, or above 160,000 requests/s. [admission-control.md](admission-control.md) has the runs.
+The first choice was a fixed threshold of 60,000 requests/s. It never helped a processor without the vector kernel, and with responsive
+rounds the wait for claims delays commits too. [admission-control.md](admission-control.md) has the runs.

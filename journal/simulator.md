@@ -1,6 +1,8 @@
 # The simulator
 
-Status: partly superseded by [adversary](adversary.md).
+Status: partly superseded by [adversary](adversary.md) and [strict-simulator-checks](strict-simulator-checks.md).
+
+The simulator's design remains. Its liveness checks, and the view timer that the findings below repaired, were replaced.
 
 ## Problem
 
@@ -89,3 +91,13 @@ Seeds 1 to 100,008 at `3f70160` had six failures, none of safety. All six are in
 | 68072 | A validator declared a stall after 530 ms and refused orders. Longer timers at its peers probably delayed the view change. | A stall needs at least 1 s. |
 | 17170 | A validator missed a TC, and declared a stall before it repeated its timeout. | The first repeat comes after half a view timeout. |
 | 96614, 57881 | The simulator began the stable phase while links between honest validators were still down or half-open. | It waits for them. |
+
+## The campaign before release 0.2.0
+
+| Run | Seeds | Missed | Failed |
+|---|---|---|---|
+| `--first-seed 1` | 999 | 0 | 0 |
+| `--first-seed 1001` | 498 | 2 | 0 |
+| `--validators 7 --first-seed 300001` | 2,500 | 2 | 0 |
+| `--scenario behavior_pairs` | 666 | 1 | 0 |
+| `--scenario wide_area --validators 16` | 6 | | 1, in which four faulty leaders in a row exceed 5 s |

@@ -1,10 +1,13 @@
 # 100 validators on one machine, one order per signature
 
-Status: partly superseded by [admission-window](admission-window.md).
+Status: partly superseded by [responsive-rounds](responsive-rounds.md) and [admission-window](admission-window.md).
+
+These runs had a fixed cadence of 250 ms. The seal margin and the rate threshold for early checks are no longer settings. `furrow
+localnet` still uses `SCHED_IDLE`.
 
 ## Problem
 
-The target is a p99 of at most 850 ms with all 100 validators on 32 cores.
+The target was a p99 of at most 850 ms with all 100 validators on 32 cores.
 
 ```sh
 furrow bench --validators 100 --rate 20000 --resting-orders 2000000 --duration-s 20
@@ -97,7 +100,7 @@ of 60 s runs on a host without AVX-512 IFMA; the first two rows alternated, and 
 
 In the failed runs, 13% to 25% of the orders were not committed, and the host withheld one to two cores on average.
 
-## Choice
+## The choice in release 0.1.0
 
 The vector kernel checks a batch with its block below 30,000 requests/s, and libsodium always on arrival. On 34 machines that adds about 10 ms to
 `pending`. `furrow localnet` puts the vector kernel's checkers at `SCHED_IDLE` when it has more validators than cores; a lone validator does not, because any

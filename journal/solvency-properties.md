@@ -2,6 +2,9 @@
 
 Status: partly superseded by [stepped-marks](stepped-marks.md).
 
+The search remains. The rules no longer have bankrupt accounts, so it now asserts that no equity is negative, in place of the property
+chosen below.
+
 ## Problem
 
 Release 0.1.0 agreed with two reference models on every event, and a trader could still deposit $100,000 and withdraw

@@ -2,15 +2,18 @@
 
 Status: partly superseded by [stepped-marks](stepped-marks.md).
 
+This is rules version 2. Its bankruptcies, deficits, suspended withdrawals, ranking of counterparties and premium scan are gone, and
+resting orders now have a minimum notional. The fill check, the price band and the prices of resources remain.
+
 ## Problem
 
 Under the first rules a trader deposited $100,000 and withdrew $239,464 without a price change, $8 filled the account table,
 and an account with no money added 2.7 TB of history a day. The reference model agreed with all of it, because it followed
-the same rules. So the rules needed properties of their own, which [docs/exchange.md](../docs/exchange.md#properties) states.
+the same rules. So the rules needed properties of their own.
 This entry replaces the cyclic scan, the match budget and the missing price band of
 [margin-and-liquidation.md](margin-and-liquidation.md). The drift-bounded valuation cache of that entry stays.
 
-The design rests on one argument. Only a mark price can make an equity negative. A complete liquidation pass follows each
+The design rested on one argument. Only a mark price can make an equity negative. A complete liquidation pass follows each
 change of a mark price, before any withdrawal. A withdrawal is paid only if the fund covers every negative equity.
 
 ## Sources
@@ -95,11 +98,11 @@ which valgrind needs. Times are medians of five simultaneous pairs on a loaded 3
 The state's size and the hashed pages per action are unchanged. Ranking counterparties on demand removed an index update
 from most fills; its gain was not measured by itself.
 
-## Cost per action against a11e3c2
+## Cost per action against release 0.1.0
 
 `execution_benchmark` on one thread, five alternating runs on an idle machine. The table gives the executor's median CPU time in ns.
 
-| Actions per block; per request | a11e3c2 | 07a610d | Change | Change in an earlier comparison |
+| Actions per block; per request | Release 0.1.0 | 07a610d | Change | Change in an earlier comparison |
 |---|---|---|---|---|
 | 500; 1 | 1,786 | 2,480 | +39% | +9% |
 | 5,000; 1 | 1,318 | 1,604 | +22% | +5% |

@@ -1,6 +1,9 @@
 # The state store and the state hash
 
-Status: current.
+Status: partly superseded by [executor-speed](executor-speed.md) and [parallel-execution](parallel-execution.md).
+
+The store and the hash are as described. The diagnosis that memory stalls limit the executor was later corrected, and the work under
+"Not done" now runs on other threads.
 
 ## Problem
 

@@ -33,7 +33,7 @@ stage. The scheduler's statistics for the next runs showed otherwise: sync's thr
 |---|---|
 | Serve stored snapshots, which all validators write at the same heights | Not built. All would write 100 MB at the same moment, and the snapshot would be a whole interval old. |
 | Serve stored snapshots at staggered heights | Not built. Each height would have one source. |
-| Peers pin the state of a commit that the requester names, in memory | Chosen. No disk I/O, every peer is a source, and the snapshot is about a second old when the download starts. |
+| Peers pin the state of a commit that the requester names, in memory | Chosen, but block time [now selects the commit](#pins-that-faulty-peers-cannot-occupy). No disk I/O, every peer is a source, and the snapshot is about a second old when the download starts. |
 
 From an empty disk with 1 million accounts and 2 million resting orders: 2.8 and 3.5 s with 4 validators, and 10 s with 100 on a
 machine at a load average above 200, where the download took 3 to 4 s and the rest went to rebuilding indexes and applying blocks.

@@ -2,6 +2,8 @@
 
 Status: partly superseded by [execution-capacity](execution-capacity.md).
 
+The executor and the hasher are now latency threads too.
+
 ## Problem
 
 With 100 validators on one machine, the work of each block arrives in bursts: 9,900 batches, then 100 executions. A vote
@@ -14,8 +16,8 @@ blocks, 20,000 orders/s for 8 s, 200,000 resting orders. Other jobs shared the m
 ## A mistake in the method
 
 The first comparisons gave a p99 from 813 ms to "nothing committed" for one setting. The other jobs ran at nice 15 or 19,
-and I assumed that they would yield. With `sched_autogroup_enabled`, nice applies only within a session, and all 100
-validators together had one session's share. The runs in the table had a session of their own with autogroup nice -15.
+and I assumed that they would yield. With `sched_autogroup_enabled`, nice applies only within an autogroup, and all 100
+validators together had one group's share. The runs in the table had an autogroup of their own, at nice -15.
 Their latency was still too noisy to rank the options, so the choice rests on processor time and scheduling delay.
 
 ## Options
@@ -47,6 +49,6 @@ where other busy programs share the validator's scheduling group, execution gets
 ## Result
 
 `furrow bench --validators 100 --rate 20000 --orders-per-request 10 --resting-orders 2000000 --duration-s 60`, one run at
-commit c48b03f, in its own session on the shared machine: every order committed, p50 706 ms, p99 882 ms, 3.98 blocks/s,
+commit c48b03f, in its own autogroup on the shared machine: every order committed, p50 706 ms, p99 882 ms, 3.98 blocks/s,
 448 MiB per validator. The validators used 11.9 cores: execution 3.9, network 3.5, signature checks 1.3, mempool 1.0, log
 writer 0.9 and hashing 0.6. One validator's fsyncs, preload included, took 5 ms on average and 2% took over 25 ms.

@@ -1,6 +1,8 @@
 # Changing leaders when every honest vote is needed
 
-Status: current.
+Status: partly superseded by [overdue-batches](overdue-batches.md).
+
+Suspicions, the timer and the schedule are as described. Voters now also refuse a block that omits an overdue batch.
 
 ## Problem
 
@@ -49,10 +51,10 @@ The simulator found the first four, a unit test the fifth, and a review of the c
 | The relay fallback waited for the measured round time, which silent relays raised with each round. | The wait has its own limit. |
 | A predecessor that hid its last block cost its successor three fetches in sequence. | The successor broadcasts the QC, so that the fetches overlap. |
 
-## What remains
+## What this left open
 
-A leader that commits empty blocks as late as the timer allows is not demoted. If a liar also inflates its round trip, such a term lasts 2.9 s, and two in
-a row delay orders by more than 5 s. Voters would have to refuse blocks that omit an overdue batch with an availability certificate. That was not built.
+A leader that committed empty blocks as late as the timer allowed was not demoted. If a liar also inflates its round trip, such a term lasts 2.9 s, and two in
+a row delay orders by more than 5 s. Voters would have to refuse blocks that omit an overdue batch with an availability certificate. [A later entry](overdue-batches.md) does so with reports.
 
 ## A block that only some voters refuse
 

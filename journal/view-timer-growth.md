@@ -2,6 +2,9 @@
 
 Status: superseded by [view-change](view-change.md).
 
+The decay chosen below is gone. The timer's reserve now grows to five times its base, and stays there until a term completes without
+needing it.
+
 ## Problem
 
 A fault run with 100 validators, 10 of them lying, on a 32-core machine at a load average near 400 committed only twice in
@@ -16,7 +19,7 @@ Simulator figures are for seeds 1 to 4,000, which have 4,132 heals with lying va
 |---|---|---|
 | Reset at each commit (before) | 0; 4,140 ms | Collapses again after each commit |
 | Keep the growth, and decay it by a step every 16 commits | 1; 5,730 ms | After a heal, faulty leaders get the long timeout |
-| The same, but a view change that commits within the base timeout ends the growth | 0; 4,140 ms | Chosen |
+| The same, but a view change that commits within the base timeout ends the growth | 0; 4,140 ms | Chosen then |
 | Grow before f terms have expired | Not built | Faulty leaders alone could then grow it, which weakens the 5 s bound |
 
 ## Effect
@@ -28,7 +31,7 @@ before the change and in 4 of 6 after it.
 An earlier form of the chosen option also ended the growth on a commit whose term had already timed out. With 100 validators on
 one core it did no better than the old code: both committed once in 120 s. The final form was not run at that size.
 
-## What remains
+## What this left open
 
-The first stall still lasts f + 1 terms or more, and a network whose view change needs more than three times the base timeout
-does not commit at all.
+The first stall still lasted f + 1 terms or more, and a network whose view change needed more than three times the base timeout
+did not commit at all.
