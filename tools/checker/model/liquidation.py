@@ -1,4 +1,4 @@
-"""Steps, passes and liquidation: phase 5 of a block. A taker stands for one position of the liquidated account."""
+"""Steps, passes and liquidation: stage 5 of a block. A taker stands for one position of the liquidated account."""
 
 from fractions import Fraction
 from math import trunc

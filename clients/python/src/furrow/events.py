@@ -1,4 +1,4 @@
-"""The events of a receipt or a stream. docs/exchange.md specifies when each is emitted."""
+"""The events of a receipt or a stream. docs/exchange-rules.md specifies when each is emitted."""
 
 from dataclasses import dataclass, field
 from typing import Literal
