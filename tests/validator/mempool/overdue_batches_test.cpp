@@ -95,7 +95,7 @@ TEST_F(OverdueBatchesTest, LeaderListsThemBeyondItsQuotasAndItsBudgetAndEvenWith
   for (int count = 0; count < 4; ++count) receive_batch(make_batch(1, 250'000));
   const std::vector<Batch> batches{receive_batch(make_batch(1, 250'000)), make_batch(2, 250'000)};
   report_health(ChainHealth::stalled);
-  receive_reports({1, 2, 3, 4}, batches);
+  receive_reports({1, 2, 3, 4, 5}, batches);
   driver.advance_time(OverdueMonitor::kGraceSlack - 2 * kReviewPeriod);
   EXPECT_TRUE(std::ranges::is_permutation(select_batches(), list_references(batches)));
   receive_reports({1, 2, 3, 4}, {});
@@ -113,6 +113,13 @@ TEST_F(OverdueBatchesTest, FormerlyAttestedBatchesDoNotDisplaceOneThatAQuorumRep
   receive_reports({1, 2, 3, 4, 5}, {batch});
   receive_message(4, BatchResponse{{batch}});
   EXPECT_EQ(std::ranges::count(select_batches({}, RequiredBatches::kMaxBytes), make_batch_reference(batch)), 1);
+}
+
+// Validators 5 and 6 are faulty. The reports of 1 and 2 can be outdated, and are too few to pin the batch there.
+TEST_F(OverdueBatchesTest, LeaderDoesNotListABatchThatEveryHonestReporterMayHaveDropped) {
+  receive_reports({1, 2, 5, 6}, {make_batch(5)});
+  driver.advance_time(1s);
+  EXPECT_TRUE(select_batches().empty());
 }
 
 TEST_F(OverdueBatchesTest, IgnoresAReportThatCouldOverfillTheBlock) {

@@ -96,8 +96,8 @@ void OverdueMonitor::count_reports(MonotonicTime now) {
     attested.last_time = now;
     attested.quorum_time =
         report_count < chain.get_quorum_size() ? std::nullopt : std::optional{attested.quorum_time.value_or(now)};
-    if (report_count + other_holder_counts[reference.digest] >= get_min_overdue_holder_count(chain))
-      attested.is_available = true;
+    attested.max_holder_count =
+        std::max(attested.max_holder_count, report_count + other_holder_counts[reference.digest]);
   }
   for (auto position = attested_batches_.begin(); position != attested_batches_.end();) {
     auto& [digest, attested] = *position;
@@ -180,9 +180,11 @@ void OverdueMonitor::send_required_batches(MonotonicTime now) {
 }
 
 std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(MonotonicTime now) const {
+  const Chain& chain = view_.context.chain;
   std::vector<AttestedBatch> batches;
   for (const auto& [digest, attested] : attested_batches_) {
-    if (attested.is_available && !pool_.is_committed(digest)) batches.push_back(attested);
+    if (attested.max_holder_count >= get_min_overdue_holder_count(chain) && !pool_.is_committed(digest))
+      batches.push_back(attested);
   }
   // Only its content names a batch's predecessor. No voter requires a batch during the first two attempts to fetch it.
   const auto is_new = [&](const AttestedBatch& batch) {
@@ -192,6 +194,10 @@ std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(MonotonicTime
     return is_new(batch) && pool_.find_batch(batch.reference.digest) == nullptr;
   };
   if (std::ranges::any_of(batches, is_awaited)) std::erase_if(batches, is_new);
+  // A report can outlast its batch. Only a quorum has enough honest reporters for them to have pinned it.
+  std::erase_if(batches, [&](const AttestedBatch& batch) {
+    return batch.max_holder_count < chain.get_quorum_size() && pool_.find_batch(batch.reference.digest) == nullptr;
+  });
   // Only the batches of one review are certain to fit a block, and the latest review has the required ones.
   std::ranges::stable_sort(
       batches, {}, [&](const AttestedBatch& batch) { return std::pair{now - batch.last_time, batch.first_time}; });

@@ -42,7 +42,7 @@ class OverdueMonitor {
     MonotonicTime first_time;
     MonotonicTime last_time;
     std::optional<MonotonicTime> quorum_time;  // Since when it has had a quorum of reports.
-    bool is_available = false;
+    std::size_t max_holder_count = 0;
   };
 
   [[nodiscard]] BlockSpace get_report_limit() const;
