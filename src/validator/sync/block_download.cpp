@@ -133,7 +133,10 @@ void BlockDownload::continue_results(PendingBlock& block, NextDeadline& deadline
     block.partial_results.reset();
     return;
   }
-  const ResultsRequest request{block.get_height(), partial.bytes.size(), choose_response_bytes()};
+  // Each slice costs a round trip, so their size doubles.
+  const auto size_bytes = static_cast<std::uint32_t>(std::clamp<std::size_t>(
+      partial.bytes.size(), choose_response_bytes(), context_.pool.scale_response_bytes(kMaxSyncResponseBytes)));
+  const ResultsRequest request{block.get_height(), partial.bytes.size(), size_bytes};
   context_.pool.ensure_request(partial.request_id, request, {&partial.peer, 1}, deadline);
 }
 
