@@ -86,6 +86,12 @@ bool LivenessChecker::check_failed_probe(const Probe& probe) {
   if (clients_.is_refused(request_id)) {
     ++statistics_.refused_probes;
     if (simulator_.get_time() < miss_end_time_) return true;
+    // The host's own 5 s without a commit can end a little before those of the wait for an order.
+    if (max_term_duration_ > 0us && std::ranges::any_of(hosts_, &Host::is_byzantine) &&
+        simulator_.get_time() >= host->get_view().commit_time + kResumeTimeout) {
+      ++statistics_.late_orders;
+      return true;
+    }
     const std::optional<ErrorCode> refusal = host->get_view().refusal;
     simulator_.report_violation("liveness: host {} refused an order ({}) on a stable network", host->get_index(),
                                 refusal ? boost::describe::enum_to_string(*refusal, "") : "transient");

@@ -11,7 +11,12 @@ constexpr std::size_t kPeersPerFirstBlockRequest = 8;
 }  // namespace
 
 void BlockFetcher::request_block(const BlockTree::BlockKey& key, NextDeadline& deadline) {
-  if (tree_.is_below_recent_commits(key.height) || pipeline_.is_far_behind()) return;
+  // Responses would only take bandwidth from sync. View changes skip heights, so a smaller gap may hold few blocks.
+  constexpr std::uint64_t kMaxSkippedHeightCount = 256;
+  if (tree_.is_below_recent_commits(key.height) ||
+      (pipeline_.is_far_behind() && tree_.is_below_recent_commits(tree_.get_root().height + kMaxSkippedHeightCount))) {
+    return;
+  }
   const bool is_first = requested_block_id_ != key.id;
   if (is_first) next_request_time_ = deadline.get_now();
   requested_block_id_ = key.id;

@@ -179,6 +179,13 @@ TEST_F(ConsensusTest, AValidatorThatIsFarBehindRequestsNoBlockAndStillReportsThe
   EXPECT_EQ((driver.take_messages<GatewayInput, ConsensusStatus>().back().health), ChainHealth::healthy);
 }
 
+TEST_F(ConsensusTest, RequestsARecentBlockAfterManySkippedHeights) {
+  enter_first_voting_term();
+  certify_block(Block{BlockContent{{303}}}, ExecutionHeader{.height = {301}});
+  receive_message(leader, certificates);
+  EXPECT_EQ(take_sent<BlockRequest>().size(), 1U);
+}
+
 TEST_F(ConsensusTest, SendsTheLastVoteOfATermToTheNextLeaderToo) {
   enter_first_voting_term();
   for (std::uint64_t height = 9; height <= 12; ++height) {
