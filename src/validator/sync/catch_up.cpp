@@ -8,8 +8,6 @@ namespace {
 
 // One read of the stored log is at most this fraction of the window, so that reading overlaps with execution.
 constexpr std::uint64_t kLogReadsPerWindow = 8;
-// A node that lacks no more heights than this was voting a moment ago.
-constexpr std::uint64_t kMaxRecentHeights = 48;
 
 }  // namespace
 
@@ -98,12 +96,9 @@ bool CatchUp::advance_snapshots(NextDeadline& deadline) {
     stored_snapshot_.reset();
     candidate_snapshot_.reset();
   }
-  // Blocks are downloaded until the offers come, if those take minutes or the chain may need this node to reach the
-  // pin.
-  const bool are_offers_imminent = snapshot_attempts_.pin_class == PinClass::seconds &&
-                                   lag_.get_target_height() > applied_height_ + kMaxRecentHeights;
-  const bool is_downloading =
-      snapshot_download_ && (!snapshot_download_->is_waiting_for_offers() || are_offers_imminent);
+  // Offers of a longer class take minutes, so blocks are downloaded meanwhile.
+  const bool is_downloading = snapshot_download_ && (!snapshot_download_->is_waiting_for_offers() ||
+                                                     snapshot_attempts_.pin_class == PinClass::seconds);
   const bool is_restoring = candidate_snapshot_ || stored_snapshot_ || is_downloading;
   if (is_restoring || !snapshot_download_) progress_time_ = deadline.get_now();
   if (is_restoring) block_download_.reset();

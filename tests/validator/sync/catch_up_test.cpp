@@ -171,22 +171,12 @@ TEST_F(CatchUpTest, OldStoredSnapshotIsUsedOnlyIfPeersOfferNone) {
   }
 }
 
-std::optional<Duration> withhold_offers(SyncPeerMessage& message) {
-  return std::holds_alternative<SnapshotOffer>(message) ? std::nullopt : std::optional{Duration{}};
-}
-
-TEST_F(CatchUpTest, RecentBlocksAreDownloadedWhileOffersAreAwaited) {
-  options.sync.snapshot_sync_gap_bytes = 1;
-  chain.append_commits(5, {});
-  behaviors[1] = behaviors[2] = withhold_offers;
-  EXPECT_LT(connect_and_catch_up(), 1s);
-  EXPECT_EQ(count_restored_snapshots(), 0U);
-}
-
 TEST_F(CatchUpTest, OnlyOfferOnAStalledChainIsTakenAfterTheCommitTimeout) {
   options.sync.snapshot_sync_gap_bytes = 1;
-  chain.append_commits(50, {});
-  behaviors[1] = behaviors[2] = withhold_offers;
+  chain.append_commits(5, {});
+  behaviors[1] = behaviors[2] = [](SyncPeerMessage& message) {
+    return std::holds_alternative<SnapshotOffer>(message) ? std::nullopt : std::optional{Duration{}};
+  };
   EXPECT_LT(connect_and_catch_up(), 2s);
   EXPECT_EQ(count_restored_snapshots(), 1U);
 }
