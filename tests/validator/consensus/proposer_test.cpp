@@ -56,6 +56,17 @@ TEST_F(ProposerTest, KeepsTheLeastSpacingAndNeedsNoFsyncWithinItsTerm) {
   EXPECT_TRUE(take_selections().at(0).deadline == driver.now.monotonic);
 }
 
+TEST_F(ProposerTest, SendsOnlyAnUncertifiedProposalOnANewLink) {
+  const auto count_resent_proposals = [&] {
+    for (const bool is_up : {false, true}) driver.deliver_message(LinkChanged{list_peers()[0], is_up});
+    return take_sent<Proposal>().size();
+  };
+  complete_round({batch});
+  EXPECT_EQ(count_resent_proposals(), 0U);
+  answer_selection(take_selections().at(0), {});
+  EXPECT_EQ(count_resent_proposals(), 1U);
+}
+
 TEST_F(ProposerTest, RelaysReachEveryPeerOnceAndSilentPeersGetADirectCopy) {
   complete_round({batch});
   const auto relayed = answer_selection(take_selections().at(0), {batch});
