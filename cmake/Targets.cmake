@@ -65,4 +65,9 @@ function(furrow_add_avx2_copy target)
   target_compile_definitions(${target}_avx2 PRIVATE FURROW_KERNEL_AVX2 $<TARGET_PROPERTY:${target},COMPILE_DEFINITIONS>)
   target_include_directories(${target}_avx2 PRIVATE $<TARGET_PROPERTY:${target},INCLUDE_DIRECTORIES>)
   target_sources(${target} PRIVATE $<TARGET_OBJECTS:${target}_avx2>)
+  # ThreadSanitizer makes this copy's limb arrays so slow that its tests reach their timeout. It still instruments the
+  # AVX-512 copy, which accesses the same shared tables.
+  if(FURROW_SANITIZERS STREQUAL thread)
+    target_compile_options(${target}_avx2 PRIVATE -fno-sanitize=thread)
+  endif()
 endfunction()
