@@ -60,12 +60,27 @@ The previous design, at 200% of an execution capacity of 100,000/s, had 739 / 1,
 | The previous design | 600,000/s, ten per signature | 578,000/s | p99 1,600 |
 | First attempt | 1,100,000/s, ten per signature, moving prices | 361,000/s | 665 / 922 |
 | Second: no inline route and less tolerance under overload | 600,000/s; 1,200,000/s, constant prices | 482,000/s; 401,000/s | 509 / 725; 565 / 766 |
+| Third: larger blocks, slower reports; noisy hosts | The same | 584,000/s; 516,000/s | 354 / 659; 446 / 935 |
+| The previous design on those hosts | 600,000/s | 584,000/s | 1,216 / 1,613 |
+| Third | 500,000/s, with one commit gap of 1.4 s | 424,000/s | 248 / 1,588 |
+| Third | 200,000/s, one per signature | 196,000/s | 318 / 572 |
 
 In the first attempt 3.5 MB of a 5 MB window were unlisted, at 12 blocks/s, and the executor was 61% busy. Small blocks hardly use the executor's workers, and a round cannot be
-shorter than the checks and the execution of its block allow, so a short delay costs throughput. The third attempt is the larger block and the slower reports. `mempool.target_queue_delay_ms` sets the trade-off.
+shorter than the checks and the execution of its block allow, so a short delay costs throughput. `mempool.target_queue_delay_ms` sets the trade-off.
 
-With 100 validators on one 32-core machine without AVX-512, offered 20,000 orders/s, the second attempt collapsed: 1,030 orders/s with the AVX2 kernel, and 100 to 200 with libsodium. The
-mempool and network threads took 14 to 20 cores.
+100 validators on one 32-core machine without AVX-512, offered 20,000 orders/s for 14 or 15 s, with 50,000 resting orders, one run each. The aim is all of them, and 1,800/s
+within 2 s with libsodium. Neither release was run on this machine.
+
+| Build | AVX2 kernel: orders/s, p50 | Without shared checks | libsodium |
+|---|---|---|---|
+| Second attempt | 1,030, 4.3 s (2 million resting) | | 200, 4.8 s |
+| Third, which is kept | 3,980, 2.3 s | 7,540, 1.4 s; 11,300, 2.5 s with a target of 500 ms | 710, 11.8 s |
+| Also reports only after eight target delays in a lasting overload | 4,560, 1.6 s | 9,850, 1.4 s | 260, 4.1 s |
+
+The last row was dropped: its gain may be noise, and it raised the simulated p99 with slow signatures from 1.7 to 2.4 s. In the third attempt, the mempool and network threads took 16 of
+the cores, the checkers 4 and the executors 2. Messages between all pairs are the limit, and shared checks add more of them than they save. With libsodium, 21,000 admitted orders
+never committed. The likely cause, which was not confirmed, is that a validator that refuses as `consensus_stalled` has no late request, reopens its window, and then admits all its waiting submissions.
+Next steps: one budget of messages per second for batches, claims and reports together; no sharing when the whole machine is saturated; and a simulator in which components share cores.
 
 ## What fails without each mechanism
 
