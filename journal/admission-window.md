@@ -49,6 +49,9 @@ After 3 s of each overload; the first seconds hold what the open window admitted
 | Links, near the usual load | 300% | 98% | 860 / 942 |
 | Signatures, 2,000/s before sharing | 1,000% | 127% | 1,449 / 1,929 |
 
+The last row's p99 ranged from 1.5 to 2.8 s over six seeds. Tolerating two target delays instead of three gave 1.1 to 1.7 s, but only 84% of the disks' capacity. Instead, a run of refusals
+now continues through a stall: 1.4 to 2.2 s. The runs on real machines below predate that.
+
 The previous design, at 200% of an execution capacity of 100,000/s, had 739 / 1,184 ms in its third second.
 
 ## Misses on real machines
@@ -77,7 +80,7 @@ within 2 s with libsodium. Neither release was run on this machine.
 | Third, which is kept | 3,980, 2.3 s | 7,540, 1.4 s; 11,300, 2.5 s with a target of 500 ms | 710, 11.8 s |
 | Also reports only after eight target delays in a lasting overload | 4,560, 1.6 s | 9,850, 1.4 s | 260, 4.1 s |
 
-The last row was dropped: its gain may be noise, and it raised the simulated p99 with slow signatures from 1.7 to 2.4 s. In the third attempt, the mempool and network threads took 16 of
+The last row was dropped: its gain may be noise, and it delays the detection of censors. In the third attempt, the mempool and network threads took 16 of
 the cores, the checkers 4 and the executors 2. Messages between all pairs are the limit, and shared checks add more of them than they save. With libsodium, 21,000 admitted orders
 never committed. The likely cause, which was not confirmed, is that a validator that refuses as `consensus_stalled` has no late request, reopens its window, and then admits all its waiting submissions.
 Next steps: one budget of messages per second for batches, claims and reports together; no sharing when the whole machine is saturated; and a simulator in which components share cores.
