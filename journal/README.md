@@ -101,6 +101,7 @@ the present product. A superseded entry says at its top what has changed since.
 | [solvency-properties](solvency-properties.md) | Colluding accounts search for a profit, without knowing the margin rules. | Partly superseded by [stepped-marks](stepped-marks.md) |
 | [memory-growth](memory-growth.md) | Caches fill on demand, and cached checks expire. | Current |
 | [load-generator](load-generator.md) | The generator is open-loop, keeps no state between runs, and moves its prices. | Current. [A moving market](load-generator.md#a-moving-market) replaced the static prices of the first section as the default |
+| [cluster-runs](cluster-runs.md) | What 100 validators showed of each build of release 0.3.0. | Current |
 | [baseline](baseline.md) | The first measurements on 100 validators. | Superseded by [responsive-rounds](responsive-rounds.md) |
 | [api-baseline](api-baseline.md) | The first measurements of queries and streams. | Partly superseded by [responsive-rounds](responsive-rounds.md) and [gateway-cost](gateway-cost.md) |
 | [single-machine](single-machine.md) | A crowded localnet runs its signature checkers at idle priority. | Partly superseded by [responsive-rounds](responsive-rounds.md) and [admission-window](admission-window.md) |
