@@ -149,7 +149,10 @@ OverdueReport OverdueMonitor::list_overdue_batches(const std::function<bool(Peer
 void OverdueMonitor::send_report(const std::function<bool(PeerIndex)>& is_reportable, Instant now) {
   OverdueReport& own_report = reports_[view_.context.self];
   OverdueReport report = list_overdue_batches(is_reportable, now);
-  if (!report.batches.empty() && report.batches != own_report.batches && !list_changes_.take_tokens(1, now.monotonic))
+  // While rounds are fast a first list needs no token: single censoring terms could otherwise drain the bucket.
+  const bool is_exempt = own_report.batches.empty() && view_.rounds.get_processing_time() < kReviewPeriod / 5;
+  if (!report.batches.empty() && report.batches != own_report.batches && !list_changes_.take_tokens(1, now.monotonic) &&
+      !is_exempt)
     report.batches = own_report.batches;
   for (const auto& [digest, attested] : attested_batches_) {
     if (attested.last_time == now.monotonic && pool_.find_batch(digest) != nullptr && !lists_batch(report, digest)) {
