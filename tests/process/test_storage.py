@@ -4,21 +4,30 @@ import json
 import shutil
 import signal
 from collections.abc import Callable
+from http import HTTPStatus
 from pathlib import Path
+from urllib.error import HTTPError
 
 from background_load import BackgroundLoad
-from localnet import ExitCode, Localnet, run_furrow, wait_until
+from localnet import ExitCode, Localnet, Validator, run_furrow, wait_until
 
 # Consensus serves the last 2 s of committed blocks from memory, which is 200 blocks at the default interval of 10 ms.
 BLOCK_COUNT_BEYOND_CONSENSUS_CACHE = 250
+
+
+def has_pruned_first_block(validator: Validator) -> bool:
+    try:
+        validator.fetch_json("/v1/blocks/1")
+    except HTTPError as error:
+        return error.code == HTTPStatus.GONE
+    return False
 
 
 def test_empty_disk_restores_a_snapshot_from_peers_that_have_pruned(start_localnet: Callable[..., Localnet]) -> None:
     settings = ("storage.retention_age_s=1", "storage.segment_bytes=20000", "storage.snapshot_interval_blocks=10")
     localnet = start_localnet(*(argument for setting in settings for argument in ("--set", setting)))
     load = BackgroundLoad(localnet)
-    first_segments = [validator.data_directory / "0000000002.results" for validator in localnet.validators]
-    wait_until(lambda: not any(segment.exists() for segment in first_segments), "every validator has pruned")
+    wait_until(lambda: all(map(has_pruned_first_block, localnet.validators)), "every validator has pruned")
     observer, _, _, restarted = localnet.validators
     observer.wait_until_ready(observer.get_committed_height() + BLOCK_COUNT_BEYOND_CONSENSUS_CACHE)
     restarted.kill_process()
