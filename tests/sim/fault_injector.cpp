@@ -104,13 +104,6 @@ std::vector<Host*> FaultInjector::heal_cluster(bool is_partial) {
   for (const auto& host : cluster_.get_hosts()) {
     if (!excluded_hosts.contains(host->get_index())) host->start_process();
   }
-  // A sync keeps the latency it was issued with, so a slow disk with a long queue is healed only when that has drained.
-  for (Host* host : healed_hosts) {
-    const Duration backlog = host->get_disk().get_idle_time() - simulator_.get_time();
-    if (backlog <= kResumeTimeout / 2) continue;
-    simulator_.write_trace("the disk of host {} stays slow for {} ms", host->get_index(), backlog / 1ms);
-    simulator_.run_for(backlog);
-  }
   return healed_hosts;
 }
 

@@ -30,10 +30,6 @@ class SimulatedDisk {
   void set_time(MonotonicTime now);
   // When the caller's last operation completes, or the argument of set_time() if it has issued none since.
   [[nodiscard]] MonotonicTime get_caller_time() const { return caller_time_; }
-  // When every operation issued so far has completed.
-  [[nodiscard]] MonotonicTime get_idle_time() const {
-    return operations_.empty() ? MonotonicTime{} : operations_.back().completion_time;
-  }
   // A sync takes from half of `latency` to all of it. Every other operation takes 1 µs.
   void set_sync_latency(Duration latency) { sync_latency_ = latency; }
   // The number of modifying operations so far.
