@@ -72,7 +72,7 @@ In the first attempt 3.5 MB of a 5 MB window were unlisted, at 12 blocks/s, and 
 shorter than the checks and the execution of its block allow, so a short delay costs throughput. `mempool.target_queue_delay_ms` sets the trade-off.
 
 100 validators on one 32-core machine without AVX-512, offered 20,000 orders/s for 14 or 15 s, with 50,000 resting orders, one run each. The aim is all of them, and 1,800/s
-within 2 s with libsodium. Neither release was run on this machine.
+within 2 s with libsodium. [cluster-runs](cluster-runs.md) compares the previous release on such a machine.
 
 | Build | AVX2 kernel: orders/s, p50 | Without shared checks | libsodium |
 |---|---|---|---|

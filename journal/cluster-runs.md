@@ -22,6 +22,9 @@ The two releases alternated on the same machines, each on a new chain, with the 
 | Cores per validator | 0.76 to 0.78 | 0.60 to 0.61 |
 | 33 crashed, constant prices, one run | 147 / 404 | 163 / 563 |
 
+With all 100 validators on one 32-core machine without AVX-512, three alternating runs committed 1,148, 1,470 and 1,391 of 20,000 orders/s on
+1b2973f, and 863, 3,201 and 3,864 on c6fd2e4. The host was short of processor time during the first pair. Both releases collapse there.
+
 Fifteen seconds are too short for the old funding scan to refuse orders. The changes were not measured one at a time.
 
 ## The intermediate builds
@@ -53,9 +56,23 @@ Fifteen seconds are too short for the old funding scan to refuse orders. The cha
 | 750,000 | Static | 554,000 | | 3.6 | 3.0 |
 | 1,200,000, ten per signature | Default | 622,000 | 0.90 | 2.3 | 4.9 |
 
-The executor's thread takes 1.5 µs per order and sets the pace, while signatures take 0.6 cores. Its profile is flat: no function has more than a tenth.
+The executor's thread takes 1.5 µs per order and sets the pace, while signatures take 0.6 cores. Its profile is flat: no function has a tenth of that thread.
 The moving market has 2.4 times the fills of the static one, so these figures are not comparable with those of 0.2.0.
 [execution-capacity](execution-capacity.md) has the design that a million orders a second needs.
+
+## The builds behind the manual's figures
+
+| Figures | Build |
+|---|---|
+| Five minutes with a crash | c6fd2e4 |
+| Followers | 29e4d0e |
+| Three daily runs; 33 crashed | 0571652 |
+| One validator per machine | b319e88 |
+| Four sites without faults | ee5d6cd |
+| Four sites with faults | c6fd2e4, with liars of 77343cb |
+| One machine; 100,000 seeds | c6fd2e4 |
+| Killed and paused leaders, the upgrade, and the checker's run | 77343cb |
+| The other rows | f929c94 |
 
 ## Runs that were discarded
 
@@ -66,3 +83,7 @@ The moving market has 2.4 times the fills of the static one, so these figures ar
 | The second | The machine with the oracles' shard was lost, so the prices never fell. |
 | The first killed and paused leaders | The script asked the wrong port who leads, and hit nobody. |
 | The first run of the checker | The oracles' shard started late, and reading the disks after the power loss outlasted the load. |
+| The second | A wrong setting kept 33 validators from starting. It gave the same verdict as the third, which had the same fault, except that `complete_streams` held. |
+
+The third run of the checker is in [docs/testing.md](../docs/testing.md#crashes-a-partition-and-a-power-loss). Its book stream had no change at height 352,
+where two were expected, and six at height 357, where five were. The recording was not kept. The checker should compare a book frame with the sum over the heights that it covers.

@@ -78,11 +78,14 @@ refusals on the first attempt, which a resend used to hide.
 |---|---|
 | Standing orders 11 to 50 ticks from the mid price, as before | The walk moves 20 ticks in a second, so most were filled before their requote. The cancel then blocked the slot's id: at 200,000 orders/s, 24% of the actions were late cancels and 15% were rejected. Rejections are cheap, so this flatters the node. |
 | Quantities of 150 to 249 lots | 40% of the fills left a remainder below the minimum notional, and each liquidation took about 12 fills. |
-| Ten times the distances, and quantities in steps of 150 lots (chosen) | No rejections at 20,000 orders/s and 0.5% at 200,000, with 0.18 to 0.24 fills per order against 0.08 at constant prices. |
+| Ten times the distances, and quantities in steps of 150 lots (chosen) | In short runs, no rejections at 20,000 orders/s and 0.5% at 200,000, with 0.18 to 0.24 fills per order against 0.08 at constant prices. |
 
 A fresh id for each requote would avoid the blocked ids, but a later run could not know which ids are open, so it was not built.
 
-One distortion remains. The generator does not retry a refused cancel, so under overload more orders are left to be filled:
+Over five minutes with a crash, 4.9% of the actions were still rejected that way, and the book shrank from 2.0 to 0.9 million orders, because
+nothing replaces an idle order that is filled.
+
+Another distortion remains. The generator does not retry a refused cancel, so under overload more orders are left to be filled:
 0.36 fills per committed order at twice the capacity. The committed rate under overload therefore understates the work done.
 
 Two faults of the generator appeared on 100 validators. It chose its number of lanes from `--rate` alone, and fell 305 ms behind during
