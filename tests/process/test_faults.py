@@ -120,9 +120,11 @@ def test_restarted_validator_catches_up_and_votes(localnet: Localnet, is_disk_lo
 
 
 def test_load_fails_over_from_paused_validator(localnet: Localnet) -> None:
-    load = BackgroundLoad(localnet, "--resend-timeout-ms", 300)
+    resend_timeout_ms = 300
+    load = BackgroundLoad(localnet, "--resend-timeout-ms", resend_timeout_ms)
     observer, paused, *_ = localnet.validators
     paused.pause_process()
+    time.sleep(4 * resend_timeout_ms / 1000)  # 20 blocks alone can take less than the timeout.
     observer.wait_until_ready(observer.get_committed_height() + 20)
     paused.resume_process()
     report = load.stop_load()
