@@ -58,7 +58,7 @@ def main() -> None:
     axes.margins(x=0.1, y=0.12)
     axes.set_ylim(bottom=0)
     axes.grid(alpha=0.3)
-    axes.legend(loc="upper left", ncol=2)
+    axes.legend(loc="best")
     figure.savefig(arguments.output, dpi=100)
 
 
