@@ -18,6 +18,7 @@ from stream_recording import record_streams
 from tools.checker import disk, history
 from tools.checker.cluster import Cluster
 from tools.checker.codec import InvalidDataError, Record, decode, encode
+from tools.checker.events import list_events
 from tools.checker.model.state import Account, State
 from tools.checker.native import compute_xxh3
 from tools.checker.proofs import Chain, compute_merkle_root, hash_block
@@ -75,10 +76,13 @@ class RecordedRun:
         record = (history.RECEIVED, 0, self.records[-1][2] + 1, encode("ServerFrame", frame))
         return self.list_violations(history=self.summarize_records([*self.records, record]))
 
+    def list_committed_frames(self) -> list[Record]:
+        frames = (decode("ServerFrame", data) for kind, _, _, data in self.records if kind == history.RECEIVED)
+        return [frame for frame in frames if frame["type"] == "CommittedFrame"]
+
     def get_committed_frame(self) -> Record:
         """Returns one from the middle of the run."""
-        frames = (decode("ServerFrame", data) for kind, _, _, data in self.records if kind == history.RECEIVED)
-        committed = [frame for frame in frames if frame["type"] == "CommittedFrame"]
+        committed = self.list_committed_frames()
         return committed[len(committed) // 2]
 
     def sign_vote(self, validator: int, data: Record) -> bytes:
@@ -192,7 +196,10 @@ def test_detects_failure_reported_for_executed_request(run: RecordedRun, frame_t
 
 
 def test_detects_sequence_numbers_in_pending_result(run: RecordedRun) -> None:
-    frame = run.get_committed_frame()
+    def has_fill(page: bytes) -> bool:
+        return any(event["type"] == "Fill" for event in list_events(page))
+
+    frame = next(frame for frame in run.list_committed_frames() if has_fill(frame["pages"][0]["page"]))
     pending = {"type": "PendingFrame", "receipts": frame["pages"][0]["page"]}
     assert run.list_violations_with_frame(run.chain.verify_committed_frame(frame) | pending) == {"pending_is_labelled"}
 
