@@ -16,5 +16,18 @@ for about an hour.
 | Ignore a step that the monotonic clock does not show | Chosen |
 
 A clock that was wrong from the start must be correctable, so only a reading that a QC has confirmed is defended, and only against a step
-of over four times the permitted skew. A suspended machine looks like a step. One validator follows as soon as its peers certify a block. If all were
-suspended, as on a laptop, they follow after five minutes or a restart. A wrong step that lasts longer than that still moves the chain.
+of over four times the permitted skew. One validator follows as soon as its peers certify a block. A wrong step that lasts longer than that still moves the chain.
+
+## Suspensions
+
+The first version counted on from `CLOCK_MONOTONIC`, which stops while the machine is suspended. A localnet on a laptop then saw a step of
+all clocks, and executed no order for five minutes; the simulator reproduces it.
+
+| Event | Now |
+|---|---|
+| Suspension to memory or disk | No step, because `CLOCK_BOOTTIME` counts it. |
+| `SIGSTOP` or a frozen container | It never was one: all clocks keep running. |
+| A hypervisor stops the guest's clocks, and a time daemon corrects the system clock later | The guest cannot tell this from a wrong step. It matters only if a quorum shares the machine, so a localnet waits 20 s instead of 300. |
+
+Following the step once clients' requests agree with it was rejected: any client, or an oracle publisher on a validator's machine, would defeat the
+protection.

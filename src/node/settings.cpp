@@ -68,6 +68,8 @@ std::vector<Setting> list_consensus_settings(consensus::Options& consensus) {
       {"consensus.max_round_processing_ms", refer_to_integer(consensus.max_round_processing_ms),
        "If rounds take longer than this beyond two round trips, this validator pauses for the excess between its "
        "proposals."},
+      {"consensus.clock_step_timeout_s", refer_to_integer(consensus.clock_step_timeout_s),
+       "How long block time ignores a large forward step of the system clock that no quorum has followed."},
   };
 }
 

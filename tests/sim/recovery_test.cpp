@@ -5,7 +5,6 @@
 
 #include <boost/describe/enum_to_string.hpp>
 
-#include "consensus/block_clock.h"
 #include "sim/running_cluster.h"
 
 namespace furrow::sim {
@@ -77,10 +76,26 @@ TEST_P(RecoveryTest, OrdersCommitOnceAForwardStepOfAllClocksIsUndone) {
   run.expect_recovery();
 }
 
+TEST_P(RecoveryTest, OrdersCommitAfterASuspensionOfAllMachines) {
+  RunningCluster run = start_cluster();
+  for (const Duration duration : {Duration{20s}, Duration{8h}}) {
+    for (const auto& host : run.cluster.get_hosts()) host->add_suspended_time(duration);
+    run.expect_recovery();
+  }
+}
+
+TEST_P(RecoveryTest, OrdersCommitAfterAPauseOfAllProcesses) {
+  RunningCluster run = start_cluster();
+  for (const auto& host : run.cluster.get_hosts()) host->set_paused(true);
+  run.simulator.run_for(2min);
+  for (const auto& host : run.cluster.get_hosts()) host->set_paused(false);
+  run.expect_recovery();
+}
+
 TEST_P(RecoveryTest, BlockTimeFollowsAForwardStepThatLasts) {
   RunningCluster run = start_cluster({.block_interval_ms = 1'000}, 1, 1h);
   for (const auto& host : run.cluster.get_hosts()) host->set_clock_offset(1h);
-  run.simulator.run_for(consensus::BlockClock::kMaxStepDuration + 1s);
+  run.simulator.run_for(std::chrono::seconds{consensus::Options{}.clock_step_timeout_s + 1});
   run.expect_recovery();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <ctime>
+
 #include "common/types.h"
 
 // For the runtime and for tools. A component never reads a clock: it receives the time as an input.
@@ -13,6 +15,16 @@ namespace furrow {
   return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds{1};
 }
 
-[[nodiscard]] inline Instant read_clocks() { return {read_monotonic_time(), read_unix_time_ms()}; }
+// Unlike the monotonic clock, which has the same epoch, it advances while the machine is suspended.
+[[nodiscard]] inline Duration read_time_since_boot() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return std::chrono::seconds{time.tv_sec} + std::chrono::floor<Duration>(std::chrono::nanoseconds{time.tv_nsec});
+}
+
+[[nodiscard]] inline Instant read_clocks() {
+  const MonotonicTime monotonic = read_monotonic_time();
+  return {monotonic, read_unix_time_ms(), read_time_since_boot() - monotonic.time_since_epoch()};
+}
 
 }  // namespace furrow

@@ -28,10 +28,11 @@ using UnixTimeMs = std::uint64_t;
 using Duration = std::chrono::microseconds;
 using MonotonicTime = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 
-// A reading of both clocks. Components receive it as an input and never read a clock themselves.
+// A reading of the clocks. Components receive it as an input and never read a clock themselves.
 struct Instant {
   MonotonicTime monotonic;
   UnixTimeMs unix_ms = 0;
+  Duration suspended_time{};  // Since the machine's boot. `monotonic` does not include it.
 };
 
 // Builds a std::visit visitor from lambdas.

@@ -7,8 +7,9 @@ namespace furrow::consensus {
 Instant BlockClock::filter_reading(Instant now) {
   latest_reading_ = now;
   if (!confirmed_reading_) return now;
-  const UnixTimeMs expected_ms =
-      confirmed_reading_->unix_ms + (now.monotonic - confirmed_reading_->monotonic) / std::chrono::milliseconds{1};
+  const Duration elapsed_time =
+      (now.monotonic - confirmed_reading_->monotonic) + (now.suspended_time - confirmed_reading_->suspended_time);
+  const UnixTimeMs expected_ms = confirmed_reading_->unix_ms + elapsed_time / std::chrono::milliseconds{1};
   if (now.unix_ms <= expected_ms + kMinStepSkewCount * max_skew_ms_) {
     step_time_.reset();
     return now;
@@ -17,9 +18,10 @@ Instant BlockClock::filter_reading(Instant now) {
     step_time_ = now.monotonic;
     log_message(LogLevel::warning,
                 "the system clock stepped forward by {} ms; blocks follow it after {} s or a restart",
-                now.unix_ms - expected_ms, kMaxStepDuration.count());
+                now.unix_ms - expected_ms, step_timeout_.count());
   }
-  return now.monotonic < *step_time_ + kMaxStepDuration ? Instant{now.monotonic, expected_ms} : now;
+  if (now.monotonic < *step_time_ + step_timeout_) now.unix_ms = expected_ms;
+  return now;
 }
 
 void BlockClock::record_certified_time(UnixTimeMs time_ms) {
