@@ -5,6 +5,7 @@
 #include "follower/follower.h"
 #include "network/network.h"
 #include "node/component_runner.h"
+#include "node/tracer.h"
 #include "validator/components.h"
 
 namespace furrow::node {
@@ -12,8 +13,8 @@ namespace furrow::node {
 // Carries messages between the components' threads and the network. Thread-safe once started.
 class Dispatcher final : public Outbox, public network::Listener {
  public:
-  // `on_failure` runs once, on the thread of the first component that calls stop_validator.
-  Dispatcher(MetricRegistry& metrics, ThreadPriority checker_priority,
+  // `on_failure` runs once, on the thread of the first component that calls stop_validator. `tracer` may be null.
+  Dispatcher(MetricRegistry& metrics, ThreadPriority checker_priority, Tracer* tracer,
              std::function<void(StopReason, const Error&)> on_failure);
 
   // Adds another thread to the batch checker pool. Called before start().
@@ -46,6 +47,7 @@ class Dispatcher final : public Outbox, public network::Listener {
   template <typename Input>
   void create_runner(std::string name, ThreadPriority priority, MetricRegistry& metrics);
 
+  Tracer* const tracer_;
   std::function<void(StopReason, const Error&)> on_failure_;
   std::atomic<bool> is_stopped_{false};
   // Declared before the runners, whose inboxes hold its leases.

@@ -35,6 +35,12 @@ Result<void> read_target(const toml::node& node, std::filesystem::path* target) 
   return {};
 }
 
+Result<void> read_target(const toml::node& node, std::optional<std::filesystem::path>* target) {
+  if (node.value_exact<std::string>() != "") return read_target(node, &target->emplace());
+  target->reset();
+  return {};
+}
+
 Result<void> read_target(const toml::node& node, LogLevel* target) {
   if (boost::describe::enum_from_string(get_text(node).c_str(), *target)) return {};
   return make_error(R"(expected "debug", "info", "warning", "error" or "off")");
@@ -91,6 +97,7 @@ std::string format_target(const Setting& setting) {
                  },
                  [](const bool* flag) { return fmt::to_string(*flag); },
                  [&](const std::filesystem::path* path) { return quote(path->string()); },
+                 [&](const std::optional<std::filesystem::path>* path) { return quote(path->value_or("").string()); },
                  [&](const LogLevel* level) { return quote(boost::describe::enum_to_string(*level, "")); },
                  [&](const network::Address* address) { return quote(network::format_address(*address)); },
                  [](const std::vector<PublicKey>* keys) { return format_array(*keys, std::identity{}); },
@@ -160,6 +167,8 @@ Result<NodeConfig> read_node_config(const std::filesystem::path& path) {
   for (const Setting& setting : settings) {
     if (auto* const member = std::get_if<std::filesystem::path*>(&setting.target))
       **member = path.parent_path() / **member;
+    auto* const optional_member = std::get_if<std::optional<std::filesystem::path>*>(&setting.target);
+    if (optional_member != nullptr && **optional_member) **optional_member = path.parent_path() / ***optional_member;
   }
   return config;
 }

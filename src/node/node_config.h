@@ -17,6 +17,7 @@ struct NodeConfig {
   std::filesystem::path key_file = "validator.key";
   std::filesystem::path data_directory = "data";
   LogLevel log_level = LogLevel::info;
+  std::optional<std::filesystem::path> trace_file;
   network::Options network{.listen_address = {"0.0.0.0", 7400}};
   std::uint64_t uplink_bytes_per_s = kDefaultUplinkBytesPerS;
   network::Address api_address{"127.0.0.1", 7401};

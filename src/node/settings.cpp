@@ -19,6 +19,8 @@ std::vector<Setting> list_general_settings(NodeConfig& config) {
       {"key_file", &config.key_file, "This node's private key. Keep it outside data_directory."},
       {"data_directory", &config.data_directory, "The log and the snapshots."},
       {"log_level", &config.log_level, "One of debug, info, warning, error and off."},
+      {"trace_file", &config.trace_file,
+       "If not empty, the times at which blocks and requests reach each stage are appended to this file."},
   };
 }
 

@@ -14,8 +14,8 @@ struct IntegerReference {
 // One key of node.toml, bound to a member of a NodeConfig.
 struct Setting {
   std::string_view key;  // "name" or "section.name".
-  std::variant<IntegerReference, bool*, std::filesystem::path*, LogLevel*, network::Address*, std::vector<PublicKey>*,
-               std::vector<gateway::AddressRange>*>
+  std::variant<IntegerReference, bool*, std::filesystem::path*, std::optional<std::filesystem::path>*, LogLevel*,
+               network::Address*, std::vector<PublicKey>*, std::vector<gateway::AddressRange>*>
       target;
   std::string_view description;
 };
