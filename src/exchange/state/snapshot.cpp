@@ -15,30 +15,32 @@ constexpr std::uint32_t kChunkPositionCount = kHashedPageCount / kPagesPerChunk;
 constexpr std::size_t kGroupSize = 8;
 constexpr std::size_t kGroupsPerPage = kPageSize / kGroupSize;
 
+alignas(kCacheLineSize) constexpr std::array<std::byte, kPageSize> kZeroPage{};
+
 // Returns one bit for each byte of a cache line.
-std::uint64_t find_nonzero_bytes(const std::byte* line) {
-  std::uint64_t zero_mask = 0;
+std::uint64_t find_changed_bytes(const std::byte* line, const std::byte* base_line) {
+  std::uint64_t equal_mask = 0;
   for (std::size_t offset = 0; offset < kCacheLineSize; offset += sizeof(__m128i)) {
     const __m128i bytes = _mm_load_si128(reinterpret_cast<const __m128i*>(line + offset));
-    zero_mask |= static_cast<std::uint64_t>(_mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_setzero_si128()))) << offset;
+    const __m128i base_bytes = _mm_load_si128(reinterpret_cast<const __m128i*>(base_line + offset));
+    equal_mask |= static_cast<std::uint64_t>(_mm_movemask_epi8(_mm_cmpeq_epi8(bytes, base_bytes))) << offset;
   }
-  return ~zero_mask;
+  return ~equal_mask;
 }
 
 // Most bytes of a page are the zero high bytes of integers. A packed page is one mask byte for each group of 8 bytes,
-// with a bit set for each byte that is not zero, followed by those bytes.
-void write_packed_page(Writer& writer, const std::byte* page) {
+// with a bit set for each byte that differs from `base_page`, followed by those bytes.
+void write_packed_page(Writer& writer, const std::byte* page, const std::byte* base_page) {
   std::array<std::uint8_t, kGroupsPerPage + kPageSize> packed;
   std::size_t size = kGroupsPerPage;
   for (std::size_t line = 0; line < kPageSize; line += kCacheLineSize) {
-    std::uint64_t mask = find_nonzero_bytes(page + line);
+    std::uint64_t mask = find_changed_bytes(page + line, base_page + line);
     std::memcpy(&packed[line / kGroupSize], &mask, sizeof mask);
     for (; mask != 0; mask &= mask - 1) packed[size++] = static_cast<std::uint8_t>(page[line + std::countr_zero(mask)]);
   }
   writer.write_bytes({packed.data(), size});
 }
 
-// `page` must be zero.
 void read_packed_page(Reader& reader, std::uint8_t* page) {
   const ByteView masks = reader.read_bytes(kGroupsPerPage);
   if (reader.has_failed()) return;
@@ -51,6 +53,14 @@ void read_packed_page(Reader& reader, std::uint8_t* page) {
     }
     page += sizeof(mask) * kGroupSize;
   }
+}
+
+std::vector<const std::byte*> list_pages(const LayerPin* pin, std::uint32_t position) {
+  std::vector<const std::byte*> pages(kPagesPerChunk, kZeroPage.data());
+  for (PageIndex offset = 0; pin != nullptr && offset < kPagesPerChunk; ++offset) {
+    pages[offset] = pin->get_page_data((position * kPagesPerChunk) + offset);
+  }
+  return pages;
 }
 
 }  // namespace
@@ -76,37 +86,38 @@ Result<SnapshotManifest> verify_manifest(ByteView encoded_manifest, const Hash& 
   return std::move(*manifest);
 }
 
-Bytes read_chunk(const LayerPin& hashed_pin, std::uint32_t position) {
+Bytes read_chunk(const LayerPin& hashed_pin, std::uint32_t position, const LayerPin* base_pin) {
   constexpr std::size_t kPrefetchDistance = 8;
-  std::vector<const std::byte*> pages(kPagesPerChunk);
+  const std::vector<const std::byte*> pages = list_pages(&hashed_pin, position);
+  const std::vector<const std::byte*> base_pages = list_pages(base_pin, position);
+  std::vector<PageIndex> offsets;
   for (PageIndex offset = 0; offset < kPagesPerChunk; ++offset) {
-    pages[offset] = hashed_pin.get_page_data((position * kPagesPerChunk) + offset);
+    if (pages[offset] != base_pages[offset]) offsets.push_back(offset);
   }
   Writer writer;
-  for (PageIndex offset = 0; offset < kPagesPerChunk; ++offset) {
-    prefetch_bytes<kPageSize>(pages[(offset + kPrefetchDistance) % kPagesPerChunk]);
-    if (is_zero_node(pages[offset])) continue;
+  for (std::size_t index = 0; const PageIndex offset : offsets) {
+    const PageIndex later_offset = offsets[std::min(index++ + kPrefetchDistance, offsets.size() - 1)];
+    prefetch_bytes<kPageSize>(pages[later_offset]);
+    prefetch_bytes<kPageSize>(base_pages[later_offset]);
+    if (std::memcmp(pages[offset], base_pages[offset], kPageSize) == 0) continue;
     writer.write_varint(offset);
-    write_packed_page(writer, pages[offset]);
+    write_packed_page(writer, pages[offset], base_pages[offset]);
   }
   return writer.take_bytes();
 }
 
 Result<void> restore_chunk(Store& store, const ChunkDescriptor& descriptor, ByteView encoded_chunk) {
   Bytes pages(kPagesPerChunk * kPageSize);
-  std::vector<PageIndex> offsets;
   Reader reader{encoded_chunk};
   while (reader.get_remaining_size() > 0) {
-    const auto offset = static_cast<PageIndex>(reader.read_varint(kPagesPerChunk - 1));
-    if (!offsets.empty() && offset <= offsets.back()) reader.set_error(DecodeError::value_out_of_range);
-    offsets.push_back(offset);
-    read_packed_page(reader, &pages[offset * kPageSize]);
+    read_packed_page(reader, &pages[reader.read_varint(kPagesPerChunk - 1) * kPageSize]);
   }
   if (reader.has_failed()) return make_error("snapshot chunk at position={} is malformed", descriptor.position);
   if (compute_subtree_digest(pages) != descriptor.digest) {
     return make_error("snapshot chunk at position={} does not match digest={}", descriptor.position, descriptor.digest);
   }
-  for (const PageIndex offset : offsets) {
+  for (PageIndex offset = 0; offset < kPagesPerChunk; ++offset) {
+    if (is_zero_node(&pages[offset * kPageSize])) continue;
     std::memcpy(store.mutate_page((descriptor.position * kPagesPerChunk) + offset).data(), &pages[offset * kPageSize],
                 kPageSize);
   }

@@ -28,8 +28,9 @@ struct SnapshotManifest {
 // Decodes untrusted bytes. Exactly one manifest is accepted for a state hash.
 [[nodiscard]] Result<SnapshotManifest> verify_manifest(ByteView encoded_manifest, const Hash& state_hash);
 
-// Thread-safe.
-[[nodiscard]] Bytes read_chunk(const LayerPin& hashed_pin, std::uint32_t position);
+// Thread-safe. With `base_pin`, it returns only the bytes that differ from that state. Appended to an encoding of the
+// base's chunk, they give an encoding of this one.
+[[nodiscard]] Bytes read_chunk(const LayerPin& hashed_pin, std::uint32_t position, const LayerPin* base_pin = nullptr);
 
 // Verifies untrusted bytes against `descriptor` and writes the pages to the open layer of `store`, in which they must
 // still be zero. After an error the store is unchanged.

@@ -18,6 +18,16 @@ class PinnedSnapshot final : public Snapshot {
     FURROW_ASSERT(index < manifest_.chunks.size(), "index={} chunk_count={}", index, manifest_.chunks.size());
     return state::read_chunk(*hashed_pin_, manifest_.chunks[index].position);
   }
+  [[nodiscard]] ChunkDelta read_chunk_delta(std::uint32_t index, const Snapshot& base) const override {
+    const auto& pinned_base = dynamic_cast<const PinnedSnapshot&>(base);
+    const std::vector<state::ChunkDescriptor>& base_chunks = pinned_base.manifest_.chunks;
+    const auto& [position, digest] = manifest_.chunks.at(index);
+    const auto base_chunk = std::ranges::lower_bound(base_chunks, position, {}, &state::ChunkDescriptor::position);
+    if (base_chunk == base_chunks.end() || base_chunk->position != position) return {read_chunk(index)};
+    return {base_chunk->digest == digest ? Bytes{}
+                                         : state::read_chunk(*hashed_pin_, position, pinned_base.hashed_pin_.get()),
+            static_cast<std::uint32_t>(base_chunk - base_chunks.begin())};
+  }
 
  private:
   state::SnapshotManifest manifest_;

@@ -25,7 +25,10 @@ class SnapshotReader final : public Component<SnapshotReaderInput> {
 
   void handle_input(const ReadSnapshotChunk& input) {
     const Snapshot& snapshot = *find_snapshot(input.height)->second;
-    send_to_owner<SnapshotWriterInput>(input.owner, SnapshotChunkRead{snapshot.read_chunk(input.index)});
+    ChunkDelta delta = input.base_height
+                           ? snapshot.read_chunk_delta(input.index, *find_snapshot(*input.base_height)->second)
+                           : ChunkDelta{snapshot.read_chunk(input.index)};
+    send_to_owner<SnapshotWriterInput>(input.owner, SnapshotChunkRead{std::move(delta.bytes), delta.base_index});
   }
 
   void handle_input(const ReleaseSnapshot& input) { snapshots_.erase(find_snapshot(input.height)); }

@@ -6,6 +6,12 @@
 
 namespace furrow {
 
+// A chunk, or with `base_index` the bytes to append to that chunk of another snapshot.
+struct ChunkDelta {
+  Bytes bytes;
+  std::optional<std::uint32_t> base_index;
+};
+
 // A manifest and its chunks, each at most kMaxSnapshotPieceBytes and equal on all honest validators. Thread-safe.
 class Snapshot {
  public:
@@ -14,6 +20,7 @@ class Snapshot {
   [[nodiscard]] virtual Bytes read_manifest() const = 0;
   [[nodiscard]] virtual std::uint32_t get_chunk_count() const = 0;
   [[nodiscard]] virtual Bytes read_chunk(std::uint32_t index) const = 0;
+  [[nodiscard]] virtual ChunkDelta read_chunk_delta(std::uint32_t index, const Snapshot& base) const = 0;
 };
 
 // An immutable view of the whole state after one committed block. Thread-safe, and reading never blocks execution.

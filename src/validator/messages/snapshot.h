@@ -30,11 +30,13 @@ struct ReadSnapshotChunk {
   SnapshotOwner owner{};
   Height height;
   std::uint32_t index = 0;
+  std::optional<Height> base_height;  // Asks for the changes since this snapshot, which must be pinned too.
 };
 
 // To the snapshot writer or sync.
 struct SnapshotChunkRead {
   Bytes chunk;
+  std::optional<std::uint32_t> base_index;  // See ChunkDelta.
 };
 
 struct ReleaseSnapshot {

@@ -61,9 +61,11 @@ struct RetainHistory {
   std::optional<Height> after_height;
 };
 
-// From the snapshot writer: the answer to WriteSnapshot. `height` is absent if free space ran out first.
+// From the snapshot writer: the answer to WriteSnapshot. The snapshot of `height` is still pinned. `height` is absent,
+// and the snapshot released, if free space ran out first.
 struct SnapshotFinished {
   std::optional<Height> height;
+  bool accepts_delta = false;  // Whether the next WriteSnapshot may have a base_height.
 };
 
 // From the snapshot writer: the answer to PrepareSpareSegment. It is not ready if free space is short.
@@ -104,9 +106,11 @@ struct FindMissingHistory {
 // Input of the history reader, which reads the log and snapshots for sync without delaying the log writer.
 using HistoryReaderInput = std::variant<ServeHistory, ReadStoredBlocks, ReadStoredSnapshotChunk, FindMissingHistory>;
 
-// From the log writer, one at a time: write the snapshot and release it. Answered by SnapshotFinished.
+// From the log writer, one at a time. Answered by SnapshotFinished; until then, both snapshots stay pinned.
 struct WriteSnapshot {
   SnapshotPinned pinned;
+  // That of the last SnapshotFinished, if only the changes since then need to be written.
+  std::optional<Height> base_height;
 };
 
 // From the log writer, one at a time: write a file of zeros for the log to overwrite. Answered by SpareSegmentPrepared.

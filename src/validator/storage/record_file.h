@@ -60,6 +60,9 @@ class RecordReader {
     return read_record<T>(frame->location);
   }
 
+  // The payload is not verified.
+  [[nodiscard]] Result<ScannedRecord> read_frame(std::uint64_t offset) const;
+
   // Whether the record at `offset` has type T. Its payload is not verified.
   template <typename T>
   [[nodiscard]] bool has_record(std::uint64_t offset) const {
@@ -90,7 +93,6 @@ class RecordReader {
   RecordReader(std::shared_ptr<File> file, std::string name, std::uint64_t salt)
       : file_{std::move(file)}, name_{std::move(name)}, salt_{salt} {}
 
-  [[nodiscard]] Result<ScannedRecord> read_frame(std::uint64_t offset) const;
   [[nodiscard]] Result<Bytes> read_framed_payload(std::uint8_t type, RecordLocation location) const;
   [[nodiscard]] Error describe_damage(std::uint64_t offset) const;
 

@@ -158,10 +158,19 @@ struct CompressedSnapshotChunk {
   FURROW_RECORD(CompressedSnapshotChunk, zstd_frame)
 };
 
+// Follows one CompressedSnapshotChunk for each chunk of `header`, and replaces the snapshot before them in the file. A
+// chunk with a base index continues that chunk of the replaced snapshot.
+struct SnapshotDelta {
+  SnapshotHeader header;
+  std::vector<std::optional<std::uint32_t>> base_indexes;
+  FURROW_RECORD(SnapshotDelta, header, base_indexes)
+};
+
 // A frame's type byte is the index of its record in this list.
-using RecordTypes = boost::mp11::mp_list<Batch, BlockRecord, SafetyRecord, Equivocation, CommitRecord, ResultsRecord,
-                                         SegmentSummary, SegmentIndex, SnapshotHeader, SnapshotChunk, ArchivedBlocks,
-                                         ArchivedCommit, ArchivedStatements, ArchivedRun, CompressedSnapshotChunk>;
+using RecordTypes =
+    boost::mp11::mp_list<Batch, BlockRecord, SafetyRecord, Equivocation, CommitRecord, ResultsRecord, SegmentSummary,
+                         SegmentIndex, SnapshotHeader, SnapshotChunk, ArchivedBlocks, ArchivedCommit,
+                         ArchivedStatements, ArchivedRun, CompressedSnapshotChunk, SnapshotDelta>;
 
 template <typename T>
   requires boost::mp11::mp_contains<RecordTypes, T>::value

@@ -2,32 +2,65 @@
 
 #include "storage/data_directory.h"
 
+// The snapshot file holds a full snapshot and then deltas, each of which turns it into a later one.
 namespace furrow::storage {
 
-// Reads the snapshot file's chunks in order.
+// Reads the chunks of the latest complete snapshot in order.
 class SnapshotFileReader {
  public:
   [[nodiscard]] static Result<SnapshotFileReader> open(const DataDirectory& directory);
 
   [[nodiscard]] const SnapshotHeader& get_header() const { return header_; }
   [[nodiscard]] std::uint32_t get_next_index() const { return next_index_; }
-  [[nodiscard]] bool is_finished() const { return next_index_ == header_.chunk_count; }
+  [[nodiscard]] bool is_finished() const { return next_index_ == chunks_.size(); }
   [[nodiscard]] Result<Bytes> read_next_chunk();
-  void rewind_to_first_chunk() {
-    offset_ = first_chunk_offset_;
-    next_index_ = 0;
-  }
+  void rewind_to_first_chunk() { next_index_ = 0; }
 
  private:
-  SnapshotFileReader(RecordReader reader, SnapshotHeader header, std::uint64_t first_chunk_offset)
-      : reader_{std::move(reader)}, header_{std::move(header)}, first_chunk_offset_{first_chunk_offset} {}
-  [[nodiscard]] Result<Bytes> read_chunk_record();
+  // A chunk is the concatenation of its records' content.
+  using ChunkRecords = std::vector<ScannedRecord>;
+
+  SnapshotFileReader(RecordReader reader, SnapshotHeader header)
+      : reader_{std::move(reader)}, header_{std::move(header)} {}
+  // Applies the delta at `offset` and advances `offset` past it. Returns false if there is no complete one.
+  bool apply_next_delta(std::uint64_t& offset);
+  [[nodiscard]] Result<Bytes> read_content(ScannedRecord record) const;
 
   RecordReader reader_;
   SnapshotHeader header_;
-  std::uint64_t first_chunk_offset_;
-  std::uint64_t offset_ = first_chunk_offset_;
+  std::vector<ChunkRecords> chunks_;
   std::uint32_t next_index_ = 0;
+};
+
+// Writes a full snapshot under a temporary name, renames it, and then appends deltas.
+class SnapshotFileWriter {
+ public:
+  // A start reads every delta, so they are limited to this count, and to the size of the full snapshot.
+  static constexpr std::size_t kMaxDeltaCount = 64;
+
+  [[nodiscard]] static Result<SnapshotFileWriter> create(const DataDirectory& directory, const SnapshotHeader& header);
+
+  // Returns the bytes written. It starts their write-back, so that dirty pages never accumulate in front of the log's
+  // fsync.
+  [[nodiscard]] Result<std::uint64_t> append_chunk(ByteView bytes, std::optional<std::uint32_t> base_index);
+  // Makes the chunks since the last call the durable snapshot, which `header` describes. Returns their bytes.
+  [[nodiscard]] Result<std::uint64_t> finish_snapshot(const SnapshotHeader& header);
+  // Frees the space of the chunks since the last finish_snapshot(). No other call may follow.
+  [[nodiscard]] Result<void> abandon_snapshot();
+
+  [[nodiscard]] bool accepts_delta() const { return delta_count_ < kMaxDeltaCount && finished_size_ < 2 * full_size_; }
+
+ private:
+  SnapshotFileWriter(std::shared_ptr<FileSystem> file_system, RecordWriter records)
+      : file_system_{std::move(file_system)}, records_{std::move(records)} {}
+
+  std::shared_ptr<FileSystem> file_system_;
+  RecordWriter records_;
+  std::vector<std::optional<std::uint32_t>> base_indexes_;
+  // The size of the file after the first and the last finish_snapshot(), or 0.
+  std::uint64_t full_size_ = 0;
+  std::uint64_t finished_size_ = 0;
+  std::size_t delta_count_ = 0;
 };
 
 }  // namespace furrow::storage

@@ -1,4 +1,3 @@
-#include "storage/snapshot_schedule.h"
 #include "storage_fixture.h"
 
 namespace furrow::storage {
@@ -161,50 +160,6 @@ TEST_F(RetentionTest, FullDiskWithADamagedSnapshotIsNotPruned) {
   disk.set_capacity(options.storage.nearly_full_free_bytes);
   restart_from_image(image);
   EXPECT_EQ(find_difference(chain.list_blocks()), "");
-}
-
-TEST(SnapshotScheduleTest, ByteLimitIsCheckedOncePerPeriodAtThePhase) {
-  SnapshotSchedule schedule{{.snapshot_interval_bytes = 300, .snapshot_period_s = 20}, 0.25, {}};
-  std::vector<std::uint64_t> start_times_s;
-  for (std::uint64_t time_s = 1; time_s < 100; ++time_s) {
-    const MonotonicTime now{std::chrono::seconds{time_s}};
-    schedule.count_block({.batches = {{.size_bytes = time_s < 50 ? 10U : 1000U}}});
-    if (!schedule.try_start_snapshot({time_s}, now)) continue;
-    start_times_s.push_back(time_s);
-    schedule.finish_snapshot({Height{time_s}}, now);
-  }
-  EXPECT_THAT(start_times_s, ::testing::ElementsAre(45, 65, 85));
-}
-
-TEST(SnapshotScheduleTest, HeavyLoadCausesOneMoreSnapshotOnceItEnds) {
-  SnapshotSchedule schedule{{}, 0, {}};
-  std::vector<std::uint64_t> start_times_s;
-  for (std::uint64_t time_s = 1; time_s < 150; ++time_s) {
-    const MonotonicTime now{std::chrono::seconds{time_s} + 1ms};
-    const std::uint32_t action_count = time_s > 20 && time_s <= 54 ? 200'000 : 20'000;
-    schedule.count_block({.batches = {{.size_bytes = 120 * action_count, .action_count = action_count}}});
-    if (!schedule.try_start_snapshot({time_s}, now)) continue;
-    start_times_s.push_back(time_s);
-    schedule.finish_snapshot({Height{time_s}}, now);
-  }
-  EXPECT_THAT(start_times_s, ::testing::ElementsAre(45, 63, 90, 135));
-}
-
-TEST(SnapshotScheduleTest, PhaseStaggersTheFirstSnapshotAndDurationSpacesTheNext) {
-  const auto count_blocks_until_start = [](SnapshotSchedule& schedule, Height height, MonotonicTime now) {
-    std::size_t count = 0;
-    for (; count < 1000 && !schedule.try_start_snapshot(height, now); ++count) schedule.count_block({});
-    return count;
-  };
-  const Options options{.snapshot_interval_blocks = 100};
-  SnapshotSchedule early{options, 0, {}};
-  SnapshotSchedule late{options, 0.75, {}};
-  EXPECT_EQ(count_blocks_until_start(early, {1}, {}), 50U);
-  EXPECT_EQ(count_blocks_until_start(late, {1}, {}), 125U);
-  early.finish_snapshot({Height{1}}, MonotonicTime{10s});
-  late.finish_snapshot({Height{1}}, MonotonicTime{10s});
-  EXPECT_EQ(count_blocks_until_start(early, {2}, MonotonicTime{49s}), 1000U);
-  EXPECT_EQ(count_blocks_until_start(late, {2}, MonotonicTime{50s}), 100U);
 }
 
 }  // namespace

@@ -1,0 +1,151 @@
+#include "inspect/replay.h"
+#include "storage/snapshot_schedule.h"
+#include "storage_fixture.h"
+
+namespace furrow::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SnapshotDeltaTest : public StorageFixture {
+ protected:
+  SnapshotDeltaTest() {
+    options.storage.snapshot_interval_blocks = 2;
+    chain.append_commits(20, {});
+  }
+
+  // Restores the stored snapshot, which checks it against the certified state hash, and returns its height.
+  Height restore_snapshot() {
+    node.reset();
+    const auto directory =
+        recover_directory({disk.open_file_system(), chain.network.chain.get_id()}, RecoveryMode::read_only);
+    EXPECT_FALSE(directory->snapshot_error);
+    if (!directory->snapshot) return {};
+    const Height height = directory->snapshot->get_header().certificate.get_committed_height();
+    const auto state = inspect::compute_state(chain.network.chain, *directory, height);
+    EXPECT_TRUE(state) << state.error().message;
+    return height;
+  }
+
+  [[nodiscard]] Height get_finished_height() const {
+    const auto finished = node->list_messages<StorageInput, SnapshotFinished>();
+    return finished.empty() ? Height{} : *std::ranges::max(finished, {}, &SnapshotFinished::height).height;
+  }
+
+  // Stores commits until the last snapshot is a delta, and returns the others.
+  std::span<const StoreCommit> store_until_delta() {
+    restart_node();
+    std::span<const StoreCommit> commits{chain.commits};
+    for (std::vector<WriteSnapshot> writes; writes.empty() || !writes.back().base_height;
+         commits = commits.subspan(1)) {
+      store_commits(commits.first(1));
+      writes = node->list_messages<SnapshotWriterInput, WriteSnapshot>();
+    }
+    return commits;
+  }
+};
+
+TEST_F(SnapshotDeltaTest, DeltasAlternateWithFullSnapshotsAndOnlyTheLastStaysPinned) {
+  chain.append_commits(60, {});
+  restart_node();
+  store_commits(chain.commits);
+  const auto writes = node->list_messages<SnapshotWriterInput, WriteSnapshot>();
+  const auto full_count = std::ranges::count_if(writes, [](const WriteSnapshot& write) { return !write.base_height; });
+  EXPECT_GT(full_count, 1);
+  EXPECT_LT(2 * full_count, std::ssize(writes));
+  EXPECT_GE((node->list_messages<SnapshotReaderInput, ReleaseSnapshot>().size()) + 1, writes.size());
+  const Height height = get_finished_height();
+  EXPECT_EQ(restore_snapshot(), height);
+}
+
+TEST_F(SnapshotDeltaTest, PowerLossAtEveryOperationKeepsTheLastFinishedSnapshot) {
+  for (std::uint64_t operation_count = 0, is_complete = 0; is_complete == 0; ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    restart_from_image({});
+    disk.fail_operations_from(disk.get_operation_count() + operation_count);
+    store_commits(std::span{chain.commits}.first(6));
+    is_complete = node->stop_error ? 0 : 1;
+    const Height height = get_finished_height();
+    disk.lose_power();
+    EXPECT_GE(restore_snapshot(), height);
+  }
+}
+
+TEST_F(SnapshotDeltaTest, DeltaWithATornEndLeavesThePreviousSnapshot) {
+  store_until_delta();
+  const auto base_height = node->list_messages<SnapshotWriterInput, WriteSnapshot>().back().base_height;
+  auto image = disk.copy_image();
+  image.at(kSnapshotFileName).pop_back();
+  disk.restore_image(image);
+  EXPECT_EQ(restore_snapshot(), base_height);
+}
+
+TEST_F(SnapshotDeltaTest, DeltaThatWouldFillTheDiskLeavesThePreviousSnapshot) {
+  const std::span<const StoreCommit> commits = store_until_delta();
+  const Height height = get_finished_height();
+  disk.set_capacity(options.storage.min_free_bytes * 3 / 2);
+  store_commits(commits);
+  EXPECT_FALSE(node->stop_error);
+  EXPECT_EQ((node->list_messages<SnapshotReaderInput, ReleaseSnapshot>().size()),
+            (node->list_messages<SnapshotWriterInput, WriteSnapshot>().size()));
+  EXPECT_EQ(restore_snapshot(), height);
+}
+
+TEST(SnapshotScheduleTest, ByteLimitIsCheckedOncePerPeriodAtThePhase) {
+  SnapshotSchedule schedule{{.snapshot_interval_bytes = 300'000, .snapshot_period_s = 20}, 0.25, {}};
+  std::vector<std::uint64_t> start_times_s;
+  for (std::uint64_t time_s = 1; time_s < 100; ++time_s) {
+    const MonotonicTime now{std::chrono::seconds{time_s}};
+    schedule.count_block({.batches = {{.size_bytes = time_s < 50 ? 6'000U : 1'000'000U}}});
+    if (!schedule.try_start_snapshot({time_s}, now)) continue;
+    start_times_s.push_back(time_s);
+    schedule.finish_snapshot({Height{time_s}}, now);
+  }
+  EXPECT_THAT(start_times_s, ::testing::ElementsAre(45, 65, 85));
+}
+
+TEST(SnapshotScheduleTest, HeavyLoadPostponesSnapshots) {
+  SnapshotSchedule schedule{{}, 0, {}};
+  std::vector<std::uint64_t> start_times_s;
+  for (std::uint64_t time_s = 1; time_s < 95; ++time_s) {
+    const MonotonicTime now{std::chrono::seconds{time_s} + 1ms};
+    const std::uint32_t action_count = time_s > 20 && time_s <= 80 ? 200'000 : 20'000;
+    schedule.count_block({.batches = {{.size_bytes = 120 * action_count, .action_count = action_count}}});
+    if (!schedule.try_start_snapshot({time_s}, now)) continue;
+    start_times_s.push_back(time_s);
+    schedule.finish_snapshot({Height{time_s}}, now);
+  }
+  EXPECT_THAT(start_times_s, ::testing::ElementsAre(5, 10, 15, 20, 65, 85, 90));
+}
+
+TEST(SnapshotScheduleTest, PhaseStaggersTheFirstSnapshotAndDurationSpacesTheNext) {
+  const auto count_blocks_until_start = [](SnapshotSchedule& schedule, Height height, MonotonicTime now) {
+    std::size_t count = 0;
+    for (; count < 1000 && !schedule.try_start_snapshot(height, now); ++count) schedule.count_block({});
+    return count;
+  };
+  const Options options{.snapshot_interval_blocks = 100};
+  SnapshotSchedule early{options, 0, {}};
+  SnapshotSchedule late{options, 0.75, {}};
+  EXPECT_EQ(count_blocks_until_start(early, {1}, {}), 50U);
+  EXPECT_EQ(count_blocks_until_start(late, {1}, {}), 125U);
+  early.finish_snapshot({Height{1}}, MonotonicTime{10s});
+  late.finish_snapshot({Height{1}}, MonotonicTime{10s});
+  EXPECT_EQ(count_blocks_until_start(early, {2}, MonotonicTime{49s}), 1000U);
+  EXPECT_EQ(count_blocks_until_start(late, {2}, MonotonicTime{50s}), 100U);
+}
+
+TEST(SnapshotScheduleTest, BaseIsReleasedAfterManyActionsOrARestore) {
+  for (const bool is_restored : {false, true}) {
+    SnapshotSchedule schedule{{}, 0, {}};
+    schedule.finish_snapshot({Height{1}, true}, {});
+    EXPECT_TRUE(schedule.needs_base());
+    if (is_restored) schedule.note_restored_state({3});
+    if (!is_restored) schedule.count_block({.batches = {{.action_count = SnapshotSchedule::kMaxDeltaActionCount}}});
+    EXPECT_FALSE(schedule.try_start_snapshot({2}, {}));
+    EXPECT_FALSE(schedule.needs_base());
+  }
+}
+
+}  // namespace
+}  // namespace furrow::storage
