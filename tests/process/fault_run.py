@@ -9,8 +9,10 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
+from typing import Any
 
 from background_load import BackgroundLoad, wait_for_new_trade
 from follower_node import start_follower
@@ -18,6 +20,7 @@ from localnet import PIPELINE_DEPTH, REPOSITORY_DIRECTORY, Localnet, Validator, 
 from stream_recording import record_streams
 
 CHECKER_JOB_COUNT = 2
+MAX_CHECKER_STEP_COUNT = 4  # At a time.
 DAMAGED_BYTE_COUNT = 64
 FOLLOWER_DIRECTORY_NAME = "follower"
 RAPID_RESTART_COUNT = 12
@@ -59,6 +62,8 @@ class FaultRun:
         self.faults_file = localnet.directory / "faults.jsonl"
         self.faults_file.touch()
         self.summary_directory = localnet.directory / "summaries"
+        self.checker_executor = localnet.resources.enter_context(ThreadPoolExecutor(MAX_CHECKER_STEP_COUNT))
+        self.checker_steps: list[Future[Any]] = []
         for validator in self.validators[1::2]:
             validator.command = [*validator.command, "--set", "signatures.use_vector_kernel=false"]
             validator.restart_process()
@@ -98,8 +103,20 @@ class FaultRun:
         return result
 
     def summarize_disks(self, label: str, validators: list[Validator]) -> None:
-        disks = (f"{self.nodes.index(validator)}={validator.data_directory}" for validator in validators)
-        self.run_checker("disk", "--label", label, *disks)
+        """Reads copies of the stopped validators' disks in the background, so that a long chain delays no fault."""
+        time_s = time.time()
+        directory = self.localnet.directory / f"disks-{time_s}"
+        disks = []
+        for index in map(self.nodes.index, validators):
+            disks.append(f"{index}={shutil.copytree(self.nodes[index].data_directory, directory / str(index))}")
+
+        def summarize_copies() -> None:
+            self.run_checker("disk", "--label", label, "--copy-time-s", time_s, *disks)
+            shutil.rmtree(directory)
+
+        self.checker_steps.append(self.checker_executor.submit(summarize_copies))
+        for step in self.checker_steps[:-MAX_CHECKER_STEP_COUNT]:
+            step.result()
 
     def wait_for_progress(self, validators: list[Validator]) -> None:
         """Waits until the honest ones of `validators` have voted, which raises their lock, and committed new blocks."""
@@ -253,10 +270,11 @@ class FaultRun:
         self.stream_recording.close()
         assert all(validator.is_running() for validator in self.honest)
         self.follower.wait_until_ready(self.honest[0].get_committed_height())
-        self.run_checker("streams", self.streams_file)
-        self.run_checker("history", self.history_file)
-        self.run_checker("chain")
-        self.summarize_disks("final", self.nodes)
+        disks = (f"{index}={node.data_directory}" for index, node in enumerate(self.nodes))
+        steps = [("chain",), ("streams", self.streams_file), ("history", self.history_file), ("disk", *disks)]
+        self.checker_steps += [self.checker_executor.submit(self.run_checker, *step) for step in steps]
+        for step in self.checker_steps:
+            step.result()
         result = self.run_checker("verdict", "--faults", self.faults_file, self.summary_directory)
         print(result.stdout)
         assert result.returncode == 0, result.stdout

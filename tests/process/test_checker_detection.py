@@ -4,6 +4,7 @@ import copy
 import json
 import shutil
 import time
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,7 +24,7 @@ from tools.checker.model.state import Account, State
 from tools.checker.native import compute_xxh3
 from tools.checker.proofs import Chain, compute_merkle_root, hash_block
 from tools.checker.replay import summarize_chain
-from tools.checker.streams import summarize_streams
+from tools.checker.streams import MIN_CONFLATION_BACKLOG_BYTES, summarize_streams
 from tools.checker.summary import Summary
 from tools.checker.verdict import Fault, QuorumLoss, Restart, Verdict
 
@@ -40,6 +41,14 @@ def read_history(path: Path) -> list[HistoryRecord]:
     content = path.read_bytes()
     located = history.read_records(content, len(history.FILE_HEADER))
     return [(kind, endpoint, time_ms, content[begin:end]) for kind, endpoint, time_ms, begin, end in located]
+
+
+def has_passed_snapshot(records: list[HistoryRecord]) -> bool:
+    frames = [decode("ServerFrame", data) for kind, _, _, data in records if kind == history.RECEIVED]
+    height = max(
+        (frame["height"] for frame in frames if frame["type"] == "StreamFrame" and frame["book_changes"]), default=0
+    )
+    return any(frame["from_height"] <= height for frame in frames if frame.get("book"))
 
 
 @dataclass
@@ -64,13 +73,14 @@ class RecordedRun:
     def summarize_records(self, records: list[HistoryRecord]) -> Summary:
         return history.summarize_history(self.cluster, self.write_history(records), WORKER_COUNT)
 
-    def list_violations_with_streams(self, frames: list[Record]) -> set[str]:
-        path = self.write_history([(history.RECEIVED, 0, 0, encode("ServerFrame", frame)) for frame in frames])
-        return self.list_violations(streams=summarize_streams(self.cluster, path, WORKER_COUNT))
+    def list_violations_with_streams(self, frames: list[Record], subscription: Record | None = None) -> set[str]:
+        records = [(history.SENT, 0, 0, encode("ClientFrame", subscription))] if subscription else []
+        records += [(history.RECEIVED, 0, 0, encode("ServerFrame", frame)) for frame in frames]
+        return self.list_violations(streams=summarize_streams(self.cluster, self.write_history(records), WORKER_COUNT))
 
-    def list_stream_frames(self) -> list[Record]:
+    def list_stream_frames(self, stream_type: str, frame_type: str = "StreamFrame") -> list[Record]:
         frames = (decode("ServerFrame", data) for kind, _, _, data in self.stream_records if kind == history.RECEIVED)
-        return [frame for frame in frames if frame["type"] == "StreamFrame"]
+        return [frame for frame in frames if frame["type"] == frame_type and frame["stream"]["type"] == stream_type]
 
     def list_violations_with_frame(self, frame: Record) -> set[str]:
         record = (history.RECEIVED, 0, self.records[-1][2] + 1, encode("ServerFrame", frame))
@@ -119,6 +129,7 @@ def run(shared_localnet: Localnet) -> Iterator[RecordedRun]:
         wait_until(lambda: streams_file.exists() and len(read_history(streams_file)) > 1, "the recorder has a frame")
         shared_localnet.wait_until_ready(shared_localnet.validators[0].get_committed_height() + HEIGHT_COUNT)
         time.sleep(max(0, start_s + MIN_DURATION_S - time.time()))
+        wait_until(lambda: has_passed_snapshot(read_history(streams_file)), "the book stream passes a snapshot")
     load.stop_load()
     chain = Chain(shared_localnet.genesis_file)
     cluster = Cluster(chain, [validator.api_url for validator in shared_localnet.validators], set())
@@ -135,7 +146,8 @@ def run(shared_localnet: Localnet) -> Iterator[RecordedRun]:
 
 def test_genuine_records_violate_nothing(run: RecordedRun) -> None:
     assert run.list_violations(history=run.summarize_records(run.records)) == set()
-    assert run.list_violations_with_streams(run.list_stream_frames()) == set()
+    streams = summarize_streams(run.cluster, run.write_history(run.stream_records), WORKER_COUNT)
+    assert run.list_violations(streams=streams) == set()
 
 
 @pytest.mark.parametrize(
@@ -146,10 +158,11 @@ def test_genuine_records_violate_nothing(run: RecordedRun) -> None:
         ("TradeStream", "reordered_elements"),
         ("TradeStream", "repeated_frame"),
         ("BookStream", "omitted_element"),
+        ("BookStream", "emptied_frame"),
     ],
 )
 def test_detects_stream_that_differs_from_the_chain(run: RecordedRun, stream_type: str, defect: str) -> None:
-    frames = [frame for frame in run.list_stream_frames() if frame["stream"]["type"] == stream_type]
+    frames = run.list_stream_frames(stream_type)
     name = "book_changes" if stream_type == "BookStream" else "events"
     frame = max(frames, key=lambda candidate: len(candidate[name]))
     match defect:
@@ -162,6 +175,44 @@ def test_detects_stream_that_differs_from_the_chain(run: RecordedRun, stream_typ
         case "repeated_frame":
             frames.insert(frames.index(frame), frame)
     assert run.list_violations_with_streams(frames) == {"complete_streams"}
+
+
+@pytest.mark.parametrize("defect", [None, "no_backlog", "proofs_requested", "wrong_sum"])
+def test_book_frame_may_sum_blocks_only_behind_a_backlog(run: RecordedRun, defect: str | None) -> None:
+    frames = run.list_stream_frames("BookStream")
+    totals = Counter()
+    for change in (change for frame in frames for change in frame["book_changes"]):
+        totals[change["side"], change["price"]] += change["quantity_change"]
+    changes = [
+        {"side": side, "price": price, "quantity_change": total} for (side, price), total in totals.items() if total
+    ]
+    changes[0]["quantity_change"] += defect == "wrong_sum"
+    summed = frames[-1] | {"from_height": 1, "book_changes": changes, "proof": None}
+    backlog_bytes = 0 if defect == "no_backlog" else MIN_CONFLATION_BACKLOG_BYTES
+    backlog = {"type": "UnknownFrame", "request_ids": [bytes(24)] * (backlog_bytes // 24 + 1)}
+    flags = {"send_pending_results": False, "send_proofs": defect == "proofs_requested"}
+    violations = run.list_violations_with_streams([backlog, summed], summed | flags | {"type": "SubscribeFrame"})
+    assert violations - {"valid_proofs"} == ({"complete_streams"} if defect else set())
+
+
+def test_detects_book_snapshot_that_differs_from_the_chain(run: RecordedRun) -> None:
+    snapshot = next(frame for frame in run.list_stream_frames("BookStream", "SubscribedFrame") if frame["book"])
+    snapshot["book"]["bids"][0]["quantity"] += 1
+    assert run.list_violations_with_streams([snapshot, *run.list_stream_frames("BookStream")]) == {"complete_streams"}
+
+
+def test_detects_sequence_numbers_in_pending_stream_frame(run: RecordedRun) -> None:
+    frame = next(frame for frame in run.list_stream_frames("TradeStream") if frame["events"])
+    pending = frame | {"type": "PendingStreamFrame", "block_id": bytes(32)}
+    assert run.list_violations_with_streams([pending]) == {"pending_is_labelled"}
+
+
+def test_violation_quotes_the_answers_to_its_request(run: RecordedRun) -> None:
+    frame = {"type": "ExpiredFrame", "request_ids": run.get_committed_frame()["request_ids"][:1]}
+    record = (history.RECEIVED, 0, run.records[-1][2], encode("ServerFrame", frame))
+    example = run.summarize_records([*run.records, record]).examples["expired_never_executes"][0]
+    assert "CommittedFrame of node" in example
+    assert example.endswith(f"ExpiredFrame of node 0 at {record[2]} ms")
 
 
 @pytest.mark.parametrize("defect", ["page", "signature", "signer_count", "repeated_signer", "header", "request_id"])

@@ -1,6 +1,7 @@
 """The command line. Exits with 1 if `verdict` finds a violation, and with 2 if the input is unusable."""
 
 import argparse
+import gc
 import os
 import sys
 from concurrent.futures import ProcessPoolExecutor
@@ -18,6 +19,8 @@ from .summary import Summary, read_summary
 from .verdict import RETIRED_LABEL, Verdict, read_faults
 
 SUMMARY_SUFFIX = ".summary.gz"
+# Each step holds millions of objects. At the default threshold, garbage collection would dominate its time.
+GC_ALLOCATION_THRESHOLD = 10_000_000
 
 
 def parse_validators(text: str) -> set[int]:
@@ -50,6 +53,7 @@ def make_parser() -> argparse.ArgumentParser:
         help_text = "the API URLs of all validators in genesis order and then of any followers, or a file of them"
         command.add_argument("--endpoints", type=parse_endpoints, required=True, help=help_text)
     disk.add_argument("--label", default="final", help=f"names the moment; {RETIRED_LABEL} before a disk is replaced")
+    disk.add_argument("--copy-time-s", type=float, help="if the directories are copies, the Unix time of the copy")
     disk.add_argument("disks", type=parse_disk, nargs="+", metavar="VALIDATOR=DATA_DIRECTORY")
     for command in (history, streams):
         command.add_argument("history_files", type=Path, nargs="+")
@@ -70,14 +74,14 @@ def run_step(options: argparse.Namespace) -> int:
         paths = [path for directory in options.summary_directories for path in directory.rglob(f"*{SUMMARY_SUFFIX}")]
         require(len(options.faulty) <= len(chain.public_keys) - chain.quorum, "--faulty lists more than f validators")
         faults = read_faults(options.faults) if options.faults else []
-        verdict = Verdict(chain, [read_summary(path, chain) for path in paths], options.faulty, faults)
+        paths.sort(key=os.path.basename)  # The chain step's summary precedes those of the disks.
+        verdict = Verdict(chain, (read_summary(path, chain) for path in paths), options.faulty, faults)
         print(verdict.format_report())
         return 1 if verdict.list_violated_promises() else 0
     if options.step == "disk":
         with ProcessPoolExecutor(min(options.jobs, len(options.disks))) as executor:
-            for summary in executor.map(
-                partial(summarize_disk, chain, options.label), *zip(*options.disks, strict=True)
-            ):
+            summarize_directory = partial(summarize_disk, chain, options.label, copy_time_s=options.copy_time_s)
+            for summary in executor.map(summarize_directory, *zip(*options.disks, strict=True)):
                 name = "disk-{validator}-{label}-{time_s:.3f}".format_map(summary.data)
                 write_summary(summary, chain, options.output_directory, name)
         return 0
@@ -93,6 +97,7 @@ def run_step(options: argparse.Namespace) -> int:
 
 
 if __name__ == "__main__":
+    gc.set_threshold(GC_ALLOCATION_THRESHOLD)
     try:
         sys.exit(run_step(make_parser().parse_args()))
     except (InvalidDataError, OSError) as error:

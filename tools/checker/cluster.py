@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from itertools import pairwise
 from multiprocessing.pool import Pool
 from pathlib import Path
@@ -17,19 +18,31 @@ from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 from .codec import InvalidDataError, Record, convert_json, decode, encode, require
-from .proofs import BATCH_DOMAIN, Chain, compute_digest, hash_block, hash_header, match_results, split_pages
+from .proofs import (
+    BATCH_DOMAIN,
+    Chain,
+    compute_digest,
+    hash_block,
+    hash_header,
+    list_headers,
+    match_results,
+    split_pages,
+)
 from .summary import Promise, Summary
 
 HTTP_TIMEOUT_S = 10
 # Passes over all validators for one item, because a validator may refuse a query as `overloaded`.
 FETCH_PASS_COUNT = 3
+# A worker's task covers consecutive heights, which one node serves from few archived runs. It ends at either limit.
+TASK_HEIGHT_COUNT = 64
+TASK_PAGE_COUNT = 1000
 
 T = TypeVar("T")
 
 
 def parse_endpoints(text: str) -> list[str]:
     """`text` has URLs that are separated by commas, or names a file that lists them."""
-    return (Path(text).read_text() if os.path.isfile(text) else text).replace(",", " ").split()
+    return (Path(text).read_text(encoding="utf-8-sig") if os.path.isfile(text) else text).replace(",", " ").split()
 
 
 def get_address(url: str) -> str:
@@ -44,6 +57,8 @@ class Cluster:
         self.chain = chain
         self.addresses = [get_address(url) for url in urls]
         self.faulty = faulty
+        self._main_pid = os.getpid()
+        self._connections: dict[int, http.client.HTTPConnection] = {}  # Kept open only in workers.
         honest = [validator for validator in range(len(urls)) if validator not in faulty]
         self.query_time_s = time.time()
         with ThreadPoolExecutor(len(honest)) as executor:
@@ -59,15 +74,20 @@ class Cluster:
 
     def fetch_body(self, validator: int, path: str) -> bytes | None:
         """Returns None if the validator is unreachable or answers with an error status."""
-        connection = http.client.HTTPConnection(self.addresses[validator], timeout=HTTP_TIMEOUT_S)
+        reused = self._connections.pop(validator, None)
+        connection = reused or http.client.HTTPConnection(self.addresses[validator], timeout=HTTP_TIMEOUT_S)
         try:
             connection.request("GET", path)
             response = connection.getresponse()
-            return response.read() if response.status < 300 else None
+            body = response.read()
         except (OSError, http.client.HTTPException):
-            return None
-        finally:
             connection.close()
+            return self.fetch_body(validator, path) if reused else None
+        if os.getpid() == self._main_pid:  # A forked worker would inherit its socket.
+            connection.close()
+        else:
+            self._connections[validator] = connection
+        return body if response.status < 300 else None
 
     def fetch_json(self, validator: int, path: str) -> Any:
         body = self.fetch_body(validator, path)
@@ -91,19 +111,28 @@ class Cluster:
                     summary.add_violation(Promise.VALID_PROOFS, message)
         return None
 
-    def fetch_header(self, summary: Summary, height: int, validators: list[int]) -> Record | None:
-        def verify_proof(body: bytes) -> Record:
+    def fetch_proven_headers(self, summary: Summary, height: int, validators: list[int]) -> list[Record]:
+        """Returns the header of `height` and the later ones in its proof, or none if there is no valid answer."""
+
+        def verify_proof(body: bytes) -> list[Record]:
             proof = decode("FinalityProof", body)
             header = self.chain.verify_finality(proof)
             require(header["height"] == height, f"the proof is for height {header['height']}")
             summary.add_certificate(self.chain, proof["certificate"])
-            return header
+            return list_headers(proof)
 
-        return self.fetch_verified(summary, height, "finality", verify_proof, validators)
+        return self.fetch_verified(summary, height, "finality", verify_proof, validators) or []
+
+    def fetch_unverified_headers(self, height: int, validator: int) -> list[Record]:
+        def read_proof(body: bytes) -> list[Record]:
+            return list_headers(decode("FinalityProof", body))
+
+        return self.fetch_verified(Summary(), height, "finality", read_proof, [validator]) or []
 
     def fetch_content(self, summary: Summary, header: Record, item: str, verify: Callable[[bytes], T]) -> T | None:
         height = header["height"]
-        content = self.fetch_verified(summary, height, item, verify, self.list_sources(height) * FETCH_PASS_COUNT)
+        validators = self.list_sources(height // TASK_HEIGHT_COUNT) * FETCH_PASS_COUNT
+        content = self.fetch_verified(summary, height, item, verify, validators)
         summary.check_promise(Promise.SERVED_AGAIN, content is not None, f"no validator serves {item} of {height}")
         return content
 
@@ -155,18 +184,16 @@ def start_workers(cluster: Cluster, worker_count: int) -> Iterator[Pool]:
                 pool.join()
 
 
-def _fetch_header(height: int, validators: list[int]) -> tuple[Record | None, Summary]:
-    summary = Summary()
-    return get_worker_cluster().fetch_header(summary, height, validators), summary
-
-
-def _download_headers(pool: Pool, summary: Summary, tasks: list[tuple[int, list[int]]]) -> dict[int, Record]:
-    headers = {}
-    for header, evidence in pool.starmap(_fetch_header, tasks):
-        summary.merge_evidence(evidence)
-        if header:
-            headers[header["height"]] = header
-    return headers
+def split_into_tasks(headers: list[Record]) -> list[list[Record]]:
+    tasks: list[list[Record]] = []
+    page_count = 0
+    for header in headers:
+        if not tasks or len(tasks[-1]) == TASK_HEIGHT_COUNT or page_count >= TASK_PAGE_COUNT:
+            tasks.append([])
+            page_count = 0
+        tasks[-1].append(header)
+        page_count += header["result_page_count"]
+    return tasks
 
 
 def _find_gaps(headers: dict[int, Record]) -> list[range]:
@@ -178,18 +205,48 @@ def _find_gaps(headers: dict[int, Record]) -> list[range]:
     ]
 
 
-def fetch_headers(cluster: Cluster, pool: Pool, summary: Summary) -> list[Record]:
-    """Returns the proven headers above height 0 in ascending order, and checks that they are one hash chain."""
-    committed_heights = cluster.committed_heights
-    tasks = []
-    for height in range(1, max(committed_heights.values()) + 1):
-        candidates = [validator for validator, last_height in committed_heights.items() if last_height >= height]
-        tasks.append((height, [candidates[height % len(candidates)]]))
-    headers = _download_headers(pool, summary, tasks)
-    headers[0] = _fetch_genesis_header(cluster)
-    # A height without an answer was skipped by a view change, unless the hash chain has a gap there.
-    tasks = [(height, cluster.list_sources(height)) for gap in _find_gaps(headers) for height in gap]
-    headers |= _download_headers(pool, summary, tasks)
+def _collect_headers(heights: range, fetch_from_height: Callable[[int], list[Record]]) -> dict[int, Record]:
+    headers: dict[int, Record] = {}
+    for height in heights:
+        if height > next(reversed(headers), 0):
+            headers |= {header["height"]: header for header in fetch_from_height(height)}
+    return headers
+
+
+def _fetch_range(heights: range, validators: list[int], verifies_each_proof: bool) -> tuple[dict[int, Record], Summary]:
+    cluster, summary = get_worker_cluster(), Summary()
+    fetch_proven_headers = partial(cluster.fetch_proven_headers, summary, validators=validators)
+    if not verifies_each_proof:
+        headers = _collect_headers(heights, partial(cluster.fetch_unverified_headers, validator=validators[0]))
+        if headers and not _find_gaps(headers) and fetch_proven_headers(max(headers))[:1] == [headers[max(headers)]]:
+            return headers, summary
+    return _collect_headers(heights, fetch_proven_headers), summary
+
+
+def fetch_headers(cluster: Cluster, pool: Pool, summary: Summary, verifies_each_proof: bool = False) -> list[Record]:
+    """Returns the proven headers above height 0 in ascending order, and checks that they are one hash chain.
+
+    Without `verifies_each_proof`, one certificate and the hash chain prove all headers of a task.
+    """
+    headers = {0: _fetch_genesis_header(cluster)}
+
+    def download_ranges(ranges: list[range], source_count: int) -> None:
+        tasks = []
+        for heights in ranges:
+            for index in range(0, len(heights), TASK_HEIGHT_COUNT):
+                part = heights[index : index + TASK_HEIGHT_COUNT]
+                sources = cluster.list_sources(part.start // TASK_HEIGHT_COUNT)
+                is_behind = {validator: height < part[-1] for validator, height in cluster.committed_heights.items()}
+                sources.sort(key=is_behind.__getitem__)
+                tasks.append((part, sources[:source_count], verifies_each_proof or source_count > 1))
+        for new_headers, evidence in pool.starmap(_fetch_range, tasks, chunksize=1):
+            headers.update(new_headers)
+            summary.merge_evidence(evidence)
+
+    end_height = max(cluster.committed_heights.values()) + 1
+    download_ranges([range(1, end_height)], 1)
+    # A height without an answer was skipped by a view change, unless the hash chain has a gap there or ends before it.
+    download_ranges([*_find_gaps(headers), range(max(headers) + 1, end_height)], len(cluster.sources))
     summary.count_checks(Promise.COMMON_PREFIX, len(headers))
     for gap in _find_gaps(headers):
         message = f"no validator serves the header that precedes height {gap.stop} in its hash chain"

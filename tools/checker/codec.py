@@ -1,5 +1,6 @@
 """The binary encoding of docs/encoding.md, driven by the tables in schema.py."""
 
+import struct
 from collections.abc import Callable, Iterator
 from functools import cache
 from typing import Any
@@ -9,6 +10,7 @@ from .schema import ENUMERATIONS, RECORDS, VARIANTS, get_indexes
 Record = dict[str, Any]
 # Takes the data and an offset. Returns the value and the offset after it. May raise IndexError on truncated data.
 Decoder = Callable[[bytes, int], tuple[Any, int]]
+Encoder = Callable[[Any], bytes]
 
 
 class InvalidDataError(Exception):
@@ -134,11 +136,25 @@ def _decode_block(data: bytes, offset: int) -> tuple[Record, int]:
     return {"rules_version": 1} | block, offset
 
 
+_SHORT_SIGNATURE = struct.Struct("B64s")  # A ValidatorSignature whose signer is below 128.
+
+
+def _decode_signatures(data: bytes, offset: int) -> tuple[list[Record], int]:
+    """Certificates are most of a history's bytes, so the common case has no call for each field."""
+    count, begin = _decode_count(data, offset)
+    end = begin + count * _SHORT_SIGNATURE.size
+    if end > len(data) or not data[begin : end : _SHORT_SIGNATURE.size].isascii():
+        return _make_list_decoder(get_decoder("ValidatorSignature"))(data, offset)
+    entries = _SHORT_SIGNATURE.iter_unpack(data[begin:end])
+    return [{"signer": signer, "signature": signature} for signer, signature in entries], end
+
+
 _NAMED_DECODERS: dict[str, Decoder] = {
     "bool": _decode_flag,
     "bytes": _make_bytes_decoder(None),
     "string": _make_bytes_decoder(None),
     "BlockContent": _decode_block,
+    "ValidatorSignature[]": _decode_signatures,
 }
 
 
@@ -184,26 +200,47 @@ def decode_concatenation(type_name: str, data: bytes) -> Iterator[Any]:
         yield value
 
 
+def _encode_fixed_bytes(value: bytes | str) -> bytes:
+    return bytes.fromhex(value) if isinstance(value, str) else bytes(value)
+
+
+def _add_size(data: bytes) -> bytes:
+    return encode_varint(len(data)) + data
+
+
+_NAMED_ENCODERS: dict[str, Encoder] = {
+    "bytes": lambda value: _add_size(_encode_fixed_bytes(value)),
+    "string": lambda value: _add_size(value.encode() if isinstance(value, str) else value),
+    "BlockContent": lambda block: encode(f"Version{block['rules_version']}Block", block),
+}
+
+
+@cache
+def _get_encoder(type_name: str) -> Encoder:
+    if type_name.endswith("[]"):
+        encode_element = _get_encoder(type_name[:-2])
+        return lambda elements: encode_varint(len(elements)) + b"".join(map(encode_element, elements))
+    if type_name.endswith("?"):
+        return lambda value: b"\0" if value is None else b"\1" + encode(type_name[:-1], value)
+    if type_name in RECORDS:
+        fields = [(name, _get_encoder(field_type)) for name, field_type in _list_fields(type_name)]
+        return lambda record: b"".join([encode_field(record[name]) for name, encode_field in fields])
+    if type_name in VARIANTS:
+        indexes = get_indexes(VARIANTS[type_name])
+        return lambda value: encode_varint(indexes[value["type"]]) + encode(value["type"], value)
+    if type_name in ENUMERATIONS:
+        indexes = get_indexes(ENUMERATIONS[type_name])
+        return lambda value: encode_varint(indexes[value] if isinstance(value, str) else value)
+    if type_name in _NAMED_ENCODERS or type_name.startswith("bytes"):
+        return _NAMED_ENCODERS.get(type_name, _encode_fixed_bytes)
+    if type_name[0] == "i":
+        return lambda value: encode_varint(encode_zigzag(int(value)))
+    return lambda value: encode_varint(int(value))
+
+
 def encode(type_name: str, value: Any) -> bytes:
     """Accepts a decoded value, or the JSON form of a value without variants."""
-    if type_name.endswith("[]"):
-        return encode_varint(len(value)) + b"".join(encode(type_name[:-2], element) for element in value)
-    if type_name.endswith("?"):
-        return b"\0" if value is None else b"\1" + encode(type_name[:-1], value)
-    if type_name == "BlockContent":
-        type_name = f"Version{value['rules_version']}Block"
-    if type_name in RECORDS:
-        return b"".join(encode(field_type, value[name]) for name, field_type in _list_fields(type_name))
-    if type_name in VARIANTS:
-        return encode_varint(get_indexes(VARIANTS[type_name])[value["type"]]) + encode(value["type"], value)
-    if type_name in ENUMERATIONS and isinstance(value, str):
-        return encode_varint(get_indexes(ENUMERATIONS[type_name])[value])
-    if type_name == "string":
-        return encode("bytes", value.encode() if isinstance(value, str) else value)
-    if type_name.startswith("bytes"):
-        data = bytes.fromhex(value) if isinstance(value, str) else bytes(value)
-        return encode_varint(len(data)) + data if type_name == "bytes" else data
-    return encode_varint(encode_zigzag(int(value)) if type_name[0] == "i" else int(value))
+    return _get_encoder(type_name)(value)
 
 
 def convert_json(type_name: str, value: Any) -> Any:

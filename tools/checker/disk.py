@@ -9,7 +9,7 @@ from pathlib import Path
 from .archive import decode_archived_blocks, decode_archived_proof, decode_archived_run, decode_archived_statements
 from .codec import InvalidDataError, Record, decode, require
 from .native import compute_xxh3
-from .proofs import BATCH_DOMAIN, Chain, compute_digest, hash_block, hash_header
+from .proofs import BATCH_DOMAIN, Chain, compute_digest, hash_block, hash_header, list_headers
 from .summary import Promise, Summary, shorten_digest
 
 DISK_FORMAT_VERSIONS = (1, 2, 3)
@@ -93,8 +93,7 @@ class _DiskScan:
                 self.batch_digests.update(reference["digest"] for reference in block["batches"])
         elif record_type == ARCHIVED_COMMIT_TYPE:
             proof = decode_archived_proof(payload)
-            certificate = proof["certificate"]
-            self.add_headers([*proof["headers"], certificate["data"]["committed_header"]], certificate)
+            self.add_headers(list_headers(proof), proof["certificate"])
         elif record_type == ARCHIVED_STATEMENTS_TYPE:
             for statement in decode_archived_statements(payload):
                 self.add_own_statement(statement)
@@ -161,10 +160,12 @@ class _DiskScan:
             self.summary.check_promise(Promise.COMMIT_RULE, holds, message)
 
 
-def summarize_disk(chain: Chain, label: str, validator: int, data_directory: Path) -> Summary:
-    """Summaries with one `label` describe the disks of all validators at one moment."""
+def summarize_disk(
+    chain: Chain, label: str, validator: int, data_directory: Path, copy_time_s: float | None = None
+) -> Summary:
+    """Summaries with one `label` describe the disks of all validators at one moment: `copy_time_s`, or now."""
     require(data_directory.is_dir(), f"{data_directory} is not a directory")
-    start_s = time.time()
+    start_s = copy_time_s or time.time()
     scan = _DiskScan(chain, validator)
     for path in iterate_segments(data_directory):
         for record_type, payload in read_records(path, chain):

@@ -11,7 +11,7 @@ from .summary import Summary
 
 
 def reduce_receipts(height: int, rules_version: int, receipts: bytes) -> bytes:
-    """Returns the argument of check_events."""
+    """Returns an element of the argument of check_events."""
     events = list(list_events(receipts))
     money_events = [event for event in events if event["type"] in MONEY_EVENTS]
     return marshal.dumps((height, rules_version, money_events, list_sequence_ranges(events)))
@@ -23,12 +23,12 @@ def _get_process_state() -> tuple[Ledger, dict[int, int]]:
     return Ledger(get_worker_cluster().chain.genesis["exchange"], Summary()), {}
 
 
-def check_events(reduced_receipts: bytes) -> None:
-    """Call it for each block in order, and then finish_event_checks, in one new worker process."""
-    height, rules_version, money_events, sequence_ranges = marshal.loads(reduced_receipts)
+def check_events(reduced_receipts: list[bytes]) -> None:
+    """Call it for all blocks in order, and then finish_event_checks, in one new worker process."""
     ledger, last_numbers = _get_process_state()
-    ledger.apply_block(height, rules_version, money_events)
-    check_sequence_ranges(height, sequence_ranges, last_numbers, ledger.summary)
+    for height, rules_version, money_events, sequence_ranges in map(marshal.loads, reduced_receipts):
+        ledger.apply_block(height, rules_version, money_events)
+        check_sequence_ranges(height, sequence_ranges, last_numbers, ledger.summary)
 
 
 def finish_event_checks() -> Summary:

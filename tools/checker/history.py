@@ -1,19 +1,23 @@
 """Checks what one client sent and received against the committed chain."""
 
 import mmap
+import re
 import struct
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import islice
 from multiprocessing.pool import Pool
 from pathlib import Path
 from typing import Any
 
-from .cluster import Cluster, fetch_headers, get_address, get_worker_cluster, start_workers
+from .cluster import Cluster, fetch_headers, get_address, get_worker_cluster, split_into_tasks, start_workers
 from .codec import InvalidDataError, Record, convert_json, decode, decode_concatenation, require
+from .events import has_sequence_numbers
 from .proofs import get_expiry_ms, hash_header, list_request_ids
-from .schema import ENUMERATIONS
+from .schema import ENUMERATIONS, VARIANTS
 from .summary import Promise, Summary, shorten_digest
 
 FILE_HEADER = b"furrow.history.v1\n"
@@ -24,9 +28,18 @@ CHUNK_BYTES = 8 << 20
 INTERVAL_MS = 50
 # How many committed requests are queried again: so many spread over the history, and so many of the last.
 QUERY_SAMPLE_COUNT = 200
+FRAME_TYPES = VARIANTS["ServerFrame"].split()
 ERROR_CODES = ENUMERATIONS["ErrorCode"].split()
-# What a pending result must leave 0.
-SEQUENCE_FIELDS = {"order_id", "old_order_id", "trade_id", "sequence"}
+REQUEST_ID_PATTERN = re.compile(r"request ([0-9a-f]{48})")
+MAX_QUOTED_FRAME_COUNT = 20
+
+
+@contextmanager
+def map_history(path: Path) -> Iterator[mmap.mmap]:
+    with path.open("rb") as file:
+        require(file.read(len(FILE_HEADER)) == FILE_HEADER, f"{path} does not start with {FILE_HEADER!r}")
+        with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+            yield content
 
 
 def read_records(content: bytes | mmap.mmap, offset: int = 0) -> Iterator[tuple[int, int, int, int, int]]:
@@ -36,13 +49,6 @@ def read_records(content: bytes | mmap.mmap, offset: int = 0) -> Iterator[tuple[
         offset += RECORD_HEADER.size + size
         if offset <= len(content):
             yield kind, endpoint, time_us // 1000, offset - size, offset
-
-
-def _has_sequence_numbers(record: Record) -> bool:
-    return any(
-        _has_sequence_numbers(value) if isinstance(value, dict) else name in SEQUENCE_FIELDS and value
-        for name, value in record.items()
-    )
 
 
 @dataclass
@@ -81,7 +87,7 @@ class _Observations:
         elif kind == "PendingFrame":
             self.pending_blocks.append((validator, frame["height"], frame["block_id"], time_ms))
             for receipt in decode_concatenation("Receipt", frame["receipts"]):
-                is_numbered = any(map(_has_sequence_numbers, decode_concatenation("Event", receipt["encoded_events"])))
+                is_numbered = any(map(has_sequence_numbers, decode_concatenation("Event", receipt["encoded_events"])))
                 message = f"validator {validator} sent sequence numbers pending at height {frame['height']}"
                 self.summary.check_promise(Promise.PENDING_IS_LABELLED, not is_numbered, message)
 
@@ -109,9 +115,14 @@ def _read_chunk(path: Path, validators: dict[int, int], chunk: tuple[int, int]) 
     return observations
 
 
-def _fetch_executed_ids(header: Record) -> tuple[list[bytes], Summary]:
+def _fetch_executed_ids(headers: list[Record]) -> tuple[list[tuple[bytes, int]], Summary]:
+    """Returns each id with its height."""
     summary = Summary()
-    return list_request_ids(get_worker_cluster().fetch_receipts(summary, header) or b""), summary
+    return [
+        (request_id, header["height"])
+        for header in headers
+        for request_id in list_request_ids(get_worker_cluster().fetch_receipts(summary, header) or b"")
+    ], summary
 
 
 def _query_request(request_id: bytes, height: int) -> Summary:
@@ -156,8 +167,7 @@ class _HistoryCheck:
         validators: dict[int, int] = {}
         chunks = []
         chunk_begin = end = len(FILE_HEADER)
-        with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
-            require(content[:chunk_begin] == FILE_HEADER, f"{path} does not start with {FILE_HEADER!r}")
+        with map_history(path) as content:
             for kind, endpoint, time_ms, begin, end in read_records(content, chunk_begin):
                 self.end_ms = time_ms
                 if kind == CONNECTED:
@@ -199,13 +209,14 @@ class _HistoryCheck:
         last_ms = max(expiries_ms)
         headers = [header for header in headers if first_ms <= header["time_ms"] <= last_ms]
         executed_heights: dict[bytes, int] = {}
-        for header, (request_ids, evidence) in zip(headers, self.pool.imap(_fetch_executed_ids, headers), strict=True):
+        for executions, evidence in self.pool.imap(_fetch_executed_ids, split_into_tasks(headers)):
             self.summary.merge_evidence(evidence)
-            for request_id in filter(self.send_times_ms.__contains__, request_ids):
+            for request_id, height in executions:
                 if request_id in executed_heights:
-                    message = f"request {request_id.hex()} executed again at height {header['height']}"
+                    message = f"request {request_id.hex()} executed again at height {height}"
                     self.summary.add_violation(Promise.AT_MOST_ONCE, message)
-                executed_heights[request_id] = header["height"]
+                if request_id in self.send_times_ms:
+                    executed_heights[request_id] = height
         self.summary.count_checks(Promise.AT_MOST_ONCE, len(executed_heights))
         return executed_heights
 
@@ -268,6 +279,20 @@ class _HistoryCheck:
         ]
 
 
+def _quote_answers(path: Path, validators: dict[int, int], message: str) -> str:
+    """Appends what the client heard about the request that `message` names, so that the summary explains itself."""
+    if not (match := REQUEST_ID_PATTERN.search(message)):
+        return message
+    request_id = bytes.fromhex(match[1])
+    with map_history(path) as content:
+        answers = (
+            f"{FRAME_TYPES[content[begin]]} of node {validators[endpoint]} at {time_ms} ms"
+            for kind, endpoint, time_ms, begin, end in read_records(content, len(FILE_HEADER))
+            if kind == RECEIVED and content.find(request_id, begin, end) >= 0 and content[begin] < len(FRAME_TYPES)
+        )
+        return "; ".join([message, *islice(answers, MAX_QUOTED_FRAME_COUNT)])
+
+
 def summarize_history(cluster: Cluster, path: Path, worker_count: int) -> Summary:
     with start_workers(cluster, worker_count) as pool:
         check = _HistoryCheck(cluster, pool)
@@ -278,6 +303,8 @@ def summarize_history(cluster: Cluster, path: Path, worker_count: int) -> Summar
         check.check_outcomes(headers)
         check.check_retractions(headers)
         check.query_requests_again()
+    for examples in check.summary.examples.values():
+        examples[:] = [_quote_answers(path, validators, message) for message in examples]
     check.summary.data = {
         "step": "history",
         "end_ms": check.end_ms,

@@ -63,6 +63,13 @@ def verify_page(header: Record, proof: Record) -> None:
     require(not path and node == header["results_root"], f"a page is not in the results of height {header['height']}")
 
 
+def list_headers(proof: Record) -> list[Record]:
+    """Returns the headers of a FinalityProof in ascending order, without verifying them."""
+    certified = proof["certificate"]["data"]["committed_header"]
+    require(certified is not None, "the certificate commits no header")
+    return [*proof["headers"], certified]
+
+
 def _compute_chain_id(genesis: Record) -> bytes:
     if (version := genesis.get("format_version")) == 1:
         return compute_digest(GENESIS_DOMAIN, encode("Version1Genesis", convert_json("Version1Genesis", genesis)))
@@ -75,7 +82,7 @@ class Chain:
     """Verifies signed data from the genesis file alone."""
 
     def __init__(self, genesis_file: Path) -> None:
-        self.genesis: Record = json.loads(genesis_file.read_text(encoding="utf-8"))  # In its JSON form.
+        self.genesis: Record = json.loads(genesis_file.read_text(encoding="utf-8-sig"))  # In its JSON form.
         self.genesis.pop("chain_id", None)
         self.chain_id = _compute_chain_id(self.genesis)
         self.public_keys = [bytes.fromhex(validator["public_key"]) for validator in self.genesis["validators"]]
@@ -124,12 +131,10 @@ class Chain:
     def verify_finality(self, proof: Record) -> Record:
         """Returns the proven ExecutionHeader."""
         self.verify_certificate(proof["certificate"])
-        proven: Record = proof["certificate"]["data"]["committed_header"]
-        require(proven is not None, "the certificate commits no header")
-        for header in reversed(proof["headers"]):
-            require(hash_header(header) == proven["previous_header_hash"], "the headers form no hash chain")
-            proven = header
-        return proven
+        headers = list_headers(proof)
+        for header, child in pairwise(headers):
+            require(hash_header(header) == child["previous_header_hash"], "the headers form no hash chain")
+        return headers[0]
 
     def verify_committed_frame(self, frame: Record) -> Record:
         """Returns the header of the block in which every request of the frame has a proven receipt."""

@@ -5,7 +5,6 @@ Equal Merkle roots show that every event is equal. Blocks and events travel in m
 One more process checks solvency and sequence numbers in the certified events, without the model.
 """
 
-import gc
 import marshal
 from collections import defaultdict, deque
 from collections.abc import Iterator
@@ -16,7 +15,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
 
-from .cluster import Cluster, fetch_headers, get_worker_cluster, start_workers
+from .cluster import Cluster, fetch_headers, get_worker_cluster, split_into_tasks, start_workers
 from .codec import InvalidDataError, Record, convert_json, decode, decode_concatenation, encode, encode_varint
 from .event_checks import check_events, finish_event_checks, reduce_receipts
 from .model.block_order import Request
@@ -39,7 +38,7 @@ MODEL_RULES_VERSION = 3
 FIRST_COFACTORED_RULES_VERSION = 3
 MAX_EVENTS_PER_BLOCK_ACTION = 4
 PAGE_BYTES = 512
-PREFETCHED_BLOCKS_PER_WORKER = 4
+PREFETCHED_TASKS_PER_WORKER = 2
 STATE_HASH_SAMPLE_COUNT = 8
 SMALL_VARINTS = {value: encode_varint(value) for value in range(1 << 14)}
 
@@ -83,20 +82,22 @@ def _select_requests(chain: Chain, header: Record, full_block: Record, summary: 
     return requests
 
 
-def _prepare_block(header: Record, directory: Path) -> tuple[Path | None, Summary]:
+def _prepare_blocks(headers: list[Record], directory: Path) -> tuple[Path, Summary]:
     """Returns a file, because a Pool's threads slow down the model's thread while they read a long result."""
     cluster = get_worker_cluster()
     summary = Summary()
-    if (full_block := cluster.fetch_block(summary, header)) is None:
-        return None, summary
-    block = full_block["block"]
-    is_consistent = (block["height"], block["time_ms"]) == (header["height"], header["time_ms"])
-    summary.check_promise(Promise.COMMON_PREFIX, is_consistent, f"header {header['height']} differs from its block")
-    if (receipts := cluster.fetch_receipts(summary, header)) is None:
-        return None, summary
-    requests = _select_requests(cluster.chain, header, full_block, summary)
-    path = directory / str(header["height"])
-    path.write_bytes(marshal.dumps((requests, reduce_receipts(header["height"], block["rules_version"], receipts))))
+    requests, reduced_receipts = [], []
+    for header in headers:
+        full_block, receipts = cluster.fetch_block(summary, header), cluster.fetch_receipts(summary, header)
+        if full_block is None or receipts is None:
+            break
+        block = full_block["block"]
+        is_consistent = (block["height"], block["time_ms"]) == (header["height"], header["time_ms"])
+        summary.check_promise(Promise.COMMON_PREFIX, is_consistent, f"header {header['height']} differs from its block")
+        requests.append(_select_requests(cluster.chain, header, full_block, summary))
+        reduced_receipts.append(reduce_receipts(header["height"], block["rules_version"], receipts))
+    path = directory / str(headers[0]["height"])
+    path.write_bytes(marshal.dumps((requests, reduced_receipts)))
     return path, summary
 
 
@@ -119,39 +120,43 @@ def _list_events(receipts: bytes) -> Iterator[tuple[str, Record]]:
             yield (receipt["request_id"] or b"").hex(), event
 
 
-def _compare_results(header: Record, marshalled_receipts: bytes) -> Summary:
-    summary = Summary()
-    receipts: list[Receipt] = marshal.loads(marshalled_receipts)
+def _compare_block(header: Record, receipts: list[Receipt], summary: Summary) -> None:
     pages = _encode_pages(receipts)
-    event_count = sum(len(events) for _, events in receipts)
     if match_results(header, pages):
         # The model executes each request id once, so equal results do too.
-        summary.count_checks(Promise.CORRECT_EXECUTION, event_count)
+        summary.count_checks(Promise.CORRECT_EXECUTION, sum(len(events) for _, events in receipts))
         summary.count_checks(Promise.AT_MOST_ONCE, len(receipts))
-        return summary
+        return
     certified = get_worker_cluster().fetch_receipts(summary, header) or b""
     pairs = zip_longest(_list_events(certified), _list_events(b"".join(pages)))
     actual, expected = next((pair for pair in pairs if pair[0] != pair[1]), ("other pages", "equal events"))
     summary.add_violation(Promise.CORRECT_EXECUTION, f"height {header['height']} has {actual}, expected {expected}")
+
+
+def _compare_results(marshalled_results: bytes) -> Summary:
+    summary = Summary()
+    for header, receipts in marshal.loads(marshalled_results):
+        _compare_block(header, receipts, summary)
     return summary
 
 
 def _prefetch_blocks(
     pool: Pool, headers: list[Record], window: int, summary: Summary
-) -> Iterator[tuple[Record, list[Request], bytes]]:
-    """Yields each header with its requests and its argument of check_events, up to the first block that is missing."""
-    results: deque[AsyncResult[tuple[Path | None, Summary]]] = deque()
+) -> Iterator[tuple[list[tuple[Record, list[Request]]], list[bytes]]]:
+    """Yields each task's headers with their requests, and its argument of check_events, until a block is missing."""
+    results: deque[AsyncResult[tuple[Path, Summary]]] = deque()
+    tasks = split_into_tasks(headers)
     with TemporaryDirectory() as directory:
-        tasks = (pool.apply_async(_prepare_block, (header, Path(directory))) for header in headers)
-        for header in headers:
-            results.extend(islice(tasks, window - len(results)))
+        unstarted = (pool.apply_async(_prepare_blocks, (task, Path(directory))) for task in tasks)
+        for task in tasks:
+            results.extend(islice(unstarted, window - len(results)))
             path, evidence = results.popleft().get()
             summary.merge_evidence(evidence)
-            if path is None:
-                break
             requests, reduced_receipts = marshal.loads(path.read_bytes())
             path.unlink()
-            yield header, requests, reduced_receipts
+            yield list(zip(task, requests, strict=False)), reduced_receipts
+            if len(requests) < len(task):
+                break
         for result in results:
             result.wait()
 
@@ -196,18 +201,21 @@ def _replay_blocks(pool: Pool, event_pool: Pool, headers: list[Record], window: 
     event_checks: deque[AsyncResult[None]] = deque()
     request_log = _RequestLog(chain.genesis["max_request_lifetime_ms"])
     comparisons = []
-    for header, candidates, reduced_receipts in _prefetch_blocks(pool, headers, window, summary):
+    for blocks, reduced_receipts in _prefetch_blocks(pool, headers, window, summary):
         event_checks.append(event_pool.apply_async(check_events, (reduced_receipts,)))
         if len(event_checks) > window:
             event_checks.popleft().get()
         if exchange is None:
-            summary.counters["chain_blocks_without_model"] += 1
+            summary.counters["chain_blocks_without_model"] += len(blocks)
             continue
-        requests = request_log.remove_duplicates(candidates, header["time_ms"])
-        summary.counters["chain_duplicates"] += len(candidates) - len(requests)
-        receipts = exchange.execute_block(header["height"], header["time_ms"], requests, request_log.is_congested())
-        request_log.add_receipts(receipts)
-        comparisons.append(pool.apply_async(_compare_results, (header, marshal.dumps(receipts))))
+        results = []
+        for header, candidates in blocks:
+            requests = request_log.remove_duplicates(candidates, header["time_ms"])
+            summary.counters["chain_duplicates"] += len(candidates) - len(requests)
+            receipts = exchange.execute_block(header["height"], header["time_ms"], requests, request_log.is_congested())
+            request_log.add_receipts(receipts)
+            results.append((header, receipts))
+        comparisons.append(pool.apply_async(_compare_results, (marshal.dumps(results),)))
     for event_check in event_checks:
         event_check.get()
     summary.merge_evidence(event_pool.apply(finish_event_checks))
@@ -235,16 +243,11 @@ def _check_state_hashes(validator: int, headers: list[Record]) -> Summary:
 def summarize_chain(cluster: Cluster, worker_count: int) -> Summary:
     summary = Summary()
     with start_workers(cluster, worker_count) as pool, start_workers(cluster, 1) as event_pool:
-        headers = fetch_headers(cluster, pool, summary)
+        headers = fetch_headers(cluster, pool, summary, verifies_each_proof=True)
         sample = headers[:: -(len(headers) // STATE_HASH_SAMPLE_COUNT + 1)]
         for evidence in pool.starmap(_check_state_hashes, [(validator, sample) for validator in cluster.sources]):
             summary.merge_evidence(evidence)
-        gc.disable()  # The model holds millions of objects, and full collections would dominate its time.
-        try:
-            _replay_blocks(pool, event_pool, headers, worker_count * PREFETCHED_BLOCKS_PER_WORKER, summary)
-        finally:
-            gc.freeze()
-            gc.enable()
+        _replay_blocks(pool, event_pool, headers, worker_count * PREFETCHED_TASKS_PER_WORKER, summary)
     summary.data = {
         "step": "chain",
         "time_s": cluster.query_time_s,

@@ -102,6 +102,7 @@ RECORDS = {
     "EventProof": "finality:FinalityProof pages:PageProof[]",
     "StreamFrame": "stream:Stream from_height:u64 height:u64 time_ms:u64 account:u32? events:Event[] "
     "book_changes:BookChange[] proof:EventProof?",
+    "StreamFramePrefix": "stream:Stream from_height:u64 height:u64",
     "PendingStreamFrame": "stream:Stream height:u64 block_id:bytes32 events:Event[] book_changes:BookChange[]",
     "UnsubscribedFrame": "stream:Stream from_height:u64? code:ErrorCode? message:string",
     # The genesis parameters of the reference model.

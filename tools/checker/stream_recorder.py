@@ -1,61 +1,91 @@
 """Records committed streams in a history file until SIGTERM or SIGINT, for the checker's `streams` step.
 
 It moves to the next endpoint at a fixed interval and after any failure, and resumes each stream from its cursor.
+Each endpoint also gives a snapshot of the books, and some connections ask for proofs and pending content.
 It is the only module of the checker that needs aiohttp.
 """
 
 import argparse
 import asyncio
 import itertools
+import random
 import signal
 import time
-from contextlib import suppress
+from collections.abc import AsyncGenerator
+from contextlib import aclosing, suppress
 from pathlib import Path
 from typing import BinaryIO
 
 import aiohttp
 
 from .cluster import get_address, parse_endpoints
-from .codec import Record, decode, encode
-from .history import CONNECTED, FILE_HEADER, RECEIVED, RECORD_HEADER
+from .codec import Record, decode, decode_prefix, encode
+from .history import CONNECTED, FILE_HEADER, FRAME_TYPES, RECEIVED, RECORD_HEADER, SENT
 
 SUBPROTOCOL = "furrow.binary.v1"
 RECONNECT_DELAY_S = 0.02
+PROOF_CONNECTION_SHARE = 0.3
+
+
+def encode_subscription(stream: Record, from_height: int | None, has_proofs: bool) -> bytes:
+    flags = {"send_pending_results": has_proofs, "send_proofs": has_proofs}
+    return encode("ClientFrame", {"type": "SubscribeFrame", "stream": stream, "from_height": from_height, **flags})
+
+
+async def exchange_frames(session: aiohttp.ClientSession, url: str, frames: list[bytes]) -> AsyncGenerator[bytes, None]:
+    """Sends `frames` on a new connection, and yields the answers until the connection or one of its streams ends."""
+    async with session.ws_connect(
+        f"http://{get_address(url)}/v1/ws", protocols=[SUBPROTOCOL], max_msg_size=0
+    ) as socket:
+        for frame in frames:
+            await socket.send_bytes(frame)
+        async for message in socket:
+            if message.type != aiohttp.WSMsgType.BINARY or FRAME_TYPES[message.data[0]] == "UnsubscribedFrame":
+                return
+            yield message.data
 
 
 class StreamRecorder:
     def __init__(self, file: BinaryIO, streams: list[Record]) -> None:
         self.file = file
         self.cursors = {encode("Stream", stream): 1 for stream in streams}
+        self.books = [stream for stream in streams if stream["type"] == "BookStream"]
+        self.random = random.Random(1)
         file.write(FILE_HEADER)
 
     def write_record(self, kind: int, endpoint_index: int, payload: bytes) -> None:
         self.file.write(RECORD_HEADER.pack(kind, endpoint_index, time.time_ns() // 1000, len(payload)) + payload)
 
+    async def record_snapshots(self, session: aiohttp.ClientSession, endpoint_index: int, url: str) -> None:
+        subscriptions = [encode_subscription(book, None, has_proofs=False) for book in self.books]
+        missing_count = len(subscriptions)
+        async with aclosing(exchange_frames(session, url, subscriptions)) as frames:
+            while missing_count and (frame := await anext(frames, None)):
+                if FRAME_TYPES[frame[0]] == "SubscribedFrame":
+                    self.write_record(RECEIVED, endpoint_index, frame)
+                    missing_count -= 1
+
     async def record_connection(self, session: aiohttp.ClientSession, endpoint_index: int, url: str) -> None:
-        """Returns when the connection or one of its streams ends."""
-        socket_url = f"http://{get_address(url)}/v1/ws"
-        async with session.ws_connect(socket_url, protocols=[SUBPROTOCOL], max_msg_size=0) as socket:
-            self.write_record(CONNECTED, endpoint_index, url.encode())
-            for stream, cursor in self.cursors.items():
-                fields = {"stream": decode("Stream", stream), "from_height": cursor}
-                flags = {"send_pending_results": False, "send_proofs": False}
-                await socket.send_bytes(encode("ClientFrame", {"type": "SubscribeFrame", **fields, **flags}))
-            async for message in socket:
-                if message.type != aiohttp.WSMsgType.BINARY:
-                    return
-                self.write_record(RECEIVED, endpoint_index, message.data)
-                frame = decode("ServerFrame", message.data)
-                if frame["type"] == "StreamFrame":
-                    self.cursors[encode("Stream", frame["stream"])] = frame["height"] + 1
-                elif frame["type"] == "UnsubscribedFrame":
-                    return
+        has_proofs = self.random.random() < PROOF_CONNECTION_SHARE
+        subscriptions = [
+            encode_subscription(decode("Stream", stream), cursor, has_proofs) for stream, cursor in self.cursors.items()
+        ]
+        self.write_record(CONNECTED, endpoint_index, url.encode())
+        for subscription in subscriptions:
+            self.write_record(SENT, endpoint_index, subscription)
+        async with aclosing(exchange_frames(session, url, subscriptions)) as frames:
+            async for frame in frames:
+                self.write_record(RECEIVED, endpoint_index, frame)
+                if FRAME_TYPES[frame[0]] == "StreamFrame":
+                    prefix, _ = decode_prefix("StreamFramePrefix", frame, 1)
+                    self.cursors[encode("Stream", prefix["stream"])] = prefix["height"] + 1
 
     async def record_streams(self, urls: list[str], connection_duration_s: float) -> None:
         async with aiohttp.ClientSession() as session:
             for endpoint_index, url in itertools.cycle(enumerate(urls)):
-                with suppress(aiohttp.ClientError, OSError):
-                    await asyncio.wait_for(self.record_connection(session, endpoint_index, url), connection_duration_s)
+                for record_frames in (self.record_connection, self.record_snapshots):
+                    with suppress(aiohttp.ClientError, OSError):
+                        await asyncio.wait_for(record_frames(session, endpoint_index, url), connection_duration_s)
                 await asyncio.sleep(RECONNECT_DELAY_S)
 
 

@@ -12,6 +12,7 @@ from .proofs import Chain
 
 FORMAT_VERSION = 1
 MAX_EXAMPLE_COUNT = 5
+MAX_EXAMPLE_LENGTH = 4000
 # Summaries compare digests by this many leading bytes, which keeps them small.
 DIGEST_PREFIX_BYTES = 6
 
@@ -62,7 +63,7 @@ class Summary:
     def add_violation(self, promise: Promise, message: str) -> None:
         self.violation_counts[promise.value] += 1
         if len(self.examples[promise.value]) < MAX_EXAMPLE_COUNT:
-            self.examples[promise.value].append(message)
+            self.examples[promise.value].append(message[:MAX_EXAMPLE_LENGTH])
 
     def check_promise(self, promise: Promise, holds: object, violation_message: str) -> None:
         self.count_checks(promise)
@@ -93,7 +94,7 @@ class Summary:
         content: dict[str, Any] = vars(self) | {"format_version": FORMAT_VERSION, "chain_id": chain.chain_id.hex()}
         content["signers"] = [[*key, f"{mask:x}"] for key, mask in sorted(self.signers.items())]
         path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_bytes(gzip.compress(json.dumps(content, separators=(",", ":")).encode()))
+        path.write_bytes(gzip.compress(json.dumps(content, separators=(",", ":")).encode(), compresslevel=3))
 
 
 def read_summary(path: Path, chain: Chain) -> Summary:

@@ -3,8 +3,10 @@
 import json
 import math
 import statistics
+from array import array
 from bisect import bisect_left
 from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from operator import itemgetter
@@ -48,7 +50,7 @@ Fault = QuorumLoss | Restart
 
 def read_faults(path: Path) -> list[Fault]:
     faults: list[Fault] = []
-    for line in filter(str.strip, path.read_text().splitlines()):
+    for line in filter(str.strip, path.read_text(encoding="utf-8-sig").splitlines()):
         try:
             fields = json.loads(line)
             if (kind := fields.pop("kind")) == "quorum_loss":
@@ -61,27 +63,35 @@ def read_faults(path: Path) -> list[Fault]:
     return faults
 
 
+@dataclass(frozen=True)
+class _Disk:
+    validator: int
+    label: str
+    time_s: float
+    stored_heights: Sequence[int]  # Of the committed blocks that it holds completely.
+    vote_times_ms: Sequence[int]  # Of the committed blocks at whose height it holds a vote, ascending.
+
+
 class Verdict(Summary):
-    def __init__(self, chain: Chain, summaries: list[Summary], faulty: set[int], faults: list[Fault]) -> None:
+    def __init__(self, chain: Chain, summaries: Iterable[Summary], faulty: set[int], faults: list[Fault]) -> None:
+        """In `summaries`, the chain step precedes the disks, so that each disk is reduced before the next is read."""
         super().__init__()
         self.chain = chain
         self.faulty = faulty
         self.measurements: defaultdict[Promise, list[str]] = defaultdict(list)
-        steps: defaultdict[str, list[Record]] = defaultdict(list)
+        self.chain_time_s = 0.0
+        self.last_height = 0
+        self.block_ids: dict[int, str] = {}
+        self.header_hashes: dict[int, str] = {}  # Above last_height, those of the first disk that has the height.
+        self.block_times_ms: dict[int, int] = {}
+        self.disks: list[_Disk] = []
+        self.histories: list[Record] = []
         for summary in summaries:
-            steps[summary.data["step"]].append(summary.data)
-            if summary.data.get("validator") not in faulty:
-                self.merge_evidence(summary)
-        require(steps["chain"], "no summary of the chain step is given")
-        self.disks, self.histories = steps["disk"], steps["history"]
-        rows = max((step["headers"] for step in steps["chain"]), key=len)
-        self.block_ids: dict[int, str] = {row[0]: row[1] for row in rows}
-        self.header_hashes: dict[int, str] = {row[0]: row[2] for row in rows}
-        self.block_times_ms: dict[int, int] = {row[0]: row[3] for row in rows}
-        self.counters.update(chain_blocks=len(rows), disks=len(self.disks), histories=len(self.histories))
+            self.add_summary(summary)
+        require(self.chain_time_s, "no summary of the chain step is given")
+        self.counters.update(chain_blocks=len(self.block_ids), disks=len(self.disks), histories=len(self.histories))
         self.intervals = sorted((row for step in self.histories for row in step["intervals"]), key=itemgetter(0))
-        self.check_heard_headers(max(step["time_s"] for step in steps["chain"]))
-        self.check_prefixes(steps["chain"])
+        self.check_heard_headers()
         self.check_disk_copies()
         self.check_signatures()
         losses = [fault for fault in faults if isinstance(fault, QuorumLoss)]
@@ -89,41 +99,58 @@ class Verdict(Summary):
         self.check_progress(losses)
         self.check_restarts([fault for fault in faults if isinstance(fault, Restart)])
 
-    def check_heard_headers(self, chain_time_s: float) -> None:
-        last_height = max(self.header_hashes, default=0)
+    def add_summary(self, summary: Summary) -> None:
+        data = summary.data
+        if data.get("validator") not in self.faulty:
+            self.merge_evidence(summary)
+        if data["step"] == "history":
+            self.histories.append(data)
+        elif data["step"] == "disk":
+            self.add_disk(data)
+        elif data["step"] == "chain":
+            require(
+                not self.chain_time_s and not self.disks, "expected one summary of the chain step, before the disks"
+            )
+            self.chain_time_s = data["time_s"]
+            for height, block_id, header_hash, time_ms in data["headers"]:
+                self.block_ids[height], self.header_hashes[height] = block_id, header_hash
+                self.block_times_ms[height], self.last_height = time_ms, height
+
+    def add_disk(self, data: Record) -> None:
+        """Checks the common prefix: a header's hash covers its state hash and all earlier headers."""
+        validator = data["validator"]
+        self.count_checks(Promise.COMMON_PREFIX, len(data["committed_headers"]))
+        for height, header_hash in data["committed_headers"]:
+            if height > self.last_height:
+                self.header_hashes.setdefault(height, header_hash)
+            if header_hash != (expected := self.header_hashes.get(height)):
+                message = (
+                    f"validator {validator} committed header {header_hash} at height {height}, expected {expected}"
+                )
+                self.add_violation(Promise.COMMON_PREFIX, message)
+        heights = array("Q", [height for height, block_id in data["blocks"] if self.block_ids.get(height) == block_id])
+        vote_times_ms = array("Q", sorted(filter(None, map(self.block_times_ms.get, data["voted_heights"]))))
+        self.disks.append(_Disk(validator, data["label"], data["time_s"], heights, vote_times_ms))
+
+    def check_heard_headers(self) -> None:
         for history in self.histories:
             for height, header_hash, time_ms in history["heard_headers"]:
-                is_too_new = height > last_height and time_ms > chain_time_s * 1000
-                require(not is_too_new, f"the chain step began at {chain_time_s}, before height {height} was heard")
-                actual = self.header_hashes.get(height)
+                if height > self.last_height and time_ms > self.chain_time_s * 1000:
+                    raise InvalidDataError(f"the chain step began at {self.chain_time_s}, before {height} was heard")
+                actual = self.header_hashes.get(height) if height <= self.last_height else None
                 message = f"a client heard header {header_hash} at height {height}, where the chain has {actual}"
                 self.check_promise(Promise.COMMITTED_IS_FINAL, actual == header_hash, message)
 
-    def check_prefixes(self, chains: list[Record]) -> None:
-        """A header's hash covers its state hash and all earlier headers."""
-        sources = [(f"validator {disk['validator']}", disk["committed_headers"]) for disk in self.disks]
-        sources += [("a replayed chain", [(row[0], row[2]) for row in chain["headers"]]) for chain in chains]
-        expected_hashes = dict(self.header_hashes)
-        last_height = max(self.header_hashes, default=0)
-        for source, headers in sources:
-            for height, header_hash in headers:
-                if height > last_height:
-                    expected_hashes.setdefault(height, header_hash)
-                expected = expected_hashes.get(height)
-                message = f"{source} committed header {header_hash} at height {height}, expected {expected}"
-                self.check_promise(Promise.COMMON_PREFIX, header_hash == expected, message)
-
     def check_disk_copies(self) -> None:
-        validator_disks = [disk for disk in self.disks if self.chain.is_validator(disk["validator"])]
-        for label in sorted({disk["label"] for disk in self.disks} - {RETIRED_LABEL}):
-            time_s = min(disk["time_s"] for disk in self.disks if disk["label"] == label)
+        validator_disks = [disk for disk in self.disks if self.chain.is_validator(disk.validator)]
+        for label in sorted({disk.label for disk in self.disks} - {RETIRED_LABEL}):
+            time_s = min(disk.time_s for disk in self.disks if disk.label == label)
             heard = (row for history in self.histories for row in history["heard_headers"] if row[2] <= time_s * 1000)
             last_height = max((row[0] for row in heard), default=0)
             heights: defaultdict[int, set[int]] = defaultdict(set)
             for disk in validator_disks:
-                if disk["label"] == label or (disk["label"] == RETIRED_LABEL and disk["time_s"] <= time_s):
-                    stored = (height for height, block_id in disk["blocks"] if self.block_ids.get(height) == block_id)
-                    heights[disk["validator"]].update(stored)
+                if disk.label == label or (disk.label == RETIRED_LABEL and disk.time_s <= time_s):
+                    heights[disk.validator].update(disk.stored_heights)
             copy_counts = Counter(height for stored_heights in heights.values() for height in stored_heights)
             checked_heights = [height for height in self.block_ids if height <= last_height]
             for height in checked_heights:
@@ -210,14 +237,16 @@ class Verdict(Summary):
 
     def check_restarts(self, restarts: list[Restart]) -> None:
         """A validator has rejoined at the time of the first new committed block for which its disk has its vote."""
-        vote_times_ms: defaultdict[int, list[int]] = defaultdict(list)
-        for disk in self.disks:
-            vote_times_ms[disk["validator"]] += filter(None, map(self.block_times_ms.get, disk["voted_heights"]))
         delays_ms = []
         for restart in restarts:
             start_ms = restart.start_s * 1000
-            later_times_ms = (time_ms for time_ms in vote_times_ms[restart.validator] if time_ms >= start_ms)
-            delays_ms.append(min(later_times_ms, default=math.inf) - start_ms)
+            first_times_ms = (
+                disk.vote_times_ms[index]
+                for disk in self.disks
+                if disk.validator == restart.validator
+                and (index := bisect_left(disk.vote_times_ms, start_ms)) < len(disk.vote_times_ms)
+            )
+            delays_ms.append(min(first_times_ms, default=math.inf) - start_ms)
             message = f"validator {restart.validator} voted {delays_ms[-1]:.0f} ms after its start at {restart.start_s}"
             self.check_promise(Promise.REJOIN, delays_ms[-1] <= REJOIN_BOUND_MS, message)
         self.add_measurement(Promise.REJOIN, "restarts", delays_ms)
