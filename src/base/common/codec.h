@@ -5,6 +5,7 @@
 //
 // To support another type, specialize Codec<T> with static write(Writer&, const T&) and read(Reader&, T&).
 
+#include <bit>
 #include <boost/describe/enumerators.hpp>
 #include <concepts>
 #include <limits>
@@ -55,9 +56,15 @@ template <typename T>
 // Calls visit(const T&) for each value of a concatenation. Returns false if the bytes are malformed.
 template <typename T, typename Visitor>
 bool for_each_encoded(ByteView bytes, Visitor&& visit) {
+  // Each value's address depends on the previous value, so uncached bytes would cost one memory latency per value.
+  // A prefetch past the end does not fault, and usually reaches the caller's next range.
+  constexpr std::uintptr_t kPrefetchDistanceBytes = 1024;
   Reader reader{bytes};
   T value{};
   while (reader.get_remaining_size() > 0) {
+    const std::uintptr_t address = std::bit_cast<std::uintptr_t>(reader.get_position()) + kPrefetchDistanceBytes;
+    __builtin_prefetch(std::bit_cast<const void*>(address));
+    __builtin_prefetch(std::bit_cast<const void*>(address + 64));
     read_value(reader, value);
     if (!reader.has_failed()) visit(std::as_const(value));
   }
