@@ -147,9 +147,12 @@ Result<void> Connection::deliver_frame(ByteView frame) {
     link_->get_monitor().handle_heartbeat(*heartbeat, read_monotonic_time());
     return {};
   }
-  if (type == FrameType::compressed_message && resources_.lane == Lane::bulk) {
-    const auto encoded = decompress_message(body);
+  if (type == FrameType::packed_message || (type == FrameType::compressed_message && resources_.lane == Lane::bulk)) {
+    const auto encoded =
+        type == FrameType::packed_message ? received_keys_.unpack_message(body) : decompress_message(body);
     if (!encoded) return encoded.error();
+    if (const std::size_t max_size = kMaxMessageBytes[resources_.lane]; encoded->size() > max_size)
+      return make_error("a message of {} bytes exceeds {}", encoded->size(), max_size);
     return deliver_message(*encoded);
   }
   if (type != FrameType::message) return make_error("unexpected frame type {}", static_cast<int>(type));
@@ -206,6 +209,7 @@ Result<void> Connection::encrypt_queue(Bytes& ciphertext) {
   Bytes& record = resources_.record_buffer;
   record.clear();
   for (std::size_t budget = resources_.turn_bytes; budget > 0 && !queue_.empty();) {
+    if (front_offset_ == 0 && get_frame_type(*queue_.front()) == FrameType::packed_message) replace_front_keys();
     const Bytes& frame = *queue_.front();
     const ByteView part = ByteView{frame}.subspan(front_offset_, std::min(budget, frame.size() - front_offset_));
     if (record.size() + part.size() > kMaxTlsRecordBytes) {
@@ -225,6 +229,14 @@ Result<void> Connection::encrypt_queue(Bytes& ciphertext) {
     queue_.pop_front();
   }
   return tls_->encrypt(record, ciphertext);
+}
+
+// A frame stays shared with other connections until its turn.
+void Connection::replace_front_keys() {
+  SharedFrame& frame = queue_.front();
+  queued_bytes_ -= frame->size();
+  frame = std::make_shared<const Bytes>(sent_keys_.replace_keys(*frame));
+  queued_bytes_ += frame->size();
 }
 
 bool Connection::has_unacknowledged_data() {

@@ -5,6 +5,7 @@
 #include "network/event_loop.h"
 #include "network/link.h"
 #include "network/rate_limiter.h"
+#include "network/request_packing.h"
 #include "network/tls.h"
 
 namespace furrow::network {
@@ -60,6 +61,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Result<void> write_socket();
   Result<void> encrypt_queue(Bytes& ciphertext);
+  void replace_front_keys();
   bool has_unacknowledged_data();
   void fail_link(const Error& error);
 
@@ -76,12 +78,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_waiting_for_tokens_ = false;
   // An incomplete frame, after any complete ones that the receive window or the rate limiter held back.
   Bytes undelivered_;
+  KeyDictionary received_keys_;
 
   bool is_waiting_for_space_ = false;
   boost::container::deque<SharedFrame> queue_;
   std::size_t front_offset_ = 0;  // The encrypted part of queue_.front().
   std::size_t queued_bytes_ = 0;
   Bytes unsent_ciphertext_;
+  KeyDictionary sent_keys_;
 };
 
 }  // namespace furrow::network

@@ -49,7 +49,7 @@ struct Heartbeat {
 };
 
 // A frame is a little-endian 32-bit body size, a FrameType byte, and the body.
-enum class FrameType : std::uint8_t { message, heartbeat, compressed_message };
+enum class FrameType : std::uint8_t { message, heartbeat, compressed_message, packed_message };
 inline constexpr std::size_t kFrameHeaderBytes = 5;
 
 [[nodiscard]] inline std::size_t get_frame_body_size(ByteView frame) {
@@ -67,11 +67,11 @@ inline void write_frame_header(FrameType type, Bytes& frame) {
   frame[kFrameHeaderBytes - 1] = static_cast<std::uint8_t>(type);
 }
 
-template <typename Body>
-[[nodiscard]] Bytes encode_frame(FrameType type, const Body& body) {
+template <typename... Parts>
+[[nodiscard]] Bytes encode_frame(FrameType type, const Parts&... body_parts) {
   Writer writer;
   writer.write_bytes(std::array<std::uint8_t, kFrameHeaderBytes>{});
-  write_value(writer, body);
+  (write_value(writer, body_parts), ...);
   Bytes frame = writer.take_bytes();
   write_frame_header(type, frame);
   return frame;

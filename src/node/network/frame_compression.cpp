@@ -7,7 +7,7 @@
 namespace furrow::network {
 namespace {
 
-// Negative levels do not entropy-code literals, which here are mostly signatures.
+// Negative levels save the time of entropy-coding the literals.
 constexpr int kCompressionLevel = -1;
 constexpr std::size_t kMaxCompressedPercent = 92;
 

@@ -68,15 +68,21 @@ TEST_F(DeliveryTest, BroadcastsEachLaneInOrderAcrossRecordAndTurnBoundaries) {
   }
 }
 
-TEST_F(DeliveryTest, CompressesRepeatedKeysInABroadcastBatch) {
+TEST_F(DeliveryTest, SendsAKeyOnceToEachPeer) {
+  constexpr std::size_t kRequestCount = 3000;  // More than one turn.
+  constexpr std::size_t kMessageCount = 4;
   Writer requests;
-  for (std::uint64_t index = 0; index < 1000; ++index)
-    write_value(requests, encode(hash_values(Domain::batch, index % 10), hash_values(Domain::request, index)));
+  for (std::uint64_t index = 0; index < kRequestCount; ++index)
+    write_value(requests, encode(hash_values(Domain::batch, index % 100), false, index, index, Signature{}));
   const PeerMessage message{BatchMessage{Batch{{.requests = requests.take_bytes()}}}};
-  node_.send_message({1, 2}, message);
-  ASSERT_TRUE(first_peer_.wait_for_messages(0, Lane::bulk, 1));
-  EXPECT_TRUE(first_peer_.get_messages(0, Lane::bulk).front() == message);
-  EXPECT_LT(first_peer_.get_counter("peer_received_bytes_total", R"(lane="bulk")"), 45'000);
+  node_.send_message(1, message);
+  for (std::size_t count = 0; count < kMessageCount; ++count) node_.send_message({1, 2}, message);
+  for (const TestNode* peer : {&first_peer_, &second_peer_}) {
+    ASSERT_TRUE(peer->wait_for_messages(0, Lane::bulk, kMessageCount));
+    for (const PeerMessage& received : peer->get_messages(0, Lane::bulk)) EXPECT_TRUE(received == message);
+  }
+  EXPECT_LT(second_peer_.get_counter("peer_received_bytes_total", R"(lane="bulk")"),
+            kMessageCount * kRequestCount * 74);
 }
 
 TEST_F(DeliveryTest, DropsAnOversizedMessageAndKeepsTheLink) {
