@@ -1,0 +1,1 @@
+furrow_add_benchmark(network DEPENDS furrow_network furrow_workload)
