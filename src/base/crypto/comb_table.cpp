@@ -51,14 +51,8 @@ void store_tables(std::span<const AffinePoint> entries, LaneMask valid_mask, std
     destinations[lane] = reinterpret_cast<std::uint8_t*>(table.get());
     tables[lane] = table;
   }
-  std::size_t offset = 0;
-  for (const AffinePoint& entry : entries) {
-    const Addend addend = make_addend(entry.x, entry.y, multiply_elements(entry.x, entry.y));
-    store_words(encode_element(addend.sum), destinations, offset + CombEntry::kSumOffset);
-    store_words(encode_element(addend.difference), destinations, offset + CombEntry::kDifferenceOffset);
-    store_words(encode_element(addend.product), destinations, offset + CombEntry::kProductOffset);
-    offset += sizeof(CombEntry);
-  }
+  for (std::size_t index = 0; index < entries.size(); ++index)
+    store_entries(entries[index], destinations, index * sizeof(CombEntry));
 }
 
 void build_table_slice(const CombShape& shape, std::span<const PublicKey> keys, std::span<CombTable> tables) {

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "crypto/comb_table.h"
 #include "crypto/field_lanes.h"
 
 // One point per lane on the curve -x^2 + y^2 = 1 + d * x^2 * y^2, with the formulas of Hisil, Wong, Carter and
@@ -101,6 +102,24 @@ FURROW_INLINE void add_addend(Point& point, const Addend& addend, const Product&
 // 8 multiplications.
 [[gnu::noinline]] inline void add_point(Point& point, const ProjectiveAddend& other) {
   add_addend(point, other.addend, carry_limbs(point.f * point.g) * other.z, 0);
+}
+
+// Writes a CombEntry at `offset` of each destination that is not null.
+inline void store_entries(const AffinePoint& point, const LaneDestinations& destinations, std::size_t offset) {
+  const Addend addend = make_addend(point.x, point.y, multiply_elements(point.x, point.y));
+  store_words(encode_element(addend.sum), destinations, offset + CombEntry::kSumOffset);
+  store_words(encode_element(addend.difference), destinations, offset + CombEntry::kDifferenceOffset);
+  store_words(encode_element(addend.product), destinations, offset + CombEntry::kProductOffset);
+}
+
+// Adds or subtracts one CombEntry in each lane, with 7 multiplications.
+[[gnu::noinline]] inline void add_entries(Point& point, const LaneSources& entries, LaneMask subtraction_mask) {
+  const Words256 sum = load_words(entries, CombEntry::kSumOffset);
+  const Words256 difference = load_words(entries, CombEntry::kDifferenceOffset);
+  const Addend addend{decode_element(select_limbs(subtraction_mask, difference, sum)),
+                      decode_element(select_limbs(subtraction_mask, sum, difference)),
+                      decode_element(load_words(entries, CombEntry::kProductOffset))};
+  add_addend(point, addend, point.f * point.g, subtraction_mask);
 }
 
 // Requires at least one point.
