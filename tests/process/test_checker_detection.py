@@ -306,7 +306,9 @@ def test_detects_block_on_fewer_disks_than_a_quorum(run: RecordedRun, tmp_path: 
     damaged_batch = None
     for validator in (0, 1):
         path = run.copy_disk(validator, tmp_path / str(validator))
-        batches = [data for record_type, data in disk.read_records(path, run.chain) if record_type == disk.BATCH_TYPE]
+        batches = [
+            data for _, record_type, data in disk.read_records(path, run.chain) if record_type == disk.BATCH_TYPE
+        ]
         damaged_batch = damaged_batch or batches[len(batches) // 2]
         content = path.read_bytes()
         offset = content.index(damaged_batch) - disk.FRAME.size

@@ -17,8 +17,9 @@ FILE_HEADER = struct.Struct("<8sI32sQQ")
 FRAME = struct.Struct("<IBBQI")
 BATCH_TYPE, BLOCK_TYPE, SAFETY_TYPE, EQUIVOCATION_TYPE, COMMIT_TYPE = range(5)
 ARCHIVED_BLOCKS_TYPE, ARCHIVED_COMMIT_TYPE, ARCHIVED_STATEMENTS_TYPE, ARCHIVED_RUN_TYPE = range(10, 14)
+COMMIT_REFERENCE_TYPE = 16
 # Where a frame may start: a payload size from 1 to 2^28 - 1, a record type and a flag.
-FRAME_CANDIDATE = re.compile(rb"(?!\x00{4})...[\x00-\x0f][\x00-\x0f][\x00\x01]", re.DOTALL)
+FRAME_CANDIDATE = re.compile(rb"(?!\x00{4})...[\x00-\x0f][\x00-\x1f][\x00\x01]", re.DOTALL)
 
 
 def _read_salt(path: Path, content: bytes, chain: Chain) -> int | None:
@@ -31,8 +32,8 @@ def _read_salt(path: Path, content: bytes, chain: Chain) -> int | None:
     return None
 
 
-def read_records(path: Path, chain: Chain) -> Iterator[tuple[int, bytes]]:
-    """Yields the type and payload of each record with valid checksums, and skips everything else."""
+def read_records(path: Path, chain: Chain) -> Iterator[tuple[int, int, bytes]]:
+    """Yields the offset, type and payload of each record with valid checksums, and skips everything else."""
     offset = 2 * FILE_HEADER.size
     try:
         content = path.read_bytes()
@@ -45,9 +46,9 @@ def read_records(path: Path, chain: Chain) -> Iterator[tuple[int, bytes]]:
         size, record_type, _, payload_checksum, checksum = FRAME.unpack_from(content, offset)
         if checksum == compute_xxh3(content[offset : offset + FRAME.size - 4], salt + offset) % 2**32:
             payload = content[offset + FRAME.size : offset + FRAME.size + size]
-            offset += FRAME.size + size
             if payload_checksum == compute_xxh3(payload, salt):
-                yield record_type, payload
+                yield offset, record_type, payload
+            offset += FRAME.size + size
         elif candidate := FRAME_CANDIDATE.search(content, offset + 1):
             offset = candidate.start()
         else:
@@ -72,6 +73,20 @@ class _DiskScan:
         self.commit_links: set[tuple[int, bytes, int, bytes]] = set()
         self.committed_headers: set[tuple[int, str]] = set()
         self.voted_heights: set[int] = set()
+
+    def add_segment(self, path: Path) -> None:
+        payloads: dict[tuple[int, int], bytes] = {}  # Those that a commit can refer to, by type and offset.
+        for offset, record_type, payload in read_records(path, self.chain):
+            if record_type in (BLOCK_TYPE, SAFETY_TYPE):
+                payloads[record_type, offset] = payload
+            try:
+                if record_type == COMMIT_REFERENCE_TYPE:
+                    self.add_commit_reference(decode("CommitReference", payload), payloads)
+                else:
+                    self.add_record(record_type, payload)
+            except InvalidDataError as error:
+                message = f"validator {self.validator} stored at offset {offset} of {path}: {error}"
+                self.summary.add_violation(Promise.VALID_PROOFS, message)
 
     def add_record(self, record_type: int, payload: bytes) -> None:
         if record_type == BATCH_TYPE:
@@ -143,6 +158,16 @@ class _DiskScan:
             block_id = self.add_block(entry["stored"]["block"])
             require(block_id == entry["header"]["block_id"], "a block differs from its header")
 
+    def add_commit_reference(self, reference: Record, payloads: dict[tuple[int, int], bytes]) -> None:
+        """The commit is missing if a record that it refers to is damaged."""
+        block_payload = payloads.get((BLOCK_TYPE, reference["block_offset"]))
+        safety_payload = payloads.get((SAFETY_TYPE, reference["safety_offset"]))
+        if block_payload and safety_payload:
+            safety = decode("SafetyRecord", safety_payload)
+            certificate = safety["commit_qc"] or safety["highest_qc"]
+            entry = {"stored": decode("BlockRecord", block_payload), "header": certificate["data"]["committed_header"]}
+            self.add_commit({"blocks": [entry], "certificate": certificate})
+
     def find_ancestor(self, block_id: bytes, depth: int) -> bytes | None:
         """Returns None if the disk lacks a block on the path, as it may after sync or damage."""
         if depth == 0:
@@ -168,11 +193,7 @@ def summarize_disk(
     start_s = copy_time_s or time.time()
     scan = _DiskScan(chain, validator)
     for path in iterate_segments(data_directory):
-        for record_type, payload in read_records(path, chain):
-            try:
-                scan.add_record(record_type, payload)
-            except InvalidDataError as error:
-                scan.summary.add_violation(Promise.VALID_PROOFS, f"validator {validator} stored in {path}: {error}")
+        scan.add_segment(path)
     scan.check_commit_rule()
     scan.summary.data = {
         "step": "disk",

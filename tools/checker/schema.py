@@ -137,6 +137,8 @@ RECORDS = {
     "BlockRecord": "block:BlockContent batch_locations:BatchLocation[]",
     "CommittedBlockRecord": "stored:BlockRecord header:ExecutionHeader invalid_signature_indexes:u32[]",
     "CommitRecord": "blocks:CommittedBlockRecord[] certificate:QuorumCertificate",
+    "CommitReference": "block_offset:u64 block_size:u32 safety_offset:u64 safety_size:u32 "
+    "invalid_signature_indexes:u32[]",
     "TimeoutSignature": "signer:u16 highest_qc_height:u64 signature:bytes64",
     "TimeoutCertificate": "term:u64 signatures:TimeoutSignature[]",
     "SafetyRecord": "last_proposed_height:u64 last_voted_height:u64 locked_height:u64 first_signing_term:u64 "
