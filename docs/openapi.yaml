@@ -363,7 +363,7 @@ components:
     FillKind:
       enum: [trade, liquidation, deleverage]
     MarketStatus:
-      enum: [active, stale, mark_lagging]
+      enum: [active, stale, mark_lagging, disputed]
     RejectReason:
       enum: [too_many_actions, unknown_account, unauthorized, rate_limited, unknown_market, invalid_price,
         invalid_quantity, invalid_time, invalid_amount, duplicate_client_order_id, already_cancelled,

@@ -1,6 +1,6 @@
 # Pairs that open just before a price gap
 
-Status: current.
+Status: partly superseded by [oracle-disputes](oracle-disputes.md), which stops pairs that open after the first report. The limit remains for earlier pairs.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Mark prices that move in steps
 
-Status: current.
+Status: partly superseded by [oracle-disputes](oracle-disputes.md) and [hedge-liquidation](hedge-liquidation.md).
 
 ## Problem
 

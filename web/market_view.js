@@ -6,7 +6,11 @@ const DEPTH_GROWTH_FACTOR = 4;
 const SCALE_LEVEL_COUNT = 8;
 const MAX_PENDING_TRADE_COUNT = 7;
 const SIDE_IDS = { buy: "bids", sell: "asks" };
-const PAUSE_CAUSES = { stale: "its oracle price is stale", mark_lagging: "its mark price is moving to the oracle price" };
+const PAUSE_CAUSES = {
+  stale: "its oracle price is stale",
+  mark_lagging: "its mark price is moving to the oracle price",
+  disputed: "one oracle reports a price gap that the others have not answered",
+};
 const PPM_DECIMALS_OF_PERCENT = 4;
 
 let levelLimit = INITIAL_LEVEL_COUNT;

@@ -152,7 +152,8 @@ void fail_on_rejection(const std::vector<exchange::Event>& events) {
     if (reject->reason == exchange::RejectReason::market_stale) {
       error.message +=
           "; the market is paused, and takes only passive resting orders. If `furrow markets` shows it as "
-          "mark_lagging, retry in a second; if stale, a majority of the oracles must run `furrow order publish-prices`";
+          "mark_lagging or disputed, retry in a second; if stale, a majority of the oracles must run "
+          "`furrow order publish-prices`";
     }
     fail_command(ExitCode::request_rejected, error);
   }

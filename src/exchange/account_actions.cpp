@@ -159,7 +159,8 @@ Rejection execute_system_action(BlockContext& block, const PublicKey& signer, Ac
     if (!is_valid_price(price.price)) return RejectReason::invalid_price;
   }
   for (const OraclePrice& price : action.prices) {
-    block.state.markets.record_oracle_price(oracle - config.oracle_keys.begin(), price, action.publish_time_ms);
+    block.state.markets.record_oracle_price(oracle - config.oracle_keys.begin(), price, action.publish_time_ms,
+                                            block.globals.time_ms);
   }
   block.events.emplace_back(OraclePricesAccepted{index});
   return std::nullopt;

@@ -1,4 +1,5 @@
 #include "common/assert.h"
+#include "exchange/fill_check.h"
 #include "exchange/matching.h"
 #include "exchange/prefetcher.h"
 #include "exchange/rules.h"
@@ -92,10 +93,10 @@ class Liquidator {
   }
 
   // Returns the largest position, or nothing if the account can wait for a gain that a lagging mark price still owes
-  // it.
+  // it. Positions with such a gain come first, so that it pays for the lag of the others.
   [[nodiscard]] std::optional<Position> select_position(AccountId id) const {
-    Position largest_position{};
-    Int128 largest_margin = 0;
+    Position selected_position{};
+    std::pair<bool, Int128> highest_rank;
     Int128 worst_equity = state_.portfolios.compute_risk(state_.accounts.get_account(kNewestLayer, id)).equity;
     FURROW_ASSERT(worst_equity >= 0, "account={} has equity={}", id.value, worst_equity);
     bool has_pending_gain = false;
@@ -105,14 +106,13 @@ class Liquidator {
       const LotValues values = state_.markets.get_lot_values(kNewestLayer, position.get_market());
       const Int128 lots = get_magnitude(position.size);
       worst_equity -= lots * values.get_max_step();
-      has_pending_gain |= values.get_lag(-position.size) > values.get_tolerance();
-      if (lots * values.maintenance_margin <= largest_margin) return;
-      largest_position = position;
-      largest_margin = lots * values.maintenance_margin;
+      has_pending_gain |= values.get_gain(position.size) > values.get_tolerance();
+      const std::pair rank{values.get_gain(position.size) > 0, lots * values.maintenance_margin};
+      if (rank > highest_rank) std::tie(selected_position, highest_rank) = std::tie(position, rank);
     });
     state_.work.position_count += position_count;
     if (position_count > 1 && has_pending_gain && worst_equity >= 0) return std::nullopt;
-    return largest_position;
+    return selected_position;
   }
 
   [[nodiscard]] Taker make_taker(const Position& position, Quantity quantity) const {
@@ -145,14 +145,14 @@ class Liquidator {
   // that the book took.
   [[nodiscard]] Int128 close_lots(const Position& position, Quantity quantity, const LotValues& values) {
     const Books& books = state_.orders.get_books();
-    const std::int64_t lag = values.get_lag(position.size);
+    const std::int64_t lot_loss = -values.get_gain(position.size);
     Taker taker = make_taker(position, quantity);
-    taker.limit_price = compute_close_price(position, taker, lag + values.get_tolerance());
+    taker.limit_price = compute_close_price(position, taker, lot_loss + values.get_tolerance());
     prefetch_fills(state_, position.account, {taker.market, taker.side, taker.limit_price, quantity});
     Int128 notional = 0;
     do {
       if (!is_crossing(books, taker.market, taker.side, taker.limit_price)) {
-        deleverage_counterparty(taker, compute_close_price(position, taker, lag));
+        deleverage_counterparty(taker, compute_close_price(position, taker, lot_loss));
         continue;
       }
       const std::size_t first_event_index = block_.events.size();
@@ -182,10 +182,19 @@ class Liquidator {
   // Fills against the newest opposite position. Positions opened for a gap thus pay for each other.
   void deleverage_counterparty(Taker& taker, Price price) {
     const Position counterparty = state_.positions.get_newest_position(taker.market, taker.side);
+    const Quantity quantity = std::min(taker.remaining_quantity, Quantity{get_magnitude(counterparty.size)});
+    const LotValues values = state_.markets.get_lot_values(kNewestLayer, taker.market);
+    // The counterparty pays the taker's gain ahead of the mark price, as far as it keeps its maintenance margin.
+    if (const std::int64_t lot_gain = get_sign(taker.side) * (values.mark_price - price.value); lot_gain > 0) {
+      const Account& account = state_.accounts.get_account(kNewestLayer, counterparty.account);
+      const PartyRisk party{state_.portfolios.compute_risk(account), counterparty.size};
+      const AccountRisk risk = party.compute_risk_after({get_opposite_side(taker.side), quantity}, values).risk;
+      const Int128 lot_surplus = (risk.equity - risk.maintenance_margin) / quantity.value;
+      price = clamp_price(values.mark_price - (get_sign(taker.side) * std::clamp<Int128>(lot_surplus, 0, lot_gain)));
+    }
     const std::size_t first_event_index = block_.events.size();
     taker.kind = FillKind::deleverage;
-    settle_fill(block_, taker, {.account = {counterparty.account}}, price,
-                std::min(taker.remaining_quantity, Quantity{get_magnitude(counterparty.size)}));
+    settle_fill(block_, taker, {.account = {counterparty.account}}, price, quantity);
     review_parties(block_, taker, first_event_index);
   }
 

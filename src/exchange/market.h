@@ -13,8 +13,11 @@ struct Market {
   std::uint64_t open_interest;
   Price mark_price;
   Price oracle_price;
-  std::uint32_t is_stale;
+  std::uint16_t is_stale;
+  std::uint16_t is_disputed;
   std::uint32_t stale_seconds;
+
+  bool operator==(const Market&) const = default;
 };
 
 struct OracleReportRecord {
@@ -41,10 +44,11 @@ struct LotValues {
   std::int64_t funding_index;
   Amount min_position_margin;
 
-  // Returns what one lot will lose when the mark price reaches the oracle price.
-  [[nodiscard]] std::int64_t get_lag(SignedQuantity size) const {
-    return std::max<std::int64_t>(size > 0 ? -oracle_distance : oracle_distance, 0);
+  // These return what one lot will gain, and lose if anything, when the mark price reaches the oracle price.
+  [[nodiscard]] std::int64_t get_gain(SignedQuantity size) const {
+    return size > 0 ? oracle_distance : -oracle_distance;
   }
+  [[nodiscard]] std::int64_t get_lag(SignedQuantity size) const { return std::max<std::int64_t>(-get_gain(size), 0); }
   [[nodiscard]] std::int64_t get_tolerance() const { return maintenance_margin / 4; }
   [[nodiscard]] std::int64_t get_max_step() const { return divide_rounding_up(maintenance_margin, 2); }
 

@@ -10,7 +10,8 @@ bool OracleReports::Report::agrees_with(std::int64_t other_price) const {
 }
 
 OracleReports::OracleReports(state::Store& store, const ExchangeConfig& config)
-    : oracle_count_{config.oracle_keys.size()},
+    : config_{&config},
+      oracle_count_{config.oracle_keys.size()},
       majority_count_{(oracle_count_ / 2) + 1},
       max_age_ms_{config.max_oracle_age_ms},
       reports_{store, config.markets.size() * kMaxOracleCount} {}
@@ -18,7 +19,9 @@ OracleReports::OracleReports(state::Store& store, const ExchangeConfig& config)
 bool OracleReports::add_report(MarketId market, std::size_t oracle_index, Price price, UnixTimeMs publish_time_ms) {
   const std::size_t index = (market.value * oracle_count_) + oracle_index;
   if (publish_time_ms <= reports_.get(index).publish_time_ms) return false;
-  reports_.mutate(index) = {publish_time_ms, price.value};
+  Report& report = reports_.mutate(index);
+  report.publish_time_ms = publish_time_ms;
+  report.price = price.value;
   return true;
 }
 
@@ -50,6 +53,39 @@ bool OracleReports::is_contradicted(MarketId market, UnixTimeMs time_ms, Price p
   const auto disagrees = [&](const Report& report) { return !report.agrees_with(price.value); };
   return std::cmp_greater_equal(std::ranges::count_if(list_current_reports(market, time_ms), disagrees),
                                 majority_count_);
+}
+
+bool OracleReports::exceeds_margin(MarketId market, std::int64_t distance, Price oracle_price) const {
+  return std::abs(distance) > apply_rate(oracle_price.value, config_->markets[market.value].maintenance_margin_ppm);
+}
+
+void OracleReports::open_dispute(MarketId market, std::size_t oracle_index, Price oracle_price, UnixTimeMs time_ms) {
+  Report& report = reports_.mutate((market.value * oracle_count_) + oracle_index);
+  if (report.disputed_price == 0 && report.dispute_time_ms <= time_ms &&
+      exceeds_margin(market, report.price - oracle_price.value, oracle_price)) {
+    report.disputed_price = oracle_price.value;
+    report.dispute_time_ms = time_ms;
+  }
+}
+
+bool OracleReports::settle_disputes(MarketId market, const Agreement& agreement, UnixTimeMs time_ms) {
+  constexpr UnixTimeMs kMaxFeedDelayMs = 2'000;  // A slower oracle may repeat the old price for this long.
+  constexpr UnixTimeMs kCooldownFactor = 100;    // A faulty oracle thus pauses a market for under 1% of the time.
+  const auto [price, valid_until_ms] = agreement;
+  bool has_open_dispute = false;
+  for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
+    const Report report = reports_.get(index);
+    if (report.disputed_price == 0) continue;
+    if (exceeds_margin(market, report.price - price.value, price) &&
+        valid_until_ms <= report.dispute_time_ms + kMaxFeedDelayMs + max_age_ms_) {
+      has_open_dispute = true;
+      continue;
+    }
+    const bool is_confirmed = exceeds_margin(market, 2 * (report.disputed_price - price.value), price);
+    const UnixTimeMs charged_ms = is_confirmed ? 0 : std::min(time_ms - report.dispute_time_ms, max_age_ms_);
+    reports_.mutate(index) = {report.publish_time_ms, report.price, 0, time_ms + (kCooldownFactor * charged_ms)};
+  }
+  return has_open_dispute;
 }
 
 }  // namespace furrow::exchange

@@ -8,6 +8,9 @@
 namespace furrow::exchange {
 
 // Each oracle's latest price for each market, and what a majority of them say.
+//
+// The first report of a gap is public before a majority has confirmed it. So a report that is more than the maintenance
+// margin from the oracle price opens a dispute, which pauses the market until the other oracles have answered it.
 class OracleReports {
  public:
   struct Agreement {
@@ -15,6 +18,7 @@ class OracleReports {
     UnixTimeMs valid_until_ms = 0;
   };
 
+  // `config` outlives this object.
   OracleReports(state::Store& store, const ExchangeConfig& config);
 
   // Returns false, without a change, unless the report is newer than the oracle's last one for that market.
@@ -25,17 +29,26 @@ class OracleReports {
   // Returns whether the current reports of a majority of all oracles disagree with `price`.
   [[nodiscard]] bool is_contradicted(MarketId market, UnixTimeMs time_ms, Price price) const;
 
+  // Opens a dispute if the oracle's report is far from `oracle_price`, unless it has one or is in its cooldown.
+  void open_dispute(MarketId market, std::size_t oracle_index, Price oracle_price, UnixTimeMs time_ms);
+  // Ends the disputes that `agreement` answers. Returns whether any stays open.
+  [[nodiscard]] bool settle_disputes(MarketId market, const Agreement& agreement, UnixTimeMs time_ms);
+
  private:
   struct Report {
     UnixTimeMs publish_time_ms;
-    std::int64_t price;  // 0 until the first report.
+    std::int64_t price;           // 0 until the first report.
+    std::int64_t disputed_price;  // The oracle price at the start of the open dispute; 0 if there is none.
+    UnixTimeMs dispute_time_ms;   // The start of the open dispute, or else the end of the cooldown.
 
     [[nodiscard]] bool agrees_with(std::int64_t other_price) const;
   };
   using Reports = boost::container::static_vector<Report, kMaxOracleCount>;
 
   [[nodiscard]] Reports list_current_reports(MarketId market, UnixTimeMs time_ms) const;
+  [[nodiscard]] bool exceeds_margin(MarketId market, std::int64_t distance, Price oracle_price) const;
 
+  const ExchangeConfig* config_;
   std::size_t oracle_count_;
   std::size_t majority_count_;
   UnixTimeMs max_age_ms_;

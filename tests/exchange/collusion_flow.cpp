@@ -5,7 +5,8 @@ namespace {
 
 constexpr std::uint16_t kMarketCount = 3;
 constexpr Amount kLargeDeposit = 1'000'000'000 * kDollar;
-constexpr Height kForeseenGapHeight{40};
+constexpr Height kGapHeight{40};
+constexpr std::uint64_t kStaggeredBlockCount = 8;
 constexpr Amount kMaxSeriesAmount = Amount{1} << 40U;
 constexpr Amount kMinSeriesAmount = Amount{1} << 20U;
 constexpr Quantity kMaxSeriesQuantity{1U << 24U};
@@ -33,7 +34,7 @@ CollusionFlow::CollusionFlow(std::uint64_t seed, const MarketConditions& conditi
     : SeededRandom{seed}, conditions_{conditions} {
   draw_config();
   for (const MarketConfig& market : config_.markets) markets_.push_back({market.initial_price.value});
-  markets_.back().has_outage = draw_flag(0.5) && !conditions.has_foreseen_gap;
+  markets_.back().has_outage = draw_flag(0.5) && !conditions.has_single_gap();
 }
 
 void CollusionFlow::draw_config() {
@@ -53,10 +54,14 @@ void CollusionFlow::draw_config() {
   if (draw_flag(0.4)) config_.limits.max_liquidation_steps_per_second = draw_element({4U, 24U});
   config_.resource_prices.min_notional_micros = draw_element<Micros>({0, 10 * kDollar});
   config_.max_stale_seconds = draw_element({3U, 86'400U});
-  if (conditions_.has_foreseen_gap) {
+  if (conditions_.has_single_gap()) {
     config_.max_oracle_age_ms = 60'000;
     config_.funding_interval_ms = UINT32_MAX;
   }
+}
+
+bool CollusionFlow::is_gap_unconfirmed() const {
+  return conditions_.has_staggered_gap && height_ > kGapHeight && height_ <= kGapHeight + kStaggeredBlockCount;
 }
 
 MarketId CollusionFlow::draw_market() { return {draw_element<std::uint16_t>({0, 0, 0, 1, 2})}; }
@@ -95,15 +100,16 @@ void CollusionFlow::add_trade(std::uint32_t maker, std::uint32_t taker, PlaceOrd
 TestBlock CollusionFlow::start_block(UnixTimeMs elapsed_ms) {
   height_ = height_ + 1;
   time_ms_ += elapsed_ms;
-  UpdateOraclePrices update{time_ms_};
-  for (MarketId id; id.value < kMarketCount; ++id.value) {
-    if (!markets_[id.value].has_outage) update.prices.push_back({id, offset_price(markets_[id.value].price, 0)});
-  }
   TestBlock block{height_, time_ms_};
   for (const PublicKey& key : kOracleKeys) {
-    if (key == kOracleKeys.back()) {
-      for (OraclePrice& report : update.prices)
-        report.price = offset_price(report.price.value, draw_element({-900'000, 19'000, 900'000}));
+    UpdateOraclePrices update{time_ms_};
+    for (MarketId id; id.value < kMarketCount; ++id.value) {
+      Market& market = markets_[id.value];
+      if (market.has_outage) continue;
+      if (!is_gap_unconfirmed()) market.delayed_price = market.price;
+      const bool is_faulty = key == kOracleKeys.back() && !conditions_.has_staggered_gap;
+      update.prices.push_back({id, offset_price(key == kOracleKeys.front() ? market.price : market.delayed_price,
+                                                is_faulty ? draw_element({-900'000, 19'000, 900'000}) : 0)});
     }
     block.system_requests.push_back({.signer = key, .actions = {update}});
   }
@@ -135,10 +141,10 @@ void CollusionFlow::move_prices(const EventLedger& ledger) {
     const bool may_gap =
         market.has_outage ? conditions_.has_oracle_outages && ledger.is_stale(id) : conditions_.has_price_gaps;
     std::int64_t change_ppm = market.has_outage ? 0 : market.drift_ppm;
-    if (conditions_.has_foreseen_gap ? height_ == kForeseenGapHeight : may_gap && draw_flag(0.1))
+    if (conditions_.has_single_gap() ? height_ == kGapHeight : may_gap && draw_flag(0.1))
       change_ppm = draw_element({-500'000, -200'000, -80'000, 80'000, 300'000, 900'000});
     market.price = std::clamp<std::int64_t>(offset_price(market.price, change_ppm).value, 20'000, 500'000);
-    if (conditions_.has_foreseen_gap) continue;
+    if (conditions_.has_single_gap()) continue;
     // The oracles can fail under the other conditions too, but the price then stays constant.
     if (draw_flag(market.has_outage ? 0.1 : (conditions_.has_oracle_outages ? 0.08 : 0.02))) {
       market.has_outage = !market.has_outage;
@@ -159,7 +165,7 @@ void CollusionFlow::add_outside_quotes(TestBlock& block) {
 
 TestBlock CollusionFlow::generate_block(const EventLedger& ledger) {
   move_prices(ledger);
-  TestBlock block = start_block();
+  TestBlock block = is_gap_unconfirmed() ? start_block(250) : start_block();
   if (conditions_.has_outside_trades && draw_flag(0.3)) add_outside_quotes(block);
   for (AccountId id; id.value < kAccountCount; ++id.value) {
     if (ledger.get_equity(id) < 100 * kDollar && draw_flag(0.3)) block.requests.push_back(draw_deposit(id.value));
@@ -168,6 +174,7 @@ TestBlock CollusionFlow::generate_block(const EventLedger& ledger) {
 }
 
 void CollusionFlow::add_group_requests(const EventLedger& ledger, TestBlock& block) {
+  if (conditions_.has_staggered_gap && height_ <= kGapHeight) return;
   for (std::uint64_t count = draw_integer(0, 4); count > 0; --count) add_group_step(ledger, block);
 }
 

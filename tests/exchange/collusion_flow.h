@@ -14,10 +14,14 @@ struct MarketConditions {
   bool has_outside_trades = false;  // Other accounts quote, and the group holds a trade key of one of them.
   // All markets gap once, soon after the group's first trade. The other positions are older, and there is no funding.
   bool has_foreseen_gap = false;
+  // All markets gap once, and one oracle reports that several blocks early. The group acts from that report on. The
+  // other positions are older and leveraged, and there is no funding.
+  bool has_staggered_gap = false;
 
   [[nodiscard]] bool has_constant_prices() const {
-    return !has_price_drift && !has_price_gaps && !has_oracle_outages && !has_foreseen_gap;
+    return !has_price_drift && !has_price_gaps && !has_oracle_outages && !has_single_gap();
   }
+  [[nodiscard]] bool has_single_gap() const { return has_foreseen_gap || has_staggered_gap; }
 };
 
 // Seeded blocks in which a group of accounts cooperates, beside other accounts that hold positions.
@@ -48,6 +52,7 @@ class CollusionFlow : public SeededRandom {
 
  private:
   void draw_config();
+  [[nodiscard]] bool is_gap_unconfirmed() const;
   [[nodiscard]] std::uint32_t draw_member() { return draw_integer(0, kMemberCount - 1); }
   [[nodiscard]] std::uint32_t draw_outsider() { return draw_integer(kMemberCount, kAccountCount - 1); }
   [[nodiscard]] MarketId draw_market();
@@ -66,6 +71,7 @@ class CollusionFlow : public SeededRandom {
     std::int64_t price = 0;
     std::int64_t drift_ppm = 0;  // Per block.
     bool has_outage = false;
+    std::int64_t delayed_price = 0;  // What the slower oracles report.
   };
 
   MarketConditions conditions_;

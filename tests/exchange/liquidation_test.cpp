@@ -100,6 +100,22 @@ TEST_F(LiquidationTest, HedgedAccountKeepsItsEquityAtOraclePricesAndCostsFundNot
   EXPECT_EQ(get_totals().insurance_fund, fund);
 }
 
+TEST_F(LiquidationTest, HedgedAccountKeepsEquityBelowHalfItsMaintenanceMargin) {
+  config_.initial_insurance_fund = 50'000 * kDollar;
+  for (const std::uint32_t dollars : {32, 532, 1'032, 2'032, 3'032}) {
+    start_with_dollars({18'200, 1'000'000});
+    execute_trade(0, 1, kLots, 0);
+    execute_trade(1, 0, 700'000, 1);
+    exceed_max_oracle_age();
+    set_oracle_price(90'200);
+    const Amount fund = get_totals().insurance_fund;
+    add_oracle_prices({70'000, 70'000}, 1);
+    set_oracle_price(60'838 + dollars);
+    EXPECT_EQ(get_account(0).equity, dollars * kDollar);
+    EXPECT_EQ(get_totals().insurance_fund, fund);
+  }
+}
+
 TEST_F(LiquidationTest, HedgedGroupNeitherProfitsFromGapNorBlocksWithdrawals) {
   start_with_dollars({10'100, 40'200, 30'200, 1'000'000, 1'000'000});
   execute_trade(3, 4, 1'000);
@@ -111,12 +127,11 @@ TEST_F(LiquidationTest, HedgedGroupNeitherProfitsFromGapNorBlocksWithdrawals) {
   EXPECT_LT(get_account(0).equity + get_account(1).equity + get_account(2).equity, 80'500 * kDollar);
 }
 
-TEST_F(LiquidationTest, PairThatOpensAfterFirstOracleReportGainsNothingFromGap) {
+TEST_F(LiquidationTest, PairThatOpensJustBeforeGapPaysForItsOwnDeficit) {
   config_.initial_insurance_fund = 50'000 * kDollar;
   start_with_dollars({200'000, 1'000'000, 210'000, 101'000});
   execute_trade(0, 1, 10 * kLots);
   exceed_max_oracle_age();
-  add_oracle_prices({120'000});
   execute_trade(2, 3, 10 * kLots);
   add_request(2, {make_reduce_only(make_order(1, Side::sell, 120'000, 10 * kLots))});
   execute_trade(0, 1, 100);  // Anyone can sell a few lots to an older long that quotes.

@@ -66,17 +66,17 @@ bool ReferenceModel::can_await_gain(AccountId id) const {
   bool has_gain = false;
   for (const auto& [market, position] : accounts_[id.value].positions) {
     max_loss += std::abs(position.size) * divide_up(get_lot_maintenance(market), 2);
-    has_gain = has_gain || get_lot_lag(market, -position.size) > get_tolerance(market);
+    has_gain = has_gain || get_lot_gain(market, position.size) > get_tolerance(market);
   }
   return accounts_[id.value].positions.size() > 1 && has_gain && get_equity(id) >= max_loss;
 }
 
 OrderInfo ReferenceModel::plan_liquidation(AccountId id) const {
   const auto& [market, position] = *std::ranges::max_element(accounts_[id.value].positions, {}, [&](const auto& entry) {
-    return std::abs(entry.second.size) * get_lot_maintenance(entry.first);
+    return std::pair{get_lot_gain(entry.first, entry.second.size) > 0,
+                     std::abs(entry.second.size) * get_lot_maintenance(entry.first)};
   });
-  const Integer max_distance = get_lot_lag(market, position.size) + get_tolerance(market);
-  const Integer released = get_lot_maintenance(market) - max_distance -
+  const Integer released = get_lot_maintenance(market) - get_lot_lag(market, position.size) - get_tolerance(market) -
                            apply_rate(get_mark(market), config_.markets[market.value].liquidation_fee_ppm);
   Integer lots = std::abs(position.size);
   if (released > 0) {
@@ -89,7 +89,7 @@ OrderInfo ReferenceModel::plan_liquidation(AccountId id) const {
                   .market = market,
                   .side = position.size > 0 ? Side::sell : Side::buy,
                   .resting_quantity = {static_cast<std::uint64_t>(lots)}};
-  taker.price = get_close_price(taker, max_distance);
+  taker.price = get_close_price(taker, get_tolerance(market) - get_lot_gain(market, position.size));
   return taker;
 }
 
@@ -101,7 +101,7 @@ void ReferenceModel::liquidate_position(AccountId id) {
   Integer notional;
   do {
     if (const std::vector<ModelOrder> makers = list_crossing_orders(taker); makers.empty()) {
-      deleverage_counterparty(taker, get_close_price(taker, get_lot_lag(taker.market, -get_sign(taker.side))));
+      deleverage_counterparty(taker, get_close_price(taker, -get_lot_gain(taker.market, -get_sign(taker.side))));
     } else {
       taker.filled_quantity = {};
       review_parties(taker, match_order(taker, {FillKind::liquidation, std::max(0, market.maker_fee_ppm)}).makers);
@@ -140,6 +140,13 @@ void ReferenceModel::deleverage_counterparty(OrderInfo& taker, Price price) {
                   .price = price};
   maker.resting_quantity = {
       std::min(taker.resting_quantity.value, get_reducible_lots(maker.account, maker.market, maker.side))};
+  const auto lots = static_cast<std::int64_t>(maker.resting_quantity.value);
+  ModelPositions positions = accounts_[maker.account.value].positions;
+  positions[maker.market].size += get_sign(maker.side) * lots;
+  if (positions[maker.market].size == 0) positions.erase(maker.market);
+  const Integer max_loss = std::max<Integer>(0, get_equity(maker.account) - sum_maintenance_margin(positions)) / lots;
+  if (get_sign(maker.side) * (price.value - get_mark(maker.market)) > max_loss)
+    maker.price = offset_mark(maker.market, get_sign(maker.side) * max_loss);
   apply_fill(maker, taker, maker.resting_quantity.value, {FillKind::deleverage});
   review_parties(taker, {maker.account});
 }

@@ -39,14 +39,18 @@ ReferenceModel::Integer ReferenceModel::get_lot_maintenance(MarketId market) con
   return apply_rate(get_mark(market), config_.markets[market.value].maintenance_margin_ppm);
 }
 
+ReferenceModel::Integer ReferenceModel::get_lot_gain(MarketId market, std::int64_t size) const {
+  return (size > 0 ? 1 : -1) * (get_oracle(market) - get_mark(market));
+}
+
 ReferenceModel::Integer ReferenceModel::get_lot_lag(MarketId market, std::int64_t size) const {
-  return std::max<std::int64_t>(0, (size > 0 ? 1 : -1) * (get_mark(market) - get_oracle(market)));
+  return std::max<Integer>(0, -get_lot_gain(market, size));
 }
 
 MarketStatus ReferenceModel::get_status(MarketId market) const {
   if (markets_[market.value].info.is_stale) return MarketStatus::stale;
-  return std::abs(get_oracle(market) - get_mark(market)) > get_tolerance(market) ? MarketStatus::mark_lagging
-                                                                                 : MarketStatus::active;
+  if (std::abs(get_oracle(market) - get_mark(market)) > get_tolerance(market)) return MarketStatus::mark_lagging;
+  return markets_[market.value].is_disputed ? MarketStatus::disputed : MarketStatus::active;
 }
 
 bool ReferenceModel::is_too_small(Price price, Quantity quantity) const {

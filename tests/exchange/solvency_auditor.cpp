@@ -4,11 +4,14 @@ namespace furrow::exchange {
 
 SolvencyAuditor::SolvencyAuditor(const ExchangeConfig& config) : config_{&config}, ledger_{config} {
   for (const MarketConfig& market : config.markets) oracle_prices_.push_back(market.initial_price.value);
+  true_prices_ = oracle_prices_;
 }
 
 void SolvencyAuditor::audit_block(const TestBlock& block, const std::vector<Event>& events) {
   if (!block.system_requests.empty()) {
     for (const auto& [market, price] : std::get<UpdateOraclePrices>(block.system_requests[0].actions.at(0)).prices)
+      true_prices_[market.value] = price.value;
+    for (const auto& [market, price] : std::get<UpdateOraclePrices>(block.system_requests.at(1).actions.at(0)).prices)
       oracle_prices_[market.value] = price.value;
   }
   for (const Event& event : events) {
@@ -43,11 +46,11 @@ bool SolvencyAuditor::has_backlog() const {
   return false;
 }
 
-Amount SolvencyAuditor::get_oracle_deficit(AccountId id) const {
-  Amount equity = ledger_.get_equity(id);
+Amount SolvencyAuditor::get_pending_gain(AccountId id, const std::vector<std::int64_t>& prices) const {
+  Amount gain = 0;
   for (MarketId market; market < config_->get_end_market(); ++market.value)
-    equity += ledger_.get_position(id, market) * (oracle_prices_[market.value] - ledger_.get_mark(market));
-  return std::max<Amount>(0, -equity);
+    gain += ledger_.get_position(id, market) * (prices[market.value] - ledger_.get_mark(market));
+  return gain;
 }
 
 void SolvencyAuditor::audit_equities() {
@@ -62,27 +65,27 @@ void SolvencyAuditor::audit_event(const Event& event) {
   if (const auto* fill = std::get_if<Fill>(&event)) {
     if (fill->kind != FillKind::trade) return audit_forced_fill(*fill);
     audit_order_price(fill->market, fill->taker_side, fill->price);
-    return audit_action(event);
+    return audit_action(event, true_prices_);
   }
   if (std::holds_alternative<Withdrawn>(event) || std::holds_alternative<Transferred>(event))
-    return audit_action(event);
+    return audit_action(event, oracle_prices_);
   if (const auto* order = std::get_if<OrderPlaced>(&event); order != nullptr && order->resting_quantity.value > 0)
     audit_order_price(order->market, order->side, order->price);
   if (std::holds_alternative<AccountLiquidated>(event)) liquidated_account_.reset();
   ledger_.apply_event(event);
 }
 
-void SolvencyAuditor::audit_action(const Event& event) {
+void SolvencyAuditor::audit_action(const Event& event, const std::vector<std::int64_t>& prices) {
   std::vector<std::tuple<AccountId, bool, Amount>> parties;
   for_each_account(event, [&](AccountId id, AccountSequence) {
-    parties.emplace_back(id, has_shortfall(id), get_oracle_deficit(id));
+    parties.emplace_back(id, has_shortfall(id), get_deficit(id, prices));
   });
   ledger_.apply_event(event);
   for (const auto& [id, had_shortfall, old_deficit] : parties) {
     check_property(had_shortfall || !has_shortfall(id), "isolation: an action took account {} below its margin", id);
-    check_property(get_oracle_deficit(id) <= old_deficit,
+    check_property(get_deficit(id, prices) <= old_deficit,
                    "isolation: an action raised the deficit of account {} from {} to {}", id, old_deficit,
-                   get_oracle_deficit(id));
+                   get_deficit(id, prices));
   }
 }
 
@@ -104,15 +107,26 @@ void SolvencyAuditor::audit_forced_fill(const Fill& fill) {
   check_property(liquidated_account_ == taker || (ledger_.is_stale(fill.market) && lot_loss == 0),
                  "isolation: account {} was liquidated with equity {} above its margin", taker,
                  ledger_.get_equity(taker));
-  const std::int64_t lag = std::max<std::int64_t>(0, sign * (oracle_prices_[fill.market.value] - mark));
+  const std::int64_t lag = sign * (oracle_prices_[fill.market.value] - mark);
   const std::int64_t tolerance = multiply_by_rate(mark, config_->markets[fill.market.value].maintenance_margin_ppm) / 4;
-  check_property(fill.kind == FillKind::deleverage ? 0 <= lot_loss && lot_loss <= lag : lot_loss <= lag + tolerance,
+  check_property(fill.kind == FillKind::deleverage ? lot_loss * (lag - lot_loss) >= 0 : lot_loss <= lag + tolerance,
                  "isolation: account {} was closed at {} with the mark at {} and a lag of {}", taker, fill.price, mark,
                  lag);
   ledger_.apply_event(fill);
+  if (fill.kind == FillKind::deleverage) audit_counterparty(fill);
+}
+
+void SolvencyAuditor::audit_counterparty(const Fill& fill) {
+  const AccountId id = fill.maker.account.id;
+  const int sign = fill.taker_side == Side::buy ? 1 : -1;
+  check_property(sign * ledger_.get_position(id, fill.market) >= 0,
+                 "isolation: deleveraging opened a position of account {}", id);
+  const Amount surplus = ledger_.get_equity(id) - ledger_.get_maintenance_margin(id);
+  check_property(surplus >= 0 || sign * (fill.price.value - ledger_.get_mark(fill.market)) >= 0,
+                 "isolation: deleveraging took account {} below its margin", id);
   check_property(
-      fill.kind != FillKind::deleverage || sign * ledger_.get_position(fill.maker.account.id, fill.market) >= 0,
-      "isolation: deleveraging opened a position of account {}", fill.maker.account.id);
+      std::cmp_less(surplus, fill.quantity.value) || sign * (fill.price.value - oracle_prices_[fill.market.value]) <= 0,
+      "isolation: account {} has a surplus of {}, but paid less than the oracle price", id, surplus);
 }
 
 }  // namespace furrow::exchange

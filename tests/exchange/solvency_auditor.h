@@ -10,22 +10,25 @@ namespace furrow::exchange {
 // Checks these properties of docs/exchange-rules.md after each event of a chain. A copy is a fork.
 //
 // - solvency: no equity is negative, the assets cover all equity, and with the default budget each block ends with
-// every
-//   account at its maintenance margin.
+//   every account at its maintenance margin.
 // - riskless profit: all accounts together gain only what the fund pays.
 // - isolation: balances change only as the events say, and no incoming order passes the price band. No action causes a
-//   liquidation or increases the deficit at the oracle prices. Only an account below its maintenance margin is
-//   liquidated, within its lag and tolerance, and deleveraging costs the counterparty no equity.
+//   liquidation or increases the deficit at the oracle prices, nor a trade that at the first oracle's prices. Only an
+//   account below its maintenance margin is liquidated, within the tolerance of the oracle price. Deleveraging causes
+//   no liquidation, and withholds a gain only if the counterparty cannot pay it.
 class SolvencyAuditor {
  public:
   explicit SolvencyAuditor(const ExchangeConfig& config);
 
-  // The first of the block's system requests has the true prices.
+  // The first of the block's system requests has the true prices, and the second those that become the oracle prices.
   void audit_block(const TestBlock& block, const std::vector<Event>& events);
   // `reader` has the state after the block that was audited last.
   void audit_state(const ExchangeReader& reader);
 
   [[nodiscard]] const EventLedger& get_ledger() const { return ledger_; }
+  [[nodiscard]] Amount get_oracle_profit(AccountId id) const {
+    return ledger_.get_profit(id) + get_pending_gain(id, oracle_prices_);
+  }
   // Returns whether a mark price lags or an account awaits its liquidation.
   [[nodiscard]] bool has_backlog() const;
   // Each starts with the name of a property.
@@ -35,12 +38,16 @@ class SolvencyAuditor {
   [[nodiscard]] bool has_shortfall(AccountId id) const {
     return ledger_.get_equity(id) < ledger_.get_maintenance_margin(id);
   }
-  [[nodiscard]] Amount get_oracle_deficit(AccountId id) const;
+  [[nodiscard]] Amount get_pending_gain(AccountId id, const std::vector<std::int64_t>& prices) const;
+  [[nodiscard]] Amount get_deficit(AccountId id, const std::vector<std::int64_t>& prices) const {
+    return std::max<Amount>(0, -ledger_.get_equity(id) - get_pending_gain(id, prices));
+  }
   void audit_order_price(MarketId market, Side side, Price price);
   void audit_equities();
+  void audit_counterparty(const Fill& fill);
   // These apply their event to the ledger.
   void audit_event(const Event& event);
-  void audit_action(const Event& event);
+  void audit_action(const Event& event, const std::vector<std::int64_t>& prices);
   void audit_forced_fill(const Fill& fill);
 
   template <typename... Arguments>
@@ -51,6 +58,7 @@ class SolvencyAuditor {
   const ExchangeConfig* config_;
   EventLedger ledger_;
   std::vector<std::int64_t> oracle_prices_;
+  std::vector<std::int64_t> true_prices_;
   std::optional<AccountId> liquidated_account_;  // From its first fill until its AccountLiquidated.
   std::vector<std::string> violations_;
 };

@@ -12,15 +12,16 @@ constexpr int kPlanCount = 4;
 
 bool is_member(AccountId id) { return id.value < CollusionFlow::kMemberCount; }
 
-Amount get_group_profit(const EventLedger& ledger) {
+Amount get_group_profit(const SolvencyAuditor& auditor) {
   Amount profit = 0;
-  for (AccountId id; is_member(id); ++id.value) profit += ledger.get_profit(id);
+  for (AccountId id; is_member(id); ++id.value) profit += auditor.get_oracle_profit(id);
   return profit;
 }
 
 // A loss can be passed to others only by an account with little equity for its positions, so the search prefers those.
-Amount get_search_score(const EventLedger& ledger) {
-  Amount score = 4 * get_group_profit(ledger);
+Amount get_search_score(const SolvencyAuditor& auditor) {
+  const EventLedger& ledger = auditor.get_ledger();
+  Amount score = 4 * get_group_profit(auditor);
   for (AccountId id; is_member(id); ++id.value) {
     score += std::max<Amount>(0, (3 * ledger.get_maintenance_margin(id)) - ledger.get_equity(id));
   }
@@ -42,7 +43,7 @@ class ProfitSearch {
         auditor_{flow_.get_config()},
         coverage_{coverage},
         conditions_{conditions},
-        is_group_riskless_{conditions.has_constant_prices() || conditions.has_foreseen_gap} {}
+        is_group_riskless_{conditions.has_constant_prices() || conditions.has_single_gap()} {}
 
   void run_blocks() {
     ASSERT_FALSE(validate_config(flow_.get_config()));
@@ -71,8 +72,12 @@ class ProfitSearch {
 
   void expect_that_all_accounts_can_exit() {
     const EventLedger& ledger = auditor_.get_ledger();
-    for (MarketId market; market < flow_.get_config().get_end_market(); ++market.value)
+    for (MarketId market; market < flow_.get_config().get_end_market(); ++market.value) {
       commit_block(flow_.generate_closing_block(ledger, market));
+      // The faulty oracle can pause the market until the next reports, but not again.
+      if (chain_.create_reader()->list_markets()[market.value].status == MarketStatus::disputed)
+        commit_block(flow_.generate_closing_block(ledger, market));
+    }
     TestBlock block = flow_.generate_quiet_block();
     for (AccountId id; id.value < CollusionFlow::kAccountCount; ++id.value)
       block.requests.push_back({.signer = make_key(id.value), .actions = {Withdraw{ledger.get_equity(id)}}});
@@ -90,7 +95,7 @@ class ProfitSearch {
     for (int count = flow_.draw_flag(0.3) ? 1 : kPlanCount; count > 0; --count) {
       TestBlock block = base_block;
       flow_.add_group_requests(auditor_.get_ledger(), block);
-      const Amount score = get_search_score(audit_fork(block).get_ledger());
+      const Amount score = get_search_score(audit_fork(block));
       plans.emplace(score, std::move(block));
     }
     return plans.rbegin()->second;
@@ -117,12 +122,14 @@ class ProfitSearch {
         coverage_.insurance_payment_count += liquidation->insurance_payment > 0 ? 1 : 0;
       if (const auto* fill = std::get_if<Fill>(&event)) {
         ++coverage_.fill_counts[fill->kind];
-        if (is_member(fill->maker.account.id) != is_member(fill->taker.account.id) && !conditions_.has_foreseen_gap)
+        const bool is_riskless =
+            conditions_.has_foreseen_gap || (conditions_.has_staggered_gap && fill->kind == FillKind::deleverage);
+        if (is_member(fill->maker.account.id) != is_member(fill->taker.account.id) && !is_riskless)
           is_group_riskless_ = false;
       }
     }
     if (is_group_riskless_) {
-      EXPECT_LE(get_group_profit(auditor_.get_ledger()), 0) << "riskless profit: at height " << block.height.value;
+      EXPECT_LE(get_group_profit(auditor_), 0) << "riskless profit: at height " << block.height.value;
     }
   }
 
@@ -165,6 +172,8 @@ TEST(SolvencyTest, HoldsWhilePricesDrift) { search_for_profit({.has_price_drift 
 TEST(SolvencyTest, HoldsAcrossPriceGaps) { search_for_profit({.has_price_gaps = true}); }
 
 TEST(SolvencyTest, GroupGainsNothingFromForeseenGap) { search_for_profit({.has_foreseen_gap = true}); }
+
+TEST(SolvencyTest, GroupGainsNothingFromFirstReportOfGap) { search_for_profit({.has_staggered_gap = true}); }
 
 TEST(SolvencyTest, HoldsAcrossOracleOutages) { search_for_profit({.has_oracle_outages = true}); }
 

@@ -29,8 +29,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(CancelReason, std::uint8_t, requested, replaced, c
 BOOST_DEFINE_FIXED_ENUM_CLASS(FillKind, std::uint8_t, trade, liquidation, deleverage)
 
 // A market that is not active is paused: orders rest, but do not match. It is `stale` without a current oracle price,
-// and `mark_lagging` while its mark price is too far from the oracle price.
-BOOST_DEFINE_FIXED_ENUM_CLASS(MarketStatus, std::uint8_t, active, stale, mark_lagging)
+// `mark_lagging` while its mark price is too far from that, and `disputed` while an unanswered oracle report is.
+BOOST_DEFINE_FIXED_ENUM_CLASS(MarketStatus, std::uint8_t, active, stale, mark_lagging, disputed)
 
 // An account and the number of this event among all events that name the account.
 struct AccountStamp {

@@ -8,7 +8,7 @@ if TYPE_CHECKING:
 # What a trader can do about the rejections whose name does not say it.
 _REJECTION_REMEDIES = {
     "market_stale": "the market is paused, and takes only passive resting orders. If fetch_market gives the status "
-    "mark_lagging, retry in a second; if stale, a majority of the oracles must publish a price",
+    "mark_lagging or disputed, retry in a second; if stale, a majority of the oracles must publish a price",
 }
 
 

@@ -22,7 +22,7 @@ CancelReason = Literal[
     "open_interest_limit",
 ]
 FillKind = Literal["trade", "liquidation", "deleverage"]
-MarketStatus = Literal["active", "stale", "mark_lagging"]
+MarketStatus = Literal["active", "stale", "mark_lagging", "disputed"]
 RejectReason = Literal[
     "too_many_actions",
     "unknown_account",

@@ -1,0 +1,109 @@
+#include "exchange_fixture.h"
+
+namespace furrow::exchange {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::uint32_t kOldLong = 0;
+constexpr std::uint32_t kOldShort = 1;
+constexpr std::uint32_t kPairLong = 2;
+constexpr std::uint32_t kPairShort = 3;
+constexpr std::uint32_t kGapPrice = 80'000;
+
+class DisputeTest : public DefaultRulesTest {
+ protected:
+  // The fund insures a long at 10x leverage.
+  void start_market(Amount pair_long_dollars = 10'100) {
+    config_.initial_insurance_fund = 50'000 * kDollar;
+    start_with_dollars({10'100, 100'000, pair_long_dollars, 10'100});
+    execute_trade(kOldLong, kOldShort);
+    exceed_max_oracle_age();
+    publish_prices({kMarkPrice, kMarkPrice, kMarkPrice});
+  }
+
+  MarketStatus publish_prices(const std::vector<std::uint32_t>& prices) {
+    add_oracle_prices(prices);
+    execute_block();
+    return get_market().status;
+  }
+
+  // The first oracle reports `prices` in turn, and the others kMarkPrice. Returns the total and the longest pause.
+  std::pair<UnixTimeMs, UnixTimeMs> measure_pauses(const std::vector<std::uint32_t>& prices, UnixTimeMs duration_ms) {
+    UnixTimeMs total_ms = 0;
+    UnixTimeMs longest_ms = 0;
+    for (UnixTimeMs index = 0, pause_ms = 0; index < duration_ms / block_interval_ms_; ++index) {
+      const bool is_paused =
+          publish_prices({prices[index % prices.size()], kMarkPrice, kMarkPrice}) != MarketStatus::active;
+      total_ms += is_paused ? block_interval_ms_ : 0;
+      pause_ms = is_paused ? pause_ms + block_interval_ms_ : 0;
+      longest_ms = std::max(longest_ms, pause_ms);
+    }
+    return {total_ms, longest_ms};
+  }
+};
+
+TEST_F(DisputeTest, PairThatOpensAfterFirstReportOfGapGainsNothing) {
+  for (const auto& [long_dollars, has_closing_bid] : {std::pair{10'100, false}, {10'100, true}, {13'000, true}}) {
+    start_market(long_dollars);
+    const Amount old_short_equity = get_account(kOldShort).equity;
+    add_oracle_prices({kGapPrice});
+    add_trade(kPairLong, kPairShort);
+    if (has_closing_bid) add_request(kPairShort, {make_reduce_only(make_order(1, Side::buy, kGapPrice, kLots))});
+    EXPECT_THAT(list_rejections(execute_block()), Contains(RejectReason::market_stale));
+    EXPECT_EQ(publish_prices({kGapPrice, kGapPrice}), MarketStatus::active);
+    EXPECT_EQ(get_account(kPairLong).equity + get_account(kPairShort).equity, (long_dollars + 10'100) * kDollar);
+    EXPECT_EQ(get_account(kOldShort).equity, old_short_equity + (20'000 * kDollar));
+  }
+}
+
+TEST_F(DisputeTest, StaleBidCannotBeTakenButCancelsAndWithdrawalsContinue) {
+  start_market();
+  execute_request(kOldShort, {make_order(1, Side::buy, kMarkPrice, kLots)});
+  add_oracle_prices({kGapPrice});
+  const std::vector<Event> events = execute_request(kPairShort, {make_taker(Side::sell, kMarkPrice)});
+  EXPECT_THAT(list_rejections(events), ElementsAre(RejectReason::market_stale));
+  EXPECT_THAT(select_events<MarketStatusChanged>(events),
+              ElementsAre(MarketStatusChanged{{0}, MarketStatus::disputed, {kMarkPrice}}));
+  add_request(kOldLong, {Withdraw{90 * kDollar}});
+  EXPECT_THAT(list_rejections(execute_request(kOldShort, {CancelOrder{{1}}})), IsEmpty());
+  execute_trade(kPairLong, kPairShort, kLots, 1);
+}
+
+TEST_F(DisputeTest, LastsWhileOtherOraclesAreSilent) {
+  start_market();
+  publish_prices({kGapPrice});
+  block_.time_ms += 30'000;
+  EXPECT_EQ(publish_prices({kGapPrice, kMarkPrice}), MarketStatus::disputed);
+  EXPECT_EQ(publish_prices({kGapPrice, kMarkPrice, kMarkPrice}), MarketStatus::active);
+}
+
+TEST_F(DisputeTest, ReportWithinMaintenanceMarginPausesNothing) {
+  start_market();
+  EXPECT_EQ(publish_prices({95'000}), MarketStatus::active);
+  EXPECT_EQ(publish_prices({94'999}), MarketStatus::disputed);
+}
+
+TEST_F(DisputeTest, OracleWhoseGapWasPartlyConfirmedDisputesNextGapAtOnce) {
+  start_market();
+  publish_prices({kGapPrice});
+  ASSERT_EQ(publish_prices({90'000, 90'000, 90'000}), MarketStatus::active);
+  EXPECT_EQ(publish_prices({70'000}), MarketStatus::disputed);
+}
+
+TEST_F(DisputeTest, FaultyOraclePausesMarketBrieflyAndAtMostOnePercentOfTheTime) {
+  constexpr UnixTimeMs kDurationMs = 900'000;
+  for (const auto& prices : std::vector<std::vector<std::uint32_t>>{{1}, {1, kMaxPrice.value}, {94'999, 95'000}}) {
+    start_market();
+    const auto [total_ms, longest_ms] = measure_pauses(prices, kDurationMs);
+    EXPECT_GT(total_ms, longest_ms);
+    EXPECT_LE(total_ms, kDurationMs / 100);
+    EXPECT_LE(longest_ms, 2'000 + block_interval_ms_);
+    EXPECT_EQ(get_account(kOldLong).positions.at(0).size, kLots);
+  }
+}
+
+}  // namespace
+}  // namespace furrow::exchange
