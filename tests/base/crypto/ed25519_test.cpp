@@ -77,6 +77,14 @@ class Ed25519KernelTest : public testing::Test {
   std::vector<SignedMessage> messages_;
 };
 
+// The longest tests are divided into shards that run in parallel. The parameter is the shard's index.
+constexpr std::size_t kShardCount = 8;  // One for each torsion point.
+class Ed25519KernelShardTest : public Ed25519KernelTest, public testing::WithParamInterface<std::size_t> {
+ protected:
+  Ed25519KernelShardTest() { random_.seed(GetParam() + 1); }
+};
+INSTANTIATE_TEST_SUITE_P(Shards, Ed25519KernelShardTest, testing::Range<std::size_t>(0, kShardCount));
+
 // The points of small order, and every y in [0, 19] and [p - 19, 2^255), each with both sign bits.
 std::vector<EncodedPoint> list_special_encodings() {
   std::vector<EncodedPoint> encodings(8);
@@ -101,8 +109,8 @@ TEST_F(Ed25519KernelTest, AcceptsHonestSignaturesInCallsOfAnySize) {
   }
 }
 
-TEST_F(Ed25519KernelTest, RejectsEverySingleBitMutationBesideValidSignatures) {
-  for (std::size_t bit = 0; bit < 512; ++bit) {
+TEST_P(Ed25519KernelShardTest, RejectsEverySingleBitMutationBesideValidSignatures) {
+  for (std::size_t bit = GetParam(); bit < 512; bit += kShardCount) {
     add_honest_message();
     add_honest_message().signature.bytes[bit / 8] ^= 1U << (bit % 8);
     add_honest_message().public_key.bytes[bit % 256 / 8] ^= 1U << (bit % 8);
@@ -110,7 +118,7 @@ TEST_F(Ed25519KernelTest, RejectsEverySingleBitMutationBesideValidSignatures) {
     if (message.empty()) message.push_back(0);
     flip_random_bit(message);
   }
-  EXPECT_EQ(compare_verdicts(), 512U);
+  EXPECT_EQ(compare_verdicts(), 512 / kShardCount);
 }
 
 TEST_F(Ed25519KernelTest, RejectsResponseNotBelowGroupOrder) {
@@ -123,24 +131,21 @@ TEST_F(Ed25519KernelTest, RejectsResponseNotBelowGroupOrder) {
   EXPECT_EQ(compare_verdicts(), 150U);
 }
 
-TEST_F(Ed25519KernelTest, AgreesOnMixedOrderKeysAndCommitments) {
-  for (std::size_t key_torsion = 0; key_torsion < 8; ++key_torsion) {
-    messages_.clear();
-    for (std::size_t index = 0; index < 256; ++index) {
-      messages_.push_back(
-          sign_with_logarithms({generate_scalar(), key_torsion}, {generate_scalar(), index % 8}, generate_message()));
-    }
-    // The cofactorless equation holds for one signature in eight, and the cofactored one for all.
-    EXPECT_NEAR(compare_verdicts(256), 32, 20) << "key_torsion=" << key_torsion;
+TEST_P(Ed25519KernelShardTest, AgreesOnMixedOrderKeysAndCommitments) {
+  for (std::size_t index = 0; index < 256; ++index) {
+    messages_.push_back(
+        sign_with_logarithms({generate_scalar(), GetParam()}, {generate_scalar(), index % 8}, generate_message()));
   }
+  // The cofactorless equation holds for one signature in eight, and the cofactored one for all.
+  EXPECT_NEAR(compare_verdicts(256), 32, 20);
 }
 
-TEST_F(Ed25519KernelTest, RejectsSmallOrderAndNonCanonicalPointsThatSatisfyEquation) {
+TEST_P(Ed25519KernelShardTest, RejectsSmallOrderAndNonCanonicalPointsThatSatisfyEquation) {
   const auto encodings = list_special_encodings();
   for (const EncodedPoint& encoding : encodings) {
     add_honest_message();
-    for (std::size_t attempt = 0; attempt < 24; ++attempt) {
-      const PointLogarithm other{generate_scalar(), attempt % 8};
+    for (std::size_t attempt = 0; attempt < 3; ++attempt) {
+      const PointLogarithm other{generate_scalar(), GetParam()};
       const EncodedPoint other_point = compute_point(other);
       messages_.push_back(sign_with_encodings(encoding, {}, other_point, other.scalar, generate_message()));
       messages_.push_back(sign_with_encodings(other_point, other.scalar, encoding, {}, generate_message()));
