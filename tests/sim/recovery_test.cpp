@@ -84,6 +84,18 @@ TEST_P(RecoveryTest, OrdersCommitAfterASuspensionOfAllMachines) {
   }
 }
 
+TEST_P(RecoveryTest, ABacklogOfUnsealedSegmentsOnASlowDiskDelaysNoVoteAfterTheHeal) {
+  RunningCluster run = start_cluster({.validator = {.storage = {.segment_bytes = 8 * kKibibyte}}}, 1, 20ms);
+  run.cluster.get_host(3).crash_process();
+  Host& host = run.cluster.get_host(0);
+  host.stall_component(boost::mp11::mp_find<Envelope, SnapshotWriterInput>::value, run.simulator.get_time() + 5s);
+  run.simulator.run_for(4'900ms);
+  host.get_disk().set_sync_latency(300ms);
+  run.simulator.run_for(200ms);
+  host.get_disk().set_sync_latency(1ms);
+  run.cluster.expect_new_commit({&host});
+}
+
 TEST_P(RecoveryTest, OrdersCommitAfterAPauseOfAllProcesses) {
   RunningCluster run = start_cluster();
   for (const auto& host : run.cluster.get_hosts()) host->set_paused(true);
@@ -314,8 +326,13 @@ TEST_P(RecoveryTest, RequestsSentToThreeValidatorsInAnyOrderExecuteOnce) {
 }
 
 TEST_P(RecoveryTest, ARequestCommitsAfterItsValidatorCrashedAndWasNeverRefused) {
-  RunningCluster run = start_cluster();
-  Host& host = run.cluster.get_host(run.get_leader().get_index() == 0 ? 1 : 0);
+  // The host must not be the next proposer, which keeps its requests until its own block.
+  RunningCluster run = start_cluster({.validator = {.consensus = {.use_hand_over = false}}});
+  const ConsensusStatus& status = run.cluster.get_hosts().back()->get_view().consensus;
+  const Chain& chain = run.cluster.get_chain();
+  const Height height = chain.get_first_height(chain.get_term(status.current_height) + 1);
+  while (status.current_height < height && !run.simulator.get_violation()) run.simulator.run_for(1ms);
+  Host& host = run.cluster.get_host(status.leader == 0 ? 1 : 0);
   const RequestId request_id = run.cluster.get_clients().submit_probe_order(host);
   run.simulator.run_for(run.cluster.get_chain().get_min_block_interval() * 6 / 5);
   host.lose_power();

@@ -86,6 +86,22 @@ TEST_F(LeaderScheduleTest, ATimeoutAfterAHandOverDemotesNobodyAndSuspendsHandOve
   EXPECT_EQ(schedule.compute_demotions({17}, parent).back().validator, 42);
 }
 
+TEST(SmallLeaderScheduleTest, NoValidatorLeadsTwoTermsInARow) {
+  for (const std::size_t validator_count : {4, 5, 7}) {
+    const TestNetwork network{validator_count};
+    const LeaderSchedule schedule{network.chain};
+    for (const std::vector<Demotion>& demotions : {std::vector<Demotion>{}, std::vector<Demotion>{{1, {900}}}}) {
+      for (Term parent_term{0}; parent_term < Term{200}; parent_term = parent_term + 1) {
+        const VoteData parent{.height = network.chain.get_first_height(parent_term + 1) - 1, .demotions = demotions};
+        for (Term term = parent_term + 1; term < parent_term + 6; term = term + 1) {
+          ASSERT_NE(schedule.get_leader(network.chain.get_first_height(term), parent),
+                    schedule.get_leader(network.chain.get_first_height(term + 1), parent));
+        }
+      }
+    }
+  }
+}
+
 // Even 33 that are adjacent in the permutation.
 TEST_F(LeaderScheduleTest, LeadersThatAlwaysFailNeverComeTwiceInARow) {
   std::set<PeerIndex> faulty;
