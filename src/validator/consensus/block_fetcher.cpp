@@ -7,6 +7,7 @@ constexpr Duration kBlockRetryDelay = std::chrono::milliseconds{50};
 constexpr std::size_t kBlockResponseTargetBytes = 16 * kKibibyte;
 // A faulty leader can give a certified block to only f + 1 honest validators. A retry asks every peer.
 constexpr std::size_t kPeersPerFirstBlockRequest = 8;
+constexpr std::size_t kRequestedBlockCapacity = 64;
 
 }  // namespace
 
@@ -17,9 +18,12 @@ void BlockFetcher::request_block(const BlockTree::BlockKey& key, NextDeadline& d
       (pipeline_.is_far_behind() && tree_.is_below_recent_commits(tree_.get_root().height + kMaxSkippedHeightCount))) {
     return;
   }
-  const bool is_first = requested_block_id_ != key.id;
-  if (is_first) next_request_time_ = deadline.get_now();
-  requested_block_id_ = key.id;
+  const bool is_first = requested_block_ids_.empty() || requested_block_ids_.back() != key.id;
+  if (is_first) {
+    next_request_time_ = deadline.get_now();
+    if (requested_block_ids_.size() == kRequestedBlockCapacity) requested_block_ids_.pop_front();
+    requested_block_ids_.push_back(key.id);
+  }
   if (!deadline.consume_period(next_request_time_, kBlockRetryDelay + links_.get_quorum_round_trip())) return;
   context_.outbox.send_to_peers(
       is_first ? links_.sample_peers(kPeersPerFirstBlockRequest, generator_) : links_.get_connected_peers(),
@@ -33,7 +37,9 @@ void BlockFetcher::handle_request(PeerIndex peer, const BlockRequest& request, M
 }
 
 void BlockFetcher::handle_response(const BlockResponse& response) {
-  std::optional<Hash> expected_id = requested_block_id_;
+  if (response.blocks.empty()) return;
+  Hash expected_id = response.blocks.front().get_digest();
+  if (std::ranges::count(requested_block_ids_, expected_id) == 0) return;
   for (const Block& block : response.blocks) {
     if (block.get_digest() != expected_id) return;
     tree_.add_block(block);

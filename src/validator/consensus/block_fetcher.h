@@ -25,7 +25,8 @@ class BlockFetcher {
   std::mt19937_64 generator_{context_.random_seed};
   // A faulty leader can make an honest validator request one block in each round.
   PeerBuckets answer_buckets_ = make_answer_buckets(context_.chain, 1);
-  std::optional<Hash> requested_block_id_;
+  // The latest last. A round can be shorter than the round trip of a request.
+  std::deque<Hash> requested_block_ids_;
   MonotonicTime next_request_time_;
 };
 

@@ -266,6 +266,20 @@ TEST_F(ConsensusTest, FetchesAMissingParentAndAcceptsOnlyThatBlock) {
   EXPECT_EQ(count_votes_after_fsync(), 1U);
 }
 
+TEST_F(ConsensusTest, ExecutesAFetchedCommittedBlockWhileLaterOnesAreStillMissing) {
+  enter_first_voting_term();
+  const Block first = make_proposal(9).block;
+  certify_block(first);
+  receive_message(leader, certificates);
+  certify_block(make_proposal(10).block);
+  certify_block(make_proposal(11).block, ExecutionHeader{.height = {9}, .block_id = first.get_digest()});
+  receive_message(leader, certificates);
+  ASSERT_EQ(take_sent<BlockRequest>().size(), 2U);
+  receive_message(leader, BlockResponse{{first}});
+  EXPECT_EQ((driver.take_messages<ExecutionInput, ExecuteBlock>().at(0).full_block.block), first);
+  EXPECT_EQ((driver.take_messages<ExecutionInput, CommitBlock>().size()), 1U);
+}
+
 TEST_F(ConsensusTest, LimitsTheAnswersToAFloodingPeerOnly) {
   for (std::uint64_t nonce = 0; nonce < 1000; ++nonce) receive_message(leader, CertificateQuery{nonce});
   EXPECT_EQ(take_sent<CertificateAnswer>().size(), 10U);
