@@ -1,7 +1,6 @@
 #include "sim/liveness_checker.h"
 
 #include <boost/describe/enum_to_string.hpp>
-#include <set>
 
 namespace furrow::sim {
 namespace {
@@ -13,40 +12,39 @@ constexpr std::ptrdiff_t kMaxExcusedTermCount = 10;
 
 }  // namespace
 
-// A restarted validator abstains for two terms. Byzantine voters then decide whether an honest leader succeeds.
-bool LivenessChecker::needs_byzantine_votes(const std::vector<Host*>& hosts) const {
-  const std::size_t abstaining_count = std::ranges::count_if(hosts, [](const Host* host) {
-    return host->is_running() && !host->get_view().consensus.is_recovering && !host->get_view().consensus.is_voting;
-  });
-  return abstaining_count > 0 && hosts.size() - abstaining_count < chain_.get_quorum_size() &&
-         std::ranges::any_of(hosts_, &Host::is_byzantine);
+void LivenessChecker::record_current_term(const std::vector<Host*>& hosts) {
+  ConsensusStatus highest;
+  for (const Host* host : hosts) {
+    if (host->is_running() && host->get_view().consensus.current_height > highest.current_height)
+      highest = host->get_view().consensus;
+  }
+  if (highest.current_height > Height{} && hosts_[highest.leader]->is_byzantine())
+    byzantine_term_times_[chain_.get_term(highest.current_height)] = simulator_.get_time();
+}
+
+void LivenessChecker::check_wait(std::string_view description, MonotonicTime start_time) {
+  const Duration elapsed = simulator_.get_time() - start_time;
+  if (elapsed < kResumeTimeout) return;
+  const auto term_count =
+      std::ranges::count_if(byzantine_term_times_, [&](const auto& entry) { return entry.second >= start_time; });
+  if (elapsed >= kResumeTimeout / 2 + std::min(term_count, kMaxExcusedTermCount) * max_term_duration_) {
+    simulator_.report_violation("liveness: {} took over {} ms, with {} terms of Byzantine leaders", description,
+                                elapsed / 1ms, term_count);
+  } else if (simulator_.get_time() >= miss_end_time_) {
+    simulator_.write_trace("MISS: {}, with {} terms of Byzantine leaders", description, term_count);
+    ++statistics_.late_orders;
+  }
+  miss_end_time_ = simulator_.get_time() + kCommitSpreadTime;
 }
 
 Duration LivenessChecker::wait_for_order(std::string_view description, const std::vector<Host*>& hosts,
                                          const std::function<bool()>& has_order_committed) {
   const MonotonicTime start_time = simulator_.get_time();
-  std::set<Term> byzantine_terms;
   while (!simulator_.get_violation() && !has_order_committed()) {
-    ConsensusStatus highest;
-    for (const Host* host : hosts) {
-      if (host->is_running() && host->get_view().consensus.current_height > highest.current_height)
-        highest = host->get_view().consensus;
-    }
-    if (highest.current_height > Height{} && (hosts_[highest.leader]->is_byzantine() || needs_byzantine_votes(hosts)))
-      byzantine_terms.insert(chain_.get_term(highest.current_height));
-    const Duration timeout =
-        std::max(kResumeTimeout,
-                 kResumeTimeout / 2 + std::min(std::ssize(byzantine_terms), kMaxExcusedTermCount) * max_term_duration_);
-    if (simulator_.get_time() - start_time >= timeout) {
-      simulator_.report_violation("liveness: {} took over {} ms, with {} terms that Byzantine validators controlled",
-                                  description, timeout / 1ms, byzantine_terms.size());
-    }
-    // Validators must refuse orders once nothing has committed for this long.
-    if (simulator_.get_time() - start_time >= kResumeTimeout)
-      miss_end_time_ = simulator_.get_time() + kCommitSpreadTime;
+    record_current_term(hosts);
+    check_wait(description, start_time);
     simulator_.run_for(kPollInterval);
   }
-  if (simulator_.get_time() - start_time > kResumeTimeout) ++statistics_.late_orders;
   return simulator_.get_time() - start_time;
 }
 
@@ -56,9 +54,7 @@ void LivenessChecker::expect_new_order(const std::vector<Host*>& hosts) {
   wait_for_order("the commit of a new order", hosts, [&] {
     // A client that is refused fails over to another validator.
     std::vector<Host*> ready_hosts = hosts;
-    std::erase_if(ready_hosts, [](const Host* host) {
-      return !host->is_running() || host->get_view().refusal || host->get_view().sync.is_syncing;
-    });
+    std::erase_if(ready_hosts, [](const Host* host) { return !host->is_running() || host->get_view().refusal; });
     submit_probe(ready_hosts);
     return remove_committed_probes().has_value();
   });
@@ -85,13 +81,10 @@ bool LivenessChecker::check_failed_probe(const Probe& probe) {
   const auto& [host, request_id, submit_time] = probe;
   if (clients_.is_refused(request_id)) {
     ++statistics_.refused_probes;
+    // A validator must refuse orders once it has seen no commit for kResumeTimeout.
+    if (simulator_.get_time() >= miss_end_time_)
+      check_wait("a refusing host's next commit", host->get_view().commit_time);
     if (simulator_.get_time() < miss_end_time_) return true;
-    // The host's own 5 s without a commit can end a little before those of the wait for an order.
-    if (max_term_duration_ > 0us && std::ranges::any_of(hosts_, &Host::is_byzantine) &&
-        simulator_.get_time() >= host->get_view().commit_time + kResumeTimeout) {
-      ++statistics_.late_orders;
-      return true;
-    }
     const std::optional<ErrorCode> refusal = host->get_view().refusal;
     simulator_.report_violation("liveness: host {} refused an order ({}) on a stable network", host->get_index(),
                                 refusal ? boost::describe::enum_to_string(*refusal, "") : "transient");

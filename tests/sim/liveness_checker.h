@@ -34,7 +34,9 @@ class LivenessChecker {
     MonotonicTime submit_time;
   };
 
-  [[nodiscard]] bool needs_byzantine_votes(const std::vector<Host*>& hosts) const;
+  void record_current_term(const std::vector<Host*>& hosts);
+  // Reports a violation or counts a miss if kResumeTimeout has passed since `start_time`.
+  void check_wait(std::string_view description, MonotonicTime start_time);
   // Returns the time until `has_order_committed` held.
   Duration wait_for_order(std::string_view description, const std::vector<Host*>& hosts,
                           const std::function<bool()>& has_order_committed);
@@ -53,6 +55,7 @@ class LivenessChecker {
   const Hosts& hosts_;
   Duration max_term_duration_;
   std::vector<Probe> probes_;
+  std::map<Term, MonotonicTime> byzantine_term_times_;  // When each was last seen as the current term.
   MonotonicTime next_probe_time_;
   MonotonicTime miss_end_time_;
 };

@@ -36,15 +36,9 @@ void ResourceChecker::observe_committed_block(const ExecutedBlock& block) {
   storable_bytes_ += block.results->pages.bytes.size();
 }
 
-// An honest leader's payload consists of clients' requests and of the faulty authors' budgets. A faulty leader can add
-// only the batches that it has uploaded.
+// Payloads add nothing: they consist of clients' requests and of the faulty validators' budgets.
 void ResourceChecker::record_block(const Block& block) {
-  if (!stored_digests_.insert(block.get_digest()).second) return;
-  storable_bytes_ += block.get_encoded_size();
-  if (!hosts_[block->proposer]->is_byzantine()) return;
-  for (const BatchReference& reference : block->batches) {
-    if (stored_digests_.insert(reference.digest).second) storable_bytes_ += reference.size_bytes;
-  }
+  if (stored_digests_.insert(block.get_digest()).second) storable_bytes_ += block.get_encoded_size();
 }
 
 // Beyond its capacity the mempool holds its own clients' requests and the batches that abandoned blocks return.
