@@ -166,7 +166,7 @@ ENUMERATIONS = {
     "TimeInForce": "good_till_cancel immediate_or_cancel fill_or_kill post_only",
     "CancelReason": "requested replaced cancel_all expired self_trade reduce_only liquidation insufficient_margin "
     "price_outside_band market_stale match_limit below_min_notional open_interest_limit",
-    "MarketStatus": "active stale mark_lagging",
+    "MarketStatus": "active stale mark_lagging disputed",
     "FillKind": "trade liquidation deleverage",
     "RejectReason": "too_many_actions unknown_account unauthorized rate_limited unknown_market invalid_price "
     "invalid_quantity invalid_time invalid_amount duplicate_client_order_id already_cancelled cancel_all_in_progress "

@@ -55,12 +55,12 @@ class Ledger:
         self.valuator.request_check(balance)
         return balance
 
-    def check_own_action(self, balance: _Balance, had_margin: bool, cause: str) -> None:
+    def check_own_action(self, balance: _Balance, needs_margin: bool, cause: str) -> None:
         if self.valuator.compute_surplus_bound(balance) < 0:
             equity = self.valuator.compute_equity(balance)
             message = "{} left account {} with an equity of {} for a maintenance margin of {}"
             self.check_solvency(
-                equity >= 0 and not had_margin, message, cause, balance.id, equity, balance.maintenance_margin
+                equity >= 0 and not needs_margin, message, cause, balance.id, equity, balance.maintenance_margin
             )
 
     def apply_fill(self, fill: Record) -> None:
@@ -69,9 +69,9 @@ class Ledger:
         is_trade = kind == FILL_KIND["trade"]
         if is_trade:
             self.check_solvency(market not in self.paused_markets, "a trade is in the paused market {}", market)
-        elif kind == FILL_KIND["deleverage"]:
-            loss = taker_lots * (self.valuator.lot_values[market].mark - price)
-            self.check_solvency(loss <= 0, "deleveraging took {} from its counterparty", loss)
+        is_forced_loss = (
+            kind == FILL_KIND["deleverage"] and taker_lots * (self.valuator.lot_values[market].mark - price) > 0
+        )
         for party, lots, is_checked in ((fill["maker"], -taker_lots, True), (fill["taker"], taker_lots, is_trade)):
             balance = self.get_balance(party["account"])
             had_margin = self.valuator.compute_surplus_bound(balance) >= 0
@@ -81,7 +81,7 @@ class Ledger:
             self.open_interests[market] += max(size, 0) - max(size - lots, 0)
             self.fund += party["fee"]
             if is_checked:
-                self.check_own_action(balance, had_margin, "a fill")
+                self.check_own_action(balance, had_margin or is_forced_loss, "a fill")
 
     def apply_payment(self, event: Record) -> None:
         balance, amount = self.get_balance(event["account"]), event["amount"]

@@ -79,7 +79,7 @@ class Liquidation(Matching, Prices):
     def awaits_gain(self, account: Account) -> bool:
         positions = [(self.markets[index], entry.size) for index, entry in account.positions.items()]
         max_loss = sum(abs(size) * ((market.get_lot_maintenance() + 1) // 2) for market, size in positions)
-        has_gain = any(market.get_lot_lag(-size) > market.get_tolerance() for market, size in positions)
+        has_gain = any(market.get_lot_gain(size) > market.get_tolerance() for market, size in positions)
         return len(positions) > 1 and has_gain and self.valuator.compute_equity(account) >= max_loss
 
     def start_pass(self) -> None:
@@ -108,8 +108,9 @@ class Liquidation(Matching, Prices):
 
     def select_position(self, account: Account, shortfall: int) -> Order:
         lot_values = self.valuator.lot_values
-        _, index = min(
-            (-abs(entry.size) * lot_values[key].maintenance, key) for key, entry in account.positions.items()
+        *_, index = min(
+            (self.markets[key].get_lot_gain(entry.size) <= 0, -abs(entry.size) * lot_values[key].maintenance, key)
+            for key, entry in account.positions.items()
         )
         market, lot_margin = self.markets[index], lot_values[index].maintenance
         taker = _make_taker(account, market)
@@ -144,13 +145,13 @@ class Liquidation(Matching, Prices):
             cover = self.valuator.compute_equity(taker.account) + (max(0, self.insurance_fund) if is_insured else 0)
             return clamp_value(market.mark + sign * min(distance, cover // taker.open_quantity), 1, MAX_PRICE)
 
-        lag = market.get_lot_lag(-sign)
-        price = get_close_price(lag + market.get_tolerance())
+        gain = market.get_lot_gain(-sign)
+        price = get_close_price(market.get_tolerance() - gain)
         match = Match(taker, price, LIQUIDATION, max(0, market.config["maker_fee_ppm"]), 0)
         notional = 0
         while True:
             if not market.is_crossed_by(taker.side, price):
-                self.deleverage_position(taker, get_close_price(lag))
+                self.deleverage_position(taker, get_close_price(-gain))
             elif reason := self.check_maker(match, maker := market.get_best_order(1 - taker.side)):
                 self.cancel_open_order(maker, reason)
             else:
@@ -164,5 +165,11 @@ class Liquidation(Matching, Prices):
         market, side = taker.market, 1 - taker.side
         account = next(reversed(market.holders[taker.side]))
         lots = min(taker.open_quantity, account.get_reducible(market, side))
+        if (lot_loss := SIGNS[side] * (price - market.mark)) > 0:
+            size = account.positions[market.index].size
+            _, old_margin = self.valuator.get_margins(market.index, size)
+            _, new_margin = self.valuator.get_margins(market.index, size + SIGNS[side] * lots)
+            surplus = self.valuator.compute_equity(account) - account.maintenance_margin + old_margin - new_margin
+            price = market.mark + SIGNS[side] * clamp_value(surplus // lots, 0, lot_loss)
         self.emit_fill(DELEVERAGE, Order(account, 0, 0, market, side, price, lots), taker, lots, (0, 0))
         self.review_parties(taker, [account])

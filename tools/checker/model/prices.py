@@ -8,6 +8,8 @@ from .state import ACTIVE, BUY, EVENT, MAX_PRICE, SELL, SIGNS, Market, clamp_val
 MAX_FUNDING_INDEX = 2**61
 ORACLE_TOLERANCE_PPM = 20_000
 MAX_SAMPLED_LEVEL_COUNT = 1000
+DISPUTE_ANSWER_DELAY_MS = 2000
+COOLDOWN_FACTOR = 100
 
 
 def _find_impact_price(market: Market, missing_notional: int, max_order_id: int) -> int:
@@ -55,6 +57,9 @@ class Prices(Book):
             if publish_time_ms > market.reports.get(signer, (0, 0))[1]:
                 market.reports[signer], market.has_new_report = (entry["price"], publish_time_ms), True
                 self.next_price_update_ms = 0
+                may_dispute = market.valid_until_ms and self.now_ms >= market.cooldown_ends_ms.get(signer, 0)
+                if may_dispute and market.is_far(entry["price"]):
+                    market.disputes.setdefault(signer, (self.now_ms, market.oracle))
         self.events.append((EVENT["OraclePricesAccepted"], action_index))
         return None
 
@@ -71,6 +76,17 @@ class Prices(Book):
         elif market.valid_until_ms and sum(not _agrees_with(price, market.oracle) for price, _ in reports) >= majority:
             market.valid_until_ms = -1
 
+    def end_disputes(self, market: Market) -> None:
+        max_age_ms = self.config["max_oracle_age_ms"]
+        for signer, (open_ms, old_oracle) in list(market.disputes.items()):
+            is_answered = (market.valid_until_ms or 0) > open_ms + DISPUTE_ANSWER_DELAY_MS + max_age_ms
+            if is_answered or not market.is_far(market.reports[signer][0]):
+                del market.disputes[signer]
+                if 2 * abs(market.oracle - old_oracle) <= market.get_dispute_distance():
+                    duration_ms = min(self.now_ms - open_ms, max_age_ms)
+                    market.cooldown_ends_ms[signer] = self.now_ms + COOLDOWN_FACTOR * duration_ms
+        market.is_disputed = bool(market.disputes)
+
     def emit_mark_price(self, market: Market) -> None:
         self.events.append((EVENT["MarkPriceUpdated"], market.index, market.mark, int(market.is_stale)))
 
@@ -84,14 +100,15 @@ class Prices(Book):
         self.next_price_update_ms = min(ends_ms, default=2**64)
 
     def apply_oracle_price(self, market: Market) -> bool:
-        """Returns whether the oracle price or the staleness changed."""
-        old_oracle, old_mark, was_stale = market.oracle, market.mark, market.is_stale
+        """Returns whether the oracle price, the staleness or is_disputed changed."""
+        old_oracle, old_mark, was_stale, was_disputed = market.oracle, market.mark, market.is_stale, market.is_disputed
         if market.has_new_report:
             market.has_new_report = False
             self.evaluate_reports(market)
         if market.valid_until_ms:
             market.is_stale = self.now_ms > market.valid_until_ms
-        if (market.oracle, market.is_stale) == (old_oracle, was_stale):
+        self.end_disputes(market)
+        if (market.oracle, market.is_stale, market.is_disputed) == (old_oracle, was_stale, was_disputed):
             return False
         if not market.is_stale:
             market.stale_seconds = 0

@@ -95,6 +95,9 @@ class Market:
     valid_until_ms: int | None = None  # None until the first oracle price.
     reports: dict[bytes, tuple[int, int]] = field(default_factory=dict)  # Each oracle's price and publish time.
     has_new_report: bool = False
+    disputes: dict[bytes, tuple[int, int]] = field(default_factory=dict)  # The time and oracle price when each opened.
+    cooldown_ends_ms: dict[bytes, int] = field(default_factory=dict)
+    is_disputed: bool = False
     stale_seconds: int = 0
     reported_status: int = 0
     last_active_ms: int = 0  # While reported_status is not active.
@@ -122,8 +125,17 @@ class Market:
     def get_tolerance(self) -> int:
         return self.get_lot_maintenance() // 4
 
+    def get_dispute_distance(self) -> int:
+        return apply_rate(self.oracle, self.config["maintenance_margin_ppm"])
+
+    def is_far(self, price: int) -> bool:
+        return abs(price - self.oracle) > self.get_dispute_distance()
+
+    def get_lot_gain(self, size: int) -> int:
+        return self.oracle - self.mark if size > 0 else self.mark - self.oracle
+
     def get_lot_lag(self, size: int) -> int:
-        return max(0, self.mark - self.oracle if size > 0 else self.oracle - self.mark)
+        return max(0, -self.get_lot_gain(size))
 
     def get_lot_values(self) -> LotValues:
         initial = apply_rate(self.mark, self.config["initial_margin_ppm"])
@@ -134,8 +146,9 @@ class Market:
     def get_status(self) -> int:
         if self.is_stale:
             return MARKET_STATUS["stale"]
-        is_lagging = self.mark != self.oracle and abs(self.oracle - self.mark) > self.get_tolerance()
-        return MARKET_STATUS["mark_lagging"] if is_lagging else ACTIVE
+        if self.mark != self.oracle and abs(self.oracle - self.mark) > self.get_tolerance():
+            return MARKET_STATUS["mark_lagging"]
+        return MARKET_STATUS["disputed"] if self.is_disputed else ACTIVE
 
     def get_best_order(self, side: int) -> Order:
         return next(iter(self.levels[self.level_keys[side][-1]].values()))
