@@ -28,8 +28,7 @@ std::optional<SegmentNumber> Checkpoint::find_first_segment() const {
 
 std::optional<CommitRecord> Checkpoint::derive_commit(Height committed_height) const {
   if (!safety) return std::nullopt;
-  const Certificates& certificates = safety->certificates;
-  const QuorumCertificate& certificate = certificates.commit_qc ? *certificates.commit_qc : certificates.highest_qc;
+  const QuorumCertificate& certificate = get_commit_certificate(*safety);
   const std::optional<ExecutionHeader>& header = certificate.data.committed_header;
   const auto stored = header ? uncommitted_blocks.find(header->block_id) : uncommitted_blocks.end();
   if (stored == uncommitted_blocks.end() || stored->second.block->parent_height != committed_height ||

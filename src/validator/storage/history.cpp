@@ -1,5 +1,7 @@
 #include "storage/history.h"
 
+#include "storage/segment_scan.h"
+
 namespace furrow::storage {
 namespace {
 
@@ -25,8 +27,7 @@ StoredCommit make_stored_commit(const LocatedEntry& located, ArchivedCommit reco
 }
 
 template <typename Commit>
-Result<StoredCommit> read_stored_commit(const RecordReader& reader, const LocatedEntry& located) {
-  auto record = reader.read_record<Commit>(located.entry.location);
+Result<StoredCommit> check_commit(const RecordReader& reader, const LocatedEntry& located, Result<Commit> record) {
   if (!record) return record.error();
   if (!record->is_well_formed() ||
       make_index_entry(*record, located.segment, located.entry.location) != located.entry) {
@@ -64,9 +65,12 @@ Result<T> History::read_first_intact_copy(EntryKind kind, Height height, Read&& 
 Result<StoredCommit> History::read_commit_record(const LocatedEntry& located) const {
   const auto reader = catalog_->open_segment(located.segment);
   if (!reader) return reader.error();
-  return reader->has_record<ArchivedCommit>(located.entry.location.offset)
-             ? read_stored_commit<ArchivedCommit>(*reader, located)
-             : read_stored_commit<CommitRecord>(*reader, located);
+  const RecordLocation location = located.entry.location;
+  const auto frame = reader->read_frame(location.offset);
+  if (!frame) return frame.error();
+  return frame->type == kRecordType<ArchivedCommit>
+             ? check_commit(*reader, located, reader->read_record<ArchivedCommit>(location))
+             : check_commit(*reader, located, read_logged_commit(*reader, *frame));
 }
 
 Result<History::SharedRun> History::read_run(BatchLocation location) const {

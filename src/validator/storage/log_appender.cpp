@@ -8,8 +8,9 @@ Result<void> LogAppender::start_segment(bool uses_spare) {
   previous_segment_number_ = segment_ ? segment_->get_number() : segment->get_number();
   segment_ = std::move(*segment);
   rotate_recent_batches();
-  if (checkpoint_.safety) segment_->append_record(*checkpoint_.safety);
-  for (const auto& [block_id, record] : checkpoint_.uncommitted_blocks) segment_->append_record(record);
+  commit_parts_.clear();
+  if (checkpoint_.safety) write_safety(*checkpoint_.safety);
+  for (const auto& [block_id, record] : checkpoint_.uncommitted_blocks) write_block(record);
   for (const Equivocation& equivocation : checkpoint_.equivocations) segment_->append_record(equivocation);
   return sync_records();
 }
@@ -26,7 +27,13 @@ Result<void> LogAppender::restore_derived_commit(const History& history) {
   return sync_records();
 }
 
+Result<void> LogAppender::flush_records() {
+  write_commits();
+  return segment_->flush_and_publish();
+}
+
 Result<void> LogAppender::sync_records() {
+  write_commits();
   FURROW_RETURN_IF_ERROR(segment_->sync_and_publish());
   const auto commit = checkpoint_.derive_commit(last_commit_height_);
   derivable_height_ = commit ? std::optional{commit->certificate.get_committed_height()} : std::nullopt;
@@ -45,12 +52,12 @@ void LogAppender::append_block(const FullBlock& full_block) {
   const Hash& block_id = full_block.block.get_digest();
   if (checkpoint_.uncommitted_blocks.contains(block_id)) return;
   BlockRecord record = locate_block(full_block);
-  segment_->append_record(record);
+  write_block(record);
   checkpoint_.uncommitted_blocks.emplace(block_id, std::move(record));
 }
 
 void LogAppender::append_safety(SafetyRecord record) {
-  segment_->append_record(record);
+  write_safety(record);
   checkpoint_.safety = std::move(record);
 }
 
@@ -70,7 +77,7 @@ bool LogAppender::append_commit(const StoreCommit& commit) {
       record.blocks.push_back(
           {locate_block(committed.full_block), committed.header, committed.invalid_signature_indexes});
     }
-    segment_->append_commit(record);
+    unwritten_commits_.push_back(std::move(record));
   }
   checkpoint_.remove_blocks_up_to(heights.last);
   return is_new && (commit.blocks.size() > 1 || heights.last != derivable_height_);
@@ -78,6 +85,27 @@ bool LogAppender::append_commit(const StoreCommit& commit) {
 
 SegmentNumber LogAppender::find_first_live_segment() const {
   return std::min(previous_segment_number_, checkpoint_.find_first_segment().value_or(previous_segment_number_));
+}
+
+void LogAppender::write_block(const BlockRecord& record) {
+  commit_parts_[{record.block->height, record.block.get_digest()}].block = segment_->append_record(record);
+}
+
+void LogAppender::write_safety(const SafetyRecord& record) {
+  const RecordLocation location = segment_->append_record(record);
+  const std::optional<ExecutionHeader>& header = get_commit_certificate(record).data.committed_header;
+  if (header) commit_parts_[{header->height, header->block_id}].safety = location;
+}
+
+void LogAppender::write_commits() {
+  for (const CommitRecord& commit : std::exchange(unwritten_commits_, {})) {
+    const CommittedBlockRecord& last = commit.blocks.back();
+    const auto [block, safety] = commit_parts_[{last.header.height, last.header.block_id}];
+    std::optional<CommitReference> reference;
+    if (commit.blocks.size() == 1 && block && safety) reference = {*block, *safety, last.invalid_signature_indexes};
+    segment_->append_commit(commit, reference);
+    commit_parts_.erase(commit_parts_.begin(), commit_parts_.lower_bound({last.header.height + 1, Hash{}}));
+  }
 }
 
 BlockRecord LogAppender::locate_block(const FullBlock& full_block) {

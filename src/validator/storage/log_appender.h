@@ -7,7 +7,8 @@
 
 namespace furrow::storage {
 
-// Appends to the log stream: writes each batch once, and starts each segment with the checkpoint.
+// Appends to the log stream: writes each batch, block and certificate once, and starts each segment with the
+// checkpoint.
 class LogAppender {
  public:
   // The locations of the last kMaxRecentBatches to 2 * kMaxRecentBatches batches are kept. An older batch is written
@@ -22,6 +23,8 @@ class LogAppender {
   [[nodiscard]] Result<void> restore_derived_commit(const History& history);
   // Makes everything that was appended durable and readable.
   [[nodiscard]] Result<void> sync_records();
+  // Makes it only readable.
+  [[nodiscard]] Result<void> flush_records();
 
   BatchLocation append_batch(const Batch& batch);
   void append_block(const FullBlock& full_block);
@@ -40,7 +43,15 @@ class LogAppender {
 
  private:
   using BatchLocations = boost::unordered_flat_map<Hash, BatchLocation>;
+  // The records of the open segment that a block's commit can refer to.
+  struct CommitParts {
+    std::optional<RecordLocation> block;
+    std::optional<RecordLocation> safety;
+  };
 
+  void write_block(const BlockRecord& record);
+  void write_safety(const SafetyRecord& record);
+  void write_commits();
   [[nodiscard]] BlockRecord locate_block(const FullBlock& full_block);
   void rotate_recent_batches();
 
@@ -52,6 +63,10 @@ class LogAppender {
   Height last_commit_height_ = catalog_.get_last_commit_height();
   // The height of the commit that Checkpoint::derive_commit() finds in the durable records.
   std::optional<Height> derivable_height_;
+  // By height and block id, above the last written commit.
+  std::map<std::pair<Height, Hash>, CommitParts> commit_parts_;
+  // They are written last in their group, because its safety record may hold their certificate.
+  std::vector<CommitRecord> unwritten_commits_;
   BatchLocations recent_batches_;
   BatchLocations older_batches_;
 };

@@ -48,6 +48,18 @@ struct CommitRecord {
   [[nodiscard]] bool is_well_formed() const;
 };
 
+// The commit of one block whose BlockRecord and certificate are already in the same segment.
+struct CommitReference {
+  RecordLocation block;
+  RecordLocation safety;  // A SafetyRecord, of which get_commit_certificate() commits the block.
+  std::vector<std::uint32_t> invalid_signature_indexes;
+  FURROW_RECORD(CommitReference, block, safety, invalid_signature_indexes)
+};
+
+[[nodiscard]] inline const QuorumCertificate& get_commit_certificate(const SafetyRecord& record) {
+  return record.certificates.commit_qc ? *record.certificates.commit_qc : record.certificates.highest_qc;
+}
+
 // A committed block without what can be recomputed. The digests in `block` are zero, and each previous_digest is XORed
 // with the digest of its author's preceding batch in the same run, if there is one.
 struct ArchivedBlock {
@@ -170,7 +182,7 @@ struct SnapshotDelta {
 using RecordTypes =
     boost::mp11::mp_list<Batch, BlockRecord, SafetyRecord, Equivocation, CommitRecord, ResultsRecord, SegmentSummary,
                          SegmentIndex, SnapshotHeader, SnapshotChunk, ArchivedBlocks, ArchivedCommit,
-                         ArchivedStatements, ArchivedRun, CompressedSnapshotChunk, SnapshotDelta>;
+                         ArchivedStatements, ArchivedRun, CompressedSnapshotChunk, SnapshotDelta, CommitReference>;
 
 template <typename T>
   requires boost::mp11::mp_contains<RecordTypes, T>::value

@@ -19,13 +19,27 @@ bool has_damaged_batch(const CommitRecord& commit, SegmentNumber segment, const 
 
 }  // namespace
 
+Result<CommitRecord> read_logged_commit(const RecordReader& reader, ScannedRecord record) {
+  if (record.type != kRecordType<CommitReference>) return reader.read_record<CommitRecord>(record.location);
+  auto reference = reader.read_record<CommitReference>(record.location);
+  if (!reference) return reference.error();
+  auto block = reader.read_record<BlockRecord>(reference->block);
+  if (!block) return block.error();
+  const auto safety = reader.read_record<SafetyRecord>(reference->safety);
+  if (!safety) return safety.error();
+  CommitRecord commit{.certificate = get_commit_certificate(*safety)};
+  commit.blocks.push_back({std::move(*block), commit.certificate.data.committed_header.value_or(ExecutionHeader{}),
+                           std::move(reference->invalid_signature_indexes)});
+  return commit;
+}
+
 Result<SegmentScan> scan_segment(const RecordReader& reader, SegmentNumber segment) {
   auto file_scan = reader.scan_records();
   if (!file_scan) return file_scan.error();
   SegmentScan scan{std::move(*file_scan)};
   for (const auto& [type, location] : scan.file.records) {
-    if (type == kRecordType<CommitRecord>) {
-      const auto commit = reader.read_record<CommitRecord>(location);
+    if (type == kRecordType<CommitRecord> || type == kRecordType<CommitReference>) {
+      const auto commit = read_logged_commit(reader, {type, location});
       if (!commit || !commit->is_well_formed() || has_damaged_batch(*commit, segment, scan.file)) continue;
       scan.entries.push_back(make_index_entry(*commit, segment, location));
     } else if (type == kRecordType<ArchivedCommit>) {

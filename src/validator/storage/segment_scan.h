@@ -10,6 +10,9 @@ struct SegmentScan {
   std::vector<IndexEntry> entries;
 };
 
+// Reads a CommitRecord, or the one that a CommitReference stands for. It need not be well-formed.
+[[nodiscard]] Result<CommitRecord> read_logged_commit(const RecordReader& reader, ScannedRecord record);
+
 // Rebuilds a segment's index from its records.
 [[nodiscard]] Result<SegmentScan> scan_segment(const RecordReader& reader, SegmentNumber segment);
 

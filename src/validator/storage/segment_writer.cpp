@@ -17,9 +17,10 @@ Result<SegmentWriter> SegmentWriter::create(Catalog& catalog, Stream stream, boo
   return SegmentWriter{catalog, id.number, std::move(*records)};
 }
 
-void SegmentWriter::append_commit(const CommitRecord& commit) {
+void SegmentWriter::append_commit(const CommitRecord& commit, const std::optional<CommitReference>& reference) {
   FURROW_ASSERT(commit.is_well_formed(), "committed_height={}", commit.certificate.get_committed_height());
-  unpublished_entries_.push_back(make_index_entry(commit, number_, records_.append_record(commit)));
+  const RecordLocation location = reference ? append_record(*reference) : append_record(commit);
+  unpublished_entries_.push_back(make_index_entry(commit, number_, location));
 }
 
 void SegmentWriter::append_self_contained_commit(std::span<const ExecutedBlock> blocks,

@@ -15,12 +15,13 @@ class SegmentWriter {
   [[nodiscard]] static Result<SegmentWriter> create(Catalog& catalog, Stream stream, bool uses_spare = false);
 
   template <typename T>
-  void append_record(const T& record) {
-    records_.append_record(record);
+  RecordLocation append_record(const T& record) {
+    return records_.append_record(record);
   }
   [[nodiscard]] BatchLocation append_batch(const Batch& batch) { return {number_, records_.append_record(batch)}; }
-  // The batches of `commit` have been appended to this segment or an earlier one.
-  void append_commit(const CommitRecord& commit);
+  // The batches of `commit` have been appended to this segment or an earlier one. A `reference` is written instead of
+  // it.
+  void append_commit(const CommitRecord& commit, const std::optional<CommitReference>& reference = {});
   // Also appends the batches and the results that are not null: compressed together if they are small, and one by one
   // otherwise.
   void append_self_contained_commit(std::span<const ExecutedBlock> blocks, const QuorumCertificate& certificate);

@@ -63,6 +63,23 @@ TEST_P(GroupCommitTest, ReportedCommitIsProvableRightAfterAPowerLoss) {
   }
 }
 
+TEST_P(GroupCommitTest, BlockAndCertificateAreWrittenOnceAndTheirDamageCostsOnlyTheirCommit) {
+  chain.append_commits(12, {});
+  restart_node();
+  for (std::size_t index = 0; index < 12; ++index) run_round(index);
+  const std::vector<ExecutedBlock> blocks = chain.list_blocks();
+  ASSERT_EQ(find_difference(std::span{blocks}.first(7)), "");
+  const auto intact_image = disk.copy_image();
+  for (const Bytes& bytes : {encode(*chain.commits[3].certificate), encode(blocks[3].committed.full_block.block)}) {
+    auto image = intact_image;
+    flip_bit_within(image, bytes);
+    for (const auto& [name, content] : image) EXPECT_TRUE(std::ranges::search(content, bytes).empty());
+    restart_from_image(image);
+    EXPECT_FALSE(node->get_history()->read_finality({4}));
+    EXPECT_EQ(find_difference(std::span{blocks}.first(3)) + find_difference(std::span{blocks}.subspan(4, 3)), "");
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Orders, GroupCommitTest,
                          ::testing::Values(ArrivalOrder::vote_first, ArrivalOrder::commit_first,
                                            ArrivalOrder::commit_one_round_late));
