@@ -97,7 +97,7 @@ double compute_bytes_per_block(const std::vector<SegmentDescription>& segments, 
   std::uint64_t byte_count = 0;
   std::uint64_t block_count = 0;
   for (const SegmentDescription& segment : segments) {
-    if (segment.id.stream != stream || !segment.is_sealed) continue;
+    if (segment.id.stream != stream || !segment.is_sealed()) continue;
     byte_count += segment.summary.size_bytes;
     for (const HeightRange& range :
          segment.summary.get_ranges(stream == Stream::results ? EntryKind::results : EntryKind::commit)) {
@@ -128,7 +128,7 @@ void measure_history_bytes(benchmark::State& state) {
     }
   }
   const auto directory = recover_directory({disk.open_file_system(), network.chain.get_id()}, RecoveryMode::read_only);
-  const std::vector<SegmentDescription> segments = directory->history->get_catalog().list_segments();
+  const std::vector<SegmentDescription> segments = directory->history->get_view()->list_segments();
   const double orders_per_block = static_cast<double>(kOrdersPerSecond * interval_ms) / 1000;
   for (const auto& [name, stream] : {std::pair{"log_bytes_per_order", Stream::log},
                                      {"result_bytes_per_order", Stream::results},

@@ -29,7 +29,7 @@ struct Inspection {
   const storage::RecoveredDirectory& directory;
 
   [[nodiscard]] Height get_last_height() const {
-    const Height height = directory.history->get_catalog().get_last_commit_height();
+    const Height height = directory.history->get_view()->get_last_height(storage::EntryKind::commit);
     return directory.snapshot ? std::max(height, directory.snapshot->get_header().certificate.get_committed_height())
                               : height;
   }
@@ -94,7 +94,7 @@ void open_and_run(const InspectArguments& arguments, void (*run)(const Inspectio
   const auto directory =
       unwrap_or_fail(storage::recover_directory({file_system, chain.get_id()}, storage::RecoveryMode::read_only),
                      ExitCode::resource_unavailable);
-  if (directory.history->get_catalog().get_total_bytes() == 0 && !directory.snapshot && !directory.snapshot_error) {
+  if (directory.history->get_view()->get_total_bytes() == 0 && !directory.snapshot && !directory.snapshot_error) {
     fail_command(
         ExitCode::resource_unavailable,
         make_error("--data-directory {} has no readable log segment or snapshot", arguments.data_directory.string()));

@@ -72,7 +72,7 @@ void export_blocks(const Chain& chain, const storage::RecoveredDirectory& direct
       write_line(object);
     }
   });
-  heights.after = std::max(heights.after, directory.history->get_catalog().get_last_commit_height());
+  heights.after = std::max(heights.after, directory.history->get_view()->get_last_height(storage::EntryKind::commit));
   storage::Checkpoint checkpoint = directory.checkpoint;
   for (const FullBlock& full_block : checkpoint.read_blocks_above(*directory.history, heights.after)) {
     if (heights.contains(full_block.block->height)) write_line(describe_block(chain, full_block, detail, false));

@@ -83,7 +83,7 @@ void for_each_commit(const storage::History& history, HeightRange heights, const
       visit(commit->first, commit->second);
       continue;
     }
-    const auto ranges = history.get_catalog().get_ranges(storage::EntryKind::commit);
+    const auto ranges = history.get_view()->get_ranges(storage::EntryKind::commit);
     const auto next_range = std::ranges::upper_bound(ranges, heights.after, {}, &HeightRange::after);
     if (next_range == ranges.end()) return;
     heights.after = next_range->after;

@@ -14,8 +14,8 @@ class DirectoryVerifier {
       : chain_{chain}, directory_{directory} {}
 
   VerificationReport verify_files(std::optional<Height> first_required_height) {
-    const std::vector<HeightRange> indexed_ranges = catalog_.get_ranges(EntryKind::commit);
-    for (const storage::SegmentDescription& segment : catalog_.list_segments()) verify_segment(segment);
+    const std::vector<HeightRange> indexed_ranges = catalog_.get_view()->get_ranges(EntryKind::commit);
+    for (const storage::SegmentDescription& segment : catalog_.get_view()->list_segments()) verify_segment(segment);
     verify_snapshot();
     for_each_commit(history_, kAllHeights, [this](const auto& blocks, const QuorumCertificate& certificate) {
       verify_commit(blocks, certificate);
@@ -28,7 +28,7 @@ class DirectoryVerifier {
     if (first_required_height) required_after = std::min(required_after, std::max(*first_required_height, {1}) - 1);
     check_completeness("blocks", report_.block_ranges, {required_after, find_last_height()});
     // A start recomputes the results above the snapshot.
-    check_completeness("results", catalog_.get_ranges(EntryKind::results),
+    check_completeness("results", catalog_.get_view()->get_ranges(EntryKind::results),
                        {first_required_height ? required_after : get_snapshot_height(), get_snapshot_height()});
     report_.is_valid = report_.errors.empty();
     return std::move(report_);
@@ -39,8 +39,8 @@ class DirectoryVerifier {
 
   // Results are written after their commit, so they show that the newest log segment is missing.
   [[nodiscard]] Height find_last_height() const {
-    const Height commit_height = catalog_.get_last_commit_height();
-    const std::vector<HeightRange> results_ranges = catalog_.get_ranges(EntryKind::results);
+    const Height commit_height = catalog_.get_view()->get_last_height(storage::EntryKind::commit);
+    const std::vector<HeightRange> results_ranges = catalog_.get_view()->get_ranges(EntryKind::results);
     const Height results_height = results_ranges.empty() ? Height{} : results_ranges.back().last;
     const Height height = std::max({commit_height, results_height, get_snapshot_height()});
     const auto derived_commit = directory_.checkpoint.derive_commit(commit_height);
@@ -72,8 +72,8 @@ class DirectoryVerifier {
     const std::uint64_t size_bytes = std::max(scan->used_size, segment.summary.size_bytes);
     if (scan->intact_size == size_bytes) return;
     // An interrupted compaction leaves bytes beyond the archive's index.
-    const bool is_damage = segment.is_sealed && (segment.id.stream != storage::Stream::archive ||
-                                                 scan->intact_size < segment.summary.size_bytes);
+    const bool is_damage = segment.is_sealed() && (segment.id.stream != storage::Stream::archive ||
+                                                   scan->intact_size < segment.summary.size_bytes);
     (is_damage ? report_.damage : report_.torn_tails).push_back({name, scan->intact_size, size_bytes});
   }
 

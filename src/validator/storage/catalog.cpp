@@ -1,97 +1,95 @@
 #include "storage/catalog.h"
 
-#include <boost/range/adaptor/reversed.hpp>
+#include <boost/smart_ptr/make_shared.hpp>
 
 #include "common/assert.h"
 #include "common/log.h"
 #include "storage/segment_scan.h"
 
 namespace furrow::storage {
+namespace {
 
-void Catalog::add_unsealed_segment(SegmentId id, RecordReader reader) {
-  updates_.push_update(SegmentAdded{id, std::move(reader)});
+SegmentDescription get_unsealed_segment(const SegmentTable& table, SegmentNumber number) {
+  const SegmentDescription* const segment = table.find_segment(number);
+  FURROW_ASSERT(segment != nullptr && !segment->is_sealed(), "segment {} is sealed or missing", number);
+  return *segment;
 }
 
-void Catalog::add_entries(SegmentNumber segment, std::vector<IndexEntry> entries, std::uint64_t size_bytes) {
-  updates_.push_update(EntriesAdded{segment, std::move(entries), size_bytes});
-}
+}  // namespace
 
-Catalog::Lock Catalog::lock_and_update() {
-  Lock lock{mutex_};
-  for (auto& update : updates_.take_updates()) std::visit([this](auto& content) { apply_update(content); }, update);
-  return lock;
-}
+Catalog::Catalog(DataDirectory directory, SegmentTable segments)
+    : directory_{std::move(directory)},
+      view_{boost::make_shared<const CatalogView>(CatalogView{std::move(segments)})} {}
 
-void Catalog::apply_update(SegmentAdded& update) {
-  table_.set_segment({update.id});
-  open_segments_[update.id.number] = {std::move(update.reader), std::vector<IndexEntry>{}};
-}
-
-void Catalog::apply_update(const EntriesAdded& update) {
-  SegmentDescription segment = segments_.at(update.segment);
-  FURROW_ASSERT(!segment.is_sealed && update.size_bytes >= segment.summary.size_bytes,
-                "segment={} is_sealed={} size_bytes={}", update.segment, segment.is_sealed, update.size_bytes);
-  if (segment.id.stream == Stream::log) logged_bytes_ += update.size_bytes - segment.summary.size_bytes;
-  segment.summary.size_bytes = update.size_bytes;
-  for (const IndexEntry& entry : update.entries) segment.summary.add_entry(entry, update.segment);
-  std::ranges::copy(update.entries, std::back_inserter(*find_entries(update.segment)));
-  table_.set_segment(std::move(segment));
-}
-
-void Catalog::add_sealed_segment(SegmentId id, SegmentSummary summary) {
-  const Lock lock = lock_and_update();
-  table_.set_segment({id, std::move(summary), true});
-}
-
-void Catalog::drop_commits_orphaned_by_gaps() {
-  for (const HeightRange& range : get_ranges(EntryKind::commit)) {
-    Lock lock = lock_and_update();
-    load_segment_with(EntryKind::commit, range.after + 1, lock);
+void Catalog::update_view(const std::function<void(CatalogView&)>& change) {
+  for (View current = view_.load();;) {
+    const auto changed = boost::make_shared<CatalogView>(*current);
+    change(*changed);
+    if (view_.compare_exchange_strong(current, changed)) return;
   }
 }
 
-Result<void> Catalog::write_index(SegmentNumber segment) {
-  Lock lock = lock_and_update();
-  const SegmentDescription description = segments_.at(segment);
-  const SegmentIndex index{*find_entries(segment)};
-  lock.unlock();
+void Catalog::update_segment(SegmentNumber segment, const std::function<void(SegmentDescription&)>& change) {
+  update_view([&](CatalogView& view) {
+    if (view.find_segment(segment) == nullptr) return;
+    SegmentDescription description = *view.find_segment(segment);
+    change(description);
+    view.set_segment(std::move(description));
+  });
+}
+
+void Catalog::add_unsealed_segment(SegmentId id, const RecordReader& reader) {
+  update_view([&](CatalogView& view) {
+    view.set_segment({id, {}, std::make_shared<const RecordReader>(reader), SegmentEntries{}});
+  });
+}
+
+void Catalog::add_entries(SegmentNumber segment, const std::vector<IndexEntry>& entries, std::uint64_t size_bytes) {
+  update_view([&](CatalogView& view) {
+    SegmentDescription description = get_unsealed_segment(view, segment);
+    if (description.id.stream == Stream::log) view.logged_bytes += size_bytes - description.summary.size_bytes;
+    description.summary.size_bytes = size_bytes;
+    description.add_entries(entries);
+    view.set_segment(std::move(description));
+  });
+}
+
+void Catalog::add_base_header(const ExecutionHeader& header) {
+  update_view(
+      [&](CatalogView& view) { (header.height == Height{} ? view.genesis_header : view.restored_header) = header; });
+}
+
+Result<void> Catalog::write_index(SegmentNumber segment) const {
+  const SegmentDescription description = get_unsealed_segment(*get_view(), segment);
   auto writer = directory_.create_writer(format_index_name(description.id));
   if (!writer) return writer.error();
   writer->append_record(description.summary);
-  writer->append_record(index);
+  writer->append_record(SegmentIndex{description.entries->list_entries()});
   FURROW_RETURN_IF_ERROR(writer->sync());
   return directory_.file_system->sync_directory();
 }
 
 Result<void> Catalog::seal_segment(SegmentNumber segment) {
-  Lock lock = lock_and_update();
-  const std::uint64_t used_size = std::max(segments_.at(segment).summary.size_bytes, kFirstRecordOffset);
-  const RecordReader reader = *open_segments_.at(segment).reader;
-  lock.unlock();
-
-  File& file = reader.get_file();
+  const SegmentDescription description = get_unsealed_segment(*get_view(), segment);
+  const std::uint64_t used_size = std::max(description.summary.size_bytes, kFirstRecordOffset);
+  File& file = description.open_file->get_file();
   const auto file_size = file.get_size();
   if (!file_size) return file_size.error();
   if (*file_size > used_size) FURROW_RETURN_IF_ERROR(file.truncate(used_size));
   FURROW_RETURN_IF_ERROR(file.sync_data());
   file.evict_from_page_cache(0, 0);
   FURROW_RETURN_IF_ERROR(write_index(segment));
-
-  lock.lock();
-  SegmentDescription sealed = segments_.at(segment);
-  sealed.is_sealed = true;
-  table_.set_segment(std::move(sealed));
-  retain_open_segment(segment);
+  update_segment(segment, [](SegmentDescription& sealed) {
+    sealed.open_file.reset();
+    sealed.entries.reset();
+  });
   return {};
 }
 
-Result<void> Catalog::sync_results_segments() {
-  std::vector<RecordReader> readers;
-  for (const Lock lock = lock_and_update(); const auto& [number, open] : open_segments_) {
-    const SegmentDescription& segment = segments_.at(number);
-    if (!segment.is_sealed && segment.id.stream == Stream::results) readers.push_back(*open.reader);
+Result<void> Catalog::sync_results_segments() const {
+  for (const SegmentDescription& segment : get_view()->list_unsealed_segments()) {
+    if (segment.id.stream == Stream::results) FURROW_RETURN_IF_ERROR(segment.open_file->get_file().sync_data());
   }
-  for (const RecordReader& reader : readers) FURROW_RETURN_IF_ERROR(reader.get_file().sync_data());
   return directory_.file_system->sync_directory();
 }
 
@@ -108,206 +106,91 @@ Result<void> Catalog::recycle_segment(SegmentId id) {
 }
 
 void Catalog::forget_segment(SegmentNumber segment, Height needed_height) {
-  const Lock lock = lock_and_update();
-  table_.remove_segment(segment);
-  open_segments_.erase(segment);
-  pruned_height_ = std::max(pruned_height_, needed_height);
-}
-
-std::optional<LocatedEntry> Catalog::load_entry(EntryKind kind, Height height) {
-  Lock lock = lock_and_update();
-  while (const auto segment = load_segment_with(kind, height, lock)) {
-    for (const IndexEntry& entry : boost::adaptors::reverse(*find_entries(*segment))) {
-      if (entry.kind == kind && entry.heights.contains(height)) return LocatedEntry{*segment, entry};
-    }
-    update_summary(*segment, false);  // It disagrees with the entries.
+  update_view([&](CatalogView& changed) { changed.pruned_height = std::max(changed.pruned_height, needed_height); });
+  const View view = get_view();
+  const SegmentDescription& removed = *view->find_segment(segment);
+  CatalogView remaining = *view;
+  remaining.remove_segment(segment);
+  for (const SegmentDescription& later :
+       view->list_segments_with(EntryKind::commit, {removed.summary.last_height, removed.needed_height})) {
+    drop_orphaned_commits(later, remaining);
   }
-  return std::nullopt;
+  update_view([&](CatalogView& changed) { changed.remove_segment(segment); });
 }
 
-std::optional<SegmentNumber> Catalog::load_segment_with(EntryKind kind, Height height, Lock& lock) {
-  while (const auto segment = table_.get_heights(kind).find_newest_segment(height)) {
-    if (find_entries(*segment) == nullptr) {
-      const SegmentId id = segments_.at(*segment).id;
-      lock.unlock();
-      load_index(id);
-      lock.lock();
-    } else if (!drop_orphaned_commits(*segment)) {
-      return segment;
-    }
+void Catalog::drop_orphaned_commits(const SegmentDescription& segment, const SegmentTable& remaining) {
+  const SegmentSummary& summary = segment.summary;
+  if (summary.last_referring_height == Height{} || remaining.find_segment(summary.first_referred_segment) != nullptr)
+    return;
+  HeightRange orphaned;
+  for (const IndexEntry& entry : load_entries(segment).list_entries()) {
+    if (remaining.find_segment(entry.first_segment) == nullptr)
+      orphaned.last = std::max(orphaned.last, entry.heights.last);
   }
-  return std::nullopt;
+  update_segment(segment.id.number,
+                 [&](SegmentDescription& changed) { changed.remove_heights(EntryKind::commit, {orphaned}); });
 }
 
-std::vector<IndexEntry>* Catalog::find_entries(SegmentNumber segment) {
-  const auto open = open_segments_.find(segment);
-  return open == open_segments_.end() || !open->second.entries ? nullptr : &*open->second.entries;
-}
-
-bool Catalog::drop_orphaned_commits(SegmentNumber segment) {
-  const SegmentSummary& summary = segments_.at(segment).summary;
-  if (summary.last_referring_height == Height{} || segments_.contains(summary.first_referred_segment)) return false;
-  std::vector<IndexEntry>& entries = *find_entries(segment);
-  Height orphaned_height;
-  for (const IndexEntry& entry : entries) {
-    if (!segments_.contains(entry.first_segment)) orphaned_height = std::max(orphaned_height, entry.heights.last);
-  }
-  std::erase_if(entries, [&](const IndexEntry& entry) { return entry.heights.last <= orphaned_height; });
-  update_summary(segment, false);
-  return true;
-}
-
-Result<std::vector<IndexEntry>> Catalog::read_index(SegmentId id) const {
-  const auto reader = directory_.open_reader(format_index_name(id));
-  if (!reader) return reader.error();
-  std::uint64_t offset = kFirstRecordOffset;
-  FURROW_RETURN_IF_ERROR(reader->read_next_record<SegmentSummary>(offset));
-  auto index = reader->read_next_record<SegmentIndex>(offset);
-  if (!index) return index.error();
-  return std::move(index->entries);
-}
-
-void Catalog::load_index(SegmentId id) {
-  auto entries = read_index(id);
-  const bool is_rebuilt = !entries;
-  if (is_rebuilt) {
-    const auto reader = open_segment(id.number);
-    if (reader) log_message(LogLevel::warning, "rebuilding an index: {}", entries.error().message);
-    auto scan = reader ? scan_segment(*reader, id.number) : reader.error();
-    entries = scan ? std::move(scan->entries) : std::vector<IndexEntry>{};
-  }
-  const Lock lock = lock_and_update();
-  if (!segments_.contains(id.number) || find_entries(id.number) != nullptr) return;
-  open_segments_[id.number].entries = std::move(*entries);
-  is_rebuilt ? update_summary(id.number, true) : retain_open_segment(id.number);
-}
-
-Result<RecordReader> Catalog::open_segment(SegmentNumber segment) {
-  Lock lock = lock_and_update();
-  const auto open = open_segments_.find(segment);
-  if (open != open_segments_.end() && open->second.reader) return *open->second.reader;
-  if (segments_.contains(segment)) {
-    const SegmentId id = segments_.at(segment).id;
-    lock.unlock();
-    auto reader = directory_.open_reader(format_segment_name(id));
-    if (!reader) return reader;
-    lock.lock();
-    if (segments_.contains(segment)) {  // Otherwise its file may already belong to another segment.
-      open_segments_[segment].reader = *reader;
-      retain_open_segment(segment);
-      return reader;
-    }
+Result<RecordReader> Catalog::open_segment(SegmentNumber segment) const {
+  const View view = get_view();
+  if (const SegmentDescription* const description = view->find_segment(segment)) {
+    auto reader =
+        description->open_file ? *description->open_file : directory_.open_reader(format_segment_name(description->id));
+    if (get_view()->find_segment(segment) != nullptr)
+      return reader;  // Otherwise its file may belong to another segment.
   }
   return make_error("segment {} is pruned or missing", segment);
 }
 
+Result<SegmentIndex> Catalog::read_index(SegmentId id) const {
+  const auto reader = directory_.open_reader(format_index_name(id));
+  if (!reader) return reader.error();
+  std::uint64_t offset = kFirstRecordOffset;
+  FURROW_RETURN_IF_ERROR(reader->read_next_record<SegmentSummary>(offset));
+  return reader->read_next_record<SegmentIndex>(offset);
+}
+
+SegmentEntries Catalog::load_entries(const SegmentDescription& segment) {
+  if (segment.entries) return *segment.entries;
+  SegmentEntries entries;
+  const auto index = read_index(segment.id);
+  if (index) {
+    entries.add_entries(index->entries);
+    return entries;
+  }
+  if (const auto reader = open_segment(segment.id.number)) {
+    log_message(LogLevel::warning, "rebuilding an index: {}", index.error().message);
+    if (const auto scan = scan_segment(*reader, segment.id.number)) entries.add_entries(scan->entries);
+  }
+  discard_unlisted_heights(segment.id.number, entries);
+  return entries;
+}
+
 void Catalog::discard_entry(const LocatedEntry& located, const Error& cause) {
-  const Lock lock = lock_and_update();
-  std::vector<IndexEntry>* const entries = find_entries(located.segment);
-  // If the index was evicted meanwhile, the caller's next attempt loads it and fails again.
-  if (entries == nullptr) return;
-  // A read that compaction or pruning overtook has found no damage.
-  drop_orphaned_commits(located.segment);
-  if (std::erase(*entries, located.entry) == 0) return;
-  update_summary(located.segment, true);
-  if (located.entry.heights.last <= pruned_height_) return;
-  log_message(LogLevel::warning, "stored heights {} to {} are unreadable: {}", located.entry.heights.after + 1,
-              located.entry.heights.last, cause.message);
+  const IndexEntry& entry = located.entry;
+  bool is_new = false;
+  update_segment(located.segment, [&](SegmentDescription& segment) {
+    // A read that compaction or pruning overtook has found no damage.
+    is_new = !intersect_height_ranges(segment.summary.get_ranges(entry.kind), entry.heights).empty();
+    segment.is_damaged |= is_new;
+    segment.remove_heights(entry.kind, {entry.heights});
+  });
+  if (!is_new || entry.heights.last <= get_view()->pruned_height) return;
+  log_message(LogLevel::warning, "stored heights {} to {} are unreadable: {}", entry.heights.after + 1,
+              entry.heights.last, cause.message);
 }
 
-std::vector<HeightRange> Catalog::get_ranges(EntryKind kind) {
-  const Lock lock = lock_and_update();
-  return table_.get_heights(kind).get_ranges();
-}
-
-bool Catalog::contains_range(EntryKind kind, HeightRange heights) {
-  const auto range = find_height_range(get_ranges(kind), heights.last);
-  return range && range->after <= heights.after;
-}
-
-Height Catalog::get_last_commit_height() {
-  const auto ranges = get_ranges(EntryKind::commit);
-  return ranges.empty() ? Height{} : ranges.back().last;
-}
-
-Height Catalog::get_pruned_height() {
-  const Lock lock = lock_and_update();
-  return pruned_height_;
-}
-
-std::uint64_t Catalog::get_total_bytes() {
-  const Lock lock = lock_and_update();
-  return table_.get_total_bytes();
-}
-
-std::uint64_t Catalog::get_logged_bytes() {
-  const Lock lock = lock_and_update();
-  return logged_bytes_;
-}
-
-std::uint64_t Catalog::estimate_log_bytes(HeightRange heights) {
-  // A longer range is extrapolated from its end.
-  constexpr std::uint64_t kMaxSampledHeightCount = std::uint64_t{1} << 20U;
-  if (heights.last <= heights.after) return 0;
-  const std::uint64_t height_count = count_heights({heights});
-  const HeightRange sample{heights.last - std::min(height_count, kMaxSampledHeightCount), heights.last};
-  const auto divide = [](std::uint64_t part, std::uint64_t whole) {
-    return static_cast<double>(part) / static_cast<double>(whole);
-  };
-  double sample_bytes = 0;
-  for (const SegmentDescription& segment : list_segments_with(EntryKind::commit, sample)) {
-    const std::vector<HeightRange>& ranges = segment.summary.commit_ranges;
-    sample_bytes += divide(count_heights(intersect_height_ranges(ranges, sample)), count_heights(ranges)) *
-                    static_cast<double>(segment.summary.size_bytes);
-  }
-  return static_cast<std::uint64_t>(sample_bytes * divide(height_count, count_heights({sample})));
-}
-
-std::vector<SegmentDescription> Catalog::list_segments(SegmentNumber first_number) {
-  const Lock lock = lock_and_update();
-  std::vector<SegmentDescription> descriptions;
-  for (auto segment = segments_.lower_bound(first_number); segment != segments_.end(); ++segment) {
-    descriptions.push_back(segment->second);
-  }
-  return descriptions;
-}
-
-std::vector<SegmentDescription> Catalog::list_segments_with(EntryKind kind, HeightRange heights) {
-  const Lock lock = lock_and_update();
-  std::vector<SegmentDescription> descriptions;
-  for (const SegmentNumber number : table_.get_heights(kind).list_segments(heights)) {
-    descriptions.push_back(segments_.at(number));
-  }
-  return descriptions;
-}
-
-std::optional<SegmentDescription> Catalog::find_oldest_segment(
-    const std::function<bool(const SegmentDescription&)>& predicate) {
-  const Lock lock = lock_and_update();
-  for (const auto& [needed_height, number] : table_.get_pruning_order()) {
-    if (predicate(segments_.at(number))) return segments_.at(number);
-  }
-  return std::nullopt;
-}
-
-void Catalog::update_summary(SegmentNumber segment, bool has_modified_entries) {
-  SegmentDescription updated = segments_.at(segment);
-  updated.has_modified_entries |= has_modified_entries;
-  updated.summary.commit_ranges.clear();
-  updated.summary.results_ranges.clear();
-  updated.summary.last_referring_height = {};
-  for (const IndexEntry& entry : *find_entries(segment)) updated.summary.add_entry(entry, segment);
-  table_.set_segment(std::move(updated));
-}
-
-void Catalog::retain_open_segment(SegmentNumber segment) {
-  if (std::ranges::find(eviction_order_, segment) != eviction_order_.end()) return;
-  const auto oldest = eviction_order_.full() ? open_segments_.find(eviction_order_.front()) : open_segments_.end();
-  if (oldest != open_segments_.end()) {
-    oldest->second.reader.reset();
-    if (!segments_.at(oldest->first).has_modified_entries) open_segments_.erase(oldest);
-  }
-  eviction_order_.push_back(segment);
+void Catalog::discard_unlisted_heights(SegmentNumber segment, const SegmentEntries& entries) {
+  SegmentSummary listed;
+  for (const IndexEntry& entry : entries.list_entries()) listed.add_entry(entry, segment);
+  update_segment(segment, [&](SegmentDescription& description) {
+    for (const EntryKind kind : {EntryKind::commit, EntryKind::results}) {
+      description.remove_heights(kind,
+                                 subtract_height_ranges(description.summary.get_ranges(kind), listed.get_ranges(kind)));
+    }
+    description.entries = entries;
+    description.is_damaged = true;
+  });
 }
 
 }  // namespace furrow::storage

@@ -51,9 +51,21 @@ std::size_t StoredCommit::find_block_index(Height height) const {
   return std::ranges::lower_bound(headers, height, {}, &ExecutionHeader::height) - headers.begin();
 }
 
+std::optional<LocatedEntry> History::load_entry(EntryKind kind, Height height) const {
+  for (Catalog::View view = get_view(); const auto* segment = view->find_newest_segment(kind, height);
+       view = get_view()) {
+    const SegmentNumber number = segment->id.number;
+    std::optional<SegmentEntries> entries = segment->entries ? segment->entries : cached_indexes_.find_value(number);
+    if (!entries) cached_indexes_.add_value(number, entries.emplace(catalog_->load_entries(*segment)));
+    if (const auto entry = entries->find_newest_entry(kind, height)) return LocatedEntry{number, *entry};
+    catalog_->discard_unlisted_heights(number, *entries);
+  }
+  return std::nullopt;
+}
+
 template <typename T, typename Read>
 Result<T> History::read_first_intact_copy(EntryKind kind, Height height, Read&& read) const {
-  while (const auto located = catalog_->load_entry(kind, height)) {
+  while (const auto located = load_entry(kind, height)) {
     Result<T> result = read(*located);
     if (result) return result;
     catalog_->discard_entry(*located, result.error());
@@ -74,11 +86,7 @@ Result<StoredCommit> History::read_commit_record(const LocatedEntry& located) co
 }
 
 Result<History::SharedRun> History::read_run(BatchLocation location) const {
-  std::unique_lock lock{mutex_};
-  for (const auto& [cached_location, run] : cached_runs_) {
-    if (cached_location == location) return run;
-  }
-  lock.unlock();
+  if (auto run = cached_runs_.find_value(location)) return std::move(*run);
   const auto reader = catalog_->open_segment(location.segment);
   if (!reader) return reader.error();
   auto run = reader->has_record<ArchivedBlocks>(location.record.offset)
@@ -86,8 +94,7 @@ Result<History::SharedRun> History::read_run(BatchLocation location) const {
                  : read_and_decode_run<ArchivedRun>(*reader, location.record);
   if (!run) return run.error();
   auto shared_run = std::make_shared<const DecodedRun>(std::move(*run));
-  lock.lock();
-  cached_runs_.push_back({location, shared_run});
+  cached_runs_.add_value(location, shared_run);
   return shared_run;
 }
 
@@ -123,7 +130,7 @@ Result<StoredCommit> History::read_commit(Height height) const {
 }
 
 std::optional<StoredCommit> History::read_last_commit() const {
-  for (Height height; (height = catalog_->get_last_commit_height()) != Height{};) {
+  for (Height height; (height = get_view()->get_last_height(EntryKind::commit)) != Height{};) {
     if (auto commit = read_commit(height)) return std::move(*commit);
   }
   return std::nullopt;
@@ -198,15 +205,10 @@ Result<std::pair<std::vector<CommittedBlock>, QuorumCertificate>> History::read_
   }
 }
 
-void History::add_base_header(const ExecutionHeader& header) {
-  const std::lock_guard lock{mutex_};
-  (header.height == Height{} ? genesis_header_ : restored_header_) = header;
-}
-
 std::optional<ExecutionHeader> History::find_base_header(Height height) const {
-  const std::lock_guard lock{mutex_};
-  if (restored_header_ && restored_header_->height == height) return restored_header_;
-  return height == Height{} ? genesis_header_ : std::nullopt;
+  const Catalog::View view = get_view();
+  if (view->restored_header && view->restored_header->height == height) return view->restored_header;
+  return height == Height{} ? view->genesis_header : std::nullopt;
 }
 
 Result<ExecutionHeader> History::read_header(Height height) const {
@@ -257,11 +259,11 @@ HeightRange History::find_heights_at_time(UnixTimeMs time_ms) const {
     if (header.time_ms < time_ms) bounds.after = std::max(bounds.after, header.height);
     if (header.time_ms >= time_ms) bounds.last = std::min(bounds.last, parent_height);
   };
-  if (const std::lock_guard lock{mutex_}; restored_header_)
-    narrow_bounds(restored_header_->height - 1, *restored_header_);
+  if (const auto restored_header = get_view()->restored_header)
+    narrow_bounds(restored_header->height - 1, *restored_header);
   // Most queries are recent, so the distance from the top doubles until the search becomes a bisection.
   for (std::uint64_t max_distance = 0;; max_distance = 2 * max_distance + 1) {
-    const auto ranges = intersect_height_ranges(catalog_->get_ranges(EntryKind::commit), bounds);
+    const auto ranges = intersect_height_ranges(get_view()->get_ranges(EntryKind::commit), bounds);
     if (ranges.empty()) return bounds;
     const Height top_height = ranges.back().last;
     const Height probe = top_height - std::min(max_distance, (top_height.value - ranges.front().after.value) / 2);
@@ -275,8 +277,9 @@ HeightRange History::find_heights_at_time(UnixTimeMs time_ms) const {
 }
 
 Height History::find_stored_height(Height max_height) const {
-  const auto commit_ranges = catalog_->get_ranges(EntryKind::commit);
-  const auto incomplete_ranges = subtract_height_ranges(commit_ranges, catalog_->get_ranges(EntryKind::results));
+  const Catalog::View view = get_view();
+  const auto commit_ranges = view->get_ranges(EntryKind::commit);
+  const auto incomplete_ranges = subtract_height_ranges(commit_ranges, view->get_ranges(EntryKind::results));
   return find_highest_height(subtract_height_ranges(commit_ranges, incomplete_ranges), max_height);
 }
 

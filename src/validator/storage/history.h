@@ -3,6 +3,7 @@
 #include "messages/committed_history.h"
 #include "storage/archive_codec.h"
 #include "storage/catalog.h"
+#include "storage/read_cache.h"
 
 namespace furrow::storage {
 
@@ -26,8 +27,11 @@ struct StoredCommit {
 
 // Reads committed blocks by height. Every read verifies checksums and digests. A copy that fails is discarded from the
 // catalog and the next one is tried, so damaged data is never returned and is reported as missing from then on.
+// Each component has its own History, so they share no cache.
 class History final : public CommittedHistory {
  public:
+  static constexpr std::size_t kMaxCachedIndexes = 16;
+
   explicit History(std::shared_ptr<Catalog> catalog) : catalog_{std::move(catalog)} {}
 
   [[nodiscard]] Result<ExecutionHeader> read_header(Height height) const override;
@@ -37,9 +41,10 @@ class History final : public CommittedHistory {
   [[nodiscard]] HeightRange find_heights_at_time(UnixTimeMs time_ms) const override;
   [[nodiscard]] Height find_stored_height(Height max_height) const override;
 
-  // Makes a header available that has no commit record: that of height 0 or of a restored snapshot.
-  void add_base_header(const ExecutionHeader& header);
+  [[nodiscard]] std::shared_ptr<History> clone_without_caches() const { return std::make_shared<History>(catalog_); }
 
+  // Returns any one copy.
+  [[nodiscard]] std::optional<LocatedEntry> load_entry(EntryKind kind, Height height) const;
   // The commit whose heights contain `height`.
   [[nodiscard]] Result<StoredCommit> read_commit(Height height) const;
   // The commit with the highest readable certificate.
@@ -56,6 +61,7 @@ class History final : public CommittedHistory {
                                                         std::size_t count) const;
 
   [[nodiscard]] Catalog& get_catalog() const { return *catalog_; }
+  [[nodiscard]] Catalog::View get_view() const { return catalog_->get_view(); }
 
  private:
   using SharedRun = std::shared_ptr<const DecodedRun>;
@@ -74,10 +80,8 @@ class History final : public CommittedHistory {
   [[nodiscard]] std::optional<ExecutionHeader> find_base_header(Height height) const;
 
   std::shared_ptr<Catalog> catalog_;
-  mutable std::mutex mutex_;
-  std::optional<ExecutionHeader> genesis_header_;
-  std::optional<ExecutionHeader> restored_header_;
-  mutable boost::circular_buffer<std::pair<BatchLocation, SharedRun>> cached_runs_{kMaxCachedRuns};
+  mutable ReadCache<SegmentNumber, SegmentEntries> cached_indexes_{kMaxCachedIndexes};
+  mutable ReadCache<BatchLocation, SharedRun> cached_runs_{kMaxCachedRuns};
 };
 
 }  // namespace furrow::storage

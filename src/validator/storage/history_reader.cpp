@@ -16,9 +16,9 @@ class HistoryReader final : public Component<HistoryReaderInput> {
   HistoryReader(const ComponentContext& context, const Options& options, const RecoveredDirectory& recovered)
       : outbox_{context.outbox},
         options_{options},
-        history_{recovered.history},
+        history_{recovered.history->clone_without_caches()},
         snapshot_{recovered.snapshot},
-        scrub_height_{history_->get_catalog().get_last_commit_height()},
+        scrub_height_{history_->get_view()->get_last_height(EntryKind::commit)},
         scrub_pacer_{make_pacer(options.scrub_bytes_per_s)} {}
 
   void handle_message(HistoryReaderInput message, Instant /*now*/) override {
@@ -71,10 +71,9 @@ class HistoryReader final : public Component<HistoryReaderInput> {
 
   // Reads the highest commit at or below scrub_height_, which discards it if it is damaged. Returns the bytes read.
   std::uint64_t scrub_next_commit() {
-    Catalog& catalog = history_->get_catalog();
-    const auto located = catalog.load_entry(EntryKind::commit, scrub_height_);
+    const auto located = history_->load_entry(EntryKind::commit, scrub_height_);
     if (!located) {
-      scrub_height_ = find_highest_height(catalog.get_ranges(EntryKind::commit), scrub_height_);
+      scrub_height_ = find_highest_height(history_->get_view()->get_ranges(EntryKind::commit), scrub_height_);
       return 0;
     }
     scrub_height_ = located->entry.heights.after;

@@ -69,7 +69,8 @@ bool LogAppender::append_equivocation(const Equivocation& equivocation) {
 
 bool LogAppender::append_commit(const StoreCommit& commit) {
   const HeightRange heights = get_heights(commit.blocks);
-  const bool is_new = heights.last > last_commit_height_ || !catalog_.contains_range(EntryKind::commit, heights);
+  const bool is_new =
+      heights.last > last_commit_height_ || !catalog_.get_view()->contains_range(EntryKind::commit, heights);
   last_commit_height_ = std::max(last_commit_height_, heights.last);
   if (is_new) {
     CommitRecord record{.certificate = *commit.certificate};

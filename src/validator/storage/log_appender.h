@@ -60,7 +60,7 @@ class LogAppender {
   std::optional<SegmentWriter> segment_;
   SegmentNumber previous_segment_number_ = 0;
   // The catalog holds no higher commit, so only a replay needs to ask it.
-  Height last_commit_height_ = catalog_.get_last_commit_height();
+  Height last_commit_height_ = catalog_.get_view()->get_last_height(EntryKind::commit);
   // The height of the commit that Checkpoint::derive_commit() finds in the durable records.
   std::optional<Height> derivable_height_;
   // By height and block id, above the last written commit.

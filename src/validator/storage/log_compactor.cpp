@@ -48,7 +48,7 @@ LogCompactor::LogCompactor(const History& history, const Options& options, Metri
       options_{options},
       saved_bytes_{metrics.get_counter("storage_compacted_bytes_total", "Disk space that log compaction has freed.")},
       log_growth_{make_pacer((options.compaction_bytes_per_s + 1) / 2, kLogGrowthWindow)} {
-  const std::vector<SegmentDescription> segments = catalog_.list_segments();
+  const std::vector<SegmentDescription> segments = catalog_.get_view()->list_segments();
   std::size_t count = 0;
   for (const SegmentDescription& segment : boost::adaptors::reverse(segments)) {
     if (segment.id.stream == Stream::log && ++count <= kReexaminedSegmentCount) next_segment_ = segment.id.number;
@@ -56,7 +56,7 @@ LogCompactor::LogCompactor(const History& history, const Options& options, Metri
 }
 
 void LogCompactor::allow_segments_below(SegmentNumber first_live_segment, MonotonicTime now) {
-  const std::uint64_t growth_bytes = catalog_.get_logged_bytes() - logged_bytes_;
+  const std::uint64_t growth_bytes = catalog_.get_view()->logged_bytes - logged_bytes_;
   logged_bytes_ += growth_bytes;
   log_growth_.charge_tokens(growth_bytes, now);
   log_growth_.limit_debt(kLogGrowthWindow, now);
@@ -84,10 +84,10 @@ Result<void> LogCompactor::seal_archive() {
 }
 
 Result<void> LogCompactor::start_next_job() {
-  const std::vector<SegmentDescription> segments = catalog_.list_segments(next_segment_);
+  const std::vector<SegmentDescription> segments = catalog_.get_view()->list_segments(next_segment_);
   const auto source =
       std::ranges::find(segments, Stream::log, [](const SegmentDescription& segment) { return segment.id.stream; });
-  if (source == segments.end() || source->id.number >= first_live_segment_ || !source->is_sealed ||
+  if (source == segments.end() || source->id.number >= first_live_segment_ || !source->is_sealed() ||
       !has_space_for(*catalog_.get_directory().file_system, options_, source->summary.size_bytes)) {
     first_live_segment_ = next_segment_;  // Until the next allow_segments_below().
     return {};
@@ -95,7 +95,7 @@ Result<void> LogCompactor::start_next_job() {
   next_segment_ = source->id.number + 1;
   Job job{*source, archive_ ? archive_->get_size() : 0, list_dependent_heights({source, segments.end()})};
   job.remaining_heights = list_unarchived_heights(EntryKind::commit, job.heights);
-  if (source->has_modified_entries || !exceeds_compaction_threshold(job)) return {};
+  if (source->is_damaged || !exceeds_compaction_threshold(job)) return {};
   job_ = std::move(job);
   if (archive_) return {};
   auto archive = SegmentWriter::create(catalog_, Stream::archive);
@@ -107,7 +107,7 @@ Result<void> LogCompactor::start_next_job() {
 std::vector<HeightRange> LogCompactor::list_unarchived_heights(EntryKind kind, const std::vector<HeightRange>& ranges) {
   std::vector<HeightRange> heights = ranges;
   for (const HeightRange& range : ranges) {
-    for (const SegmentDescription& segment : catalog_.list_segments_with(kind, range)) {
+    for (const SegmentDescription& segment : catalog_.get_view()->list_segments_with(kind, range)) {
       if (segment.id.stream == Stream::archive)
         heights = subtract_height_ranges(heights, segment.summary.get_ranges(kind));
     }
@@ -192,8 +192,8 @@ Result<std::uint64_t> LogCompactor::remove_sources(const Job& job) {
   const std::uint64_t log_bytes = job.source.summary.size_bytes;
   std::uint64_t removed_bytes = log_bytes;
   for (const HeightRange& range : job.heights) {
-    for (const SegmentDescription& segment : catalog_.list_segments_with(EntryKind::results, range)) {
-      if (segment.id.stream != Stream::results || !segment.is_sealed) continue;
+    for (const SegmentDescription& segment : catalog_.get_view()->list_segments_with(EntryKind::results, range)) {
+      if (segment.id.stream != Stream::results || !segment.is_sealed()) continue;
       if (!list_unarchived_heights(EntryKind::results, segment.summary.results_ranges).empty()) continue;
       FURROW_RETURN_IF_ERROR(catalog_.remove_segment(segment.id, Height{}));
       removed_bytes += segment.summary.size_bytes;

@@ -62,7 +62,7 @@ class LogCompactor {
   std::optional<SegmentWriter> archive_;
   // In debt while the log grows too fast for compaction, which would only take disk time from it.
   TokenBucket log_growth_;
-  std::uint64_t logged_bytes_ = catalog_.get_logged_bytes();
+  std::uint64_t logged_bytes_ = catalog_.get_view()->logged_bytes;
   std::uint64_t step_read_bytes_ = 0;
 };
 

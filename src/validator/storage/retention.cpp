@@ -41,20 +41,21 @@ bool is_readable(SnapshotFileReader snapshot) {
 Result<bool> prune_history(Catalog& catalog, const Options& options, const PruneHistory& request) {
   if (!has_retention_limit(options)) return false;
   const auto is_candidate = [&](const SegmentDescription& segment) {
-    if (!segment.is_sealed) return segment.id.stream == Stream::archive && segment.needed_height != Height{};
+    if (!segment.is_sealed()) return segment.id.stream == Stream::archive && segment.needed_height != Height{};
     return segment.id.stream != Stream::log || segment.id.number < request.first_live_segment;
   };
   const std::uint64_t index_bytes = measure_index_bytes(catalog, options);
-  const std::uint64_t initial_bytes = catalog.get_total_bytes();
-  while (const auto segment = catalog.find_oldest_segment(is_candidate)) {
+  const std::uint64_t initial_bytes = catalog.get_view()->get_total_bytes();
+  for (auto view = catalog.get_view(); const auto* segment = view->find_oldest_segment(is_candidate);
+       view = catalog.get_view()) {
     // The index shrinks with the history, but only afterwards.
-    const double kept_share = static_cast<double>(catalog.get_total_bytes()) / static_cast<double>(initial_bytes);
+    const double kept_share = static_cast<double>(view->get_total_bytes()) / static_cast<double>(initial_bytes);
     const bool is_too_large =
         options.retention_bytes != 0 &&
         kept_share * static_cast<double>(initial_bytes + index_bytes) > static_cast<double>(options.retention_bytes);
     if (segment->needed_height > request.max_height) break;
     if (!is_too_large && !is_too_old(options, segment->summary.last_time_ms, request.committed_time_ms)) break;
-    if (!segment->is_sealed) return true;
+    if (!segment->is_sealed()) return true;
     FURROW_RETURN_IF_ERROR(catalog.remove_segment(segment->id, segment->needed_height));
   }
   return false;
@@ -81,11 +82,12 @@ Result<void> prune_full_disk(RecoveredDirectory& recovered, const Options& optio
 std::optional<HeightRange> find_missing_history(const History& history, const Options& options,
                                                 const FindMissingHistory& request) {
   const auto& [committed_header, last_height] = request;
-  Catalog& catalog = history.get_catalog();
-  const HeightRange commit_gap = find_highest_gap(catalog.get_ranges(EntryKind::commit), last_height);
-  const HeightRange results_gap = find_highest_gap(catalog.get_ranges(EntryKind::results), last_height);
+  const Catalog& catalog = history.get_catalog();
+  const Catalog::View view = catalog.get_view();
+  const HeightRange commit_gap = find_highest_gap(view->get_ranges(EntryKind::commit), last_height);
+  const HeightRange results_gap = find_highest_gap(view->get_ranges(EntryKind::results), last_height);
   HeightRange gap = commit_gap.last >= results_gap.last ? commit_gap : results_gap;
-  gap.after = std::max(gap.after, catalog.get_pruned_height());
+  gap.after = std::max(gap.after, view->pruned_height);
   if (gap.last <= gap.after) return std::nullopt;
 
   const auto free_bytes = catalog.get_directory().file_system->get_free_bytes();
@@ -93,10 +95,9 @@ std::optional<HeightRange> find_missing_history(const History& history, const Op
   // Pruning removes whole segments, so it leaves the history somewhat short of either limit.
   constexpr std::uint64_t kAgeMarginMs = 1000;
   const std::uint64_t margin_bytes = std::min(2 * options.segment_bytes, options.retention_bytes / 2);
-  const std::uint64_t newer_bytes =
-      gap.after == catalog.get_pruned_height()
-          ? catalog.get_total_bytes() + measure_index_bytes(catalog, options) + margin_bytes
-          : catalog.estimate_log_bytes({gap.last, committed_header.height});
+  const std::uint64_t newer_bytes = gap.after == view->pruned_height
+                                        ? view->get_total_bytes() + measure_index_bytes(catalog, options) + margin_bytes
+                                        : view->estimate_log_bytes({gap.last, committed_header.height});
   if (options.retention_bytes != 0 && newer_bytes >= options.retention_bytes) return std::nullopt;
   if (options.retention_age_s != 0 && gap.last < committed_header.height) {
     const auto commit = history.read_commit(gap.last + 1);

@@ -2,82 +2,191 @@
 
 namespace furrow::storage {
 
-void HeightMap::add_range(HeightRange heights, SegmentNumber segment) {
-  const auto end = split_interval(heights.last);
-  for (auto interval = split_interval(heights.after); interval != end; ++interval) interval->second.insert(segment);
-  add_height_range(ranges_, heights);
+void SegmentEntries::add_entries(std::span<const IndexEntry> entries) {
+  for (const IndexEntry& entry : entries) entries_.set_value(--newest_key_, entry);
 }
 
-void HeightMap::remove_range(HeightRange heights, SegmentNumber segment) {
-  const auto begin = split_interval(heights.after);
-  const auto end = split_interval(heights.last);
-  for (auto interval = begin; interval != end; ++interval) {
-    interval->second.erase(segment);
-    if (!interval->second.empty()) continue;
-    ranges_ = subtract_height_ranges(ranges_, {{interval->first, std::next(interval)->first}});
+std::optional<IndexEntry> SegmentEntries::find_newest_entry(EntryKind kind, Height height) const {
+  std::optional<IndexEntry> found;
+  entries_.visit_from(newest_key_, [&](std::int64_t /*key*/, const IndexEntry& entry) {
+    if (entry.kind == kind && entry.heights.contains(height)) found = entry;
+    return !found;
+  });
+  return found;
+}
+
+std::vector<IndexEntry> SegmentEntries::list_entries() const {
+  std::vector<IndexEntry> entries(static_cast<std::size_t>(-newest_key_));
+  entries_.visit_from(newest_key_, [&](std::int64_t key, const IndexEntry& entry) {
+    entries[static_cast<std::size_t>(-key - 1)] = entry;
+    return true;
+  });
+  return entries;
+}
+
+void SegmentDescription::add_entries(std::span<const IndexEntry> added_entries) {
+  entries->add_entries(added_entries);
+  for (const IndexEntry& entry : added_entries) summary.add_entry(entry, id.number);
+}
+
+void SegmentDescription::remove_heights(EntryKind kind, const std::vector<HeightRange>& ranges) {
+  std::vector<HeightRange>& held_ranges = kind == EntryKind::commit ? summary.commit_ranges : summary.results_ranges;
+  held_ranges = subtract_height_ranges(held_ranges, ranges);
+}
+
+void HeightMap::set_range(HeightRange heights, SegmentNumber segment, bool is_held) {
+  for (const Height height : {heights.after, heights.last}) update_boundary(height, true);
+  std::vector<std::pair<Height, std::vector<SegmentNumber>>> changed_intervals;
+  intervals_.visit_from(heights.after + 1, [&](Height last, const std::vector<SegmentNumber>& segments) {
+    return changed_intervals.emplace_back(last, segments).first < heights.last;
+  });
+  for (Height after = heights.after; auto& [last, segments] : changed_intervals) {
+    std::erase(segments, segment);
+    if (is_held) segments.push_back(segment);
+    if (segments.empty()) ranges_ = subtract_height_ranges(ranges_, {{after, last}});
+    intervals_.set_value(last, std::move(segments));
+    after = last;
   }
-  merge_with_previous(end);
-  merge_with_previous(begin);
-}
-
-std::optional<SegmentNumber> HeightMap::find_newest_segment(Height height) const {
-  if (!find_height_range(ranges_, height)) return std::nullopt;
-  return *std::prev(intervals_.lower_bound(height))->second.rbegin();
+  if (is_held) add_height_range(ranges_, heights);
+  for (const Height height : {heights.after, heights.last}) update_boundary(height, false);
 }
 
 std::set<SegmentNumber> HeightMap::list_segments(HeightRange heights) const {
-  std::set<SegmentNumber> segments;
-  for (auto interval = std::prev(intervals_.upper_bound(heights.after));
-       interval != intervals_.end() && interval->first < heights.last; ++interval) {
-    segments.insert(interval->second.begin(), interval->second.end());
-  }
-  return segments;
+  std::set<SegmentNumber> numbers;
+  if (heights.last <= heights.after) return numbers;
+  intervals_.visit_from(heights.after + 1, [&](Height last, const std::vector<SegmentNumber>& segments) {
+    numbers.insert(segments.begin(), segments.end());
+    return last < heights.last;
+  });
+  return numbers;
 }
 
-HeightMap::Intervals::iterator HeightMap::split_interval(Height after) {
-  return intervals_.try_emplace(after, std::prev(intervals_.upper_bound(after))->second).first;
-}
-
-void HeightMap::merge_with_previous(Intervals::iterator interval) {
-  if (interval != intervals_.begin() && std::prev(interval)->second == interval->second) intervals_.erase(interval);
+void HeightMap::update_boundary(Height height, bool is_forced) {
+  if (height == Height{} || height == Height{UINT64_MAX}) return;
+  const std::set<SegmentNumber> segments = list_segments({height - 1, height});
+  if (!is_forced && segments == list_segments({height, height + 1})) return intervals_.erase_key(height);
+  intervals_.set_value(height, {segments.begin(), segments.end()});
 }
 
 void SegmentTable::set_segment(SegmentDescription segment) {
-  const SegmentNumber number = segment.id.number;
-  remove_segment(number);
-  const auto added = segments_.emplace(number, std::move(segment)).first;
-  const SegmentSummary& summary = added->second.summary;
-  total_bytes_ += summary.size_bytes;
-  for (const EntryKind kind : {EntryKind::commit, EntryKind::results}) {
-    for (const HeightRange& range : summary.get_ranges(kind)) {
-      heights_.at(static_cast<std::size_t>(kind)).add_range(range, number);
-    }
-  }
-  raise_needed_height(added->second, summary.last_height);
-  if (summary.last_referring_height == Height{}) return;
-  for (auto earlier = segments_.lower_bound(std::min(summary.first_referred_segment, number)); earlier != added;
-       ++earlier) {
-    if (earlier->second.id.stream == Stream::log) raise_needed_height(earlier->second, summary.last_referring_height);
-  }
+  const SegmentSummary& summary = segment.summary;
+  replace_summary(segment.id.number, summary);
+  std::vector<SegmentDescription> referred_segments;
+  segments_.visit_from(summary.first_referred_segment, [&](SegmentNumber number, const auto& earlier) {
+    if (summary.last_referring_height == Height{} || number >= segment.id.number) return false;
+    if (earlier->id.stream == Stream::log && earlier->needed_height < summary.last_referring_height)
+      referred_segments.push_back(*earlier);
+    return true;
+  });
+  for (SegmentDescription& referred : referred_segments)
+    store_segment(std::move(referred), summary.last_referring_height);
+  const Height last_height = summary.last_height;
+  store_segment(std::move(segment), last_height);
 }
 
 void SegmentTable::remove_segment(SegmentNumber number) {
-  const auto removed = segments_.extract(number);
-  if (!removed) return;
-  const SegmentSummary& summary = removed.mapped().summary;
-  total_bytes_ -= summary.size_bytes;
-  pruning_order_.erase({removed.mapped().needed_height, number});
+  const SegmentDescription* const segment = find_segment(number);
+  if (segment == nullptr) return;
+  replace_summary(number, {});
+  pruning_order_.erase_key({segment->needed_height, number});
+  unsealed_numbers_.erase_key(number);
+  segments_.erase_key(number);
+}
+
+void SegmentTable::replace_summary(SegmentNumber number, const SegmentSummary& summary) {
+  const SegmentDescription* const segment = find_segment(number);
+  const SegmentSummary previous = segment != nullptr ? segment->summary : SegmentSummary{};
+  total_bytes_ += summary.size_bytes - previous.size_bytes;
   for (const EntryKind kind : {EntryKind::commit, EntryKind::results}) {
-    for (const HeightRange& range : summary.get_ranges(kind)) {
-      heights_.at(static_cast<std::size_t>(kind)).remove_range(range, number);
+    HeightMap& heights = heights_.at(static_cast<std::size_t>(kind));
+    for (const HeightRange& range : subtract_height_ranges(previous.get_ranges(kind), summary.get_ranges(kind))) {
+      heights.set_range(range, number, false);
+    }
+    for (const HeightRange& range : subtract_height_ranges(summary.get_ranges(kind), previous.get_ranges(kind))) {
+      heights.set_range(range, number, true);
     }
   }
 }
 
-void SegmentTable::raise_needed_height(SegmentDescription& segment, Height height) {
-  pruning_order_.erase({segment.needed_height, segment.id.number});
-  segment.needed_height = std::max(segment.needed_height, height);
-  pruning_order_.emplace(segment.needed_height, segment.id.number);
+void SegmentTable::store_segment(SegmentDescription segment, Height min_needed_height) {
+  const SegmentNumber number = segment.id.number;
+  if (const SegmentDescription* const previous = find_segment(number))
+    pruning_order_.erase_key({previous->needed_height, number});
+  segment.needed_height = std::max(segment.needed_height, min_needed_height);
+  pruning_order_.set_value({segment.needed_height, number}, {});
+  segment.is_sealed() ? unsealed_numbers_.erase_key(number) : unsealed_numbers_.set_value(number, {});
+  segments_.set_value(number, std::make_shared<const SegmentDescription>(std::move(segment)));
+}
+
+const SegmentDescription* SegmentTable::find_segment(SegmentNumber number) const {
+  const auto* const segment = segments_.find_value(number);
+  return segment != nullptr ? segment->get() : nullptr;
+}
+
+const SegmentDescription* SegmentTable::find_newest_segment(EntryKind kind, Height height) const {
+  const std::set<SegmentNumber> numbers = get_heights(kind).list_segments({std::max(height, Height{1}) - 1, height});
+  return numbers.empty() ? nullptr : find_segment(*numbers.rbegin());
+}
+
+const SegmentDescription* SegmentTable::find_oldest_segment(
+    const std::function<bool(const SegmentDescription&)>& predicate) const {
+  const SegmentDescription* found = nullptr;
+  pruning_order_.visit_from({}, [&](const std::pair<Height, SegmentNumber>& key, std::monostate /*value*/) {
+    if (const SegmentDescription* const segment = find_segment(key.second); predicate(*segment)) found = segment;
+    return found == nullptr;
+  });
+  return found;
+}
+
+std::vector<SegmentDescription> SegmentTable::list_unsealed_segments() const {
+  std::vector<SegmentDescription> segments;
+  unsealed_numbers_.visit_from(0, [&](SegmentNumber number, std::monostate /*value*/) {
+    segments.push_back(*find_segment(number));
+    return true;
+  });
+  return segments;
+}
+
+std::vector<SegmentDescription> SegmentTable::list_segments(SegmentNumber first_number) const {
+  std::vector<SegmentDescription> segments;
+  segments_.visit_from(first_number, [&](SegmentNumber /*number*/, const auto& segment) {
+    segments.push_back(*segment);
+    return true;
+  });
+  return segments;
+}
+
+std::vector<SegmentDescription> SegmentTable::list_segments_with(EntryKind kind, HeightRange heights) const {
+  std::vector<SegmentDescription> segments;
+  for (const SegmentNumber number : get_heights(kind).list_segments(heights)) segments.push_back(*find_segment(number));
+  return segments;
+}
+
+bool SegmentTable::contains_range(EntryKind kind, HeightRange heights) const {
+  const auto range = find_height_range(get_heights(kind).get_ranges(), heights.last);
+  return range && range->after <= heights.after;
+}
+
+Height SegmentTable::get_last_height(EntryKind kind) const {
+  return find_highest_height(get_heights(kind).get_ranges(), Height{UINT64_MAX});
+}
+
+std::uint64_t SegmentTable::estimate_log_bytes(HeightRange heights) const {
+  // A longer range is extrapolated from its end.
+  constexpr std::uint64_t kMaxSampledHeightCount = std::uint64_t{1} << 20U;
+  if (heights.last <= heights.after) return 0;
+  const std::uint64_t height_count = count_heights({heights});
+  const HeightRange sample{heights.last - std::min(height_count, kMaxSampledHeightCount), heights.last};
+  const auto divide = [](std::uint64_t part, std::uint64_t whole) {
+    return static_cast<double>(part) / static_cast<double>(whole);
+  };
+  double sample_bytes = 0;
+  for (const SegmentDescription& segment : list_segments_with(EntryKind::commit, sample)) {
+    const std::vector<HeightRange>& ranges = segment.summary.commit_ranges;
+    sample_bytes += divide(count_heights(intersect_height_ranges(ranges, sample)), count_heights(ranges)) *
+                    static_cast<double>(segment.summary.size_bytes);
+  }
+  return static_cast<std::uint64_t>(sample_bytes * divide(height_count, count_heights({sample})));
 }
 
 }  // namespace furrow::storage

@@ -1,67 +1,102 @@
 #pragma once
 
-#include <map>
+#include <functional>
 #include <set>
 
 #include "storage/file_names.h"
+#include "storage/persistent_map.h"
+#include "storage/record_file.h"
 
 namespace furrow::storage {
 
+// The index of one segment. Cheap to copy.
+class SegmentEntries {
+ public:
+  void add_entries(std::span<const IndexEntry> entries);
+  [[nodiscard]] std::optional<IndexEntry> find_newest_entry(EntryKind kind, Height height) const;
+  // In the order of their addition.
+  [[nodiscard]] std::vector<IndexEntry> list_entries() const;
+
+ private:
+  PersistentMap<std::int64_t, IndexEntry> entries_;  // Each entry has a lower key than the one before it.
+  std::int64_t newest_key_ = 0;
+};
+
 struct SegmentDescription {
   SegmentId id;
+  // Its ranges omit the heights that are known to be unreadable, although the index still lists them.
   SegmentSummary summary;
-  bool is_sealed = false;
-  // After a failed read, the entries in memory differ from the index file, so they are never evicted.
-  bool has_modified_entries = false;
+  // The file of a segment that is not sealed yet.
+  std::shared_ptr<const RecordReader> open_file;
+  // Absent if the index file has them.
+  std::optional<SegmentEntries> entries;
+  bool is_damaged = false;
   // The highest commit that has a record or a batch in the segment.
   Height needed_height;
+
+  [[nodiscard]] bool is_sealed() const { return !open_file; }
+  // Requires `entries`.
+  void add_entries(std::span<const IndexEntry> added_entries);
+  void remove_heights(EntryKind kind, const std::vector<HeightRange>& ranges);
 };
 
 // Maps each height to the segments that hold a copy of it.
 class HeightMap {
  public:
-  void add_range(HeightRange heights, SegmentNumber segment);
-  void remove_range(HeightRange heights, SegmentNumber segment);
+  HeightMap() { intervals_.set_value(Height{UINT64_MAX}, {}); }
+
+  void set_range(HeightRange heights, SegmentNumber segment, bool is_held);
 
   // The heights that have at least one copy.
   [[nodiscard]] const std::vector<HeightRange>& get_ranges() const { return ranges_; }
-  [[nodiscard]] std::optional<SegmentNumber> find_newest_segment(Height height) const;
   [[nodiscard]] std::set<SegmentNumber> list_segments(HeightRange heights) const;
 
  private:
-  // An element covers the heights above its key, up to the next key. Adjacent elements differ.
-  using Intervals = std::map<Height, std::set<SegmentNumber>>;
+  // Ends an interval at `height` if `is_forced` or the next height has other segments, and otherwise does not.
+  void update_boundary(Height height, bool is_forced);
 
-  Intervals::iterator split_interval(Height after);
-  void merge_with_previous(Intervals::iterator interval);
-
-  Intervals intervals_{{Height{}, {}}};
+  // An element covers the heights above the previous key, up to its own. Adjacent elements differ.
+  PersistentMap<Height, std::vector<SegmentNumber>> intervals_;
   std::vector<HeightRange> ranges_;
 };
 
-// The descriptions of all segments. No operation takes longer with more segments, except logarithmically.
+// The descriptions of all segments, whose ranges may overlap and have gaps. Cheap to copy. No operation on one segment
+// takes longer with more segments, except logarithmically.
 class SegmentTable {
  public:
-  using PruningOrder = std::set<std::pair<Height, SegmentNumber>>;
-
   // Adds or replaces the description, and raises the needed_height of the log segments that it refers to.
   void set_segment(SegmentDescription segment);
   void remove_segment(SegmentNumber number);
 
-  [[nodiscard]] const std::map<SegmentNumber, SegmentDescription>& get_segments() const { return segments_; }
+  // These three return null if there is no such segment. The pointer is valid until the next change.
+  [[nodiscard]] const SegmentDescription* find_segment(SegmentNumber number) const;
+  [[nodiscard]] const SegmentDescription* find_newest_segment(EntryKind kind, Height height) const;
+  // The segment with the lowest needed_height among those that satisfy `predicate`.
+  [[nodiscard]] const SegmentDescription* find_oldest_segment(
+      const std::function<bool(const SegmentDescription&)>& predicate) const;
+  // These lists ascend.
+  [[nodiscard]] std::vector<SegmentDescription> list_unsealed_segments() const;
+  [[nodiscard]] std::vector<SegmentDescription> list_segments(SegmentNumber first_number = 0) const;
+  [[nodiscard]] std::vector<SegmentDescription> list_segments_with(EntryKind kind, HeightRange heights) const;
+
+  [[nodiscard]] std::vector<HeightRange> get_ranges(EntryKind kind) const { return get_heights(kind).get_ranges(); }
+  [[nodiscard]] bool contains_range(EntryKind kind, HeightRange heights) const;
+  [[nodiscard]] Height get_last_height(EntryKind kind) const;
+  [[nodiscard]] std::uint64_t get_total_bytes() const { return total_bytes_; }
+  // Interpolates the size of the segments that hold the commits of `heights`.
+  [[nodiscard]] std::uint64_t estimate_log_bytes(HeightRange heights) const;
+
+ private:
   [[nodiscard]] const HeightMap& get_heights(EntryKind kind) const {
     return heights_.at(static_cast<std::size_t>(kind));
   }
-  // By needed_height.
-  [[nodiscard]] const PruningOrder& get_pruning_order() const { return pruning_order_; }
-  [[nodiscard]] std::uint64_t get_total_bytes() const { return total_bytes_; }
+  void replace_summary(SegmentNumber number, const SegmentSummary& summary);
+  void store_segment(SegmentDescription segment, Height min_needed_height);
 
- private:
-  void raise_needed_height(SegmentDescription& segment, Height height);
-
-  std::map<SegmentNumber, SegmentDescription> segments_;
+  PersistentMap<SegmentNumber, std::shared_ptr<const SegmentDescription>> segments_;
   std::array<HeightMap, 2> heights_;
-  PruningOrder pruning_order_;
+  PersistentMap<std::pair<Height, SegmentNumber>, std::monostate> pruning_order_;  // By needed_height.
+  PersistentMap<SegmentNumber, std::monostate> unsealed_numbers_;
   std::uint64_t total_bytes_ = 0;
 };
 

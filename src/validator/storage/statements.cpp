@@ -1,5 +1,7 @@
 #include "storage/statements.h"
 
+#include <map>
+
 namespace furrow::storage {
 namespace {
 
@@ -12,7 +14,7 @@ struct StatementSource {
 // The result is indexed by the number of the log segment.
 Result<std::map<SegmentNumber, StatementSource>> list_sources(Catalog& catalog) {
   std::map<SegmentNumber, StatementSource> sources;
-  for (const SegmentDescription& segment : catalog.list_segments()) {
+  for (const SegmentDescription& segment : catalog.get_view()->list_segments()) {
     const SegmentNumber number = segment.id.number;
     if (segment.id.stream == Stream::log) sources[number] = {number};
     if (segment.id.stream != Stream::archive) continue;

@@ -138,7 +138,7 @@ TEST_F(OpenArchiveTest, TakesSeveralLogSegmentsAndIsNotScannedAtAStart) {
   ASSERT_LT(image.at(name).size(), options.storage.segment_bytes);
   image.at(name).resize(image.at(name).size() + 100, 1);  // As an interrupted compaction does.
   restart_from_image(image);
-  const auto archive = open_read_only().history->get_catalog().list_segments_with(EntryKind::commit, {{0}, {1}}).at(0);
+  const auto archive = open_read_only().history->get_view()->list_segments_with(EntryKind::commit, {{0}, {1}}).at(0);
   EXPECT_GT(archive.summary.last_height, Height{90});
   EXPECT_EQ(disk.copy_image().at(name), image.at(name));
   EXPECT_EQ(find_difference(chain.list_blocks()), "");
@@ -152,8 +152,8 @@ TEST_F(OpenArchiveTest, IsPrunedBeforeAnyLaterSegment) {
   for (const StoreCommit& commit : chain.commits) {
     store_commits({&commit, 1});
     Catalog& catalog = dynamic_cast<const History&>(*node->get_history()).get_catalog();
-    ASSERT_THAT(catalog.get_ranges(EntryKind::commit), SizeIs(1));
-    ASSERT_THAT(catalog.get_ranges(EntryKind::results), SizeIs(1));
+    ASSERT_THAT(catalog.get_view()->get_ranges(EntryKind::commit), SizeIs(1));
+    ASSERT_THAT(catalog.get_view()->get_ranges(EntryKind::results), SizeIs(1));
   }
   EXPECT_GT(node->metrics.get_counter("storage_compacted_bytes_total", "").get(), 0);
   EXPECT_FALSE(node->get_history()->read_block({1}));
@@ -210,7 +210,7 @@ class LargeCertificateTest : public CompactionTest {
 };
 
 TEST_F(LargeCertificateTest, ArchivedRoundTakesAFractionOfOneCertificate) {
-  options.storage.segment_bytes = 650'000;
+  options.storage.segment_bytes = 330'000;
   chain.append_commits(150, {.batch_count = 0});
   restart_node();
   for (const StoreCommit& commit : chain.commits) {
@@ -218,7 +218,7 @@ TEST_F(LargeCertificateTest, ArchivedRoundTakesAFractionOfOneCertificate) {
     node->process_message<StorageInput>(commit);
   }
   node->run_for(2s);
-  const auto segments = open_read_only().history->get_catalog().list_segments();
+  const auto segments = open_read_only().history->get_view()->list_segments();
   ASSERT_EQ(segments.back().id.stream, Stream::archive);
   EXPECT_LT(count_file_bytes(".archive") / segments.back().summary.last_height.value, 600U);
   EXPECT_THAT(node->get_history()->read_finality({1})->headers, SizeIs(LogCompactor::kRunTargetBlocks - 1));

@@ -53,7 +53,7 @@ TEST_F(InspectTest, CopyThatLacksAnySegmentIsInvalid) {
   const auto complete_image = image;
   const RecoveredDirectory complete_directory = open_image();
   const Height snapshot_height = complete_directory.snapshot->get_header().certificate.get_committed_height();
-  for (const SegmentDescription& segment : complete_directory.history->get_catalog().list_segments()) {
+  for (const SegmentDescription& segment : complete_directory.history->get_view()->list_segments()) {
     const bool is_log = segment.id.stream == Stream::log;
     const auto& ranges = segment.summary.get_ranges(is_log ? EntryKind::commit : EntryKind::results);
     if (ranges.empty() || (!is_log && ranges.front().after >= snapshot_height)) continue;

@@ -29,7 +29,7 @@ TEST_F(LogTest, HistoryMatchesAcrossSegmentsAndRestarts) {
   restart_node();
   store_commits(chain.commits);
   EXPECT_EQ(find_difference(chain.list_blocks()), "");
-  EXPECT_GT(list_file_names(disk.copy_image(), ".index").size(), Catalog::kMaxOpenSegments);
+  EXPECT_GT(list_file_names(disk.copy_image(), ".index").size(), History::kMaxCachedIndexes);
   restart_node();
   EXPECT_EQ(get_stored_height(), chain.get_height());
   EXPECT_EQ(find_difference(chain.list_blocks()), "");

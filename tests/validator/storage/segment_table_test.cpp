@@ -5,7 +5,8 @@
 #include <thread>
 
 #include "simulated_disk/random.h"
-#include "storage/update_queue.h"
+#include "simulated_disk/simulated_disk.h"
+#include "storage/segment_writer.h"
 
 namespace furrow::storage {
 namespace {
@@ -27,31 +28,69 @@ TEST(SegmentTableTest, AgreesWithAScanOfAllSegmentsAfterEveryChange) {
     std::set<SegmentNumber> overlapping_segments;
     std::optional<SegmentNumber> newest_segment;
     std::uint64_t total_bytes = 0;
-    for (const auto& [number, segment] : table.get_segments()) {
+    for (const SegmentDescription& segment : table.list_segments()) {
+      const SegmentNumber number = segment.id.number;
       total_bytes += segment.summary.size_bytes;
       for (const HeightRange& range : segment.summary.commit_ranges) add_height_range(ranges, range);
       if (!intersect_height_ranges(segment.summary.commit_ranges, query).empty()) overlapping_segments.insert(number);
       if (find_height_range(segment.summary.commit_ranges, query.last)) newest_segment = number;
     }
-    const HeightMap& heights = table.get_heights(EntryKind::commit);
-    ASSERT_EQ(heights.get_ranges(), ranges);
-    ASSERT_EQ(heights.list_segments(query), overlapping_segments);
-    ASSERT_EQ(heights.find_newest_segment(query.last), newest_segment);
+    ASSERT_EQ(table.get_ranges(EntryKind::commit), ranges);
+    ASSERT_TRUE(std::ranges::equal(table.list_segments_with(EntryKind::commit, query), overlapping_segments, {},
+                                   [](const SegmentDescription& segment) { return segment.id.number; }));
+    ASSERT_EQ(table.find_newest_segment(EntryKind::commit, query.last),
+              newest_segment ? table.find_segment(*newest_segment) : nullptr);
     ASSERT_EQ(table.get_total_bytes(), total_bytes);
-    ASSERT_EQ(table.get_pruning_order().size(), table.get_segments().size());
+    std::size_t prunable_count = 0;
+    ASSERT_FALSE(table.find_oldest_segment([&](const SegmentDescription&) { return ++prunable_count == 0; }));
+    ASSERT_EQ(prunable_count, table.list_segments().size());
   }
 }
 
-TEST(UpdateQueueTest, KeepsTheOrderOfEachProducer) {
-  constexpr int kUpdateCount = 20'000;
-  UpdateQueue<std::pair<std::size_t, int>> queue;
-  const auto push_updates = [&](std::size_t producer) {
-    for (int index = 0; index < kUpdateCount; ++index) queue.push_update({producer, index});
+TEST(PersistentMapTest, EveryCopyKeepsItsOwnContent) {
+  sim::Random random{1};
+  std::vector<std::pair<PersistentMap<std::uint64_t, int>, std::map<std::uint64_t, int>>> versions(1);
+  for (int step = 0; step < 5000; ++step) {
+    if (random.draw_chance(10)) versions.push_back(versions.back());
+    auto& [map, expected] = versions.back();
+    if (const std::uint64_t key = random.draw_below(200); random.draw_chance(60)) {
+      map.set_value(key, expected[key] = step);
+    } else {
+      map.erase_key(key);
+      expected.erase(key);
+    }
+  }
+  for (const auto& [map, expected] : versions) {
+    using Entries = std::vector<std::pair<std::uint64_t, int>>;
+    Entries visited;
+    const std::uint64_t first_key = random.draw_below(50);
+    map.visit_from(first_key, [&](std::uint64_t key, int value) {
+      visited.emplace_back(key, value);
+      return true;
+    });
+    ASSERT_EQ(visited, Entries(expected.lower_bound(first_key), expected.end()));
+    ASSERT_EQ(map.find_value(first_key) != nullptr, expected.contains(first_key));
+  }
+}
+
+TEST(CatalogTest, ConcurrentWritersLoseNoEntryAndEachViewIsConsistent) {
+  constexpr std::uint64_t kEntryCount = 2'000;
+  sim::SimulatedDisk disk;
+  Catalog catalog{{disk.open_file_system()}};
+  const auto add_entries = [&](SegmentNumber segment, EntryKind kind) {
+    for (std::uint64_t height = 1; height <= kEntryCount; ++height) {
+      catalog.add_entries(segment, {{.kind = kind, .heights = {{height - 1}, {height}}, .first_segment = segment}},
+                          height);
+    }
   };
-  const std::jthread first{push_updates, 0};
-  const std::jthread second{push_updates, 1};
-  for (std::array<int, 2> counts{}; counts != std::array{kUpdateCount, kUpdateCount};) {
-    for (const auto& [producer, index] : queue.take_updates()) ASSERT_EQ(index, counts.at(producer)++);
+  const std::jthread first{add_entries, SegmentWriter::create(catalog, Stream::log)->get_number(), EntryKind::commit};
+  const std::jthread second{add_entries, SegmentWriter::create(catalog, Stream::results)->get_number(),
+                            EntryKind::results};
+  for (std::uint64_t total_bytes = 0; total_bytes < 2 * kEntryCount;) {
+    const Catalog::View view = catalog.get_view();
+    ASSERT_GE(view->get_total_bytes(), std::exchange(total_bytes, view->get_total_bytes()));
+    ASSERT_EQ(count_heights(view->get_ranges(EntryKind::commit)) + count_heights(view->get_ranges(EntryKind::results)),
+              total_bytes);
   }
 }
 
