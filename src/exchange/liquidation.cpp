@@ -13,22 +13,6 @@ constexpr std::int64_t kEventCost = 128;
 // The account's other orders can no longer fill, and the timed cancels remove them.
 constexpr std::uint32_t kMaxCancelCount = 16;
 
-// Returns the lots whose closing covers `shortfall` at the worst price and with the fee.
-Quantity compute_closed_quantity(SignedQuantity size, const LotValues& values, std::int32_t fee_ppm, Int128 shortfall) {
-  // Each further price move can liquidate the rest again. These two make its capital bound that work.
-  constexpr Int128 kMaxPartCount = 5;
-  constexpr Int128 kMinRemainingMarginMultiple = 100;
-  const Quantity whole_quantity{get_magnitude(size)};
-  const Int128 released_margin = values.maintenance_margin - values.get_lag(size) - values.get_tolerance() -
-                                 apply_rate(values.mark_price, fee_ppm);
-  if (released_margin <= 0) return whole_quantity;
-  const Int128 lots = std::max(divide_rounding_up(shortfall, released_margin),
-                               divide_rounding_up<Int128>(whole_quantity.value, kMaxPartCount));
-  const Int128 remaining_margin = (whole_quantity.value - lots) * values.maintenance_margin;
-  if (remaining_margin < kMinRemainingMarginMultiple * values.min_position_margin) return whole_quantity;
-  return Quantity{static_cast<std::uint64_t>(lots)};
-}
-
 // One block's steps, passes and closings of expired markets.
 class Liquidator {
  public:
@@ -58,6 +42,8 @@ class Liquidator {
   }
 
  private:
+  [[nodiscard]] const Account& get_account(AccountId id) const { return state_.accounts.get_account(kNewestLayer, id); }
+
   // Also charges the events since the last call.
   [[nodiscard]] bool has_budget() {
     const std::int64_t event_count = std::ssize(block_.events);
@@ -97,7 +83,7 @@ class Liquidator {
   [[nodiscard]] std::optional<Position> select_position(AccountId id) const {
     Position selected_position{};
     std::pair<bool, Int128> highest_rank;
-    Int128 worst_equity = state_.portfolios.compute_risk(state_.accounts.get_account(kNewestLayer, id)).equity;
+    Int128 worst_equity = state_.portfolios.compute_risk(get_account(id)).equity;
     FURROW_ASSERT(worst_equity >= 0, "account={} has equity={}", id.value, worst_equity);
     bool has_pending_gain = false;
     std::uint32_t position_count = 0;
@@ -115,6 +101,24 @@ class Liquidator {
     return selected_position;
   }
 
+  // Returns the lots whose closing covers the account's shortfall at the worst price and with the fee.
+  [[nodiscard]] Quantity compute_closed_quantity(const Position& position, const LotValues& values) const {
+    // Each further price move can liquidate the rest again. These two make its capital bound that work.
+    constexpr Int128 kMaxPartCount = 5;
+    constexpr Int128 kMinRemainingMarginMultiple = 100;
+    const Quantity whole_quantity{get_magnitude(position.size)};
+    const Int128 released_margin =
+        values.maintenance_margin - values.get_lag(position.size) - values.get_tolerance() -
+        apply_rate(values.mark_price, state_.config.markets[position.market_index].liquidation_fee_ppm);
+    if (released_margin <= 0) return whole_quantity;
+    const AccountRisk risk = state_.portfolios.compute_risk(get_account(position.account));
+    const Int128 lots = std::max(divide_rounding_up(risk.maintenance_margin - risk.equity, released_margin),
+                                 divide_rounding_up<Int128>(whole_quantity.value, kMaxPartCount));
+    const Int128 remaining_margin = (whole_quantity.value - lots) * values.maintenance_margin;
+    if (remaining_margin < kMinRemainingMarginMultiple * values.min_position_margin) return whole_quantity;
+    return Quantity{static_cast<std::uint64_t>(lots)};
+  }
+
   [[nodiscard]] Taker make_taker(const Position& position, Quantity quantity) const {
     return {.account = state_.accounts.mutate_account(position.account),
             .market = position.get_market(),
@@ -128,11 +132,8 @@ class Liquidator {
     const AccountHandle account = state_.accounts.mutate_account(position.account);
     const AccountRisk risk = state_.portfolios.compute_risk(*account.record);
     cancel_all_orders(block_, account, CancelReason::liquidation, kMaxCancelCount);
-    const LotValues values = state_.markets.get_lot_values(kNewestLayer, position.get_market());
     const std::int32_t fee_ppm = state_.config.markets[position.market_index].liquidation_fee_ppm;
-    const Quantity quantity =
-        compute_closed_quantity(position.size, values, fee_ppm, risk.maintenance_margin - risk.equity);
-    const Int128 fee = apply_rate(close_lots(position, quantity, values), fee_ppm);
+    const Int128 fee = apply_rate(close_lots(position), fee_ppm);
     const Int128 insurance_payment = -std::min(state_.portfolios.compute_risk(*account.record).equity, fee);
     account->collateral += insurance_payment;
     block_.globals.insurance_fund_change -= insurance_payment;
@@ -141,14 +142,42 @@ class Liquidator {
                                                  saturate_amount(insurance_payment)});
   }
 
-  // Closes `quantity` lots, on the book and then by deleveraging, unless the budget ends. Returns the notional value
-  // that the book took.
-  [[nodiscard]] Int128 close_lots(const Position& position, Quantity quantity, const LotValues& values) {
+  // One liquidation has too few cache misses to overlap them, so this also covers the next accounts of the pass.
+  void prefetch_liquidations(const Position& first_position) {
+    const auto closes_position = [&](const Trade& taker) {
+      return taker.account == first_position.account && taker.market == first_position.get_market();
+    };
+    if (std::ranges::any_of(prefetched_takers_, closes_position)) return;
+    const auto add_taker = [&](const Position& position) {
+      const LotValues values = state_.markets.get_lot_values(kNewestLayer, position.get_market());
+      const std::int64_t sign = -get_sign(position.get_side());
+      prefetched_takers_.push_back(
+          {position.account, position.get_market(),
+           sign * static_cast<SignedQuantity>(compute_closed_quantity(position, values).value),
+           clamp_price(values.mark_price + values.oracle_distance + (sign * values.get_tolerance()))});
+    };
+    prefetched_takers_.clear();
+    add_taker(first_position);
+    std::int64_t budget = scan_.budget;
+    for (const AccountId id : std::exchange(scan_.undecided_ids, {})) {
+      const Account& account = get_account(id);
+      budget -= kEventCost * (state_.portfolios.get_portfolio(kNewestLayer, account.portfolio).position_count + 1);
+      if (budget < 0) break;
+      if (id == first_position.account || state_.portfolios.has_free_equity(account, MarginLevel::maintenance, 0))
+        continue;
+      if (const std::optional<Position> position = select_position(id)) add_taker(*position);
+    }
+    prefetch_fills(state_, prefetched_takers_);
+  }
+
+  // Closes lots on the book and then by deleveraging, unless the budget ends. Returns the notional that the book took.
+  [[nodiscard]] Int128 close_lots(const Position& position) {
+    const LotValues values = state_.markets.get_lot_values(kNewestLayer, position.get_market());
     const Books& books = state_.orders.get_books();
     const std::int64_t lot_loss = -values.get_gain(position.size);
-    Taker taker = make_taker(position, quantity);
+    Taker taker = make_taker(position, compute_closed_quantity(position, values));
     taker.limit_price = compute_close_price(position, taker, lot_loss + values.get_tolerance());
-    prefetch_fills(state_, position.account, {taker.market, taker.side, taker.limit_price, quantity});
+    prefetch_liquidations(position);
     Int128 notional = 0;
     do {
       if (!is_crossing(books, taker.market, taker.side, taker.limit_price)) {
@@ -186,8 +215,7 @@ class Liquidator {
     const LotValues values = state_.markets.get_lot_values(kNewestLayer, taker.market);
     // The counterparty pays the taker's gain ahead of the mark price, as far as it keeps its maintenance margin.
     if (const std::int64_t lot_gain = get_sign(taker.side) * (values.mark_price - price.value); lot_gain > 0) {
-      const Account& account = state_.accounts.get_account(kNewestLayer, counterparty.account);
-      const PartyRisk party{state_.portfolios.compute_risk(account), counterparty.size};
+      const PartyRisk party{state_.portfolios.compute_risk(get_account(counterparty.account)), counterparty.size};
       const AccountRisk risk = party.compute_risk_after({get_opposite_side(taker.side), quantity}, values).risk;
       const Int128 lot_surplus = (risk.equity - risk.maintenance_margin) / quantity.value;
       price = clamp_price(values.mark_price - (get_sign(taker.side) * std::clamp<Int128>(lot_surplus, 0, lot_gain)));
@@ -202,6 +230,7 @@ class Liquidator {
   State& state_;
   MarginScan scan_;
   std::int64_t charged_event_count_;
+  std::vector<Trade> prefetched_takers_;
 };
 
 }  // namespace
