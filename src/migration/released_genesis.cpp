@@ -55,6 +55,10 @@ Genesis convert_to_current(const v2::Genesis& genesis, Defaults defaults) {
   Genesis converted;
   copy_parameters(genesis, converted, defaults);
   converted.format_version = kGenesisFormatVersion;
+  // A chain with the former default takes the present one, unless that gave it a fixed cadence.
+  if (genesis.min_block_interval_ms == v2::Genesis{}.min_block_interval_ms &&
+      genesis.min_block_interval_ms < genesis.block_interval_ms)
+    converted.min_block_interval_ms = kDefaultMinBlockIntervalMs;
   const bool is_test_network = genesis.exchange.is_initial_price_tradable;
   converted.exchange.allows_deposit_without_id = is_test_network;
   converted.exchange.resource_prices.min_notional_micros =
@@ -114,6 +118,7 @@ bool has_same_options(const Chain& existing, const Chain& requested) {
     if (existing.get_initial_rules_version() == v1::kVersion)
       genesis.exchange.is_initial_price_tradable = implied.is_initial_price_tradable;
     Genesis converted = convert_to_current(genesis, defaults);
+    if (defaults == Defaults::keep_old) converted.min_block_interval_ms = genesis.min_block_interval_ms;
     converted.exchange.resource_prices.min_notional_micros = implied.resource_prices.min_notional_micros;
     return Chain{std::move(converted)}.get_id() == requested.get_id();
   });

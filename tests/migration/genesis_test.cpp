@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "config/genesis_file.h"
+#include "migration/released_genesis.h"
 #include "temporary_directory/temporary_directory.h"
 
 namespace furrow::migration {
@@ -64,6 +65,16 @@ TEST_F(Version1GenesisTest, IsKeptForTheSameOptionsOnly) {
   EXPECT_EQ(kept->get_id(), chain.get_id());
   requested.min_block_interval_ms = kDefaultMinBlockIntervalMs - 1;
   EXPECT_FALSE(config::write_genesis_file(path_, Chain{requested}));
+}
+
+TEST(Version2GenesisTest, TakesPresentMinBlockIntervalOnlyInPlaceOfFormerDefault) {
+  const auto get_min_interval_ms = [](std::uint32_t interval_ms, std::uint32_t min_interval_ms) {
+    const v2::Genesis genesis{.block_interval_ms = interval_ms, .min_block_interval_ms = min_interval_ms};
+    return upgrade_chain(genesis).get_genesis().min_block_interval_ms;
+  };
+  EXPECT_EQ(get_min_interval_ms(250, 10), kDefaultMinBlockIntervalMs);
+  EXPECT_EQ(get_min_interval_ms(250, 20), 20);
+  EXPECT_EQ(get_min_interval_ms(10, 10), 10);
 }
 
 }  // namespace
