@@ -116,6 +116,18 @@ TEST_F(LiquidationTest, HedgedAccountKeepsEquityBelowHalfItsMaintenanceMargin) {
   }
 }
 
+TEST_F(LiquidationTest, HedgedAccountAwaitsGainFromInsuredCounterpartyThatCannotPayIt) {
+  config_.initial_insurance_fund = 50'000 * kDollar;
+  start_with_dollars({18'200, 1'000'000, 7'100});
+  execute_trade(0, 1, kLots, 0);
+  execute_trade(2, 0, 700'000, 1);
+  exceed_max_oracle_age();
+  set_oracle_price(90'200);
+  add_oracle_prices({85'000, 85'000}, 1);
+  set_oracle_price(76'670);
+  EXPECT_EQ(get_account(0).equity, 5'332 * kDollar);
+}
+
 TEST_F(LiquidationTest, HedgedGroupNeitherProfitsFromGapNorBlocksWithdrawals) {
   start_with_dollars({10'100, 40'200, 30'200, 1'000'000, 1'000'000});
   execute_trade(3, 4, 1'000);

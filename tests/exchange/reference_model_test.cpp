@@ -242,5 +242,40 @@ TEST(ReferenceModelTest, AgreesOnExtremeValues) {
   EXPECT_TRUE(has_notional_above_63_bits);
 }
 
+// No equity exceeds the deposits, so only one leg of a hedge can have such a profit.
+TEST(ReferenceModelTest, AgreesOnSaturatedProfit) {
+  ExchangeConfig config = make_default_config(2, kBridgeKey, kOracleKeys);
+  Chain chain{config, 1};
+  ReferenceModel model{config};
+  const auto make_block = [](std::uint64_t height, Price price, std::uint16_t first_buyer) {
+    TestBlock block{{height}, 1'000 * height};
+    for (const PublicKey& key : kOracleKeys)
+      block.system_requests.push_back(
+          {.signer = key, .actions = {UpdateOraclePrices{block.time_ms, {{{0}, price}, {{1}, price}}}}});
+    for (const std::uint64_t account : {0, 1})
+      block.system_requests.push_back(
+          {.signer = kBridgeKey, .actions = {DepositOnce{make_key(account), kMaxNetDeposits / 2, account + 1}}});
+    for (const std::uint16_t market : {0, 1}) {
+      for (const Side side : {Side::buy, Side::sell}) {
+        const PublicKey key = make_key((first_buyer + market + (side == Side::sell ? 1 : 0)) % 2);
+        block.requests.push_back(
+            {.signer = key, .actions = {PlaceOrder{{market}, side, price, kMaxOrderQuantity, {1}, {}, height == 2}}});
+      }
+    }
+    return block;
+  };
+  bool has_saturated_amount = false;
+  for (const TestBlock& block : {make_block(1, {20'000}, 0), make_block(2, {60'000}, 1)}) {
+    const std::vector<Event> events = chain.execute_block(block);
+    chain.commit_block();
+    ASSERT_TRUE(events == model.execute_block(block));
+    for (const Event& event : events) {
+      const auto* fill = std::get_if<Fill>(&event);
+      has_saturated_amount = has_saturated_amount || (fill != nullptr && fill->taker.realized_profit == INT64_MAX);
+    }
+  }
+  EXPECT_TRUE(has_saturated_amount);
+}
+
 }  // namespace
 }  // namespace furrow::exchange

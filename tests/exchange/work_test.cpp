@@ -11,7 +11,7 @@ constexpr std::uint32_t kHolderCount = 100;
 constexpr std::uint64_t kPositionCount = std::uint64_t{kHolderCount} * kMarketCount;
 // These are for a block of 10 ms.
 constexpr std::uint64_t kSampleCount = 4;
-constexpr std::uint64_t kEventBudget = 80;
+constexpr std::uint64_t kEventBudget = 40;
 constexpr std::uint64_t kVisitBudget = 128 * kEventBudget;
 constexpr std::uint64_t kCancelBudget = 100;
 

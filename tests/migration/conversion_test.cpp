@@ -104,6 +104,8 @@ void expect_written_down_balances(const exchange::ExchangeReader& converted, con
                                   const StateRecords& records) {
   exchange::Int128 fund_after_deficits = records.insurance_fund;
   exchange::Int128 total_charge = 0;
+  exchange::Int128 total_equity = 0;
+  std::vector<std::pair<exchange::Amount, exchange::Int128>> equities_and_charges;
   for (exchange::AccountId id; id.value < records.accounts.size(); ++id.value) {
     const exchange::AccountInfo account = *converted.find_account(id);
     const exchange::AccountInfo old_account = *old.find_account(id);
@@ -115,7 +117,13 @@ void expect_written_down_balances(const exchange::ExchangeReader& converted, con
     EXPECT_TRUE(old_account.equity < 0 ? charge == old_account.equity : charge >= 0);
     EXPECT_TRUE(charge <= 0 || !records.accounts[id.value].is_idle);
     (charge < 0 ? fund_after_deficits : total_charge) += charge;
+    if (old_account.equity <= 0 || records.accounts[id.value].is_idle) continue;
+    total_equity += old_account.equity;
+    equities_and_charges.emplace_back(old_account.equity, charge);
   }
+  const auto debt = std::clamp<exchange::Int128>(-fund_after_deficits, 0, total_equity);
+  for (const auto& [equity, charge] : equities_and_charges)
+    EXPECT_TRUE(charge == exchange::divide_rounding_up(debt * equity, total_equity)) << "equity=" << equity;
   const exchange::ExchangeTotals totals = converted.get_totals();
   EXPECT_EQ(totals.insurance_fund - totals.uncovered_deficit,
             exchange::saturate_amount(fund_after_deficits + total_charge));
