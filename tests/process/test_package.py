@@ -35,10 +35,23 @@ def test_package_has_the_configuration_rules_and_guide(root_directory: Path) -> 
     assert list(root_directory.rglob("*.key")) == []
 
 
-def test_operator_pages_need_nothing_outside_the_package(root_directory: Path) -> None:
+def list_anchors(page: Path) -> set[str]:
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+
+def test_every_link_of_the_manual_resolves_within_the_package(root_directory: Path) -> None:
+    dead_links = []
+    for page in (root_directory / "usr/share/doc/furrow").rglob("*.md"):
+        for path, anchor in re.findall(r"\]\(([\w./-]*)#?([\w-]*)\)", page.read_text()):
+            target = page.parent / (path or page.name)
+            if not target.exists() or (anchor and anchor not in list_anchors(target)):
+                dead_links.append(f"{page.name}: {path}#{anchor}")
+    assert not dead_links, "\n".join(dead_links)
+
+
+def test_operator_guide_needs_no_program_outside_the_package(root_directory: Path) -> None:
     directory = root_directory / "usr/share/doc/furrow"
-    text = "".join((directory / name).read_text() for name in ("CHANGELOG.md", "operations.md", "upgrading.md"))
-    assert [link for link in re.findall(r"\]\(([^)#]+)", text) if not (directory / link).exists()] == []
     assert "clients/python" not in (directory / "operations.md").read_text()
     run_command(root_directory / "usr/bin/furrow", "order", "publish-prices", "--help")
 
