@@ -1,7 +1,5 @@
 #pragma once
 
-#include <vector>
-
 #include "exchange/arithmetic.h"
 #include "exchange_api/events.h"
 
@@ -18,21 +16,6 @@ struct Market {
   std::uint32_t stale_seconds;
 
   bool operator==(const Market&) const = default;
-};
-
-struct OracleReportRecord {
-  UnixTimeMs publish_time_ms = 0;
-  Price price;  // 0 until the first report.
-};
-
-// A market of an earlier rules version.
-struct MarketRecord {
-  Price oracle_price;  // 0 until the oracles publish one.
-  bool is_fresh = false;
-  std::int64_t funding_index = 0;
-  std::int32_t funding_rate_ppm = 0;        // Of the last funding interval.
-  std::int32_t mean_premium_ppm = 0;        // Of the current funding interval so far.
-  std::vector<OracleReportRecord> reports;  // By index in ExchangeConfig::oracle_keys.
 };
 
 // What one lot of a market is worth and needs as margin. Each `size` is that of a position.

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
-
 #include "exchange_api/config.h"
 #include "state/table.h"
 
@@ -24,10 +22,9 @@ class OracleReports {
   // Returns false, without a change, unless the report is newer than the oracle's last one for that market.
   bool add_report(MarketId market, std::size_t oracle_index, Price price, UnixTimeMs publish_time_ms);
 
-  // Returns the median of the current reports if a majority of all oracles agree with it.
-  [[nodiscard]] std::optional<Agreement> find_agreement(MarketId market, UnixTimeMs time_ms) const;
-  // Returns whether the current reports of a majority of all oracles disagree with `price`.
-  [[nodiscard]] bool is_contradicted(MarketId market, UnixTimeMs time_ms, Price price) const;
+  // Returns the median of the current reports if a majority of all oracles agree with it. Otherwise returns
+  // `agreement`, whose validity ends if a majority contradicts it.
+  [[nodiscard]] Agreement update_agreement(MarketId market, Agreement agreement, UnixTimeMs time_ms) const;
 
   // Opens a dispute if the oracle's report is far from `oracle_price`, unless it has one or is in its cooldown.
   void open_dispute(MarketId market, std::size_t oracle_index, Price oracle_price, UnixTimeMs time_ms);
@@ -40,17 +37,12 @@ class OracleReports {
     std::int64_t price;           // 0 until the first report.
     std::int64_t disputed_price;  // The oracle price at the start of the open dispute; 0 if there is none.
     UnixTimeMs dispute_time_ms;   // The start of the open dispute, or else the end of the cooldown.
-
-    [[nodiscard]] bool agrees_with(std::int64_t other_price) const;
   };
-  using Reports = boost::container::static_vector<Report, kMaxOracleCount>;
 
-  [[nodiscard]] Reports list_current_reports(MarketId market, UnixTimeMs time_ms) const;
   [[nodiscard]] bool exceeds_margin(MarketId market, std::int64_t distance, Price oracle_price) const;
 
   const ExchangeConfig* config_;
   std::size_t oracle_count_;
-  std::size_t majority_count_;
   UnixTimeMs max_age_ms_;
   state::HashedTable<Report> reports_;
 };

@@ -7,6 +7,18 @@
 namespace furrow::migration {
 namespace {
 
+void import_market(State& state, MarketId id, const MarketRecord& record, UnixTimeMs time_ms) {
+  for (std::size_t index = 0; const auto& [publish_time_ms, price] : record.reports)
+    state.markets.record_oracle_price(index++, {id, price}, publish_time_ms, time_ms);
+  state.markets.import_market({.market = id,
+                               .is_stale = !record.is_fresh,
+                               .funding_rate_ppm = record.funding_rate_ppm,
+                               .funding_index = record.funding_index,
+                               .oracle_price = record.oracle_price,
+                               .predicted_funding_rate_ppm = record.mean_premium_ppm},
+                              time_ms);
+}
+
 void import_account(State& state, const AccountRecord& record) {
   const AccountHandle account = add_account(state.accounts, record);
   if (record.last_fill_height.value != 0)
@@ -72,7 +84,7 @@ void import_records(Exchange& target, const StateRecords& records) {
              .pass_cursor = Portfolios::kFirstSlot};
   state.markets.start_funding_interval(records.time_ms);
   for (MarketId id{0}; id < state.config.get_end_market(); ++id.value)
-    state.markets.import_market(id, records.markets.at(id.value), records.time_ms);
+    import_market(state, id, records.markets.at(id.value), records.time_ms);
   for (const AccountRecord& record : records.accounts) import_account(state, record);
   for (const PositionRecord& record : records.positions) import_position(state, record);
   for (const OrderInfo& record : records.orders) import_order(state, record);

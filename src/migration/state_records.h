@@ -26,6 +26,20 @@ struct AccountRecord {
   bool is_idle = false;  // It has had no position since the fund last covered all debt, and so pays for none.
 };
 
+struct OracleReportRecord {
+  UnixTimeMs publish_time_ms = 0;
+  Price price;  // 0 until the first report.
+};
+
+struct MarketRecord {
+  Price oracle_price;  // 0 until the oracles publish one.
+  bool is_fresh = false;
+  std::int64_t funding_index = 0;
+  std::int32_t funding_rate_ppm = 0;        // Of the last funding interval.
+  std::int32_t mean_premium_ppm = 0;        // Of the current funding interval so far.
+  std::vector<OracleReportRecord> reports;  // By index in ExchangeConfig::oracle_keys.
+};
+
 struct PositionRecord {
   AccountId account;
   MarketId market;
