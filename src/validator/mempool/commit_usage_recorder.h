@@ -2,14 +2,16 @@
 
 #include "mempool/leader/inline_collector.h"
 #include "mempool/network_view.h"
+#include "mempool/voter/overdue_monitor.h"
 
 namespace furrow::mempool {
 
 // Decides who answers for each batch of a committed block.
 class CommitUsageRecorder {
  public:
-  CommitUsageRecorder(const NetworkView& view, AuthorBudgets& budgets, InlineCollector& collector)
-      : view_{view}, budgets_{budgets}, collector_{collector} {}
+  CommitUsageRecorder(const NetworkView& view, AuthorBudgets& budgets, InlineCollector& collector,
+                      const OverdueMonitor& overdue)
+      : view_{view}, budgets_{budgets}, collector_{collector}, overdue_{overdue} {}
 
   void set_skipped_requests(RequestsSkipped skipped) { skipped_ = std::move(skipped); }
   // Call it while the block is pinned. A validator that is syncing has missed batches through nobody's fault.
@@ -19,6 +21,7 @@ class CommitUsageRecorder {
   const NetworkView& view_;
   AuthorBudgets& budgets_;
   InlineCollector& collector_;
+  const OverdueMonitor& overdue_;
   RequestsSkipped skipped_;
 };
 

@@ -41,6 +41,8 @@ class RoundTracker {
 
   // The remaining functions require a schedule.
 
+  // Since when the next proposal has been awaited.
+  [[nodiscard]] MonotonicTime get_height_start_time() const { return height_start_time_; }
   // The last time at which a batch can be broadcast and reported to the leader before the next proposal.
   [[nodiscard]] MonotonicTime get_last_seal_time() const;
   // The leader hears from all n validators, so each sends it one message at the start of a round, and more only in a

@@ -53,12 +53,64 @@ TEST_F(OverdueBatchesTest, WaitOfAFewSlowRoundsIsNotReported) {
   EXPECT_EQ(take_sent<OverdueReport>().size(), 1U);
 }
 
-TEST_F(OverdueBatchesTest, EverChangingListIsSentAboutOnceASecond) {
-  for (int count = 0; count < 100; ++count) {
-    receive_batch(make_batch(1));
-    driver.advance_time(kReviewPeriod);
+TEST_F(OverdueBatchesTest, EverChangingListIsSentOnceASecondWhileRoundsAreSlowAndPromptlyOtherwise) {
+  const auto count_reports_in_5_s = [&](Duration round_time) {
+    driver.deliver_message(ProposalScheduled{.round_time = round_time});
+    for (int count = 0; count < 50; ++count) {
+      receive_batch(make_batch(1));
+      driver.advance_time(100ms);
+    }
+    return take_sent<OverdueReport>().size();
+  };
+  EXPECT_EQ(count_reports_in_5_s(100ms), 5U);
+  EXPECT_GE(count_reports_in_5_s(5ms), 40U);
+}
+
+TEST_F(OverdueBatchesTest, ReportsSoonerWhileTheLeaderHoldsBackItsProposal) {
+  driver.deliver_message(ProposalScheduled{});
+  driver.advance_time(200ms);
+  receive_batch(make_batch(1));
+  driver.advance_time(kReviewPeriod);
+  EXPECT_EQ(take_sent<OverdueReport>().size(), 1U);
+}
+
+// Validators 5 and 6 are faulty, and report their batches only to the leader, validator 1.
+TEST_F(OverdueBatchesTest, JunkThatTheLeaderHadToListIsChargedToItsAuthor) {
+  for (int count = 0; count < 800; ++count) {
+    const Batch batch = make_batch(5, 250'000);
+    receive_message(2, OverdueReport{.batches = list_references({batch})});
+    for (const PeerIndex peer : {1, 3}) receive_message(peer, OverdueReport{.held_digests = {batch.get_digest()}});
+    if (count % 2 == 0) {
+      driver.advance_time(kReviewPeriod);
+      receive_reports({1, 2, 3}, {});
+    }
+    const Block block = make_block(++counter, {batch});
+    driver.deliver_message(FetchPayload{block});
+    receive_message(1, BatchResponse{{batch}});
+    driver.deliver_message(RequestsSkipped{block->height, {{0, {RequestsSkipped::Outcome::ignored}}}});
+    commit_block(block);
+    ASSERT_EQ(count_ready_payloads(), 1U);
   }
-  EXPECT_NEAR(take_sent<OverdueReport>().size(), 8, 1);
+  const std::vector batches{make_batch(2, 250'000), make_batch(2, 250'000)};
+  driver.deliver_message(FetchPayload{make_block(++counter, batches)});
+  receive_message(1, BatchResponse{batches});
+  EXPECT_EQ(count_ready_payloads(), 1U) << "the leader's budget is exhausted";
+  EXPECT_FALSE(is_held(receive_batch(make_batch(5))));
+}
+
+TEST_F(OverdueBatchesTest, LeaderListsAnExhaustedAuthorsBatchOnlyIfAQuorumHoldsIt) {
+  for (int count = 0; count < 2; ++count) {
+    const Block block = make_block(++counter, {receive_batch(make_batch(5, 250'000))});
+    driver.deliver_message(RequestsSkipped{block->height, {{0, {RequestsSkipped::Outcome::invalid}}}});
+    commit_block(block);
+  }
+  const Batch batch = make_batch(5);
+  receive_reports({1, 5, 6}, {batch});
+  receive_message(1, BatchResponse{{batch}});
+  driver.advance_time(2 * kReviewPeriod);
+  EXPECT_TRUE(select_batches().empty());
+  receive_reports({2}, {batch});
+  EXPECT_EQ(select_batches(), list_references({batch}));
 }
 
 TEST_F(OverdueBatchesTest, FetchesAndConfirmsOnlyWhatMoreThanFValidatorsReport) {

@@ -79,12 +79,18 @@ void OverdueMonitor::count_reports(MonotonicTime now) {
   // A faulty reporter can declare a wrong size for a real digest, so whole references are counted.
   const auto hash_reference = [this](const BatchReference& reference) { return hasher_(reference.digest); };
   boost::unordered_flat_map<BatchReference, std::size_t, decltype(hash_reference)> report_counts{0, hash_reference};
-  DigestMap<std::size_t> other_holder_counts{0, hasher_};
+  DigestMap<std::size_t> holder_counts{0, hasher_};
   for (const OverdueReport& report : reports_) {
-    for (const BatchReference& reference : report.batches) ++report_counts[reference];
-    for (const Hash& digest : report.held_digests) ++other_holder_counts[digest];
+    for (const BatchReference& reference : report.batches) {
+      ++report_counts[reference];
+      ++holder_counts[reference.digest];
+    }
+    for (const Hash& digest : report.held_digests) ++holder_counts[digest];
   }
   const Chain& chain = view_.context.chain;
+  for (const auto& [digest, holder_count] : holder_counts) {
+    if (holder_count > chain.get_max_faulty_count()) record_authentic_digest(digest);
+  }
   for (const auto& [reference, report_count] : report_counts) {
     if (report_count <= chain.get_max_faulty_count() || pool_.is_committed(reference.digest)) continue;
     const auto [position, is_new] = attested_batches_.try_emplace(reference.digest, AttestedBatch{reference, now});
@@ -96,8 +102,7 @@ void OverdueMonitor::count_reports(MonotonicTime now) {
     attested.last_time = now;
     attested.quorum_time =
         report_count < chain.get_quorum_size() ? std::nullopt : std::optional{attested.quorum_time.value_or(now)};
-    attested.max_holder_count =
-        std::max(attested.max_holder_count, report_count + other_holder_counts[reference.digest]);
+    attested.max_holder_count = std::max(attested.max_holder_count, holder_counts[reference.digest]);
   }
   for (auto position = attested_batches_.begin(); position != attested_batches_.end();) {
     auto& [digest, attested] = *position;
@@ -106,6 +111,23 @@ void OverdueMonitor::count_reports(MonotonicTime now) {
     if (has_ended) pool_.unpin_batch(digest);
     position = has_ended ? attested_batches_.erase(position) : std::next(position);
   }
+}
+
+void OverdueMonitor::record_authentic_digest(const Hash& digest) {
+  if (!authentic_digests_.insert(digest).second) return;
+  authentic_order_.push_back(digest);
+  if (authentic_order_.size() <= kAuthenticDigestCapacity) return;
+  authentic_digests_.erase(authentic_order_.front());
+  authentic_order_.pop_front();
+}
+
+// A block can commit before the next review has counted the latest reports.
+bool OverdueMonitor::is_authentic(const Hash& digest) const {
+  const auto is_holder = [&](const OverdueReport& report) {
+    return lists_batch(report, digest) || std::ranges::binary_search(report.held_digests, digest);
+  };
+  return authentic_digests_.contains(digest) ||
+         std::cmp_greater(std::ranges::count_if(reports_, is_holder), view_.context.chain.get_max_faulty_count());
 }
 
 // Asks two random reporters for each.
@@ -124,12 +146,20 @@ void OverdueMonitor::request_missing_batches() {
   for (auto& [peer, request] : requests) view_.context.outbox.send_to_peer(peer, std::move(request));
 }
 
+// A leader that holds back its proposal gets less time, or it could hold back one more before any batch is required.
+MonotonicTime OverdueMonitor::get_overdue_arrival_time(MonotonicTime now) const {
+  const RoundTracker& rounds = view_.rounds;
+  // Under overload every batch waits for a few long rounds, and reporting them all would add to the load.
+  const MonotonicTime time = now - 4 * rounds.get_processing_time();
+  const bool is_proposal_overdue =
+      rounds.get_schedule() && rounds.get_height_start_time() + rounds.get_overdue_age() <= time;
+  return time - (is_proposal_overdue ? rounds.get_listing_timeout() : rounds.get_overdue_age());
+}
+
 OverdueReport OverdueMonitor::list_overdue_batches(const std::function<bool(PeerIndex)>& is_reportable,
                                                    Instant now) const {
   const DigestSet& listed_digests = view_.rounds.get_listed_digests();
-  // Under overload every batch waits for a few long rounds, and reporting them all would add to the load.
-  const MonotonicTime overdue_time =
-      now.monotonic - view_.rounds.get_overdue_age() - 4 * view_.rounds.get_processing_time();
+  const MonotonicTime overdue_time = get_overdue_arrival_time(now.monotonic);
   std::vector<std::vector<BatchReference>> queues;
   for (const auto& [oldest_time, author] : pool_.list_waiting_authors(listed_digests, now.unix_ms)) {
     if (oldest_time > overdue_time || !is_reportable(author)) continue;
@@ -149,11 +179,14 @@ OverdueReport OverdueMonitor::list_overdue_batches(const std::function<bool(Peer
 void OverdueMonitor::send_report(const std::function<bool(PeerIndex)>& is_reportable, Instant now) {
   OverdueReport& own_report = reports_[view_.context.self];
   OverdueReport report = list_overdue_batches(is_reportable, now);
-  // While rounds are fast a first list needs no token: single censoring terms could otherwise drain the bucket.
-  const bool is_exempt = own_report.batches.empty() && view_.rounds.get_processing_time() < kReviewPeriod / 5;
-  if (!report.batches.empty() && report.batches != own_report.batches && !list_changes_.take_tokens(1, now.monotonic) &&
-      !is_exempt)
-    report.batches = own_report.batches;
+  if (!report.batches.empty() && report.batches != own_report.batches) {
+    if (now.monotonic < list_end_time_) {
+      report.batches = own_report.batches;
+    } else {
+      list_end_time_ =
+          now.monotonic + std::min(kListLifetimeFactor * view_.rounds.get_processing_time(), kMaxListLifetime);
+    }
+  }
   for (const auto& [digest, attested] : attested_batches_) {
     if (attested.last_time == now.monotonic && pool_.find_batch(digest) != nullptr && !lists_batch(report, digest)) {
       report.held_digests.push_back(digest);
@@ -197,9 +230,13 @@ std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(MonotonicTime
     return is_new(batch) && pool_.find_batch(batch.reference.digest) == nullptr;
   };
   if (std::ranges::any_of(batches, is_awaited)) std::erase_if(batches, is_new);
-  // A report can outlast its batch. Only a quorum has enough honest reporters for them to have pinned it.
-  std::erase_if(batches, [&](const AttestedBatch& batch) {
-    return batch.max_holder_count < chain.get_quorum_size() && pool_.find_batch(batch.reference.digest) == nullptr;
+  // A report can outlast its batch. Only a quorum has enough honest holders for them to have pinned it, and for every
+  // validator to charge it to its author and not to the leader.
+  std::erase_if(batches, [&](const AttestedBatch& attested) {
+    const Batch* const batch = pool_.find_batch(attested.reference.digest);
+    return attested.max_holder_count < chain.get_quorum_size() &&
+           (batch == nullptr || !chain.is_validator((*batch)->author) ||
+            view_.budgets.is_exhausted((*batch)->author, now));
   });
   // Only the batches of one review are certain to fit a block, and the latest review has the required ones.
   std::ranges::stable_sort(

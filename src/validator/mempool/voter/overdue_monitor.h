@@ -21,6 +21,11 @@ class OverdueMonitor {
   static constexpr Duration kGraceSlack = 4 * kReviewPeriod;
   // Times n, the least time between a validator's reports. All of them together are n² messages.
   static constexpr Duration kReportSpacingPerValidator = std::chrono::microseconds{1500};
+  // While processors are short, the overdue batches change all the time, and an old list does no harm. A list lasts for
+  // this multiple of the rounds' processing time, up to kMaxListLifetime.
+  static constexpr int kListLifetimeFactor = 20;
+  static constexpr Duration kMaxListLifetime = std::chrono::seconds{1};
+  static constexpr std::size_t kAuthenticDigestCapacity = 4'096;
 
   OverdueMonitor(const NetworkView& view, BatchPool& pool);
 
@@ -34,6 +39,8 @@ class OverdueMonitor {
 
   // What this validator must list as leader, unless an ancestor does. The most recently attested come first.
   [[nodiscard]] std::vector<BatchReference> list_mandatory_batches(MonotonicTime now) const;
+  // Whether the reports prove that the batch came from its author, as one honest reporter or holder does.
+  [[nodiscard]] bool is_authentic(const Hash& digest) const;
 
  private:
   // It is pinned in the pool, and kept for a grace period after its last attestation, because voters may lag.
@@ -49,6 +56,8 @@ class OverdueMonitor {
   [[nodiscard]] Duration get_grace_period() const;
   [[nodiscard]] Duration get_report_spacing() const;
   void count_reports(MonotonicTime now);
+  void record_authentic_digest(const Hash& digest);
+  [[nodiscard]] MonotonicTime get_overdue_arrival_time(MonotonicTime now) const;
   void request_missing_batches();
   void send_report(const std::function<bool(PeerIndex)>& is_reportable, Instant now);
   [[nodiscard]] OverdueReport list_overdue_batches(const std::function<bool(PeerIndex)>& is_reportable,
@@ -64,8 +73,10 @@ class OverdueMonitor {
   std::mt19937_64 generator_;
   MonotonicTime next_review_time_;
   MonotonicTime next_report_time_;
-  // Under overload the overdue batches change all the time, and an old list does no harm.
-  TokenBucket list_changes_{1, 4};
+  MonotonicTime list_end_time_;
+  // A report is withdrawn before its batches commit. The oldest digests are dropped.
+  DigestSet authentic_digests_{0, hasher_};
+  std::deque<Hash> authentic_order_;
   bool has_new_reports_ = false;
   bool has_required_batches_ = false;
   Metric& attested_batch_count_;
