@@ -25,7 +25,8 @@ class LyingOutbox final : public Outbox {
       context_.committed_time_ms = committed->header.time_ms;
     }
     // The honest code would refuse the accomplices' blocks and its own.
-    if (std::get_if<RequiredBatches>(std::get_if<ConsensusInput>(&envelope)) != nullptr) return;
+    if (auto* required = std::get_if<RequiredBatches>(std::get_if<ConsensusInput>(&envelope)))
+      return payload_liar_.set_required_batches(std::move(*required));
     timing_liar_.observe_envelope(envelope);
     consensus_liar_.intercept_envelope(envelope);
     if (data_liar_.intercept_envelope(envelope) && payload_liar_.intercept_envelope(envelope)) {

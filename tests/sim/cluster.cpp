@@ -24,6 +24,7 @@ Genesis make_genesis(const ClusterOptions& options, const std::vector<FakeSigner
                   .block_interval_ms = options.block_interval_ms,
                   .min_block_interval_ms = std::min(options.min_block_interval_ms, options.block_interval_ms),
                   .term_length = options.term_length,
+                  .max_round_trip_ms = options.genesis_round_trip_ms,
                   .max_request_lifetime_ms = 15'000,
                   .max_block_bytes = options.max_block_bytes,
                   .max_uncommitted_bytes = 2 * options.max_block_bytes,

@@ -19,6 +19,7 @@ struct ClusterOptions {
   // From block_interval_ms upward, the cadence is fixed.
   std::uint32_t min_block_interval_ms = kDefaultMinBlockIntervalMs;
   std::uint32_t term_length = 4;
+  std::uint32_t genesis_round_trip_ms = Genesis{}.max_round_trip_ms;
   Duration max_round_trip = 500us;
   Duration max_scheduling_delay = 100us;
   Duration sync_latency = 2ms;

@@ -172,9 +172,25 @@ TEST_P(CensorshipTest, CensorsAreDemoted) {
 
 INSTANTIATE_TEST_SUITE_P(Networks, CensorshipTest,
                          testing::Values(CensorshipCase{"Local", false, 85, 1'500ms},
-                                         CensorshipCase{"LocalWithInflatedRoundTrips", false, 540, 3'500ms},
+                                         CensorshipCase{"LocalWithInflatedRoundTrips", false, 540, 1'500ms},
                                          CensorshipCase{"WideArea", true, 300, 3'500ms}),
                          [](const auto& info) { return info.param.name; });
+
+// Such a leader cannot be told from an honest one with slow links, so only the view timer limits it.
+TEST(MinimalCensorshipTest, LeadersThatListOnlyRequiredBatchesKeepTheP99WithinTheSameBounds) {
+  for (const bool is_wide_area : {false, true}) {
+    ClusterOptions options = is_wide_area ? make_wide_area_options() : make_local_options();
+    options.liar_heartbeat_delay = 600ms;
+    if (!is_wide_area) options.genesis_round_trip_ms = 25;
+    RunningCluster run = start_with_adversary(options, {.proposal_delay_ms = is_wide_area ? 300U : 85U});
+    run.simulator.run_for(3s);
+    run.cluster.get_demotion_checker().start_checking();
+    run.adversary.set_strategy({minimal_proposals, selective_votes});
+    const Latencies latencies = measure_latencies(run, is_wide_area ? 60s : 8s);
+    EXPECT_LE(latencies.p99, is_wide_area ? 3'500ms : 1'500ms);
+    EXPECT_EQ(latencies.refused_count, 0);
+  }
+}
 
 }  // namespace
 }  // namespace furrow::sim
