@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::size_t kBlockBytes = 64;
 constexpr std::size_t kMinPaddingBytes = 1 + sizeof(std::uint64_t);
+constexpr std::size_t kPrefetchDistance = 8;  // In messages.
 // The instructions keep the working variables a to h in this order, in two registers.
 constexpr std::array<std::size_t, 8> kVariableOrder{5, 4, 1, 0, 7, 6, 3, 2};
 
@@ -117,6 +118,10 @@ void compute_sha256_in_pairs(ByteView prefix, std::span<const ByteView> messages
     const std::size_t second = std::min(first + 1, messages.size() - 1);
     std::array streams{MessageStream{{prefix, messages[first]}}, MessageStream{{prefix, messages[second]}}};
     for (std::size_t index = 0; index < std::max(streams[0].get_block_count(), streams[1].get_block_count()); ++index) {
+      for (const std::size_t next : {first + kPrefetchDistance, second + kPrefetchDistance}) {
+        if (next < messages.size() && index * kBlockBytes < messages[next].size())
+          __builtin_prefetch(&messages[next][index * kBlockBytes]);
+      }
       compress_blocks(streams, index);
       if (index + 1 == streams[0].get_block_count()) streams[0].write_digest(digests[first]);
       if (index + 1 == streams[1].get_block_count()) streams[1].write_digest(digests[second]);

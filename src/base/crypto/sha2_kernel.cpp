@@ -102,6 +102,8 @@ FURROW_INLINE __m512i load_chunk(const PrefixedMessage& message, std::size_t off
 template <typename Algorithm>
 class LaneHasher {
  public:
+  static constexpr std::size_t kWidth = sizeof(typename Algorithm::Vector) / sizeof(typename Algorithm::Word);
+
   void add_message(const PrefixedMessage& message, typename Algorithm::Digest& digest) {
     while (active_mask_ == kAllLanes) process_blocks();
     const int lane = std::countr_one(active_mask_);
@@ -114,11 +116,38 @@ class LaneHasher {
     while (active_mask_ != 0) process_blocks();
   }
 
+  // Hashes the first kWidth of `messages`, and prefetches the next. All have one size, which is a multiple of the block
+  // size, so the lanes need no state of their own. No added message may be unfinished.
+  void hash_uniform_group(std::span<const ByteView> messages, std::span<typename Algorithm::Digest> digests) {
+    static_assert(kChunksPerBlock == 1);
+    const auto get_message = [&](std::size_t index) { return messages[std::min(index, messages.size() - 1)].data(); };
+    starting_mask_ = kAllLanes;
+    for (std::size_t offset = 0; offset < messages[0].size(); offset += kBlockBytes) {
+      FURROW_UNROLL
+      for (std::size_t lane = 0; lane < kWidth; ++lane) {
+        rows_[0][lane] = swap_word_bytes(as_lanes(_mm512_loadu_si512(get_message(lane) + offset)));
+        __builtin_prefetch(get_message(kWidth + lane) + offset);
+      }
+      compress_blocks();
+    }
+    rows_[0].fill(swap_word_bytes(Lanes{0x80, 0, 0, 0, 0, 0, 0, __builtin_bswap64(messages[0].size() * 8)}));
+    compress_blocks();
+    // Row i receives the digests of lanes i and i + 8.
+    Limbs<8> rows;
+    FURROW_UNROLL
+    for (std::size_t index = 0; index < 8; ++index)
+      rows[index] = swap_word_bytes(reinterpret_cast<Lanes>(state_[index]));
+    transpose_words<sizeof(Word)>(rows);
+    for (std::size_t lane = 0; lane < std::min(kWidth, digests.size()); ++lane) {
+      const auto* const row = reinterpret_cast<const std::uint8_t*>(&rows[lane % 8]);
+      std::memcpy(digests[lane].data(), row + (lane / 8 * Hash::size()), Hash::size());
+    }
+  }
+
  private:
   using Word = typename Algorithm::Word;
   using Vector = typename Algorithm::Vector;
   using Block = std::array<Vector, 16>;
-  static constexpr std::size_t kWidth = sizeof(Vector) / sizeof(Word);
   static constexpr std::uint32_t kAllLanes = (1U << kWidth) - 1;
   static constexpr std::size_t kBlockBytes = 16 * sizeof(Word);
   static constexpr std::size_t kChunksPerBlock = kBlockBytes / kChunkBytes;
@@ -241,8 +270,20 @@ class LaneHasher {
   std::uint32_t starting_mask_ = 0;
 };
 
+bool are_uniform(std::span<const ByteView> messages) {
+  std::size_t differing_bits = 0;
+  for (const ByteView message : messages)
+    differing_bits |= message.size() ^ (messages[0].size() / kChunkBytes * kChunkBytes);
+  return differing_bits == 0;
+}
+
 void hash_sha256_messages(ByteView prefix, std::span<const ByteView> messages, std::span<Hash> digests) {
   LaneHasher<Sha256> hasher;
+  if (prefix.empty() && are_uniform(messages)) {
+    for (std::size_t first = 0; first < messages.size(); first += LaneHasher<Sha256>::kWidth)
+      hasher.hash_uniform_group(messages.subspan(first), digests.subspan(first));
+    return;
+  }
   for (std::size_t index = 0; index < messages.size(); ++index)
     hasher.add_message({prefix, messages[index]}, digests[index]);
   hasher.finish_messages();

@@ -8,8 +8,8 @@
 namespace furrow::state {
 namespace {
 
-// The nodes of the next group are prefetched while one group is hashed.
-constexpr std::size_t kGroupSize = 16;
+// The nodes of one hashing call, which prefetches them.
+constexpr std::size_t kGroupSize = 256;
 constexpr unsigned kFlagsPerWord = 64;
 // About a millisecond of hashing.
 constexpr std::size_t kMinPagesPerPartition = 2048;
@@ -37,20 +37,17 @@ template <typename GetNode>
 void StateHasher::hash_level(Partition& partition, unsigned level, std::size_t node_count, const GetNode& get_node) {
   Hash* const level_digests = digests_.get_array<Hash>() + get_level_offset(level);
   auto* const flags = partition.dirty_flags.get_array<std::uint64_t>();
-  std::array<ByteView, kGroupSize> nodes;
-  std::array<Hash, kGroupSize> digests;
+  std::vector<ByteView> nodes(std::min(kGroupSize, node_count));
+  std::vector<Hash> digests(nodes.size());
   for (std::size_t begin = 0; begin < node_count; begin += kGroupSize) {
     const std::size_t count = std::min(kGroupSize, node_count - begin);
-    for (std::size_t index = begin + count; index < std::min(begin + (2 * kGroupSize), node_count); ++index) {
-      const DirtyNode node = get_node(index);
-      prefetch_bytes<kPageSize>(node.data);
-      __builtin_prefetch(level_digests + node.index, 1);
-    }
     for (std::size_t lane = 0; lane < count; ++lane) {
       nodes[lane] = {static_cast<const std::uint8_t*>(get_node(begin + lane).data), kPageSize};
     }
     compute_node_digests({nodes.data(), count}, {digests.data(), count});
     for (std::size_t lane = 0; lane < count; ++lane) {
+      constexpr std::size_t kPrefetchDistance = 32;
+      __builtin_prefetch(level_digests + get_node(std::min(begin + lane + kPrefetchDistance, node_count - 1)).index, 1);
       const std::uint32_t index = get_node(begin + lane).index;
       level_digests[index] = digests[lane];
       const std::uint32_t parent = index / kTreeArity;

@@ -46,6 +46,20 @@ TEST(Sha256Test, ManyMatchesSingleForEverySizeAndCount) {
   }
 }
 
+TEST(Sha256Test, ManyMatchesSingleForMessagesOfOneSize) {
+  std::mt19937_64 random{3};
+  for (const std::size_t size : {0, 64, 65, 256}) {
+    std::vector<Bytes> messages;
+    std::vector<Hash> expected;
+    while (messages.size() < 50) {
+      expected.push_back(compute_sha256(messages.emplace_back(generate_bytes(random, size))));
+      std::vector<Hash> digests(messages.size());
+      compute_sha256_many(std::vector<ByteView>(messages.begin(), messages.end()), digests);
+      ASSERT_EQ(digests, expected) << "size=" << size;
+    }
+  }
+}
+
 TEST(Sha512Test, KernelMatchesLibsodiumForEverySize) {
   if (!has_avx512_ifma()) GTEST_SKIP() << "the processor lacks AVX-512 IFMA";
   std::mt19937_64 random{2};
