@@ -8,6 +8,8 @@ struct ProvenResults {
   ExecutionHeader header;
   FinalityProof finality;
   SharedResults results;
+  // The size of the archived blocks that this read had to decode, which are all those archived with this one.
+  std::size_t decoded_archive_bytes = 0;
 };
 
 // Read access to the durable committed history. Thread-safe. Calls block on the disk but never delay the log writer.

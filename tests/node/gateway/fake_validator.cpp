@@ -65,6 +65,7 @@ class FakeValidator::History final : public CommittedHistory {
   }
   std::unique_lock<std::mutex> block_reads() { return std::unique_lock{mutex_}; }
   std::size_t get_read_count() const { return read_count_; }
+  void set_archive_bytes(std::size_t size_bytes) { archive_bytes_ = size_bytes; }
 
   Result<ExecutionHeader> read_header(Height height) const override {
     const std::lock_guard lock{mutex_};
@@ -85,7 +86,9 @@ class FakeValidator::History final : public CommittedHistory {
     ++read_count_;
     const auto block = blocks_.lower_bound(height);
     if (block == blocks_.end() || gap_.contains(block->first)) return make_error("height {} is not held", height);
-    return block->second.second;
+    ProvenResults results = block->second.second;
+    results.decoded_archive_bytes = archive_bytes_;
+    return results;
   }
 
   HeightRange find_heights_at_time(UnixTimeMs time_ms) const override {
@@ -110,6 +113,7 @@ class FakeValidator::History final : public CommittedHistory {
   std::map<Height, std::pair<FullBlock, ProvenResults>> blocks_;
   HeightRange gap_;
   mutable std::atomic<std::size_t> read_count_ = 0;
+  std::atomic<std::size_t> archive_bytes_ = 0;
 };
 
 // Every account has one open order, and every market has one bid.
@@ -242,9 +246,12 @@ std::vector<RequestId> FakeValidator::list_submitted_ids() {
 
 std::unique_lock<std::mutex> FakeValidator::block_history() { return history_->block_reads(); }
 
+void FakeValidator::set_archive_bytes(std::size_t size_bytes) { history_->set_archive_bytes(size_bytes); }
+
 std::size_t FakeValidator::get_history_read_count() const { return history_->get_read_count(); }
 
 void FakeValidator::verify_signatures(std::span<crypto::SignatureCheck> checks) const {
+  ++verifier_call_count_;
   {
     const std::lock_guard wait_until_unblocked{verifier_mutex_};
   }

@@ -140,6 +140,16 @@ TEST_P(HistoryQueryTest, GapHidesOnlyTheAnswersThatItCouldChange) {
   EXPECT_EQ(get_client_order(2).get_field("/code"), "history_unavailable");
 }
 
+TEST_P(HistoryQueryTest, DecodedArchivesShortenAPageButCachedBlocksDoNot) {
+  for (std::uint64_t trade_id = 1, previous_height = 0; trade_id <= 8; ++trade_id)
+    previous_height = validator.append_block({{{}, {make_fill(trade_id, {previous_height})}}}).height.value;
+  validator.announce_restored_state();
+  validator.set_archive_bytes(2 * kMebibyte);
+  for (const char* expected_cursor : {"7", "5", "3", "null"})
+    EXPECT_EQ(send_get(port, fmt::format("/v1/accounts/{}/fills", trader_key)).get_field("/next_cursor"),
+              expected_cursor);
+}
+
 TEST_P(HistoryQueryTest, PagesThroughTheEventsOfOneMarketAndKind) {
   const auto make_mark = [](std::uint16_t market, std::uint32_t price) {
     return exchange::MarkPriceUpdated{{market}, {price}};

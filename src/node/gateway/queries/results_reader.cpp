@@ -16,6 +16,7 @@ std::size_t estimate_memory_bytes(const ProvenResults& block) {
 void add_cached_block(const ProvenResults& block, std::size_t capacity_bytes, std::deque<ProvenResults>& blocks,
                       std::size_t& size_bytes) {
   size_bytes += estimate_memory_bytes(blocks.emplace_back(block));
+  blocks.back().decoded_archive_bytes = 0;
   for (; size_bytes > capacity_bytes && blocks.size() > 1; blocks.pop_front()) {
     size_bytes -= estimate_memory_bytes(blocks.front());
   }
