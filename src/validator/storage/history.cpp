@@ -43,6 +43,13 @@ Result<DecodedRun> read_and_decode_run(const RecordReader& reader, RecordLocatio
   return record ? decode_run(*record) : record.error();
 }
 
+std::size_t measure_run(const DecodedRun& run) {
+  std::size_t size_bytes = 0;
+  for (const CommittedBlock& committed : run.blocks) size_bytes += committed.full_block.block->get_payload_bytes();
+  for (const ArchivedResults& results : run.results) size_bytes += results.events.size();
+  return size_bytes;
+}
+
 Error describe_skipped_height(Height height) { return make_error("height {} was skipped and has no block", height); }
 
 }  // namespace
@@ -85,7 +92,7 @@ Result<StoredCommit> History::read_commit_record(const LocatedEntry& located) co
              : check_commit(*reader, located, read_logged_commit(*reader, *frame));
 }
 
-Result<History::SharedRun> History::read_run(BatchLocation location) const {
+Result<History::SharedRun> History::read_run(BatchLocation location, std::size_t* decoded_bytes) const {
   if (auto run = cached_runs_.find_value(location)) return std::move(*run);
   const auto reader = catalog_->open_segment(location.segment);
   if (!reader) return reader.error();
@@ -93,6 +100,7 @@ Result<History::SharedRun> History::read_run(BatchLocation location) const {
                  ? read_and_decode_run<ArchivedBlocks>(*reader, location.record)
                  : read_and_decode_run<ArchivedRun>(*reader, location.record);
   if (!run) return run.error();
+  if (decoded_bytes != nullptr) *decoded_bytes += measure_run(*run);
   auto shared_run = std::make_shared<const DecodedRun>(std::move(*run));
   cached_runs_.add_value(location, shared_run);
   return shared_run;
@@ -112,11 +120,12 @@ Result<History::SharedRun> History::read_archived_blocks(const StoredCommit& com
   return error;
 }
 
-Result<ResultPages> History::read_result_pages(const LocatedEntry& located, Height height) const {
+Result<ResultPages> History::read_result_pages(const LocatedEntry& located, Height height,
+                                               std::size_t* decoded_bytes) const {
   const auto reader = catalog_->open_segment(located.segment);
   if (!reader) return reader.error();
   if (reader->has_record<ArchivedRun>(located.entry.location.offset)) {
-    const auto run = read_run({located.segment, located.entry.location});
+    const auto run = read_run({located.segment, located.entry.location}, decoded_bytes);
     return run ? decode_results(catalog_->get_directory().chain_id, **run, height) : run.error();
   }
   auto record = reader->read_record<ResultsRecord>(located.entry.location);
@@ -241,14 +250,15 @@ Result<ProvenResults> History::read_results(Height height) const {
   const auto commit = read_commit(height);
   if (!commit) return commit.error();
   const ExecutionHeader& header = commit->get_headers_from(height).front();
-  auto results = read_block_results(header);
+  std::size_t decoded_bytes = 0;
+  auto results = read_block_results(header, &decoded_bytes);
   if (!results) return results.error();
-  return ProvenResults{header, make_finality_proof(*commit, height), std::move(*results)};
+  return ProvenResults{header, make_finality_proof(*commit, height), std::move(*results), decoded_bytes};
 }
 
-Result<SharedResults> History::read_block_results(const ExecutionHeader& header) const {
+Result<SharedResults> History::read_block_results(const ExecutionHeader& header, std::size_t* decoded_bytes) const {
   return read_first_intact_copy<SharedResults>(EntryKind::results, header.height, [&](const LocatedEntry& located) {
-    auto pages = read_result_pages(located, header.height);
+    auto pages = read_result_pages(located, header.height, decoded_bytes);
     return pages ? verify_results(header, std::move(*pages)) : pages.error();
   });
 }

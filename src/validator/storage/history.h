@@ -52,7 +52,9 @@ class History final : public CommittedHistory {
   // The blocks above `after_height` of the commit that contains the next height, and its certificate.
   [[nodiscard]] Result<std::pair<std::vector<CommittedBlock>, QuorumCertificate>> read_blocks_after(
       Height after_height) const;
-  [[nodiscard]] Result<SharedResults> read_block_results(const ExecutionHeader& header) const;
+  // Adds to `*decoded_bytes` the size of each archived run that was not cached.
+  [[nodiscard]] Result<SharedResults> read_block_results(const ExecutionHeader& header,
+                                                         std::size_t* decoded_bytes = nullptr) const;
   // These two read from the first block of `commit` at or above a height, and discard the commit on failure.
   [[nodiscard]] Result<BlockSummary> read_summary(const StoredCommit& commit, Height height) const;
   // `span` must lie within the block.
@@ -68,8 +70,9 @@ class History final : public CommittedHistory {
   // Each holds at most kMaxArchivedRunBytes of batches and results.
   static constexpr std::size_t kMaxCachedRuns = 4;
 
-  [[nodiscard]] Result<SharedRun> read_run(BatchLocation location) const;
-  [[nodiscard]] Result<ResultPages> read_result_pages(const LocatedEntry& located, Height height) const;
+  [[nodiscard]] Result<SharedRun> read_run(BatchLocation location, std::size_t* decoded_bytes = nullptr) const;
+  [[nodiscard]] Result<ResultPages> read_result_pages(const LocatedEntry& located, Height height,
+                                                      std::size_t* decoded_bytes) const;
   // These two discard `commit` on failure.
   [[nodiscard]] Result<SharedRun> read_archived_blocks(const StoredCommit& commit) const;
   [[nodiscard]] Result<CommittedBlock> read_committed_block(const StoredCommit& commit,

@@ -68,6 +68,17 @@ TEST_F(CompactionTest, EveryBlockResultProofAndVoteIsKept) {
   }
 }
 
+TEST_F(CompactionTest, ResultsReportTheSizeOfARunUnlessItIsCached) {
+  chain.append_varied_commits(40);
+  restart_node();
+  store_and_compact(chain.commits);
+  const RecoveredDirectory directory = open_read_only();
+  const std::size_t payload_bytes = directory.history->read_commit({1})->payload_bytes;
+  ASSERT_GT(payload_bytes, 0);
+  EXPECT_GE(directory.history->read_results({1})->decoded_archive_bytes, payload_bytes);
+  EXPECT_EQ(directory.history->read_results({1})->decoded_archive_bytes, 0);
+}
+
 TEST_F(CompactionTest, PowerLossAtEveryOperationLosesNoBlockOrVote) {
   options.storage.segment_bytes = 2500;
   chain.append_varied_commits(10);
