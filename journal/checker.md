@@ -83,6 +83,33 @@ timeout, which grows with the measured round trips. A stall now lasts until the 
 Reading the mempool found that one lying leader could get every honest author deferred, by listing invented batches in their
 names: batches are unsigned, and a fetched batch counted against its author.
 
+## Summed book frames
+
+On 100 validators, `complete_streams` failed at two heights of one book stream: one had no change where two were expected, and a later one had
+six instead of five. The recording was lost. Pausing the recorder for 29 s at 10,000 orders/s on four local validators gave the same pattern 78,404
+times. The node had sent one frame for each of the 61 books, as `docs/api.md` allows behind a backlog, and each equalled the exact sum of the certified
+changes over its heights. The checker had required a frame for each block.
+
+Comparing only sums would have missed a node that sums without cause. A sum is therefore accepted only without proofs, and after 256 KiB on that
+connection. That is necessary for a backlog but does not prove one, which a client cannot observe. Reading the node's filter also showed that the checker
+ignored `order_reduced` in books, which the load generator never causes. Snapshots, market streams' proofs and pending stream frames had no check at all.
+
+## Cost per height
+
+With blocks every 5 ms, each step opened a connection and made up to three calls between processes for each height. The proof of an archived height also
+holds up to 63 later headers, all of which were hashed again for the next height. Tasks now cover 64 heights from one node over a kept connection, and
+one proof serves all of its headers. Only `chain` verifies every certificate that it downloads; the other steps verify the last of each task and the hash chain.
+
+| Step, on 6,200 heights and 340,000 requests | Before: elapsed; CPU | After |
+|---|---|---|
+| `history` | 14 s; 29 s | 8 s; 21 s |
+| `streams` | 26 s; 45 s | 11 s; 34 s |
+| `chain` | 49 s; 120 s | 30 s; 96 s |
+
+These are single runs on a loaded machine. What remains grows with the requests: their signatures, decoding, and the model. Caching the encoders did not
+speed up `disk`, a third of whose time goes to signatures. It can now read a copy, so that no fault waits for it. The verdict kept every disk's summary in memory,
+and now reduces each to two arrays.
+
 ## Earlier soaks
 
 All on loopback on a shared 32-core machine, with 250 ms blocks. None violated a promise about results, durability or signatures.

@@ -11,8 +11,8 @@ from urllib.error import HTTPError
 from background_load import BackgroundLoad
 from localnet import ExitCode, Localnet, Validator, run_furrow, wait_until
 
-# Consensus serves the last 2 s of committed blocks from memory, which is 200 blocks at the default interval of 10 ms.
-BLOCK_COUNT_BEYOND_CONSENSUS_CACHE = 250
+# Consensus serves the last 2 s of committed blocks from memory, which is 400 blocks at the default interval of 5 ms.
+BLOCK_COUNT_BEYOND_CONSENSUS_CACHE = 450
 
 
 def has_pruned_first_block(validator: Validator) -> bool:
