@@ -1,5 +1,7 @@
 #include "consensus/view_timer.h"
 
+#include "consensus/safety_rules.h"
+
 namespace furrow::consensus {
 namespace {
 
@@ -24,9 +26,11 @@ void ViewTimer::start_term(MonotonicTime now) {
 
 void ViewTimer::start_term_after_view_change(MonotonicTime now) {
   if (now >= get_expiry_time()) {
-    // Up to f expired terms in a row can be faulty leaders. More show that the reserve is too small.
+    // Up to f expired terms in a row can be faulty leaders, and two a needed voter's restart. More show that the
+    // reserve is too small.
     ++expired_term_count_;
-    if (expired_term_count_ > chain_.get_max_faulty_count() || growth_step_count_ > 0) {
+    if (expired_term_count_ > chain_.get_max_faulty_count() + SafetyRules::kAbstainedTermCount ||
+        growth_step_count_ > 0) {
       growth_step_count_ = std::min(growth_step_count_ + 1, kMaxGrowthStepCount);
     }
   }

@@ -15,6 +15,14 @@ TEST_F(ConsensusTest, HeightsOfATermShareOneReserve) {
   EXPECT_EQ(get_count("consensus_suspicions_total", "timer_expired"), 1);
 }
 
+TEST_F(ConsensusTest, SuspectsALeaderWhoseProposalCanNoLongerBeCertifiedInTime) {
+  enter_first_voting_term();
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 200ms)});
+  // The timer expires after 1,040 ms.
+  EXPECT_EQ(count_suspicions_after(830ms), 0U);
+  EXPECT_EQ(count_suspicions_after(20ms), 1U);
+}
+
 TEST_F(ConsensusTest, SuspectsAtOnceOnADeadLink) {
   driver.advance_time(410ms);
   enter_first_voting_term();

@@ -131,16 +131,16 @@ TEST_F(ViewTimerTest, AllowsForFetchingThePreviousLeadersBlock) {
   EXPECT_EQ(get_remaining_time(), base + 500ms);
 }
 
-TEST_F(ViewTimerTest, FaultyLeadersAloneDoNotGrowTheTimeout) {
+TEST_F(ViewTimerTest, FaultyLeadersAndARestartDoNotGrowTheTimeout) {
   for (int round = 0; round < 3; ++round) {
-    expire_terms(33);
+    expire_terms(35);
     EXPECT_EQ(timer.get_idle_timeout(), base);
     timer.record_commit();
   }
 }
 
 TEST_F(ViewTimerTest, GrowthLastsUntilATermDoesNotNeedIt) {
-  expire_terms(33 + 4);
+  expire_terms(35 + 4);
   timer.record_commit();
   const Duration grown = timer.get_idle_timeout();
   EXPECT_GT(grown, base);
@@ -151,7 +151,7 @@ TEST_F(ViewTimerTest, GrowthLastsUntilATermDoesNotNeedIt) {
 }
 
 TEST_F(ViewTimerTest, EveryExpiredTermGrowsAGrownTimeoutUpToTheLimit) {
-  expire_terms(33 + 1);
+  expire_terms(35 + 1);
   const Duration step = timer.get_idle_timeout() - base;
   timer.record_commit();
   expire_terms(1);
