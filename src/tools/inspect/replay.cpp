@@ -60,13 +60,12 @@ class OfflineExecution final : public Outbox {
   Result<void> status_;
 };
 
-Result<void> restore_snapshot(OfflineExecution& execution, storage::SnapshotFileReader snapshot) {
+Result<void> restore_snapshot(OfflineExecution& execution, const storage::SnapshotFileReader& snapshot) {
   const auto certificate = std::make_shared<const QuorumCertificate>(snapshot.get_header().certificate);
   const Height height = certificate->get_committed_height();
   FURROW_RETURN_IF_ERROR(execution.process_message(BeginSnapshotRestore{certificate, snapshot.get_header().manifest}));
-  while (!snapshot.is_finished()) {
-    const std::uint32_t index = snapshot.get_next_index();
-    auto chunk = snapshot.read_next_chunk();
+  for (std::uint32_t index = 0; index < snapshot.get_header().chunk_count; ++index) {
+    auto chunk = snapshot.read_chunk(index);
     if (!chunk) return chunk.error();
     FURROW_RETURN_IF_ERROR(execution.process_message(RestoreSnapshotChunk{height, index, std::move(*chunk)}));
   }

@@ -16,7 +16,7 @@ InitialState initialize_state(const Chain& chain, std::unique_ptr<HashedStore> s
   } else {
     state.machine = make_upgrading_state(chain, std::move(store), hash_seed, options);
   }
-  state.state_hash = hashed_store.commit_first_layer(*options.executor_runner);
+  state.state_hash = hashed_store.commit_first_layer(*options.restore_runner);
   state.manifest = hashed_store.hasher->get_manifest();
   return state;
 }

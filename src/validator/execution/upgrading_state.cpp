@@ -106,7 +106,7 @@ class UpgradingState final : public StateMachine {
   void add_legacy_stage(RulesVersion version, std::unique_ptr<HashedStore> store,
                         const migration::ExportedState* imported_state) {
     const auto rules = migration::make_legacy_rules(version, chain_, store->store, hash_seed_, imported_state);
-    if (imported_state != nullptr) store->commit_first_layer(*options_.executor_runner);
+    if (imported_state != nullptr) store->commit_first_layer(*options_.restore_runner);
     stages_.push_back({version, std::make_unique<LegacyState>(std::move(store), rules), rules});
   }
 

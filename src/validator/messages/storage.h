@@ -91,10 +91,10 @@ struct ReadStoredBlocks {
   std::uint64_t max_bytes = 0;
 };
 
-// From sync: read the next chunk of the snapshot that StorageOpened announced. Answered by StoredSnapshotChunkRead.
+// From sync: read a chunk of the snapshot that StorageOpened announced, which is possible until its last chunk has been
+// read. Answered by StoredSnapshotChunkRead.
 struct ReadStoredSnapshotChunk {
-  // Starts again at the first chunk. Possible until the last chunk has been read.
-  bool is_first = false;
+  std::uint32_t index = 0;
 };
 
 // From sync. Answered by MissingHistoryFound.

@@ -22,10 +22,13 @@ class HistoryReader final : public Component<HistoryReaderInput> {
         scrub_pacer_{make_pacer(options.scrub_bytes_per_s)} {}
 
   void handle_message(HistoryReaderInput message, Instant /*now*/) override {
-    std::visit([this](const auto& input) { outbox_.send<SyncInput>(answer_input(input)); }, message);
+    std::visit(Overloaded{[this](ReadStoredSnapshotChunk input) { unread_chunks_.push_back({input.index}); },
+                          [this](const auto& input) { outbox_.send<SyncInput>(answer_input(input)); }},
+               message);
   }
 
   std::optional<MonotonicTime> advance(Instant now) override {
+    read_snapshot_chunks();
     if (!is_scrub_enabled_ || scrub_height_ == Height{}) return std::nullopt;
     if (now.monotonic >= scrub_pacer_.get_ready_time()) {
       std::uint64_t read_bytes = 0;
@@ -59,14 +62,19 @@ class HistoryReader final : public Component<HistoryReaderInput> {
     return answer;
   }
 
-  StoredSnapshotChunkRead answer_input(ReadStoredSnapshotChunk input) {
-    if (!snapshot_) return {};
-    if (input.is_first) snapshot_->rewind_to_first_chunk();
-    const std::uint32_t index = snapshot_->get_next_index();
-    auto chunk = snapshot_->read_next_chunk();
-    if (!chunk) log_message(LogLevel::warning, "snapshot chunk {} is unreadable: {}", index, chunk.error().message);
-    if (!chunk || snapshot_->is_finished()) snapshot_.reset();
-    return {index, chunk ? std::optional{std::move(*chunk)} : std::nullopt};
+  void read_snapshot_chunks() {
+    options_.snapshot_runner->run_tasks(snapshot_ ? unread_chunks_.size() : 0, [this](std::size_t task_index) {
+      StoredSnapshotChunkRead& answer = unread_chunks_[task_index];
+      auto chunk = snapshot_->read_chunk(answer.index);
+      if (!chunk)
+        return log_message(LogLevel::warning, "snapshot chunk {} is unreadable: {}", answer.index,
+                           chunk.error().message);
+      answer.chunk = std::move(*chunk);
+    });
+    for (StoredSnapshotChunkRead& answer : std::exchange(unread_chunks_, {})) {
+      if (snapshot_ && (!answer.chunk || answer.index + 1 == snapshot_->get_header().chunk_count)) snapshot_.reset();
+      outbox_.send<SyncInput>(std::move(answer));
+    }
   }
 
   // Reads the highest commit at or below scrub_height_, which discards it if it is damaged. Returns the bytes read.
@@ -93,6 +101,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
   std::shared_ptr<History> history_;
   HistoryServer server_{*history_};
   std::optional<SnapshotFileReader> snapshot_;
+  std::vector<StoredSnapshotChunkRead> unread_chunks_;  // Sync's window bounds them.
   Height scrub_height_;
   TokenBucket scrub_pacer_;
   bool is_scrub_enabled_ = false;

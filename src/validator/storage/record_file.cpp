@@ -282,7 +282,8 @@ void RecordWriter::start_write_back() {
 Result<void> RecordWriter::flush() {
   write_buffered_records();
   start_write_back();
-  for (; evicted_size_ + kEvictionStepBytes + kCachedTailBytes <= size_; evicted_size_ += kEvictionStepBytes) {
+  for (; evicts_pages_ && evicted_size_ + kEvictionStepBytes + kCachedTailBytes <= size_;
+       evicted_size_ += kEvictionStepBytes) {
     reader_.file_->evict_from_page_cache(evicted_size_, kEvictionStepBytes);
   }
   return status_;

@@ -124,6 +124,8 @@ class RecordWriter {
   // Makes the buffered records readable and starts their write-back.
   [[nodiscard]] Result<void> flush();
   [[nodiscard]] Result<void> sync();
+  // Otherwise flush() evicts all but the end of the file.
+  void keep_in_page_cache() { evicts_pages_ = false; }
 
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
   // The size of the file before its header was written.
@@ -151,6 +153,7 @@ class RecordWriter {
   std::uint64_t synced_size_ = 0;
   std::uint64_t write_back_offset_ = 0;
   std::uint64_t evicted_size_ = 0;
+  bool evicts_pages_ = true;
 };
 
 }  // namespace furrow::storage

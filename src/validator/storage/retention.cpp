@@ -29,9 +29,9 @@ HeightRange find_highest_gap(const std::vector<HeightRange>& ranges, Height last
   return {find_highest_height(ranges, gap_height), gap_height};
 }
 
-bool is_readable(SnapshotFileReader snapshot) {
-  while (!snapshot.is_finished()) {
-    if (!snapshot.read_next_chunk()) return false;
+bool is_readable(const SnapshotFileReader& snapshot) {
+  for (std::uint32_t index = 0; index < snapshot.get_header().chunk_count; ++index) {
+    if (!snapshot.read_chunk(index)) return false;
   }
   return true;
 }

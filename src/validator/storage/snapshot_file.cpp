@@ -48,16 +48,14 @@ bool SnapshotFileReader::apply_next_delta(std::uint64_t& offset) {
   return true;
 }
 
-Result<Bytes> SnapshotFileReader::read_next_chunk() {
-  if (is_finished()) return make_error("the snapshot has only {} chunks", chunks_.size());
+Result<Bytes> SnapshotFileReader::read_chunk(std::uint32_t index) const {
+  if (index >= chunks_.size()) return make_error("the snapshot has only {} chunks", chunks_.size());
   Writer chunk;
-  for (const ScannedRecord record : chunks_[next_index_]) {
+  for (const ScannedRecord record : chunks_[index]) {
     const auto content = read_content(record);
     if (!content) return content.error();
     chunk.write_bytes(*content);
   }
-  ++next_index_;
-  if (is_finished()) reader_.get_file().evict_from_page_cache(0, 0);
   return chunk.take_bytes();
 }
 
@@ -73,6 +71,7 @@ Result<Bytes> SnapshotFileReader::read_content(ScannedRecord record) const {
 Result<SnapshotFileWriter> SnapshotFileWriter::create(const DataDirectory& directory, const SnapshotHeader& header) {
   auto records = directory.create_writer(kUnfinishedSnapshotFileName);
   if (!records) return records.error();
+  records->keep_in_page_cache();  // For a restart of the process.
   records->append_record(header);
   return SnapshotFileWriter{directory.file_system, std::move(*records)};
 }

@@ -5,16 +5,13 @@
 // The snapshot file holds a full snapshot and then deltas, each of which turns it into a later one.
 namespace furrow::storage {
 
-// Reads the chunks of the latest complete snapshot in order.
+// Reads the chunks of the latest complete snapshot. Thread-safe.
 class SnapshotFileReader {
  public:
   [[nodiscard]] static Result<SnapshotFileReader> open(const DataDirectory& directory);
 
   [[nodiscard]] const SnapshotHeader& get_header() const { return header_; }
-  [[nodiscard]] std::uint32_t get_next_index() const { return next_index_; }
-  [[nodiscard]] bool is_finished() const { return next_index_ == chunks_.size(); }
-  [[nodiscard]] Result<Bytes> read_next_chunk();
-  void rewind_to_first_chunk() { next_index_ = 0; }
+  [[nodiscard]] Result<Bytes> read_chunk(std::uint32_t index) const;
 
  private:
   // A chunk is the concatenation of its records' content.
@@ -29,7 +26,6 @@ class SnapshotFileReader {
   RecordReader reader_;
   SnapshotHeader header_;
   std::vector<ChunkRecords> chunks_;
-  std::uint32_t next_index_ = 0;
 };
 
 // Writes a full snapshot under a temporary name, renames it, and then appends deltas.

@@ -46,7 +46,7 @@ class StoredSnapshotRestore {
   void read_chunks() {
     const std::size_t allowed_count = is_completion_allowed_ || chunk_count_ == 0 ? chunk_count_ : chunk_count_ - 1;
     for (; !has_failed_ && read_count_ < std::min(allowed_count, restored_count_ + chunk_window_); ++read_count_) {
-      outbox_.send<HistoryReaderInput>(ReadStoredSnapshotChunk{.is_first = read_count_ == 0});
+      outbox_.send<HistoryReaderInput>(ReadStoredSnapshotChunk{read_count_});
     }
   }
 
@@ -59,7 +59,7 @@ class StoredSnapshotRestore {
   Height height_;
   std::size_t chunk_window_;
   std::size_t chunk_count_ = 0;
-  std::size_t read_count_ = 0;
+  std::uint32_t read_count_ = 0;
   std::size_t restored_count_ = 0;
   std::uint64_t read_bytes_ = 0;
   bool is_completion_allowed_ = false;

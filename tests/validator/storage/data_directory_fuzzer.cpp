@@ -144,7 +144,7 @@ void read_directory(const FuzzedFiles& files) {
   }
   TestNode node{chain.network, 0, disk.open_file_system(), {}, TestNode::Parts::storage};
   node.send<StorageInput>(chain.genesis_state);
-  for (int index = 0; index < 3; ++index) node.send<HistoryReaderInput>(ReadStoredSnapshotChunk{});
+  for (std::uint32_t index = 0; index < 3; ++index) node.send<HistoryReaderInput>(ReadStoredSnapshotChunk{index});
   node.send<HistoryReaderInput>(ReadStoredBlocks{{}, kMebibyte});
   node.send<HistoryReaderInput>(ServeHistory{HeadersRequest{inspect::kAllHeights}, kMebibyte});
   node.send<HistoryReaderInput>(FindMissingHistory{chain.commits.back().get_header()});
