@@ -23,6 +23,7 @@ constexpr std::size_t kScanWindowBytes = 1 * kMebibyte;
 constexpr std::uint64_t kCachedTailBytes = 16 * kMebibyte;
 constexpr std::uint64_t kEvictionStepBytes = 4 * kMebibyte;
 constexpr std::uint64_t kPageBytes = 4 * kKibibyte;
+constexpr std::array<std::uint8_t, kPageBytes> kZeroPage{};
 
 // Its layout is the same in every format version.
 struct FileHeader {
@@ -261,7 +262,6 @@ void RecordWriter::write_buffered_records() {
   }
   if (buffers.empty()) return;
   // The kernel would read a page from the device before it overwrites only a part of it.
-  static constexpr std::array<std::uint8_t, kPageBytes> kZeroPage{};
   if (size_ + kPageBytes <= allocated_size_)
     buffers.push_back(ByteView{kZeroPage}.subspan((size_ - 1) % kPageBytes + 1));
   const std::uint64_t offset = size_ - payloads_.size() - buffered_records_.size() * kFrameBytes;
@@ -289,7 +289,19 @@ Result<void> RecordWriter::flush() {
   return status_;
 }
 
+void RecordWriter::append_padding() {
+  // Smaller groups share their pages, because padding would multiply their size.
+  constexpr std::uint64_t kMinGroupBytes = 3 * kPageBytes;
+  const std::uint64_t free_bytes = (kPageBytes - (size_ % kPageBytes)) % kPageBytes;
+  if (size_ < synced_size_ + kMinGroupBytes || free_bytes <= kFrameBytes || size_ + free_bytes > allocated_size_)
+    return;
+  const std::size_t payload_begin = payloads_.size();
+  payloads_.write_bytes(ByteView{kZeroPage}.first(free_bytes - kFrameBytes));
+  finish_record(kRecordType<Padding>, payload_begin);
+}
+
 Result<void> RecordWriter::sync() {
+  append_padding();
   write_buffered_records();
   if (status_ && synced_size_ != size_) status_ = reader_.file_->sync_data();
   synced_size_ = size_;

@@ -141,6 +141,7 @@ class RecordWriter {
   RecordWriter(RecordReader reader, std::uint64_t allocated_size)
       : reader_{std::move(reader)}, allocated_size_{allocated_size} {}
   RecordLocation finish_record(std::uint8_t type, std::size_t payload_begin);
+  void append_padding();
   void write_buffered_records();
   void start_write_back();
 

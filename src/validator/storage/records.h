@@ -178,11 +178,14 @@ struct SnapshotDelta {
   FURROW_RECORD(SnapshotDelta, header, base_indexes)
 };
 
+// Zeros up to the end of a page, so that the next fsync does not write that page again.
+struct Padding {};
+
 // A frame's type byte is the index of its record in this list.
-using RecordTypes =
-    boost::mp11::mp_list<Batch, BlockRecord, SafetyRecord, Equivocation, CommitRecord, ResultsRecord, SegmentSummary,
-                         SegmentIndex, SnapshotHeader, SnapshotChunk, ArchivedBlocks, ArchivedCommit,
-                         ArchivedStatements, ArchivedRun, CompressedSnapshotChunk, SnapshotDelta, CommitReference>;
+using RecordTypes = boost::mp11::mp_list<Batch, BlockRecord, SafetyRecord, Equivocation, CommitRecord, ResultsRecord,
+                                         SegmentSummary, SegmentIndex, SnapshotHeader, SnapshotChunk, ArchivedBlocks,
+                                         ArchivedCommit, ArchivedStatements, ArchivedRun, CompressedSnapshotChunk,
+                                         SnapshotDelta, CommitReference, Padding>;
 
 template <typename T>
   requires boost::mp11::mp_contains<RecordTypes, T>::value

@@ -166,6 +166,18 @@ TEST_F(LogTest, SlowLogOverwritesZerosAndFastLogAppends) {
   }
 }
 
+TEST_F(LogTest, OnlyLargeGroupsInASpareEndAtAPageBoundary) {
+  const auto file = *disk.open_file_system()->create_file("spare");
+  ASSERT_TRUE(file->append(std::array{ByteView{Bytes(40'000)}}));
+  auto writer = RecordWriter::create(file, "spare", {}, 1);
+  for (const auto& [size_bytes, is_padded] : {std::pair{1'000U, false}, {20'000U, true}, {20'000U, false}}) {
+    writer->append_record(SnapshotChunk{Bytes(size_bytes, 1)});
+    ASSERT_TRUE(writer->sync());
+    EXPECT_EQ(writer->get_size() % (4 * kKibibyte) == 0, is_padded);
+    EXPECT_EQ(writer->get_reader().scan_records()->intact_size, writer->get_size());
+  }
+}
+
 TEST_F(LogTest, SecondProcessIsRefused) {
   restart_node();
   const TestNode second{chain.network, 0, disk.open_file_system(), options, TestNode::Parts::storage};
