@@ -6,7 +6,7 @@
 
 namespace furrow::crypto {
 
-bool has_avx2() { return CPU_FEATURE_ACTIVE(AVX2); }
+bool has_avx2() { return CPU_FEATURE_ACTIVE(AVX2) && CPU_FEATURE_ACTIVE(FMA); }
 
 bool has_sha_extensions() { return CPU_FEATURE_ACTIVE(SHA) && CPU_FEATURE_ACTIVE(SSSE3); }
 

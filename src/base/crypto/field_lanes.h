@@ -3,11 +3,7 @@
 #include <span>
 #include <vector>
 
-#ifdef FURROW_KERNEL_AVX2
-#include "crypto/field_avx2.h"
-#else
-#include "crypto/field_avx512.h"
-#endif
+#include "crypto/field_limbs.h"
 
 // The field operations that do not depend on the representation.
 FURROW_BEGIN_KERNEL

@@ -10,7 +10,7 @@
 // is in the namespace FURROW_KERNEL.
 #ifdef FURROW_KERNEL_AVX2
 #define FURROW_KERNEL avx2
-#define FURROW_KERNEL_TARGET "avx2"
+#define FURROW_KERNEL_TARGET "avx2,fma"
 #define FURROW_KERNEL_VECTOR_BYTES 32
 #else
 #define FURROW_KERNEL avx512

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bit>
+
 #include "crypto/kernel_target.h"
 
 // The operations of lanes_avx512.h, on four lanes.
@@ -31,6 +33,43 @@ FURROW_INLINE Lanes add_high_product(Lanes sum, Lanes left, Lanes right) {
   const Lanes middle = multiply_halves(left & kMask, right_high) + multiply_halves(left_high, right & kMask) +
                        (multiply_halves(left & kMask, right & kMask) >> 26);
   return sum + multiply_halves(left_high, right_high) + (middle >> 26);
+}
+
+FURROW_INLINE Lanes add_small_product(Lanes sum, Lanes left, Lanes right) { return sum + multiply_halves(left, right); }
+FURROW_INLINE Lanes multiply_by_19(Lanes value) { return value * 19; }
+
+// The field's multiplier splits a product of two integers below 2^52 with two fused multiply-adds, in the default
+// rounding mode (Emmart, Zheng and Weems). The high half is product / 2^52 rounded to the nearest integer, so the low
+// half is within 2^51 of zero. Each half is read from the bits of a double with a fixed exponent, which adds a bias to
+// the sum.
+using Multiplicand = double __attribute__((vector_size(sizeof(Lanes))));
+inline constexpr bool kIsMultiplierRounding = true;
+inline constexpr double kHighOffset = 0x1p104;
+inline constexpr double kLowOffset = 0x1.8p52;
+inline constexpr std::uint64_t kLowProductBias = -std::bit_cast<std::uint64_t>(kLowOffset);
+inline constexpr std::uint64_t kHighProductBias = std::bit_cast<std::uint64_t>(kHighOffset);
+
+// Keeps the compiler from computing all products before it adds any, which would spill them.
+FURROW_INLINE Lanes prevent_reassociation(Lanes sum) {
+  asm("" : "+x"(sum));
+  return sum;
+}
+
+// Requires value < 2^52.
+FURROW_INLINE Multiplicand make_multiplicand(Lanes value) {
+  return reinterpret_cast<Multiplicand>(value | std::bit_cast<std::uint64_t>(0x1p52)) - 0x1p52;
+}
+// Returns 2^104 + 2^52 * high. This is the only inexact operation.
+FURROW_INLINE Multiplicand round_product(Multiplicand left, Multiplicand right) {
+  return _mm256_fmadd_pd(left, right, _mm256_set1_pd(kHighOffset));
+}
+FURROW_INLINE Lanes add_high_product(Lanes sum, Multiplicand left, Multiplicand right) {
+  return prevent_reassociation(sum + reinterpret_cast<Lanes>(round_product(left, right)));
+}
+// The minuend is 2^51 * (2 * high + 3) with high <= 2^52 - 2, and the result is kLowOffset - low, from 2^52 to 2^53.
+FURROW_INLINE Lanes add_low_product(Lanes sum, Multiplicand left, Multiplicand right) {
+  const Multiplicand minuend = round_product(left, right) - (kHighOffset - kLowOffset);
+  return prevent_reassociation(sum - reinterpret_cast<Lanes>(_mm256_fnmadd_pd(left, right, minuend)));
 }
 
 FURROW_INLINE Words256 transpose_rows(const Words256& rows) {

@@ -24,6 +24,22 @@ FURROW_INLINE Lanes add_high_product(Lanes sum, Lanes left, Lanes right) {
   return as_lanes(_mm512_madd52hi_epu64(as_register(sum), as_register(left), as_register(right)));
 }
 
+// For a product below 2^32.
+FURROW_INLINE Lanes add_small_product(Lanes sum, Lanes left, Lanes right) { return add_low_product(sum, left, right); }
+
+FURROW_INLINE Lanes multiply_by_19(Lanes value) {
+  Lanes nineteen = broadcast_word(19);
+  asm("" : "+v"(nineteen));  // Hides the constant: one multiplication is faster than two shifts and two additions.
+  return value * nineteen;
+}
+
+// The field's multiplier is the exact one above. See lanes_avx2.h for one that rounds.
+using Multiplicand = Lanes;
+FURROW_INLINE Multiplicand make_multiplicand(Lanes value) { return value; }
+inline constexpr bool kIsMultiplierRounding = false;
+inline constexpr std::uint64_t kLowProductBias = 0;
+inline constexpr std::uint64_t kHighProductBias = 0;
+
 // Treats `rows` as RowCount rows of WordBytes-byte words and transposes each RowCount x RowCount square.
 template <std::size_t WordBytes, std::size_t RowCount>
 FURROW_INLINE void transpose_words(Limbs<RowCount>& rows) {

@@ -17,11 +17,12 @@ using Integer = boost::multiprecision::number<boost::multiprecision::cpp_int_bac
 Integer get_field_modulus() { return (Integer{1} << 255) - 19; }
 Integer get_group_order() { return (Integer{1} << 252) + Integer{"27742317777372353535851937790883648493"}; }
 
-// Prefers the values next to 0, to `mask` and to the exclusive `limit`.
+// Prefers the values next to 0, to `mask` and to the exclusive `limit`. An odd multiple of mask + 1 is a tie for a
+// rounding multiplier.
 std::uint64_t generate_limb(std::mt19937_64& random, std::uint64_t mask, std::uint64_t limit) {
   const std::uint64_t distance = random() % 2 == 0 ? 0 : random() % 40;
-  const std::array<std::uint64_t, 5> choices{distance, mask - distance, limit - 1 - distance, limit - 1,
-                                             random() % limit};
+  const std::array<std::uint64_t, 6> choices{distance,  mask - distance, mask + 1, limit - 1 - distance,
+                                             limit - 1, random() % limit};
   return choices[random() % choices.size()];
 }
 
@@ -41,11 +42,7 @@ Integer read_lane(const Limbs<Count>& limbs, int radix_bits, std::size_t lane) {
 
 template <std::uint64_t Bound>
 Integer read_lane(const FieldElement<Bound>& element, std::size_t lane) {
-  Integer value;
-  for (std::size_t index = 0; index < kFieldLimbCount; ++index) {
-    value += Integer{std::uint64_t{element.limbs[index][lane]}} << get_limb_offset_bits(index);
-  }
-  return value;
+  return read_lane(element.limbs, 51, lane);
 }
 
 Words256 broadcast_integer(const Integer& value) {
@@ -59,9 +56,8 @@ template <std::uint64_t Bound>
 FieldElement<Bound> generate_element(std::mt19937_64& random) {
   FieldElement<Bound> element{};
   for (std::size_t index = 0; index < kFieldLimbCount; ++index) {
-    const std::uint64_t mask = (1ULL << (get_limb_offset_bits(index + 1) - get_limb_offset_bits(index))) - 1;
     for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
-      element.limbs[index][lane] = generate_limb(random, mask, Bound * get_limb_limit(index));
+      element.limbs[index][lane] = generate_limb(random, kFieldLimbMask, Bound << 52U);
     }
   }
   return element;
@@ -70,7 +66,7 @@ FieldElement<Bound> generate_element(std::mt19937_64& random) {
 template <std::uint64_t Bound>
 void expect_element(const FieldElement<Bound>& actual, std::size_t lane, const Integer& expected) {
   for (std::size_t index = 0; index < kFieldLimbCount; ++index) {
-    EXPECT_LT(actual.limbs[index][lane] / get_limb_limit(index), Bound);
+    EXPECT_LT(actual.limbs[index][lane] >> 52U, Bound);
   }
   const Integer modulus = get_field_modulus();
   EXPECT_EQ(read_lane(encode_element(actual), 64, lane), (expected % modulus + modulus) % modulus);
