@@ -8,7 +8,7 @@ namespace furrow::exchange {
 using Drift = std::uint64_t;
 inline constexpr Drift kUnitDrift = 1ULL << 32U;  // 100%.
 
-// A derived bound on how far all markets have moved. Between two calls of get_drift(), no lot's value plus its margin
+// A derived bound on how far all markets have moved. Between two calls of get_drift(), no lot's value minus its margin
 // changes by more than their difference plus kMaxError, as a fraction of its mark price. Every change increases it.
 //
 // Within an epoch the drift grows only to the largest distance of any market from where it began the epoch. A random
@@ -53,8 +53,9 @@ class DriftTracker {
     const auto get_change = [&](std::int64_t LotValues::* member) {
       return get_magnitude(values.*member - origin.*member);
     };
+    // A lot's value minus its lag is its value at one of the two prices.
     const Uint128 change =
-        get_change(&LotValues::mark_price) + get_change(&LotValues::oracle_distance) +
+        std::max(get_change(&LotValues::mark_price), get_change(&LotValues::oracle_price)) +
         std::max(get_change(&LotValues::initial_margin), get_change(&LotValues::maintenance_margin)) +
         divide_rounding_up(get_change(&LotValues::funding_index), kPartsPerMillion);
     // A drift of kUnitDrift already invalidates every cached value.

@@ -151,10 +151,9 @@ class Liquidator {
     const auto add_taker = [&](const Position& position) {
       const LotValues values = state_.markets.get_lot_values(kNewestLayer, position.get_market());
       const std::int64_t sign = -get_sign(position.get_side());
-      prefetched_takers_.push_back(
-          {position.account, position.get_market(),
-           sign * static_cast<SignedQuantity>(compute_closed_quantity(position, values).value),
-           clamp_price(values.mark_price + values.oracle_distance + (sign * values.get_tolerance()))});
+      prefetched_takers_.push_back({position.account, position.get_market(),
+                                    sign * static_cast<SignedQuantity>(compute_closed_quantity(position, values).value),
+                                    clamp_price(values.oracle_price + (sign * values.get_tolerance()))});
     };
     prefetched_takers_.clear();
     add_taker(first_position);
