@@ -39,6 +39,7 @@ the present product. A superseded entry says at its top what has changed since.
 | [stepped-marks](stepped-marks.md) | Mark prices move in steps with liquidations between them, so no equity becomes negative. | Partly superseded by [oracle-disputes](oracle-disputes.md) and [hedge-liquidation](hedge-liquidation.md) |
 | [oracle-disputes](oracle-disputes.md) | The first report of a gap pauses its market until a majority answers it. | Current |
 | [hedge-liquidation](hedge-liquidation.md) | Winning positions are liquidated first, and at the oracle price. | Current |
+| [liquidation-cost](liquidation-cost.md) | A pass prefetches its liquidations together, and cached valuations outlast a crash. | Current |
 | [pairs-before-a-gap](pairs-before-a-gap.md) | A colluding pair's gain from a price gap stays a documented limit. | Partly superseded by [oracle-disputes](oracle-disputes.md) |
 | [solvent-exchange](solvent-exchange.md) | Margin is checked at each fill, and shared resources need capital. | Partly superseded by [stepped-marks](stepped-marks.md) |
 | [margin-and-liquidation](margin-and-liquidation.md) | An account's valuation is cached, and the drift of prices bounds its error. | Partly superseded by [solvent-exchange](solvent-exchange.md) and [stepped-marks](stepped-marks.md) |
