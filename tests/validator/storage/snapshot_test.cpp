@@ -104,21 +104,32 @@ TEST(SnapshotScheduleTest, ByteLimitIsCheckedOncePerPeriodAtThePhase) {
   EXPECT_THAT(start_times_s, ::testing::ElementsAre(45, 65, 85));
 }
 
-TEST(SnapshotScheduleTest, HeavyLoadPostponesSnapshots) {
+// The start time of each snapshot and whether it is a delta, under a load that is heavy from 20 s to 130 s.
+std::vector<std::pair<int, bool>> list_snapshot_starts(int full_duration_s) {
   SnapshotSchedule schedule{{}, 0, {}};
-  std::vector<std::uint64_t> start_times_s;
-  for (std::uint64_t time_s = 1; time_s < 95; ++time_s) {
+  std::vector<std::pair<int, bool>> starts;
+  for (int time_s = 1, end_time_s = 0; time_s < 140; ++time_s) {
     const MonotonicTime now{std::chrono::seconds{time_s} + 1ms};
-    const std::uint32_t action_count = time_s > 20 && time_s <= 80 ? 200'000 : 20'000;
+    const Height height{static_cast<std::uint64_t>(time_s)};
+    const std::uint32_t action_count = time_s > 20 && time_s <= 130 ? 200'000 : 20'000;
     schedule.count_block({.batches = {{.size_bytes = 120 * action_count, .action_count = action_count}}});
-    if (!schedule.try_start_snapshot({time_s}, now)) continue;
-    start_times_s.push_back(time_s);
-    schedule.finish_snapshot({Height{time_s}}, now);
+    if (schedule.try_start_snapshot(height, now)) {
+      starts.emplace_back(time_s, schedule.needs_base());
+      end_time_s = time_s + (schedule.needs_base() ? 0 : full_duration_s);
+    }
+    if (time_s == end_time_s) schedule.finish_snapshot({height, true}, now);
   }
-  EXPECT_THAT(start_times_s, ::testing::ElementsAre(5, 10, 15, 20, 65, 85, 90));
+  return starts;
 }
 
-TEST(SnapshotScheduleTest, PhaseStaggersTheFirstSnapshotAndDurationSpacesTheNext) {
+TEST(SnapshotScheduleTest, HeavyLoadPostponesSnapshotsAndEndsDeltasUntilItEnds) {
+  using Starts = std::vector<std::pair<int, bool>>;
+  EXPECT_EQ(list_snapshot_starts(1),
+            (Starts{{5, false}, {10, true}, {15, true}, {20, true}, {65, false}, {110, false}, {135, false}}));
+  EXPECT_EQ(list_snapshot_starts(14), (Starts{{5, false}, {20, true}, {65, false}, {135, false}}));
+}
+
+TEST(SnapshotScheduleTest, PhaseStaggersOnlyTheFirstSnapshot) {
   const auto count_blocks_until_start = [](SnapshotSchedule& schedule, Height height, MonotonicTime now) {
     std::size_t count = 0;
     for (; count < 1000 && !schedule.try_start_snapshot(height, now); ++count) schedule.count_block({});
@@ -131,20 +142,17 @@ TEST(SnapshotScheduleTest, PhaseStaggersTheFirstSnapshotAndDurationSpacesTheNext
   EXPECT_EQ(count_blocks_until_start(late, {1}, {}), 125U);
   early.finish_snapshot({Height{1}}, MonotonicTime{10s});
   late.finish_snapshot({Height{1}}, MonotonicTime{10s});
-  EXPECT_EQ(count_blocks_until_start(early, {2}, MonotonicTime{49s}), 1000U);
+  EXPECT_EQ(count_blocks_until_start(early, {2}, MonotonicTime{49s}), 100U);
   EXPECT_EQ(count_blocks_until_start(late, {2}, MonotonicTime{50s}), 100U);
 }
 
-TEST(SnapshotScheduleTest, BaseIsReleasedAfterManyActionsOrARestore) {
-  for (const bool is_restored : {false, true}) {
-    SnapshotSchedule schedule{{}, 0, {}};
-    schedule.finish_snapshot({Height{1}, true}, {});
-    EXPECT_TRUE(schedule.needs_base());
-    if (is_restored) schedule.note_restored_state({3});
-    if (!is_restored) schedule.count_block({.batches = {{.action_count = SnapshotSchedule::kMaxDeltaActionCount}}});
-    EXPECT_FALSE(schedule.try_start_snapshot({2}, {}));
-    EXPECT_FALSE(schedule.needs_base());
-  }
+TEST(SnapshotScheduleTest, RestoredStateHasNoBase) {
+  SnapshotSchedule schedule{{}, 0, {}};
+  schedule.finish_snapshot({Height{1}, true}, {});
+  EXPECT_TRUE(schedule.needs_base());
+  schedule.note_restored_state({3});
+  EXPECT_TRUE(schedule.try_start_snapshot({3}, {}));
+  EXPECT_FALSE(schedule.needs_base());
 }
 
 }  // namespace
