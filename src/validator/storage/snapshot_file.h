@@ -32,7 +32,7 @@ class SnapshotFileReader {
 class SnapshotFileWriter {
  public:
   // A start reads every delta, so they are limited to this count, and to the size of the full snapshot.
-  static constexpr std::size_t kMaxDeltaCount = 64;
+  static constexpr std::size_t kMaxDeltaCount = 128;
 
   [[nodiscard]] static Result<SnapshotFileWriter> create(const DataDirectory& directory, const SnapshotHeader& header);
 

@@ -12,7 +12,7 @@ struct Options {
   // The most data that one response carries. Values above 2 MiB count as 2 MiB; a snapshot chunk is never split.
   std::uint64_t response_bytes = 1 * kMebibyte;
   // A snapshot is downloaded instead of blocks if the missing blocks are estimated to exceed this size.
-  std::uint64_t snapshot_sync_gap_bytes = 128 * kMebibyte;
+  std::uint64_t snapshot_sync_gap_bytes = 64 * kMebibyte;
   // Limits on history backfill and on the responses to all peers together.
   std::uint64_t backfill_bytes_per_s = 32 * kMebibyte;
   std::uint64_t serve_bytes_per_s = 64 * kMebibyte;
