@@ -52,7 +52,8 @@ class RecentHistory final : public CommittedHistory {
   }
 
  private:
-  static constexpr std::size_t kCapacityBytes = 4 * kMebibyte;
+  // About half a second of results at a million orders per second. At lower rates the age is the limit.
+  static constexpr std::size_t kCapacityBytes = 32 * kMebibyte;
   static constexpr UnixTimeMs kMaxAgeMs = 3'000;
 
   [[nodiscard]] std::optional<ProvenResults> find_block(Height height) const;
