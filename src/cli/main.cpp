@@ -1,9 +1,11 @@
 #include "cli/command.h"
 
 // jemalloc reads this at start. A background thread returns freed memory to the system, so the resident size falls
-// again after an overload. Few arenas keep it small. See journal/allocator.md.
+// again after an overload. Few arenas keep it small. Without an oversize threshold, a large block's buffers
+// are reused too, instead of being purged by the thread that frees them. See journal/allocator.md.
 extern "C" {
-const char* malloc_conf = "background_thread:true,max_background_threads:1,narenas:4,dirty_decay_ms:5000";
+const char* malloc_conf =
+    "background_thread:true,max_background_threads:1,narenas:4,dirty_decay_ms:5000,oversize_threshold:0";
 }
 
 int main(int argc, char** argv) {
