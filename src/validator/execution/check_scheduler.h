@@ -29,7 +29,7 @@ class CheckScheduler {
   // Returns the checks of the block's batches in order, and starts those that are missing.
   [[nodiscard]] std::vector<std::shared_ptr<const BatchCheck>> check_block(const FullBlock& full_block,
                                                                            bool needs_signature_check);
-  // Sends the open job if a block waits for it.
+  // Sends each open job that a block waits for.
   void send_awaited_job();
   void finish_job(const BatchCheckFinished& finished);
   // Also evicts the batches that have outlived their requests without being listed.
@@ -61,12 +61,13 @@ class CheckScheduler {
   struct PendingJob {
     std::vector<PendingItem> items;
     std::size_t size_bytes = 0;
+    bool is_awaited = false;
   };
 
   std::shared_ptr<const BatchCheck> find_or_start_check(const BatchCheckJob::Item& item);
   std::shared_ptr<BatchCheck> add_cache_entry(const Batch& batch);
-  void add_job_item(PendingItem item);
-  void send_open_job();
+  void add_job_item(PendingItem pending, bool is_awaited = false);
+  void send_job(PendingJob& open_job);
   [[nodiscard]] UnixTimeMs& get_exclusion_end_time_ms(const Batch& batch);
   void evict_batch(const Hash& digest);
 
@@ -82,10 +83,10 @@ class CheckScheduler {
   std::map<Hash, DeferredCheck> deferred_checks_;
   // By validator: the committed block time until which its batches are excluded from batch verification.
   std::vector<UnixTimeMs> exclusion_end_times_ms_;
-  PendingJob open_job_;
+  // Batches that are only decoded have their own job, so that they neither fill nor flush a batch of signatures.
+  std::array<PendingJob, 2> open_jobs_;
   std::map<std::uint64_t, PendingJob> sent_jobs_;  // By number.
   std::uint64_t last_job_number_ = 0;
-  bool is_open_job_awaited_ = false;
   std::size_t checking_bytes_ = 0;
 };
 

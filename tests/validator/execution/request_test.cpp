@@ -201,6 +201,18 @@ TEST_F(RequestTest, ABlockThatWaitsForItsLastCheckGetsTheSameHeaderAndCanBeDisca
   EXPECT_EQ(validator_.execute_block(block), expected_header);
 }
 
+TEST_F(RequestTest, TrustedBatchDoesNotFlushAPartialJobOfSignatures) {
+  const FullBlock block = factory_.generate_flow_block(tip_, 10);
+  const Batch unlisted_batch = factory_.generate_flow_block(tip_, 10).batches.front();
+  validator_.process_message(PrepareBatch{block.batches.back(), PrepareBatch::Mode::defer});
+  validator_.process_message(ExecuteBlock{block});
+  const std::int64_t checked_count = validator_.get_counter("request_signatures_checked_total");
+  validator_.process_message(PrepareBatch{unlisted_batch});
+  validator_.process_message(PrepareBatch{block.batches.back(), PrepareBatch::Mode::trust});
+  EXPECT_EQ((validator_.list_messages<ConsensusInput, BlockExecuted>().back().header.height), block.block->height);
+  EXPECT_EQ(validator_.get_counter("request_signatures_checked_total"), checked_count);
+}
+
 TEST_F(RequestTest, EvictsAPreparedBatchThatNoBlockListsAfterTheRequestLifetime) {
   validator_.process_message(PrepareBatch{factory_.generate_flow_block(tip_, 10).batches.front()});
   const UnixTimeMs expiry_ms = tip_->time_ms + factory_.get_chain().get_genesis().max_request_lifetime_ms;
