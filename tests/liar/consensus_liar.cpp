@@ -198,7 +198,8 @@ void ConsensusLiar::send_falsified(const Peers& peers, Certificates certificates
 }
 
 void ConsensusLiar::send_falsified(const Peers& peers, CertificateAnswer answer) {
-  if (context_.should_lie(Behavior::stale_certificates)) answer.certificates = draw_stale_certificates();
+  if (context_.should_lie(Behavior::false_timeouts)) answer = {answer.nonce, answer.certificates};
+  if (context_.should_lie(Behavior::stale_certificates)) answer = {answer.nonce, draw_stale_certificates(), Term{}};
   context_.outbox.send_to_peers(peers, std::move(answer));
 }
 

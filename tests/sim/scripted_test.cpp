@@ -86,6 +86,23 @@ TEST_F(StartupRuleTest, AbstainsForTwoTerms) {
   extend_chain(open_term({6}, genesis_qc));
 }
 
+class ShortAbstentionTest : public StartupRuleTest, public testing::WithParamInterface<std::size_t> {};
+
+// The first peer has timed out term 4, so the subject may have voted in term 5 unless both others deny that.
+TEST_P(ShortAbstentionTest, NeedsAQuorumLessOneThatRuleOutTheNextTerm) {
+  erase_subject_disk();
+  start_subject();
+  for (std::size_t index = 0; index < GetParam(); ++index) {
+    const auto query = get_peer(index).wait_for_message<CertificateQuery>();
+    ASSERT_TRUE(query);
+    send_message(index, CertificateAnswer{query->nonce, open_term({4}, genesis_qc), Term{index == 0 ? 5U : 4U}});
+  }
+  EXPECT_FALSE(find_vote(propose_block(open_term({4}, genesis_qc))));
+  EXPECT_EQ(find_vote(propose_block(open_term({5}, genesis_qc))).has_value(), GetParam() == 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(AnswerCounts, ShortAbstentionTest, testing::Values(2, 3));
+
 // The one peer that answers first took no part in the certificate.
 TEST_F(StartupRuleTest, WaitsForAQuorumLessOneOfAnswers) {
   const Certificates opening = open_term({4}, genesis_qc);

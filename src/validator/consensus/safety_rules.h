@@ -36,7 +36,7 @@ struct Ancestry {
 // process only once the get_record() that followed its signing is durable.
 class SafetyRules {
  public:
-  // After a start, no vote or proposal is signed in this many terms, counting the current one.
+  // After a start, no vote or proposal is signed in at most this many terms, counting the current one.
   static constexpr std::uint64_t kAbstainedTermCount = 2;
 
   SafetyRules(const Chain& chain, PeerIndex self, const crypto::Signer& signer, const crypto::Verifier& verifier);
@@ -55,6 +55,10 @@ class SafetyRules {
 
   // Applies the start-up rule, once the answers' certificates are adopted. Nothing is signed before it.
   void finish_recovery();
+  // A quorum - 1 of the answers have a max_opened_term of at most `term`, so no forgotten signature is in a later one.
+  void shorten_abstention(Term term);
+  // No certificate with this validator's signature opens a later term.
+  [[nodiscard]] Term get_max_opened_term() const;
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
   // Whether a timeout or the start-up rule forbids votes and proposals in the current term.
   [[nodiscard]] bool is_abstaining() const { return get_current_term() < record_.first_signing_term; }
@@ -89,6 +93,8 @@ class SafetyRules {
   LeaderSchedule schedule_{chain_};
   SafetyRecord record_;
   bool is_recovering_ = true;
+  // What the loaded record and the timeouts since then require of first_signing_term.
+  Term min_signing_term_;
   Height durable_reserved_height_;
   // The last proposal. After a start it is unknown, and counts as being at the last reserved height.
   Height proposed_height_;

@@ -9,7 +9,7 @@ namespace furrow::consensus {
 class SilenceDetector {
  public:
   static constexpr Duration kBroadcastPeriod = std::chrono::seconds{1};
-  // A validator that has just started abstains for two terms.
+  // A validator that has just started abstains for up to two terms.
   static constexpr Duration kNewLinkGracePeriod = std::chrono::seconds{10};
 
   SilenceDetector(const Chain& chain, PeerIndex self)

@@ -15,8 +15,12 @@ void StartupQuery::handle_link_change(LinkChanged change) {
   has_new_link_ = has_new_link_ || change.is_up;
 }
 
-void StartupQuery::handle_answer(PeerIndex peer, std::uint64_t nonce) {
-  if (nonce == nonce_) answer_count_ += awaited_peers_.erase(peer);
+bool StartupQuery::handle_answer(PeerIndex peer, const CertificateAnswer& answer) {
+  if (answer.nonce != nonce_ || awaited_peers_.erase(peer) == 0) return false;
+  max_opened_terms_.insert(answer.max_opened_term);
+  if (max_opened_terms_.size() == context_.chain.get_quorum_size())
+    max_opened_terms_.erase(std::prev(max_opened_terms_.end()));
+  return true;
 }
 
 void StartupQuery::advance(NextDeadline& deadline) {
@@ -27,7 +31,7 @@ void StartupQuery::advance(NextDeadline& deadline) {
 
   const std::vector<PeerIndex>& peers = links_.get_connected_peers();
   awaited_peers_ = {peers.begin(), peers.end()};
-  answer_count_ = 0;
+  max_opened_terms_.clear();
   has_new_link_ = false;
   query_time_ = deadline.get_now();
   deadline.schedule_wakeup(*query_time_ + kRetryDelay);

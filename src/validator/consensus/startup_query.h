@@ -16,11 +16,13 @@ class StartupQuery {
       : context_{context}, links_{links}, nonce_{derive_secret(context.random_seed, "start-up query nonce")} {}
 
   void handle_link_change(LinkChanged change);
-  // The caller adopts the answer's certificates.
-  void handle_answer(PeerIndex peer, std::uint64_t nonce);
+  // The caller adopts the answer's certificates. Returns whether the answer counts.
+  bool handle_answer(PeerIndex peer, const CertificateAnswer& answer);
   // Asks, or asks again with a fresh nonce if the current query may never complete.
   void advance(NextDeadline& deadline);
-  [[nodiscard]] bool is_complete() const { return answer_count_ + 1 >= context_.chain.get_quorum_size(); }
+  [[nodiscard]] bool is_complete() const { return max_opened_terms_.size() + 1 >= context_.chain.get_quorum_size(); }
+  // The lowest term that a quorum - 1 of the answers do not exceed. Requires is_complete().
+  [[nodiscard]] Term get_max_opened_term() const { return *max_opened_terms_.rbegin(); }
 
  private:
   const ComponentContext& context_;
@@ -28,7 +30,7 @@ class StartupQuery {
   std::uint64_t nonce_;
   std::optional<MonotonicTime> query_time_;
   std::set<PeerIndex> awaited_peers_;
-  std::size_t answer_count_ = 0;
+  std::multiset<Term> max_opened_terms_;  // The lowest quorum - 1 of the answers' values.
   bool has_new_link_ = false;
 };
 

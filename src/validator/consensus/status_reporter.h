@@ -9,7 +9,7 @@ class StatusReporter {
  public:
   explicit StatusReporter(const Replica& replica);
 
-  void set_first_voting_term(Term term) { first_voting_term_ = term; }
+  void lower_first_voting_term(Term term) { first_voting_term_ = std::min(term, first_voting_term_.value_or(term)); }
   // `branch` is the one that is being followed.
   void report_schedule(const BlockTree::Branch& branch);
   void report_status(NextDeadline& deadline);

@@ -196,8 +196,27 @@ TEST_P(SafetyRulesTest, VoteReservesTheNextTermAndARestartForfeitsIt) {
   SafetyRules restarted{network.chain, 0, network.signers[0], *network.verifier};
   restarted.load_record(durable);
   restarted.finish_recovery();
+  restarted.shorten_abstention({0});
   restarted.adopt_certificates(open_term(term, genesis));
   EXPECT_FALSE(restarted.may_propose());
+}
+
+TEST_P(SafetyRulesTest, ShorterAbstentionUndoesNoTimeout) {
+  rules.adopt_certificates(opening);
+  std::ignore = rules.sign_timeout();
+  rules.shorten_abstention({0});
+  EXPECT_EQ(request_vote(make_proposal(opening)), abstaining);
+  EXPECT_EQ(rules.get_max_opened_term(), Term{3});
+}
+
+TEST_P(SafetyRulesTest, OnlyTheLastVoteOfATermCanOpenTheNext) {
+  Certificates certificates = opening;
+  for (std::uint64_t height = 9; height <= 12; ++height) {
+    const Proposal proposal = make_proposal(certificates);
+    ASSERT_EQ(request_vote(proposal), std::nullopt);
+    EXPECT_EQ(rules.get_max_opened_term(), Term{height == 12 ? 3U : 2U});
+    certificates = certify_block(proposal.block);
+  }
 }
 
 // Two parents with different demotions give one height two leaders.
