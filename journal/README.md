@@ -57,6 +57,7 @@ the present product. A superseded entry says at its top what has changed since.
 | [executor-speed](executor-speed.md) | Tree searches start from hints, and a restore builds its indexes bottom-up. | Partly superseded by [parallel-execution](parallel-execution.md) and [stepped-marks](stepped-marks.md) |
 | [parallel-execution](parallel-execution.md) | The rules run on one thread, with lookups ahead of them and index updates behind. | Partly superseded by [execution-capacity](execution-capacity.md) |
 | [execution-capacity](execution-capacity.md) | Small gains were kept; a million orders a second needs rules that run in parallel. | Current |
+| [cost-per-order](cost-per-order.md) | Where an order's processor time goes outside the rules, and what lowered it. | Current |
 | [ed25519-kernel](ed25519-kernel.md) | A vector kernel verifies signatures with cached comb tables. | Partly superseded by [batch-verification](batch-verification.md) |
 | [batch-verification](batch-verification.md) | Requests follow the cofactored rule, so that they can be verified in batches. | Current |
 | [sha256](sha256.md) | Short messages are hashed 16 at a time, or two without AVX-512. | Current |
@@ -76,6 +77,7 @@ the present product. A superseded entry says at its top what has changed since.
 | Entry | Decision | Status |
 |---|---|---|
 | [peer-network](peer-network.md) | Each link has two TLS connections, with receive windows and rate limits. | Current |
+| [request-packing](request-packing.md) | Each connection has a dictionary of keys, so shorter requests need no chain state. | Current |
 | [thread-scheduling](thread-scheduling.md) | Latency threads get a short time slice, and the others a higher nice value. | Partly superseded by [execution-capacity](execution-capacity.md) |
 | [allocator](allocator.md) | The node links jemalloc. | Current |
 | [metrics-library](metrics-library.md) | The node writes Prometheus's text format itself, so that it needs only glibc. | Current |

@@ -34,9 +34,22 @@ ns per signature in three runs. The IFMA machine had a load of about 30 on 32 vC
 | Distinct | Individually | 8069, 7028, 6698 | 23525, 22225, 24050 |
 | | Batch of 1,024 | 2722, 2885, 2961 | 8600, 7887, 8770 |
 
-Batches therefore start at 384 signatures, and a job grew from 32 to 256 KiB. Most blocks of the daily load are below that size and gain nothing. Windows
+Batches therefore started at 384 signatures, and a job grew from 32 to 256 KiB. Most blocks of the daily load are below that size and gain nothing. Windows
 of 6 bits would save an estimated sixth of the additions at 256 signatures, and were not built. The gain on Zipf keys is only a third, because the
 key cache had removed most doublings already, and a batch needs a square root for each R.
+
+## Sorted terms
+
+The first kernel kept 128 buckets for each window, and summed them with 256 additions. Adding the terms in descending order of their digits
+makes the running sum itself the first half of that, and no bucket is loaded or stored. Zipf keys, with both variants sharing one loaded vCPU:
+
+| Batch | Buckets, IFMA | Sorted | Buckets, AVX2 | Sorted |
+|---|---|---|---|---|
+| 400 | 3558, 3414, 2733 | 3103, 3083, 2485 | 15103, 10910, 10464 | 12280, 9006, 8382 |
+| 2,000 | 1846, 1891, 2097 | 1781, 1858, 2035 | 9749, 7206, 7590 | 8443, 6119, 6559 |
+
+The expected gain with IFMA was 12% or more; the sort takes most of it back. A batch now beats individual checks from about 128 signatures, with a
+key cache that 150,000 checks had warmed, so batches start at 160.
 
 ## Invalid signatures
 

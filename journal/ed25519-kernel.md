@@ -100,9 +100,21 @@ in the kernels' own functions.
 
 ## AVX2
 
-The AVX2 kernel replaces only the field arithmetic, with four lanes of ten limbs; the tables, the cache and the acceptance rule
+The first AVX2 kernel replaced only the field arithmetic, with four lanes of ten limbs; the tables, the cache and the acceptance rule
 are the same sources compiled a second time. On Zipf keys it takes 9.4 to 10.2 µs, against 2.2 with IFMA and 57 with libsodium. A
 field multiplication needs 100 limb products for four lanes, where IFMA needs 50 instructions for eight, which explains the factor of four.
+
+It now uses the five limbs of the IFMA kernel, and splits each limb product with two fused multiply-adds. A point addition fell from about 2,640
+instructions to 2,030, and one field implementation is gone. ns per signature in batches of 2,000, with the variants sharing one loaded Zen 5 vCPU:
+
+| Variant | Ten limbs, in the same runs | The variant | Kept |
+|---|---|---|---|
+| Ten limbs, with each carry inside the multiplication and none after a sum | 8443, 6119, 6559 | 9272, 6657, 7179 | no |
+| Fused multiply-adds | 7938, 7747, 5958 | 6504, 6009, 4996 | |
+| The same, with a fixed order of additions | | 6171, 5582, 4774 | yes |
+| The same, not inlined | | 6232, 5659, 4815 | no |
+
+No processor that lacks AVX-512 was at hand for this comparison. Intel's have fewer floating-point ports, and may gain less.
 
 Batch verification was left until [later](batch-verification.md). It needs the cofactored equation, which accepts signatures that the
 released rule rejected, and the profile on 100 machines showed the executor as the first limit.

@@ -38,3 +38,5 @@ The state hash and the snapshot format stay as released.
 
 The decision was made before the hasher was measured without AVX-512. There it took 670 to 700 ns per order with moving prices, so the gain would be about
 twice as large. [Interleaving two messages](sha256.md) recovers a part of that.
+
+It was reconsidered once total processor time became the limit, and [stands](cost-per-order.md): the gain would be 2 to 4% of that total.
