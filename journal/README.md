@@ -16,6 +16,7 @@ the present product. A superseded entry says at its top what has changed since.
 | [hand-over](hand-over.md) | A slow leader names a successor for the rest of its term. | Current |
 | [short-hops](short-hops.md) | Blocks are 5 ms apart and relays forward before verifying, but a vote still waits for its fsync. | Current |
 | [silent-leaders](silent-leaders.md) | A leader whose votes nobody sees is suspected at once. | Current |
+| [failed-terms](failed-terms.md) | No validator leads adjacent terms, and a restarted one usually abstains for one term. | Current |
 | [clock-steps](clock-steps.md) | A validator ignores a forward step of its system clock. | Current |
 
 ## Mempool

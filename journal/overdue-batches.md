@@ -31,7 +31,7 @@ In the simulator with 16 validators, afterwards, p99 is 706 ms on a local networ
 
 I bounded each report's size and took that for a bound on the cost. Under overload the lists change all the time, so each validator sent 20 reports a second to 99 peers.
 That took 0.07 to 0.1 cores per validator on a cluster. With 100 validators on one machine, the mempool and control threads took 11 to 14 of 32 cores and the chain stopped.
-No simulator test showed it, because the simulator gives every component a core of its own. A list now changes about once a second, which only delays detection. Confirmations
+No simulator test showed it, because the simulator gives every component a core of its own. Under overload a list now changes about once a second, which only delays detection. Confirmations
 cannot be delayed without bound, because voters rely on them, so the grace period includes their spacing.
 
 ## Repeated and late batches
@@ -42,8 +42,29 @@ An author that gave its batch to the voters 20 ms after the leader slowed every 
 arrive. That alone left 282 of 361 blocks among ten simulated validators, because the one leader that kept listing such batches never saw the wait. With the leader charging its own
 slow rounds too, 326 remain.
 
-## Left open
+## The report limit
 
-- A censor that lists exactly the required batches is not demoted, and is forced to list only about 680 KiB for each change of the lists.
-- Junk in an attested batch is charged to the leader's budget by every validator that did not get the batch from its author. Faulty authors could thus drain an honest leader's budget
-  faster than it assumes. This was not reproduced.
+A token bucket allowed one new list a second. Successive censoring terms drained it, so a first list was exempted while rounds were fast. Both stood for one
+fact: lists must change rarely when processors are short. A list now lasts for 20 times the rounds' processing time, up to a second, and the bucket is gone.
+
+## Inflated round trips
+
+A censor that held each proposal for 540 ms was refused at its third, because its batches were required after about 1.15 s: 170 ms until the broadcast, 170 ms until the
+reports, and a grace period of 750 ms. The grace period is what protects honest leaders, so I shortened the second wait instead, and only while the proposal is overdue too.
+The p99 fell from 1.68 to 1.11 s. With delays of 400, 500, 520 and 700 ms it is 1.23, 1.43, 1.07 and 1.28 s.
+
+## Junk in attested batches
+
+Voters charged the leader for each batch that had not come from its author, so faulty authors could drain an honest leader's budget with batches that it had to list.
+More than f reports or confirmations prove the author, who is now charged. That alone is not enough, because faulty validators can report to the leader only. A leader
+therefore lists an exhausted author's batch only with a quorum of holders, of which every voter sees more than f. A required batch always gets that quorum.
+
+## Censors that list only the required batches
+
+| Way to demote them | Verdict |
+|---|---|
+| A shorter grace period | It moves the threshold, and a censor moves with it. An honest leader that hears the reports last behaves identically. |
+| Authors suspect a leader that omits their own batches | Rejected on paper. It needs every honest validator to have traffic, or else f faulty ones and one overloaded honest one end an honest term. |
+
+Omission adds little to what delaying does: a leader that lists everything and holds each proposal for 540 ms also delays an order by four such rounds. The liar has this
+behavior, and docs/guarantees.md has its latencies. A `max_round_trip_ms` that fits the network is the remedy.

@@ -11,9 +11,10 @@ self-demotions and censorship.
 |---|---|
 | The 5 s started only once a quorum voted again, and grew with each faulty term | They run from the heal. A seed in which faulty leaders exceed them is reported as a miss, not as a pass. |
 | Orders could be refused after 1 s without a commit | Only during a miss |
+| A restarted validator's abstention, and any refusal after 5 s without a commit, counted as a miss | Only faulty leaders' terms do. [failed-terms](failed-terms.md) has what that uncovered. |
 | An honest validator could demote itself | No honest validator may be demoted. |
-| The stable phase waited up to 5 s for links | It does not wait. Links are the simulator's own model, and one that was still redialling made f + 1 faults, so such links open at once. |
-| A faulty leader's blocks could fill the disk with any declared size | Each batch counts once. |
+| The stable phase waited up to 5 s for links | It does not wait, and links redial by themselves. |
+| A faulty leader's blocks could fill the disk with any declared size | They add nothing to the bound, beyond the faulty validators' budgets. |
 | One behavior and 16 seeds were dropped from their tests, and one process test used only the fixed cadence | All are back. |
 
 ## Fixtures used the fixed cadence
