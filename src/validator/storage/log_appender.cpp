@@ -112,6 +112,8 @@ void LogAppender::write_commits() {
 BlockRecord LogAppender::locate_block(const FullBlock& full_block) {
   const auto stored = checkpoint_.uncommitted_blocks.find(full_block.block.get_digest());
   if (stored != checkpoint_.uncommitted_blocks.end()) return stored->second;
+  // An earlier record of the block may have been dropped because of a damaged batch.
+  commit_parts_[{full_block.block->height, full_block.block.get_digest()}].block.reset();
   BlockRecord record{full_block.block};
   for (const Batch& batch : full_block.batches) record.batch_locations.push_back(append_batch(batch));
   return record;

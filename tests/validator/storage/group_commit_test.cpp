@@ -80,6 +80,19 @@ TEST_P(GroupCommitTest, BlockAndCertificateAreWrittenOnceAndTheirDamageCostsOnly
   }
 }
 
+TEST_P(GroupCommitTest, CommitDoesNotReferToABlockWhoseBatchWasFoundDamaged) {
+  chain.append_commits(kDepth + 1, {.batch_count = 1});
+  restart_node();
+  for (std::size_t index = 0; index < kDepth; ++index) run_round(index);
+  auto image = disk.copy_image();
+  flip_bit_within(image, encode(chain.commits[0].blocks[0].committed.full_block.batches[0]));
+  restart_from_image(image);
+  run_round(kDepth);
+  node->process_message<StorageInput>(chain.commits[0]);
+  node->run_for(10ms);
+  EXPECT_EQ(find_difference(chain.commits[0].blocks), "");
+}
+
 INSTANTIATE_TEST_SUITE_P(Orders, GroupCommitTest,
                          ::testing::Values(ArrivalOrder::vote_first, ArrivalOrder::commit_first,
                                            ArrivalOrder::commit_one_round_late));
