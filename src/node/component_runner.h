@@ -6,13 +6,14 @@
 #include "common/clock.h"
 #include "common/thread.h"
 #include "messages/component.h"
+#include "network/event_loop.h"
 #include "network/receive_lease.h"
 
 namespace furrow::node {
 
 using Leases = std::vector<network::ReceiveLease>;
 
-// The inbox of one kind of component, and one thread for each instance that reads it.
+// The inbox of one kind of component, and the instances that read it: each on its own thread, or one on an event loop.
 //
 // The inbox never blocks or drops. Peers' messages are bounded by their leases, which are held until the messages are
 // handled; every other sender bounds its own outstanding work.
@@ -33,8 +34,20 @@ class ComponentRunner {
   // `successor` receives the leases of handled messages, which are otherwise released.
   void set_lease_successor(std::function<void(Leases)> successor) { lease_successor_ = std::move(successor); }
 
+  // It has no effect after start_on_loop().
   void start_threads() {
+    if (deadline_timer_) return;
     for (const auto& component : instances_) threads_.emplace_back([this, &component] { run_component(*component); });
+  }
+
+  // Call it before any thread calls push_message(). `loop` must stop before this object is
+  // destroyed, and be destroyed after it.
+  void start_on_loop(network::EventLoop& loop) {
+    deadline_timer_.emplace(loop.get_context());
+    loop.post_task([this] {
+      instances_.front()->start(read_clocks());
+      run_on_loop();
+    });
   }
 
   // Thread-safe. No message is handled after the current one.
@@ -59,7 +72,9 @@ class ComponentRunner {
     messages_.push_back(std::move(message));
     queue_length_.set(std::ssize(messages_));
     lock.unlock();
-    if (was_empty) condition_.notify_one();
+    if (!was_empty) return;
+    if (!deadline_timer_) return condition_.notify_one();
+    boost::asio::post(deadline_timer_->get_executor(), [this] { run_on_loop(); });
   }
 
   // Thread-safe. Holds the leases until the queued messages have been handled, or releases them if there are none.
@@ -74,30 +89,54 @@ class ComponentRunner {
   void run_component(Component<Input>& component) {
     configure_current_thread(name_, priority_);
     component.start(read_clocks());
-    std::vector<Input> messages;
-    Leases leases;
-    while (!is_stopping_) {
-      const std::optional<MonotonicTime> deadline = component.advance(read_clocks());
-      if (lease_successor_ && !leases.empty()) lease_successor_(std::move(leases));
-      leases.clear();
-      take_messages(deadline, messages, leases);
-      for (Input& message : messages) {
-        if (!is_stopping_) component.handle_message(std::move(message), read_clocks());
-      }
-      messages.clear();
-    }
+    std::optional<MonotonicTime> deadline = component.advance(read_clocks());
+    while (wait_for_work(deadline)) deadline = handle_messages(component);
   }
 
-  // Waits for messages or the deadline, then takes this thread's share of the inbox.
-  void take_messages(std::optional<MonotonicTime> deadline, std::vector<Input>& messages, Leases& leases) {
+  void run_on_loop() {
+    const std::optional<MonotonicTime> deadline = handle_messages(*instances_.front());
+    // Most runs postpone the deadline, and one early expiry costs less than a system call for each of them.
+    if (!deadline || *deadline >= timer_deadline_) return;
+    timer_deadline_ = *deadline;
+    deadline_timer_->expires_after(compute_wait_time(*deadline));
+    deadline_timer_->async_wait([this](const network::SystemError& error) {
+      if (error) return;
+      timer_deadline_ = MonotonicTime::max();
+      run_on_loop();
+    });
+  }
+
+  // The cap keeps a distant deadline from overflowing the clock's nanoseconds.
+  [[nodiscard]] static Duration compute_wait_time(MonotonicTime deadline) {
+    const MonotonicTime now = read_monotonic_time();
+    return std::clamp<MonotonicTime>(deadline, now, now + std::chrono::hours{1}) - now;
+  }
+
+  // Waits for messages or the deadline. Returns false after request_stop().
+  bool wait_for_work(std::optional<MonotonicTime> deadline) {
     std::unique_lock lock{mutex_};
-    const auto has_work = [this] { return !messages_.empty() || is_stopping_; };
-    if (!deadline) {
-      condition_.wait(lock, has_work);
-    } else if (const MonotonicTime now = read_monotonic_time(); *deadline > now) {
-      // The cap keeps a distant deadline from overflowing the clock's nanoseconds.
-      condition_.wait_for(lock, std::min<Duration>(*deadline - now, std::chrono::hours{1}), has_work);
+    if (const Duration wait_time = compute_wait_time(deadline.value_or(MonotonicTime::max())); wait_time > Duration{})
+      condition_.wait_for(lock, wait_time, [this] { return !messages_.empty() || is_stopping_; });
+    return !is_stopping_;
+  }
+
+  // Handles the instance's share of the inbox, and returns its next deadline.
+  std::optional<MonotonicTime> handle_messages(Component<Input>& component) {
+    std::vector<Input> messages;
+    Leases leases;
+    take_messages(messages, leases);
+    for (Input& message : messages) {
+      if (!is_stopping_) component.handle_message(std::move(message), read_clocks());
     }
+    messages.clear();
+    if (is_stopping_) return std::nullopt;
+    const std::optional<MonotonicTime> deadline = component.advance(read_clocks());
+    if (lease_successor_ && !leases.empty()) lease_successor_(std::move(leases));
+    return deadline;
+  }
+
+  void take_messages(std::vector<Input>& messages, Leases& leases) {
+    std::unique_lock lock{mutex_};
     if (messages_.empty()) return;
     const MonotonicTime oldest_push_time = oldest_push_time_;
     const auto share_end = messages_.begin() + (messages_.size() + instances_.size() - 1) / instances_.size();
@@ -128,6 +167,8 @@ class ComponentRunner {
   Leases leases_;
   MonotonicTime oldest_push_time_;
   std::vector<std::jthread> threads_;
+  std::optional<boost::asio::steady_timer> deadline_timer_;  // Only on an event loop.
+  MonotonicTime timer_deadline_ = MonotonicTime::max();
 };
 
 }  // namespace furrow::node

@@ -26,6 +26,7 @@ struct NodeConfig {
   follower::Options follower;
   validator::Options components;
   crypto::Ed25519VerifierOptions verifier;
+  bool share_network_thread = true;
   std::size_t executor_thread_count = 0;
   std::size_t checker_thread_count = 0;
   // Keeps votes from waiting behind other validators' signature checks, which shortens p99 by about 50 ms with 100

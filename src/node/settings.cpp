@@ -58,6 +58,8 @@ std::vector<Setting> list_network_settings(NodeConfig& config) {
        "kernel."},
       {"network.request_hold_us", IntegerReference{&network.request_hold_us, 0, 20'000},
        "How long requests for the leader wait to share the packet of this validator's vote."},
+      {"network.share_thread_with_consensus", &config.share_network_thread,
+       "false gives the authenticator and consensus their own threads, which adds thread wakeups to each round."},
       {"network.use_cubic", &network.use_cubic,
        "false leaves the peer sockets' congestion control to the system default."},
   };

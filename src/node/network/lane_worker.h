@@ -22,6 +22,8 @@ class LaneWorker {
   void drop_closed_connection(PeerIndex peer);
   // A held frame is written with the next frame to its peer, or after Options::request_hold_us.
   void send_frame(std::span<const PeerIndex> peers, Bytes frame, bool is_held);
+  // Makes the earlier calls take effect now. Only for this worker's thread, outside a connection's handlers.
+  void run_commands();
 
   [[nodiscard]] EventLoop& get_loop() { return loop_; }
   // By PeerIndex, and null where the link is down. Only for this worker's thread.
@@ -39,7 +41,6 @@ class LaneWorker {
   using Command = std::variant<SendFrame, DropClosedConnection, std::shared_ptr<Connection>>;
 
   void submit_command(Command command);
-  void run_commands();
   void run_command(const SendFrame& command);
   void run_command(DropClosedConnection command);
   void run_command(const std::shared_ptr<Connection>& connection);
