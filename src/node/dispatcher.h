@@ -19,7 +19,8 @@ class Dispatcher final : public Outbox, public network::Listener {
 
   // Adds another thread to the batch checker pool. Called before start().
   void add_batch_checker(validator::ComponentPointer<BatchCheckerInput> checker);
-  // Starts the components, then the network. With `shares_network_thread`, the control lane's thread also runs the authenticator and consensus.
+  // Starts the components, then the network. With `shares_network_thread`, the control lane's thread also runs the
+  // authenticator and consensus.
   void start(validator::Components components, validator::ComponentPointer<follower::IngressInput> ingress,
              std::unique_ptr<network::Network> network, bool shares_network_thread);
   // Ends all delivery and joins every thread. The network must be able to call this object until then.

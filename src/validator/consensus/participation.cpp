@@ -17,8 +17,12 @@ void Participation::record_certificate(const QuorumCertificate& certificate) {
 std::vector<PeerIndex> Participation::list_fastest_peers(const LinkTable& links) const {
   std::vector<PeerIndex> peers = latest_signers_;
   std::erase_if(peers, [&](PeerIndex peer) { return !links.is_up(peer); });
-  std::ranges::stable_sort(peers, std::greater{}, [&](PeerIndex peer) { return get_relative_share(peer); });
+  sort_by_share(peers);
   return peers;
+}
+
+void Participation::sort_by_share(std::span<PeerIndex> peers) const {
+  std::ranges::stable_sort(peers, std::greater{}, [&](PeerIndex peer) { return get_relative_share(peer); });
 }
 
 }  // namespace furrow::consensus

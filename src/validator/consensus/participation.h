@@ -17,6 +17,8 @@ class Participation {
   [[nodiscard]] double get_relative_share(PeerIndex validator) const { return relative_shares_[validator]; }
   // The connected peers that signed the latest QC, by descending share.
   [[nodiscard]] std::vector<PeerIndex> list_fastest_peers(const LinkTable& links) const;
+  // The greatest share comes first.
+  void sort_by_share(std::span<PeerIndex> peers) const;
 
  private:
   const Chain& chain_;

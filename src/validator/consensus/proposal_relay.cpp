@@ -35,14 +35,14 @@ void ProposalRelay::record_invalid_proposal(PeerIndex peer, const BlockContent& 
 void ProposalRelay::forward_verified(PeerIndex peer, const Proposal& proposal) {
   if (peer != proposal.block->proposer || proposal.block->height <= relayed_height_) return;
   relayed_height_ = proposal.block->height;
-  if (proposal.recipients.empty() || proposal.recipients.size() > get_relay_count(replica_.chain)) return;
+  if (proposal.senders.size() != replica_.chain.get_validator_count()) return;
+  std::vector<PeerIndex> recipients = replica_.links.get_connected_peers();
+  std::erase_if(recipients, [&](PeerIndex recipient) { return proposal.senders[recipient] != replica_.context.self; });
+  if (recipients.empty() || recipients.size() > 2 * get_relay_count(replica_.chain)) return;
   if (estimate_size_bytes(proposal) > kMaxRelayedBytes) return;
+  replica_.participation.sort_by_share(recipients);
   Proposal copy = proposal;
-  std::vector<PeerIndex> recipients = std::exchange(copy.recipients, {});
-  std::erase_if(recipients, [&](PeerIndex recipient) { return !replica_.links.is_up(recipient); });
-  // Repeated recipients would spend this validator's byte rate at that peer.
-  std::ranges::sort(recipients);
-  recipients.erase(std::unique(recipients.begin(), recipients.end()), recipients.end());
+  copy.senders.clear();
   replica_.context.outbox.send_to_peers(recipients, std::move(copy));
 }
 

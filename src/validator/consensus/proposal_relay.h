@@ -10,7 +10,7 @@ namespace furrow::consensus {
 inline constexpr std::size_t kMaxRelayedBytes = 288 * kKibibyte;
 static_assert(kMaxInlineBytes < kMaxRelayedBytes && kMaxRelayedBytes < kMaxControlMessageBytes);
 
-// The number of relays of a proposal, and the most recipients that each has.
+// The number of relays of a proposal. Each has at most twice as many recipients.
 [[nodiscard]] std::size_t get_relay_count(const Chain& chain);
 [[nodiscard]] std::size_t estimate_size_bytes(const Proposal& proposal);
 

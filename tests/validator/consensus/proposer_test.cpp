@@ -3,6 +3,12 @@
 namespace furrow::consensus {
 namespace {
 
+std::vector<PeerIndex> make_senders(PeerIndex relay, PeerIndex leader, const std::vector<PeerIndex>& recipients) {
+  std::vector<PeerIndex> senders(7, leader);
+  for (const PeerIndex recipient : recipients) senders[recipient] = relay;
+  return senders;
+}
+
 // The validator leads a term that a TC has just opened.
 class ProposerTest : public ConsensusTest {
  protected:
@@ -74,10 +80,13 @@ TEST_F(ProposerTest, RelaysReachEveryPeerOnceAndSilentPeersGetADirectCopy) {
   for (const auto& [peers, proposal] : relayed) {
     EXPECT_EQ(proposal.inline_batches, std::vector{batch});
     reached.insert(peers.begin(), peers.end());
-    reached.insert(proposal.recipients.begin(), proposal.recipients.end());
+    for (const PeerIndex peer : list_peers()) {
+      if (std::ranges::count(peers, proposal.senders.at(peer)) > 0) reached.insert(peer);
+    }
   }
   std::vector<PeerIndex> peers = list_peers();
-  EXPECT_LT(relayed.size(), peers.size());
+  const auto& [relays, proposal] = relayed.at(0);
+  EXPECT_GT(std::ranges::count(proposal.senders, relays[0]), std::ranges::count(proposal.senders, relays[2]));
   EXPECT_EQ(std::vector(reached.begin(), reached.end()), peers);
 
   receive_message(peers.back(), Vote{{relayed[0].message.block->height}});
@@ -85,18 +94,17 @@ TEST_F(ProposerTest, RelaysReachEveryPeerOnceAndSilentPeersGetADirectCopy) {
   driver.advance_time(20ms);
   const auto direct = take_sent<Proposal>();
   EXPECT_EQ(direct.at(0).peers, peers);
-  EXPECT_TRUE(direct[0].message.recipients.empty());
+  EXPECT_TRUE(direct[0].message.senders.empty());
 }
 
-TEST_F(ConsensusTest, RelaysOnlyTheLeadersFirstValidProposalAndOncePerRecipient) {
+TEST_F(ConsensusTest, RelaysOnlyTheLeadersFirstValidProposalAndNotToItself) {
   enter_first_voting_term();
   const PeerIndex recipient = list_voters()[0];
   const auto count_relayed = [&](Proposal proposal) {
-    proposal.recipients = {recipient, recipient, self};
+    proposal.senders = make_senders(self, leader, {recipient, self});
     receive_message(leader, proposal);
     const auto relayed = take_sent<Proposal>();
-    for (const auto& copy : relayed)
-      EXPECT_TRUE(copy.peers == std::vector{recipient} && copy.message.recipients.empty());
+    for (const auto& copy : relayed) EXPECT_TRUE(copy.peers == std::vector{recipient} && copy.message.senders.empty());
     return relayed.size();
   };
   Proposal forged = make_proposal(9);
@@ -112,7 +120,7 @@ TEST_F(ConsensusTest, RelaysBeforeVerifyingUntilTheLeaderSendsAnInvalidProposal)
     certify_block(propose_block(height));
     Proposal forged = make_proposal(height + 1);
     forged.signature = {};
-    forged.recipients = {list_voters()[0]};
+    forged.senders = make_senders(self, leader, {list_voters()[0]});
     receive_message(leader, forged);
     EXPECT_EQ(take_sent<Proposal>().size(), height == 9 ? 1U : 0U);
   }
@@ -136,7 +144,7 @@ TEST_F(ConsensusTest, CopyWithoutInlineBatchesHidesNeitherThemNorTheRecipients) 
   EXPECT_TRUE((driver.take_messages<MempoolInput, FetchPayload>().at(0).inline_batches.empty()));
 
   proposal.inline_batches = {batch};
-  proposal.recipients = {list_voters()[1]};
+  proposal.senders = make_senders(self, leader, {list_voters()[1]});
   for (int count = 0; count < 2; ++count) receive_message(leader, proposal);
   EXPECT_EQ((driver.take_messages<MempoolInput, FetchPayload>().at(0).inline_batches), std::vector{batch});
   const auto relayed = take_sent<Proposal>();
