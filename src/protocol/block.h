@@ -55,7 +55,8 @@ struct BlockContent {
   Hash parent_id;
   std::vector<BatchReference> batches;
   RulesVersion rules_version = kRulesVersion;
-  std::optional<PeerIndex> successor;          // The validator to which the proposer hands over the rest of its term.
+  // The validator that leads the rest of the term, or in a term's second-to-last block, the next term.
+  std::optional<PeerIndex> successor;
   std::uint32_t self_demotion_term_count = 0;  // In blocks of rules version 2 only, in the place of `successor`.
   FURROW_RECORD(BlockContent, rules_version, height, time_ms, proposer, parent_height, parent_id, batches, successor,
                 self_demotion_term_count)

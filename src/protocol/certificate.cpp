@@ -44,6 +44,10 @@ Hash hash_timeout(const Chain& chain, Term term, Height highest_qc_height) {
   return hash_values(Domain::timeout, chain.get_id(), term, highest_qc_height);
 }
 
+Hash hash_hand_over(const Chain& chain, Term term, PeerIndex successor) {
+  return hash_values(Domain::hand_over, chain.get_id(), term, successor);
+}
+
 QuorumCertificate make_genesis_certificate(const Chain& chain) { return {.data = {.block_id = chain.get_id()}}; }
 
 Result<void> verify_certificate(const Chain& chain, const crypto::Verifier& verifier,

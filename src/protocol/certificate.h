@@ -8,7 +8,9 @@ namespace furrow {
 
 // As Demotion::validator: no block may name a successor before `until_term`.
 inline constexpr PeerIndex kAnySuccessor = std::numeric_limits<PeerIndex>::max();
-static_assert(kAnySuccessor >= kMaxValidatorCount);
+// As Demotion::validator, plus a validator's index: that validator is the successor for the term before `until_term`.
+inline constexpr PeerIndex kNextSuccessorBase = 32'768;
+static_assert(kNextSuccessorBase >= kMaxValidatorCount && kNextSuccessorBase + kMaxValidatorCount <= kAnySuccessor);
 
 // A validator that is left out of the leader schedule before `until_term`.
 struct Demotion {
@@ -21,7 +23,7 @@ struct Demotion {
 struct VoteData {
   Height height;
   Hash block_id;
-  PeerIndex proposer = 0;  // Who leads the rest of the term: the block's successor, or else its proposer.
+  PeerIndex proposer = 0;  // Who leads the rest of the term: the block's proposer, unless it hands that term over.
   std::vector<Demotion> demotions;
   // Present if a certificate for this block satisfies the commit rule: the header of the block that it commits.
   std::optional<ExecutionHeader> committed_header;
@@ -66,6 +68,7 @@ struct TimeoutCertificate {
 [[nodiscard]] Hash hash_proposal(const Chain& chain, Height height, const Hash& block_id);
 [[nodiscard]] Hash hash_vote(const Chain& chain, const VoteData& data);
 [[nodiscard]] Hash hash_timeout(const Chain& chain, Term term, Height highest_qc_height);
+[[nodiscard]] Hash hash_hand_over(const Chain& chain, Term term, PeerIndex successor);
 
 [[nodiscard]] QuorumCertificate make_genesis_certificate(const Chain& chain);
 

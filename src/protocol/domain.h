@@ -19,6 +19,7 @@ enum class Domain : std::uint8_t {
   timeout = 24,
   leader_schedule = 25,
   batch_relay = 26,
+  hand_over = 27,
 };
 
 [[nodiscard]] inline Hash hash_in_domain(Domain domain, ByteView encoded) {

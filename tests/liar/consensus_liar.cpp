@@ -29,6 +29,11 @@ void ConsensusLiar::intercept_envelope(Envelope& envelope) {
       recent_certificates_.erase(recent_certificates_.begin() + 1);
     }
   }
+  const auto* selection = std::get_if<SelectPayload>(std::get_if<MempoolInput>(&envelope));
+  if (selection != nullptr && schedule_.is_next_successor_height(selection->height) &&
+      context_.should_lie(Behavior::false_hand_overs)) {
+    hand_over_accomplice_term(context_.chain.get_term(selection->height) + 1);
+  }
   auto* input = std::get_if<ConsensusInput>(&envelope);
   if (auto* payload = std::get_if<PayloadSelected>(input)) {
     if (context_.should_lie(Behavior::empty_proposals)) *payload = {payload->height, payload->parent_id};
@@ -61,22 +66,45 @@ void ConsensusLiar::send_falsified(const Peers& peers, Proposal proposal) {
   context_.outbox.send_to_peers(recipients, std::move(proposal));
 }
 
-// As a successor it proposes nothing. As a leader it names any validator, which may never see the block or its QC in
-// time.
+void ConsensusLiar::hand_over_accomplice_term(Term term) {
+  Peers peers = context_.list_other_validators();
+  const PeerIndex successor = context_.random.draw_element(peers);
+  const Hash digest = hash_hand_over(context_.chain, term, successor);
+  for (const auto& [validator, signer] : context_.options.accomplices) {
+    if (signer == nullptr) continue;
+    const HandOver hand_over{term, successor, signer->sign_message(digest.get_view())};
+    context_.outbox.send<ConsensusInput>(FromPeer<ConsensusPeerMessage>{validator, hand_over});
+  }
+}
+
+bool ConsensusLiar::affects_next_leader(const Proposal& proposal) const {
+  return proposal.block->successor || schedule_.find_handed_over_term(proposal.certificates.highest_qc.data) >
+                                          context_.chain.get_term(proposal.block->height);
+}
+
+// As a successor it proposes nothing. As a leader it names any validator, or the one that the next leader chose, which
+// may never see the block or its QC in time.
 bool ConsensusLiar::abuse_hand_over(const Proposal& proposal) {
   const VoteData& parent = proposal.certificates.highest_qc.data;
   BlockContent block = *proposal.block;
-  const bool is_successor = context_.chain.get_term(parent.height) == context_.chain.get_term(block.height) &&
-                            schedule_.is_term_handed_over(parent);
-  if (is_successor || (fork_ && fork_->tip.block->successor && fork_->tip.block->height == block.height)) return true;
+  const bool is_successor = schedule_.find_handed_over_term(parent) == context_.chain.get_term(block.height);
+  if (is_successor || (fork_ && affects_next_leader(fork_->tip) && fork_->tip.block->height == block.height))
+    return true;
   if (std::exchange(hand_over_height_, block.height) == block.height ||
       !context_.should_lie(Behavior::false_hand_overs))
     return false;
   Peers peers = context_.list_other_validators();
-  block.successor = context_.random.draw_element(peers);
-  if (!schedule_.may_hand_over(block.height, parent, *block.successor)) return false;
-  Proposal sibling = context_.sign_proposal(std::move(block), proposal.certificates);
-  sibling.inline_batches = proposal.inline_batches;
+  if (affects_next_leader(proposal)) {
+    // Otherwise the term's last block would never be reached.
+    if (context_.random.draw_chance(50)) return false;
+    ++block.time_ms;
+  } else {
+    block.successor = context_.random.draw_element(peers);
+    if (schedule_.is_next_successor_height(block.height) ||
+        !schedule_.may_hand_over(block.height, parent, *block.successor))
+      return false;
+  }
+  Proposal sibling = sign_sibling(std::move(block), proposal);
   if (context_.random.draw_chance(50)) {
     // Only with the liars' own votes do the others make a quorum.
     std::erase_if(peers,
@@ -87,12 +115,18 @@ bool ConsensusLiar::abuse_hand_over(const Proposal& proposal) {
   return true;
 }
 
+Proposal ConsensusLiar::sign_sibling(BlockContent block, const Proposal& proposal) const {
+  Proposal sibling = context_.sign_proposal(std::move(block), proposal.certificates);
+  sibling.inline_batches = proposal.inline_batches;
+  sibling.hand_over_signature = proposal.hand_over_signature;
+  return sibling;
+}
+
 void ConsensusLiar::send_equivocation(Peers peers, const Proposal& proposal) {
   BlockContent block = *proposal.block;
   ++block.time_ms;
   if (context_.random.draw_chance(50)) std::ranges::reverse(block.batches);
-  Proposal sibling = context_.sign_proposal(std::move(block), proposal.certificates);
-  sibling.inline_batches = proposal.inline_batches;
+  const Proposal sibling = sign_sibling(std::move(block), proposal);
   const Peers sibling_peers = context_.split_peers(peers);
   context_.outbox.send_to_peers(peers, proposal);
   send_fork_tip(sibling_peers, sibling, false);
@@ -140,7 +174,7 @@ void ConsensusLiar::handle_vote(PeerIndex peer, const Vote& vote) {
   if (signatures.size() != context_.chain.get_quorum_size()) return;
   QuorumCertificate certificate{vote.data};
   for (const auto& [signer, signature] : signatures) certificate.signatures.push_back({signer, signature});
-  if (fork_->tip.block->successor) {
+  if (affects_next_leader(fork_->tip)) {
     hidden_hand_over_ = std::move(certificate);
     return;
   }

@@ -33,6 +33,9 @@ class ConsensusLiar {
   void send_falsified(const Peers& peers, auto message) { context_.outbox.send_to_peers(peers, std::move(message)); }
 
   // Returns whether `proposal`, this validator's own, has been replaced or dropped.
+  void hand_over_accomplice_term(Term term);
+  [[nodiscard]] bool affects_next_leader(const Proposal& proposal) const;
+  [[nodiscard]] Proposal sign_sibling(BlockContent block, const Proposal& proposal) const;
   [[nodiscard]] bool abuse_hand_over(const Proposal& proposal);
   void send_equivocation(Peers peers, const Proposal& proposal);
   void send_on_stale_parent(const Peers& peers, const Proposal& proposal);

@@ -84,8 +84,12 @@ class SafetyRules {
 
   // Abstains for the rest of the current term. Requires !is_recovering().
   [[nodiscard]] Timeout sign_timeout();
+  // Safety does not depend on it, so it needs no durable record.
+  [[nodiscard]] HandOver sign_hand_over(Term term, PeerIndex successor) const;
 
  private:
+  [[nodiscard]] Result<void, VoteRefusal> check_successor(const Proposal& proposal) const;
+
   const Chain& chain_;
   PeerIndex self_;
   const crypto::Signer& signer_;

@@ -226,6 +226,26 @@ TEST_F(ConsensusTest, ASuccessorProposesWithoutAnotherFsync) {
   EXPECT_EQ((driver.take_messages<MempoolInput, SelectPayload>().at(0).height), Height{11});
 }
 
+TEST_F(ConsensusTest, ASuccessorForTheNextTermNeedsThatLeadersSignature) {
+  enter_first_voting_term();
+  certify_block(propose_block(9));
+  certify_block(propose_block(10), ExecutionHeader{});
+  successor = self;
+  Proposal proposal = make_proposal(11);
+  const auto count_refusals = [&](PeerIndex signer, Term term, PeerIndex named_validator) {
+    proposal.hand_over_signature = network.sign_digest(signer, hash_hand_over(network.chain, term, named_validator));
+    receive_message(leader, proposal);
+    return get_count("consensus_vote_refusals_total", "invalid_successor");
+  };
+  receive_message(leader, proposal);
+  EXPECT_EQ(count_refusals(leader, {3}, self), 2);
+  EXPECT_EQ(count_refusals(get_term_leader(3), {4}, self), 3);
+  EXPECT_EQ(count_refusals(get_term_leader(3), {3}, leader), 4);
+  EXPECT_EQ(count_refusals(get_term_leader(3), {3}, self), 4);
+  const ProposalScheduled next = driver.take_messages<MempoolInput, ProposalScheduled>().back();
+  EXPECT_TRUE(next.height == Height{12} && next.leader == leader);
+}
+
 TEST_F(ConsensusTest, RefusesAHandOverAfterAViewChange) {
   enter_first_voting_term();
   successor = self;

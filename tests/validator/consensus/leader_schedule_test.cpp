@@ -70,7 +70,7 @@ TEST_F(LeaderScheduleTest, AllowsOneHandOverToAnUndemotedValidatorWhileBlocksCom
   EXPECT_FALSE(schedule.may_hand_over({6}, {.height = {5}}, 8));
   EXPECT_FALSE(schedule.may_hand_over({8}, {.height = {7}, .committed_header = ExecutionHeader{}}, 8));
 
-  parent = {{6}, {}, 8, schedule.compute_demotions({6}, parent, true), ExecutionHeader{}};
+  parent = {{6}, {}, 8, schedule.compute_demotions({6}, parent, 8), ExecutionHeader{}};
   EXPECT_FALSE(schedule.may_hand_over({7}, parent, 9));
   parent.height = {8};
   EXPECT_TRUE(schedule.may_hand_over({9}, parent, get_term_leader(4)));
@@ -78,7 +78,7 @@ TEST_F(LeaderScheduleTest, AllowsOneHandOverToAnUndemotedValidatorWhileBlocksCom
 }
 
 TEST_F(LeaderScheduleTest, ATimeoutAfterAHandOverDemotesNobodyAndSuspendsHandOvers) {
-  const VoteData handed_over{{6}, {}, 8, schedule.compute_demotions({6}, {.height = {5}}, true)};
+  const VoteData handed_over{{6}, {}, 8, schedule.compute_demotions({6}, {.height = {5}}, 8)};
   const std::vector<Demotion> demotions = schedule.compute_demotions({9}, handed_over);
   EXPECT_EQ(demotions, (std::vector<Demotion>{{kAnySuccessor, {802}}}));
   const VoteData parent{{14}, {}, 42, demotions, ExecutionHeader{}};
@@ -100,6 +100,26 @@ TEST(SmallLeaderScheduleTest, NoValidatorLeadsTwoTermsInARow) {
       }
     }
   }
+}
+
+TEST_F(LeaderScheduleTest, TheNextTermsSuccessorLeadsOnlyOnTheLastBlockButItsTermDemotesNobody) {
+  const PeerIndex leader = get_term_leader(2);
+  const PeerIndex successor = get_term_leader(4);
+  const std::vector<Demotion> entries = schedule.compute_demotions({7}, {.height = {6}}, successor);
+  const VoteData naming{{7}, {}, 42, entries};
+  const VoteData last{{8}, {}, 42, schedule.compute_demotions({8}, naming)};
+  EXPECT_EQ(schedule.get_leader({8}, naming), 42);
+  EXPECT_EQ(schedule.get_next_term_leader({8}, naming), successor);
+  EXPECT_EQ(schedule.get_leader({9}, naming), leader);
+  EXPECT_EQ(schedule.get_leader({9}, last), successor);
+  EXPECT_EQ(schedule.get_leader({13}, last), get_term_leader(3));
+  EXPECT_TRUE(schedule.compute_demotions({9}, last).empty());
+
+  const Demotion suspension{kAnySuccessor, {803}};
+  EXPECT_EQ(schedule.compute_demotions({9}, naming), (std::vector<Demotion>{{42, {802}}}));
+  EXPECT_EQ(schedule.compute_demotions({13}, naming), (std::vector<Demotion>{suspension, {42, {803}}}));
+  EXPECT_EQ(schedule.compute_demotions({13}, last), std::vector{suspension});
+  EXPECT_EQ(schedule.compute_demotions({17}, last).back().validator, get_term_leader(3));
 }
 
 // Even 33 that are adjacent in the permutation.
