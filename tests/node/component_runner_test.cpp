@@ -67,6 +67,35 @@ TEST_F(ComponentRunnerTest, AdvancesAgainOnceTheDeadlineHasPassed) {
   EXPECT_GE(times[1] - times[0], kDelay);
 }
 
+TEST(EventLoopRunnerTest, HandlesMessagesAndDeadlinesOnTheLoopsThread) {
+  network::EventLoop loop;
+  MetricRegistry metrics;
+  ComponentRunner<int> runner{"test", ThreadPriority::latency, metrics};
+  // Each message sets the deadline, in ms from now.
+  MonotonicTime deadline = MonotonicTime::max();
+  std::atomic<bool> has_handled{false};
+  std::atomic<bool> has_expired{false};
+  const auto handle_message = [&](int delay_ms) {
+    deadline = read_monotonic_time() + std::chrono::milliseconds{delay_ms};
+    has_handled = true;
+  };
+  const auto advance = [&](Instant now) {
+    EXPECT_TRUE(loop.get_context().get_executor().running_in_this_thread());
+    if (now.monotonic < deadline) return deadline;
+    has_expired = true;
+    return deadline = MonotonicTime::max();
+  };
+  runner.add_instance(std::make_unique<ScriptedComponent>(Callbacks{handle_message, advance}));
+  runner.start_on_loop(loop);
+  loop.start("test");
+  for (const int delay_ms : {100'000'000, 5, 100'000'000, 0, 10}) {
+    runner.push_message(delay_ms);
+    while (!has_handled.exchange(false)) std::this_thread::yield();
+    while (delay_ms <= 10 && !has_expired.exchange(false)) std::this_thread::yield();
+  }
+  loop.stop();
+}
+
 TEST_F(ComponentRunnerTest, APoolHandlesMessagesConcurrently) {
   constexpr int kThreadCount = 4;
   std::latch all_running{kThreadCount + 1};
