@@ -101,7 +101,9 @@ Result<void> Catalog::remove_segment(SegmentId id, Height needed_height) {
 
 Result<void> Catalog::recycle_segment(SegmentId id) {
   forget_segment(id.number, Height{});
-  FURROW_RETURN_IF_ERROR(directory_.file_system->rename_file(format_segment_name(id), kRecycledSegmentFileName));
+  const bool is_first_name_used = directory_.file_system->open_file(kRecycledSegmentFileNames[0]).has_value();
+  FURROW_RETURN_IF_ERROR(directory_.file_system->rename_file(format_segment_name(id),
+                                                             kRecycledSegmentFileNames.at(is_first_name_used ? 1 : 0)));
   return directory_.file_system->remove_file(format_index_name(id));
 }
 

@@ -47,7 +47,7 @@ class Catalog {
   [[nodiscard]] Result<void> sync_results_segments() const;
   // `needed_height` is the highest commit that becomes unreadable.
   [[nodiscard]] Result<void> remove_segment(SegmentId id, Height needed_height);
-  // Removes a segment whose commits all have another copy, and keeps its file as kRecycledSegmentFileName.
+  // Removes a segment whose commits all have another copy, and keeps its file under one of kRecycledSegmentFileNames.
   [[nodiscard]] Result<void> recycle_segment(SegmentId id);
   // Forgets the commits of `segment` up to the last one with a batch in a segment that `remaining` lacks.
   void drop_orphaned_commits(const SegmentDescription& segment, const SegmentTable& remaining);

@@ -17,7 +17,8 @@ struct SegmentId {
 inline constexpr const char* kSnapshotFileName = "snapshot";
 inline constexpr const char* kUnfinishedSnapshotFileName = "snapshot.tmp";
 inline constexpr const char* kSpareSegmentFileName = "segment.spare";
-inline constexpr const char* kRecycledSegmentFileName = "segment.recycled";
+// With two, a late compaction does not cause a spare of zeros again.
+inline constexpr std::array kRecycledSegmentFileNames{"segment.recycled", "segment.recycled2"};
 inline constexpr const char* kHistoryIndexDirectoryName = "index";
 inline constexpr std::string_view kIndexSuffix = ".index";
 

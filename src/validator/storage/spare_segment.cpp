@@ -6,14 +6,16 @@
 namespace furrow::storage {
 
 Result<SpareSegmentWriter> SpareSegmentWriter::create(FileSystem& file_system, PrepareSpareSegment request) {
-  auto file = file_system.open_file(kRecycledSegmentFileName);
+  const char* const recycled_name =
+      kRecycledSegmentFileNames.at(file_system.open_file(kRecycledSegmentFileNames[0]) ? 0 : 1);
+  auto file = file_system.open_file(recycled_name);
   if (!file) {
     file = file_system.create_file(kSpareSegmentFileName);
     if (!file) return file.error();
     return SpareSegmentWriter{std::move(*file), request, 0};
   }
   // After a power loss, the old name must not return with new content, nor the old header under a new name.
-  FURROW_RETURN_IF_ERROR(file_system.rename_file(kRecycledSegmentFileName, kSpareSegmentFileName));
+  FURROW_RETURN_IF_ERROR(file_system.rename_file(recycled_name, kSpareSegmentFileName));
   FURROW_RETURN_IF_ERROR(file_system.sync_directory());
   const Bytes zeros(kFirstRecordOffset);
   FURROW_RETURN_IF_ERROR((*file)->write_at(0, std::array{ByteView{zeros}}));

@@ -1,5 +1,6 @@
 #include "inspect/verification.h"
 #include "storage/log_compactor.h"
+#include "storage/spare_segment.h"
 #include "storage/statements.h"
 #include "storage_fixture.h"
 
@@ -111,7 +112,7 @@ TEST_F(CompactionTest, RecycledSegmentNeverShowsItsOldRecords) {
   chain.append_commits(70, {});
   restart_node();
   std::size_t count = 0;
-  const auto has_recycled_file = [&] { return disk.copy_image().contains(kRecycledSegmentFileName); };
+  const auto has_recycled_file = [&] { return disk.copy_image().contains(kRecycledSegmentFileNames[0]); };
   while (!has_recycled_file()) store_commits(std::span{chain.commits}.subspan(count++, 1));
   for (std::uint64_t operation_count = 0; operation_count < 250; ++operation_count) {
     SCOPED_TRACE(operation_count);
@@ -127,6 +128,18 @@ TEST_F(CompactionTest, RecycledSegmentNeverShowsItsOldRecords) {
     ASSERT_GE(voted_height.value, answered_height);
     ASSERT_GE(get_stored_height() + 1, voted_height);
     ASSERT_EQ(list_voted_heights(), list_block_heights(voted_height));
+  }
+}
+
+TEST_F(CompactionTest, TwoRecycledSegmentsGiveTwoSparesWithoutZeroing) {
+  const auto file_system = disk.open_file_system();
+  Catalog catalog{{file_system}};
+  for (int index = 0; index < 3; ++index) {
+    const SegmentNumber segment = SegmentWriter::create(catalog, Stream::log)->get_number();
+    ASSERT_TRUE(catalog.seal_segment(segment) && catalog.recycle_segment({Stream::log, segment}));
+  }
+  for (const bool is_recycled : {true, true, false}) {
+    EXPECT_EQ(*SpareSegmentWriter::create(*file_system, {kFirstRecordOffset, kMebibyte})->run_step({}), is_recycled);
   }
 }
 
