@@ -19,8 +19,6 @@ constexpr std::size_t kLoadedNodeSize = 13;
 // kMaxUnderfullSize + 1 entries; the remainder covers the inner nodes.
 constexpr std::uint32_t kMinEntriesPerNode = 3;
 constexpr std::uint32_t kSpareNodeCount = 1024;
-// Several times the number of searches in a typical prefetch batch, so that few hints collide.
-constexpr unsigned kHintIndexBits = 11;
 
 // Keys that collide lose their hints and nothing else, so this needs no secret.
 std::uint32_t hash_key(TreeIndex tree, TreeEntry key) {
@@ -29,8 +27,6 @@ std::uint32_t hash_key(TreeIndex tree, TreeEntry key) {
   return static_cast<std::uint32_t>(((prefix ^ key.get_rank()) * kMultiplier) >> 32U);
 }
 
-std::size_t get_hint_index(std::uint32_t key_hash) { return key_hash >> (32 - kHintIndexBits); }
-
 }  // namespace
 
 // The steps from a leaf (level 0) to the root.
@@ -38,10 +34,10 @@ struct Forest::Path {
   std::array<Step, kMaxHeight> steps;
 };
 
-Forest::Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_entry_count)
+Forest::Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_entry_count, std::size_t hint_count)
     : roots_{store, tree_count},
       nodes_{store, (max_entry_count / kMinEntriesPerNode) + tree_count + kSpareNodeCount},
-      leaf_hints_(std::size_t{1} << kHintIndexBits) {}
+      leaf_hints_{hint_count} {}
 
 void Forest::Node::clear_first_inner_key() {
   if (leaf_tag == 0 && entries[0] != kUnusedEntry) entries[0] = {0, 0, entries[0].get_slot()};
@@ -84,16 +80,21 @@ std::optional<TreeEntry> Forest::find_first_entry(TreeIndex tree, TreeEntry firs
 // Returns a step with kNoSlot unless the hint for `key` is a leaf of `tree` with entries on both sides of it, or with
 // the key itself. No other leaf can then hold the key.
 inline Forest::Step Forest::find_hinted_step(TreeIndex tree, TreeEntry key) const {
-  const std::uint32_t key_hash = hash_key(tree, key);
-  const LeafHint hint = leaf_hints_[get_hint_index(key_hash)];
-  if (hint.key_hash != key_hash) return {};
-  const Node& leaf = nodes_.get(hint.leaf);
+  const Slot slot = leaf_hints_.find_slot(hash_key(tree, key));
+  if (slot == kNoSlot) return {};
+  const Node& leaf = nodes_.get(slot);
   const std::size_t index = leaf.find_lower_bound(key);
   if (leaf.leaf_tag != get_leaf_tag(tree) || index == kNodeCapacity || leaf.entries[index] == kUnusedEntry ||
       key.replace_slot(UINT32_MAX) < leaf.entries[0]) {
     return {};
   }
-  return {hint.leaf, static_cast<std::uint32_t>(index)};
+  return {slot, static_cast<std::uint32_t>(index)};
+}
+
+bool Forest::try_prefetch_leaf(TreeIndex tree, TreeEntry key) const {
+  const Slot slot = leaf_hints_.find_slot(hash_key(tree, key));
+  nodes_.prefetch_for_write(slot);
+  return slot != kNoSlot;
 }
 
 template <typename Source>
@@ -294,20 +295,8 @@ void Forest::prefetch_searches(PrefetchBatch<Search>& searches) const {
   for (const auto& [key, node, search_index] : std::span{cursors.data(), height_ends[kMaxHeight - 1]}) {
     const Node& leaf = nodes_.get(node);
     searches[search_index].slot = leaf.get_matching_slot(leaf.find_lower_bound(key), key);
-    const std::uint32_t key_hash = hash_key(searches[search_index].tree, key);
-    leaf_hints_[get_hint_index(key_hash)] = {key_hash, node};
+    leaf_hints_.store_slot(hash_key(searches[search_index].tree, key), node);
   }
-}
-
-PrefetchBatch<Slot> list_expired_slots(const Forest& queue, UnixTimeMs end_ms, std::size_t max_count) {
-  const TreeEntry end_entry = make_expiry_entry(std::min(end_ms, kMaxTimeMs + 1), 0, kNoSlot);
-  PrefetchBatch<Slot> slots;
-  queue.visit_entries(kNewestLayer, 0, {0, 0}, [&](TreeEntry entry) {
-    const bool is_listed = entry < end_entry && slots.size() < max_count;
-    if (is_listed) slots.push_back(entry.get_slot());
-    return is_listed;
-  });
-  return slots;
 }
 
 }  // namespace furrow::exchange

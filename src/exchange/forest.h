@@ -3,6 +3,7 @@
 #include <array>
 #include <optional>
 
+#include "exchange/slot_hints.h"
 #include "exchange/tree_entry.h"
 
 namespace furrow::exchange {
@@ -21,7 +22,9 @@ inline constexpr std::uint32_t kAccountsPerTree = 64;
 // records the leaf of each key as a hint. A hint is verified against the leaf's content, so it needs no invalidation.
 class Forest {
  public:
-  Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_entry_count);
+  // `hint_count` is several times the number of keys between their prefetch and their update.
+  Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_entry_count,
+         std::size_t hint_count = 16 * kPrefetchActionCount);
 
   // Fills an empty forest. `enumerate` is that of visit_sorted_entries(), and the keys of each tree are distinct.
   template <typename Enumerator>
@@ -70,6 +73,8 @@ class Forest {
     Slot slot = kNoSlot;  // The result, as of find_slot().
   };
   void prefetch_searches(PrefetchBatch<Search>& searches) const;
+  // Returns false if the key has no hint.
+  [[nodiscard]] bool try_prefetch_leaf(TreeIndex tree, TreeEntry key) const;
 
  private:
   struct Subtree {
@@ -121,10 +126,6 @@ class Forest {
     std::uint32_t index;
   };
   struct Path;
-  struct LeafHint {
-    std::uint32_t key_hash;
-    Slot leaf;
-  };
 
   [[nodiscard]] static std::uint64_t get_leaf_tag(TreeIndex tree) { return std::uint64_t{tree} + 1; }
   [[nodiscard]] Step find_hinted_step(TreeIndex tree, TreeEntry key) const;
@@ -166,14 +167,12 @@ class Forest {
 
   state::DerivedTable<Subtree> roots_;
   DerivedPool<Node> nodes_;
-  mutable std::vector<LeafHint> leaf_hints_;  // By key hash. Only the store's thread uses them.
+  mutable SlotHints leaf_hints_;  // Only the store's thread uses them.
 };
 
 // Orders by a time up to kMaxTimeMs + 1, then by the low 48 bits of a sequence number.
 [[nodiscard]] constexpr TreeEntry make_expiry_entry(UnixTimeMs time_ms, std::uint64_t number, Slot slot) {
   return {static_cast<std::uint32_t>(time_ms >> 16U), (time_ms << 48U) | (number & ((1ULL << 48U) - 1)), slot};
 }
-// Returns the first `max_count` slots with a time before `end_ms`. `queue` has one tree of make_expiry_entry().
-[[nodiscard]] PrefetchBatch<Slot> list_expired_slots(const Forest& queue, UnixTimeMs end_ms, std::size_t max_count);
 
 }  // namespace furrow::exchange

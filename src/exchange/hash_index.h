@@ -46,13 +46,16 @@ struct BucketLink {
 };
 
 // A derived index from hashes to slots, with separate chaining. It grows by linear hashing: an insertion splits at
-// most one bucket, so there is no pause to rehash. The chains run through Link::next_in_bucket, so that they can share
-// a cache line with a slot's other data.
+// most `buckets_per_slot` buckets, so there is no pause to rehash. The chains run through Link::next_in_bucket, so that
+// they can share a cache line with a slot's other data.
 template <typename Link = BucketLink>
 class HashIndex {
  public:
-  HashIndex(state::Store& store, std::uint32_t max_slot)
-      : header_{store, 1}, buckets_{store, max_slot + 1}, links_{store, max_slot + 1} {}
+  HashIndex(state::Store& store, std::uint32_t max_slot, std::uint32_t buckets_per_slot = 1)
+      : buckets_per_slot_{buckets_per_slot},
+        header_{store, 1},
+        buckets_{store, (buckets_per_slot * max_slot) + 1},
+        links_{store, max_slot + 1} {}
 
   // By slot.
   [[nodiscard]] const state::DerivedTable<Link>& get_links() const { return links_; }
@@ -61,7 +64,7 @@ class HashIndex {
   template <typename Enumerator>
   void load_slots(std::uint32_t slot_count, const Enumerator& enumerate) {
     if (slot_count == 0) return;
-    header_.mutate(0) = {slot_count, slot_count};
+    header_.mutate(0) = {slot_count, buckets_per_slot_ * slot_count};
     PrefetchBatch<std::pair<std::uint32_t, Slot>> batch;
     const auto push_batch = [&] {
       for (const auto& [hash, slot] : batch) push_slot(hash, slot);
@@ -79,7 +82,7 @@ class HashIndex {
   template <typename HashFunction>
   void insert_slot(Slot slot, const HashFunction& get_hash) {
     Header& header = header_.mutate(0);
-    if (++header.slot_count > header.last_bucket) {
+    for (++header.slot_count; header.last_bucket < buckets_per_slot_ * header.slot_count;) {
       const std::uint32_t new_bucket = ++header.last_bucket;
       Slot moved_slot = std::exchange(buckets_.mutate(new_bucket - std::bit_floor(new_bucket)), kNoSlot);
       while (moved_slot != kNoSlot) {
@@ -156,6 +159,7 @@ class HashIndex {
     links_.mutate(slot).next_in_bucket = std::exchange(buckets_.mutate(get_bucket_index(kNewestLayer, hash)), slot);
   }
 
+  std::uint32_t buckets_per_slot_;
   state::DerivedTable<Header> header_;
   state::DerivedTable<Slot> buckets_;
   state::DerivedTable<Link> links_;

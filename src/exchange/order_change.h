@@ -1,30 +1,29 @@
 #pragma once
 
+#include "exchange/accounts.h"
 #include "exchange/order.h"
-#include "exchange/pool.h"
 
 namespace furrow::exchange {
 
-// The addition or removal of a resting order, with all that its index entries depend on. An index can therefore be
-// updated later and on another thread, when the slot holds another order.
+// The addition or removal of a resting order or a recorded cancel, with all that its index entries depend on. An index
+// can therefore be updated later and on another thread, when the slot holds another order.
 struct OrderChange {
-  enum class Kind : std::uint8_t { addition, removal };
-
-  OrderChange(Kind kind, Slot order_slot, const Order& order)
-      : id{order.id},
-        client_order_id{order.client_order_id},
-        good_till_ms{order.get_good_till_ms()},
-        is_removal{kind == Kind::removal},
-        account{order.account},
-        slot{order_slot} {}
-
-  OrderId id;
+  std::uint64_t number;  // The order id, or the recorded cancel's number.
   ClientOrderId client_order_id;
-  UnixTimeMs good_till_ms : 56;
-  bool is_removal : 8;
+  UnixTimeMs expiry_ms : 62;  // 0 for an order that never expires.
+  bool is_recorded_cancel : 1;
+  bool is_removal : 1;
   AccountId account;
   Slot slot;
+
+  [[nodiscard]] ClientOrderKey get_key() const { return {account, client_order_id}; }
+  [[nodiscard]] bool has_expiry() const { return is_recorded_cancel || expiry_ms != 0; }
+  [[nodiscard]] TreeEntry make_queue_entry() const { return make_expiry_entry(expiry_ms, number, slot); }
 };
 static_assert(sizeof(OrderChange) == 32);
+
+[[nodiscard]] inline OrderChange make_change(const Order& order, Slot slot, bool is_removal = false) {
+  return {order.id.value, order.client_order_id, order.get_good_till_ms(), false, is_removal, order.account, slot};
+}
 
 }  // namespace furrow::exchange

@@ -1,77 +1,79 @@
 #include "exchange/order_indexes.h"
 
 namespace furrow::exchange {
-namespace {
-
-TreeEntry make_queue_entry(const OrderChange& change) {
-  return make_expiry_entry(change.good_till_ms, change.id.value, change.slot);
-}
-
-}  // namespace
 
 void ClientIdIndex::apply_change(const OrderChange& change) {
-  const ClientOrderKey key{change.account, change.client_order_id};
-  if (change.is_removal) return erase_key(key);
-  insert_slot(key, change.slot);
+  const TreeEntry entry = make_entry(change.get_key(), change.slot);
+  if (change.is_removal) return forest_.erase_entry(get_account_tree(change.account), entry);
+  forest_.insert_entry(get_account_tree(change.account), entry);
 }
 
-PrefetchBatch<Slot> ClientIdIndex::prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const {
+PrefetchBatch<Forest::Search> ClientIdIndex::prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const {
   PrefetchBatch<Forest::Search> searches;
   for (const ClientOrderKey& key : keys) searches.push_back({make_entry(key), get_account_tree(key.account)});
   forest_.prefetch_searches(searches);
-  PrefetchBatch<Slot> slots;
-  for (const Forest::Search& search : searches) slots.push_back(search.slot);
-  return slots;
+  return searches;
 }
 
 void ClientIdIndex::prefetch_changes(std::span<const OrderChange> changes) const {
   PrefetchBatch<ClientOrderKey> keys;
-  for (const OrderChange& change : changes) keys.push_back({change.account, change.client_order_id});
+  for (const OrderChange& change : changes) {
+    if (!forest_.try_prefetch_leaf(get_account_tree(change.account), make_entry(change.get_key())))
+      keys.push_back(change.get_key());
+  }
   prefetch_lookups(keys);
 }
 
-void OrderIdIndex::apply_change(const OrderChange& change) {
+void ClientIdIndex::rebuild_index(const HashedPool<Order>& orders) {
+  forest_.load_account_entries(
+      orders, [](const Order& order, Slot slot) { return make_entry({order.account, order.client_order_id}, slot); });
+}
+
+void ExpiryIndex::apply_change(const OrderChange& change) {
   if (change.is_removal) {
-    index_.erase_slot(hash_id(change.id), change.slot);
-    if (change.good_till_ms != 0) expiry_queue_.erase_entry(0, make_queue_entry(change));
+    index_.erase_slot(hash_change(change), change.slot);
+    if (change.has_expiry()) expiry_queue_.erase_entry(0, change.make_queue_entry());
   } else {
-    if (change.good_till_ms != 0) expiry_queue_.insert_entry(0, make_queue_entry(change));
-    links_.mutate(change.slot).hash = hash_id(change.id);
+    if (change.has_expiry()) expiry_queue_.insert_entry(0, change.make_queue_entry());
+    links_.mutate(change.slot).hash = hash_change(change);
     index_.insert_slot(change.slot, [&](Slot slot) { return links_.get(slot).hash; });
   }
 }
 
-// Consecutive ids have adjacent buckets, and an addition usually reuses the slot of a recent removal.
-void OrderIdIndex::prefetch_changes(std::span<const OrderChange> changes) const {
+std::vector<Slot> ExpiryIndex::list_expired_slots(UnixTimeMs end_ms, std::size_t max_count) const {
+  const TreeEntry end_entry = make_expiry_entry(std::min(end_ms, kMaxTimeMs + 1), 0, kNoSlot);
+  std::vector<Slot> slots;
+  expiry_queue_.visit_entries(kNewestLayer, 0, {0, 0}, [&](TreeEntry entry) {
+    const bool is_listed = entry < end_entry && slots.size() < max_count;
+    if (is_listed) slots.push_back(entry.get_slot());
+    return is_listed;
+  });
+  return slots;
+}
+
+PrefetchBatch<Slot> ExpiryIndex::prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const {
+  PrefetchBatch<std::uint32_t> hashes;
+  for (const ClientOrderKey key : keys) hashes.push_back(hash_key(key));
+  return index_.prefetch_lookups(
+      hashes, [](const PrefetchBatch<Slot>&) {},
+      [&](std::size_t index, Slot slot) { return links_.get(slot).hash == hashes[index]; });
+}
+
+// The bucket of a new order is next to that of the previous one.
+void ExpiryIndex::prefetch_changes(std::span<const OrderChange> changes) const {
   PrefetchBatch<Slot> slots;
   PrefetchBatch<std::uint32_t> hashes;
   PrefetchBatch<Forest::Search> searches;
   for (const OrderChange& change : changes) {
-    if (change.is_removal) {
-      slots.push_back(change.slot);
-      hashes.push_back(hash_id(change.id));
-      if (change.good_till_ms != 0) searches.push_back({make_queue_entry(change)});
-    } else {
-      links_.prefetch_for_write(change.slot);
-    }
+    links_.prefetch_for_write(change.slot);
+    if (!change.is_removal && !change.is_recorded_cancel) continue;
+    slots.push_back(change.slot);
+    hashes.push_back(hash_change(change));
+    if (!change.is_recorded_cancel && change.has_expiry()) searches.push_back({change.make_queue_entry()});
   }
   index_.prefetch_lookups(
       hashes, [](const PrefetchBatch<Slot>&) {}, [&](std::size_t index, Slot slot) { return slot == slots[index]; });
   expiry_queue_.prefetch_searches(searches);
-}
-
-void OrderIdIndex::rebuild_index(const HashedPool<Order>& orders) {
-  index_.load_slots(orders.get_used_count(), [&](const auto& add) {
-    orders.visit_records([&](Slot slot, const Order& order) {
-      links_.mutate(slot).hash = hash_id(order.id);
-      add(hash_id(order.id), slot);
-    });
-  });
-  expiry_queue_.load_entries([&](const auto& add) {
-    orders.visit_records([&](Slot slot, const Order& order) {
-      if (order.get_good_till_ms() != 0) add(0, make_queue_entry({OrderChange::Kind::addition, slot, order}));
-    });
-  });
 }
 
 }  // namespace furrow::exchange

@@ -1,21 +1,16 @@
 #pragma once
 
-#include "exchange/accounts.h"
 #include "exchange/order_change.h"
 
-// The indexes of resting orders that matching does not read. Each reads and writes only its own tables.
+// The indexes that matching does not read. Each reads and writes only its own tables.
 namespace furrow::exchange {
 
-// By account and client order id. RecordedCancels has one too.
+// The resting orders by account and client order id.
 class ClientIdIndex {
  public:
   ClientIdIndex(state::Store& store, const ExchangeLimits& limits)
-      : forest_{store, count_account_trees(limits.max_accounts), limits.max_orders} {}
+      : forest_{store, count_account_trees(limits.max_accounts), limits.max_orders, kHintCount} {}
 
-  void insert_slot(ClientOrderKey key, Slot slot) {
-    forest_.insert_entry(get_account_tree(key.account), make_entry(key, slot));
-  }
-  void erase_key(ClientOrderKey key) { forest_.erase_entry(get_account_tree(key.account), make_entry(key)); }
   void apply_change(const OrderChange& change);
 
   // Returns kNoSlot if there is no such order.
@@ -31,17 +26,15 @@ class ClientIdIndex {
     });
   }
 
-  // Returns find_slot() of each key.
-  PrefetchBatch<Slot> prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const;
+  // The slot of each result is find_slot() of its key.
+  PrefetchBatch<Forest::Search> prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const;
   void prefetch_changes(std::span<const OrderChange> changes) const;
-  template <typename Record>
-  void rebuild_index(const HashedPool<Record>& records) {
-    forest_.load_account_entries(records, [](const Record& record, Slot slot) {
-      return make_entry({record.account, record.client_order_id}, slot);
-    });
-  }
+  void rebuild_index(const HashedPool<Order>& orders);
 
  private:
+  // A key's update follows its lookup by up to three steps of the IndexPipeline.
+  static constexpr std::size_t kHintCount = 1U << 14U;
+
   [[nodiscard]] static TreeEntry make_entry(ClientOrderKey key, Slot slot = kNoSlot) {
     return {key.account.value, key.id.value, slot};
   }
@@ -49,38 +42,60 @@ class ClientIdIndex {
   Forest forest_;
 };
 
-// By order id, and by good-till time and order id.
-class OrderIdIndex {
+// The resting orders by order id, or the recorded cancels by key, and either by expiry time and number.
+class ExpiryIndex {
  public:
-  OrderIdIndex(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher)
+  ExpiryIndex(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher,
+              std::uint32_t buckets_per_slot)
       : hasher_{hasher},
-        index_{store, limits.max_orders},
+        index_{store, limits.max_orders, buckets_per_slot},
         links_{index_.get_links()},
         expiry_queue_{store, 1, limits.max_orders} {}
 
   void apply_change(const OrderChange& change);
 
-  // Returns kNoSlot if there is no such order.
-  template <typename Source>
-  [[nodiscard]] Slot find_slot(const Source& source, const HashedPool<Order>& orders, OrderId id) const {
-    return index_.find_slot(source, hash_id(id), [&](Slot slot) { return source.get(orders, slot).id == id; });
+  // Returns the slot of `key` that satisfies is_match(slot), or kNoSlot.
+  template <typename Source, typename Key, typename Predicate>
+  [[nodiscard]] Slot find_slot(const Source& source, Key key, const Predicate& is_match) const {
+    const std::uint32_t hash = hash_key(key);
+    return index_.find_slot(source, hash,
+                            [&](Slot slot) { return source.get(links_, slot).hash == hash && is_match(slot); });
   }
-  // Returns the first `max_count` expired orders, at most kMaxPrefetchBatchSize, by good-till time and then by id.
-  [[nodiscard]] PrefetchBatch<Slot> list_expired_orders(UnixTimeMs time_ms, std::size_t max_count) const {
-    return list_expired_slots(expiry_queue_, time_ms + 1, max_count);
-  }
+  // Returns the first `max_count` slots that expire before `end_ms`.
+  [[nodiscard]] std::vector<Slot> list_expired_slots(UnixTimeMs end_ms, std::size_t max_count) const;
 
+  // Returns kNoSlot for each key that is certainly absent.
+  [[nodiscard]] PrefetchBatch<Slot> prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const;
   void prefetch_changes(std::span<const OrderChange> changes) const;
-  void prefetch_free_slots(const PrefetchBatch<Slot>& slots) const { prefetch_writes(links_, slots); }
-  void rebuild_index(const HashedPool<Order>& orders);
+
+  template <typename Record>
+  void rebuild_index(const HashedPool<Record>& records) {
+    index_.load_slots(records.get_used_count(), [&](const auto& add) {
+      records.visit_records([&](Slot slot, const Record& record) {
+        add(links_.mutate(slot).hash = hash_change(make_change(record, slot)), slot);
+      });
+    });
+    expiry_queue_.load_entries([&](const auto& add) {
+      records.visit_records([&](Slot slot, const Record& record) {
+        if (const OrderChange change = make_change(record, slot); change.has_expiry())
+          add(0, change.make_queue_entry());
+      });
+    });
+  }
 
  private:
   struct Link {
     Slot next_in_bucket;
-    std::uint32_t hash;  // For the split of a bucket, which cannot read the orders.
+    std::uint32_t hash;
   };
 
-  [[nodiscard]] std::uint32_t hash_id(OrderId id) const { return hasher_.hash_sequence_number(id.value); }
+  [[nodiscard]] std::uint32_t hash_key(OrderId id) const { return hasher_.hash_sequence_number(id.value); }
+  [[nodiscard]] std::uint32_t hash_key(ClientOrderKey key) const {
+    return hasher_.hash_pair(key.account.value, key.id.value);
+  }
+  [[nodiscard]] std::uint32_t hash_change(const OrderChange& change) const {
+    return change.is_recorded_cancel ? hash_key(change.get_key()) : hash_key(OrderId{change.number});
+  }
 
   SeededHasher hasher_;
   HashIndex<Link> index_;

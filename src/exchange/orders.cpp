@@ -21,6 +21,7 @@ TreeEntry make_reduce_only_entry(const Order& order, Slot slot) {
 Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher)
     : orders_{store, config.limits.max_orders},
       free_slot_hints_{store, kFreeSlotHintCount},
+      recorded_cancel_count_{store, 1},
       books_{store, config},
       reduce_only_index_{store, count_account_trees(config.limits.max_accounts), config.limits.max_orders},
       indexes_{std::make_unique<IndexPipeline>(store, orders_, config.limits, hasher)} {}
@@ -29,7 +30,7 @@ void Orders::add_order(AccountHandle account, const Order& order) {
   FURROW_ASSERT(order.is_used() && order.resting_lots != 0, "order_id={} has no price or no quantity", order.id.value);
   const Slot slot = orders_.add_record(order);
   books_.append_order(slot, order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
-  indexes_->add_change({OrderChange::Kind::addition, slot, order});
+  indexes_->add_change(make_change(order, slot));
   if (order.is_reduce_only != 0) {
     reduce_only_index_.insert_entry(get_account_tree(order.account), make_reduce_only_entry(order, slot));
   }
@@ -54,12 +55,41 @@ void Orders::remove_order(AccountHandle account, Slot slot) {
   --account->order_count;
   account->order_margin -= static_cast<Amount>(order.get_margin());
   books_.remove_order(slot, order.get_market(), order.get_side(), order.get_resting_quantity());
-  indexes_->add_change({OrderChange::Kind::removal, slot, order});
+  indexes_->add_change(make_change(order, slot, true));
   if (order.is_reduce_only != 0) {
     reduce_only_index_.erase_entry(get_account_tree(order.account), make_reduce_only_entry(order, slot));
   }
   free_slot_hints_.mutate(orders_.get_free_count() % kFreeSlotHintCount) = slot;
   orders_.release_slot(slot);
+}
+
+UnixTimeMs Orders::record_cancel(AccountHandle account, ClientOrderId id, UnixTimeMs expiry_ms, std::uint64_t number) {
+  if (has_recorded_cancel(account.id, id)) {
+    const RecordedCancels& cancels = indexes_->get_recorded_cancels();
+    const Slot slot = cancels.find_slot({account.id, id});
+    expiry_ms = std::max(expiry_ms, cancels.records.get(slot).expiry_ms);
+    indexes_->add_change(make_change(cancels.records.get(slot), slot, true));
+  } else {
+    ++account->recorded_cancel_count;
+    ++recorded_cancel_count_.mutate(0);
+  }
+  indexes_->add_change(make_change(RecordedCancel{id, expiry_ms, number, account.id}, kNoSlot));
+  return expiry_ms;
+}
+
+void Orders::remove_expired_cancels(Accounts& accounts, UnixTimeMs time_ms, std::uint32_t& budget) {
+  const RecordedCancels& cancels = indexes_->get_recorded_cancels();
+  const std::vector<Slot> slots = cancels.index.list_expired_slots(time_ms, budget);
+  budget -= slots.size();
+  for_each_batch(std::span{slots}, [&](std::span<const Slot> batch) {
+    prefetch_reads(cancels.records, batch);
+    PrefetchBatch<AccountId> ids;
+    for (const Slot slot : batch) ids.push_back(cancels.records.get(slot).account);
+    accounts.prefetch_accounts_for_write(ids);
+    for (const Slot slot : batch) indexes_->add_change(make_change(cancels.records.get(slot), slot, true));
+    for (const AccountId id : ids) --accounts.mutate_account(id)->recorded_cancel_count;
+    recorded_cancel_count_.mutate(0) -= batch.size();
+  });
 }
 
 std::vector<Slot> Orders::list_reduce_only_orders(AccountId account, MarketId market) const {
@@ -74,21 +104,17 @@ std::vector<Slot> Orders::list_reduce_only_orders(AccountId account, MarketId ma
 }
 
 std::vector<Slot> Orders::list_market_orders(AccountId account, MarketId market) const {
-  std::vector<Slot> slots;
-  PrefetchBatch<Slot> batch;
-  const auto filter_batch = [&] {
-    prefetch_reads(orders_, batch);
-    for (const Slot slot : batch) {
-      if (orders_.get(slot).get_market() == market) slots.push_back(slot);
-    }
-    batch.clear();
-  };
+  std::vector<Slot> account_slots;
   visit_account_orders(kNewestLayer, account, {}, [&](Slot slot) {
-    batch.push_back(slot);
-    if (batch.size() == kPrefetchActionCount) filter_batch();
+    account_slots.push_back(slot);
     return true;
   });
-  filter_batch();
+  std::vector<Slot> slots;
+  for_each_batch(std::span{account_slots}, [&](std::span<const Slot> batch) {
+    prefetch_reads(orders_, batch);
+    std::ranges::copy_if(batch, std::back_inserter(slots),
+                         [&](Slot slot) { return orders_.get(slot).get_market() == market; });
+  });
   return slots;
 }
 
@@ -97,6 +123,11 @@ std::vector<std::function<void()>> Orders::list_rebuild_tasks() {
                                            [this] { indexes_->get_order_ids(kNewestLayer).rebuild_index(orders_); }};
   std::ranges::move(books_.list_rebuild_tasks(orders_), std::back_inserter(tasks));
   tasks.emplace_back([this] { rebuild_reduce_only_index(); });
+  tasks.emplace_back([this] {
+    RecordedCancels& cancels = indexes_->get_recorded_cancels();
+    cancels.index.rebuild_index(cancels.records);
+    recorded_cancel_count_.mutate(0) = cancels.records.get_used_count();
+  });
   return tasks;
 }
 
@@ -116,7 +147,6 @@ void Orders::prefetch_free_slots(std::size_t count) const {
   }
   prefetch_writes(orders_, slots);
   books_.prefetch_links(slots);
-  indexes_->prefetch_free_slots(slots);
 }
 
 void Orders::prefetch_removals(const PrefetchBatch<Slot>& slots) const {
@@ -127,7 +157,6 @@ void Orders::prefetch_removals(const PrefetchBatch<Slot>& slots) const {
     levels.push_back({order.get_market(), order.get_side(), order.price});
   }
   books_.prefetch_removals(slots, levels);
-  indexes_->prefetch_removals(slots);
 }
 
 }  // namespace furrow::exchange

@@ -3,6 +3,8 @@
 namespace furrow::exchange {
 namespace {
 
+constexpr std::size_t kHintsPerMarket = 256;
+
 // The limit is checked when an order is placed, and each order that was resting then can still open one position.
 std::uint32_t get_position_capacity(const ExchangeLimits& limits) { return limits.max_positions + limits.max_orders; }
 
@@ -43,7 +45,17 @@ Positions::Positions(state::Store& store, const ExchangeConfig& config)
     : positions_{store, get_position_capacity(config.limits)},
       account_index_{store, count_account_trees(config.limits.max_accounts), get_position_capacity(config.limits)},
       links_{store, get_position_capacity(config.limits) + 1},
-      last_slots_{store, 2 * config.markets.size()} {}
+      last_slots_{store, 2 * config.markets.size()},
+      hints_{kHintsPerMarket * config.markets.size()} {}
+
+Slot Positions::find_slot(AccountId account, MarketId market) const {
+  Slot slot = hints_.find_slot(hash_key(account, market));
+  const Position& position = positions_.get(slot);
+  if (position.is_used() && position.account == account && position.get_market() == market) return slot;
+  slot = account_index_.find_slot(kNewestLayer, get_account_tree(account), {account.value, market.value});
+  hints_.store_slot(hash_key(account, market), slot);
+  return slot;
+}
 
 PositionChange Positions::apply_trade(const Trade& trade, const LotValues& values) {
   const Slot slot = find_slot(trade.account, trade.market);
@@ -99,15 +111,22 @@ void Positions::rebuild_indexes() {
 }
 
 void Positions::prefetch_trades(const PrefetchBatch<Trade>& trades) const {
+  for (const Trade& trade : trades) hints_.prefetch_hint(hash_key(trade.account, trade.market));
+  PrefetchBatch<Slot> slots;
   PrefetchBatch<Forest::Search> searches;
-  for (const Trade& trade : trades)
-    searches.push_back({{trade.account.value, trade.market.value}, get_account_tree(trade.account)});
+  for (const Trade& trade : trades) {
+    if (slots.emplace_back(hints_.find_slot(hash_key(trade.account, trade.market))) == kNoSlot)
+      searches.push_back({{trade.account.value, trade.market.value}, get_account_tree(trade.account)});
+  }
   account_index_.prefetch_searches(searches);
-  prefetch_writes(positions_, searches, &Forest::Search::slot);
-  prefetch_writes(links_, searches, &Forest::Search::slot);
-  for (const Forest::Search& search : searches) {
-    links_.prefetch_for_write(links_.get(search.slot).previous);
-    links_.prefetch_for_write(links_.get(search.slot).next);
+  for (auto search = searches.begin(); Slot & slot : slots) {
+    if (slot == kNoSlot) slot = (search++)->slot;
+  }
+  prefetch_writes(links_, slots);
+  prefetch_writes(positions_, slots);
+  for (const Slot slot : slots) {
+    links_.prefetch_for_write(links_.get(slot).previous);
+    links_.prefetch_for_write(links_.get(slot).next);
   }
 }
 

@@ -93,9 +93,11 @@ class Positions {
     Slot next;
   };
 
-  [[nodiscard]] Slot find_slot(AccountId account, MarketId market) const {
-    return account_index_.find_slot(kNewestLayer, get_account_tree(account), {account.value, market.value});
+  // A collision only costs a search, so this needs no secret.
+  [[nodiscard]] static std::uint32_t hash_key(AccountId account, MarketId market) {
+    return (account.value * 0x9E37'79B1U) + market.value;
   }
+  [[nodiscard]] Slot find_slot(AccountId account, MarketId market) const;
   void append_to_list(TreeIndex side_index, Slot slot);
   void remove_from_list(TreeIndex side_index, Slot slot);
 
@@ -103,6 +105,7 @@ class Positions {
   Forest account_index_;
   state::DerivedTable<Links> links_;      // By slot.
   state::DerivedTable<Slot> last_slots_;  // By side index.
+  mutable SlotHints hints_;               // Only the store's thread uses them.
 };
 
 }  // namespace furrow::exchange

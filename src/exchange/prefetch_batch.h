@@ -5,6 +5,7 @@
 
 #include <boost/container/static_vector.hpp>
 #include <functional>
+#include <span>
 
 #include "state/table.h"
 
@@ -16,6 +17,13 @@ inline constexpr std::size_t kMaxPrefetchBatchSize = 1536;
 
 template <typename T>
 using PrefetchBatch = boost::container::static_vector<T, kMaxPrefetchBatchSize>;
+
+// Calls visit(span) for consecutive parts of `elements`.
+template <typename T, typename Visitor>
+void for_each_batch(std::span<T> elements, const Visitor& visit) {
+  for (std::size_t offset = 0; offset < elements.size(); offset += kPrefetchActionCount)
+    visit(elements.subspan(offset, std::min(kPrefetchActionCount, elements.size() - offset)));
+}
 
 // get_index(element) is the index of a record in `table`.
 template <typename Table, typename Range, typename Projection>

@@ -7,7 +7,8 @@ namespace furrow::exchange {
 // An account keeps its key and id forever, so a request's account can be looked up long before it executes.
 struct ResolvedRequest {
   const RequestBody* body = nullptr;
-  std::optional<AccountId> account;  // If absent, it is looked up again when the request executes.
+  // If absent, it is looked up again when the request executes. Resolve all requests of one key at the same time.
+  std::optional<AccountId> account;
 };
 
 }  // namespace furrow::exchange

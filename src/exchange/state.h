@@ -4,7 +4,6 @@
 #include "exchange/deposit_ids.h"
 #include "exchange/orders.h"
 #include "exchange/portfolios.h"
-#include "exchange/recorded_cancels.h"
 
 namespace furrow::exchange {
 
@@ -39,7 +38,6 @@ struct State {
         markets{store, config, amounts, work},
         accounts{store, config.limits, hasher},
         orders{store, config, hasher},
-        recorded_cancels{store, config.limits, hasher},
         positions{store, config},
         portfolios{store, config.limits, markets, positions, work},
         deposit_ids{store, config.limits.max_deposit_ids} {}
@@ -58,7 +56,6 @@ struct State {
   Markets markets;
   Accounts accounts;
   Orders orders;
-  RecordedCancels recorded_cancels;
   Positions positions;
   Portfolios portfolios;
   DepositIds deposit_ids;

@@ -171,7 +171,7 @@ class BlockOperations {
     if (!is_valid_deadline(action.good_till_ms, globals_.time_ms)) return RejectReason::invalid_time;
     if (account_->is_cancelling_all(globals_.time_ms)) return RejectReason::cancel_all_in_progress;
     if (find_own_order(action.client_order_id) != kNoSlot) return RejectReason::duplicate_client_order_id;
-    if (state_.recorded_cancels.has_record(account_, action.client_order_id)) return RejectReason::already_cancelled;
+    if (state_.orders.has_recorded_cancel(account_.id, action.client_order_id)) return RejectReason::already_cancelled;
     if (!can_rest(action)) return std::nullopt;
     if (account_->order_count >= limits_.max_orders_per_account) return RejectReason::account_order_limit;
     if (state_.orders.get_count(kNewestLayer) >= limits_.max_orders) return RejectReason::exchange_order_limit;
@@ -232,9 +232,9 @@ class BlockOperations {
   }
   Rejection record_cancel(ClientOrderId id) {
     if (account_->recorded_cancel_count >= limits_.max_orders_per_account) return RejectReason::account_order_limit;
-    if (state_.recorded_cancels.get_count() >= limits_.max_orders) return RejectReason::exchange_order_limit;
-    const UnixTimeMs expiry_ms = state_.recorded_cancels.add_record(
-        account_, id, std::min(request_->expiry_ms, kMaxTimeMs), ++globals_.recorded_cancel_number);
+    if (state_.orders.get_recorded_cancel_count() >= limits_.max_orders) return RejectReason::exchange_order_limit;
+    const UnixTimeMs expiry_ms = state_.orders.record_cancel(account_, id, std::min(request_->expiry_ms, kMaxTimeMs),
+                                                             ++globals_.recorded_cancel_number);
     events_.emplace_back(CancelRecorded{action_index_, account_.allocate_stamp(), id, expiry_ms});
     return std::nullopt;
   }
@@ -255,7 +255,7 @@ class BlockOperations {
   std::uint32_t cancel_expired_orders(std::uint64_t max_count) {
     std::uint32_t count = 0;
     for (; count < max_count; ++count) {
-      const PrefetchBatch<Slot> slots = state_.orders.list_expired_orders(globals_.time_ms, 1);
+      const std::vector<Slot> slots = state_.orders.list_expired_orders(globals_.time_ms, 1);
       if (slots.empty()) break;
       cancel_order(slots.front(), CancelReason::expired);
     }

@@ -89,8 +89,8 @@ void import_records(Exchange& target, const StateRecords& records) {
   for (const PositionRecord& record : records.positions) import_position(state, record);
   for (const OrderInfo& record : records.orders) import_order(state, record);
   for (const auto& [account, client_order_id, expiry_ms] : records.cancels) {
-    state.recorded_cancels.add_record(state.accounts.mutate_account(account), client_order_id, expiry_ms,
-                                      ++globals.recorded_cancel_number);
+    state.orders.record_cancel(state.accounts.mutate_account(account), client_order_id, expiry_ms,
+                               ++globals.recorded_cancel_number);
   }
   for (const std::uint64_t id : records.deposit_ids) state.deposit_ids.add_id(id);
   write_down_debt(state, globals, records.accounts);

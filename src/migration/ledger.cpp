@@ -56,7 +56,6 @@ Ledger::Ledger(state::Store& store, const exchange::ExchangeConfig& capacities, 
     : end_market{capacities.get_end_market()},
       accounts{store, capacities.limits, hasher},
       orders{store, capacities, hasher},
-      recorded_cancels{store, capacities.limits, hasher},
       positions{store, get_position_capacity(capacities.limits)},
       portfolios{store, capacities.limits.max_accounts},
       positions_by_account_{store, count_account_trees(capacities.limits.max_accounts),
@@ -71,7 +70,6 @@ Ledger::Ledger(state::Store& store, const exchange::ExchangeConfig& capacities, 
 void Ledger::rebuild_ledger_indexes() {
   accounts.rebuild_indexes();
   for (const auto& run_task : orders.list_rebuild_tasks()) run_task();
-  recorded_cancels.rebuild_indexes();
   positions_by_account_.load_entries([&](const auto& add) {
     positions.visit_records([&](Slot slot, const Position& position) {
       add(get_account_tree(position.account), make_account_entry(position, slot));
@@ -102,9 +100,11 @@ void Ledger::export_ledger(StateRecords& records) const {
   records.orders.reserve(orders.get_count(kNewestLayer));
   orders.visit_orders([&](Slot /*slot*/, const Order& order) { records.orders.push_back(describe_order(order)); });
   std::ranges::sort(records.orders, {}, &OrderInfo::order_id);
-  recorded_cancels.visit_records([&](AccountId account, ClientOrderId id, UnixTimeMs expiry_ms) {
-    records.cancels.push_back({account, id, expiry_ms});
-  });
+  const RecordedCancels& cancels = orders.get_index_pipeline().get_recorded_cancels();
+  for (const Slot slot : cancels.index.list_expired_slots(UINT64_MAX, SIZE_MAX)) {
+    const RecordedCancel& record = cancels.records.get(slot);
+    records.cancels.push_back({record.account, record.client_order_id, record.expiry_ms});
+  }
 }
 
 void Ledger::set_lot_values(std::span<const LotValues> values) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "exchange/orders.h"
-#include "exchange/recorded_cancels.h"
 #include "migration/record_conversion.h"
 
 namespace furrow::migration {
@@ -124,7 +123,6 @@ class Ledger {
   const MarketId end_market;  // One past the last.
   Accounts accounts;
   Orders orders;
-  RecordedCancels recorded_cancels;
   HashedPool<Position> positions;
   HashedPool<Portfolio> portfolios;
 

@@ -136,7 +136,7 @@ void BlockExecution::run_timed_cancels() {
   }
   budget -= cancel_expired_orders(budget);
   std::uint32_t removal_budget = limits_.max_bulk_cancels_per_block;
-  state_.recorded_cancels.remove_expired_records(state_.accounts, globals_.time_ms, removal_budget);
+  state_.orders.remove_expired_cancels(state_.accounts, globals_.time_ms, removal_budget);
 }
 
 }  // namespace furrow::migration::v1

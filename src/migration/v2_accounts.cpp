@@ -157,7 +157,7 @@ void BlockExecution::run_timed_cancels() {
     budget -= std::max(cancel_account_orders(mutate_account(*id), CancelReason::cancel_all, max_count), 1U);
   }
   budget -= cancel_expired_orders(budget);
-  state_.recorded_cancels.remove_expired_records(accounts, globals_.time_ms, globals_.record_removal_budget);
+  state_.orders.remove_expired_cancels(accounts, globals_.time_ms, globals_.record_removal_budget);
 }
 
 }  // namespace furrow::migration::v2

@@ -172,7 +172,7 @@ void State::import_records(const StateRecords& records) {
   }
   for (const OrderInfo& record : records.orders) import_order(*this, record);
   for (const auto& [account, id, expiry_ms] : records.cancels)
-    recorded_cancels.add_record(accounts.mutate_account(account), id, expiry_ms, ++new_globals.recorded_cancel_number);
+    orders.record_cancel(accounts.mutate_account(account), id, expiry_ms, ++new_globals.recorded_cancel_number);
 }
 
 void State::complete_records(StateRecords& records) const {

@@ -59,7 +59,6 @@ ResultPages BlockExecutor::end_block() {
   FURROW_ASSERT(is_ordered_ && taken_request_count_ == requests_.size(), "{} of {} requests have executed",
                 taken_request_count_, requests_.size());
   is_ordered_ = false;
-  exchange_.get_index_pipeline().finish_steps();
   Window& window = get_window(0);
   enter_phase(window, Phase::taking);
   exchange_.end_block(window.events);
@@ -70,7 +69,6 @@ ResultPages BlockExecutor::end_block() {
 
 void BlockExecutor::discard_block() {
   is_ordered_ = false;
-  exchange_.get_index_pipeline().finish_steps();
   windows_ = {};
   results_.clear_pages();
 }
@@ -111,15 +109,13 @@ void BlockExecutor::run_pipeline_step(const BlockInput& input) {
   exchange::IndexPipeline& indexes = exchange_.get_index_pipeline();
   indexes.begin_step(get_window(1).resolved_requests);
   const auto execute = [&] { execute_window(get_window(2)); };
-  const auto prepare = [&] {
-    indexes.update_client_ids();
+  const auto look_up = [&] { indexes.update_client_ids(); };
+  const auto decode = [&] {
+    indexes.update_order_ids();
     decode_window(input, get_window(0));
   };
-  const auto record = [&] {
-    indexes.update_order_ids();
-    record_window(get_window(3));
-  };
-  options_.executor_runner->run_functions(execute, prepare, record);
+  const auto record = [&] { record_window(get_window(3)); };
+  options_.executor_runner->run_functions(execute, look_up, decode, record);
   ++step_count_;
 }
 
