@@ -65,7 +65,7 @@ void AuthorBudgets::record_usage(PeerIndex author, RequestUsage usage, Monotonic
   exhaustion_count_.add();
   // Each message is logged after twice as many exhaustions as the previous one.
   if (!std::has_single_bit(++authors_[author].exhaustion_count)) return;
-  log_message(LogLevel::warning, "{} sent too many requests that did not execute; its batches are ignored for {:.0f} s",
+  log_message(LogLevel::warning, "{} sent too many requests that did not execute; its batches are ignored for {:.2f} s",
               chain_.get_genesis().validators[author].name,
               -get_unexecuted_balance(author, now) / kUnexecutedBytesPerS);
 }

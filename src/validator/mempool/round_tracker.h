@@ -27,8 +27,6 @@ class RoundTracker {
   // The batches in the schedule's uncommitted blocks.
   [[nodiscard]] const DigestSet& get_listed_digests() const { return listed_digests_; }
 
-  // The shortest round trip to a quorum since the start, or zero.
-  [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
   [[nodiscard]] Duration get_round_time() const;
   // The round time that the links and the genesis allow. Unlike get_round_time(), it does not grow with the load.
   [[nodiscard]] Duration get_unloaded_round_time() const;
@@ -56,7 +54,6 @@ class RoundTracker {
   DigestSet listed_digests_;
   MonotonicTime height_start_time_;
   Duration unloaded_round_trip_{};
-  Duration min_round_trip_{};
 };
 
 }  // namespace furrow::mempool

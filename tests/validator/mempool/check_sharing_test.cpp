@@ -34,7 +34,7 @@ TEST_F(CheckSharingTest, SharesChecksAtAnyRateOnceTheCheckersSaturateAndLaterRet
     return take_modes().back();
   };
   EXPECT_EQ(find_mode_after(200ms, 500'000), Mode::check);
-  EXPECT_EQ(find_mode_after(2s, 32'000), Mode::check);
+  EXPECT_EQ(find_mode_after(2s, 8'000), Mode::check);
   EXPECT_TRUE(take_sent<ClaimRequest>().empty());
   EXPECT_EQ(find_mode_after(400ms, 500'000), Mode::defer);
   EXPECT_EQ(take_sent<ClaimRequest>().at(0).peers.size(), 6U);
@@ -80,13 +80,14 @@ TEST_F(CheckSharingTest, BlockShortensTheWaitForClaims) {
 
 TEST_F(CheckSharingTest, WaitsLongerForClaimsWhileOwnChecksAreSlow) {
   report_heavy_load();
-  const Batch assigned_batch = receive_batch(make_batch_with_first_checker(0));
-  driver.advance_time(200ms);
-  driver.deliver_message(
-      BatchesChecked{.valid_digests = {assigned_batch.get_digest()}, .request_count = 1, .queued_bytes = 1});
+  driver.deliver_message(BatchesChecked{.request_count = 1, .queued_bytes = 2'000});
+  driver.advance_time(500ms);
+  // Two seconds of work at the resulting rate. The queue's momentary end must not end the wait.
+  driver.deliver_message(BatchesChecked{.request_count = 1, .size_bytes = 1'000, .queued_bytes = 3'000});
   receive_batch(make_batch_with_first_checker(1));
-  driver.advance_time(699ms);
-  EXPECT_EQ(take_modes(), (std::vector{Mode::check, Mode::defer}));
+  driver.deliver_message(BatchesChecked{.request_count = 1, .size_bytes = 1'000});
+  driver.advance_time(1749ms);
+  EXPECT_EQ(take_modes(), std::vector{Mode::defer});
   driver.advance_time(2ms);
   EXPECT_EQ(take_modes(), std::vector{Mode::check});
 }

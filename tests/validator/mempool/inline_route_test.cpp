@@ -128,6 +128,15 @@ TEST_F(InlineRouteTest, ReportsAndThenBroadcastsWhatLeadersLeaveOut) {
 
   schedule_proposal(1, 3, {make_block(2, {batch})});
   EXPECT_FALSE((driver.take_messages<ConsensusInput, RequestsOverdue>().at(0).is_overdue));
+}
+
+TEST_F(InlineRouteTest, FirstInlineRequestAfterABroadcastNamesItsBatch) {
+  schedule_proposal(1, 1);
+  driver.deliver_message(SyncStatus{.is_syncing = true});
+  submit_number(1);
+  driver.advance_time(10ms);
+  const Batch batch = take_sent<BatchMessage>().at(0).message.batch;
+  driver.deliver_message(SyncStatus{.is_syncing = false});
   submit_number(3);
   EXPECT_EQ(collect_sent_numbers(1), Numbers{3});
   EXPECT_EQ(last_message.previous_digest, batch.get_digest());
@@ -277,16 +286,16 @@ TEST_F(InlineRouteTest, LeaderDropsTheRequestsThatASealedBatchRepeatsButNotLater
   EXPECT_EQ(select_numbers(1), Numbers{2});
 }
 
-TEST_F(InlineRouteTest, OverdueRequestNarrowsTheWindowAndLastingCongestionEndsTheRoute) {
+TEST_F(InlineRouteTest, OverdueRequestEndsTheRouteForFourTargetDelays) {
   schedule_proposal(1, 1);
   submit_number(1);
   driver.advance_time(170ms);
-  schedule_proposal(1, 2, {make_block(1, {take_sent<BatchMessage>().at(0).message.batch})});
-  EXPECT_EQ(driver.metrics.get_gauge("mempool_admission_window_bytes", "").get(), kMaxBatchBytes);
+  commit_block(make_block(1, {take_sent<BatchMessage>().at(0).message.batch}));
   const Metric& is_inline = driver.metrics.get_gauge("mempool_inline_route", "");
-  EXPECT_EQ(is_inline.get(), 1);
-  driver.advance_time(500ms);
+  driver.advance_time(900ms);
   EXPECT_EQ(is_inline.get(), 0);
+  driver.advance_time(400ms);
+  EXPECT_EQ(is_inline.get(), 1);
 }
 
 TEST_F(InlineRouteTest, StaysOnTheBroadcastRouteWhileABatchIsOverdue) {

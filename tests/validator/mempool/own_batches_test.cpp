@@ -87,18 +87,22 @@ class SealSpacingTest : public MempoolFixture {
   SealSpacingTest() : MempoolFixture{100, kDefaultMinBlockIntervalMs, kBroadcastOptions} {}
 
   // Submits a request every millisecond for a second.
-  std::size_t count_batches(bool should_commit = true) {
+  std::size_t count_batches(Duration round_time = 5ms) {
     std::size_t batch_count = 0;
     for (int count = 0; count < 1000; ++count) {
+      if (count * 1ms % round_time == Duration{})
+        driver.deliver_message(ProposalScheduled{.height = {++counter}, .round_time = reported_round_time});
       EXPECT_FALSE(submit_request(100, RequestPriority::oracle));
       driver.advance_time(1ms);
       for (const auto& sent : take_sent<BatchMessage>()) {
         ++batch_count;
-        if (should_commit) commit_block(make_block(++counter, {sent.message.batch}));
+        commit_block(make_block(++counter, {sent.message.batch}));
       }
     }
     return batch_count;
   }
+
+  Duration reported_round_time = 5ms;
 };
 
 TEST_F(SealSpacingTest, FollowsTheNumberOfValidatorsThatBroadcast) {
@@ -107,22 +111,27 @@ TEST_F(SealSpacingTest, FollowsTheNumberOfValidatorsThatBroadcast) {
   EXPECT_NEAR(count_batches(), 29, 1);
 }
 
-TEST_F(SealSpacingTest, FollowsRoundsThatProcessorsOrDistanceLengthen) {
-  driver.deliver_message(ProposalScheduled{.round_time = 200ms});
-  EXPECT_NEAR(count_batches(), 5, 1);
+TEST_F(SealSpacingTest, SealsOnceInASlowRoundBeforeTheRoundTimeShowsIt) {
+  for (PeerIndex author = 1; author < 100; ++author) receive_batch(make_batch(author));
+  EXPECT_NEAR(count_batches(100ms), 10, 1);
+  EXPECT_NEAR(count_batches(1s), 4, 1);
+}
+
+TEST_F(SealSpacingTest, SealsFourTimesInARoundThatDistanceLengthens) {
+  for (PeerIndex author = 1; author < 100; ++author) receive_batch(make_batch(author));
   driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(100, 200ms)});
-  EXPECT_NEAR(count_batches(), 20, 1);
+  reported_round_time = 200ms;
+  EXPECT_NEAR(count_batches(200ms), 20, 1);
 }
 
 TEST_F(SealSpacingTest, LargeBatchDoesNotWaitForASlowRound) {
+  for (PeerIndex author = 1; author < 20; ++author) receive_batch(make_batch(author));
   driver.deliver_message(ProposalScheduled{.round_time = 200ms});
   ASSERT_FALSE(submit_request());
   EXPECT_EQ(count_batches_after(1ms), 1U);
   for (int count = 0; count < 7; ++count) ASSERT_FALSE(submit_request(10'000));
   EXPECT_EQ(count_batches_after(10ms), 1U);
 }
-
-TEST_F(SealSpacingTest, BacklogMakesBatchesLargerInsteadOfMoreNumerous) { EXPECT_LT(count_batches(false), 55U); }
 
 }  // namespace
 }  // namespace furrow::mempool

@@ -39,14 +39,20 @@ std::optional<ErrorCode> Admission::find_refusal(RequestPriority priority, Monot
 
 std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& entry, MonotonicTime now) {
   if (const auto refusal = find_refusal(entry.priority, now)) return refusal;
-  TokenBucket& reserve = entry.priority == RequestPriority::oracle ? oracle_reserve_ : cancel_reserve_;
-  const bool is_admitted =
-      entry.priority == RequestPriority::normal
-          ? window_.has_capacity(1)
-          : window_.has_capacity(kPriorityWindowScale) || reserve.take_tokens(entry.request.bytes.size(), now);
-  if (is_admitted) return std::nullopt;
-  window_.record_refusal(now);
-  return ErrorCode::overloaded;
+  const bool is_admitted = take_window_space(entry, now);
+  window_.record_submission(entry.request.bytes.size(), is_admitted, now);
+  return is_admitted ? std::nullopt : std::optional{ErrorCode::overloaded};
+}
+
+bool Admission::take_window_space(const SubmitRequests::Entry& entry, MonotonicTime now) {
+  if (entry.priority == RequestPriority::normal) return window_.has_capacity(1);
+  if (window_.has_capacity(kPriorityWindowScale)) return true;
+  if (entry.priority == RequestPriority::oracle) return oracle_reserve_.take_tokens(entry.request.bytes.size(), now);
+  if (cancel_reserve_us_.is_in_debt(now)) return false;
+  // All validators' reserves together must stay well below the capacity, however low that is.
+  const std::size_t network_bytes = entry.request.bytes.size() * view_.context.chain.get_validator_count();
+  cancel_reserve_us_.charge_tokens((kCancelReservePeriod * network_bytes / window_.get_size_bytes()).count(), now);
+  return true;
 }
 
 void Admission::report_change(NextDeadline& deadline) {

@@ -9,8 +9,9 @@ namespace furrow::mempool {
 // this validator's own execution lags does not matter.
 class Admission {
  public:
-  // What cancels and oracle prices may add to a full window, per second and in one burst.
-  static constexpr std::size_t kCancelReserveBytes = 64 * kKibibyte;
+  // To a full window, the cancels of all validators may add its size in this time.
+  static constexpr Duration kCancelReservePeriod = std::chrono::seconds{4};
+  // What oracle prices may add at each validator, per second and in one burst.
   static constexpr std::size_t kOracleReserveBytes = 128 * kKibibyte;
   // After a pause of this process, its links and the chain's health have this long to become current.
   static constexpr Duration kResumeTimeout = std::chrono::seconds{1};
@@ -37,6 +38,7 @@ class Admission {
   // The refusals that no reserve overrides.
   [[nodiscard]] std::optional<ErrorCode> find_refusal(RequestPriority priority, MonotonicTime now) const;
   [[nodiscard]] bool is_within_peer_quotas(RequestPriority priority, MonotonicTime now) const;
+  [[nodiscard]] bool take_window_space(const SubmitRequests::Entry& entry, MonotonicTime now);
 
   const NetworkView& view_;
   const OpenRequests& requests_;
@@ -44,7 +46,7 @@ class Admission {
   ChainHealth health_ = ChainHealth::no_quorum;
   DiskStatus disk_;
   MonotonicTime resume_end_time_ = MonotonicTime::min();
-  TokenBucket cancel_reserve_{kCancelReserveBytes, kCancelReserveBytes};
+  TokenBucket cancel_reserve_us_ = make_pacer(Duration::period::den, std::chrono::seconds{1});
   TokenBucket oracle_reserve_{kOracleReserveBytes, kOracleReserveBytes};
   std::optional<ErrorCode> reported_refusal_ = ErrorCode::recovering;
   std::vector<PeerIndex> followers_;  // Those with a live link.

@@ -16,18 +16,14 @@ class BatchSealer {
   // Takes every open request. Those that are listed inline are repeated, so that their order survives the loss of that
   // block.
   [[nodiscard]] Batch seal_batch(MonotonicTime now);
-  // `digest` must be a candidate of this validator.
-  void record_commit(const Hash& digest);
 
  private:
   [[nodiscard]] bool exceeds_inline_limit() const;
   [[nodiscard]] MonotonicTime get_seal_time(MonotonicTime accept_time) const;
-  [[nodiscard]] Duration get_slow_round_spacing() const;
 
   const NetworkView& view_;
   OpenRequests& requests_;
   MonotonicTime previous_seal_time_;
-  MonotonicTime committed_seal_time_;  // Of the batch that committed last.
 };
 
 }  // namespace furrow::mempool

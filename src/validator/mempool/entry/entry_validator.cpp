@@ -18,6 +18,7 @@ void EntryValidator::handle_submission(SubmitRequests submission, MonotonicTime 
 }
 
 void EntryValidator::update_admission(MonotonicTime now) {
+  if (admission_.get_health() == ChainHealth::stalled) window_.record_stall(now);
   window_.update_size(now);
   if (admission_.is_health_uncertain(now)) return;
   for (SubmitRequests& submission : waiting_submissions_.take_submissions()) answer_submission(submission, now);
@@ -46,9 +47,8 @@ void EntryValidator::handle_commit(const Block& block, MonotonicTime now) {
   inline_sender_.remove_committed_requests(block);
   std::size_t own_bytes = open_bytes - requests_.get_size_bytes();
   for (const auto& [digest, size_bytes, action_count] : block->batches) {
-    if (!view_.pool.is_candidate(digest) || (*view_.pool.find_batch(digest))->author != view_.context.self) continue;
-    own_bytes += size_bytes;
-    sealer_.record_commit(digest);
+    if (view_.pool.is_candidate(digest) && (*view_.pool.find_batch(digest))->author == view_.context.self)
+      own_bytes += size_bytes;
   }
   window_.record_commit(block->get_payload_bytes(), own_bytes, now);
 }

@@ -15,10 +15,12 @@ class EntryValidator {
   using BatchHandler = std::function<void(const Batch& batch, MonotonicTime now)>;
 
   // `on_sealed_batch` must add the batch to the pool and broadcast it.
-  EntryValidator(const NetworkView& view, InlineIndex& index, RouteChooser& route, BatchHandler on_sealed_batch)
+  EntryValidator(const NetworkView& view, InlineIndex& index, RouteChooser& route, const CheckLoadMonitor& check_load,
+                 BatchHandler on_sealed_batch)
       : view_{view},
         route_{route},
         on_sealed_batch_{std::move(on_sealed_batch)},
+        window_{view, requests_, check_load},
         inline_sender_{view, index, requests_} {}
 
   [[nodiscard]] Admission& get_admission() { return admission_; }
@@ -44,7 +46,7 @@ class EntryValidator {
   RouteChooser& route_;
   BatchHandler on_sealed_batch_;
   OpenRequests requests_;
-  AdmissionWindow window_{view_, requests_};
+  AdmissionWindow window_;
   Admission admission_{view_, requests_, window_};
   SubmissionQueue waiting_submissions_;
   BatchSealer sealer_{view_, requests_};

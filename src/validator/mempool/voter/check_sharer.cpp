@@ -7,9 +7,10 @@ using namespace std::chrono_literals;
 
 // A claim of its own is a message to every peer, so digests wait at least this long for a batch to travel with.
 constexpr Duration kMinClaimPeriod = 50ms;
+constexpr Duration kClaimPeriodPerValidator = 1500us;
 constexpr Duration kClaimSlack = 200ms;
 constexpr Duration kListedClaimSlack = 20ms;
-constexpr Duration kMaxClaimTimeoutExtension = 750ms;
+constexpr Duration kMaxClaimTimeoutExtension = 1500ms;
 // Claims are requested, and old ones are dropped, once in this period.
 constexpr Duration kRefreshPeriod = 1s;
 // Sharing outlasts its cause by this long, because the rate of finished checks dips whenever admission pauses.
@@ -27,8 +28,9 @@ Metric& get_outcome_counter(MetricRegistry& metrics, std::string_view outcome) {
 
 }  // namespace
 
-CheckSharer::CheckSharer(const NetworkView& view)
+CheckSharer::CheckSharer(const NetworkView& view, CheckLoadMonitor& load)
     : view_{view},
+      load_{load},
       claims_{0, DigestHasher{view.context}},
       early_claim_counts_(view.context.chain.get_validator_count()),
       trusted_batch_count_{get_outcome_counter(view.context.metrics, "trusted")},
@@ -39,15 +41,16 @@ bool CheckSharer::needs_shared_checks(MonotonicTime now) const {
 }
 
 Duration CheckSharer::get_claim_period() const {
-  return std::max(
-      {kMinClaimPeriod, view_.rounds.get_processing_time() / 2, std::min(check_delay_, kMaxClaimTimeoutExtension) / 2});
+  const auto validator_count = static_cast<int>(view_.context.chain.get_validator_count());
+  return std::max(kMinClaimPeriod, kClaimPeriodPerValidator * validator_count);
 }
 
 // Peers' checks queue about as long as this validator's. With a fixed timeout, a long queue would make every validator
 // check every batch, which lengthens the queue.
 void CheckSharer::check_unclaimed_batches(WaitQueue& queue, Duration min_wait, NextDeadline& deadline) {
-  const Duration timeout =
-      min_wait + view_.links.get_quorum_round_trip() + std::min(2 * check_delay_, kMaxClaimTimeoutExtension);
+  if (queue.empty()) return;
+  const Duration timeout = min_wait + view_.links.get_quorum_round_trip() +
+                           std::min(2 * load_.get_peak_delay(deadline.get_now()), kMaxClaimTimeoutExtension);
   for (; !queue.empty(); queue.pop_front()) {
     const auto& [start_time, digest] = queue.front();
     const auto entry = claims_.find(digest);
@@ -82,8 +85,7 @@ void CheckSharer::prepare_batch(const Batch& batch, bool is_listed, MonotonicTim
   Claims& claims = claims_[batch.get_digest()];
   if (claims.deferred_batch) return;
   claims.creation_time = now;
-  claims.is_assigned = is_assigned(batch.get_digest());
-  claims.is_settled = claims.is_assigned || deferred_bytes_ > kMaxDeferredBytes;
+  claims.is_settled = is_assigned(batch.get_digest()) || deferred_bytes_ > kMaxDeferredBytes;
   if (claims.is_settled) return view_.context.outbox.send<ExecutionInput>(PrepareBatch{batch});
 
   view_.context.outbox.send<ExecutionInput>(PrepareBatch{batch, PrepareBatch::Mode::defer});
@@ -121,12 +123,6 @@ void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now
   const auto threshold = static_cast<double>(view_.options.shared_check_threshold_per_s);
   if (threshold > 0 && (load_.get_request_rate(now) > threshold || load_.is_above_limit(now)))
     sharing_end_time_ = now + kMinSharingPeriod;
-  for (const Hash& digest : checked.valid_digests) {
-    const auto entry = claims_.find(digest);
-    if (entry != claims_.end() && entry->second.is_assigned) check_delay_ = now - entry->second.creation_time;
-  }
-  // Without a queue, the delay was the wait of a small batch for its block, which a faulty leader can lengthen.
-  if (checked.queued_bytes == 0) check_delay_ = {};
   if (claim_requests_.empty()) return;
   if (unsent_claim_.digests.empty()) oldest_unsent_time_ = now;
   for (const Hash& digest : checked.valid_digests) {
@@ -164,7 +160,6 @@ ValidityClaim CheckSharer::take_broadcast_claim(MonotonicTime now) {
 }
 
 void CheckSharer::send_claims(NextDeadline& deadline) {
-  std::erase_if(claim_requests_, [&](const auto& request) { return request.second <= deadline.get_now(); });
   if (unsent_claim_.digests.empty() || !deadline.poll_timer(oldest_unsent_time_ + get_claim_period())) return;
   std::vector<PeerIndex> peers;
   peers.reserve(claim_requests_.size());
@@ -178,7 +173,9 @@ void CheckSharer::advance(NextDeadline& deadline) {
     view_.context.outbox.send_to_peers(view_.links.get_connected_peers(), ClaimRequest{});
   check_unclaimed_batches(deferral_order_, get_claim_period() + kClaimSlack, deadline);
   check_unclaimed_batches(listing_order_, get_claim_period() + kListedClaimSlack, deadline);
-  if (claims_.empty() || !deadline.consume_period(next_cleanup_time_, kRefreshPeriod)) return;
+  const bool has_state = !claims_.empty() || !claim_requests_.empty();
+  if (!has_state || !deadline.consume_period(next_cleanup_time_, kRefreshPeriod)) return;
+  std::erase_if(claim_requests_, [&](const auto& request) { return request.second <= deadline.get_now(); });
   adapt_checker_count();
   std::ranges::fill(early_claim_counts_, 0);
   boost::unordered::erase_if(claims_, [&](const auto& entry) {

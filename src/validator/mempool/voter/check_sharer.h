@@ -19,7 +19,7 @@ class CheckSharer {
   // With this much waiting for claims, further batches are checked locally.
   static constexpr std::size_t kMaxDeferredBytes = 32 * kMebibyte;
 
-  explicit CheckSharer(const NetworkView& view);
+  CheckSharer(const NetworkView& view, CheckLoadMonitor& load);
 
   // Sends the batch to execution, to be checked or deferred.
   void prepare_batch(const Batch& batch, bool is_listed, MonotonicTime now);
@@ -41,7 +41,6 @@ class CheckSharer {
     std::vector<PeerIndex> claimants;  // At most f + 1.
     MonotonicTime creation_time;
     Batch deferred_batch;
-    bool is_assigned = false;
     bool is_settled = false;  // Execution has been told to check or to trust the batch.
   };
 
@@ -55,7 +54,7 @@ class CheckSharer {
   void send_claims(NextDeadline& deadline);
 
   const NetworkView& view_;
-  CheckLoadMonitor load_;
+  CheckLoadMonitor& load_;
   MonotonicTime sharing_end_time_;
   // The peers that have asked for claims, and until when.
   std::map<PeerIndex, MonotonicTime> claim_requests_;
@@ -65,7 +64,6 @@ class CheckSharer {
   WaitQueue deferral_order_;
   WaitQueue listing_order_;
   std::size_t deferred_bytes_ = 0;
-  Duration check_delay_{};  // From the arrival of the latest assigned batch to the end of its check.
   // Checkers beyond the usual number, which replace those that withhold their claims. At most f.
   std::size_t extra_checker_count_ = 0;
   // Deferred batches since the last adapt_checker_count(), and those of them whose claims did not come.
