@@ -23,6 +23,11 @@ A counterparty pays only what exceeds its maintenance margin, because the pass m
 counterparty is often that weak, so a hedge still waits while it can survive any step: it then gets its gain when the counterparty is
 liquidated, with the fund behind it.
 
+At first a weak counterparty took all the lots at a lower price, so the hedge lost the rest of its gain. When prices doubled, two opposite
+hedges that were both solvent at the oracle prices took $21,650 from the fund. Now the counterparty takes only the lots that it can pay
+in full, which normally lets the hedge wait again. The price is lowered only if it can pay for none.
+That still happens to this pair when prices quadruple, which leaves both sides below their maintenance margin.
+
 ## Results
 
 Hedges with $32 to $3,032 at the oracle prices, for a maintenance margin of about $5,500, end with exactly that, and the fund pays nothing. The

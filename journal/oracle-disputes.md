@@ -24,6 +24,13 @@ These decide when the pause starts and ends. The rejected ones were argued, not 
 | The cooldown is 100 times the pause | A fixed hour: an honest oracle's short glitch would cost as much protection as an attack |
 | There is no cooldown if the oracle price has moved by half the threshold | If the report is no longer far: a faulty oracle could alternate across the threshold for ever. If the price has reached the report: honest reports overshoot in a crash |
 
+Two choices replace ones that were built and then defeated on a local network.
+
+| Choice | Defeated alternative |
+|---|---|
+| A dispute counts as at least 2 s | Its exact duration: a faulty oracle paused only the blocks with a funding sample, and cut a rate of 4,000 ppm to 2,280. With exact timing the rate was 0 |
+| A later move of the oracle price also ends a cooldown | Only a move during the dispute: at the start of a crash the fastest honest oracle got a cooldown, and after its next report a taker gained $19,462 on $10,100. The cost is that a faulty oracle regains a dispute with each move of 2.5%, however slow |
+
 ## Results
 
 All four strategies of the first analysis now get `market_stale`, and the older short gains its whole $20,000. An oracle that lies in

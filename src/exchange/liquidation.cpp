@@ -210,11 +210,16 @@ class Liquidator {
   // Fills against the newest opposite position. Positions opened for a gap thus pay for each other.
   void deleverage_counterparty(Taker& taker, Price price) {
     const Position counterparty = state_.positions.get_newest_position(taker.market, taker.side);
-    const Quantity quantity = std::min(taker.remaining_quantity, Quantity{get_magnitude(counterparty.size)});
+    Quantity quantity = std::min(taker.remaining_quantity, Quantity{get_magnitude(counterparty.size)});
     const LotValues values = state_.markets.get_lot_values(kNewestLayer, taker.market);
     // The counterparty pays the taker's gain ahead of the mark price, as far as it keeps its maintenance margin.
     if (const std::int64_t lot_gain = get_sign(taker.side) * (values.mark_price - price.value); lot_gain > 0) {
       const PartyRisk party{state_.portfolios.compute_risk(get_account(counterparty.account)), counterparty.size};
+      // The liquidation ends with the last lot that it can pay in full, because the taker may then await the rest.
+      if (const std::int64_t lot_cost = lot_gain - values.maintenance_margin; lot_cost > 0) {
+        const Int128 lots = (party.risk.equity - party.risk.maintenance_margin) / lot_cost;
+        if (lots > 0 && lots < quantity.value) taker.remaining_quantity = quantity = {static_cast<std::uint64_t>(lots)};
+      }
       const AccountRisk risk = party.compute_risk_after({get_opposite_side(taker.side), quantity}, values).risk;
       const Int128 lot_surplus = (risk.equity - risk.maintenance_margin) / quantity.value;
       price = clamp_price(values.mark_price - (get_sign(taker.side) * std::clamp<Int128>(lot_surplus, 0, lot_gain)));

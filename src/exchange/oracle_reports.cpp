@@ -55,11 +55,9 @@ bool OracleReports::exceeds_margin(MarketId market, std::int64_t distance, Price
 
 void OracleReports::open_dispute(MarketId market, std::size_t oracle_index, Price oracle_price, UnixTimeMs time_ms) {
   Report& report = reports_.mutate((market.value * oracle_count_) + oracle_index);
-  if (report.disputed_price == 0 && report.dispute_time_ms <= time_ms &&
-      exceeds_margin(market, report.price - oracle_price.value, oracle_price)) {
-    report.disputed_price = oracle_price.value;
-    report.dispute_time_ms = time_ms;
-  }
+  if (report.is_dispute_open == 0 && report.dispute_time_ms <= time_ms &&
+      exceeds_margin(market, report.price - oracle_price.value, oracle_price))
+    report = {report.publish_time_ms, report.price, oracle_price, 1, time_ms};
 }
 
 bool OracleReports::settle_disputes(MarketId market, const Agreement& agreement, UnixTimeMs time_ms) {
@@ -69,15 +67,18 @@ bool OracleReports::settle_disputes(MarketId market, const Agreement& agreement,
   bool has_open_dispute = false;
   for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
     const Report report = reports_.get(index);
-    if (report.disputed_price == 0) continue;
-    if (exceeds_margin(market, report.price - price.value, price) &&
+    if (report.disputed_price.value == 0) continue;
+    if (report.is_dispute_open != 0 && exceeds_margin(market, report.price - price.value, price) &&
         valid_until_ms <= report.dispute_time_ms + kMaxFeedDelayMs + max_age_ms_) {
       has_open_dispute = true;
-      continue;
+    } else if (exceeds_margin(market, 2 * (std::int64_t{report.disputed_price.value} - price.value), price)) {
+      reports_.mutate(index) = {report.publish_time_ms, report.price};
+    } else if (report.is_dispute_open != 0) {
+      // Without the minimum, disputes of one block each could cover every funding sample.
+      const UnixTimeMs duration_ms = std::min(std::max(time_ms - report.dispute_time_ms, kMaxFeedDelayMs), max_age_ms_);
+      reports_.mutate(index).is_dispute_open = 0;
+      reports_.mutate(index).dispute_time_ms = time_ms + (kCooldownFactor * duration_ms);
     }
-    const bool is_confirmed = exceeds_margin(market, 2 * (report.disputed_price - price.value), price);
-    const UnixTimeMs charged_ms = is_confirmed ? 0 : std::min(time_ms - report.dispute_time_ms, max_age_ms_);
-    reports_.mutate(index) = {report.publish_time_ms, report.price, 0, time_ms + (kCooldownFactor * charged_ms)};
   }
   return has_open_dispute;
 }

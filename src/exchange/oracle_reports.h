@@ -28,15 +28,16 @@ class OracleReports {
 
   // Opens a dispute if the oracle's report is far from `oracle_price`, unless it has one or is in its cooldown.
   void open_dispute(MarketId market, std::size_t oracle_index, Price oracle_price, UnixTimeMs time_ms);
-  // Ends the disputes that `agreement` answers. Returns whether any stays open.
+  // Ends the disputes and cooldowns that `agreement` answers. Returns whether any dispute stays open.
   [[nodiscard]] bool settle_disputes(MarketId market, const Agreement& agreement, UnixTimeMs time_ms);
 
  private:
   struct Report {
     UnixTimeMs publish_time_ms;
-    std::int64_t price;           // 0 until the first report.
-    std::int64_t disputed_price;  // The oracle price at the start of the open dispute; 0 if there is none.
-    UnixTimeMs dispute_time_ms;   // The start of the open dispute, or else the end of the cooldown.
+    std::int64_t price;    // 0 until the first report.
+    Price disputed_price;  // The oracle price at the start of the last dispute; 0 once that is confirmed.
+    std::uint32_t is_dispute_open;
+    UnixTimeMs dispute_time_ms;  // The start of the open dispute, or else the end of the cooldown.
   };
 
   [[nodiscard]] bool exceeds_margin(MarketId market, std::int64_t distance, Price oracle_price) const;

@@ -93,6 +93,29 @@ TEST_F(DisputeTest, OracleWhoseGapWasPartlyConfirmedDisputesNextGapAtOnce) {
   EXPECT_EQ(publish_prices({70'000}), MarketStatus::disputed);
 }
 
+TEST_F(DisputeTest, CooldownEndsWhenMajorityConfirmsReportAfterItsDispute) {
+  start_market();
+  publish_prices({94'500});
+  ASSERT_EQ(publish_prices({94'500, 99'000, 99'000}), MarketStatus::active);
+  ASSERT_EQ(publish_prices({94'500, 94'500, 94'500}), MarketStatus::active);
+  EXPECT_EQ(publish_prices({75'000}), MarketStatus::disputed);
+}
+
+TEST_F(DisputeTest, OneBlockDisputesAtSampleTimesSuppressAtMostOnePercentOfFunding) {
+  constexpr int kSampleCount = 300;
+  start_market();
+  block_.time_ms = 2 * config_.funding_interval_ms;
+  add_request(kOldShort, {make_order(1, Side::buy, 100'400, kLots)});
+  publish_prices({kMarkPrice, kMarkPrice, kMarkPrice});
+  block_interval_ms_ = 5;
+  for (int second = 0; second < kSampleCount; ++second) {
+    // The first of two markets is sampled 500 ms into each second.
+    block_.time_ms = (2 * config_.funding_interval_ms) + (second * 1'000) + 500 - block_interval_ms_;
+    for (const std::uint32_t price : {kMarkPrice, 1U, kMarkPrice}) publish_prices({price, kMarkPrice, kMarkPrice});
+  }
+  EXPECT_GE(get_market().predicted_funding_rate_ppm, 4'000 * 99 / 100);
+}
+
 TEST_F(DisputeTest, FaultyOraclePausesMarketBrieflyAndAtMostOnePercentOfTheTime) {
   constexpr UnixTimeMs kDurationMs = 900'000;
   for (const auto& prices : std::vector<std::vector<std::uint32_t>>{{1}, {1, kMaxPrice.value}, {94'999, 95'000}}) {

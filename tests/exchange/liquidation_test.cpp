@@ -116,6 +116,24 @@ TEST_F(LiquidationTest, HedgedAccountKeepsEquityBelowHalfItsMaintenanceMargin) {
   }
 }
 
+// The counterparty's equity above its maintenance margin covers only a part of the winning position's pending gain.
+TEST_F(LiquidationTest, OppositeHedgesThatAreSolventAtOraclePricesKeepTheirEquityAndCostFundNothing) {
+  config_.initial_insurance_fund = 50'000 * kDollar;
+  for (const std::uint32_t price : {50'000, 150'000, 200'000}) {
+    start_with_dollars({18'200, 18'200});
+    execute_trade(0, 1, kLots, 0);
+    execute_trade(1, 0, 700'000, 1);
+    exceed_max_oracle_age();
+    set_oracle_price(90'200);
+    ASSERT_THAT(list_rejections(execute_request(1, {Withdraw{11'900 * kDollar}})), IsEmpty());
+    const Amount fund = get_totals().insurance_fund;
+    add_oracle_prices({price, price}, 1);
+    set_oracle_price(12'300 + (price * 7 / 10));
+    EXPECT_EQ(get_account(0).equity, 462 * kDollar) << "price " << price;
+    EXPECT_EQ(get_totals().insurance_fund, fund) << "price " << price;
+  }
+}
+
 TEST_F(LiquidationTest, HedgedAccountAwaitsGainFromInsuredCounterpartyThatCannotPayIt) {
   config_.initial_insurance_fund = 50'000 * kDollar;
   start_with_dollars({18'200, 1'000'000, 7'100});

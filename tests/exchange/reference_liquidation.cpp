@@ -140,6 +140,11 @@ void ReferenceModel::deleverage_counterparty(OrderInfo& taker, Price price) {
                   .price = price};
   maker.resting_quantity = {
       std::min(taker.resting_quantity.value, get_reducible_lots(maker.account, maker.market, maker.side))};
+  const Integer surplus = get_equity(maker.account) - sum_maintenance_margin(accounts_[maker.account.value].positions);
+  const Integer lot_cost =
+      (get_sign(maker.side) * (price.value - get_mark(maker.market))) - get_lot_maintenance(maker.market);
+  if (lot_cost > 0 && lot_cost <= surplus && surplus < lot_cost * maker.resting_quantity.value)
+    taker.resting_quantity = maker.resting_quantity = {static_cast<std::uint64_t>(surplus / lot_cost)};
   const auto lots = static_cast<std::int64_t>(maker.resting_quantity.value);
   ModelPositions positions = accounts_[maker.account.value].positions;
   positions[maker.market].size += get_sign(maker.side) * lots;

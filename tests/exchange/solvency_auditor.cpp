@@ -112,21 +112,29 @@ void SolvencyAuditor::audit_forced_fill(const Fill& fill) {
   check_property(fill.kind == FillKind::deleverage ? lot_loss * (lag - lot_loss) >= 0 : lot_loss <= lag + tolerance,
                  "isolation: account {} was closed at {} with the mark at {} and a lag of {}", taker, fill.price, mark,
                  lag);
+  const Amount old_surplus = get_surplus(fill.maker.account.id);
   ledger_.apply_event(fill);
-  if (fill.kind == FillKind::deleverage) audit_counterparty(fill);
+  if (fill.kind == FillKind::deleverage) audit_counterparty(fill, old_surplus);
 }
 
-void SolvencyAuditor::audit_counterparty(const Fill& fill) {
+void SolvencyAuditor::audit_counterparty(const Fill& fill, Amount old_surplus) {
   const AccountId id = fill.maker.account.id;
   const int sign = fill.taker_side == Side::buy ? 1 : -1;
   check_property(sign * ledger_.get_position(id, fill.market) >= 0,
                  "isolation: deleveraging opened a position of account {}", id);
-  const Amount surplus = ledger_.get_equity(id) - ledger_.get_maintenance_margin(id);
+  const Amount surplus = get_surplus(id);
   check_property(surplus >= 0 || sign * (fill.price.value - ledger_.get_mark(fill.market)) >= 0,
                  "isolation: deleveraging took account {} below its margin", id);
-  check_property(
-      std::cmp_less(surplus, fill.quantity.value) || sign * (fill.price.value - oracle_prices_[fill.market.value]) <= 0,
-      "isolation: account {} has a surplus of {}, but paid less than the oracle price", id, surplus);
+  const auto lots = static_cast<std::int64_t>(fill.quantity.value);
+  const std::int64_t oracle_price = oracle_prices_[fill.market.value];
+  const Amount unpaid_gain = lots * sign * (fill.price.value - oracle_price);
+  check_property(surplus < lots || unpaid_gain <= 0,
+                 "isolation: account {} has a surplus of {}, but paid less than the oracle price", id, surplus);
+  // The price is rounded to a tick, and the remaining position needs at least min_position_margin.
+  check_property(std::cmp_less_equal(unpaid_gain - lots, config_->resource_prices.min_position_margin_micros) ||
+                     old_surplus < std::abs(oracle_price - ledger_.get_mark(fill.market)),
+                 "isolation: account {} left {} unpaid, but could pay the oracle price for fewer lots", id,
+                 unpaid_gain);
 }
 
 }  // namespace furrow::exchange

@@ -35,16 +35,17 @@ class SolvencyAuditor {
   [[nodiscard]] const std::vector<std::string>& list_violations() const { return violations_; }
 
  private:
-  [[nodiscard]] bool has_shortfall(AccountId id) const {
-    return ledger_.get_equity(id) < ledger_.get_maintenance_margin(id);
+  [[nodiscard]] Amount get_surplus(AccountId id) const {
+    return ledger_.get_equity(id) - ledger_.get_maintenance_margin(id);
   }
+  [[nodiscard]] bool has_shortfall(AccountId id) const { return get_surplus(id) < 0; }
   [[nodiscard]] Amount get_pending_gain(AccountId id, const std::vector<std::int64_t>& prices) const;
   [[nodiscard]] Amount get_deficit(AccountId id, const std::vector<std::int64_t>& prices) const {
     return std::max<Amount>(0, -ledger_.get_equity(id) - get_pending_gain(id, prices));
   }
   void audit_order_price(MarketId market, Side side, Price price);
   void audit_equities();
-  void audit_counterparty(const Fill& fill);
+  void audit_counterparty(const Fill& fill, Amount old_surplus);
   // These apply their event to the ledger.
   void audit_event(const Event& event);
   void audit_action(const Event& event, const std::vector<std::int64_t>& prices);

@@ -128,9 +128,16 @@ class ProfitSearch {
           is_group_riskless_ = false;
       }
     }
-    if (is_group_riskless_) {
-      EXPECT_LE(get_group_profit(auditor_), 0) << "riskless profit: at height " << block.height.value;
-    }
+    if (is_group_riskless_) expect_no_group_profit(block);
+  }
+
+  void expect_no_group_profit(const TestBlock& block) const {
+    EXPECT_LE(get_group_profit(auditor_), 0) << "riskless profit: at height " << block.height.value;
+    // Liquidations of other accounts leave the group a net position, which a lagging mark price can overvalue.
+    if (conditions_.has_staggered_gap) return;
+    Amount mark_profit = 0;
+    for (AccountId id; is_member(id); ++id.value) mark_profit += auditor_.get_ledger().get_profit(id);
+    EXPECT_LE(mark_profit, 0) << "riskless profit: at the mark prices of height " << block.height.value;
   }
 
   static void expect_no_violation(const SolvencyAuditor& auditor, const TestBlock& block) {

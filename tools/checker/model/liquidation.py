@@ -166,10 +166,13 @@ class Liquidation(Matching, Prices):
         account = next(reversed(market.holders[taker.side]))
         lots = min(taker.open_quantity, account.get_reducible(market, side))
         if (lot_loss := SIGNS[side] * (price - market.mark)) > 0:
+            surplus = self.valuator.compute_equity(account) - account.maintenance_margin
+            if 0 < (lot_cost := lot_loss - market.get_lot_maintenance()) <= surplus < lots * lot_cost:
+                lots = taker.open_quantity = surplus // lot_cost
             size = account.positions[market.index].size
             _, old_margin = self.valuator.get_margins(market.index, size)
             _, new_margin = self.valuator.get_margins(market.index, size + SIGNS[side] * lots)
-            surplus = self.valuator.compute_equity(account) - account.maintenance_margin + old_margin - new_margin
+            surplus += old_margin - new_margin
             price = market.mark + SIGNS[side] * clamp_value(surplus // lots, 0, lot_loss)
         self.emit_fill(DELEVERAGE, Order(account, 0, 0, market, side, price, lots), taker, lots, (0, 0))
         self.review_parties(taker, [account])

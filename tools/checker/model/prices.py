@@ -57,7 +57,7 @@ class Prices(Book):
             if publish_time_ms > market.reports.get(signer, (0, 0))[1]:
                 market.reports[signer], market.has_new_report = (entry["price"], publish_time_ms), True
                 self.next_price_update_ms = 0
-                may_dispute = market.valid_until_ms and self.now_ms >= market.cooldown_ends_ms.get(signer, 0)
+                may_dispute = market.valid_until_ms and self.now_ms >= market.cooldowns.get(signer, (0, 0))[0]
                 if may_dispute and market.is_far(entry["price"]):
                     market.disputes.setdefault(signer, (self.now_ms, market.oracle))
         self.events.append((EVENT["OraclePricesAccepted"], action_index))
@@ -82,9 +82,11 @@ class Prices(Book):
             is_answered = (market.valid_until_ms or 0) > open_ms + DISPUTE_ANSWER_DELAY_MS + max_age_ms
             if is_answered or not market.is_far(market.reports[signer][0]):
                 del market.disputes[signer]
-                if 2 * abs(market.oracle - old_oracle) <= market.get_dispute_distance():
-                    duration_ms = min(self.now_ms - open_ms, max_age_ms)
-                    market.cooldown_ends_ms[signer] = self.now_ms + COOLDOWN_FACTOR * duration_ms
+                duration_ms = min(max(self.now_ms - open_ms, DISPUTE_ANSWER_DELAY_MS), max_age_ms)
+                market.cooldowns[signer] = (self.now_ms + COOLDOWN_FACTOR * duration_ms, old_oracle)
+        for signer, (_, old_oracle) in list(market.cooldowns.items()):
+            if 2 * abs(market.oracle - old_oracle) > market.get_dispute_distance():
+                del market.cooldowns[signer]
         market.is_disputed = bool(market.disputes)
 
     def emit_mark_price(self, market: Market) -> None:

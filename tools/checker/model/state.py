@@ -96,7 +96,7 @@ class Market:
     reports: dict[bytes, tuple[int, int]] = field(default_factory=dict)  # Each oracle's price and publish time.
     has_new_report: bool = False
     disputes: dict[bytes, tuple[int, int]] = field(default_factory=dict)  # The time and oracle price when each opened.
-    cooldown_ends_ms: dict[bytes, int] = field(default_factory=dict)
+    cooldowns: dict[bytes, tuple[int, int]] = field(default_factory=dict)  # The end time and the disputed oracle price.
     is_disputed: bool = False
     stale_seconds: int = 0
     reported_status: int = 0
