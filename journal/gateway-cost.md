@@ -35,4 +35,14 @@ Latency did not change either, so both limits were removed again. A second profi
 a tenth reads of the state, and no other function above 3%. The likely cause is cache misses in per-account data, which batches of
 ten do not reduce. On the cluster the gateway's threads take 0.04 cores at the daily load and 0.09 at 200,000 orders/s.
 
-Not tried: prefetching a span's accounts before admission, and spans of several milliseconds.
+A third attempt kept partial spans a 64th of the commit delay apart, and at most 5 ms. At 10,000 own orders/s with 100 ms blocks, both builds ran at the same
+time on a machine with a load average of 40 to 120. The gateway's threads and the mempool took 17.1, 19.7, 13.6, 24.0, 20.1 and 12.4 µs per offered order
+without it, and 18.3, 18.4, 13.4, 25.6, 17.9 and 11.2 with it. Spans grow by themselves when processors are short, so it was removed too.
+
+Not tried: prefetching a span's accounts before admission.
+
+## Reads of archived blocks
+
+A read of one archived block decodes up to 1.5 MiB, which the read budget did not count, so one page of an account's fills could decode over 100 runs. A
+read now reports the bytes of each run that was not cached, and they count half as much as the block's own results. That weight is an estimate. A page
+of fills thus decodes about three full runs, and any query at most 22.

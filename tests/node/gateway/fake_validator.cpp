@@ -251,7 +251,6 @@ void FakeValidator::set_archive_bytes(std::size_t size_bytes) { history_->set_ar
 std::size_t FakeValidator::get_history_read_count() const { return history_->get_read_count(); }
 
 void FakeValidator::verify_signatures(std::span<crypto::SignatureCheck> checks) const {
-  ++verifier_call_count_;
   {
     const std::lock_guard wait_until_unblocked{verifier_mutex_};
   }

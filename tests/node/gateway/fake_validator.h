@@ -55,7 +55,6 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   [[nodiscard]] std::size_t get_history_read_count() const;
   // Each later read of results reports that it decoded an archive of this size.
   void set_archive_bytes(std::size_t size_bytes);
-  [[nodiscard]] std::size_t get_verifier_call_count() const { return verifier_call_count_; }
   // The mempool's answers pass through the gateway's queue this many more times.
   void set_admission_delay(int turn_count) { admission_delay_turn_count_ = turn_count; }
   void set_mempool_refusal(std::optional<ErrorCode> refusal);
@@ -121,7 +120,6 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   std::uint32_t allowance_ = UINT32_MAX;
 
   mutable std::mutex verifier_mutex_;
-  mutable std::atomic<std::size_t> verifier_call_count_ = 0;
   std::mutex mutex_;
   std::optional<ErrorCode> mempool_refusal_;
   std::vector<RequestId> submitted_ids_;

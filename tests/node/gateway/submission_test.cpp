@@ -1,4 +1,3 @@
-#include "gateway/requests/request_verifier.h"
 #include "gateway_test_fixture.h"
 
 namespace furrow::gateway {
@@ -286,29 +285,6 @@ TEST_F(ParallelVerifierTest, KeepsTheOrderOfSubmissions) {
   for (std::size_t count = 0; count < expected_ids.size();)
     count += client.receive_frame<AcceptedFrame>().request_ids.size();
   EXPECT_EQ(validator.list_submitted_ids(), expected_ids);
-}
-
-TEST_F(SubmissionTest, SlowCommitsGroupSubmissionsAndKeepTheirOrder) {
-  constexpr Height kLastHeight{15};
-  for (Height height{1}; height <= kLastHeight; height = height + 1)
-    validator.deliver_message(BlockProposed{Block{BlockContent{.height = height, .batches = {{}}}}});
-  std::this_thread::sleep_for(RequestVerifier::kMaxSpanInterval * RequestVerifier::kSpansPerCommitDelay);
-  validator.deliver_message(ConsensusStatus{.committed_height = kLastHeight});
-  while (validator.commit_block({}).height < kLastHeight) continue;
-
-  const auto start_time = std::chrono::steady_clock::now();
-  std::vector<RequestId> request_ids;
-  while (request_ids.size() < 100) {
-    const EncodedRequest request = validator.make_request();
-    request_ids.push_back(request.id);
-    client.send_frame(SubmitFrame{{request.bytes}});
-    std::this_thread::sleep_for(std::chrono::microseconds{500});
-  }
-  for (std::size_t count = 0; count < request_ids.size();)
-    count += client.receive_frame<AcceptedFrame>().request_ids.size();
-  EXPECT_EQ(validator.list_submitted_ids(), request_ids);
-  const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
-  EXPECT_LE(validator.get_verifier_call_count(), 2 + 2 * (elapsed_time / RequestVerifier::kMaxSpanInterval));
 }
 
 }  // namespace

@@ -86,7 +86,7 @@ std::optional<ErrorCode> AdmissionPolicy::check_node_and_expiry(const Submission
 
 exchange::RequestAdmission AdmissionPolicy::check_account(const exchange::RequestBody& body, UnixTimeMs now_ms) const {
   const auto load = loads_.find(exchange::get_account_key(body));
-  const std::size_t pending_cost = load == loads_.end() ? 0 : load->second->pending_cost;
+  const std::size_t pending_cost = load == loads_.end() ? 0 : load->second.pending_cost;
   return environment_.state->get_exchange().check_request(
       body, now_ms, std::min<std::size_t>(pending_cost, std::numeric_limits<std::uint32_t>::max()));
 }
@@ -96,9 +96,7 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::charge_sen
   const exchange::RequestBody& body = submission.body;
   const double rate = environment_.options.max_account_requests_per_second;
   const PublicKey& key = verdict.account ? exchange::get_account_key(body) : body.signer;
-  std::unique_ptr<SenderLoad>& entry = loads_[key];
-  if (!entry) entry = std::make_unique<SenderLoad>(SenderLoad{{rate, rate}});
-  SenderLoad& load = *entry;
+  SenderLoad& load = loads_.try_emplace(key, SenderLoad{{rate, rate}}).first->second;
   load.last_request_time = now;
   const RequestPriority max_priority = get_max_priority(environment_.get_genesis().exchange, body);
   const bool is_cancel_only = max_priority == RequestPriority::cancel;
@@ -156,8 +154,8 @@ void AdmissionPolicy::remove_expired_entries(MonotonicTime now) {
   if (now < next_cleanup_time_) return;
   next_cleanup_time_ = now + kCleanupInterval;
   previous_executed_bytes_ = std::exchange(executed_bytes_, 0);
-  boost::unordered::erase_if(loads_, [&](const auto& entry) {
-    const SenderLoad& load = *entry.second;
+  std::erase_if(loads_, [&](const auto& entry) {
+    const SenderLoad& load = entry.second;
     return load.pending_cost == 0 && load.last_request_time + kCleanupInterval <= now &&
            load.last_order_height <= environment_.get_committed_height();
   });

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <unordered_map>
 
 #include "gateway/requests/request_verifier.h"
 
@@ -79,7 +79,7 @@ class AdmissionPolicy {
 
   const Environment& environment_;
   // A sender has an entry until the state includes its requests and its buckets have refilled.
-  boost::unordered_flat_map<PublicKey, std::unique_ptr<SenderLoad>> loads_;
+  std::unordered_map<PublicKey, SenderLoad, boost::hash<PublicKey>> loads_;
   std::deque<std::pair<MonotonicTime, Reservation>> penalties_;  // With their end times.
   MonotonicTime next_cleanup_time_;
   // Since the last cleanup, and in the interval before it.
