@@ -19,6 +19,8 @@ constexpr int kMaxGrowthStepCount = 8;
 }  // namespace
 
 void ViewTimer::start_term(MonotonicTime now) {
+  set_executing(execution_start_time_.has_value(), now);
+  catch_up_reserve_ = std::min(std::exchange(term_work_time_, {}), kMaxLocalWait);
   height_ = {now};
   overrun_ = {};
   max_overrun_ = {};
@@ -46,7 +48,7 @@ void ViewTimer::start_term_after_certificate(MonotonicTime now) {
 
 void ViewTimer::start_next_height(MonotonicTime now) {
   end_local_wait(now);
-  overrun_ = std::clamp(overrun_ + (now - get_allowance_end_time()), Duration{}, get_reserve());
+  overrun_ = std::clamp(overrun_ + (now - get_allowance_end_time()), Duration{}, get_reserve() + catch_up_reserve_);
   max_overrun_ = std::max(max_overrun_, overrun_);
   height_ = {now};
 }
@@ -57,6 +59,11 @@ void ViewTimer::set_work_pending(MonotonicTime now) {
 
 void ViewTimer::set_parent_transfer_time(Duration transfer_time) {
   height_.transfer_allowance = kFetchSlowdownFactor * transfer_time;
+}
+
+void ViewTimer::set_executing(bool is_executing, MonotonicTime now) {
+  term_work_time_ += now - execution_start_time_.value_or(now);
+  execution_start_time_ = is_executing ? std::optional{now} : std::nullopt;
 }
 
 void ViewTimer::begin_local_wait(MonotonicTime now) {
@@ -88,7 +95,9 @@ Duration ViewTimer::get_base_reserve() const { return kReserveSlack + 2 * rounds
 
 Duration ViewTimer::get_reserve() const { return get_base_reserve() + get_base_reserve() * growth_step_count_ / 2; }
 
-MonotonicTime ViewTimer::get_expiry_time() const { return get_allowance_end_time() + get_reserve() - overrun_; }
+MonotonicTime ViewTimer::get_expiry_time() const {
+  return get_allowance_end_time() + get_reserve() + catch_up_reserve_ - overrun_;
+}
 
 Duration ViewTimer::get_idle_timeout() const { return get_allowance(chain_.get_block_interval()) + get_reserve(); }
 
