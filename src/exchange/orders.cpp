@@ -26,16 +26,20 @@ Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHa
       reduce_only_index_{store, count_account_trees(config.limits.max_accounts), config.limits.max_orders},
       indexes_{std::make_unique<IndexPipeline>(store, orders_, config.limits, hasher)} {}
 
-void Orders::add_order(AccountHandle account, const Order& order) {
+Slot Orders::add_unindexed_order(AccountHandle account, const Order& order) {
   FURROW_ASSERT(order.is_used() && order.resting_lots != 0, "order_id={} has no price or no quantity", order.id.value);
-  const Slot slot = orders_.add_record(order);
+  ++account->order_count;
+  account->order_margin += static_cast<Amount>(order.get_margin());
+  return orders_.add_record(order);
+}
+
+void Orders::add_order(AccountHandle account, const Order& order) {
+  const Slot slot = add_unindexed_order(account, order);
   books_.append_order(slot, order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
   indexes_->add_change(make_change(order, slot));
   if (order.is_reduce_only != 0) {
     reduce_only_index_.insert_entry(get_account_tree(order.account), make_reduce_only_entry(order, slot));
   }
-  ++account->order_count;
-  account->order_margin += static_cast<Amount>(order.get_margin());
 }
 
 void Orders::reduce_order(AccountHandle account, Slot slot, Quantity reduction, bool is_fill) {

@@ -42,7 +42,7 @@ void import_order(State& state, const OrderInfo& record) {
   order.margin_per_lot = static_cast<std::uint32_t>(
       std::min<std::uint64_t>(compute_margin_per_lot(state, order, price),
                               (INT64_MAX - account->order_margin) / record.resting_quantity.value));
-  state.orders.add_order(account, order);
+  state.orders.add_unindexed_order(account, order);
 }
 
 // The fund raises each negative equity to 0. The accounts that are not idle then share the fund's debt by their equity.
@@ -67,7 +67,7 @@ void write_down_debt(State& state, Globals& globals, std::span<const AccountReco
 
 }  // namespace
 
-void import_records(Exchange& target, const StateRecords& records) {
+void import_records(Exchange& target, const StateRecords& records, TaskRunner& runner) {
   State& state = target.get_state();
   FURROW_ASSERT(state.accounts.get_count(kNewestLayer) == 0, "the exchange already has {} accounts",
                 state.accounts.get_count(kNewestLayer));
@@ -88,6 +88,8 @@ void import_records(Exchange& target, const StateRecords& records) {
   for (const AccountRecord& record : records.accounts) import_account(state, record);
   for (const PositionRecord& record : records.positions) import_position(state, record);
   for (const OrderInfo& record : records.orders) import_order(state, record);
+  const std::vector<std::function<void()>> tasks = state.orders.list_rebuild_tasks();
+  runner.run_tasks(tasks.size(), [&](std::size_t index) { tasks[index](); });
   for (const auto& [account, client_order_id, expiry_ms] : records.cancels) {
     state.orders.record_cancel(state.accounts.mutate_account(account), client_order_id, expiry_ms,
                                ++globals.recorded_cancel_number);

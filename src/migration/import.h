@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/task_runner.h"
 #include "exchange/exchange.h"
 #include "migration/state_records.h"
 
@@ -7,6 +8,6 @@ namespace furrow::migration {
 
 // Fills an exchange that has no state yet, derived tables included. Requires an open layer. The records fit in the
 // tables that ExchangeLimits defines, but need not meet any other rule. Bad debt is written down.
-void import_records(Exchange& target, const StateRecords& records);
+void import_records(Exchange& target, const StateRecords& records, TaskRunner& runner);
 
 }  // namespace furrow::migration

@@ -195,7 +195,8 @@ TEST_P(ConversionTest, KeepsEveryAccountPositionAndOrder) {
   exchange::Exchange converted{chain_.get_genesis().exchange, store, 4};
   store.open_layer();
   const StateRecords records = rules->export_state().exchange;
-  import_records(converted, records);
+  TaskRunner runner;
+  import_records(converted, records, runner);
   store.seal_layer();
   store.promote_layer();
   const auto reader = converted.create_reader(store.create_view());
