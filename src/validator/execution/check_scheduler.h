@@ -24,6 +24,7 @@ class CheckScheduler {
  public:
   CheckScheduler(const ComponentContext& context, const Options& options);
 
+  void set_time(MonotonicTime now) { now_ = now; }
   // Starts the check of a batch that a block will probably list, unless the checkers are overloaded.
   void prepare_batch(const PrepareBatch& message);
   // Returns the checks of the block's batches in order, and starts those that are missing.
@@ -76,6 +77,7 @@ class CheckScheduler {
   UnixTimeMs max_request_lifetime_ms_;
   Metric& cached_bytes_gauge_;
   Metric& checking_bytes_gauge_;
+  MonotonicTime now_;
   Cache cache_;
   std::size_t cached_bytes_ = 0;
   UnixTimeMs committed_time_ms_ = 0;

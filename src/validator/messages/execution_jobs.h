@@ -24,11 +24,13 @@ struct BatchCheckJob {
   };
   std::uint64_t number = 0;
   std::vector<Item> items;
+  MonotonicTime send_time;
 };
 
 struct BatchCheckFinished {
   std::uint64_t number = 0;
   std::vector<std::shared_ptr<const execution::CheckedBatch>> checks;  // One for each item.
+  Duration queue_delay{};
 };
 
 struct HashingJob {

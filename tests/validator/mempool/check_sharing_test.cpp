@@ -25,15 +25,17 @@ class CheckSharingTest : public MempoolFixture {
 };
 
 TEST_F(CheckSharingTest, SharesChecksAtAnyRateOnceTheCheckersSaturateAndLaterRetriesAlone) {
-  const auto find_mode_after = [&](Duration duration, std::size_t queued_bytes) {
+  const auto find_mode_after = [&](Duration duration, std::size_t queued_bytes, Duration queue_delay = 100ms) {
     for (Duration elapsed{}; elapsed < duration; elapsed += 50ms) {
       driver.advance_time(50ms);
-      driver.deliver_message(BatchesChecked{.request_count = 250, .size_bytes = 32'000, .queued_bytes = queued_bytes});
+      driver.deliver_message(BatchesChecked{
+          .request_count = 250, .size_bytes = 32'000, .queued_bytes = queued_bytes, .queue_delay = queue_delay});
     }
     receive_batch(make_batch_with_first_checker(1));
     return take_modes().back();
   };
   EXPECT_EQ(find_mode_after(200ms, 500'000), Mode::check);
+  EXPECT_EQ(find_mode_after(1s, 500'000, 1ms), Mode::check) << "only the executor is busy";
   EXPECT_EQ(find_mode_after(2s, 8'000), Mode::check);
   EXPECT_TRUE(take_sent<ClaimRequest>().empty());
   EXPECT_EQ(find_mode_after(400ms, 500'000), Mode::defer);

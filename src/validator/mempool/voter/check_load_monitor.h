@@ -33,7 +33,8 @@ class CheckLoadMonitor {
     const Seconds delay{static_cast<double>(checked.size_bytes + checked.queued_bytes) / bytes_per_s};
     peak_delay_ = std::max<Seconds>(get_peak_delay(now), delay);
     peak_time_ = now;
-    if (is_sharing || now < *queue_start_time_ + kSaturationPeriod) return;
+    // The queue also holds finished checks while the executor is busy, and sharing would only delay those further.
+    if (is_sharing || checked.queue_delay < kMinBacklogDelay || now < *queue_start_time_ + kSaturationPeriod) return;
     limit_per_s_ = kLimitShare * request_rate_.get_rate(now);
     limit_time_ = now;
   }
