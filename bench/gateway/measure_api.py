@@ -19,6 +19,8 @@ FAILOVER_AGE_S = 10
 RESUME_TIMEOUT_S = 20
 MAX_LIVE_AGE_MS = 2000
 CONCURRENT_HANDSHAKE_COUNT = 200
+SAMPLED_BLOCK_COUNT = 8
+SAMPLED_KEY_COUNT = 1000
 
 
 class Target:
@@ -85,11 +87,13 @@ async def print_timing(name: str, run_once: Callable[[int], Awaitable[int]], rep
 
 
 async def time_queries(target: Target) -> None:
-    await target.collect_keys(1)
+    await target.collect_keys(SAMPLED_KEY_COUNT)
     account = f"/v1/accounts/{target.keys[0]}"
     order = (await target.fetch_json(f"{account}/orders?limit=1"))["orders"][0]
-    request_ids = []
-    for height in range(target.height - 8, target.height):
+    request_ids: list[str] = []
+    for height in range(target.height, 0, -1):
+        if len(request_ids) == SAMPLED_BLOCK_COUNT:
+            break
         receipts = (await target.fetch_json(f"/v1/blocks/{height}/results?limit=300")).get("receipts", [])
         request_ids += [receipt["request_id"] for receipt in receipts if receipt["request_id"]][:1]
     expiry_ms = (await target.fetch_json("/v1/status"))["committed_time_ms"] - 1000
