@@ -53,9 +53,12 @@ QuorumCertificate make_genesis_certificate(const Chain& chain) { return {.data =
 Result<void> verify_certificate(const Chain& chain, const crypto::Verifier& verifier,
                                 const QuorumCertificate& certificate) {
   if (certificate == make_genesis_certificate(chain)) return {};
-  const Hash digest = hash_vote(chain, certificate.data);
-  return verify_quorum(chain, verifier, certificate.signatures,
-                       [&](const ValidatorSignature&) -> const Hash& { return digest; });
+  return verify_quorum_signatures(chain, verifier, certificate.signatures, hash_vote(chain, certificate.data));
+}
+
+Result<void> verify_quorum_signatures(const Chain& chain, const crypto::Verifier& verifier,
+                                      const std::vector<ValidatorSignature>& signatures, const Hash& digest) {
+  return verify_quorum(chain, verifier, signatures, [&](const ValidatorSignature&) -> const Hash& { return digest; });
 }
 
 Result<void> verify_certificate(const Chain& chain, const crypto::Verifier& verifier,

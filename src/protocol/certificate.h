@@ -76,5 +76,9 @@ struct TimeoutCertificate {
                                               const QuorumCertificate& certificate);
 [[nodiscard]] Result<void> verify_certificate(const Chain& chain, const crypto::Verifier& verifier,
                                               const TimeoutCertificate& certificate);
+// `signatures` must be exactly a quorum, in ascending signer order.
+[[nodiscard]] Result<void> verify_quorum_signatures(const Chain& chain, const crypto::Verifier& verifier,
+                                                    const std::vector<ValidatorSignature>& signatures,
+                                                    const Hash& digest);
 
 }  // namespace furrow

@@ -118,7 +118,7 @@ bool ConsensusLiar::abuse_hand_over(const Proposal& proposal) {
 Proposal ConsensusLiar::sign_sibling(BlockContent block, const Proposal& proposal) const {
   Proposal sibling = context_.sign_proposal(std::move(block), proposal.certificates);
   sibling.inline_batches = proposal.inline_batches;
-  sibling.hand_over_signature = proposal.hand_over_signature;
+  sibling.hand_over_signatures = proposal.hand_over_signatures;
   return sibling;
 }
 

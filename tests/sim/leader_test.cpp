@@ -143,6 +143,15 @@ TEST(FaultyLeaderTest, CrashesOfAThirdKeepTheP99Within160Ms) {
   EXPECT_LE(measure_latencies(run, 5s).p99, 160ms);
 }
 
+TEST(FaultyLeaderTest, MostCrashedLeadersCostNoViewChange) {
+  RunningCluster run = start_with_adversary(make_local_options());
+  const Metric& view_changes = run.cluster.get_host(0).get_metrics().get_counter("consensus_view_changes_total", "");
+  const std::int64_t initial_count = view_changes.get();
+  for (const PeerIndex validator : run.adversary.get_validators()) run.cluster.get_host(validator).crash_process();
+  measure_latencies(run, 5s);
+  EXPECT_LE(view_changes.get() - initial_count, std::ssize(run.adversary.get_validators()) / 2);
+}
+
 TEST(FaultyLeaderTest, SilentValidatorsCostLittleMoreThanCrashedOnes) {
   const auto measure_p99 = [](bool are_crashed) {
     ClusterOptions options = make_wide_area_options();

@@ -233,7 +233,8 @@ TEST_F(ConsensusTest, ASuccessorForTheNextTermNeedsThatLeadersSignature) {
   successor = self;
   Proposal proposal = make_proposal(11);
   const auto count_refusals = [&](PeerIndex signer, Term term, PeerIndex named_validator) {
-    proposal.hand_over_signature = network.sign_digest(signer, hash_hand_over(network.chain, term, named_validator));
+    proposal.hand_over_signatures = {
+        {signer, network.sign_digest(signer, hash_hand_over(network.chain, term, named_validator))}};
     receive_message(leader, proposal);
     return get_count("consensus_vote_refusals_total", "invalid_successor");
   };
@@ -244,6 +245,26 @@ TEST_F(ConsensusTest, ASuccessorForTheNextTermNeedsThatLeadersSignature) {
   EXPECT_EQ(count_refusals(get_term_leader(3), {3}, self), 4);
   const ProposalScheduled next = driver.take_messages<MempoolInput, ProposalScheduled>().back();
   EXPECT_TRUE(next.height == Height{12} && next.leader == leader);
+}
+
+TEST_F(ConsensusTest, AQuorumOfDistinctValidatorsCanHandOverAnAbsentLeadersTerm) {
+  enter_first_voting_term();
+  certify_block(propose_block(9));
+  certify_block(propose_block(10), ExecutionHeader{});
+  successor = leader;
+  Proposal proposal = make_proposal(11);
+  const auto count_refusals = [&](const std::vector<PeerIndex>& signers) {
+    const Hash digest = hash_hand_over(network.chain, {3}, leader);
+    proposal.hand_over_signatures.clear();
+    for (const PeerIndex signer : signers)
+      proposal.hand_over_signatures.push_back({signer, network.sign_digest(signer, digest)});
+    receive_message(leader, proposal);
+    return get_count("consensus_vote_refusals_total", "invalid_successor");
+  };
+  EXPECT_EQ(count_refusals({0, 1, 2, 3}), 1);
+  EXPECT_EQ(count_refusals({0, 1, 2, 3, 3}), 2);
+  EXPECT_EQ(count_refusals({0, 1, 2, 3, 4}), 2);
+  EXPECT_EQ((driver.take_messages<MempoolInput, ProposalScheduled>().back().height), Height{12});
 }
 
 TEST_F(ConsensusTest, RefusesAHandOverAfterAViewChange) {
