@@ -105,16 +105,18 @@ TEST(HandOverTest, DistantLeadersDelayOrdersLess) {
   EXPECT_LT(measure_median(true), measure_median(false) * 19 / 20);
 }
 
-TEST(HandOverTest, AValidatorWhoseExecutorIsStalledCausesNoViewChange) {
+TEST(HandOverTest, AValidatorWhoseExecutorIsStalledCausesNoViewChangeOrBroadcast) {
   RunningCluster run{make_local_options(), 1, 2ms};
   measure_latencies(run, 1s);
   std::vector<Host*> hosts = run.cluster.list_honest_hosts();
   hosts.back()->stall_component(boost::mp11::mp_find<Envelope, ExecutionInput>::value, run.simulator.get_time() + 1h);
+  Host* const stalled_host = hosts.back();
   hosts.pop_back();
   const Metric& view_changes = hosts.front()->get_metrics().get_counter("consensus_view_changes_total", "");
   const std::int64_t initial_count = view_changes.get();
   measure_latencies(run, hosts, 6s);
   EXPECT_EQ(view_changes.get(), initial_count);
+  EXPECT_EQ(stalled_host->get_metrics().get_gauge("mempool_inline_route", "").get(), 1);
 }
 
 TEST(FaultyLeaderTest, APausedLeaderDelaysNoOrderBeyond400MsUnderContinuousLoad) {

@@ -45,6 +45,11 @@ void BlockTree::move_root(const ExecutionHeader& header, const Block& block) {
   recent_commits_.push_back(block);
 }
 
+std::vector<Batch> BlockTree::get_inline_batches(const Block& block) const {
+  const auto node = nodes_.find({block->height, block.get_digest()});
+  return node == nodes_.end() ? std::vector<Batch>{} : node->second.inline_batches;
+}
+
 void BlockTree::add_block(const Block& block, const std::vector<Batch>& inline_batches) {
   if (block->height <= root_.height) return;
   Node& added = nodes_.try_emplace({block->height, block.get_digest()}, Node{.block = block}).first->second;

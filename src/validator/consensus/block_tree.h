@@ -61,6 +61,7 @@ class BlockTree {
   void add_block(const Block& block, const std::vector<Batch>& inline_batches = {});
   [[nodiscard]] bool has_block_at(Height height) const;
   [[nodiscard]] Node* find_node(const BlockKey& key);
+  [[nodiscard]] std::vector<Batch> get_inline_batches(const Block& block) const;
   [[nodiscard]] Branch find_branch(BlockKey tip);
   // The block `block_id` and its ancestors above `height`, children first, until they total `target_bytes`.
   [[nodiscard]] std::vector<Block> list_ancestry(Hash block_id, Height height,

@@ -9,13 +9,15 @@ std::uint64_t InlineIndex::compute_fingerprint(ByteView request) const {
   return crypto::compute_sha256({ByteView{salt_}, request}).get_prefix();
 }
 
-const InlineIndex::IndexedBatch* InlineIndex::index_block(const Block& block) {
+const InlineIndex::IndexedBatch* InlineIndex::index_block(const Block& block, std::span<const Batch> batches) {
   if (block->batches.empty()) return nullptr;
-  const Batch* const batch = pool_.find_batch(block->batches.back().digest);
+  const std::pair key{block->height, block.get_digest()};
+  if (const auto known = uncommitted_.find(key); known != uncommitted_.end()) return &known->second;
+  const Hash& digest = block->batches.back().digest;
+  const auto given = std::ranges::find(batches, digest, &Batch::get_digest);
+  const Batch* const batch = given == batches.end() ? pool_.find_batch(digest) : &*given;
   if (batch == nullptr || !is_inline_batch(*batch)) return nullptr;
-  const auto [position, is_new] = uncommitted_.try_emplace({block->height, block.get_digest()});
-  IndexedBatch& indexed = position->second;
-  if (!is_new) return &indexed;
+  IndexedBatch& indexed = uncommitted_[key];
   indexed.digest = batch->get_digest();
   for_each_request(**batch, [&](ByteView request) {
     if (request.size() > Signature::size()) indexed.fingerprints.insert(compute_fingerprint(request));

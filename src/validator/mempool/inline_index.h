@@ -21,8 +21,9 @@ class InlineIndex {
   InlineIndex(const ComponentContext& context, const BatchPool& pool);
 
   [[nodiscard]] std::uint64_t compute_fingerprint(ByteView request) const;
-  // Null if the block has no inline batch, or the pool lacks it. Valid until commit_block().
-  [[nodiscard]] const IndexedBatch* index_block(const Block& block);
+  // Null if the block has no inline batch, or neither the pool nor any call's `batches` had it. Valid until
+  // commit_block().
+  const IndexedBatch* index_block(const Block& block, std::span<const Batch> batches = {});
   [[nodiscard]] std::vector<const IndexedBatch*> index_blocks(const std::vector<Block>& blocks);
   // Call it while the pool still holds the block's batches.
   void commit_block(const Block& block, MonotonicTime now);

@@ -261,6 +261,23 @@ TEST_F(InlineRouteTest, BroadcastsPromptlyWhileItDoesNotSeeTheContentsOfBlocks) 
   EXPECT_FALSE(is_broadcast());
 }
 
+TEST_F(InlineRouteTest, StaysInlineWhileItSyncsButSeesTheProposals) {
+  driver.deliver_message(SyncStatus{.is_syncing = true});
+  const auto commit_numbers = [&](std::uint64_t height, const Numbers& numbers) {
+    const Batch batch{BatchContent{.author = 1, .requests = encode_requests(numbers)}};
+    driver.deliver_message(
+        ProposalScheduled{1, driver.now.monotonic, {make_block(height, {batch})}, {height + 1}, {}, {height}, {batch}});
+  };
+  commit_numbers(3, {0});
+  for (const std::uint64_t number : {1, 2}) {
+    submit_number(number);
+    EXPECT_EQ(collect_sent_numbers(1), Numbers{number});
+  }
+  commit_numbers(4, {1});
+  EXPECT_EQ(collect_sent_numbers(1), Numbers{2});
+  EXPECT_TRUE(take_sent<BatchMessage>().empty());
+}
+
 TEST_F(InlineRouteTest, BroadcastsAtOnceWhatWouldOverflowTheLeadersQueue) {
   schedule_proposal(1, 1);
   for (int count = 0; count < 20; ++count) ASSERT_FALSE(submit_request(10'000));
