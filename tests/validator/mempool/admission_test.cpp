@@ -42,7 +42,18 @@ TEST_F(AdmissionTest, AfterAPauseSubmissionsBrieflyWaitForTheLinks) {
   }
 }
 
-TEST_F(AdmissionTest, SyncingValidatorFreesItsQuotaByTheCommitsThatCertificatesShow) {
+class BroadcastAdmissionTest : public MempoolFixture {
+ protected:
+  BroadcastAdmissionTest() : MempoolFixture{7, kDefaultMinBlockIntervalMs, make_options()} {}
+
+  static Options make_options() {
+    Options options = kOptions;
+    options.use_inline_route = false;
+    return options;
+  }
+};
+
+TEST_F(BroadcastAdmissionTest, SyncingValidatorFreesItsQuotaByTheCommitsThatCertificatesShow) {
   driver.deliver_message(SyncStatus{.is_syncing = true});
   for (Height height{1}; height.value < 2 * BatchPool::kMaxCandidatesPerAuthor; ++height.value) {
     ASSERT_FALSE(submit_request()) << height.value;
