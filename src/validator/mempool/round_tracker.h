@@ -44,8 +44,8 @@ class RoundTracker {
   // The last time at which a batch can be broadcast and reported to the leader before the next proposal.
   [[nodiscard]] MonotonicTime get_last_seal_time() const;
   // The leader hears from all n validators, so each sends it one message at the start of a round, and more only in a
-  // long round.
-  [[nodiscard]] MonotonicTime get_next_send_time(MonotonicTime previous_send_time) const;
+  // long round, or if it is one of the few major senders.
+  [[nodiscard]] MonotonicTime get_next_send_time(MonotonicTime previous_send_time, bool is_major_sender = false) const;
 
  private:
   const Chain& chain_;

@@ -97,6 +97,16 @@ TEST_F(ProposerTest, RelaysReachEveryPeerOnceAndSilentPeersGetADirectCopy) {
   EXPECT_TRUE(direct[0].message.senders.empty());
 }
 
+TEST_F(ProposerTest, MajorSendersNeedNoRelay) {
+  complete_round({batch});
+  const SelectPayload selection = take_selections().at(0);
+  driver.deliver_message(
+      PayloadSelected{selection.height, selection.parent_id, {make_batch_reference(batch)}, {batch}, list_peers()});
+  const auto sent = take_sent<Proposal>().at(0);
+  EXPECT_TRUE(std::ranges::is_permutation(sent.peers, list_peers()));
+  EXPECT_EQ(sent.message.senders, std::vector(7, self));
+}
+
 TEST_F(ConsensusTest, RelaysOnlyTheLeadersFirstValidProposalAndNotToItself) {
   enter_first_voting_term();
   const PeerIndex recipient = list_voters()[0];

@@ -261,6 +261,27 @@ TEST_F(InlineRouteTest, BroadcastsPromptlyWhileItDoesNotSeeTheContentsOfBlocks) 
   EXPECT_FALSE(is_broadcast());
 }
 
+TEST_F(InlineRouteTest, OnlyAMajorSenderSendsAgainWithinAShortRound) {
+  const auto count_messages_in_round = [&](std::uint64_t height, std::size_t listed_request_count) {
+    receive_proposal(height, encode_requests(Numbers(listed_request_count, 0)));
+    schedule_proposal(1, height + 1);
+    for (int step = 0; step < 2; ++step) {
+      submit_number(++counter);
+      driver.advance_time(4ms);
+    }
+    return take_sent<InlineRequests>().size();
+  };
+  EXPECT_EQ(count_messages_in_round(1, 4), 2U);
+  EXPECT_EQ(count_messages_in_round(2, 100), 1U);
+}
+
+TEST_F(InlineRouteTest, LeaderNamesTheMajorSenders) {
+  receive_first_message(1, {1, 2, 3, 4, 5, 6, 7});
+  receive_first_message(2, {8});
+  receive_first_message(3, {9, 10});
+  EXPECT_TRUE(std::ranges::is_permutation(select_payload(1).major_senders, std::vector<PeerIndex>{1, 3}));
+}
+
 TEST_F(InlineRouteTest, StaysInlineWhileItSyncsButSeesTheProposals) {
   driver.deliver_message(SyncStatus{.is_syncing = true});
   const auto commit_numbers = [&](std::uint64_t height, const Numbers& numbers) {

@@ -35,7 +35,8 @@ Hash InlineSender::find_previous_digest() const {
   return view_.pool.get_newest_digest(view_.context.self);
 }
 
-std::optional<std::pair<PeerIndex, InlineRequests>> InlineSender::take_due_message(NextDeadline& deadline) {
+std::optional<std::pair<PeerIndex, InlineRequests>> InlineSender::take_due_message(bool is_major_sender,
+                                                                                   NextDeadline& deadline) {
   const std::optional<ProposalScheduled>& schedule = view_.rounds.get_schedule();
   if (!schedule) return std::nullopt;
   const Stream stream{schedule->leader, view_.context.chain.get_term(schedule->height)};
@@ -43,7 +44,8 @@ std::optional<std::pair<PeerIndex, InlineRequests>> InlineSender::take_due_messa
   const auto needs_sending = [&](const Entry& entry) { return !entry.is_listed && (is_first || !entry.is_sent); };
   if (std::ranges::none_of(requests_.get_entries(), needs_sending)) return std::nullopt;
   if (stream.leader != view_.context.self &&
-      !(view_.links.is_up(stream.leader) && deadline.poll_timer(view_.rounds.get_next_send_time(send_time_)))) {
+      !(view_.links.is_up(stream.leader) &&
+        deadline.poll_timer(view_.rounds.get_next_send_time(send_time_, is_major_sender)))) {
     return std::nullopt;
   }
 

@@ -20,7 +20,8 @@ class InlineSender {
   void restart_stream() { stream_.reset(); }
   void remove_committed_requests(const Block& block);
   // Returns the scheduled leader, which may be this validator, and the message for it, if one is due.
-  [[nodiscard]] std::optional<std::pair<PeerIndex, InlineRequests>> take_due_message(NextDeadline& deadline);
+  [[nodiscard]] std::optional<std::pair<PeerIndex, InlineRequests>> take_due_message(bool is_major_sender,
+                                                                                     NextDeadline& deadline);
 
  private:
   struct Stream {

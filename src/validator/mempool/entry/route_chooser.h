@@ -20,6 +20,7 @@ class RouteChooser {
   void update_route(bool needs_broadcast, Instant now);
 
   [[nodiscard]] bool is_inline() const { return is_inline_; }
+  [[nodiscard]] bool is_major_sender(MonotonicTime now) const;
   // 0 if broadcast batches should go directly to every peer.
   [[nodiscard]] std::size_t choose_relay_count(MonotonicTime now) const;
 

@@ -96,6 +96,18 @@ Batch InlineCollector::merge_requests(const SelectPayload& request, const Digest
   return batch;
 }
 
+std::vector<PeerIndex> InlineCollector::list_major_senders(Height height, const Batch& batch) const {
+  const std::vector<PeerIndex>& senders = merged_senders_.at({height, batch.get_digest()});
+  const auto max_minor_count =
+      static_cast<std::size_t>(PayloadSelected::kMajorSenderShare * static_cast<double>(senders.size()));
+  std::vector<std::size_t> request_counts(senders_.size());
+  std::vector<PeerIndex> major_senders;
+  for (const PeerIndex sender : senders) {
+    if (request_counts[sender]++ == max_minor_count) major_senders.push_back(sender);
+  }
+  return major_senders;
+}
+
 void InlineCollector::charge_senders(Height height, const Batch& batch,
                                      std::span<const RequestsSkipped::Outcome> outcomes, MonotonicTime now) {
   const auto senders = merged_senders_.find({height, batch.get_digest()});

@@ -26,6 +26,8 @@ class InlineCollector {
   // request is eligible.
   [[nodiscard]] Batch merge_requests(const SelectPayload& request, const DigestSet& listed_digests, BlockSpace limit,
                                      std::mt19937_64& generator);
+  // PayloadSelected::major_senders for a result of merge_requests().
+  [[nodiscard]] std::vector<PeerIndex> list_major_senders(Height height, const Batch& batch) const;
   // Charges the senders, if this validator merged `batch` for the block at `height`.
   void charge_senders(Height height, const Batch& batch, std::span<const RequestsSkipped::Outcome> outcomes,
                       MonotonicTime now);
