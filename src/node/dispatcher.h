@@ -14,8 +14,7 @@ namespace furrow::node {
 class Dispatcher final : public Outbox, public network::Listener {
  public:
   // `on_failure` runs once, on the thread of the first component that calls stop_validator. `tracer` may be null.
-  Dispatcher(MetricRegistry& metrics, ThreadPriority checker_priority, Tracer* tracer,
-             std::function<void(StopReason, const Error&)> on_failure);
+  Dispatcher(MetricRegistry& metrics, Tracer* tracer, std::function<void(StopReason, const Error&)> on_failure);
 
   // Adds another thread to the batch checker pool. Called before start().
   void add_batch_checker(validator::ComponentPointer<BatchCheckerInput> checker);

@@ -29,10 +29,6 @@ struct NodeConfig {
   bool share_network_thread = true;
   std::size_t executor_thread_count = 0;
   std::size_t checker_thread_count = 0;
-  // Keeps votes from waiting behind other validators' signature checks, which shortens p99 by about 50 ms with 100
-  // validators on 32 cores. It is off because any other busy program could then starve the checks. Turn it on where
-  // many validators have a machine to themselves. See journal/single-machine.md.
-  bool use_idle_checker_priority = false;
 };
 
 // Relative paths in the file are resolved against its directory. An error names the file, the line and the key.

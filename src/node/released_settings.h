@@ -9,6 +9,7 @@ namespace furrow::node {
 inline constexpr auto kRemovedSettingKeys = std::to_array<std::string_view>({
     "mempool.early_check_threshold_per_s",
     "mempool.fixed_seal_interval_ms",
+    "execution.use_idle_checker_priority",
     "mempool.seal_margin_ms",
 });
 

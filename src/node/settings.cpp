@@ -121,6 +121,8 @@ std::vector<Setting> list_mempool_settings(mempool::Options& mempool) {
        "The network's usual rate of requests. Up to it, four times that delay is tolerated before any is refused."},
       {"mempool.use_inline_route", &mempool.use_inline_route,
        "false broadcasts every request, also at loads that the leaders' proposals could carry."},
+      {"mempool.prefer_inline_route", &mempool.prefer_inline_route,
+       "true keeps the inline route in slow rounds, as far as the requests fit. For many validators on one machine."},
       {"mempool.relay_threshold_bytes_per_s", refer_to_integer(mempool.relay_threshold_bytes_per_s, 0),
        "The upload rate above which a popular validator sends its batches through relays. 0 turns relaying off."},
       {"mempool.shared_check_threshold_per_s", refer_to_integer(mempool.shared_check_threshold_per_s, 0),
@@ -137,9 +139,6 @@ std::vector<Setting> list_execution_settings(NodeConfig& config) {
        "cores, and at most 4."},
       {"execution.checker_thread_count", IntegerReference{&config.checker_thread_count, 0, kMaxThreadCount},
        "Threads that check the signatures in batches. 0 means half of the cores, and at most 8."},
-      {"execution.use_idle_checker_priority", &config.use_idle_checker_priority,
-       "true runs those threads only on otherwise idle cores. For many validators on a machine that runs nothing "
-       "else."},
       {"execution.max_prepared_bytes", refer_to_integer(execution.max_prepared_bytes),
        "Batches whose signature checks are cached ahead of their block."},
       {"execution.max_checking_bytes", refer_to_integer(execution.max_checking_bytes),

@@ -32,9 +32,9 @@ constexpr std::uint64_t kLatencySliceNs = 300'000;
 void configure_current_thread(const std::string& name, ThreadPriority priority) {
   constexpr std::size_t kMaxNameLength = 15;
   pthread_setname_np(pthread_self(), name.substr(0, kMaxNameLength).c_str());
+  if (sched_getscheduler(0) == SCHED_BATCH) return;
   const auto thread_id = static_cast<id_t>(gettid());
-  SchedulerAttributes attributes{.policy = priority == ThreadPriority::idle ? std::uint32_t{SCHED_IDLE} : SCHED_OTHER,
-                                 .nice = getpriority(PRIO_PROCESS, thread_id) + static_cast<int>(priority),
+  SchedulerAttributes attributes{.nice = getpriority(PRIO_PROCESS, thread_id) + static_cast<int>(priority),
                                  .runtime_ns = priority == ThreadPriority::latency ? kLatencySliceNs : 0};
   syscall(SYS_sched_setattr, thread_id, &attributes, 0);  // A failure only leaves the default priority.
 }

@@ -1,7 +1,9 @@
 #include "localnet/child_process.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -10,6 +12,14 @@
 
 namespace furrow::localnet {
 namespace {
+
+// The load generator's few threads need whole cores. A failure only leaves the default scheduling.
+void set_batch_scheduling() {
+  constexpr int kNiceIncrement = 15;
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_BATCH, &parameters);
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceIncrement);
+}
 
 // Runs between fork and exec, where only async-signal-safe calls are allowed.
 [[noreturn]] void execute_child(char* const* arguments, int log_descriptor, pid_t parent_pid) {
@@ -24,7 +34,8 @@ namespace {
 
 }  // namespace
 
-Result<pid_t> spawn_process(const std::vector<std::string>& command, const std::string& log_file) {
+Result<pid_t> spawn_process(const std::vector<std::string>& command, const std::string& log_file,
+                            bool use_batch_scheduling) {
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(),
                          [](const std::string& text) { return const_cast<char*>(text.c_str()); });
@@ -32,6 +43,7 @@ Result<pid_t> spawn_process(const std::vector<std::string>& command, const std::
   if (log_descriptor < 0) return make_error("cannot write {}: {}", log_file, std::generic_category().message(errno));
   const pid_t parent_pid = getpid();
   const pid_t pid = fork();
+  if (pid == 0 && use_batch_scheduling) set_batch_scheduling();
   if (pid == 0) execute_child(arguments.data(), log_descriptor, parent_pid);
   const int fork_error = errno;
   close(log_descriptor);

@@ -61,7 +61,8 @@ class Localnet {
  private:
   class PortReservations;
   Localnet();
-  Result<void> start_validator(const std::filesystem::path& executable, const TestValidator& files);
+  Result<void> start_validator(const std::filesystem::path& executable, const TestValidator& files,
+                               bool use_batch_scheduling);
   void remove_description_file();
 
   std::shared_ptr<storage::FileSystem> locked_directory_;

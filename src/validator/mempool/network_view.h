@@ -23,6 +23,12 @@ struct NetworkView {
                                    2 * kMaxRequestBytes, kMaxInlineBytes);
   }
 
+  // An inline request that is unlisted for this long is broadcast.
+  [[nodiscard]] Duration get_inline_timeout() const {
+    const Duration slow_round_slack = std::chrono::milliseconds{500} + 4 * rounds.get_processing_time();
+    return rounds.get_overdue_age() + (options.prefer_inline_route ? slow_round_slack : Duration{});
+  }
+
   // When this validator sealed its oldest batch that is neither listed nor expired.
   [[nodiscard]] std::optional<MonotonicTime> find_own_unlisted_time(UnixTimeMs unix_ms) const {
     return pool.find_oldest_unlisted_time(context.self, rounds.get_listed_digests(), unix_ms);

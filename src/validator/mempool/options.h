@@ -18,6 +18,10 @@ struct Options {
   // false broadcasts every request. That keeps proposals small, but at the daily load it is slower and takes more
   // messages. Use it to compare the routes. See journal/request-routes.md.
   bool use_inline_route = true;
+  // true keeps the inline route however slow the rounds are, at as many validators as fit a proposal. With 100
+  // validators on one machine that saves a third of the latency. It is off because it ignores the leader's uplink, and
+  // gives censors half a second more. See journal/single-machine.md.
+  bool prefer_inline_route = false;
   // A validator with far more than its share of the traffic sends batches through relays once sending them to every
   // peer would take more than this. 0 turns relaying off.
   std::size_t relay_threshold_bytes_per_s = 24 * kMebibyte;
@@ -26,7 +30,7 @@ struct Options {
   // journal/shared-signature-checks.md.
   std::size_t shared_check_threshold_per_s = 160'000;
   FURROW_RECORD(Options, author_quota_bytes, capacity_bytes, target_queue_delay_ms, usual_load_bytes_per_s,
-                use_inline_route, relay_threshold_bytes_per_s, shared_check_threshold_per_s)
+                use_inline_route, prefer_inline_route, relay_threshold_bytes_per_s, shared_check_threshold_per_s)
 };
 
 }  // namespace furrow::mempool

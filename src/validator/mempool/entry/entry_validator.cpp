@@ -56,7 +56,7 @@ void EntryValidator::handle_commit(const Block& block, MonotonicTime now) {
 void EntryValidator::seal_due_batch(NextDeadline& deadline) {
   if (!sealer_.is_due(route_.is_inline(), deadline)) return;
   const MonotonicTime now = deadline.get_now();
-  if (route_.is_inline() && requests_.find_oldest_unlisted()->accept_time + view_.rounds.get_overdue_age() <= now)
+  if (route_.is_inline() && requests_.find_oldest_unlisted()->accept_time + view_.get_inline_timeout() <= now)
     window_.record_overdue_request(now);
   seal_batch(now);
 }

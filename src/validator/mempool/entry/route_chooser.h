@@ -17,7 +17,8 @@ class RouteChooser {
   void count_network_bytes(std::size_t size_bytes, MonotonicTime now) { total_rate_.add_count(size_bytes, now); }
   // For each proposal; `size_bytes` is that of its inline batch.
   void count_inline_bytes(std::size_t size_bytes, MonotonicTime now);
-  void update_route(bool needs_broadcast, Instant now);
+  // During congestion, only broadcast batches queue without being sent twice.
+  void update_route(bool needs_broadcast, bool is_congested, Instant now);
 
   [[nodiscard]] bool is_inline() const { return is_inline_; }
   [[nodiscard]] bool is_major_sender(MonotonicTime now) const;
@@ -27,10 +28,13 @@ class RouteChooser {
  private:
   // The share that the present load takes of what the inline route can carry.
   [[nodiscard]] double get_inline_utilization(MonotonicTime now) const;
+  [[nodiscard]] bool is_inline_faster(Instant now) const;
+  [[nodiscard]] bool has_inline_share(MonotonicTime now) const;
 
   const NetworkView& view_;
   RateMeter own_rate_;
   RateMeter total_rate_;
+  RateMeter proposal_rate_;
   std::size_t full_proposal_count_ = 0;  // In a row.
   MonotonicTime saturation_end_time_ = MonotonicTime::min();
   bool is_inline_ = false;
