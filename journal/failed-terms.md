@@ -40,4 +40,8 @@ leaders several times as much.
 and then sealed its whole backlog of segments in one step, with three fsyncs each. The simulated disk queues all of a step's operations at once, so the vote waited for them
 all; a real thread has one outstanding at a time. The writer now seals one segment per step.
 
-On 16 wide-area validators, four different faulty leaders in a row also exceeded 5 s in one run. Each such term is now about 0.2 s shorter, but no schedule excludes such a run.
+## Left open
+
+Seed 2 of `wide_area` with 16 validators has four different faulty leaders in a row, and that scenario counts no miss. Each failed term is now about 0.2 s shorter, and the
+seed passes on some builds. On others three failed terms take 3.9 s, and the honest leader's three rounds another 1.3 s. No schedule excludes such a run. Suspecting a leader
+two round times early would save 0.5 s, but would demote an honest one that needs two attempts to fetch a hidden parent.
