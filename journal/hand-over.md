@@ -1,6 +1,6 @@
 # Handing a term over
 
-Status: current.
+Status: partly superseded by [hand-over-before-a-term](hand-over-before-a-term.md).
 
 ## Problem
 
@@ -43,4 +43,4 @@ validator has.
 The prototype took the validator that signed most QCs. On a wide-area network that does not find the central site, because two large sites both
 sign nearly all. It would also hand terms to a fast liar that stretches them. Each validator now also times every leader's rounds.
 
-A standing hand-over for a leader's next terms would save its slow first round too. It was not built.
+A standing hand-over for a leader's next terms would save its slow first round too. It was built [later](hand-over-before-a-term.md), in another form.

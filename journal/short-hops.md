@@ -1,6 +1,6 @@
 # Shortening a round
 
-Status: current.
+Status: partly superseded by [traced-latency](traced-latency.md) and [hand-over-before-a-term](hand-over-before-a-term.md).
 
 ## Problem
 

@@ -26,6 +26,7 @@ struct NodeConfig {
   follower::Options follower;
   validator::Options components;
   crypto::Ed25519VerifierOptions verifier;
+  // Saves seven thread wakeups in each round. See journal/traced-latency.md.
   bool share_network_thread = true;
   std::size_t executor_thread_count = 0;
   std::size_t checker_thread_count = 0;

@@ -9,8 +9,9 @@ std::size_t get_relay_count(const Chain& chain) {
 }
 
 std::size_t estimate_size_bytes(const Proposal& proposal) {
-  std::size_t size_bytes =
-      proposal.block.get_encoded_size() + proposal.certificates.highest_qc.signatures.size() * Signature::size();
+  const std::size_t signature_count =
+      proposal.certificates.highest_qc.signatures.size() + proposal.hand_over_signatures.size();
+  std::size_t size_bytes = proposal.block.get_encoded_size() + signature_count * Signature::size();
   for (const Batch& batch : proposal.inline_batches) size_bytes += batch.get_encoded_size();
   return size_bytes;
 }

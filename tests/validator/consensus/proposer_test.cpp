@@ -124,6 +124,15 @@ TEST_F(ConsensusTest, RelaysOnlyTheLeadersFirstValidProposalAndNotToItself) {
   EXPECT_EQ(count_relayed(make_proposal(9, {}, 1)), 0U);
 }
 
+TEST_F(ConsensusTest, DoesNotRelayAProposalThatIsPaddedWithHandOverSignatures) {
+  enter_first_voting_term();
+  Proposal proposal = make_proposal(9);
+  proposal.senders = make_senders(self, leader, {list_voters()[0]});
+  proposal.hand_over_signatures.resize(7000);
+  receive_message(leader, proposal);
+  EXPECT_TRUE(take_sent<Proposal>().empty());
+}
+
 TEST_F(ConsensusTest, RelaysBeforeVerifyingUntilTheLeaderSendsAnInvalidProposal) {
   enter_first_voting_term();
   for (const std::uint64_t height : {9, 10}) {
