@@ -336,6 +336,15 @@ TEST_F(InlineRouteTest, OverdueRequestEndsTheRouteForFourTargetDelays) {
   EXPECT_EQ(is_inline.get(), 1);
 }
 
+TEST_F(InlineRouteTest, DuplicateOfACommittedRequestIsBroadcastButDoesNotEndTheRoute) {
+  commit_block(receive_proposal(1, encode_requests({1})));
+  schedule_proposal(1, 2);
+  submit_number(1);
+  driver.advance_time(170ms);
+  commit_block(make_block(2, {take_sent<BatchMessage>().at(0).message.batch}));
+  EXPECT_EQ(driver.metrics.get_gauge("mempool_inline_route", "").get(), 1);
+}
+
 TEST_F(InlineRouteTest, StaysOnTheBroadcastRouteWhileABatchIsOverdue) {
   schedule_proposal(1, 1);
   submit_number(1);

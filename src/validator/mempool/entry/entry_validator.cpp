@@ -56,7 +56,8 @@ void EntryValidator::handle_commit(const Block& block, MonotonicTime now) {
 void EntryValidator::seal_due_batch(NextDeadline& deadline) {
   if (!sealer_.is_due(route_.is_inline(), deadline)) return;
   const MonotonicTime now = deadline.get_now();
-  if (route_.is_inline() && requests_.find_oldest_unlisted()->accept_time + view_.get_inline_timeout() <= now)
+  const OpenRequests::Entry& oldest = *requests_.find_oldest_unlisted();
+  if (route_.is_inline() && oldest.accept_time + view_.get_inline_timeout() <= now && !oldest.is_duplicate)
     window_.record_overdue_request(now);
   seal_batch(now);
 }

@@ -54,6 +54,7 @@ std::optional<std::pair<PeerIndex, InlineRequests>> InlineSender::take_due_messa
     if (!needs_sending(entry)) continue;
     write_value(writer, entry.request.bytes);
     if (!entry.fingerprint) entry.fingerprint = index_.compute_fingerprint(entry.request.bytes);
+    entry.is_duplicate = entry.is_duplicate || index_.is_committed(*entry.fingerprint);
     entry.is_sent = true;
   }
   stream_ = stream;

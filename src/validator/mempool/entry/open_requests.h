@@ -14,8 +14,9 @@ class OpenRequests {
     MonotonicTime accept_time;
     // InlineSender keeps the remaining members.
     std::optional<std::uint64_t> fingerprint;
-    bool is_sent = false;    // To the present leader.
-    bool is_listed = false;  // In an uncommitted block of the followed branch.
+    bool is_sent = false;       // To the present leader.
+    bool is_listed = false;     // In an uncommitted block of the followed branch.
+    bool is_duplicate = false;  // A copy has just committed, so leaders omit it.
   };
 
   [[nodiscard]] bool has_capacity_for(const EncodedRequest& request) const {
