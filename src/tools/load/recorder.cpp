@@ -92,9 +92,10 @@ void Recorder::record_events(const client::Submission& submission, ByteView enco
     const auto* reject = std::get_if<exchange::ActionRejected>(&event);
     if (reject == nullptr) return;
     if (is_measured(submission)) ++measurement_.rejects[enum_to_string(reject->reason, "")];
-    if (reject->reason == exchange::RejectReason::duplicate_client_order_id) return;
     if (actions.empty()) actions = decode_actions(submission);
-    if (reject->action_index < actions.size()) population_.record_failed_action(actions[reject->action_index]);
+    if (reject->action_index < actions.size()) {
+      population_.record_failed_action(actions[reject->action_index], reject->reason);
+    }
   });
   const std::uint32_t order_count = count_request_actions(submission.request.bytes);
   if (is_well_formed && is_in_order && outcome_count == order_count) return;

@@ -13,6 +13,11 @@ constexpr std::uint32_t kMinMakerCount = 16;
 constexpr std::uint32_t kOrdersPerIdleAccount = 20;
 constexpr exchange::Amount kBaseDeposit = 20'000'000'000;
 constexpr double kBusiestAccountDeposit = 1e15;
+// A slot's ids stay below 2^53 and, except in generation 0, above those of transient orders.
+constexpr unsigned kGenerationShift = 48;
+constexpr unsigned kGenerationCount = 32;
+
+std::uint64_t get_slot_index(exchange::ClientOrderId id) { return id.value % (1ULL << kGenerationShift) - 1; }
 
 double get_zipf_weight(std::size_t rank) { return std::pow(static_cast<double>(rank + 1), -kZipfExponent); }
 
@@ -82,7 +87,8 @@ Population::Population(const WorkloadOptions& options, const exchange::ExchangeC
       market_distribution_{make_market_weights(config.markets.size(), options.hot_market_share)},
       slot_offsets_{make_slot_offsets(options)},
       slot_cursors_(slot_offsets_.size()),
-      vacancies_(slot_offsets_.back()) {
+      vacancies_(slot_offsets_.back()),
+      generations_(slot_offsets_.back()) {
   for (const auto& market : config.markets) initial_prices_.push_back(market.initial_price);
   const std::vector<double> weights = make_zipf_weights(options.account_count, 1);
   for (AccountIndex account = 0; account + 1 < slot_offsets_.size(); ++account) {
@@ -126,7 +132,9 @@ exchange::ClientOrderId Population::take_next_slot(AccountIndex account) {
   // A prime stride visits every slot once per cycle, but not in the order of the preload, which would flatter caches.
   constexpr std::uint64_t kStride = 2'654'435'761;
   const std::uint64_t use_count = slot_cursors_[account].fetch_add(1, std::memory_order_relaxed);
-  return get_slot(account, use_count * kStride % get_slot_count(account));
+  const exchange::ClientOrderId slot = get_slot(account, use_count * kStride % get_slot_count(account));
+  const std::uint64_t generation = generations_[get_slot_index(slot)].load(std::memory_order_relaxed);
+  return {slot.value + (generation << kGenerationShift)};
 }
 
 std::uint32_t Population::get_idle_order_count(AccountIndex account) const {
@@ -136,15 +144,20 @@ std::uint32_t Population::get_idle_order_count(AccountIndex account) const {
   return rank < idle_account_count ? (order_count + rank) / idle_account_count : 0;
 }
 
-void Population::record_failed_action(const exchange::Action& action) {
+void Population::record_failed_action(const exchange::Action& action, std::optional<exchange::RejectReason> reason) {
   const auto* order = std::get_if<exchange::PlaceOrder>(&action);
-  if (order != nullptr && order->client_order_id.value - 1 < vacancies_.size()) {
-    vacancies_[order->client_order_id.value - 1].store(true, std::memory_order_relaxed);
+  if (order == nullptr || reason == exchange::RejectReason::duplicate_client_order_id) return;
+  const std::uint64_t index = get_slot_index(order->client_order_id);
+  const std::uint64_t generation = order->client_order_id.value >> kGenerationShift;
+  if (index >= vacancies_.size() || generation != generations_[index].load(std::memory_order_relaxed)) return;
+  vacancies_[index].store(true, std::memory_order_relaxed);
+  if (reason == exchange::RejectReason::already_cancelled) {
+    generations_[index].store((generation + 1) % kGenerationCount, std::memory_order_relaxed);
   }
 }
 
 bool Population::take_vacancy(exchange::ClientOrderId slot) {
-  std::atomic<bool>& vacancy = vacancies_[slot.value - 1];
+  std::atomic<bool>& vacancy = vacancies_[get_slot_index(slot)];
   return vacancy.load(std::memory_order_relaxed) && vacancy.exchange(false, std::memory_order_relaxed);
 }
 

@@ -7,6 +7,7 @@
 
 #include "exchange_api/actions.h"
 #include "exchange_api/config.h"
+#include "exchange_api/events.h"
 
 // A synthetic order flow that needs no feedback to keep the book at its size. docs/benchmarking.md describes the model.
 namespace furrow::workload {
@@ -39,7 +40,8 @@ struct WorkloadOptions {
 [[nodiscard]] Result<void> validate_options(const WorkloadOptions& options);
 
 // The accounts and markets of one shard. The busiest accounts are makers: they own the slots, which are the
-// client_order_id values from 1, and keep one standing order in each. Thread-safe.
+// client_order_id values from 1, and keep one standing order in each. A slot whose id a recorded cancel blocks changes
+// the id's high bits, its generation. Thread-safe.
 class Population {
  public:
   // `options` must be valid.
@@ -63,7 +65,7 @@ class Population {
   [[nodiscard]] std::uint32_t get_slot_count(AccountIndex account) const;
   // Requires slot_index < get_slot_count(account).
   [[nodiscard]] exchange::ClientOrderId get_slot(AccountIndex account, std::uint32_t slot_index) const;
-  // Cycles through the slots of a maker.
+  // Cycles through the slots of a maker, and returns their present ids.
   [[nodiscard]] exchange::ClientOrderId take_next_slot(AccountIndex account);
 
   [[nodiscard]] std::uint32_t get_idle_order_count(AccountIndex account) const;
@@ -72,9 +74,9 @@ class Population {
     return {vacancies_.size() + 1 + index};
   }
 
-  // Records that `action` was refused, expired or was rejected. If it was to fill a slot, the next use of that slot
-  // omits the cancel, which would find no order and block the id.
-  void record_failed_action(const exchange::Action& action);
+  // Records that `action` was refused, expired or was rejected for `reason`. If it was to fill a slot, the next use of
+  // that slot omits the cancel, which would find no order and block the id.
+  void record_failed_action(const exchange::Action& action, std::optional<exchange::RejectReason> reason = {});
   // Returns whether the slot was recorded as vacant, and clears the record.
   [[nodiscard]] bool take_vacancy(exchange::ClientOrderId slot);
 
@@ -90,6 +92,7 @@ class Population {
   std::vector<std::uint32_t> slot_offsets_;
   std::vector<std::atomic<std::uint32_t>> slot_cursors_;
   std::vector<std::atomic<bool>> vacancies_;
+  std::vector<std::atomic<std::uint8_t>> generations_;
 };
 
 }  // namespace furrow::workload

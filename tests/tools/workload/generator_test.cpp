@@ -113,6 +113,19 @@ TEST(GeneratorTest, OmitsCancelOfVacantSlot) {
   EXPECT_TRUE(std::holds_alternative<PlaceOrder>(*first_use));
 }
 
+TEST(GeneratorTest, SlotChangesItsIdOnceWhenARecordedCancelBlocksIt) {
+  Population population = make_population({.account_count = 1, .resting_order_count = 1});
+  const PlaceOrder blocked_order{.client_order_id = population.take_next_slot(0)};
+  population.record_failed_action(blocked_order, exchange::RejectReason::already_cancelled);
+  const exchange::ClientOrderId new_id = population.take_next_slot(0);
+  EXPECT_NE(new_id, blocked_order.client_order_id);
+  EXPECT_TRUE(population.take_vacancy(new_id));
+
+  population.record_failed_action(blocked_order, exchange::RejectReason::already_cancelled);
+  EXPECT_EQ(population.take_next_slot(0), new_id);
+  EXPECT_FALSE(population.take_vacancy(new_id));
+}
+
 TEST(GeneratorTest, IdleOrdersCompleteTheBookAndAreNeverCancelled) {
   Population population = make_population(make_realistic(kOptions));
   std::set<std::pair<AccountIndex, exchange::ClientOrderId>> orders;
