@@ -69,8 +69,11 @@ the present product. A superseded entry says at its top what has changed since.
 |---|---|---|
 | [log-writes](log-writes.md) | The log starts its write-back early, and overwrites spare files while it is slow. | Partly superseded by [disk-writes](disk-writes.md) |
 | [log-compaction](log-compaction.md) | Sealed segments are rewritten as archives in the background. | Partly superseded by [disk-writes](disk-writes.md) |
-| [disk-writes](disk-writes.md) | Archives store columns, segments are recycled, and snapshots are compressed. | Current |
-| [sync](sync.md) | Every response is verified on arrival, and peers serve snapshots from memory. | Current |
+| [disk-writes](disk-writes.md) | Archives store columns, segments are recycled, and snapshots are compressed. | Partly superseded by [write-accounting](write-accounting.md), [snapshot-deltas](snapshot-deltas.md) and [catalog-views](catalog-views.md) |
+| [write-accounting](write-accounting.md) | A commit refers to records that the log already holds, and what is kept is still written twice. | Current |
+| [snapshot-deltas](snapshot-deltas.md) | The changed bytes of the state are stored every 5 s. | Current |
+| [catalog-views](catalog-views.md) | Readers take immutable views of the catalog. | Current |
+| [sync](sync.md) | Every response is verified on arrival, and peers serve snapshots from memory. | Partly superseded by [snapshot-deltas](snapshot-deltas.md) |
 | [history-index](history-index.md) | Sorted runs of fingerprints name the blocks that a query must read. | Current |
 
 ## Node and gateway

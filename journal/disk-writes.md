@@ -1,6 +1,6 @@
 # Fewer bytes kept and written
 
-Status: current.
+Status: partly superseded by [write-accounting](write-accounting.md), [snapshot-deltas](snapshot-deltas.md) and [catalog-views](catalog-views.md).
 
 ## Problem
 

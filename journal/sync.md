@@ -1,6 +1,6 @@
 # How a node catches up
 
-Status: current.
+Status: partly superseded by [snapshot-deltas](snapshot-deltas.md).
 
 ## Problem
 

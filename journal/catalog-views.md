@@ -1,0 +1,25 @@
+# A catalog without a shared mutex
+
+Status: current.
+
+## Problem
+
+Storage's three components and the gateway shared one mutable catalog and its caches under a mutex. The log writer avoided the mutex through a
+queue, and readers released and retook it around every read of an index.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A replica for each component, fed by messages | Not built. It triples the table's memory, and the gateway's threads would still need the mutex. |
+| One owning component, which sends views to the others | Not built. The background writer would publish a commit only after its own fsyncs, and the log writer would have to read indexes. |
+| Copy the whole table for each view | Not built. A year of history has hundreds of thousands of segments. |
+| Persistent trees, and one atomic pointer to the current view | Chosen. |
+
+[disk-writes.md](disk-writes.md) expected that files would need reference counts. They do not: a read that a removal overtakes fails, finds that the current
+view no longer lists that copy, and tries again. Sealed files are opened for each read, so no idle reader keeps a pruned file's space.
+
+The pointer is the one mutable thing that is left. Copying it takes a spinlock for a few instructions. A reader replaces it only to report damage, which
+has to be visible to that reader's next attempt.
+
+The log writer took 0.60 ms of CPU per block before and 0.57 after, in single runs of four validators at about 107 blocks a second.
