@@ -13,8 +13,10 @@ the present product. A superseded entry says at its top what has changed since.
 | [view-change](view-change.md) | A suspicion precedes the binding timeout, and a term has one timer reserve. | Partly superseded by [overdue-batches](overdue-batches.md) |
 | [view-timer-growth](view-timer-growth.md) | A grown view timeout decayed every 16 commits. | Superseded by [view-change](view-change.md) |
 | [responsive-rounds](responsive-rounds.md) | A leader proposes as soon as requests wait. | Partly superseded by [hand-over](hand-over.md) and [short-hops](short-hops.md) |
-| [hand-over](hand-over.md) | A slow leader names a successor for the rest of its term. | Current |
-| [short-hops](short-hops.md) | Blocks are 5 ms apart and relays forward before verifying, but a vote still waits for its fsync. | Current |
+| [hand-over](hand-over.md) | A slow leader names a successor for the rest of its term. | Partly superseded by [hand-over-before-a-term](hand-over-before-a-term.md) |
+| [hand-over-before-a-term](hand-over-before-a-term.md) | A slow leader, or a quorum for an absent one, signs its next term over. | Current |
+| [short-hops](short-hops.md) | Blocks are 5 ms apart and relays forward before verifying, but a vote still waits for its fsync. | Partly superseded by [traced-latency](traced-latency.md) and [hand-over-before-a-term](hand-over-before-a-term.md) |
+| [traced-latency](traced-latency.md) | What traces of 100 validators show; consensus runs on the network's thread, and relays have uneven shares. | Current |
 | [silent-leaders](silent-leaders.md) | A leader whose votes nobody sees is suspected at once. | Current |
 | [failed-terms](failed-terms.md) | No validator leads adjacent terms, and a restarted one usually abstains for one term. | Current |
 | [clock-steps](clock-steps.md) | A validator ignores a forward step of its system clock. | Current |

@@ -65,9 +65,10 @@ def read_events(paths: Iterable[Path]) -> Events:
     return events
 
 
-def index_by_validator(events: list[Event]) -> dict[int, Event]:
-    """Returns each validator's first event."""
-    return {event.validator: event for event in reversed(events)}
+def index_unrepeated_events(events: list[Event]) -> dict[int, Event]:
+    """Returns the event of each validator that has exactly one. A repeated message's arrival fits any departure."""
+    counts = Counter(event.validator for event in events)
+    return {event.validator: event for event in events if counts[event.validator] == 1}
 
 
 def estimate_clock_offsets(events: Events) -> dict[int, float]:
@@ -75,7 +76,7 @@ def estimate_clock_offsets(events: Events) -> dict[int, float]:
     delays: dict[tuple[int, int], float] = {}
     for kind in ("proposal", "vote"):
         for height, arrivals in events[f"{kind}_received"].items():
-            departures = index_by_validator(events[f"{kind}_sent"][height])
+            departures = index_unrepeated_events(events[f"{kind}_sent"][height])
             for arrival in arrivals:
                 if departure := departures.get(arrival.peer):
                     link, delay = (arrival.peer, arrival.validator), arrival.time - departure.time

@@ -21,6 +21,7 @@ void LinkTable::apply_measurement(RoundTripsMeasured measurement) {
   if (measured.empty()) return;
   std::ranges::sort(measured);
   max_round_trip_ = measured.back();
+  median_round_trip_ = measured[measured.size() / 2];
   quorum_round_trip_ = measured[std::min(chain_.get_quorum_size() - 1, measured.size()) - 1];
 }
 

@@ -25,6 +25,7 @@ class LinkTable {
   // The time within which a quorum answers. Faulty validators cannot raise it above an honest one's round trip, as long
   // as the honest ones are connected.
   [[nodiscard]] Duration get_quorum_round_trip() const { return quorum_round_trip_; }
+  [[nodiscard]] Duration get_median_round_trip() const { return median_round_trip_; }
   // The time within which every honest peer is assumed to answer. Nearby faulty validators can withhold their answers,
   // and the farthest peer's is then needed. One faulty peer can raise it to Genesis::max_round_trip_ms.
   [[nodiscard]] Duration get_round_trip_bound() const;
@@ -38,6 +39,7 @@ class LinkTable {
   std::vector<PeerIndex> connected_peers_;
   std::vector<Duration> round_trips_;
   Duration quorum_round_trip_{};
+  Duration median_round_trip_{};
   Duration max_round_trip_{};
 };
 

@@ -168,6 +168,18 @@ TEST_F(InlineRouteTest, RouteFollowsTheLoadOfTheNetwork) {
   EXPECT_TRUE(is_inline_at(20'000, 10ms));
 }
 
+TEST_F(InlineRouteTest, OneSlowPeerInTheOnlyQuorumIsNotAWideAreaNetwork) {
+  const auto is_inline_with = [&](std::size_t slow_peer_count) {
+    std::vector<Duration> round_trips(100);
+    for (std::size_t peer = 1; peer < 67; ++peer) round_trips[peer] = peer <= slow_peer_count ? 22ms : 3ms;
+    driver.deliver_message(RoundTripsMeasured{round_trips});
+    return driver.metrics.get_gauge("mempool_inline_route", "").get() == 1;
+  };
+  for (PeerIndex author = 1; author <= 5; ++author) receive_batch(make_batch(author, 240'000));
+  EXPECT_TRUE(is_inline_with(1));
+  EXPECT_FALSE(is_inline_with(44));
+}
+
 TEST_F(InlineRouteTest, IdleLeaderAnswersOnTheFirstRequestOrAtTheDeadline) {
   const auto count_answers_after = [&](Duration duration) {
     driver.advance_time(duration);
