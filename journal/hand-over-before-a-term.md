@@ -34,8 +34,8 @@ Pairs are p50 / p99 in ms. Each is one run, on 100 validators.
 | Simulator, three sites with round trips of 80, 150 and 200 ms, 10,000 orders/s | 420 / 615 | 389 / 579 |
 | Simulator, four sites with packet loss, 10,000 orders/s | 748 / 948 | 733 / 942 |
 | Simulator, 33 crashed, equal machines, light load | 38 / 66 | 36 / 42 |
-| Real machines, view changes in 10 s with 33 crashed | 20 | 0 |
-| Real machines, view changes in 10 s with ten starved executors | 5 | 1, and 0 in a second run |
+| Real machines, view changes in the 13 s after 33 crashed | 27 | 1 |
+| Real machines, view changes in 10 s with ten starved executors | 5 | 1, in each of two runs |
 
 On four sites the leader's site was the wrong guess. Rounds took 175 ms although the best site needs 105, and the last vote waited 28 ms on average for a
 broadcast batch. The likely cause is that one lost packet from any of 100 authors delays a voter. Listing only hinted batches there was not tried.

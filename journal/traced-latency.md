@@ -42,12 +42,12 @@ Real runs last 10 s. Each of the three builds ran on other machines, so only the
 ## What still limits
 
 **33 crashed.** The guess was a fault that involves dead peers. The traces show none: the 51st vote arrived after 11 ms and the 66th after 25, and two machines
-that the host starved cast 74% of the last votes. Every hop and thread wakeup took three to four times as long there. Fewer wakeups shortened the rounds, and
+that the host starved cast 74% of the last votes. Every hop and thread wakeup took two to four times as long there. Fewer wakeups shortened the rounds, and
 view changes then set the p99 until absent leaders were skipped.
 
 In build 3, rounds took 14.5 ms while all requests went inline and 21 while some were broadcast, and 88% of the slowest orders were broadcast. After one stall,
 validators took 6 s to return to the inline route. They assumed a wide-area network from a quorum's round trip of 20 ms, which is then the slowest peer's. They now use the
 median round trip, and count only connected peers. The traces hold no round trips, so this cause is inferred.
 
-**Starved executors.** No view change and almost no broadcast is left. Rounds take 9.4 ms, because the busy processes slow ten whole machines, and a quorum then
-needs nearly all of the others. The slowest rounds, of 23 to 37 ms, carry bursts of over 200 kB.
+**Starved executors.** No view change and almost no broadcast is left. Rounds take 9.4 ms, and a quorum
+needs 67 of the other 90. The slowest rounds, of 23 to 37 ms, carry bursts of over 200 kB.
