@@ -44,11 +44,15 @@ of signatures, integers and huge pages shared one vCPU. Figures are CPU time in 
 | Trusted batches in their own jobs: a batch of 900 signatures against one of 2,000, with IFMA and with AVX2, in one run | 2080; 5723 | 1897; 5042 |
 | Hashing nodes of one size without per-lane state, with prefetches between the blocks: the hasher, ns per order | 524, 537, 602 | 385, 492, 513 |
 | A prefetch in the walk over a batch or over receipts: the checker without signatures, measured together with the rejected integer codec | 280, 281, 327 | 218, 233, 240 |
+| No pass that counts a batch's requests, and a prefetch of the next messages to hash: the same checker, sharing one vCPU | 191, 210, 203 | 173, 190, 182 |
 | No oversize threshold in jemalloc: page faults in 5 s with blocks of over 100,000 orders, in one overloaded run each, which committed 178,000 and 136,000 orders/s | 59,054 | 23,674 |
 
 The hasher gained nothing without AVX-512 (663 to 737 ns before, 715 to 827 after, with the executor slower by as much). The allocator's setting changed nothing in
 `execution_benchmark`. The gateway's cache of recent results grew from 4 to 32 MiB without a measurement, because the profile showed lookups hashing
-blocks that they had read back from the disk.
+blocks that they had read back from the disk. The prefetch of dictionary slots is unmeasured too; their cache misses took 55 ns per order on 100 validators.
+
+On 100 validators at 200,000 orders/s, before the last prefetches, a validator took 1.49 cores against 1.55 earlier, in one run each and with other changes between them. The
+checkers fell from 0.29 to 0.24 cores and the bulk thread from 0.19 to 0.17; the hasher stayed at 0.11. **These gains are far too small for the targets.**
 
 | Rejected | Without | With |
 |---|---|---|

@@ -284,8 +284,13 @@ void hash_sha256_messages(ByteView prefix, std::span<const ByteView> messages, s
       hasher.hash_uniform_group(messages.subspan(first), digests.subspan(first));
     return;
   }
-  for (std::size_t index = 0; index < messages.size(); ++index)
+  for (std::size_t index = 0; index < messages.size(); ++index) {
+    // load_chunk() prefetches the chunks after these.
+    const ByteView next = messages[std::min(index + LaneHasher<Sha256>::kWidth, messages.size() - 1)];
+    for (std::size_t offset = 0; offset < std::min(next.size(), 3 * kChunkBytes); offset += kChunkBytes)
+      __builtin_prefetch(&next[offset]);
     hasher.add_message({prefix, messages[index]}, digests[index]);
+  }
   hasher.finish_messages();
 }
 

@@ -116,13 +116,18 @@ Bytes KeyDictionary::read_keys(Reader& reader) {
   slots_.resize(kSlotCount);
   // A signature follows for every two keys.
   const std::size_t key_count = reader.read_varint(2 * reader.get_remaining_size() / Signature::size());
+  std::vector<std::pair<PublicKey*, ByteView>> references(key_count);
+  for (auto& [slot, new_key] : references) {
+    const std::uint64_t index_and_flag = reader.read_varint((2 * kSlotCount) - 1);
+    slot = &slots_[index_and_flag / 2];
+    new_key = reader.read_bytes(index_and_flag % 2 * PublicKey::size());
+    __builtin_prefetch(slot);
+  }
   Writer keys;
   keys.reserve_bytes(key_count * PublicKey::size());
-  for (std::size_t count = 0; count < key_count; ++count) {
-    const std::uint64_t index_and_flag = reader.read_varint((2 * kSlotCount) - 1);
-    PublicKey& slot = slots_[index_and_flag / 2];
-    if (index_and_flag % 2 == 1) read_value(reader, slot);
-    write_value(keys, slot);
+  for (const auto& [slot, new_key] : references) {
+    std::ranges::copy(new_key, slot->data());
+    write_value(keys, *slot);
   }
   return keys.take_bytes();
 }
