@@ -22,6 +22,21 @@ struct OrderChange {
 };
 static_assert(sizeof(OrderChange) == 32);
 
+struct alignas(state::kCacheLineSize) ChangeLog {
+  std::vector<OrderChange> orders;
+  std::vector<OrderChange> cancels;
+  // How many of them each index has applied.
+  std::size_t client_id_count = 0;
+  std::size_t order_id_count = 0;
+  std::size_t cancel_count = 0;
+
+  void clear_changes() {
+    orders.clear();
+    cancels.clear();
+    client_id_count = order_id_count = cancel_count = 0;
+  }
+};
+
 [[nodiscard]] inline OrderChange make_change(const Order& order, Slot slot, bool is_removal = false) {
   return {order.id.value, order.client_order_id, order.get_good_till_ms(), false, is_removal, order.account, slot};
 }

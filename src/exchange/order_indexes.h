@@ -32,7 +32,7 @@ class ClientIdIndex {
   void rebuild_index(const HashedPool<Order>& orders);
 
  private:
-  // A key's update follows its lookup by up to three steps of the IndexPipeline.
+  // On several threads, a key's update follows its lookup by thousands of actions.
   static constexpr std::size_t kHintCount = 1U << 14U;
 
   [[nodiscard]] static TreeEntry make_entry(ClientOrderKey key, Slot slot = kNoSlot) {

@@ -24,7 +24,7 @@ Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHa
       recorded_cancel_count_{store, 1},
       books_{store, config},
       reduce_only_index_{store, count_account_trees(config.limits.max_accounts), config.limits.max_orders},
-      indexes_{std::make_unique<IndexPipeline>(store, orders_, config.limits, hasher)} {}
+      indexes_{std::make_unique<DeferredIndexes>(store, orders_, config.limits, hasher)} {}
 
 Slot Orders::add_unindexed_order(AccountHandle account, const Order& order) {
   FURROW_ASSERT(order.is_used() && order.resting_lots != 0, "order_id={} has no price or no quantity", order.id.value);

@@ -100,7 +100,7 @@ void Ledger::export_ledger(StateRecords& records) const {
   records.orders.reserve(orders.get_count(kNewestLayer));
   orders.visit_orders([&](Slot /*slot*/, const Order& order) { records.orders.push_back(describe_order(order)); });
   std::ranges::sort(records.orders, {}, &OrderInfo::order_id);
-  const RecordedCancels& cancels = orders.get_index_pipeline().get_recorded_cancels();
+  const RecordedCancels& cancels = orders.get_indexes().get_recorded_cancels();
   for (const Slot slot : cancels.index.list_expired_slots(UINT64_MAX, SIZE_MAX)) {
     const RecordedCancel& record = cancels.records.get(slot);
     records.cancels.push_back({record.account, record.client_order_id, record.expiry_ms});

@@ -4,6 +4,7 @@
 #include <ostream>
 
 #include "exchange/exchange.h"
+#include "execution/index_pipeline.h"
 #include "migration/import.h"
 #include "state/state_hasher.h"
 
@@ -53,6 +54,7 @@ class Chain {
   ExchangeConfig config_;
   state::Store store_;
   Exchange exchange_;
+  execution::IndexPipeline pipeline_{exchange_.get_indexes()};
   std::shared_ptr<TaskRunner> pipeline_runner_;
   std::size_t step_count_ = 0;
   state::StateHasher hasher_;

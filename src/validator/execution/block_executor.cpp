@@ -1,7 +1,6 @@
 #include "execution/block_executor.h"
 
 #include "common/assert.h"
-#include "exchange/index_pipeline.h"
 
 namespace furrow::execution {
 namespace {
@@ -25,6 +24,7 @@ BlockExecutor::BlockExecutor(const Genesis& genesis, exchange::Exchange& exchang
       filter_{filter},
       options_{std::move(options)},
       order_{exchange, filter, hash_seed},
+      index_pipeline_{exchange.get_indexes()},
       max_request_event_count_{kEventsPerBlockAction * genesis.max_block_actions} {}
 
 void BlockExecutor::begin_block(const BlockContent& block) {
@@ -82,7 +82,8 @@ void BlockExecutor::order_requests(const BlockInput& input) {
   }
   TaskRunner serial_runner;
   is_parallel_ = input.is_parallel;
-  requests_ = order_.order_requests(input, is_parallel_ ? *options_.executor_runner : serial_runner);
+  order_.order_requests(input, is_parallel_ ? *options_.executor_runner : serial_runner, requests_);
+  if (is_parallel_) index_pipeline_.clear_lookups();
   is_ordered_ = true;
   taken_request_count_ = 0;
   taken_action_count_ = 0;
@@ -106,12 +107,14 @@ std::size_t BlockExecutor::take_requests(Window& window) {
 }
 
 void BlockExecutor::run_pipeline_step(const BlockInput& input) {
-  exchange::IndexPipeline& indexes = exchange_.get_index_pipeline();
-  indexes.begin_step(get_window(1).resolved_requests);
+  index_pipeline_.begin_step(get_window(1).resolved_requests);
   const auto execute = [&] { execute_window(get_window(2)); };
-  const auto look_up = [&] { indexes.update_client_ids(); };
+  const auto look_up = [&] {
+    prefetch_requests(get_window(1), 0, get_window(1).requests.size());
+    index_pipeline_.update_client_ids();
+  };
   const auto decode = [&] {
-    indexes.update_order_ids();
+    index_pipeline_.update_order_ids();
     decode_window(input, get_window(0));
   };
   const auto record = [&] { record_window(get_window(3)); };
@@ -120,7 +123,7 @@ void BlockExecutor::run_pipeline_step(const BlockInput& input) {
 }
 
 void BlockExecutor::decode_window(const BlockInput& input, Window& window) {
-  const std::span<const BlockRequest> requests = window.requests;
+  const std::span<const OrderedRequest> requests = window.requests;
   if (window.bodies.size() < requests.size()) window.bodies.resize(requests.size());
   for (std::size_t index = 0, prefetched_count = 0; index < requests.size(); ++index) {
     for (; prefetched_count < std::min(index + kPrefetchDistance, requests.size()); ++prefetched_count) {
@@ -138,6 +141,17 @@ void BlockExecutor::decode_window(const BlockInput& input, Window& window) {
   }
 }
 
+// Another core has decoded the requests.
+void BlockExecutor::prefetch_requests(const Window& window, std::size_t begin, std::size_t end) {
+  for (std::size_t index = begin; index < end; ++index) {
+    state::prefetch_bytes<1>(&window.resolved_requests[index]);
+    state::prefetch_bytes<sizeof(exchange::RequestBody)>(&window.bodies[index]);
+  }
+  for (std::size_t index = begin; index < end; ++index) {
+    for (const exchange::Action& action : window.bodies[index].actions) state::prefetch_array_element<true>(action);
+  }
+}
+
 void BlockExecutor::execute_window(Window& window) {
   for (std::size_t begin = 0; begin < window.requests.size();) {
     enter_phase(window, window.requests[begin].phase);
@@ -147,14 +161,17 @@ void BlockExecutor::execute_window(Window& window) {
   }
 }
 
-// A run is the requests of one call to the exchange. It lies within one phase, and ends before a second copy of a
-// request, because only the exchange's result tells whether the first copy executes. It is empty if the request at
-// `begin` is a copy of an executed one.
+// A run is the requests of one call to the exchange. It is one prefetch batch within one phase, and ends before a
+// second copy of a request, because only the exchange's result tells whether the first copy executes. It is empty if
+// the request at `begin` is a copy of an executed one.
 std::size_t BlockExecutor::find_run_end(const Window& window, std::size_t begin) {
   std::size_t end = begin;
+  std::size_t action_count = 0;
   for (; end < window.requests.size() && window.requests[end].phase == phase_; ++end) {
+    if (action_count >= exchange::kPrefetchActionCount) break;
+    action_count += window.requests[end].action_count;
     const std::uint32_t group = window.requests[end].copy_group;
-    if (group == BlockRequest::kNoCopyGroup) continue;
+    if (group == OrderedRequest::kNoCopyGroup) continue;
     if (copy_states_[group] != CopyState::not_executed) break;
     copy_states_[group] = CopyState::in_run;
   }
@@ -163,13 +180,14 @@ std::size_t BlockExecutor::find_run_end(const Window& window, std::size_t begin)
 
 // A request without events was skipped by the exchange. It leaves neither a receipt nor an entry in the request log.
 void BlockExecutor::execute_run(Window& window, std::size_t begin, std::size_t end) {
+  if (is_parallel_) prefetch_requests(window, begin, end);
   std::size_t event_offset = window.events.size();
   event_end_offsets_.clear();
   exchange_.execute_requests(std::span{window.resolved_requests}.subspan(begin, end - begin), window.events,
                              event_end_offsets_, event_offset + remaining_event_count_);
   remaining_event_count_ -= std::min(remaining_event_count_, window.events.size() - event_offset);
   for (std::size_t index = begin; index < end; ++index) {
-    BlockRequest& request = window.requests[index];
+    OrderedRequest& request = window.requests[index];
     const bool has_executed = event_end_offsets_[index - begin] != event_offset;
     event_offset = event_end_offsets_[index - begin];
     copy_states_[request.copy_group] = has_executed ? CopyState::executed : CopyState::not_executed;
@@ -196,7 +214,7 @@ void BlockExecutor::add_system_receipts(Window& window) {
 }
 
 void BlockExecutor::record_window(Window& window) {
-  for (const BlockRequest& request : window.requests) state::prefetch_array_element<true>(request.checked->id);
+  for (const OrderedRequest& request : window.requests) state::prefetch_array_element<true>(request.checked->id);
   std::size_t prefetched_count = 0;
   std::size_t prefetched_event_count = 0;
   std::size_t event_offset = 0;

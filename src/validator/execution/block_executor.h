@@ -1,6 +1,7 @@
 #pragma once
 
 #include "execution/block_order.h"
+#include "execution/index_pipeline.h"
 #include "execution/results_builder.h"
 
 namespace furrow::execution {
@@ -8,14 +9,15 @@ namespace furrow::execution {
 // Executes one block at a time, in the store's open layer.
 //
 // The ordered requests are divided into windows, and each window is decoded, executed and recorded. A small block does
-// this window by window on the calling thread. For a large one the stages form a pipeline, whose step n is three
+// this window by window on the calling thread. For a large one the stages form a pipeline, whose step n is four
 // concurrent tasks:
 //
-//   prepare:  update the client order id index and look up the ids of window n - 1 (see IndexPipeline); decode window n
 //   execute:  window n - 2
-//   record:   update the order id indexes; encode the receipts of window n - 3 and add it to the replay filter
+//   look up:  update the client order id index and the recorded cancels; look up the ids of window n - 1
+//   decode:   update the order id indexes; decode window n
+//   record:   encode the receipts of window n - 3 and add it to the replay filter
 //
-// Only the second task applies rules, in the block's order, so neither the windows nor the threads affect a result. No
+// Only the first task applies rules, in the block's order, so neither the windows nor the threads affect a result. No
 // task runs between two calls.
 class BlockExecutor {
  public:
@@ -30,16 +32,16 @@ class BlockExecutor {
   void discard_block();
 
   // Those of the last block, in execution order.
-  [[nodiscard]] std::span<const BlockRequest> get_requests() const { return requests_; }
+  [[nodiscard]] std::span<const OrderedRequest> get_requests() const { return requests_; }
 
  private:
   struct PendingReceipt {
-    BlockRequest* request;  // Null for the exchange's own steps.
+    OrderedRequest* request;  // Null for the exchange's own steps.
     std::size_t event_end_offset;
   };
   // The buffers are reused.
   struct alignas(state::kCacheLineSize) Window {
-    std::span<BlockRequest> requests;
+    std::span<OrderedRequest> requests;
     std::vector<exchange::RequestBody> bodies;
     std::vector<exchange::ResolvedRequest> resolved_requests;
     std::vector<exchange::Event> events;
@@ -54,6 +56,7 @@ class BlockExecutor {
   std::size_t take_requests(Window& window);
   void run_pipeline_step(const BlockInput& input);
   static void decode_window(const BlockInput& input, Window& window);
+  static void prefetch_requests(const Window& window, std::size_t begin, std::size_t end);
   void execute_window(Window& window);
   [[nodiscard]] std::size_t find_run_end(const Window& window, std::size_t begin);
   void execute_run(Window& window, std::size_t begin, std::size_t end);
@@ -66,9 +69,10 @@ class BlockExecutor {
   ReplayFilter& filter_;
   Options options_;
   BlockOrder order_;
+  IndexPipeline index_pipeline_;
   std::size_t max_request_event_count_;
 
-  std::vector<BlockRequest> requests_;
+  std::vector<OrderedRequest> requests_;
   bool is_ordered_ = false;
   bool is_parallel_ = false;
   std::size_t action_count_ = 0;
@@ -80,7 +84,7 @@ class BlockExecutor {
   // The state of execute_window().
   Phase phase_ = Phase::system;
   std::size_t remaining_event_count_ = 0;
-  std::vector<CopyState> copy_states_;  // By BlockRequest::copy_group.
+  std::vector<CopyState> copy_states_;  // By OrderedRequest::copy_group.
   std::vector<std::uint32_t> event_end_offsets_;
 
   // The state of record_window().

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "exchange/exchange.h"
 #include "exchange/hash_index.h"
 #include "execution/replay_filter.h"
@@ -8,7 +10,7 @@
 namespace furrow::execution {
 
 // A well-formed request of a block, with a valid signature and within its lifetime.
-struct BlockRequest {
+struct OrderedRequest {
   static constexpr std::uint32_t kNoCopyGroup = 0;
 
   const CheckedBatch::Request* checked = nullptr;
@@ -39,15 +41,14 @@ class BlockOrder {
   BlockOrder(const exchange::Exchange& exchange, const ReplayFilter& filter, std::uint64_t hash_seed)
       : exchange_{exchange}, filter_{filter}, hasher_{hash_seed} {}
 
-  // The exchange and the filter have begun the block and executed none of it. The result points into `input`, and
+  // The exchange and the filter have begun the block and executed none of it. `output` then points into `input`, and
   // lacks the requests that executed in an earlier block.
-  [[nodiscard]] std::vector<BlockRequest> order_requests(const BlockInput& input, TaskRunner& runner);
+  void order_requests(const BlockInput& input, TaskRunner& runner, std::vector<OrderedRequest>& output);
 
  private:
-  // A request's relation to the later requests for the same account key.
-  struct AccountLink {
-    std::uint32_t last_request_index;
-    Phase earliest_later_phase;
+  struct AccountPhases {
+    Phase earliest_later_phase = Phase::taking;  // Of the account's requests after the current one.
+    Phase current_phase = Phase::system;         // The one to which its earlier requests delay the next.
   };
 
   // What the state at the start of the block says about a request.
@@ -58,27 +59,30 @@ class BlockOrder {
   };
 
   void collect_requests(const BlockInput& input);
-  void link_accounts();
   void group_copies();
   void look_up_requests(const BlockInput& input, std::size_t begin, std::size_t end);
+  [[nodiscard]] AccountPhases& get_account_phases(std::size_t index);
   void assign_phases(const BlockInput& input);
   [[nodiscard]] bool is_authorized(const BlockInput& input, std::size_t index);
-  [[nodiscard]] std::vector<BlockRequest> sort_by_phase() const;
+  void sort_by_phase(std::vector<OrderedRequest>& output) const;
 
   const exchange::Exchange& exchange_;
   const ReplayFilter& filter_;
   exchange::SeededHasher hasher_;
   exchange::RequestBody body_;
+  // By account id, and by key for those without one. Both are reset after each block.
+  std::vector<AccountPhases> account_phases_;
+  std::map<PublicKey, AccountPhases> unknown_account_phases_;
 
   // One element for each request, in the order of the batches.
-  std::vector<BlockRequest> requests_;
-  std::vector<AccountLink> links_;
+  std::vector<OrderedRequest> requests_;
+  std::vector<Phase> earliest_later_phases_;
   std::vector<std::uint32_t> copy_groups_;
   std::vector<Lookup> lookups_;
 };
 
 // Describes the batches of `input` in which some entry did not execute.
-[[nodiscard]] std::vector<RequestsSkipped::BatchOutcomes> list_skipped_requests(const BlockInput& input,
-                                                                                std::span<const BlockRequest> requests);
+[[nodiscard]] std::vector<RequestsSkipped::BatchOutcomes> list_skipped_requests(
+    const BlockInput& input, std::span<const OrderedRequest> requests);
 
 }  // namespace furrow::execution
