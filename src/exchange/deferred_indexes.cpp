@@ -22,13 +22,23 @@ std::optional<ClientOrderId> find_client_order_id(const Action& action) {
 
 }  // namespace
 
+std::size_t PreparedLookups::find_entry(const Lookup& lookup) const {
+  const std::uint32_t hash = hash_key(lookup);
+  for (std::size_t index = hash & (entries.size() - 1);; index = (index + 1) & (entries.size() - 1)) {
+    const auto [entry_hash, number] = entries[index];
+    if (number == 0) return index;
+    if (entry_hash == hash && lookups[number - 1].id == lookup.id && lookups[number - 1].account == lookup.account)
+      return index;
+  }
+}
+
 DeferredIndexes::DeferredIndexes(state::Store& store, const HashedPool<Order>& orders, const ExchangeLimits& limits,
                                  const SeededHasher& hasher)
     : orders_{orders},
       recorded_cancels_{store, limits, hasher},
       client_ids_{store, limits},
       order_ids_{store, limits, hasher, 1},
-      current_{decltype(current_.slots){0, PreparedLookups::KeyHash{hasher}}} {}
+      current_{hasher} {}
 
 void DeferredIndexes::defer_changes() {
   is_deferring_ = true;
@@ -71,10 +81,10 @@ void DeferredIndexes::prepare_lookups(std::span<const ResolvedRequest> requests)
 }
 
 void DeferredIndexes::look_up_requests(PreparedLookups& prepared) const {
-  prepared.slots.clear();
   prepared.offsets.assign(1, 0);
   for (const auto& [body, account] : prepared.requests)
     prepared.offsets.push_back(prepared.offsets.back() + (account ? body->actions.size() : 0));
+  for (const Lookup& lookup : prepared.lookups) state::prefetch_bytes_exclusively<1>(&lookup);
   prepared.lookups.assign(prepared.offsets.back(), {});
   auto next_lookup = prepared.lookups.begin();
   PrefetchBatch<Lookup*> batch;
@@ -84,21 +94,27 @@ void DeferredIndexes::look_up_requests(PreparedLookups& prepared) const {
       Lookup& lookup = *next_lookup++;
       const std::optional<ClientOrderId> id = find_client_order_id(action);
       if (!id) continue;
-      lookup = {*id, *account};
+      lookup = {*id, *account, kNoSlot, &lookup.own_slot};
       batch.push_back(&lookup);
       if (batch.size() < 2 * kPrefetchActionCount) continue;
-      search_indexes(prepared, batch);
+      search_indexes(batch);
       batch.clear();
     }
   }
-  search_indexes(prepared, batch);
+  search_indexes(batch);
+  prepared.entries.assign(std::bit_ceil(3 * prepared.lookups.size()), {});
+  for (std::uint32_t number = 1; number <= prepared.lookups.size(); ++number) {
+    Lookup& lookup = prepared.lookups[number - 1];
+    if (lookup.slot == nullptr) continue;
+    PreparedLookups::Entry& entry = prepared.entries[prepared.find_entry(lookup)];
+    if (entry.lookup_number == 0) entry = {prepared.hash_key(lookup), number};
+    lookup.slot = &prepared.lookups[entry.lookup_number - 1].own_slot;
+  }
 }
 
-void DeferredIndexes::search_indexes(PreparedLookups& prepared, const PrefetchBatch<Lookup*>& lookups) const {
+void DeferredIndexes::search_indexes(const PrefetchBatch<Lookup*>& lookups) const {
   PrefetchBatch<ClientOrderKey> keys;
   for (const Lookup* lookup : lookups) keys.push_back({lookup->account, lookup->id});
-  for (std::size_t index = 0; index < lookups.size(); ++index)
-    lookups[index]->slot = prepared.slots.try_emplace(keys[index], &lookups[index]->own_slot).first->second;
   const PrefetchBatch<Forest::Search> orders = client_ids_.prefetch_lookups(keys);
   keys.clear();
   PrefetchBatch<Lookup*> misses;

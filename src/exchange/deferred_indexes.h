@@ -1,7 +1,5 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "exchange/recorded_cancels.h"
 #include "exchange/resolved_request.h"
 
@@ -20,13 +18,19 @@ struct Lookup {
 };
 
 struct alignas(state::kCacheLineSize) PreparedLookups {
-  struct KeyHash {
-    using is_avalanching = void;
-    std::size_t operator()(ClientOrderKey key) const { return hasher.hash_pair(key.account.value, key.id.value); }
-    SeededHasher hasher;
+  struct Entry {
+    std::uint32_t hash;
+    std::uint32_t lookup_number;  // The index plus 1, or 0 in an unused entry.
   };
 
-  boost::unordered_flat_map<ClientOrderKey, Slot*, KeyHash> slots;  // Lookup::slot by key.
+  // Returns the index of the entry for the key of `lookup`, or of the unused one that it would get.
+  [[nodiscard]] std::size_t find_entry(const Lookup& lookup) const;
+  [[nodiscard]] std::uint32_t hash_key(const Lookup& lookup) const {
+    return hasher.hash_pair(lookup.account.value, lookup.id.value);
+  }
+
+  SeededHasher hasher;
+  std::vector<Entry> entries{Entry{}};  // A hash table of each key's first lookup.
   std::span<const ResolvedRequest> requests;
   std::vector<Lookup> lookups;
   std::vector<std::uint32_t> offsets;  // Of each request's lookups, and of the end.
@@ -88,7 +92,7 @@ class DeferredIndexes {
   [[nodiscard]] const ExpiryIndex& get_order_ids(const state::View& /*view*/) const { return order_ids_; }
 
  private:
-  void search_indexes(PreparedLookups& prepared, const PrefetchBatch<Lookup*>& lookups) const;
+  void search_indexes(const PrefetchBatch<Lookup*>& lookups) const;
   [[nodiscard]] Slot* find_selected_slot(ClientOrderKey key);
   [[nodiscard]] Slot verify_slot(Slot slot, ClientOrderKey key) const;
 

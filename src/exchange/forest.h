@@ -3,7 +3,6 @@
 #include <array>
 #include <optional>
 
-#include "exchange/slot_hints.h"
 #include "exchange/tree_entry.h"
 
 namespace furrow::exchange {

@@ -18,8 +18,9 @@ PrefetchBatch<Forest::Search> ClientIdIndex::prefetch_lookups(const PrefetchBatc
 void ClientIdIndex::prefetch_changes(std::span<const OrderChange> changes) const {
   PrefetchBatch<ClientOrderKey> keys;
   for (const OrderChange& change : changes) {
-    if (!forest_.try_prefetch_leaf(get_account_tree(change.account), make_entry(change.get_key())))
-      keys.push_back(change.get_key());
+    const bool has_hint = forest_.try_prefetch_leaf(get_account_tree(change.account), make_entry(change.get_key()));
+    keys.push_back(change.get_key());
+    keys.resize(keys.size() - (has_hint ? 1 : 0));
   }
   prefetch_lookups(keys);
 }

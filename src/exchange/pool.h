@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstring>
 
 #include "exchange/prefetch_batch.h"
@@ -81,5 +82,27 @@ template <typename T>
 using HashedPool = Pool<state::HashedTable, T>;
 template <typename T>
 using DerivedPool = Pool<state::DerivedTable, T>;
+
+// A direct-mapped cache from hashes to slots. It is outside the store, so its user verifies each hint against the slot.
+class SlotHints {
+ public:
+  explicit SlotHints(std::size_t min_count) : hints_(std::bit_ceil(min_count)), mask_{hints_.size() - 1} {}
+
+  [[nodiscard]] Slot find_slot(std::uint32_t hash) const {
+    const Hint hint = hints_[hash & mask_];
+    return hint.slot * static_cast<Slot>(hint.hash == hash);  // Without a branch, the cache misses of a batch overlap.
+  }
+  void store_slot(std::uint32_t hash, Slot slot) { hints_[hash & mask_] = {hash, slot}; }
+  void prefetch_hint(std::uint32_t hash) const { state::prefetch_bytes<1>(&hints_[hash & mask_]); }
+
+ private:
+  struct Hint {
+    std::uint32_t hash;
+    Slot slot;
+  };
+
+  std::vector<Hint> hints_;
+  std::size_t mask_;
+};
 
 }  // namespace furrow::exchange

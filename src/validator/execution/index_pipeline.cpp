@@ -6,7 +6,7 @@ namespace furrow::execution {
 
 void IndexPipeline::clear_lookups() {
   inherited_slots_.clear();
-  next_.slots.clear();
+  next_.entries.assign(1, {});
 }
 
 void IndexPipeline::begin_step(std::span<const exchange::ResolvedRequest> next_requests) {
@@ -28,10 +28,11 @@ void IndexPipeline::update_client_ids() {
   indexes_.apply_to_client_ids(previous_changes_);
   indexes_.look_up_requests(next_);
   inherited_slots_.clear();
-  const auto& current_slots = indexes_.get_prepared_lookups().slots;
-  for (const auto& [key, slot] : next_.slots) {
-    if (const auto current = current_slots.find(key); current != current_slots.end())
-      inherited_slots_.emplace_back(slot, current->second);
+  const exchange::PreparedLookups& current = indexes_.get_prepared_lookups();
+  for (const exchange::Lookup& lookup : next_.lookups) {
+    if (lookup.slot != &lookup.own_slot) continue;
+    const std::uint32_t number = current.entries[current.find_entry(lookup)].lookup_number;
+    if (number != 0) inherited_slots_.emplace_back(lookup.slot, &current.lookups[number - 1].own_slot);
   }
 }
 
