@@ -181,8 +181,6 @@ void execute_flow(benchmark::State& state) {
     state.counters["rejected"] += cost.rejection_count / kMeasuredActionCount;
     state.counters["hashed_pages"] += cost.hashed_page_count / kMeasuredActionCount;
   }
-  const auto shadow_bytes = static_cast<double>(exchange.get_store().get_shadow_bytes());
-  state.counters["shadow_bytes"] = shadow_bytes / (kBlocksInFlight - 1) / static_cast<double>(actions_per_block);
   state.counters["total_mib"] = static_cast<double>(exchange.get_store().get_used_bytes()) / kMebibyte;
 }
 

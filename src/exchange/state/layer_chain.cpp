@@ -29,12 +29,6 @@ void LayerChain::promote_layer() {
   shadow_layers_.pop_front();
 }
 
-std::size_t LayerChain::count_shadow_versions() const {
-  std::size_t count = 0;
-  for (const Layer& layer : shadow_layers_) count += layer.changes.size();
-  return count;
-}
-
 void LayerChain::collect_garbage() {
   // A pinned discarded layer reads versions of its ancestors, which are discarded later or superseded.
   for (; !discarded_layers_.empty(); discarded_layers_.pop_front()) {
