@@ -58,7 +58,8 @@ Result<void> verify_certificate(const Chain& chain, const crypto::Verifier& veri
 
 Result<void> verify_quorum_signatures(const Chain& chain, const crypto::Verifier& verifier,
                                       const std::vector<ValidatorSignature>& signatures, const Hash& digest) {
-  return verify_quorum(chain, verifier, signatures, [&](const ValidatorSignature&) -> const Hash& { return digest; });
+  return verify_quorum(chain, verifier, signatures,
+                       [signed_digest = &digest](const ValidatorSignature&) -> const Hash& { return *signed_digest; });
 }
 
 Result<void> verify_certificate(const Chain& chain, const crypto::Verifier& verifier,
