@@ -40,6 +40,15 @@ leaders several times as much.
 and then sealed its whole backlog of segments in one step, with three fsyncs each. The simulated disk queues all of a step's operations at once, so the vote waited for them
 all; a real thread has one outstanding at a time. The writer now seals one segment per step.
 
+## A second run of all seeds
+
+| Failure | Change |
+|---|---|
+| Several validators restarted. The first one's timeout made the others abstain for two terms again. | An abstaining validator only announces that it refuses its vote, and signs a timeout with the quorum. |
+| Waits for validity claims counted as execution, and the larger reserve outlasted the stall timeout. | The action count caps that time, and the stall timeout includes it. |
+| A validator noticed 0.7 s after a peer's restart that the link was dead, and refused orders. | The simulator lacked TCP's reset of a half-open connection. |
+| A needed validator was 25 heights behind in execution when the stable phase began. | The catch-up check now covers that backlog. |
+
 ## Left open
 
 Seed 2 of `wide_area` with 16 validators has four different faulty leaders in a row, and that scenario counts no miss. Each failed term is now about 0.2 s shorter, and the

@@ -97,7 +97,7 @@ class SafetyRules {
   LeaderSchedule schedule_{chain_};
   SafetyRecord record_;
   bool is_recovering_ = true;
-  // What the loaded record and the timeouts since then require of first_signing_term.
+  // first_signing_term without the start-up rule: that of the loaded record, or the term after the latest timeout.
   Term min_signing_term_;
   Height durable_reserved_height_;
   // The last proposal. After a start it is unknown, and counts as being at the last reserved height.

@@ -20,7 +20,9 @@ constexpr int kMaxGrowthStepCount = 8;
 
 void ViewTimer::start_term(MonotonicTime now) {
   set_executing(execution_start_time_.has_value(), now);
-  catch_up_reserve_ = std::min(std::exchange(term_work_time_, {}), kMaxLocalWait);
+  catch_up_reserve_ =
+      std::min(work_.transfer_time + std::min(work_.execution_time, work_.max_execution_time), kMaxLocalWait);
+  work_ = {};
   height_ = {now};
   overrun_ = {};
   max_overrun_ = {};
@@ -61,8 +63,15 @@ void ViewTimer::set_parent_transfer_time(Duration transfer_time) {
   height_.transfer_allowance = kFetchSlowdownFactor * transfer_time;
 }
 
+void ViewTimer::record_certified_block(Duration transfer_time, std::size_t action_count) {
+  // A longer execution mostly waited, as for validity claims, and the waits of a backlog overlap.
+  constexpr Duration kMaxTimePerAction = 20us;
+  work_.transfer_time += transfer_time;
+  work_.max_execution_time += kMaxTimePerAction * static_cast<Duration::rep>(action_count);
+}
+
 void ViewTimer::set_executing(bool is_executing, MonotonicTime now) {
-  term_work_time_ += now - execution_start_time_.value_or(now);
+  work_.execution_time += now - execution_start_time_.value_or(now);
   execution_start_time_ = is_executing ? std::optional{now} : std::nullopt;
 }
 
@@ -106,7 +115,7 @@ Duration ViewTimer::get_longest_idle_timeout() const {
   const Duration limit = std::chrono::milliseconds{chain_.get_genesis().max_round_trip_ms};
   // Two peers are at most twice as far from each other as from this validator. Allowance and reserve each count that
   // twice.
-  return get_idle_timeout() + 4 * std::clamp(limit - own_bound, Duration{}, own_bound);
+  return get_idle_timeout() + catch_up_reserve_ + 4 * std::clamp(limit - own_bound, Duration{}, own_bound);
 }
 
 }  // namespace furrow::consensus

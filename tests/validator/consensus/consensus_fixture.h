@@ -56,7 +56,7 @@ class ConsensusTest : public testing::Test {
     certificates.highest_tc = network.certify_timeout({1}, {0});
     receive_message(leader, certificates);
     finish_fsync();
-    take_sent<Timeout>();
+    take_sent<Suspicion>();
   }
 
   Proposal make_proposal(std::uint64_t height, std::vector<BatchReference> batches = {},

@@ -23,6 +23,19 @@ TEST_F(ConsensusTest, SuspectsALeaderWhoseProposalCanNoLongerBeCertifiedInTime) 
   EXPECT_EQ(count_suspicions_after(20ms), 1U);
 }
 
+TEST_F(ConsensusTest, AnAbstainingValidatorSignsATimeoutOnlyWithAQuorum) {
+  const std::uint64_t nonce = take_sent<CertificateQuery>().back().message.nonce;
+  for (const PeerIndex peer : list_peers()) receive_message(peer, CertificateAnswer{nonce, certificates});
+  EXPECT_EQ(take_sent<Suspicion>().at(0).message, (Suspicion{{1}, true}));
+  EXPECT_EQ(count_timeouts_after(10ms), 0U);
+  receive_message(leader, CertificateQuery{});
+  EXPECT_EQ(take_sent<CertificateAnswer>().at(0).message.max_opened_term, Term{0});
+  for (const PeerIndex peer : list_voters()) receive_message(peer, Suspicion{{1}});
+  EXPECT_EQ(count_timeouts_after(0ms), 1U);
+  receive_message(leader, CertificateQuery{});
+  EXPECT_EQ(take_sent<CertificateAnswer>().at(0).message.max_opened_term, Term{1});
+}
+
 TEST_F(ConsensusTest, SuspectsAtOnceOnADeadLink) {
   driver.advance_time(410ms);
   enter_first_voting_term();
