@@ -22,4 +22,7 @@ view no longer lists that copy, and tries again. Sealed files are opened for eac
 The pointer is the one mutable thing that is left. Copying it takes a spinlock for a few instructions. A reader replaces it only to report damage, which
 has to be visible to that reader's next attempt.
 
+The first version kept each interval's segments in a vector. A start with 770,000 copies of one range then took quadratic time, so they are in a tree too.
+That start now takes 10 s, and the node then has 700 MiB resident, against 337 before.
+
 The log writer took 0.60 ms of CPU per block before and 0.57 after, in single runs of four validators at about 107 blocks a second.

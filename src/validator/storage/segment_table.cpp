@@ -34,38 +34,63 @@ void SegmentDescription::remove_heights(EntryKind kind, const std::vector<Height
   held_ranges = subtract_height_ranges(held_ranges, ranges);
 }
 
+std::vector<SegmentNumber> HeightMap::Holders::list_newest(std::size_t max_count) const {
+  std::vector<SegmentNumber> numbers;
+  complements.visit_from(0, [&](SegmentNumber complement, std::monostate /*value*/) {
+    numbers.push_back(~complement);
+    return numbers.size() < max_count;
+  });
+  return numbers;
+}
+
 void HeightMap::set_range(HeightRange heights, SegmentNumber segment, bool is_held) {
   for (const Height height : {heights.after, heights.last}) update_boundary(height, true);
-  std::vector<std::pair<Height, std::vector<SegmentNumber>>> changed_intervals;
-  intervals_.visit_from(heights.after + 1, [&](Height last, const std::vector<SegmentNumber>& segments) {
-    return changed_intervals.emplace_back(last, segments).first < heights.last;
+  std::vector<std::pair<Height, Holders>> changed_intervals;
+  intervals_.visit_from(heights.after + 1, [&](Height last, const Holders& holders) {
+    return changed_intervals.emplace_back(last, holders).first < heights.last;
   });
-  for (Height after = heights.after; auto& [last, segments] : changed_intervals) {
-    std::erase(segments, segment);
-    if (is_held) segments.push_back(segment);
-    if (segments.empty()) ranges_ = subtract_height_ranges(ranges_, {{after, last}});
-    intervals_.set_value(last, std::move(segments));
+  for (Height after = heights.after; auto& [last, holders] : changed_intervals) {
+    is_held ? holders.complements.set_value(~segment, {}) : holders.complements.erase_key(~segment);
+    holders.count = is_held ? holders.count + 1 : holders.count - 1;
+    if (holders.count == 0) ranges_ = subtract_height_ranges(ranges_, {{after, last}});
+    intervals_.set_value(last, std::move(holders));
     after = last;
   }
   if (is_held) add_height_range(ranges_, heights);
   for (const Height height : {heights.after, heights.last}) update_boundary(height, false);
 }
 
+std::optional<SegmentNumber> HeightMap::find_newest_segment(Height height) const {
+  if (!find_height_range(ranges_, height)) return std::nullopt;
+  return get_holders(height).list_newest(1).front();
+}
+
 std::set<SegmentNumber> HeightMap::list_segments(HeightRange heights) const {
   std::set<SegmentNumber> numbers;
   if (heights.last <= heights.after) return numbers;
-  intervals_.visit_from(heights.after + 1, [&](Height last, const std::vector<SegmentNumber>& segments) {
-    numbers.insert(segments.begin(), segments.end());
+  intervals_.visit_from(heights.after + 1, [&](Height last, const Holders& holders) {
+    std::ranges::copy(holders.list_newest(), std::inserter(numbers, numbers.end()));
     return last < heights.last;
   });
   return numbers;
 }
 
+HeightMap::Holders HeightMap::get_holders(Height height) const {
+  Holders found;
+  intervals_.visit_from(height, [&](Height /*last*/, const Holders& holders) {
+    found = holders;
+    return false;
+  });
+  return found;
+}
+
 void HeightMap::update_boundary(Height height, bool is_forced) {
   if (height == Height{} || height == Height{UINT64_MAX}) return;
-  const std::set<SegmentNumber> segments = list_segments({height - 1, height});
-  if (!is_forced && segments == list_segments({height, height + 1})) return intervals_.erase_key(height);
-  intervals_.set_value(height, {segments.begin(), segments.end()});
+  const Holders holders = get_holders(height);
+  const Holders next = get_holders(height + 1);
+  if (!is_forced && holders.count == next.count && holders.list_newest() == next.list_newest())
+    return intervals_.erase_key(height);
+  intervals_.set_value(height, holders);
 }
 
 void SegmentTable::set_segment(SegmentDescription segment) {
@@ -124,8 +149,8 @@ const SegmentDescription* SegmentTable::find_segment(SegmentNumber number) const
 }
 
 const SegmentDescription* SegmentTable::find_newest_segment(EntryKind kind, Height height) const {
-  const std::set<SegmentNumber> numbers = get_heights(kind).list_segments({std::max(height, Height{1}) - 1, height});
-  return numbers.empty() ? nullptr : find_segment(*numbers.rbegin());
+  const auto number = get_heights(kind).find_newest_segment(height);
+  return number ? find_segment(*number) : nullptr;
 }
 
 const SegmentDescription* SegmentTable::find_oldest_segment(

@@ -45,18 +45,29 @@ class HeightMap {
  public:
   HeightMap() { intervals_.set_value(Height{UINT64_MAX}, {}); }
 
+  // `is_held` must be a change for each of `heights`.
   void set_range(HeightRange heights, SegmentNumber segment, bool is_held);
 
   // The heights that have at least one copy.
   [[nodiscard]] const std::vector<HeightRange>& get_ranges() const { return ranges_; }
+  [[nodiscard]] std::optional<SegmentNumber> find_newest_segment(Height height) const;
   [[nodiscard]] std::set<SegmentNumber> list_segments(HeightRange heights) const;
 
  private:
+  // The segments that hold an interval.
+  struct Holders {
+    PersistentMap<SegmentNumber, std::monostate> complements;  // Of their numbers, so that the newest comes first.
+    std::size_t count = 0;
+
+    [[nodiscard]] std::vector<SegmentNumber> list_newest(std::size_t max_count = SIZE_MAX) const;
+  };
+
+  [[nodiscard]] Holders get_holders(Height height) const;
   // Ends an interval at `height` if `is_forced` or the next height has other segments, and otherwise does not.
   void update_boundary(Height height, bool is_forced);
 
   // An element covers the heights above the previous key, up to its own. Adjacent elements differ.
-  PersistentMap<Height, std::vector<SegmentNumber>> intervals_;
+  PersistentMap<Height, Holders> intervals_;
   std::vector<HeightRange> ranges_;
 };
 

@@ -47,6 +47,16 @@ TEST(SegmentTableTest, AgreesWithAScanOfAllSegmentsAfterEveryChange) {
   }
 }
 
+// It would not finish if a change took time in proportion to the copies.
+TEST(SegmentTableTest, HoldsManyCopiesOfOneRange) {
+  constexpr SegmentNumber kSegmentCount = 100'000;
+  SegmentTable table;
+  for (SegmentNumber number = 1; number <= kSegmentCount; ++number) {
+    table.set_segment({{Stream::results, number}, {.results_ranges = {{{0}, {10}}}}});
+    ASSERT_EQ(table.find_newest_segment(EntryKind::results, {5})->id.number, number);
+  }
+}
+
 TEST(PersistentMapTest, EveryCopyKeepsItsOwnContent) {
   sim::Random random{1};
   std::vector<std::pair<PersistentMap<std::uint64_t, int>, std::map<std::uint64_t, int>>> versions(1);
