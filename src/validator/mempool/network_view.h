@@ -6,6 +6,9 @@
 
 namespace furrow::mempool {
 
+inline constexpr Duration kBroadcastSpacingPerSender = std::chrono::microseconds{1500};
+inline constexpr Duration kMinBroadcastSpacing = std::chrono::milliseconds{50};
+
 // What every role reads. The referenced objects outlive the roles.
 struct NetworkView {
   const ComponentContext& context;
@@ -21,6 +24,12 @@ struct NetworkView {
     constexpr Duration kMaxCopyTime = std::chrono::milliseconds{2};
     return std::clamp<std::size_t>(context.uplink_bytes_per_s * kMaxCopyTime / std::chrono::seconds{1},
                                    2 * kMaxRequestBytes, kMaxInlineBytes);
+  }
+
+  // The least time between a validator's messages to all peers, unless latency needs more. Together they are n².
+  [[nodiscard]] Duration get_broadcast_spacing() const {
+    const auto validator_count = static_cast<int>(context.chain.get_validator_count());
+    return std::max(kMinBroadcastSpacing, kBroadcastSpacingPerSender * validator_count);
   }
 
   // An inline request that is unlisted for this long is broadcast.

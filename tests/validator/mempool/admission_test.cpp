@@ -210,6 +210,28 @@ TEST_F(AdmissionWindowTest, LastingOverloadWellAboveTheUsualLoadGetsTheTargetDel
   EXPECT_LT(run_load(20, 7, 4s).last_delay / 1ms, 300);
 }
 
+TEST_F(AdmissionWindowTest, RefusesNothingAtASteadyDelayOfTwiceTheTarget) {
+  run_load(20, 60, 3s);
+  run_load(20, 0, 500ms);
+  const Outcome outcome = run_load(20, 20, 5s);
+  EXPECT_EQ(outcome.refused_count, 0U);
+  EXPECT_GT(outcome.last_delay, 450ms);
+}
+
+TEST_F(AdmissionWindowTest, CheckerBacklogOverridesAnEarlierPeakAndTheUsualLoad) {
+  run_load(20, 60, 1s);
+  driver.deliver_message(BatchesChecked{.request_count = 1, .size_bytes = 50'000, .queued_bytes = 500'000});
+  EXPECT_GT(run_load(2, 0, 500ms).refused_count, 40U);
+}
+
+TEST_F(AdmissionWindowTest, StallDoesNotEndAnOverload) {
+  run_load(10, 1, 4s);
+  report_health(ChainHealth::stalled);
+  run_load(0, 1, 3s);
+  report_health(ChainHealth::healthy);
+  EXPECT_GT(run_load(10, 1, 200ms).refused_count, 0U);
+}
+
 TEST_F(AdmissionWindowTest, AuthorWhoseBatchesAreNotListedKeepsToItsShare) {
   std::size_t accepted_count = 0;
   for (int round = 0; round < 150; ++round) {

@@ -9,7 +9,8 @@ using Numbers = std::vector<std::uint64_t>;
 // Each request is identified by the number that it starts with.
 class InlineRouteTest : public MempoolFixture {
  protected:
-  InlineRouteTest() : MempoolFixture{100} {}
+  explicit InlineRouteTest(const Options& options = kOptions)
+      : MempoolFixture{100, kDefaultMinBlockIntervalMs, options} {}
 
   static Bytes make_request(std::uint64_t number, std::size_t size_bytes) {
     Bytes request = encode(number);
@@ -364,6 +365,30 @@ TEST_F(InlineRouteTest, StaysOnTheBroadcastRouteWhileABatchIsOverdue) {
   submit_number(2);
   driver.advance_time(10ms);
   EXPECT_EQ(take_sent<BatchMessage>().size(), 2U);
+}
+
+class PreferredInlineRouteTest : public InlineRouteTest {
+ protected:
+  PreferredInlineRouteTest() : InlineRouteTest{{.prefer_inline_route = true}} {}
+};
+
+TEST_F(PreferredInlineRouteTest, OutlastsFullProposalsAndSlowRoundsButNotAnOmission) {
+  for (const std::uint64_t height : {1, 2}) receive_proposal(height, encode_requests({height}, 240'000));
+  schedule_proposal(1, 3);
+  submit_number(3);
+  EXPECT_EQ(count_batches_after(600ms), 0U);
+  EXPECT_EQ(collect_sent_numbers(1), Numbers{3});
+  EXPECT_EQ(count_batches_after(100ms), 1U);
+}
+
+TEST_F(PreferredInlineRouteTest, EndsWhenTheProposalsCannotCarryTheShareOfTheLoadUpToThisValidator) {
+  const Metric& is_inline = driver.metrics.get_gauge("mempool_inline_route", "");
+  receive_proposal(1, encode_requests({1}));
+  receive_batch(make_batch(1, 200'000));
+  EXPECT_EQ(is_inline.get(), 1);
+  driver.advance_time(3s);
+  receive_batch(make_batch(1, 200'000));
+  EXPECT_EQ(is_inline.get(), 0);
 }
 
 }  // namespace

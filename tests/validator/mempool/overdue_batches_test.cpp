@@ -6,7 +6,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kReviewPeriod = OverdueMonitor::kReviewPeriod;
+constexpr Duration kReviewPeriod = kMinBroadcastSpacing;
+constexpr Duration kGraceSlack = 4 * kReviewPeriod;
 
 // Of the 7 validators, 3 attest a batch, 4 holders make it mandatory, and 5 are a quorum.
 class OverdueBatchesTest : public MempoolFixture {
@@ -134,7 +135,7 @@ TEST_F(OverdueBatchesTest, RequiresABatchOnlyAfterAQuorumHasReportedItForTheGrac
   receive_reports({1, 2, 3}, {batch});
   driver.advance_time(1s);
   receive_reports({4}, {batch});
-  driver.advance_time(OverdueMonitor::kGraceSlack - kReviewPeriod);
+  driver.advance_time(kGraceSlack - kReviewPeriod);
   EXPECT_TRUE(take_requirements().empty());
   driver.advance_time(2 * kReviewPeriod);
   EXPECT_EQ(take_requirements().at(0).entries.at(0).digest, batch.get_digest());
@@ -148,7 +149,7 @@ TEST_F(OverdueBatchesTest, LeaderListsThemBeyondItsQuotasAndItsBudgetAndEvenWith
   const std::vector<Batch> batches{receive_batch(make_batch(1, 250'000)), make_batch(2, 250'000)};
   report_health(ChainHealth::stalled);
   receive_reports({1, 2, 3, 4, 5}, batches);
-  driver.advance_time(OverdueMonitor::kGraceSlack - 2 * kReviewPeriod);
+  driver.advance_time(kGraceSlack - 2 * kReviewPeriod);
   EXPECT_TRUE(std::ranges::is_permutation(select_batches(), list_references(batches)));
   receive_reports({1, 2, 3, 4}, {});
   EXPECT_EQ(select_batches({make_block(1, {batches[0]})}), list_references({batches[1]})) << "voters may lag";

@@ -5,11 +5,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A claim of its own is a message to every peer, so digests wait at least this long for a batch to travel with.
-constexpr Duration kMinClaimPeriod = 50ms;
-constexpr Duration kClaimPeriodPerValidator = 1500us;
-constexpr Duration kClaimSlack = 200ms;
-constexpr Duration kListedClaimSlack = 20ms;
 constexpr Duration kMaxClaimTimeoutExtension = 1500ms;
 // Claims are requested, and old ones are dropped, once in this period.
 constexpr Duration kRefreshPeriod = 1s;
@@ -38,11 +33,6 @@ CheckSharer::CheckSharer(const NetworkView& view, CheckLoadMonitor& load)
 
 bool CheckSharer::needs_shared_checks(MonotonicTime now) const {
   return claim_requests_.size() + (is_sharing(now) ? 1 : 0) > view_.context.chain.get_max_faulty_count();
-}
-
-Duration CheckSharer::get_claim_period() const {
-  const auto validator_count = static_cast<int>(view_.context.chain.get_validator_count());
-  return std::max(kMinClaimPeriod, kClaimPeriodPerValidator * validator_count);
 }
 
 // Peers' checks queue about as long as this validator's. With a fixed timeout, a long queue would make every validator
@@ -85,7 +75,7 @@ void CheckSharer::prepare_batch(const Batch& batch, bool is_listed, MonotonicTim
   Claims& claims = claims_[batch.get_digest()];
   if (claims.deferred_batch) return;
   claims.creation_time = now;
-  claims.is_settled = is_assigned(batch.get_digest()) || deferred_bytes_ > kMaxDeferredBytes;
+  claims.is_settled = is_assigned(batch.get_digest()) || deferred_bytes_ > view_.options.capacity_bytes;
   if (claims.is_settled) return view_.context.outbox.send<ExecutionInput>(PrepareBatch{batch});
 
   view_.context.outbox.send<ExecutionInput>(PrepareBatch{batch, PrepareBatch::Mode::defer});
@@ -160,7 +150,9 @@ ValidityClaim CheckSharer::take_broadcast_claim(MonotonicTime now) {
 }
 
 void CheckSharer::send_claims(NextDeadline& deadline) {
-  if (unsent_claim_.digests.empty() || !deadline.poll_timer(oldest_unsent_time_ + get_claim_period())) return;
+  // A claim of its own is a message to every peer, so digests first wait for a batch to travel with.
+  if (unsent_claim_.digests.empty() || !deadline.poll_timer(oldest_unsent_time_ + view_.get_broadcast_spacing()))
+    return;
   std::vector<PeerIndex> peers;
   peers.reserve(claim_requests_.size());
   for (const auto& [peer, expiry_time] : claim_requests_) peers.push_back(peer);
@@ -171,8 +163,8 @@ void CheckSharer::advance(NextDeadline& deadline) {
   send_claims(deadline);
   if (is_sharing(deadline.get_now()) && deadline.consume_period(next_request_time_, kRefreshPeriod))
     view_.context.outbox.send_to_peers(view_.links.get_connected_peers(), ClaimRequest{});
-  check_unclaimed_batches(deferral_order_, get_claim_period() + kClaimSlack, deadline);
-  check_unclaimed_batches(listing_order_, get_claim_period() + kListedClaimSlack, deadline);
+  check_unclaimed_batches(deferral_order_, 5 * view_.get_broadcast_spacing(), deadline);
+  check_unclaimed_batches(listing_order_, view_.get_broadcast_spacing() * 3 / 2, deadline);
   const bool has_state = !claims_.empty() || !claim_requests_.empty();
   if (!has_state || !deadline.consume_period(next_cleanup_time_, kRefreshPeriod)) return;
   std::erase_if(claim_requests_, [&](const auto& request) { return request.second <= deadline.get_now(); });

@@ -16,8 +16,6 @@ class CheckSharer {
  public:
   // Claims for batches that have not arrived yet, from one peer in one second. Further ones are ignored.
   static constexpr std::size_t kMaxEarlyClaimsPerPeer = 2048;
-  // With this much waiting for claims, further batches are checked locally.
-  static constexpr std::size_t kMaxDeferredBytes = 32 * kMebibyte;
 
   CheckSharer(const NetworkView& view, CheckLoadMonitor& load);
 
@@ -46,7 +44,6 @@ class CheckSharer {
 
   [[nodiscard]] bool is_assigned(const Hash& digest) const;
   [[nodiscard]] bool is_sharing(MonotonicTime now) const { return now < sharing_end_time_; }
-  [[nodiscard]] Duration get_claim_period() const;
   // Checks the batches that have been in `queue` for `min_wait`, plus the time that claims need.
   void check_unclaimed_batches(WaitQueue& queue, Duration min_wait, NextDeadline& deadline);
   void settle_batch(Claims& claims, PrepareBatch::Mode mode);
@@ -63,7 +60,7 @@ class CheckSharer {
   std::vector<std::size_t> early_claim_counts_;
   WaitQueue deferral_order_;
   WaitQueue listing_order_;
-  std::size_t deferred_bytes_ = 0;
+  std::size_t deferred_bytes_ = 0;  // Beyond the pool's capacity, further batches are checked locally.
   // Checkers beyond the usual number, which replace those that withhold their claims. At most f.
   std::size_t extra_checker_count_ = 0;
   // Deferred batches since the last adapt_checker_count(), and those of them whose claims did not come.

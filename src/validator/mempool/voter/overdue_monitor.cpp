@@ -36,13 +36,12 @@ BlockSpace OverdueMonitor::get_report_limit() const {
 }
 
 Duration OverdueMonitor::get_report_spacing() const {
-  const auto validator_count = static_cast<int>(view_.context.chain.get_validator_count());
-  return std::max(kReviewPeriod, kReportSpacingPerValidator * validator_count) + 2 * view_.rounds.get_processing_time();
+  return view_.get_broadcast_spacing() + 2 * view_.rounds.get_processing_time();
 }
 
-// It allows for the reports, a fetch, and the report that confirms the fetch.
+// It allows for noticing the reports, two attempts to fetch, and the report that confirms the fetch.
 Duration OverdueMonitor::get_grace_period() const {
-  return kGraceSlack + get_report_spacing() + 2 * view_.links.get_round_trip_bound();
+  return 4 * kMinBroadcastSpacing + get_report_spacing() + 2 * view_.links.get_round_trip_bound();
 }
 
 void OverdueMonitor::record_report(PeerIndex peer, OverdueReport report) {
@@ -67,7 +66,7 @@ void OverdueMonitor::advance(const std::function<bool(PeerIndex)>& is_reportable
   const OverdueReport& own_report = reports_[view_.context.self];
   const bool has_work = has_new_reports_ || !attested_batches_.empty() || pool_.get_total_candidate_bytes() > 0 ||
                         own_report != OverdueReport{};
-  if (!has_work || !deadline.consume_period(next_review_time_, kReviewPeriod)) return;
+  if (!has_work || !deadline.consume_period(next_review_time_, kMinBroadcastSpacing)) return;
   count_reports(now.monotonic);
   has_new_reports_ = false;
   request_missing_batches();
@@ -224,7 +223,7 @@ std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(MonotonicTime
   }
   // Only its content names a batch's predecessor. No voter requires a batch during the first two attempts to fetch it.
   const auto is_new = [&](const AttestedBatch& batch) {
-    return now < batch.first_time + 2 * kReviewPeriod + view_.links.get_quorum_round_trip();
+    return now < batch.first_time + 2 * kMinBroadcastSpacing + view_.links.get_quorum_round_trip();
   };
   const auto is_awaited = [&](const AttestedBatch& batch) {
     return is_new(batch) && pool_.find_batch(batch.reference.digest) == nullptr;

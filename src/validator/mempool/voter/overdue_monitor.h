@@ -16,11 +16,6 @@ namespace furrow::mempool {
 // under any load and whatever f validators report.
 class OverdueMonitor {
  public:
-  static constexpr Duration kReviewPeriod = std::chrono::milliseconds{50};
-  // The part of the grace period that is for noticing the reports and for two attempts to fetch.
-  static constexpr Duration kGraceSlack = 4 * kReviewPeriod;
-  // Times n, the least time between a validator's reports. All of them together are n² messages.
-  static constexpr Duration kReportSpacingPerValidator = std::chrono::microseconds{1500};
   // While processors are short, the overdue batches change all the time, and an old list does no harm. A list lasts for
   // this multiple of the rounds' processing time, up to kMaxListLifetime.
   static constexpr int kListLifetimeFactor = 20;
