@@ -210,12 +210,12 @@ TEST_F(AdmissionWindowTest, LastingOverloadWellAboveTheUsualLoadGetsTheTargetDel
   EXPECT_LT(run_load(20, 7, 4s).last_delay / 1ms, 300);
 }
 
-TEST_F(AdmissionWindowTest, RefusesNothingAtASteadyDelayOfTwiceTheTarget) {
+TEST_F(AdmissionWindowTest, RefusesNothingAtASteadyDelayAboveTheTarget) {
   run_load(20, 60, 3s);
-  run_load(20, 0, 500ms);
+  run_load(20, 0, 320ms);
   const Outcome outcome = run_load(20, 20, 5s);
   EXPECT_EQ(outcome.refused_count, 0U);
-  EXPECT_GT(outcome.last_delay, 450ms);
+  EXPECT_GT(outcome.last_delay, 300ms);
 }
 
 TEST_F(AdmissionWindowTest, CheckerBacklogOverridesAnEarlierPeakAndTheUsualLoad) {

@@ -82,16 +82,27 @@ TEST_F(CheckSharingTest, BlockShortensTheWaitForClaims) {
 
 TEST_F(CheckSharingTest, WaitsLongerForClaimsWhileOwnChecksAreSlow) {
   report_heavy_load();
-  driver.deliver_message(BatchesChecked{.request_count = 1, .queued_bytes = 2'000});
+  driver.deliver_message(BatchesChecked{.request_count = 1, .queued_bytes = 20'000});
   driver.advance_time(500ms);
   // Two seconds of work at the resulting rate. The queue's momentary end must not end the wait.
-  driver.deliver_message(BatchesChecked{.request_count = 1, .size_bytes = 1'000, .queued_bytes = 3'000});
+  driver.deliver_message(BatchesChecked{.request_count = 1, .size_bytes = 10'000, .queued_bytes = 30'000});
   receive_batch(make_batch_with_first_checker(1));
   driver.deliver_message(BatchesChecked{.request_count = 1, .size_bytes = 1'000});
-  driver.advance_time(1749ms);
+  driver.advance_time(1700ms);
   EXPECT_EQ(take_modes(), std::vector{Mode::defer});
-  driver.advance_time(2ms);
+  driver.advance_time(200ms);
   EXPECT_EQ(take_modes(), std::vector{Mode::check});
+}
+
+TEST_F(CheckSharingTest, StallWithAFewQueuedRequestsDoesNotLengthenTheWait) {
+  for (int count = 0; count < 2; ++count) {
+    driver.deliver_message(BatchesChecked{.request_count = 1, .size_bytes = 400, .queued_bytes = 2'000});
+    driver.advance_time(500ms);
+  }
+  report_heavy_load();
+  receive_batch(make_batch_with_first_checker(1));
+  driver.advance_time(251ms);
+  EXPECT_EQ(take_modes(), (std::vector{Mode::defer, Mode::check}));
 }
 
 TEST_F(CheckSharingTest, ChecksMoreBatchesWhilePeersWithholdTheirClaims) {

@@ -5,7 +5,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kMaxClaimTimeoutExtension = 1500ms;
 // Claims are requested, and old ones are dropped, once in this period.
 constexpr Duration kRefreshPeriod = 1s;
 // Sharing outlasts its cause by this long, because the rate of finished checks dips whenever admission pauses.
@@ -39,8 +38,8 @@ bool CheckSharer::needs_shared_checks(MonotonicTime now) const {
 // check every batch, which lengthens the queue.
 void CheckSharer::check_unclaimed_batches(WaitQueue& queue, Duration min_wait, NextDeadline& deadline) {
   if (queue.empty()) return;
-  const Duration timeout = min_wait + view_.links.get_quorum_round_trip() +
-                           std::min(2 * load_.get_peak_delay(deadline.get_now()), kMaxClaimTimeoutExtension);
+  const Duration timeout =
+      min_wait + view_.links.get_quorum_round_trip() + 2 * load_.get_peak_delay(deadline.get_now());
   for (; !queue.empty(); queue.pop_front()) {
     const auto& [start_time, digest] = queue.front();
     const auto entry = claims_.find(digest);
