@@ -27,7 +27,8 @@ the present product. A superseded entry says at its top what has changed since.
 |---|---|---|
 | [request-routes](request-routes.md) | Requests travel inline at moderate load, and in broadcast batches above it. | Partly superseded by [admission-window](admission-window.md) and [overdue-batches](overdue-batches.md) |
 | [batch-timing](batch-timing.md) | Batches are sealed just in time, and popular validators use relays. | Partly superseded by [request-routes](request-routes.md) and [admission-window](admission-window.md) |
-| [admission-window](admission-window.md) | The admission window is the peak commit rate times a target delay. | Current |
+| [admission-window](admission-window.md) | The admission window is the peak commit rate times a target delay. | Partly superseded by [overload-detection](overload-detection.md) |
+| [overload-detection](overload-detection.md) | The window narrows only while clients offer more than commits, and slow rounds get one batch per author. | Current |
 | [admission-control](admission-control.md) | The admission window followed the capacity that validators reported. | Superseded by [admission-window](admission-window.md) |
 | [capacity-tail](capacity-tail.md) | Hints start earlier, and a slow validator sent its clients elsewhere. | Partly superseded by [admission-window](admission-window.md), [lagging-nodes](lagging-nodes.md) and [block-order](block-order.md) |
 | [overdue-batches](overdue-batches.md) | Voters refuse a block that omits a batch which a quorum reports as overdue. | Current |
@@ -115,4 +116,5 @@ the present product. A superseded entry says at its top what has changed since.
 | [cluster-runs](cluster-runs.md) | What 100 validators showed of each build of release 0.3.0. | Current |
 | [baseline](baseline.md) | The first measurements on 100 validators. | Superseded by [responsive-rounds](responsive-rounds.md) |
 | [api-baseline](api-baseline.md) | The first measurements of queries and streams. | Partly superseded by [responsive-rounds](responsive-rounds.md) and [gateway-cost](gateway-cost.md) |
-| [single-machine](single-machine.md) | A crowded localnet runs its signature checkers at idle priority. | Partly superseded by [responsive-rounds](responsive-rounds.md) and [admission-window](admission-window.md) |
+| [single-machine](single-machine.md) | An oversubscribed localnet ran its signature checkers at idle priority. | Superseded by [batch-scheduling](batch-scheduling.md) |
+| [batch-scheduling](batch-scheduling.md) | An oversubscribed localnet runs without thread priorities, and stays on the inline route. | Current |

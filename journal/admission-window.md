@@ -1,6 +1,6 @@
 # One admission window from the commit rate
 
-Status: current.
+Status: partly superseded by [overload-detection](overload-detection.md).
 
 ## Problem
 

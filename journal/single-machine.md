@@ -1,9 +1,8 @@
 # 100 validators on one machine, one order per signature
 
-Status: partly superseded by [responsive-rounds](responsive-rounds.md) and [admission-window](admission-window.md).
+Status: superseded by [batch-scheduling](batch-scheduling.md).
 
-These runs had a fixed cadence of 250 ms. The seal margin and the rate threshold for early checks are no longer settings. `furrow
-localnet` still uses `SCHED_IDLE`.
+These runs had a fixed cadence of 250 ms. The seal margin and the rate threshold for early checks are no longer settings.
 
 ## Problem
 

@@ -10,7 +10,7 @@ namespace furrow {
 enum class ThreadPriority : std::uint8_t { latency = 0, throughput = 5, background = 10 };
 
 // Linux shows the first 15 characters of `name`. `priority` has no effect in a process that was started under
-// SCHED_BATCH: on an oversubscribed machine, preemptions cost more than they save. See journal/single-machine.md.
+// SCHED_BATCH: on an oversubscribed machine, preemptions cost more than they save. See journal/batch-scheduling.md.
 void configure_current_thread(const std::string& name, ThreadPriority priority);
 
 // The cores that this process may run on, at least 1. std::thread::hardware_concurrency() ignores the affinity mask.
