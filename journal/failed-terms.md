@@ -51,6 +51,6 @@ all; a real thread has one outstanding at a time. The writer now seals one segme
 
 ## Left open
 
-Seed 2 of `wide_area` with 16 validators has four different faulty leaders in a row, and that scenario counts no miss. Each failed term is now about 0.2 s shorter, and the
-seed passes on some builds. On others three failed terms take 3.9 s, and the honest leader's three rounds another 1.3 s. No schedule excludes such a run. Suspecting a leader
+Seed 2 of `wide_area` with 16 validators has four different faulty leaders in a row. Each failed term is now about 0.2 s shorter, and the
+seed passes on some builds. On others three failed terms take 3.9 s, and the honest leader's three rounds another 1.3 s. No schedule excludes such a run, so that scenario now counts it as a miss, like the others. Suspecting a leader
 two round times early would save 0.5 s, but would demote an honest one that needs two attempts to fetch a hidden parent.
