@@ -1,6 +1,6 @@
 # The levers on execution's capacity
 
-Status: current.
+Status: partly superseded by [deferred-lookups](deferred-lookups.md).
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # Execution on several threads
 
-Status: partly superseded by [execution-capacity](execution-capacity.md).
+Status: partly superseded by [execution-capacity](execution-capacity.md) and [deferred-lookups](deferred-lookups.md).
 
 The design remains. The threshold is now 150,000 actions/s, and the figures below are from a workload with constant prices.
 
