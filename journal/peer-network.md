@@ -57,6 +57,19 @@ Each peer and lane now has a token bucket (`rate_limiter.h`). At 250 ms blocks i
 second, so 33 liars can deliver 5,400 and 10,400. An empty bucket pauses reading instead of dropping, which keeps the
 promise that a live link loses nothing.
 
+At 5 ms rounds the byte limit must allow a leader 21 MB/s, and 33 peers at that rate saturate the control thread, which
+also runs consensus. Each task of consensus then waited for 33 turns. A lower limit would pause honest leaders, so peers
+with a high volume share one turn per poll instead. The table has the median time on loopback from an honest peer's message,
+through three tasks on that thread and a 0.5 ms write, to the answer. Without a flood it is 0.9 ms.
+
+| 33 peers repeat 500 KB of | Equal turns | Equal turns, consensus on its own thread | One shared turn |
+|---|---|---|---|
+| Empty blocks | 127 ms | 77 ms | 15 ms |
+| Demotions in a vote | 177 ms | 92 ms | 16 ms |
+| One batch | 62 ms | | 5 ms |
+
+Peers that synchronize their bursts can still occupy the thread for the time of those bursts.
+
 ## Not done
 
 Lengthening the 1.5 s heartbeat would save about 0.3 of 32 cores, by estimate, and slow the detection of a single failed

@@ -79,14 +79,19 @@ void Connection::continue_reading() {
   });
 }
 
-// After a refusal, resume_reading() is called when the receive window reopens or the timer expires.
+// After a refusal, resume_reading() is called when the receive window reopens, the turn comes or the timer expires.
 bool Connection::admit_frame(std::size_t size_bytes) {
   constexpr std::chrono::milliseconds kRateLimitPause{50};
   if (window_.is_full()) {
     resources_.receive_pauses.add();
     return false;
   }
-  if (rate_limiter_.admit_frame(size_bytes, read_monotonic_time())) return true;
+  const MonotonicTime now = read_monotonic_time();
+  if (!has_low_priority_turn_ && rate_limiter_.has_low_priority(now)) {
+    enqueue_low_priority_turn();
+    return false;
+  }
+  if (rate_limiter_.admit_frame(size_bytes, now)) return true;
   resources_.rate_limit_pauses.add();
   is_waiting_for_tokens_ = true;
   rate_limit_timer_.expires_after(kRateLimitPause);
@@ -95,6 +100,25 @@ bool Connection::admit_frame(std::size_t size_bytes) {
     self->resume_reading();
   });
   return false;
+}
+
+void Connection::enqueue_low_priority_turn() {
+  is_waiting_for_tokens_ = true;
+  resources_.low_priority_queue.push_back(weak_from_this());
+  if (resources_.low_priority_queue.size() == 1) post_low_priority_turn(socket_.get_executor(), resources_);
+}
+
+void Connection::post_low_priority_turn(const asio::any_io_executor& executor, LaneResources& resources) {
+  asio::post(executor, [executor, &resources] {
+    const std::shared_ptr<Connection> connection = resources.low_priority_queue.front().lock();
+    resources.low_priority_queue.pop_front();
+    if (!resources.low_priority_queue.empty()) post_low_priority_turn(executor, resources);
+    if (!connection) return;
+    connection->is_waiting_for_tokens_ = false;
+    connection->has_low_priority_turn_ = true;
+    connection->resume_reading();
+    connection->has_low_priority_turn_ = false;
+  });
 }
 
 Result<void> Connection::read_socket() {
@@ -164,6 +188,7 @@ Result<void> Connection::deliver_message(ByteView encoded) {
   if (!message) return make_error("malformed message: {}", boost::describe::enum_to_string(message.error(), ""));
   if (select_lane(*message) != resources_.lane) return make_error("a message belongs on the other lane");
   resources_.received_messages.add();
+  rate_limiter_.charge_decoded_bytes(encoded.size(), read_monotonic_time());
   link_->deliver_message(*std::move(message), window_.acquire_lease(encoded.size() + kMessageOverheadBytes));
   return {};
 }

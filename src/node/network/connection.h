@@ -12,6 +12,8 @@ namespace furrow::network {
 
 using SharedFrame = std::shared_ptr<const Bytes>;
 
+class Connection;
+
 // What the connections of one lane share. Only that lane's thread uses it, so an idle connection holds no buffer.
 struct LaneResources {
   LaneResources(Lane lane, MetricRegistry& metrics);
@@ -23,6 +25,8 @@ struct LaneResources {
   Bytes plaintext_buffer;
   Bytes record_buffer;
   Bytes write_buffer;
+  // The connections of low priority that have a frame to deliver, each once. One has its turn per poll of the sockets.
+  boost::container::deque<std::weak_ptr<Connection>> low_priority_queue;
   Metric& received_bytes;
   Metric& sent_bytes;
   Metric& received_messages;
@@ -53,6 +57,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   void continue_reading();
   bool admit_frame(std::size_t size_bytes);
+  void enqueue_low_priority_turn();
+  static void post_low_priority_turn(const asio::any_io_executor& executor, LaneResources& resources);
   Result<void> read_socket();
   Result<void> consume_plaintext(ByteView plaintext);
   Result<std::size_t> deliver_frames(ByteView bytes);
@@ -75,7 +81,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::steady_timer rate_limit_timer_;
 
   bool is_waiting_for_data_ = false;
-  bool is_waiting_for_tokens_ = false;
+  bool is_waiting_for_tokens_ = false;  // Or for a turn in LaneResources::low_priority_queue.
+  bool has_low_priority_turn_ = false;
   // An incomplete frame, after any complete ones that the receive window or the rate limiter held back.
   Bytes undelivered_;
   KeyDictionary received_keys_;

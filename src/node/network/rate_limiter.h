@@ -18,6 +18,11 @@ class RateLimiter {
   static constexpr double kControlBytesPerRound = 96 * kKibibyte;
   static constexpr double kBurstFrames = 600;
   static constexpr double kControlBurstBytes = 4 * kMaxControlMessageBytes;
+  // The control rate above allows for one leader. From f peers at once, it would saturate the lane's thread. A peer
+  // whose decoded control messages exceed this lower rate has low priority.
+  static constexpr std::uint64_t kPriorityBytesPerS = 512 * kKibibyte;
+  static constexpr Duration kPriorityBurst = std::chrono::seconds{1};
+  static constexpr Duration kMaxPriorityDebt = std::chrono::seconds{4};
 
   RateLimiter(Lane lane, const Options& options, const Chain& chain)
       : frames_{compute_frames_per_s(lane, options, chain), kBurstFrames} {
@@ -34,6 +39,13 @@ class RateLimiter {
     return true;
   }
 
+  void charge_decoded_bytes(std::size_t size_bytes, MonotonicTime now) {
+    if (!bytes_) return;
+    priority_bytes_.charge_tokens(size_bytes, now);
+    priority_bytes_.limit_debt(kMaxPriorityDebt, now);
+  }
+  [[nodiscard]] bool has_low_priority(MonotonicTime now) const { return priority_bytes_.is_in_debt(now); }
+
  private:
   static double compute_rate(double amount, Duration period) {
     return amount / std::chrono::duration<double>{period}.count();
@@ -49,6 +61,7 @@ class RateLimiter {
 
   TokenBucket frames_;
   std::optional<TokenBucket> bytes_;
+  TokenBucket priority_bytes_ = make_pacer(kPriorityBytesPerS, kPriorityBurst);
 };
 
 }  // namespace furrow::network

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <future>
+
 #include "network/lane_worker.h"
 #include "test_peers.h"
 
@@ -118,6 +120,30 @@ TEST_F(DeliveryTest, PausesAFloodingPeerAloneAndLosesNothing) {
   EXPECT_TRUE(node_.get_messages(1, Lane::control).back() == make_control_message(kFloodCount - 1));
   EXPECT_EQ(node_.count_link_changes(1), 1U);
   EXPECT_EQ(node_.count_link_changes(2), 1U);
+}
+
+TEST_F(DeliveryTest, DeliversTheFrameOfAHighVolumePeerAfterALaterOneOfAnotherPeer) {
+  constexpr std::size_t kLargeMessageCount = 6;
+  const InlineRequests large_message{.requests = Bytes(kMaxControlMessageBytes - kKibibyte)};
+  TestNode node{{}};
+  RawPeer other_peer{node.get_address(), 1};
+  RawPeer high_volume_peer{node.get_address(), 2};
+  for (const PeerIndex peer : {1, 2}) ASSERT_TRUE(node.wait_for_link_changes(peer, 1));
+  for (std::size_t count = 0; count < kLargeMessageCount; ++count)
+    high_volume_peer.write_plaintext(Lane::control, encode_frame(FrameType::message, PeerMessage{large_message}));
+  ASSERT_TRUE(node.wait_for_messages(2, Lane::control, kLargeMessageCount));
+
+  // The writes occupy the receiver's thread, so its next poll finds both frames.
+  std::packaged_task<void()> write_frames{[&] {
+    for (RawPeer* const peer : {&high_volume_peer, &other_peer})
+      peer->write_plaintext(Lane::control, encode_frame(FrameType::message, make_control_message(0)));
+  }};
+  std::future<void> completion = write_frames.get_future();
+  node.get_control_loop().post_task([task = std::move(write_frames)]() mutable { task(); });
+  completion.get();
+  ASSERT_TRUE(node.wait_for_messages(1, Lane::control, 1));
+  ASSERT_TRUE(node.wait_for_messages(2, Lane::control, kLargeMessageCount + 1));
+  EXPECT_EQ(node.get_last_sender(), 2);
 }
 
 TEST_F(DeliveryTest, LimitsTheMessageRateOfEachLaneAndLosesNothing) {

@@ -38,6 +38,17 @@ TEST(RateLimiterTest, LimitsBytesOnTheControlLaneOnly) {
   EXPECT_EQ(count_admitted_frames(bulk, kMaxBulkMessageBytes, {}), 600);
 }
 
+TEST(RateLimiterTest, LowersThePriorityOnTheControlLaneOnlyAndForABoundedTime) {
+  for (const Lane lane : kLanes) {
+    RateLimiter limiter = make_limiter(lane, 5);
+    limiter.charge_decoded_bytes(2 * kMaxInlineBytes, {});
+    EXPECT_FALSE(limiter.has_low_priority({}));
+    limiter.charge_decoded_bytes(100 * kMebibyte, {});
+    EXPECT_EQ(limiter.has_low_priority({}), lane == Lane::control);
+    EXPECT_FALSE(limiter.has_low_priority(MonotonicTime{RateLimiter::kMaxPriorityDebt}));
+  }
+}
+
 TEST(RateLimiterTest, AFrameThatWaitsForBytesSpendsNoFrameToken) {
   RateLimiter limiter = make_limiter(Lane::control, 250);
   const int large_count = count_admitted_frames(limiter, 500'000, {});

@@ -94,6 +94,7 @@ void TestNode::handle_peer_message(PeerIndex peer, PeerMessage message, ReceiveL
   const std::lock_guard lock{mutex_};
   EXPECT_EQ(peers_.at(peer).link_change_count % 2, 1U) << "a message arrived while the link was down";
   peers_.at(peer).messages[select_lane(message)].push_back(std::move(message));
+  last_sender_ = peer;
   if (held_peer_ == peer) leases_.push_back(std::move(lease));
 }
 

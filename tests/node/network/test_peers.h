@@ -38,6 +38,8 @@ class TestNode final : private Listener {
     network_->send_message(peers, message);
   }
 
+  [[nodiscard]] EventLoop& get_control_loop() { return network_->get_control_loop(); }
+
   // Keeps the leases of `peer`'s messages, as a stalled component would.
   void hold_leases(PeerIndex peer);
   void release_leases();
@@ -47,6 +49,7 @@ class TestNode final : private Listener {
   [[nodiscard]] bool wait_for_link_changes(PeerIndex peer, std::size_t count) const;
   [[nodiscard]] std::vector<PeerMessage> get_messages(PeerIndex peer, Lane lane) const;
   [[nodiscard]] bool wait_for_messages(PeerIndex peer, Lane lane, std::size_t count) const;
+  [[nodiscard]] PeerIndex get_last_sender() const { return last_sender_; }
   [[nodiscard]] std::vector<Duration> get_round_trips() const;
   [[nodiscard]] std::int64_t get_counter(std::string_view name, std::string_view labels = {});
 
@@ -65,6 +68,7 @@ class TestNode final : private Listener {
   std::unique_ptr<Network> network_;
   mutable std::mutex mutex_;
   std::array<PeerRecord, 8> peers_;
+  std::atomic<PeerIndex> last_sender_ = 0;
   std::vector<Duration> round_trips_;
   std::optional<PeerIndex> held_peer_;
   std::vector<ReceiveLease> leases_;
