@@ -16,7 +16,7 @@ from typing import Any
 
 from background_load import BackgroundLoad, wait_for_new_trade
 from follower_node import start_follower
-from localnet import PIPELINE_DEPTH, REPOSITORY_DIRECTORY, Localnet, Validator, wait_until
+from localnet import PIPELINE_DEPTH, POLL_INTERVAL_S, REPOSITORY_DIRECTORY, Localnet, Validator, wait_until
 from stream_recording import record_streams
 
 CHECKER_JOB_COUNT = 2
@@ -174,9 +174,13 @@ class FaultRun:
         injected_s = time.time()
         for target in targets:
             target.kill_process() if is_killed else target.pause_process()
-        start_s = time.time()
-        time.sleep(duration_s)
-        self.record_fault(kind="quorum_loss", injected_s=injected_s, start_s=start_s, end_s=time.time())
+        start_s = end_s = time.time()
+        wait_until(lambda: is_killed or all(map(Validator.is_paused, targets)), "the validators are paused")
+        # A SIGCONT from outside this run ends the loss early.
+        while (now_s := time.time()) < start_s + duration_s and (is_killed or all(map(Validator.is_paused, targets))):
+            end_s = now_s
+            time.sleep(POLL_INTERVAL_S)
+        self.record_fault(kind="quorum_loss", injected_s=injected_s, start_s=start_s, end_s=end_s)
         first_restored.restart_process() if is_killed else first_restored.resume_process()
         self.wait_for_progress(self.list_others(still_stopped))
         wait_for_new_trade(first_restored)

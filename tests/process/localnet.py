@@ -107,6 +107,9 @@ class Validator:
     def pause_process(self) -> None:
         self.send_signal(signal.SIGSTOP)
 
+    def is_paused(self) -> bool:
+        return "State:\tT" in Path(f"/proc/{self.pid}/status").read_text()
+
     def resume_process(self) -> None:
         self.send_signal(signal.SIGCONT)
 
