@@ -40,6 +40,17 @@ In the last two rows the load generator had the validators' priority, and fell b
 | Inline, libsodium | 2,170 | | 2,100 / 8,500 |
 | The same after 12 s of warm-up | 2,290 | | 1,734 / 2,860 |
 
+The final build, on a third machine:
+
+| Run | Orders/s | Refused | p50 / p99, ms |
+|---|---|---|---|
+| Two runs | 19,560; 20,340 | 4.2%; 0.4% | 713 / 2,030; 391 / 1,567 |
+| 2 million resting orders | 17,700 | 13% | 874 / 2,820 |
+| libsodium | 2,220 | | 7,420 / 12,870 |
+| The same after 12 s of warm-up | 1,590 | | 6,700 / 7,570 |
+
+With IFMA there is only one run, in which other programs left the validators 17 cores: 16,040/s at 1,009 / 4,890 ms.
+
 Shared checks were tried again under `SCHED_BATCH`, on a host that withheld 1 to 10 cores, so the comparison is rough. With libsodium, inline committed 1,620/s, broadcast 1,160/s and sharing 1,030/s. With 2 million resting orders, sharing
 committed 14,200/s. It cut the checkers to 4.3 cores, but each block waited for claims while 4.2 cores were idle.
 
@@ -47,6 +58,7 @@ committed 14,200/s. It cut the checkers to 4.3 cores, but each block waited for 
 
 With 2 million resting orders and AVX2, the checkers take 10.1 cores, executors and hashers 6.8, messaging and consensus 8.1, storage 2.1 and gateways 1.5; 1.4 are idle. The machine is full, and refuses the
 excess. With libsodium the checkers take 20.7 cores, and the network and consensus threads 5.3, which includes 67 signatures per round at each validator. Its first second admitted 13,700 orders, six seconds of work, because
-the first large check took that long to show the backlog. The executor now reports a backlog when it forms.
+the first large check took that long to show the backlog. The executor now reports a backlog when it forms, but the final build still admitted 16,000. Such a backlog stalls consensus. On the third machine
+each stall was followed by about 10,000 more admissions, and thus by another stall.
 
 **Both latency aims are missed on such a machine.**

@@ -57,3 +57,5 @@ A block is 2.5% or more of such a measurement. On 100 validators with three to a
 **The aim of 95% of the capacity at a p99 of 500 ms is still missed.** At 600,000/s, 2.8 MB of a 4.4 MB window were unlisted, so blocks did not lack requests. The executor's thread needed 1.1 µs of processor time per
 order instead of 0.8, and about a round for each block. Blocks of a quarter of the window make rounds of 90 ms, and an order needs over five. A p99 of 500 ms would need half of that window, and
 [small blocks](admission-window.md#wrong-guesses) cost throughput. At 300,000/s, 128 of 2.4 million orders expired.
+They hardly waited in a queue, because the slowest commit took 1.7 s of a lifetime of 10 s. Two machines kept losing their links in that run, and a client also reports a refused order as expired if
+another copy may have been accepted. Which of the two applies was not confirmed.
