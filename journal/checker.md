@@ -110,6 +110,14 @@ These are single runs on a loaded machine. What remains grows with the requests:
 speed up `disk`, a third of whose time goes to signatures. It can now read a copy, so that no fault waits for it. The verdict kept every disk's summary in memory,
 and now reduces each to two arrays.
 
+## Two soaks with violations
+
+A 10-minute soak had no commit for 7.2 s, with a killed leader and a liar among 7 validators. Rounds took 100 to 400 ms and honest leaders timed out in a row.
+An unrelated localnet on the same machine stalled in the same seconds, which points to CPU starvation; the cause was not isolated further.
+
+An 18-minute soak reported commits from 25 s into a 30 s quorum loss. The logs of all three paused validators resume within 5 ms of one another, so a SIGCONT from
+outside the run had restored the quorum. Its sender is unknown. The fault injector now records a loss only for as long as it sees the validators stopped.
+
 ## Earlier soaks
 
 All on loopback on a shared 32-core machine, with 250 ms blocks. None violated a promise about results, durability or signatures.

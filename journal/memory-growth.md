@@ -45,3 +45,18 @@ same seconds, at a load average of 80 to 176, so the likely cause is CPU starvat
 
 One structure still grows without retention: the catalog keeps a summary of each sealed segment, a few hundred bytes per 256 MiB or
 8,192 blocks.
+
+## With 5 ms blocks
+
+In an 18-minute soak with 96,000 heights, the validator that was never restarted grew from 45 to 106 MiB and did not level off. In a profiled 6-minute run, its
+live heap grew from 18 to 42 MiB in 195 s:
+
+| Structure | Growth (MiB) | Bound |
+|---|---|---|
+| Segment indexes, now in persistent trees | 9.3 | The unsealed segments and 16 cached ones, of 8,192 entries each |
+| Encoding buffers | 2.9 | Not traced to their owner |
+| The mempool's committed digests | 2.7 | 32,768 digests |
+| The gateway's cached results and their certificates | 3.0 | 32 MiB |
+| Signature key cache | 1.8 | 16 MiB |
+
+Neither run was long enough to show the plateau.
