@@ -61,4 +61,7 @@ excess. With libsodium the checkers take 20.7 cores, and the network and consens
 the first large check took that long to show the backlog. The executor now reports a backlog when it forms, but the final build still admitted 16,000. Such a backlog stalls consensus. On the third machine
 each stall was followed by about 10,000 more admissions, and thus by another stall.
 
+The likely cause is that the gateway refuses during a stall, so the window sees no offered load and widens. Freezing it meanwhile was tried only on a host that withheld 10 to 16 cores. The window stayed at
+0.1 MB, but the first backlog never drained: the generator's resends kept 5 to 7 cores verifying at the gateways, and 15 and 480 orders/s committed. A third run timed out.
+
 **Both latency aims are missed on such a machine.**
