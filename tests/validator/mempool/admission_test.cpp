@@ -229,7 +229,8 @@ TEST_F(AdmissionWindowTest, StallDoesNotEndAnOverload) {
   report_health(ChainHealth::stalled);
   run_load(0, 1, 3s);
   report_health(ChainHealth::healthy);
-  EXPECT_GT(run_load(10, 1, 200ms).refused_count, 0U);
+  // Of 200 requests, the narrow window holds about 65.
+  EXPECT_GT(run_load(10, 1, 200ms).refused_count, 100U);
 }
 
 TEST_F(AdmissionWindowTest, AuthorWhoseBatchesAreNotListedKeepsToItsShare) {
