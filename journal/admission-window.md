@@ -94,15 +94,13 @@ Each was disabled in turn. One failing test is named.
 | The window | `AuthorWhoseBatchesAreNotListedKeepsToItsShare` |
 | Open until late | `ReservesRemainWhenOtherAuthorsOverfillTheWindow` |
 | Gradual narrowing | `RefusesNothingInABriefStallAtAHighLoad` |
-| Tolerance at the usual load | `RefusesNothingWhileLeadersOmitTheUsualLoadForThreeTargetDelays` |
+| Tolerance at the usual load | `RefusesNothingWhileLeadersOmitTheUsualLoadForASecond` |
 | Less tolerance once refusals last | `LastingOverloadWellAboveTheUsualLoadGetsTheTargetDelay` |
-| Peak kept while idle | `RefusesNothingWhileLeadersOmitTheUsualLoadForThreeTargetDelays` |
 | Decay of the peak | `KeepsTheTargetDelayAsTheCapacityFallsAndThenReopens` |
 | Max-min fairness | `WindowCountsOtherAuthorsOnlyUpToThisValidatorsOwnBytes` |
 | An author's share | `AuthorWhoseBatchesAreNotListedKeepsToItsShare` |
 | Rate over the oldest age | `TenTimesWhatTheSignatureChecksAllow` |
 | Memory of a late request | `StaysNarrowWhileRequestsAreLateAgainAndAgain` |
-| Early narrowing | `OverdueRequestNarrowsTheWindowAndLastingCongestionEndsTheRoute` |
 | Minimum for long rounds | `WideAreaNetworkAdmitsTheUsualLoadBeforeAnyCommitRateIsKnown` |
 | Damped round trip | `RoundTripThatTheOverloadInflatesDoesNotWidenIt` |
 | Block limit | `BacklogDrainsInBlocksOfARoundsWork` |
@@ -113,7 +111,7 @@ Each was disabled in turn. One failing test is named.
 | Waiting after a pause | `AfterAPauseSubmissionsBrieflyWaitForTheLinks` |
 | Commits from certificates | `SyncingValidatorFreesItsQuotaByTheCommitsThatCertificatesShow` |
 | Broadcast while behind | `BroadcastsPromptlyWhileItDoesNotSeeTheContentsOfBlocks` |
-| Broadcast while overloaded | `OverdueRequestNarrowsTheWindowAndLastingCongestionEndsTheRoute` |
+| Broadcast while overloaded | `OverdueRequestEndsTheRouteForFourTargetDelays` |
 | Broadcast for shared checks | `ClaimTravelsWithAnOwnBatch` |
 | Broadcast by rate | `RouteFollowsTheLoadOfTheNetwork` |
 | Broadcast after full proposals | `BroadcastsAfterTwoFullInlineBatchesInARow` |
@@ -123,8 +121,7 @@ Each was disabled in turn. One failing test is named.
 | Seal at the leader's limit | `BroadcastsAtOnceWhatWouldOverflowTheLeadersQueue` |
 | Seal just in time | `SealsOnceMoreJustInTimeForTheProposal` |
 | Seal spacing by authors | `FollowsTheNumberOfValidatorsThatBroadcast` |
-| Seal spacing by rounds | `FollowsRoundsThatProcessorsOrDistanceLengthen` |
-| Seal spacing by backlog | `BacklogMakesBatchesLargerInsteadOfMoreNumerous` |
+| One batch in a slow round | `SealsOnceInASlowRoundBeforeTheRoundTimeShowsIt` |
 | Early seal of large batches | `LargeBatchDoesNotWaitForASlowRound` |
 | Send at the start of a round | `SendsAsSoonAsARoundStartsAndEverythingToASuccessorInTheSameTerm` |
 | Notice to the view timer | `ReportsAndThenBroadcastsWhatLeadersLeaveOut` |
@@ -142,7 +139,7 @@ Each was disabled in turn. One failing test is named.
 | Required batches | `RequiresABatchOnlyAfterAQuorumHasReportedItForTheGracePeriod` |
 | Report size limit | `IgnoresAReportThatCouldOverfillTheBlock` |
 | Later reports in slow rounds | `WaitOfAFewSlowRoundsIsNotReported` |
-| Report rate limit | `EverChangingListIsSentAboutOnceASecond` |
+| Report rate limit | `EverChangingListIsSentOnceASecondWhileRoundsAreSlowAndPromptlyOtherwise` |
 | Repetition budget | `LeaderThatKeepsListingCommittedBatchesNeedsACertificateForThem` |
 | Leader budget | `LeaderThatFillsItsBlocksWithUselessBatchesNeedsACertificateForThem` |
 | Fetch fan-out | `CertifiedBlockArrivesInAFewRoundTripsFromTheHonestSigners` |

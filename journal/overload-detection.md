@@ -16,7 +16,7 @@ orders that never committed.
 | Batches followed the round time, a tercile of 63 rounds that moves only after 42 slow ones. | 2,850 batches/s at each validator, in rounds of 68 ms | In a slow round, the next batch waits for the next proposal. This replaces two spacing rules. | `SealsOnceInASlowRoundBeforeTheRoundTimeShowsIt` |
 | The cancels' reserve was 64 KiB/s at each validator: 53,000 cancels/s in all. | With libsodium, 26,600 orders stayed unresolved behind a window of 0.1 MB; none after the change. | The reserve follows the window. | `ReservesRemainWhenOtherAuthorsOverfillTheWindow` |
 | The peak rate can stem from a preload with 256 orders per signature. | From reading | A backlog at the checkers caps it. This also lets the usual load replace the retention of the peak while idle. | `CheckerBacklogOverridesAnEarlierPeakAndTheUsualLoad` |
-| A narrow window limited blocks to 32 KiB while over 1 MB was already admitted. | 70 to 120 batches/s were reported as overdue. | A block may hold a quarter of the backlog. | None isolates it. |
+| A narrow window limited blocks to 32 KiB while over 1 MB was already admitted. | 70 to 120 batches/s were reported as overdue. | A block may hold a quarter of the backlog. | `BlockHoldsAQuarterOfABacklogThatExceedsTheWindow` |
 | The gateway itself refuses during a stall, so the window saw no refusals and reopened. | From reading | A stall continues a run of refusals. | `StallDoesNotEndAnOverload` |
 | A checker queue that emptied for a moment ended every wait for claims. | In the simulator, sharing gained nothing on half of the seeds. | The wait follows a decaying peak of the queue's delay. | `WaitsLongerForClaimsWhileOwnChecksAreSlow` |
 

@@ -277,5 +277,19 @@ TEST_F(AdmissionWindowTest, BacklogDrainsInBlocksOfARoundsWork) {
   EXPECT_NEAR(BlockContent{.batches = select_batches({}, 24 * kMebibyte)}.get_payload_bytes(), 1.3e6, 0.25e6);
 }
 
+TEST_F(AdmissionWindowTest, BlockHoldsAQuarterOfABacklogThatExceedsTheWindow) {
+  run_load(40, 20, 3s);
+  run_load(40, 1, 2s);
+  AvailabilityHint hint;
+  double backlog_bytes = 0;
+  for (const auto& [batch, seal_time] : backlog) {
+    hint.digest_prefixes.push_back(batch.get_digest().get_prefix());
+    backlog_bytes += static_cast<double>(batch.get_encoded_size());
+  }
+  for (const PeerIndex peer : {1, 2, 3, 4}) receive_message(peer, hint);
+  const BlockContent content{.batches = select_batches({}, 24 * kMebibyte)};
+  EXPECT_NEAR(static_cast<double>(content.get_payload_bytes()) / backlog_bytes, 0.25, 0.05);
+}
+
 }  // namespace
 }  // namespace furrow::mempool
