@@ -49,7 +49,8 @@ The final build, on a third machine:
 | libsodium | 2,220 | | 7,420 / 12,870 |
 | The same after 12 s of warm-up | 1,590 | | 6,700 / 7,570 |
 
-With IFMA there is only one run, in which other programs left the validators 17 cores: 16,040/s at 1,009 / 4,890 ms.
+On an idle 32-vCPU Zen 5 machine with IFMA and 2 million resting orders, two runs committed 12,950 and 14,010/s, at 1,443 / 3,110 and 1,625 / 3,320 ms.
+The validators took 25 cores. These runs were not profiled.
 
 Shared checks were tried again under `SCHED_BATCH`, on a host that withheld 1 to 10 cores, so the comparison is rough. With libsodium, inline committed 1,620/s, broadcast 1,160/s and sharing 1,030/s. With 2 million resting orders, sharing
 committed 14,200/s. It cut the checkers to 4.3 cores, but each block waited for claims while 4.2 cores were idle.

@@ -60,19 +60,43 @@ The executor's thread takes 1.5 µs per order and sets the pace, while signature
 The moving market has 2.4 times the fills of the static one, so these figures are not comparable with those of 0.2.0.
 [execution-capacity](execution-capacity.md) has the design that a million orders a second needs.
 
+## Each change by itself
+
+Release 0.1.0 and 63097c4 alternated on the same machines. The old release ran its own generator for 12 s, with a steady load, constant prices, 200,000 resting
+orders and no streams, all of which favour it.
+
+| a11e3c2 | 63097c4, 60 s |
+|---|---|
+| 680 / 804 | 50 / 143 |
+| 686 / 818 | 47 / 88, 47 / 92 |
+| 686 / 820 | 46 / 228, 47 / 96 |
+
+Then one setting at a time was changed, for 8 s each with one seed, after a restart of all validators:
+
+| Setting | p50 / p99 |
+|---|---|
+| Defaults, before, between and after the others | 48 / 103, 51 / 92, 49 / 89 |
+| A fixed cadence, on another chain | 683 / 806 |
+| `mempool.use_inline_route=false` | 96 / 209 |
+| `consensus.use_hand_over=false` | 57 / 125 |
+| `network.use_cubic=false` and `network.socket_buffer_bytes=0` | 52 / 89 |
+| `network.share_thread_with_consensus=false` | 49 / 88 |
+
+The last two show no gain above the noise. Runs of 10 s had given 39 / 74 and 41 / 84 on other machines, which five minutes of runs did not confirm.
+
 ## The builds behind the manual's figures
 
 | Figures | Build |
 |---|---|
-| Five minutes with a crash | c6fd2e4 |
-| Followers | 29e4d0e |
-| Three daily runs; 33 crashed | 0571652 |
+| Five minutes with a crash, on 8 vCPUs | c6fd2e4 |
 | One validator per machine | b319e88 |
-| Four sites without faults | ee5d6cd |
-| Four sites with faults | c6fd2e4, with liars of 77343cb |
-| One machine; 100,000 seeds | c6fd2e4 |
-| Killed and paused leaders, the upgrade, and the checker's run | 77343cb |
-| The other rows | f929c94 |
+| 300,000 orders/s; the trace with 33 crashed | Build 3 of [traced-latency](traced-latency.md) |
+| The trace of the daily load | a1a27c3 |
+| The checker's run | 77343cb |
+| The other rows | 63097c4 |
+
+In the upgrade from 0.1.0, that release's generator reported a third of the later receipts as wrong. On four validators, the same happens for orders
+that are rejected as `below_min_notional`, a reason that it cannot decode; the present generator accepts those receipts.
 
 ## Runs that were discarded
 
@@ -81,9 +105,11 @@ The moving market has 2.4 times the fills of the static one, so these figures ar
 | A daily run with 45 / 80 | One of three load shards started late, so the rate was 11,600/s. |
 | The first five-minute crash | The next case restarted the validators during the final check, and the report was lost. |
 | The second | The machine with the oracles' shard was lost, so the prices never fell. |
+| Three runs of settings, and a daily run with 37 / 80 | Load shards started late, or while the validators restarted. |
+| The liquidation check of the crash on 4 vCPUs | The next case stopped the validators during it. The latencies were kept. |
 | The first killed and paused leaders | The script asked the wrong port who leads, and hit nobody. |
 | The first run of the checker | The oracles' shard started late, and reading the disks after the power loss outlasted the load. |
 | The second | A wrong setting kept 33 validators from starting. It gave the same verdict as the third, which had the same fault, except that `complete_streams` held. |
 
 The third run of the checker is in [docs/testing.md](../docs/testing.md#crashes-a-partition-and-a-power-loss). Its book stream had no change at height 352,
-where two were expected, and six at height 357, where five were. The recording was not kept. The checker should compare a book frame with the sum over the heights that it covers.
+where two were expected, and six at height 357, where five were. The recording was not kept. The checker now compares a book frame with the sum over the heights that it covers.

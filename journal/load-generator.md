@@ -83,7 +83,7 @@ refusals on the first attempt, which a resend used to hide.
 A fresh id for each requote would avoid the blocked ids, but a later run could not know which ids are open, so it was not built.
 
 Over five minutes with a crash, 4.9% of the actions were still rejected that way, and 19% at 1,200,000 orders/s, because a slot kept trying its blocked id.
-It now changes the id after one rejection. A crash still halves the book, because it fills every idle bid and nothing replaces those.
+It now changes the id after one rejection, which left under 1% at 200,000 to 600,000 orders/s. The five-minute run, where a slot is seldom used, still has 4.7%. A crash still halves the book, because it fills every idle bid and nothing replaces those.
 
 Another distortion remains. The generator does not retry a refused cancel, so under overload more orders are left to be filled:
 0.36 fills per committed order at twice the capacity. The committed rate under overload therefore understates the work done.
