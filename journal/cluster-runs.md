@@ -95,7 +95,7 @@ The last two show no gain above the noise. Runs of 10 s had given 39 / 74 and 41
 | The checker's run | 77343cb |
 | The other rows | 63097c4 |
 
-In the upgrade from 0.1.0, that release's generator reported a third of the later receipts as wrong. On four validators, the same happens for orders
+In the upgrade from 0.1.0, that release's generator reported 110,000 receipts as wrong. On four validators, the same happens for orders
 that are rejected as `below_min_notional`, a reason that it cannot decode; the present generator accepts those receipts.
 
 ## Runs that were discarded
