@@ -16,11 +16,9 @@ TreeEntry make_queue_entry(UnixTimeMs deadline_ms, AccountId id) {
 
 }  // namespace
 
-Accounts::Accounts(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher,
-                   ShardIndex shard_count)
-    : is_sharded_{shard_count != 1},
-      hasher_{hasher},
-      accounts_{store, is_sharded_ ? Interleaving::count_records(limits.max_accounts) : limits.max_accounts},
+Accounts::Accounts(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher)
+    : hasher_{hasher},
+      accounts_{store, limits.max_accounts},
       owner_keys_{store, limits.max_accounts},
       trade_keys_{store, limits.max_accounts},
       owner_index_{store, limits.max_accounts},
@@ -76,8 +74,7 @@ std::optional<AccountId> Accounts::find_unfinished_cancel_all(AccountId first_id
 
 std::optional<AccountId> Accounts::find_due_cancel_all(UnixTimeMs time_ms) const {
   const auto entry = cancel_all_queues_.find_first_entry(kDeadlineQueue);
-  if (!entry || get_account(kNewestLayer, AccountId{entry->get_slot()}).cancel_all_deadline_ms > time_ms)
-    return std::nullopt;
+  if (!entry || accounts_.get(entry->get_slot()).cancel_all_deadline_ms > time_ms) return std::nullopt;
   return AccountId{entry->get_slot()};
 }
 
@@ -87,7 +84,7 @@ void Accounts::rebuild_indexes() {
     for (Slot slot = 1; slot <= account_count; ++slot) add(hasher_.hash_key(owner_keys_.get(slot)), slot);
   });
   for (AccountId id{0}; id.value < account_count; ++id.value) {
-    const Account& account = get_account(kNewestLayer, id);
+    const Account& account = accounts_.get(id.value);
     if (account.cancel_all_deadline_ms != 0) {
       cancel_all_queues_.insert_entry(kDeadlineQueue, make_queue_entry(account.cancel_all_deadline_ms, id));
     }

@@ -50,8 +50,7 @@ struct ClientOrderKey {
 // Accounts, their keys and their cancel-all schedules.
 class Accounts {
  public:
-  // Earlier rules versions have one shard.
-  Accounts(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher, ShardIndex shard_count = 1);
+  Accounts(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher);
 
   template <typename Source>
   [[nodiscard]] std::uint32_t get_count(const Source& source) const {
@@ -59,9 +58,9 @@ class Accounts {
   }
   template <typename Source>
   [[nodiscard]] decltype(auto) get_account(const Source& source, AccountId id) const {
-    return source.get(accounts_, get_record_index(id));
+    return source.get(accounts_, id.value);
   }
-  [[nodiscard]] AccountHandle mutate_account(AccountId id) { return {id, &accounts_.mutate(get_record_index(id))}; }
+  [[nodiscard]] AccountHandle mutate_account(AccountId id) { return {id, &accounts_.mutate(id.value)}; }
   [[nodiscard]] AccountId add_account(const PublicKey& owner);
 
   template <typename Source>
@@ -103,10 +102,10 @@ class Accounts {
   [[nodiscard]] PrefetchBatch<std::optional<AccountId>> find_by_owner_keys(
       const PrefetchBatch<const PublicKey*>& keys) const;
   void prefetch_accounts_for_read(const PrefetchBatch<AccountId>& ids) const {
-    prefetch_reads(accounts_, ids, [this](AccountId id) { return get_record_index(id); });
+    prefetch_reads(accounts_, ids, &AccountId::value);
   }
   void prefetch_accounts_for_write(const PrefetchBatch<AccountId>& ids) const {
-    prefetch_writes(accounts_, ids, [this](AccountId id) { return get_record_index(id); });
+    prefetch_writes(accounts_, ids, &AccountId::value);
   }
 
   void rebuild_indexes();
@@ -131,12 +130,6 @@ class Accounts {
                                       [&](Slot slot) { return source.get(trade_keys_, slot) == record; });
   }
 
-  using Interleaving = ShardInterleaving<state::HashedTable<Account>::kRecordsPerPage>;
-  [[nodiscard]] std::uint32_t get_record_index(AccountId id) const {
-    return is_sharded_ ? Interleaving::get_record_index(id.value) : id.value;
-  }
-
-  bool is_sharded_;
   SeededHasher hasher_;
   state::HashedTable<Account> accounts_;
   HashedPool<PublicKey> owner_keys_;  // The slot is the account id plus 1.

@@ -16,9 +16,6 @@ class Allowance {
 
   // Returns whether any higher equity would leave the same points missing.
   [[nodiscard]] bool holds_for_higher_equity() const { return holds_for_higher_equity_; }
-  [[nodiscard]] bool has_capacity_for_missing_points(const Account& account) const {
-    return account.allowance_points <= capacity_;
-  }
   [[nodiscard]] std::uint32_t count_available_actions() const { return convert_to_actions(points_); }
   [[nodiscard]] std::uint32_t count_capacity_actions() const { return convert_to_actions(capacity_); }
   [[nodiscard]] std::uint32_t count_actions_per_minute() const {

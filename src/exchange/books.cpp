@@ -30,21 +30,21 @@ std::vector<Books::Level> compute_levels(const HashedPool<Order>& orders, std::s
 }  // namespace
 
 Books::Books(state::Store& store, const ExchangeConfig& config)
-    : levels_{store, config.limits.max_orders, kShardCount},
-      links_{store, count_sharded_records(config.limits.max_orders, kShardCount), kShardCount},
-      best_levels_{store, SideInterleaving::count_records(count_side_indexes(config))},
-      levels_by_price_{store, count_side_indexes(config), config.limits.max_orders, kShardCount} {}
+    : levels_{store, config.limits.max_orders},
+      links_{store, config.limits.max_orders + 1},
+      best_levels_{store, 2 * config.markets.size()},
+      levels_by_price_{store, static_cast<std::uint32_t>(2 * config.markets.size()), config.limits.max_orders} {}
 
 void Books::append_order(Slot order, MarketId market, Side side, Price price, Quantity quantity) {
   const TreeIndex side_index = get_side_index(market, side);
   Slot level_slot = levels_by_price_.find_slot(kNewestLayer, side_index, make_level_entry(side, price));
   if (level_slot == kNoSlot) {
-    level_slot = levels_.add_record({.price = price, .first_order = order}, get_shard(market));
-    levels_.prefetch_next_allocation(get_shard(market));
+    level_slot = levels_.add_record({.price = price, .first_order = order});
+    levels_.prefetch_next_allocation();
     levels_by_price_.insert_entry(side_index, make_level_entry(side, price, level_slot));
     const Level& best_level = get_best_level(market, side);
     if (best_level.order_count == 0 || make_level_entry(side, price) < make_level_entry(side, best_level.price)) {
-      best_levels_.mutate(get_best_index(side_index)) = level_slot;
+      best_levels_.mutate(side_index) = level_slot;
     }
   }
   Level& level = levels_.mutate(level_slot);
@@ -62,7 +62,7 @@ void Books::remove_order(Slot order, MarketId market, Side side, Quantity quanti
     const TreeIndex side_index = get_side_index(market, side);
     levels_by_price_.erase_entry(side_index, make_level_entry(side, level.price));
     levels_.release_slot(level_slot);
-    if (best_levels_.get(get_best_index(side_index)) == level_slot) update_best_level(side_index);
+    if (best_levels_.get(side_index) == level_slot) update_best_level(side_index);
     return;
   }
   level.quantity.value -= quantity.value;
@@ -70,20 +70,9 @@ void Books::remove_order(Slot order, MarketId market, Side side, Quantity quanti
   (next_order == kNoSlot ? level.last_order : links_.mutate(next_order).previous_order) = previous_order;
 }
 
-void Books::move_last_order(Slot order, Slot previous_order) {
-  OrderLinks& links = links_.mutate(order);
-  if (links.previous_order == previous_order) return;
-  Level& level = levels_.mutate(links.level);
-  level.last_order = std::exchange(links.previous_order, previous_order);
-  links_.mutate(level.last_order).next_order = kNoSlot;
-  links.next_order =
-      std::exchange(previous_order == kNoSlot ? level.first_order : links_.mutate(previous_order).next_order, order);
-  links_.mutate(links.next_order).previous_order = order;
-}
-
 void Books::update_best_level(TreeIndex side_index) {
   const auto entry = levels_by_price_.find_first_entry(side_index);
-  best_levels_.mutate(get_best_index(side_index)) = entry ? entry->get_slot() : kNoSlot;
+  best_levels_.mutate(side_index) = entry ? entry->get_slot() : kNoSlot;
 }
 
 std::vector<BookLevel> Books::list_levels(const state::View& view, MarketId market, Side side,
@@ -99,11 +88,10 @@ std::vector<BookLevel> Books::list_levels(const state::View& view, MarketId mark
 }
 
 void Books::prefetch_best_levels(const PrefetchBatch<MarketId>& markets) const {
-  prefetch_reads(best_levels_, markets,
-                 [](MarketId market) { return get_best_index(get_side_index(market, Side::buy)); });
+  prefetch_reads(best_levels_, markets, [](MarketId market) { return get_side_index(market, Side::buy); });
   for (const MarketId market : markets) {
     for (const Side side : {Side::buy, Side::sell})
-      levels_.prefetch_for_read(best_levels_.get(get_best_index(get_side_index(market, side))));
+      levels_.prefetch_for_read(best_levels_.get(get_side_index(market, side)));
   }
 }
 
@@ -132,10 +120,10 @@ void Books::prefetch_removals(const PrefetchBatch<Slot>& orders, const PrefetchB
 // `levels` is the result of compute_levels() for `entries`.
 void Books::load_side(TreeIndex side_index, const std::vector<Level>& levels, std::span<const TreeEntry> entries) {
   constexpr std::size_t kPrefetchDistance = 32;
-  const auto side = static_cast<Side>(side_index / kShardCount % 2);
+  const auto side = static_cast<Side>(side_index % 2);
   std::size_t index = 0;
   for (const Level& level : levels) {
-    const Slot level_slot = levels_.add_record(level, side_index % kShardCount);
+    const Slot level_slot = levels_.add_record(level);
     levels_by_price_.insert_entry(side_index, make_level_entry(side, level.price, level_slot));
     for (const std::size_t end = index + level.order_count; index < end; ++index) {
       links_.prefetch_for_write(entries[std::min(index + kPrefetchDistance, entries.size() - 1)].get_slot());

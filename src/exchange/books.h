@@ -7,12 +7,9 @@
 
 namespace furrow::exchange {
 
-// Numbers the sides of all books. The remainder modulo kShardCount is the shard of the market.
+// Numbers the sides of all books.
 [[nodiscard]] constexpr TreeIndex get_side_index(MarketId market, Side side) {
-  return (((2 * (market.value / kShardCount)) + static_cast<std::uint32_t>(side)) * kShardCount) + get_shard(market);
-}
-[[nodiscard]] inline std::uint32_t count_side_indexes(const ExchangeConfig& config) {
-  return 2 * (config.get_end_market().value + kShardCount);
+  return (2U * market.value) + static_cast<std::uint32_t>(side);
 }
 
 struct LevelKey {
@@ -39,16 +36,11 @@ class Books {
   void reduce_order(Slot order, Quantity reduction) {
     levels_.mutate(links_.get(order).level).quantity.value -= reduction.value;
   }
-  void increase_order(Slot order, Quantity increase) {
-    levels_.mutate(links_.get(order).level).quantity.value += increase.value;
-  }
   void remove_order(Slot order, MarketId market, Side side, Quantity quantity);
-  // Moves `order` from the end of its level's queue to behind `previous_order`, or to the front for kNoSlot.
-  void move_last_order(Slot order, Slot previous_order);
 
   // Returns a level with no orders and price 0 if the side is empty.
   [[nodiscard]] const Level& get_best_level(MarketId market, Side side) const {
-    return levels_.get(best_levels_.get(get_best_index(get_side_index(market, side))));
+    return levels_.get(best_levels_.get(get_side_index(market, side)));
   }
 
   // Each returns a neighbor of `order` in its level, or kNoSlot.
@@ -99,10 +91,6 @@ class Books {
   }
   [[nodiscard]] static Forest::Search make_search(const LevelKey& key) {
     return {make_level_entry(key.side, key.price), get_side_index(key.market, key.side)};
-  }
-  using SideInterleaving = ShardInterleaving<state::DerivedTable<Slot>::kRecordsPerUnit>;
-  [[nodiscard]] static std::uint32_t get_best_index(TreeIndex side_index) {
-    return SideInterleaving::get_record_index(side_index);
   }
   void update_best_level(TreeIndex side_index);
   void load_side(TreeIndex side_index, const std::vector<Level>& levels, std::span<const TreeEntry> entries);

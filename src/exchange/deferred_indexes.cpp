@@ -13,14 +13,14 @@ void apply_changes(Index& index, std::span<const OrderChange> changes, std::size
                  });
 }
 
-}  // namespace
-
 std::optional<ClientOrderId> find_client_order_id(const Action& action) {
   if (const auto* order = std::get_if<PlaceOrder>(&action)) return order->client_order_id;
   if (const auto* cancel = std::get_if<CancelOrder>(&action)) return cancel->client_order_id;
   if (const auto* replacement = std::get_if<ReplaceOrder>(&action)) return replacement->client_order_id;
   return std::nullopt;
 }
+
+}  // namespace
 
 std::size_t PreparedLookups::find_entry(const Lookup& lookup) const {
   const std::uint32_t hash = hash_key(lookup);
@@ -33,15 +33,16 @@ std::size_t PreparedLookups::find_entry(const Lookup& lookup) const {
 }
 
 DeferredIndexes::DeferredIndexes(state::Store& store, const HashedPool<Order>& orders, const ExchangeLimits& limits,
-                                 const SeededHasher& hasher, ShardIndex shard_count)
+                                 const SeededHasher& hasher)
     : orders_{orders},
-      recorded_cancels_{store, limits, hasher, shard_count},
+      recorded_cancels_{store, limits, hasher},
       client_ids_{store, limits},
-      order_ids_{store, limits, hasher, 1, shard_count},
+      order_ids_{store, limits, hasher, 1},
       current_{hasher} {}
 
 void DeferredIndexes::defer_changes() {
   is_deferring_ = true;
+  updater_ = nullptr;
   changes_.clear_changes();
 }
 
@@ -49,6 +50,13 @@ void DeferredIndexes::finish_changes() {
   apply_to_client_ids(changes_);
   apply_to_order_ids(changes_);
   is_deferring_ = false;
+  updater_ = nullptr;
+}
+
+void DeferredIndexes::swap_buffers(IndexUpdater& updater, ChangeLog& changes, PreparedLookups& lookups) {
+  updater_ = &updater;
+  std::swap(changes_, changes);
+  std::swap(current_, lookups);
 }
 
 void DeferredIndexes::apply_to_client_ids(ChangeLog& changes) {
@@ -61,6 +69,12 @@ void DeferredIndexes::apply_to_order_ids(ChangeLog& changes) {
 }
 
 void DeferredIndexes::prepare_lookups(std::span<const ResolvedRequest> requests) {
+  if (updater_ != nullptr) {
+    for (const Lookup& lookup :
+         std::span{get_lookups(requests.front()).data(), std::to_address(get_lookups(requests.back()).end())})
+      state::prefetch_bytes_exclusively<1>(&lookup);
+    return;
+  }
   apply_to_client_ids(changes_);
   current_.requests = requests;
   look_up_requests(current_);
@@ -117,16 +131,19 @@ void DeferredIndexes::search_indexes(const PrefetchBatch<Lookup*>& lookups) cons
 }
 
 ClientIdIndex& DeferredIndexes::get_client_ids(NewestLayer /*source*/) {
+  if (updater_ != nullptr) updater_->update_client_ids();
   apply_changes(client_ids_, changes_.orders, changes_.client_id_count);
   return client_ids_;
 }
 
 RecordedCancels& DeferredIndexes::get_recorded_cancels() {
+  if (updater_ != nullptr) updater_->update_client_ids();
   apply_changes(recorded_cancels_, changes_.cancels, changes_.cancel_count);
   return recorded_cancels_;
 }
 
 ExpiryIndex& DeferredIndexes::get_order_ids(NewestLayer /*source*/) {
+  if (updater_ != nullptr) updater_->update_order_ids();
   apply_changes(order_ids_, changes_.orders, changes_.order_id_count);
   return order_ids_;
 }

@@ -8,8 +8,6 @@ namespace furrow::exchange {
 // What a client order id names: the slot of an order, kRecordedCancelSlot, or kNoSlot for neither. It never names both.
 inline constexpr Slot kRecordedCancelSlot = UINT32_MAX;
 
-[[nodiscard]] std::optional<ClientOrderId> find_client_order_id(const Action& action);
-
 // The result of an action's search for its client order id.
 struct Lookup {
   ClientOrderId id;
@@ -38,23 +36,35 @@ struct alignas(state::kCacheLineSize) PreparedLookups {
   std::vector<std::uint32_t> offsets;  // Of each request's lookups, and of the end.
 };
 
+// Applies a ChangeLog on other threads. Each method returns once the indexes that it names have all of its changes.
+class IndexUpdater {
+ public:
+  virtual ~IndexUpdater() = default;
+  virtual void update_client_ids() = 0;  // Includes the recorded cancels.
+  virtual void update_order_ids() = 0;
+};
+
 // Owns the recorded cancels and the indexes of order_indexes.h. Between defer_changes() and finish_changes(), a change
 // is only logged, and the ids that requests name are looked up in batches. An addition is written into its lookup, and
 // a removal is detected by reading the slot. Any other read first brings its index up to date.
 class DeferredIndexes {
  public:
   DeferredIndexes(state::Store& store, const HashedPool<Order>& orders, const ExchangeLimits& limits,
-                  const SeededHasher& hasher, ShardIndex shard_count);
+                  const SeededHasher& hasher);
 
   // Drops what a discarded layer has left. Call finish_changes() before the layer is sealed.
   void defer_changes();
   void finish_changes();
 
-  // Concurrent tasks may call the next three methods for different shards, while no change is deferred.
-  void search_indexes(const PrefetchBatch<Lookup*>& lookups) const;
+  // Swaps the log with the empty `changes`, and the prepared lookups with `lookups`. For the rest of the block,
+  // `updater` applies the logs that it takes and prepares all lookups, with the next four methods and on any thread.
+  void swap_buffers(IndexUpdater& updater, ChangeLog& changes, PreparedLookups& lookups);
   void apply_to_client_ids(ChangeLog& changes);
   void apply_to_order_ids(ChangeLog& changes);
+  void look_up_requests(PreparedLookups& prepared) const;
+  [[nodiscard]] const PreparedLookups& get_prepared_lookups() const { return current_; }
 
+  // With an updater, this only prefetches the lookups.
   void prepare_lookups(std::span<const ResolvedRequest> requests);
   // By action. `request` is one of the prepared ones. It has none without an account.
   [[nodiscard]] std::span<const Lookup> get_lookups(const ResolvedRequest& request) const {
@@ -82,7 +92,7 @@ class DeferredIndexes {
   [[nodiscard]] const ExpiryIndex& get_order_ids(const state::View& /*view*/) const { return order_ids_; }
 
  private:
-  void look_up_requests(PreparedLookups& prepared) const;
+  void search_indexes(const PrefetchBatch<Lookup*>& lookups) const;
   [[nodiscard]] Slot* find_selected_slot(ClientOrderKey key);
   [[nodiscard]] Slot verify_slot(Slot slot, ClientOrderKey key) const;
 
@@ -91,7 +101,7 @@ class DeferredIndexes {
   ClientIdIndex client_ids_;
   ExpiryIndex order_ids_;
   bool is_deferring_ = false;
-
+  IndexUpdater* updater_ = nullptr;
   PreparedLookups current_;
   ChangeLog changes_;
   std::span<const Lookup> selected_lookups_;

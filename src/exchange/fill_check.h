@@ -16,16 +16,7 @@ struct FillTerms {
   [[nodiscard]] SignedQuantity get_size_change() const {
     return get_sign(side) * static_cast<SignedQuantity>(quantity.value);
   }
-  // The free equity that the fill takes if it opens a new position.
-  [[nodiscard]] Int128 compute_max_cost(const LotValues& values) const {
-    return std::max<Int128>(loss, 0) + reserved_margin + values.compute_initial_margin(get_size_change());
-  }
 };
-
-// Returns the loss against the mark price of the party on `side`.
-[[nodiscard]] inline Int128 compute_loss(Side side, Price price, Quantity quantity, const LotValues& values) {
-  return Int128{quantity.value} * (get_sign(side) * (price.value - values.mark_price));
-}
 
 // An account's equity and margins, and its position in the fill's market.
 struct PartyRisk {

@@ -24,8 +24,7 @@ constexpr std::uint32_t kSpareNodeCount = 1024;
 std::uint32_t hash_key(TreeIndex tree, TreeEntry key) {
   constexpr std::uint64_t kMultiplier = 0x9E37'79B9'7F4A'7C15;
   const std::uint64_t prefix = ((std::uint64_t{tree} << 32U) | key.get_group()) * kMultiplier;
-  return make_sharded_hash(static_cast<std::uint32_t>(((prefix ^ key.get_rank()) * kMultiplier) >> 32U),
-                           tree % kShardCount);
+  return static_cast<std::uint32_t>(((prefix ^ key.get_rank()) * kMultiplier) >> 32U);
 }
 
 }  // namespace
@@ -35,10 +34,9 @@ struct Forest::Path {
   std::array<Step, kMaxHeight> steps;
 };
 
-Forest::Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_entry_count, ShardIndex shard_count,
-               std::size_t hint_count)
-    : roots_{store, RootInterleaving::count_records(tree_count)},
-      nodes_{store, (max_entry_count / kMinEntriesPerNode) + tree_count + kSpareNodeCount, shard_count},
+Forest::Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_entry_count, std::size_t hint_count)
+    : roots_{store, tree_count},
+      nodes_{store, (max_entry_count / kMinEntriesPerNode) + tree_count + kSpareNodeCount},
       leaf_hints_{hint_count} {}
 
 void Forest::Node::clear_first_inner_key() {
@@ -101,7 +99,7 @@ bool Forest::try_prefetch_leaf(TreeIndex tree, TreeEntry key) const {
 
 template <typename Source>
 Slot Forest::search_from_root(const Source& source, TreeIndex tree, TreeEntry key) const {
-  Subtree subtree = source.get(roots_, get_root_index(tree));
+  Subtree subtree = source.get(roots_, tree);
   if (subtree.height == 0) return kNoSlot;
   while (subtree.height > 1) subtree = get_child(source, subtree, key);
   const Node& leaf = source.get(nodes_, subtree.node);
@@ -128,9 +126,9 @@ void Forest::find_path(Subtree root, TreeEntry key, Path& path) const {
   path.steps[0] = {slot, static_cast<std::uint32_t>(nodes_.get(slot).find_lower_bound(key))};
 }
 
-Slot Forest::add_node(TreeIndex tree, std::span<const TreeEntry> entries, std::uint64_t leaf_tag) {
-  const Slot slot = nodes_.allocate_slot(tree % kShardCount);
-  nodes_.prefetch_next_allocation(tree % kShardCount);
+Slot Forest::add_node(std::span<const TreeEntry> entries, std::uint64_t leaf_tag) {
+  const Slot slot = nodes_.allocate_slot();
+  nodes_.prefetch_next_allocation();
   Node& node = nodes_.mutate(slot);
   node.leaf_tag = leaf_tag;
   node.assign_entries(entries);
@@ -145,13 +143,13 @@ void Forest::load_tree(TreeIndex tree, std::span<TreeEntry> entries) {
     for (std::size_t index = 0; index < node_count; ++index) {
       const std::size_t begin = index * entries.size() / node_count;
       const std::size_t end = (index + 1) * entries.size() / node_count;
-      const Slot node = add_node(tree, entries.subspan(begin, end - begin), height == 0 ? get_leaf_tag(tree) : 0);
+      const Slot node = add_node(entries.subspan(begin, end - begin), height == 0 ? get_leaf_tag(tree) : 0);
       entries[index] = entries[begin].replace_slot(node);
     }
     entries = entries.first(node_count);
     ++height;
   } while (entries.size() > 1);
-  roots_.mutate(get_root_index(tree)) = {entries.front().get_slot(), height};
+  roots_.mutate(tree) = {entries.front().get_slot(), height};
 }
 
 void Forest::insert_entry(TreeIndex tree, TreeEntry entry) {
@@ -161,9 +159,9 @@ void Forest::insert_entry(TreeIndex tree, TreeEntry entry) {
 }
 
 void Forest::insert_from_root(TreeIndex tree, TreeEntry entry) {
-  const Subtree root = roots_.get(get_root_index(tree));
+  const Subtree root = roots_.get(tree);
   if (root.height == 0) {
-    roots_.mutate(get_root_index(tree)) = {add_node(tree, {&entry, 1}, get_leaf_tag(tree)), 1};
+    roots_.mutate(tree) = {add_node({&entry, 1}, get_leaf_tag(tree)), 1};
     return;
   }
   Path path;
@@ -173,18 +171,17 @@ void Forest::insert_from_root(TreeIndex tree, TreeEntry entry) {
     const std::size_t index = path.steps[level].index + (level == 0 ? 0 : 1);
     if (node.entries.back() == kUnusedEntry) return node.insert_entry(index, entry);
     if (level + 1 < root.height && insert_with_shift(path, level, index, entry)) return;
-    entry = split_node(tree, node, index, entry);
+    entry = split_node(node, index, entry);
   }
-  roots_.mutate(get_root_index(tree)) = {add_node(tree, std::array{TreeEntry{0, 0, root.node}, entry}, 0),
-                                         root.height + 1};
+  roots_.mutate(tree) = {add_node(std::array{TreeEntry{0, 0, root.node}, entry}, 0), root.height + 1};
 }
 
 // Inserts `entry` into the full `node` and returns the parent's entry for the new right sibling.
-TreeEntry Forest::split_node(TreeIndex tree, Node& node, std::size_t index, TreeEntry entry) {
+TreeEntry Forest::split_node(Node& node, std::size_t index, TreeEntry entry) {
   constexpr std::size_t kLeftSize = (kNodeCapacity + 1) / 2;
   const auto entries = node.copy_with_entry(index, entry);
   node.assign_entries(std::span{entries}.first(kLeftSize));
-  return entries[kLeftSize].replace_slot(add_node(tree, std::span{entries}.subspan(kLeftSize), node.leaf_tag));
+  return entries[kLeftSize].replace_slot(add_node(std::span{entries}.subspan(kLeftSize), node.leaf_tag));
 }
 
 // Inserts `entry` into the full node at `level` by filling its left sibling, if that has room. Ascending keys, which
@@ -223,7 +220,7 @@ void Forest::erase_entry(TreeIndex tree, TreeEntry key) {
 }
 
 void Forest::erase_from_root(TreeIndex tree, TreeEntry key) {
-  const Subtree root = roots_.get(get_root_index(tree));
+  const Subtree root = roots_.get(tree);
   Path path;
   find_path(root, key, path);
   std::size_t index = path.steps[0].index;
@@ -259,7 +256,7 @@ bool Forest::merge_children(Slot parent_slot, std::size_t right_index, bool are_
 }
 
 void Forest::shrink_root(TreeIndex tree) {
-  for (Subtree root = roots_.get(get_root_index(tree)); root.height != 0; roots_.mutate(get_root_index(tree)) = root) {
+  for (Subtree root = roots_.get(tree); root.height != 0; roots_.mutate(tree) = root) {
     const Node& node = nodes_.get(root.node);
     if (node.entries[root.height == 1 ? 0 : 1] != kUnusedEntry) return;
     const Slot child = root.height == 1 ? kNoSlot : node.entries[0].get_slot();
@@ -277,16 +274,16 @@ void Forest::prefetch_searches(PrefetchBatch<Search>& searches) const {
   // Searches start when the deepest ones reach their height, so that all reach their leaves in the same step.
   std::array<std::uint32_t, kMaxHeight + 1> height_ends{};
   std::uint32_t max_height = 0;
-  prefetch_reads(roots_, searches, [](const Search& search) { return get_root_index(search.tree); });
+  prefetch_reads(roots_, searches, &Search::tree);
   for (const Search& search : searches) {
-    const std::uint32_t height = roots_.get(get_root_index(search.tree)).height;
+    const std::uint32_t height = roots_.get(search.tree).height;
     ++height_ends[kMaxHeight - height];
     max_height = std::max(max_height, height);
   }
   std::exclusive_scan(height_ends.end() - max_height - 1, height_ends.end(), height_ends.end() - max_height - 1, 0U);
   std::array<Cursor, kMaxPrefetchBatchSize> cursors;
   for (std::uint32_t index = 0; index < searches.size(); ++index) {
-    const Subtree root = roots_.get(get_root_index(searches[index].tree));
+    const Subtree root = roots_.get(searches[index].tree);
     cursors[height_ends[kMaxHeight - root.height]++] = {searches[index].key, root.node, index};
   }
   for (std::uint32_t height = max_height; height > 0; --height) {

@@ -7,13 +7,11 @@
 
 namespace furrow::exchange {
 
-// Consecutive accounts of a shard share a tree, so that an account with few entries does not need a node of its own.
+// Consecutive accounts share a tree, so that an account with few entries does not need a node of its own.
 inline constexpr std::uint32_t kAccountsPerTree = 64;
-[[nodiscard]] constexpr TreeIndex get_account_tree(AccountId account) {
-  return (account.value / (kAccountsPerTree * kShardCount) * kShardCount) + get_shard(account);
-}
+[[nodiscard]] constexpr TreeIndex get_account_tree(AccountId account) { return account.value / kAccountsPerTree; }
 [[nodiscard]] constexpr std::uint32_t count_account_trees(std::uint32_t max_accounts) {
-  return get_account_tree(AccountId{max_accounts}) + kShardCount;
+  return get_account_tree(AccountId{max_accounts}) + 1;
 }
 
 // Derived ordered maps from keys to slots: many B+ trees in one table. Splitting one index into many
@@ -23,10 +21,9 @@ inline constexpr std::uint32_t kAccountsPerTree = 64;
 // records the leaf of each key as a hint. A hint is verified against the leaf's content, so it needs no invalidation.
 class Forest {
  public:
-  // `hint_count` is several times the number of keys between their prefetch and their update. The shard of a tree is
-  // its index modulo `shard_count`.
-  Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_entry_count, ShardIndex shard_count = 1,
-         std::size_t hint_count = 64 * kPrefetchActionCount);
+  // `hint_count` is several times the number of keys between their prefetch and their update.
+  Forest(state::Store& store, std::uint32_t tree_count, std::uint32_t max_entry_count,
+         std::size_t hint_count = 16 * kPrefetchActionCount);
 
   // Fills an empty forest. `enumerate` is that of visit_sorted_entries(), and the keys of each tree are distinct.
   template <typename Enumerator>
@@ -53,7 +50,7 @@ class Forest {
   // Calls visit(entry) in key order, from `first_key` until it returns false. `visit` does not change the forest.
   template <typename Source, typename Visitor>
   void visit_entries(const Source& source, TreeIndex tree, TreeEntry first_key, Visitor&& visit) const {
-    const Subtree root = source.get(roots_, get_root_index(tree));
+    const Subtree root = source.get(roots_, tree);
     if (root.height != 0) visit_subtree(source, root, first_key.replace_slot(kNoSlot), visit);
   }
 
@@ -128,9 +125,6 @@ class Forest {
     std::uint32_t index;
   };
   struct Path;
-  using RootInterleaving = ShardInterleaving<state::DerivedTable<Subtree>::kRecordsPerUnit>;
-
-  [[nodiscard]] static std::uint32_t get_root_index(TreeIndex tree) { return RootInterleaving::get_record_index(tree); }
 
   [[nodiscard]] static std::uint64_t get_leaf_tag(TreeIndex tree) { return std::uint64_t{tree} + 1; }
   [[nodiscard]] Step find_hinted_step(TreeIndex tree, TreeEntry key) const;
@@ -162,8 +156,8 @@ class Forest {
 
   void load_tree(TreeIndex tree, std::span<TreeEntry> entries);
   void find_path(Subtree root, TreeEntry key, Path& path) const;
-  [[nodiscard]] Slot add_node(TreeIndex tree, std::span<const TreeEntry> entries, std::uint64_t leaf_tag);
-  [[nodiscard]] TreeEntry split_node(TreeIndex tree, Node& node, std::size_t index, TreeEntry entry);
+  [[nodiscard]] Slot add_node(std::span<const TreeEntry> entries, std::uint64_t leaf_tag);
+  [[nodiscard]] TreeEntry split_node(Node& node, std::size_t index, TreeEntry entry);
   [[nodiscard]] bool insert_with_shift(const Path& path, std::uint32_t level, std::size_t index, TreeEntry entry);
   void append_to_left_sibling(const Node& parent, std::size_t right_index, std::span<const TreeEntry> entries,
                               bool are_leaves);

@@ -51,13 +51,11 @@ struct BucketLink {
 template <typename Link = BucketLink>
 class HashIndex {
  public:
-  HashIndex(state::Store& store, std::uint32_t max_slot, std::uint32_t buckets_per_slot = 1, ShardIndex shard_count = 1)
+  HashIndex(state::Store& store, std::uint32_t max_slot, std::uint32_t buckets_per_slot = 1)
       : buckets_per_slot_{buckets_per_slot},
-        shard_mask_{shard_count - 1},
-        bucket_stride_{get_shard_stride(buckets_per_slot * max_slot)},
-        header_{store, shard_count * kShardPadding},
-        buckets_{store, count_sharded_records(buckets_per_slot * max_slot, shard_count), shard_count},
-        links_{store, count_sharded_records(max_slot, shard_count), shard_count} {}
+        header_{store, 1},
+        buckets_{store, (buckets_per_slot * max_slot) + 1},
+        links_{store, max_slot + 1} {}
 
   // By slot.
   [[nodiscard]] const state::DerivedTable<Link>& get_links() const { return links_; }
@@ -66,10 +64,7 @@ class HashIndex {
   template <typename Enumerator>
   void load_slots(std::uint32_t slot_count, const Enumerator& enumerate) {
     if (slot_count == 0) return;
-    std::array<std::uint32_t, kShardCount> counts{shard_mask_ == 0 ? slot_count : 0};
-    if (shard_mask_ != 0) enumerate([&](std::uint32_t hash, Slot /*slot*/) { ++counts[get_hash_shard(hash)]; });
-    for (ShardIndex shard = 0; shard <= shard_mask_; ++shard)
-      header_.mutate(shard * kShardPadding) = {counts[shard], buckets_per_slot_ * counts[shard]};
+    header_.mutate(0) = {slot_count, buckets_per_slot_ * slot_count};
     PrefetchBatch<std::pair<std::uint32_t, Slot>> batch;
     const auto push_batch = [&] {
       for (const auto& [hash, slot] : batch) push_slot(hash, slot);
@@ -86,24 +81,22 @@ class HashIndex {
   // get_hash(slot) returns the hash of `slot` or of any slot in the index.
   template <typename HashFunction>
   void insert_slot(Slot slot, const HashFunction& get_hash) {
-    const std::uint32_t hash = get_hash(slot);
-    Header& header = header_.mutate(select_shard(hash) * kShardPadding);
+    Header& header = header_.mutate(0);
     for (++header.slot_count; header.last_bucket < buckets_per_slot_ * header.slot_count;) {
       const std::uint32_t new_bucket = ++header.last_bucket;
-      Slot moved_slot = std::exchange(
-          buckets_.mutate((select_shard(hash) * bucket_stride_) + new_bucket - std::bit_floor(new_bucket)), kNoSlot);
+      Slot moved_slot = std::exchange(buckets_.mutate(new_bucket - std::bit_floor(new_bucket)), kNoSlot);
       while (moved_slot != kNoSlot) {
         const Slot next_slot = links_.get(moved_slot).next_in_bucket;
         push_slot(get_hash(moved_slot), moved_slot);
         moved_slot = next_slot;
       }
     }
-    push_slot(hash, slot);
+    push_slot(get_hash(slot), slot);
   }
 
   // `slot` is in the index and has `hash`.
   void erase_slot(std::uint32_t hash, Slot slot) {
-    --header_.mutate(select_shard(hash) * kShardPadding).slot_count;
+    --header_.mutate(0).slot_count;
     const std::uint32_t bucket = get_bucket_index(kNewestLayer, hash);
     Slot previous_slot = kNoSlot;
     for (Slot other = buckets_.get(bucket); other != slot; other = links_.get(other).next_in_bucket)
@@ -158,19 +151,15 @@ class HashIndex {
 
   template <typename Source>
   [[nodiscard]] std::uint32_t get_bucket_index(const Source& source, std::uint32_t hash) const {
-    const std::uint32_t last_bucket = source.get(header_, select_shard(hash) * kShardPadding).last_bucket;
+    const std::uint32_t last_bucket = source.get(header_, 0).last_bucket;
     const std::uint32_t mask = (1U << std::bit_width(last_bucket)) - 1;
-    return (select_shard(hash) * bucket_stride_) + ((hash & mask) <= last_bucket ? hash & mask : hash & (mask >> 1U));
+    return (hash & mask) <= last_bucket ? hash & mask : hash & (mask >> 1U);
   }
-  [[nodiscard]] ShardIndex select_shard(std::uint32_t hash) const { return get_hash_shard(hash) & shard_mask_; }
-
   void push_slot(std::uint32_t hash, Slot slot) {
     links_.mutate(slot).next_in_bucket = std::exchange(buckets_.mutate(get_bucket_index(kNewestLayer, hash)), slot);
   }
 
   std::uint32_t buckets_per_slot_;
-  ShardIndex shard_mask_;
-  std::uint32_t bucket_stride_;
   state::DerivedTable<Header> header_;
   state::DerivedTable<Slot> buckets_;
   state::DerivedTable<Link> links_;

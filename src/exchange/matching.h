@@ -2,7 +2,6 @@
 
 // Price-time matching.
 
-#include "exchange/fill_check.h"
 #include "exchange/settlement.h"
 
 namespace furrow::exchange {
@@ -17,19 +16,6 @@ namespace furrow::exchange {
 [[nodiscard]] inline std::uint32_t get_max_step_count(const ExchangeLimits& limits) {
   constexpr std::uint32_t kStepsPerMatch = 16;
   return kStepsPerMatch * limits.max_matches_per_order;
-}
-
-[[nodiscard]] inline std::uint64_t get_open_interest_limit(const MarketConfig& market) {
-  return market.max_open_interest.value == 0 ? kMaxOpenInterest : market.max_open_interest.value;
-}
-
-// Returns a reason if `order` is only in the book because its cancellation is pending.
-[[nodiscard]] inline std::optional<CancelReason> find_pending_cancellation(const State& state, const Order& order,
-                                                                           UnixTimeMs time_ms) {
-  if (state.accounts.get_account(kNewestLayer, order.account).is_cancelling_all(time_ms))
-    return CancelReason::cancel_all;
-  if (order.is_expired(time_ms)) return CancelReason::expired;
-  return std::nullopt;
 }
 
 // Fills or cancels up to `max_step_count` crossing orders. Returns the reason if a check of the taker stopped it.

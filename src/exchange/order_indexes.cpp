@@ -33,9 +33,9 @@ void ClientIdIndex::rebuild_index(const HashedPool<Order>& orders) {
 void ExpiryIndex::apply_change(const OrderChange& change) {
   if (change.is_removal) {
     index_.erase_slot(hash_change(change), change.slot);
-    if (change.has_expiry()) expiry_queue_.erase_entry(change.slot / slot_stride_, change.make_queue_entry());
+    if (change.has_expiry()) expiry_queue_.erase_entry(0, change.make_queue_entry());
   } else {
-    if (change.has_expiry()) expiry_queue_.insert_entry(change.slot / slot_stride_, change.make_queue_entry());
+    if (change.has_expiry()) expiry_queue_.insert_entry(0, change.make_queue_entry());
     links_.mutate(change.slot).hash = hash_change(change);
     index_.insert_slot(change.slot, [&](Slot slot) { return links_.get(slot).hash; });
   }
@@ -43,19 +43,12 @@ void ExpiryIndex::apply_change(const OrderChange& change) {
 
 std::vector<Slot> ExpiryIndex::list_expired_slots(UnixTimeMs end_ms, std::size_t max_count) const {
   const TreeEntry end_entry = make_expiry_entry(std::min(end_ms, kMaxTimeMs + 1), 0, kNoSlot);
-  std::vector<TreeEntry> entries;
-  for (ShardIndex shard = 0; shard < shard_count_; ++shard) {
-    const std::size_t offset = entries.size();
-    expiry_queue_.visit_entries(kNewestLayer, shard, {0, 0}, [&](TreeEntry entry) {
-      const bool is_listed = entry < end_entry && entries.size() - offset < max_count;
-      if (is_listed) entries.push_back(entry);
-      return is_listed;
-    });
-    std::ranges::inplace_merge(entries, entries.begin() + static_cast<std::ptrdiff_t>(offset), std::less{});
-    entries.resize(std::min(entries.size(), max_count));
-  }
-  std::vector<Slot> slots(entries.size());
-  std::ranges::transform(entries, slots.begin(), &TreeEntry::get_slot);
+  std::vector<Slot> slots;
+  expiry_queue_.visit_entries(kNewestLayer, 0, {0, 0}, [&](TreeEntry entry) {
+    const bool is_listed = entry < end_entry && slots.size() < max_count;
+    if (is_listed) slots.push_back(entry.get_slot());
+    return is_listed;
+  });
   return slots;
 }
 
@@ -77,8 +70,7 @@ void ExpiryIndex::prefetch_changes(std::span<const OrderChange> changes) const {
     if (!change.is_removal && !change.is_recorded_cancel) continue;
     slots.push_back(change.slot);
     hashes.push_back(hash_change(change));
-    if (!change.is_recorded_cancel && change.has_expiry())
-      searches.push_back({change.make_queue_entry(), change.slot / slot_stride_});
+    if (!change.is_recorded_cancel && change.has_expiry()) searches.push_back({change.make_queue_entry()});
   }
   index_.prefetch_lookups(
       hashes, [](const PrefetchBatch<Slot>&) {}, [&](std::size_t index, Slot slot) { return slot == slots[index]; });

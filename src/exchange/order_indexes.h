@@ -9,7 +9,7 @@ namespace furrow::exchange {
 class ClientIdIndex {
  public:
   ClientIdIndex(state::Store& store, const ExchangeLimits& limits)
-      : forest_{store, count_account_trees(limits.max_accounts), limits.max_orders, kShardCount, kHintCount} {}
+      : forest_{store, count_account_trees(limits.max_accounts), limits.max_orders, kHintCount} {}
 
   void apply_change(const OrderChange& change);
 
@@ -46,29 +46,20 @@ class ClientIdIndex {
 class ExpiryIndex {
  public:
   ExpiryIndex(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher,
-              std::uint32_t buckets_per_slot, ShardIndex shard_count)
+              std::uint32_t buckets_per_slot)
       : hasher_{hasher},
-        shard_count_{shard_count},
-        slot_stride_{get_shard_stride(limits.max_orders)},
-        index_{store, limits.max_orders, buckets_per_slot, shard_count},
+        index_{store, limits.max_orders, buckets_per_slot},
         links_{index_.get_links()},
-        expiry_queue_{store, shard_count, limits.max_orders, shard_count} {}
+        expiry_queue_{store, 1, limits.max_orders} {}
 
   void apply_change(const OrderChange& change);
 
   // Returns the slot of `key` that satisfies is_match(slot), or kNoSlot.
   template <typename Source, typename Key, typename Predicate>
   [[nodiscard]] Slot find_slot(const Source& source, Key key, const Predicate& is_match) const {
-    const auto find_in_shard = [&](ShardIndex shard) {
-      const std::uint32_t hash = make_sharded_hash(hash_key(key), shard);
-      return index_.find_slot(source, hash,
-                              [&](Slot slot) { return source.get(links_, slot).hash == hash && is_match(slot); });
-    };
-    if constexpr (std::same_as<Key, ClientOrderKey>) return find_in_shard(get_hash_shard(hash_key(key)));
-    // An order id does not determine the shard of its market.
-    Slot slot = kNoSlot;
-    for (ShardIndex shard = 0; shard < shard_count_ && slot == kNoSlot; ++shard) slot = find_in_shard(shard);
-    return slot;
+    const std::uint32_t hash = hash_key(key);
+    return index_.find_slot(source, hash,
+                            [&](Slot slot) { return source.get(links_, slot).hash == hash && is_match(slot); });
   }
   // Returns the first `max_count` slots that expire before `end_ms`.
   [[nodiscard]] std::vector<Slot> list_expired_slots(UnixTimeMs end_ms, std::size_t max_count) const;
@@ -87,7 +78,7 @@ class ExpiryIndex {
     expiry_queue_.load_entries([&](const auto& add) {
       records.visit_records([&](Slot slot, const Record& record) {
         if (const OrderChange change = make_change(record, slot); change.has_expiry())
-          add(slot / slot_stride_, change.make_queue_entry());
+          add(0, change.make_queue_entry());
       });
     });
   }
@@ -100,17 +91,13 @@ class ExpiryIndex {
 
   [[nodiscard]] std::uint32_t hash_key(OrderId id) const { return hasher_.hash_sequence_number(id.value); }
   [[nodiscard]] std::uint32_t hash_key(ClientOrderKey key) const {
-    return make_sharded_hash(hasher_.hash_pair(key.account.value, key.id.value),
-                             get_shard(key.account) & (shard_count_ - 1));
+    return hasher_.hash_pair(key.account.value, key.id.value);
   }
   [[nodiscard]] std::uint32_t hash_change(const OrderChange& change) const {
-    return change.is_recorded_cancel ? hash_key(change.get_key())
-                                     : make_sharded_hash(hash_key(OrderId{change.number}), change.slot / slot_stride_);
+    return change.is_recorded_cancel ? hash_key(change.get_key()) : hash_key(OrderId{change.number});
   }
 
   SeededHasher hasher_;
-  ShardIndex shard_count_;
-  std::uint32_t slot_stride_;
   HashIndex<Link> index_;
   state::DerivedTable<Link> links_;
   Forest expiry_queue_;

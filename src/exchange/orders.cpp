@@ -11,10 +11,6 @@ constexpr std::uint32_t kFreeSlotHintCount = 1U << 16U;
 // Orders by account, by market, then by the low bits of the order id.
 constexpr unsigned kOrderIdBitCount = 52;
 static_assert(kMaxMarketCount <= 1ULL << (64 - kOrderIdBitCount));
-std::uint32_t get_hint_index(ShardIndex shard, std::uint32_t free_count) {
-  return (shard * get_shard_stride(kFreeSlotHintCount)) + (free_count % kFreeSlotHintCount);
-}
-
 TreeEntry make_reduce_only_entry(const Order& order, Slot slot) {
   const std::uint64_t id_bits = order.id.value & ((1ULL << kOrderIdBitCount) - 1);
   return {order.account.value, (std::uint64_t{order.market_index} << kOrderIdBitCount) | id_bits, slot};
@@ -22,30 +18,24 @@ TreeEntry make_reduce_only_entry(const Order& order, Slot slot) {
 
 }  // namespace
 
-Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher, ShardIndex shard_count)
-    : orders_{store, config.limits.max_orders, shard_count},
-      free_slot_hints_{store, count_sharded_records(kFreeSlotHintCount, kShardCount)},
+Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher)
+    : orders_{store, config.limits.max_orders},
+      free_slot_hints_{store, kFreeSlotHintCount},
       recorded_cancel_count_{store, 1},
       books_{store, config},
       reduce_only_index_{store, count_account_trees(config.limits.max_accounts), config.limits.max_orders},
-      indexes_{std::make_unique<DeferredIndexes>(store, orders_, config.limits, hasher, shard_count)} {}
+      indexes_{std::make_unique<DeferredIndexes>(store, orders_, config.limits, hasher)} {}
 
 Slot Orders::add_unindexed_order(AccountHandle account, const Order& order) {
   FURROW_ASSERT(order.is_used() && order.resting_lots != 0, "order_id={} has no price or no quantity", order.id.value);
-  count_order(*account.record, order, 1);
-  return orders_.add_record(order, get_shard(order.get_market()));
-}
-
-Slot Orders::add_to_book(const Order& order) {
-  FURROW_ASSERT(order.is_used() && order.resting_lots != 0, "order_id={} has no price or no quantity", order.id.value);
-  const Slot slot = orders_.add_record(order, get_shard(order.get_market()));
-  books_.append_order(slot, order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
-  return slot;
+  ++account->order_count;
+  account->order_margin += static_cast<Amount>(order.get_margin());
+  return orders_.add_record(order);
 }
 
 void Orders::add_order(AccountHandle account, const Order& order) {
-  count_order(*account.record, order, 1);
-  const Slot slot = add_to_book(order);
+  const Slot slot = add_unindexed_order(account, order);
+  books_.append_order(slot, order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
   indexes_->add_change(make_change(order, slot));
   if (order.is_reduce_only != 0) {
     reduce_only_index_.insert_entry(get_account_tree(order.account), make_reduce_only_entry(order, slot));
@@ -53,16 +43,12 @@ void Orders::add_order(AccountHandle account, const Order& order) {
 }
 
 void Orders::reduce_order(AccountHandle account, Slot slot, Quantity reduction, bool is_fill) {
-  account->order_margin -= static_cast<Amount>(reduction.value * orders_.get(slot).margin_per_lot);
-  reduce_in_book(slot, reduction, is_fill);
-}
-
-void Orders::reduce_in_book(Slot slot, Quantity reduction, bool is_fill) {
   Order& order = orders_.mutate(slot);
   FURROW_ASSERT(reduction < order.get_resting_quantity(), "reduction={} resting_quantity={}", reduction.value,
                 order.get_resting_quantity().value);
   order.resting_lots -= reduction.value;
   if (is_fill) order.filled_lots += reduction.value;
+  account->order_margin -= static_cast<Amount>(reduction.value * order.margin_per_lot);
   books_.reduce_order(slot, reduction);
 }
 
@@ -70,32 +56,15 @@ void Orders::remove_order(AccountHandle account, Slot slot) {
   const Order& order = orders_.get(slot);
   FURROW_ASSERT(order.is_used() && order.account == account.id, "slot={} has no order of account={}", slot,
                 account.id.value);
-  count_order(*account.record, order, -1);
+  --account->order_count;
+  account->order_margin -= static_cast<Amount>(order.get_margin());
+  books_.remove_order(slot, order.get_market(), order.get_side(), order.get_resting_quantity());
   indexes_->add_change(make_change(order, slot, true));
   if (order.is_reduce_only != 0) {
     reduce_only_index_.erase_entry(get_account_tree(order.account), make_reduce_only_entry(order, slot));
   }
-  remove_from_book(slot);
-}
-
-void Orders::remove_from_book(Slot slot) {
-  const Order& order = orders_.get(slot);
-  const ShardIndex shard = get_shard(order.get_market());
-  books_.remove_order(slot, order.get_market(), order.get_side(), order.get_resting_quantity());
-  free_slot_hints_.mutate(get_hint_index(shard, orders_.get_free_count(shard))) = slot;
+  free_slot_hints_.mutate(orders_.get_free_count() % kFreeSlotHintCount) = slot;
   orders_.release_slot(slot);
-}
-
-void Orders::revert_addition(Slot slot, bool had_free_slot) {
-  if (had_free_slot) return remove_from_book(slot);
-  const Order& order = orders_.get(slot);
-  books_.remove_order(slot, order.get_market(), order.get_side(), order.get_resting_quantity());
-  orders_.revert_growth(slot);
-}
-
-void Orders::revert_reduction(Slot slot, const Order& order) {
-  books_.increase_order(slot, order.get_resting_quantity() - orders_.get(slot).resting_lots);
-  orders_.mutate(slot) = order;
 }
 
 UnixTimeMs Orders::record_cancel(AccountHandle account, ClientOrderId id, UnixTimeMs expiry_ms, std::uint64_t number) {
@@ -174,11 +143,11 @@ void Orders::rebuild_reduce_only_index() {
   });
 }
 
-void Orders::prefetch_free_slots(ShardIndex shard, std::size_t count) const {
-  const std::uint32_t free_count = orders_.get_free_count(shard);
+void Orders::prefetch_free_slots(std::size_t count) const {
+  const std::uint32_t free_count = orders_.get_free_count();
   PrefetchBatch<Slot> slots;
   while (slots.size() < std::min<std::size_t>(count, free_count)) {
-    slots.push_back(free_slot_hints_.get(get_hint_index(shard, free_count - 1 - slots.size())));
+    slots.push_back(free_slot_hints_.get((free_count - 1 - slots.size()) % kFreeSlotHintCount));
   }
   prefetch_writes(orders_, slots);
   books_.prefetch_links(slots);

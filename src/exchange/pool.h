@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "exchange/prefetch_batch.h"
-#include "exchange/shard.h"
 #include "state/table.h"
 
 namespace furrow::exchange {
@@ -24,42 +23,31 @@ inline constexpr struct NewestLayer {
 
 // A table with slot allocation. The slot released last is reused first, because its page is probably already dirty.
 // A released record is zero except for its first four bytes, which link the free list.
-//
-// Each shard has its own range of `capacity` slots and its own free list.
 template <template <state::TableRecord> typename Table, state::TableRecord T>
 class Pool : public Table<T> {
  public:
-  Pool(state::Store& store, std::uint32_t capacity, ShardIndex shard_count = 1)
-      : Table<T>{store, count_sharded_records(capacity, shard_count), shard_count},
-        headers_{store, ((shard_count - 1) * kShardPadding) + 1},
-        stride_{get_shard_stride(capacity)},
-        shard_count_{shard_count} {}
-
-  [[nodiscard]] ShardIndex get_slot_shard(Slot slot) const { return slot / stride_; }
+  Pool(state::Store& store, std::uint64_t capacity) : Table<T>{store, capacity + 1}, header_{store, 1} {}
 
   // The caller overwrites the whole record.
-  [[nodiscard]] Slot allocate_slot(ShardIndex shard = 0) {
-    shard &= shard_count_ - 1;
-    Header& header = mutate_header(shard);
+  [[nodiscard]] Slot allocate_slot() {
+    Header& header = header_.mutate(0);
     ++header.used_count;
     const Slot slot = header.first_free_slot;
-    if (slot == kNoSlot) return (shard * stride_) + ++header.last_slot;
+    if (slot == kNoSlot) return ++header.last_slot;
     std::memcpy(&header.first_free_slot, &this->get(slot), sizeof(Slot));
     return slot;
   }
 
-  void prefetch_next_allocation(ShardIndex shard = 0) const {
-    this->prefetch_for_write(get_header(shard).first_free_slot);
-  }
+  void prefetch_next_allocation() const { this->prefetch_for_write(header_.get(0).first_free_slot); }
 
-  [[nodiscard]] Slot add_record(const T& record, ShardIndex shard = 0) {
-    const Slot slot = allocate_slot(shard);
+  [[nodiscard]] Slot add_record(const T& record) {
+    const Slot slot = allocate_slot();
     this->mutate(slot) = record;
     return slot;
   }
 
   void release_slot(Slot slot) {
-    Header& header = mutate_header(get_slot_shard(slot));
+    Header& header = header_.mutate(0);
     void* const record = &this->mutate(slot);
     std::memset(record, 0, sizeof(T));
     std::memcpy(record, &header.first_free_slot, sizeof(Slot));
@@ -67,50 +55,27 @@ class Pool : public Table<T> {
     --header.used_count;
   }
 
-  // Reverts the shard's last allocation, which found its free list empty.
-  void revert_growth(Slot slot) {
-    release_slot(slot);
-    Header& header = mutate_header(get_slot_shard(slot));
-    header.first_free_slot = kNoSlot;
-    --header.last_slot;
-  }
-
   template <typename Source = NewestLayer>
   [[nodiscard]] std::uint32_t get_used_count(const Source& source = {}) const {
-    std::uint32_t count = 0;
-    for (ShardIndex shard = 0; shard < shard_count_; ++shard)
-      count += source.get(headers_, shard * kShardPadding).used_count;
-    return count;
+    return source.get(header_, 0).used_count;
   }
   // Calls visit(slot, record) for each record for which is_used() is true.
   template <typename Visitor>
   void visit_records(const Visitor& visit) const {
-    for (ShardIndex shard = 0; shard < shard_count_; ++shard) {
-      const Slot last_slot = (shard * stride_) + get_header(shard).last_slot;
-      for (Slot slot = (shard * stride_) + 1; slot <= last_slot; ++slot) {
-        if (const T& record = this->get(slot); record.is_used()) visit(slot, record);
-      }
+    for (Slot slot = 1, last_slot = header_.get(0).last_slot; slot <= last_slot; ++slot) {
+      if (const T& record = this->get(slot); record.is_used()) visit(slot, record);
     }
   }
-  [[nodiscard]] std::uint32_t get_free_count(ShardIndex shard) const {
-    return get_header(shard).last_slot - get_header(shard).used_count;
-  }
+  [[nodiscard]] std::uint32_t get_free_count() const { return header_.get(0).last_slot - header_.get(0).used_count; }
 
  private:
   struct Header {
-    Slot last_slot;  // The highest slot that was ever allocated, relative to the shard.
+    Slot last_slot;  // The highest slot that was ever allocated.
     Slot first_free_slot;
     std::uint32_t used_count;
   };
 
-  [[nodiscard]] const Header& get_header(ShardIndex shard) const {
-    return headers_.get((shard & (shard_count_ - 1)) * kShardPadding);
-  }
-  [[nodiscard]] Header& mutate_header(ShardIndex shard) { return headers_.mutate(shard * kShardPadding); }
-
-  Table<Header> headers_;
-  std::uint32_t stride_;
-  ShardIndex shard_count_;  // 1 or kShardCount.
+  Table<Header> header_;
 };
 
 template <typename T>
@@ -119,18 +84,16 @@ template <typename T>
 using DerivedPool = Pool<state::DerivedTable, T>;
 
 // A direct-mapped cache from hashes to slots. It is outside the store, so its user verifies each hint against the slot.
-// Each hash is a result of make_sharded_hash().
 class SlotHints {
  public:
-  explicit SlotHints(std::size_t min_count)
-      : hints_(std::bit_ceil(min_count)), shard_size_{hints_.size() / kShardCount} {}
+  explicit SlotHints(std::size_t min_count) : hints_(std::bit_ceil(min_count)), mask_{hints_.size() - 1} {}
 
   [[nodiscard]] Slot find_slot(std::uint32_t hash) const {
-    const Hint hint = hints_[get_index(hash)];
+    const Hint hint = hints_[hash & mask_];
     return hint.slot * static_cast<Slot>(hint.hash == hash);  // Without a branch, the cache misses of a batch overlap.
   }
-  void store_slot(std::uint32_t hash, Slot slot) { hints_[get_index(hash)] = {hash, slot}; }
-  void prefetch_hint(std::uint32_t hash) const { state::prefetch_bytes<1>(&hints_[get_index(hash)]); }
+  void store_slot(std::uint32_t hash, Slot slot) { hints_[hash & mask_] = {hash, slot}; }
+  void prefetch_hint(std::uint32_t hash) const { state::prefetch_bytes<1>(&hints_[hash & mask_]); }
 
  private:
   struct Hint {
@@ -138,12 +101,8 @@ class SlotHints {
     Slot slot;
   };
 
-  [[nodiscard]] std::size_t get_index(std::uint32_t hash) const {
-    return (get_hash_shard(hash) * shard_size_) + (hash & (shard_size_ - 1));
-  }
-
   std::vector<Hint> hints_;
-  std::size_t shard_size_;
+  std::size_t mask_;
 };
 
 }  // namespace furrow::exchange

@@ -6,11 +6,7 @@ namespace {
 constexpr std::size_t kHintsPerMarket = 256;
 
 // The limit is checked when an order is placed, and each order that was resting then can still open one position.
-std::uint32_t get_position_capacity(const ExchangeLimits& limits) {
-  // The hashed address range has no room for the largest limits in every shard. See journal/sharded-rules.md.
-  constexpr std::uint32_t kMaxShardCapacity = 16'000'000;
-  return std::min(limits.max_positions + limits.max_orders, kMaxShardCapacity);
-}
+std::uint32_t get_position_capacity(const ExchangeLimits& limits) { return limits.max_positions + limits.max_orders; }
 
 TreeEntry make_account_entry(const Position& position, Slot slot) {
   return {position.account.value, position.market_index, slot};
@@ -46,11 +42,10 @@ PositionChange compute_change(const Position& old_position, const Trade& trade, 
 }  // namespace
 
 Positions::Positions(state::Store& store, const ExchangeConfig& config)
-    : positions_{store, get_position_capacity(config.limits), kShardCount},
-      account_index_{store, count_account_trees(config.limits.max_accounts), get_position_capacity(config.limits),
-                     kShardCount},
-      links_{store, count_sharded_records(get_position_capacity(config.limits), kShardCount), kShardCount},
-      last_slots_{store, count_side_indexes(config)},
+    : positions_{store, get_position_capacity(config.limits)},
+      account_index_{store, count_account_trees(config.limits.max_accounts), get_position_capacity(config.limits)},
+      links_{store, get_position_capacity(config.limits) + 1},
+      last_slots_{store, 2 * config.markets.size()},
       hints_{kHintsPerMarket * config.markets.size()} {}
 
 Slot Positions::find_slot(AccountId account, MarketId market) const {
@@ -62,30 +57,23 @@ Slot Positions::find_slot(AccountId account, MarketId market) const {
   return slot;
 }
 
-PositionChange Positions::apply_trade(const Trade& trade, const LotValues& values,
-                                      std::vector<PositionListChange>* deferred_changes) {
+PositionChange Positions::apply_trade(const Trade& trade, const LotValues& values) {
   const Slot slot = find_slot(trade.account, trade.market);
   const PositionChange change = compute_change(positions_.get(slot), trade, values);
-  store_position(slot, change, trade.id, deferred_changes);
+  store_position(slot, change);
   return change;
 }
 
-void Positions::store_position(Slot slot, const PositionChange& change, TradeId trade_id,
-                               std::vector<PositionListChange>* deferred_changes) {
-  const auto change_list = [&](const Position& listed_position, bool is_removal) {
-    const PositionListChange list_change{trade_id, slot, get_list_index(listed_position), is_removal};
-    if (deferred_changes == nullptr) return apply_list_change(list_change);
-    deferred_changes->push_back(list_change);
-  };
+void Positions::store_position(Slot slot, const PositionChange& change) {
   const Position& old_position = change.old_position;
   const Position& position = change.new_position;
   const bool is_renewed = slot == kNoSlot || position.renewal_trade_id != old_position.renewal_trade_id;
   if (slot == kNoSlot) {
-    slot = positions_.allocate_slot(get_shard(position.account));
-    positions_.prefetch_next_allocation(get_shard(position.account));
+    slot = positions_.allocate_slot();
+    positions_.prefetch_next_allocation();
     account_index_.insert_entry(get_account_tree(position.account), make_account_entry(position, slot));
   } else if (is_renewed || position.size == 0) {
-    change_list(old_position, true);
+    remove_from_list(get_list_index(old_position), slot);
   }
   if (position.size == 0) {
     account_index_.erase_entry(get_account_tree(position.account), make_account_entry(position, slot));
@@ -93,20 +81,7 @@ void Positions::store_position(Slot slot, const PositionChange& change, TradeId 
     return;
   }
   positions_.mutate(slot) = position;
-  if (is_renewed) change_list(position, false);
-}
-
-void Positions::apply_list_change(const PositionListChange& change) {
-  if (change.is_removal) return remove_from_list(change.side_index, change.slot);
-  append_to_list(change.side_index, change.slot);
-}
-
-void Positions::apply_list_changes(std::span<const PositionListChange> changes) {
-  for_each_batch(changes, [&](std::span<const PositionListChange> batch) {
-    prefetch_writes(links_, batch, &PositionListChange::slot);
-    for (const PositionListChange& change : batch) prefetch_neighbors(change.slot);
-    for (const PositionListChange& change : batch) apply_list_change(change);
-  });
+  if (is_renewed) append_to_list(get_list_index(position), slot);
 }
 
 void Positions::append_to_list(TreeIndex side_index, Slot slot) {
@@ -135,7 +110,7 @@ void Positions::rebuild_indexes() {
   });
 }
 
-void Positions::prefetch_trades(const PrefetchBatch<Trade>& trades, bool prefetches_lists) const {
+void Positions::prefetch_trades(const PrefetchBatch<Trade>& trades) const {
   for (const Trade& trade : trades) hints_.prefetch_hint(hash_key(trade.account, trade.market));
   PrefetchBatch<Slot> slots;
   PrefetchBatch<Forest::Search> searches;
@@ -147,15 +122,12 @@ void Positions::prefetch_trades(const PrefetchBatch<Trade>& trades, bool prefetc
   for (auto search = searches.begin(); Slot & slot : slots) {
     if (slot == kNoSlot) slot = (search++)->slot;
   }
-  prefetch_writes(positions_, slots);
-  if (!prefetches_lists) return;
   prefetch_writes(links_, slots);
-  for (const Slot slot : slots) prefetch_neighbors(slot);
-}
-
-void Positions::prefetch_neighbors(Slot slot) const {
-  links_.prefetch_for_write(links_.get(slot).previous);
-  links_.prefetch_for_write(links_.get(slot).next);
+  prefetch_writes(positions_, slots);
+  for (const Slot slot : slots) {
+    links_.prefetch_for_write(links_.get(slot).previous);
+    links_.prefetch_for_write(links_.get(slot).next);
+  }
 }
 
 void Positions::prefetch_positions(const PrefetchBatch<AccountId>& accounts) const {

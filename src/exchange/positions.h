@@ -51,14 +51,6 @@ struct PositionChange {
   Int128 funding_payment;
 };
 
-// The addition of a position to the list of one side of a market, or its removal.
-struct PositionListChange {
-  TradeId trade_id;
-  Slot slot;
-  TreeIndex side_index;
-  bool is_removal;
-};
-
 // The open positions, indexed by account, and in each market by their last renewal.
 class Positions {
  public:
@@ -83,16 +75,12 @@ class Positions {
     return positions_.get(last_slots_.get(get_side_index(market, side)));
   }
 
-  // Also settles the position's funding. If `deferred_changes` is not null, it receives the changes of the markets'
-  // lists, and only the account's shard is changed.
-  [[nodiscard]] PositionChange apply_trade(const Trade& trade, const LotValues& values,
-                                           std::vector<PositionListChange>* deferred_changes);
-  void apply_list_changes(std::span<const PositionListChange> changes);
+  // Also settles the position's funding.
+  [[nodiscard]] PositionChange apply_trade(const Trade& trade, const LotValues& values);
   // `slot` holds change.old_position, or is kNoSlot for a new position.
-  void store_position(Slot slot, const PositionChange& change, TradeId trade_id = {},
-                      std::vector<PositionListChange>* deferred_changes = nullptr);
+  void store_position(Slot slot, const PositionChange& change);
 
-  void prefetch_trades(const PrefetchBatch<Trade>& trades, bool prefetches_lists = true) const;
+  void prefetch_trades(const PrefetchBatch<Trade>& trades) const;
   // For visit_positions().
   void prefetch_positions(const PrefetchBatch<AccountId>& accounts) const;
 
@@ -107,11 +95,9 @@ class Positions {
 
   // A collision only costs a search, so this needs no secret.
   [[nodiscard]] static std::uint32_t hash_key(AccountId account, MarketId market) {
-    return make_sharded_hash((account.value / kShardCount * 0x9E37'79B1U) + market.value, get_shard(account));
+    return (account.value * 0x9E37'79B1U) + market.value;
   }
   [[nodiscard]] Slot find_slot(AccountId account, MarketId market) const;
-  void apply_list_change(const PositionListChange& change);
-  void prefetch_neighbors(Slot slot) const;
   void append_to_list(TreeIndex side_index, Slot slot);
   void remove_from_list(TreeIndex side_index, Slot slot);
 

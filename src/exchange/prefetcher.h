@@ -15,7 +15,4 @@ void prefetch_fills(const State& state, std::span<const Trade> takers);
 // Prefetches what cancelling the resting orders in `slots` will touch.
 void prefetch_cancels(const State& state, const PrefetchBatch<Slot>& slots);
 
-// For matching without settlement.
-void prefetch_matching(const State& state, const PrefetchBatch<const Order*>& takers);
-
 }  // namespace furrow::exchange

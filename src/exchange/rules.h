@@ -11,16 +11,12 @@ namespace furrow::exchange {
 // Authorizes `request`, charges its allowance and executes its actions, or skips it. `known_account` is the account of
 // the request's key, or nothing if it has to be looked up.
 void execute_request(BlockContext& block, const RequestBody& request, std::optional<AccountId> known_account);
-// Takes `cost` actions from the account's allowance. Returns nothing if it has fewer.
-[[nodiscard]] std::optional<AccountHandle> charge_allowance(BlockContext& block, AccountId id, std::size_t cost);
 
 // order_actions.cpp
 
 [[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context, const PlaceOrder& action);
 [[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context, const ReplaceOrder& action);
 
-// The first checks of a new order, which read neither other orders nor equity.
-[[nodiscard]] Rejection check_order_fields(const BlockContext& block, const PlaceOrder& action);
 // The margin and taker fee of the position that `order` can open at `price`, plus its loss against the mark price.
 [[nodiscard]] std::uint32_t compute_margin_per_lot(const State& state, const Order& order, Price price);
 

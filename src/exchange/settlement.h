@@ -25,13 +25,6 @@ struct FillFees {
 };
 [[nodiscard]] FillFees compute_fees(const State& state, const Taker& taker, Price price, Quantity quantity);
 
-// Returns whether a party's `gain` against the mark price is so large that its allowance treats it as a transfer.
-[[nodiscard]] bool is_transfer_gain(Int128 gain, Int128 total_fee);
-
-// Applies `fill` to one of its two parties, and returns the change of that party's long lots.
-SignedQuantity settle_party(BlockContext& block, const Fill& fill, FillParty& party, Side side, Int128 fee,
-                            Int128 total_fee);
-
 // Trades `quantity` lots between `taker` and the account that `maker` names, and emits the Fill. `maker` holds the
 // maker's order ids and remaining quantity. The book is not changed.
 void settle_fill(BlockContext& block, Taker& taker, const FillParty& maker, Price price, Quantity quantity);

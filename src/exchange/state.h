@@ -36,8 +36,8 @@ struct State {
         amounts{config},
         globals{store, 1},
         markets{store, config, amounts, work},
-        accounts{store, config.limits, hasher, kShardCount},
-        orders{store, config, hasher, kShardCount},
+        accounts{store, config.limits, hasher},
+        orders{store, config, hasher},
         positions{store, config},
         portfolios{store, config.limits, markets, positions, work},
         deposit_ids{store, config.limits.max_deposit_ids} {}
@@ -65,13 +65,6 @@ struct State {
 struct BlockContext {
   BlockContext(State& exchange_state, std::vector<Event>& output_events)
       : state{exchange_state}, limits{state.config.limits}, globals{state.globals.mutate(0)}, events{output_events} {}
-  // For the task of one account shard, which changes only its own copy of the globals and defers the position lists.
-  BlockContext(const BlockContext& block, Globals& shard_globals, std::vector<PositionListChange>& shard_list_changes)
-      : state{block.state},
-        limits{block.limits},
-        globals{shard_globals},
-        events{block.events},
-        list_changes{&shard_list_changes} {}
 
   // Returns this block's share of a rate of background work.
   [[nodiscard]] std::uint32_t compute_budget(std::uint64_t count_per_second) const {
@@ -87,7 +80,6 @@ struct BlockContext {
   const ExchangeLimits& limits;
   Globals& globals;
   std::vector<Event>& events;
-  std::vector<PositionListChange>* list_changes = nullptr;
 };
 
 using Rejection = std::optional<RejectReason>;

@@ -4,7 +4,7 @@
 #include <ostream>
 
 #include "exchange/exchange.h"
-#include "exchange/sharded_window.h"
+#include "execution/index_pipeline.h"
 #include "migration/import.h"
 #include "state/state_hasher.h"
 
@@ -27,9 +27,9 @@ inline const std::vector<PublicKey> kOracleKeys{make_key(1ULL << 41U), make_key(
 // An exchange with its store and state hasher.
 class Chain {
  public:
-  // With a `shard_runner`, requests execute in sharded windows wherever they can.
-  Chain(const ExchangeConfig& config, std::uint64_t hash_seed, std::shared_ptr<TaskRunner> shard_runner = nullptr)
-      : config_{config}, exchange_{config, store_, hash_seed}, shard_runner_{std::move(shard_runner)} {}
+  // With a `pipeline_runner`, requests execute in steps of the index pipeline.
+  Chain(const ExchangeConfig& config, std::uint64_t hash_seed, std::shared_ptr<TaskRunner> pipeline_runner = nullptr)
+      : config_{config}, exchange_{config, store_, hash_seed}, pipeline_runner_{std::move(pipeline_runner)} {}
 
   // Executes `block` in a new shadow layer.
   std::vector<Event> execute_block(const TestBlock& block);
@@ -39,7 +39,6 @@ class Chain {
   void discard_block() { store_.discard_layer(); }
 
   [[nodiscard]] WorkCounts get_work_counts() const { return exchange_.get_work_counts(); }
-  [[nodiscard]] const WindowStatistics& get_window_statistics() const { return window_statistics_; }
   // Of the block executed last.
   [[nodiscard]] const Hash& get_state_hash() const { return state_hash_; }
   [[nodiscard]] std::shared_ptr<const ExchangeReader> create_reader() const {
@@ -50,17 +49,14 @@ class Chain {
 
  private:
   void execute_requests(const std::vector<RequestBody>& bodies, std::vector<Event>& events);
-  void execute_sequentially(std::span<const ResolvedRequest> requests, std::vector<Event>& events);
-  // Returns the number of executed requests.
-  std::size_t execute_window(std::span<const ResolvedRequest> requests, std::vector<Event>& events);
+  void execute_pipelined(std::span<const ResolvedRequest> requests, std::vector<Event>& events);
 
   ExchangeConfig config_;
   state::Store store_;
   Exchange exchange_;
-  ShardedWindow window_{exchange_.get_state(), 1};
-  WindowStatistics window_statistics_;
-  std::shared_ptr<TaskRunner> shard_runner_;
-  std::size_t window_count_ = 0;
+  execution::IndexPipeline pipeline_{exchange_.get_indexes()};
+  std::shared_ptr<TaskRunner> pipeline_runner_;
+  std::size_t step_count_ = 0;
   state::StateHasher hasher_;
   Hash state_hash_;
 };

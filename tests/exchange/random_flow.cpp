@@ -3,6 +3,7 @@
 namespace furrow::exchange {
 namespace {
 
+constexpr std::size_t kMarketCount = 3;
 constexpr double kInvalidValueProbability = 0.005;
 
 bool can_fill_order(const Action& action) {
@@ -13,25 +14,18 @@ bool can_fill_order(const Action& action) {
 
 }  // namespace
 
-RandomFlow::RandomFlow(std::uint64_t seed, bool has_extreme_values, bool is_shardable)
-    : SeededRandom{seed},
-      has_extreme_values_{has_extreme_values},
-      is_shardable_{is_shardable},
-      market_count_{is_shardable ? kShardCount + 2 : 3} {
+RandomFlow::RandomFlow(std::uint64_t seed, bool has_extreme_values)
+    : SeededRandom{seed}, has_extreme_values_{has_extreme_values} {
   // With 80 keys, the accounts span two index trees.
   key_count_ = draw_element({4U, 12U, 12U, 80U});
   client_order_id_count_ = draw_element({20U, 200U});
   // Small moves leave most margin questions to the cached valuations.
   volatility_permille_ = draw_element({1, 15, 15});
-  if (is_shardable_) {
-    client_order_id_count_ = draw_element({60U, 600U});
-    volatility_permille_ = 1;
-  }
   draw_config();
 }
 
 void RandomFlow::draw_config() {
-  config_ = make_default_config(market_count_, kBridgeKey, kOracleKeys);
+  config_ = make_default_config(kMarketCount, kBridgeKey, kOracleKeys);
   config_.max_oracle_age_ms = 2'000;
   config_.funding_interval_ms = draw_element({300U, 2'000U});
   config_.initial_insurance_fund = draw_element<Amount>({0, 0, 100'000, 1'000'000'000});
@@ -49,7 +43,6 @@ void RandomFlow::draw_config() {
     market.price_band_ppm = draw_element({15'000, 100'000, 1'000'000});
     market.impact_notional_micros = draw_element({1U, 50'000U});
     market.max_open_interest = {draw_element({0U, 0U, 0U, 300U})};
-    if (is_shardable_) market.taker_fee_ppm = 4'000;
     prices_.push_back(market.initial_price.value);
   }
   const ExchangeLimits small_limits{.max_accounts = 10,
@@ -72,14 +65,14 @@ void RandomFlow::draw_config() {
 }
 
 MarketId RandomFlow::draw_market() {
-  return {static_cast<std::uint16_t>(draw_flag(kInvalidValueProbability) ? market_count_
-                                                                         : draw_integer(0, market_count_ - 1))};
+  return {static_cast<std::uint16_t>(draw_flag(kInvalidValueProbability) ? kMarketCount
+                                                                         : draw_integer(0, kMarketCount - 1))};
 }
 
 Price RandomFlow::draw_price(MarketId market, std::int64_t offset_ppm) {
   if (draw_flag(kInvalidValueProbability)) return {draw_element({0U, kMaxPrice.value + 1, UINT32_MAX})};
   if (has_extreme_values_ && draw_flag(0.1)) return {draw_element({1U, kMaxPrice.value})};
-  const std::int64_t center = prices_[market.value % market_count_];
+  const std::int64_t center = prices_[market.value % kMarketCount];
   const std::int64_t price = center + (center * offset_ppm / kPartsPerMillion);
   return {static_cast<std::uint32_t>(std::clamp<std::int64_t>(price, 1, kMaxPrice.value))};
 }
@@ -93,7 +86,6 @@ Quantity RandomFlow::draw_quantity() {
 
 Amount RandomFlow::draw_amount() {
   if (draw_flag(0.05)) return draw_element<Amount>({0, -1, INT64_MIN, INT64_MAX});
-  if (is_shardable_) return draw_element<Amount>({300'000, 3'000'000, 30'000'000, 300'000'000, 3'000'000'000});
   return static_cast<Amount>(draw_integer(1, has_extreme_values_ ? kMaxNetDeposits / 5 : 300'000));
 }
 
@@ -109,8 +101,7 @@ ClientOrderId RandomFlow::draw_client_order_id() {
 PlaceOrder RandomFlow::draw_order() {
   const MarketId market = draw_market();
   const Side side = draw_element({Side::buy, Side::sell});
-  const std::int64_t distance_ppm =
-      (static_cast<std::int64_t>(draw_integer(0, 14)) - 4) * (is_shardable_ && draw_flag(0.95) ? 1'000 : 5'000);
+  const std::int64_t distance_ppm = (static_cast<std::int64_t>(draw_integer(0, 14)) - 4) * 5'000;
   return {market,
           side,
           draw_price(market, side == Side::buy ? -distance_ppm : distance_ppm),
@@ -122,13 +113,6 @@ PlaceOrder RandomFlow::draw_order() {
 }
 
 Action RandomFlow::draw_action(OrderId last_order_id) {
-  if (is_shardable_ && draw_flag(0.98)) {
-    if (draw_flag(0.3)) return CancelOrder{draw_client_order_id()};
-    PlaceOrder order = draw_order();
-    order.is_reduce_only = draw_flag(0.01);
-    if (order.time_in_force == TimeInForce::fill_or_kill) order.time_in_force = TimeInForce::immediate_or_cancel;
-    return order;
-  }
   const std::uint64_t permille = draw_integer(0, 999);
   if (permille < 650) return draw_order();
   if (permille < 830) {
@@ -173,18 +157,18 @@ RequestBody RandomFlow::draw_request(OrderId last_order_id) {
 
 RequestBody RandomFlow::draw_oracle_request(const PublicKey& oracle_key) {
   UpdateOraclePrices update{time_ms_ + (draw_flag(0.1) ? draw_integer(0, 6'000) - 3'000 : 0)};
-  for (MarketId market; market.value < market_count_; ++market.value) {
+  for (MarketId market; market.value < kMarketCount; ++market.value) {
     const std::int64_t error_ppm =
         (static_cast<std::int64_t>(draw_integer(0, 4'000)) - 2'000) * (draw_flag(0.05) ? 30 : 1);
     if (draw_flag(0.9)) update.prices.push_back({market, draw_price(market, error_ppm)});
   }
-  if (draw_flag(0.05)) update.prices.push_back({{static_cast<std::uint16_t>(draw_integer(0, market_count_))}, {1'000}});
+  if (draw_flag(0.05)) update.prices.push_back({{static_cast<std::uint16_t>(draw_integer(0, kMarketCount))}, {1'000}});
   return {.signer = oracle_key, .actions = {update}};
 }
 
 void RandomFlow::move_prices() {
   for (std::int64_t& price : prices_) {
-    const std::int64_t max_permille = draw_flag(is_shardable_ ? 0.003 : 0.04) ? 300 : volatility_permille_;
+    const std::int64_t max_permille = draw_flag(0.04) ? 300 : volatility_permille_;
     const std::int64_t permille = static_cast<std::int64_t>(draw_integer(0, 2 * max_permille)) - max_permille;
     price = std::clamp<std::int64_t>(price + (price * permille / 1'000), 10, kMaxPrice.value);
     if (has_extreme_values_ && draw_flag(0.02))

@@ -10,9 +10,7 @@ namespace furrow::exchange {
 class RandomFlow : public SeededRandom {
  public:
   // With `has_extreme_values`, prices, quantities and deposits span their whole ranges.
-  // With `is_shardable`, most actions are orders near the oracle price and cancels, and many accounts have ample
-  // equity.
-  RandomFlow(std::uint64_t seed, bool has_extreme_values, bool is_shardable = false);
+  RandomFlow(std::uint64_t seed, bool has_extreme_values);
 
   [[nodiscard]] const ExchangeConfig& get_config() const { return config_; }
   // Heights and times increase from call to call, so a block can follow any earlier one.
@@ -36,8 +34,6 @@ class RandomFlow : public SeededRandom {
   void move_prices();
 
   bool has_extreme_values_;
-  bool is_shardable_;
-  std::size_t market_count_;
   std::uint64_t key_count_ = 0;
   std::uint64_t client_order_id_count_ = 0;
   std::int64_t volatility_permille_ = 0;

@@ -106,15 +106,13 @@ class EventConsumer {
 // executes only the committed blocks and is sometimes restored from a snapshot.
 class DifferentialRun {
  public:
-  DifferentialRun(std::uint64_t seed, bool has_extreme_values, bool is_shardable = false)
+  DifferentialRun(std::uint64_t seed, bool has_extreme_values)
       : has_extreme_values_{has_extreme_values},
-        flow_{seed, has_extreme_values, is_shardable},
+        flow_{seed, has_extreme_values},
         committed_model_{flow_.get_config()},
         chain_{flow_.get_config(), seed,
                std::make_shared<ThreadPool>(1 + (seed % TaskRunner::kMaxThreadCount), "test")},
         replica_{std::make_unique<Chain>(flow_.get_config(), seed + 1)} {}
-
-  [[nodiscard]] const WindowStatistics& get_window_statistics() const { return chain_.get_window_statistics(); }
 
   // Returns the committed events.
   std::vector<Event> run_blocks() {
@@ -228,24 +226,6 @@ TEST(ReferenceModelTest, AgreesAcrossDiscardedForksAndSnapshots) {
     for (const Event& event : DifferentialRun{seed, false}.run_blocks()) coverage.add_event(event);
   }
   coverage.expect_complete();
-}
-
-TEST(ReferenceModelTest, AgreesOnShardedWindowsWithEveryTruncationReason) {
-  WindowStatistics total;
-  for (std::uint64_t seed = 1; seed <= get_seed_count() / 2 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    DifferentialRun run{seed, false, true};
-    run.run_blocks();
-    total.sharded_action_count += run.get_window_statistics().sharded_action_count;
-    std::ranges::transform(total.window_counts, run.get_window_statistics().window_counts, total.window_counts.begin(),
-                           std::plus{});
-  }
-  RecordProperty("sharded_action_count", fmt::to_string(total.sharded_action_count));
-  for (std::size_t reason = 0; reason < total.window_counts.size(); ++reason) {
-    const char* const name = boost::describe::enum_to_string(static_cast<TruncationReason>(reason), "");
-    EXPECT_GT(total.window_counts[reason], 0U) << name;
-    RecordProperty(name, fmt::to_string(total.window_counts[reason]));
-  }
 }
 
 TEST(ReferenceModelTest, AgreesOnExtremeValues) {

@@ -39,7 +39,7 @@ class ProfitSearch {
  public:
   ProfitSearch(std::uint64_t seed, const MarketConditions& conditions, Coverage& coverage)
       : flow_{seed, conditions},
-        chain_{flow_.get_config(), seed, seed % 2 == 0 ? nullptr : std::make_shared<TaskRunner>()},
+        chain_{flow_.get_config(), seed},
         auditor_{flow_.get_config()},
         coverage_{coverage},
         conditions_{conditions},

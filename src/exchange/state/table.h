@@ -21,9 +21,6 @@ concept TableRecord =
 
 [[noreturn, gnu::cold]] void abort_on_index_out_of_range(std::uint64_t index, std::uint64_t capacity);
 
-// Serializes a layer's first write to the page or unit with this `index`.
-[[nodiscard]] std::mutex& get_first_write_mutex(std::uint64_t index);
-
 inline void check_index(std::uint64_t index, std::uint64_t capacity) {
   if (index >= capacity) [[unlikely]] {
     abort_on_index_out_of_range(index, capacity);
@@ -48,7 +45,7 @@ class HashedTable {
   using Record = T;
   static constexpr std::uint64_t kRecordsPerPage = kPageSize / sizeof(T);
 
-  HashedTable(Store& store, std::uint64_t capacity, std::size_t /*part_count*/ = 1)
+  HashedTable(Store& store, std::uint64_t capacity)
       : page_map_{&store.get_page_map()},
         first_page_{store.reserve_pages((capacity + kRecordsPerPage - 1) / kRecordsPerPage)},
         entries_{page_map_->get_entries() + first_page_},
@@ -59,7 +56,7 @@ class HashedTable {
   // a layer's first mutate() of any record in a page moves the page.
   [[nodiscard]] const T& get(std::uint64_t index) const {
     check_index(index, capacity_);
-    return get_page_records(load_entry(index))[index % kRecordsPerPage];
+    return get_page_records(entries_[index / kRecordsPerPage])[index % kRecordsPerPage];
   }
 
   // The first call for a page in a layer copies it, and causes it to be hashed.
@@ -71,15 +68,6 @@ class HashedTable {
     return records[index % kRecordsPerPage];
   }
 
-  // Like mutate(), while other tasks use this method and get() for other records of the page.
-  [[nodiscard]] T& mutate_concurrently(std::uint64_t index) {
-    check_index(index, capacity_);
-    const PageMap::Entry entry = load_entry(index);
-    if ((entry & PageMap::kWritableFlag) != 0) return get_page_records(entry)[index % kRecordsPerPage];
-    const std::lock_guard lock{get_first_write_mutex(index / kRecordsPerPage)};
-    return mutate(index);
-  }
-
   // Prefetching has two stages: prefetch_handle() and, some actions later, one of the methods that read the handle.
   void prefetch_handle(std::uint64_t index) const {
     if (index < capacity_) prefetch_bytes<1>(entries_ + (index / kRecordsPerPage));
@@ -88,7 +76,7 @@ class HashedTable {
     if (index < capacity_) prefetch_array_element<(kRecordsPerPage > 1)>(get(index));
   }
   void prefetch_for_write(std::uint64_t index) const {
-    if (index < capacity_) prefetch_bytes<kPageSize>(get_page_records(load_entry(index)));
+    if (index < capacity_) prefetch_bytes<kPageSize>(get_page_records(entries_[index / kRecordsPerPage]));
   }
 
   [[nodiscard]] std::uint64_t get_capacity() const { return capacity_; }
@@ -100,9 +88,6 @@ class HashedTable {
     check_index(index, capacity_);
     const auto page = static_cast<PageIndex>(first_page_ + (index / kRecordsPerPage));
     return reinterpret_cast<const T*>(pin.get_page_data(page))[index % kRecordsPerPage];
-  }
-  [[nodiscard]] PageMap::Entry load_entry(std::uint64_t index) const {
-    return std::atomic_ref{entries_[index / kRecordsPerPage]}.load(std::memory_order_acquire);
   }
   [[nodiscard]] T* get_page_records(PageMap::Entry entry) const {
     return reinterpret_cast<T*>(pages_ + (std::size_t{entry & ~PageMap::kWritableFlag} * kPageSize));
@@ -125,7 +110,7 @@ class HashedTable {
 }
 
 // UndoLog units that are updated in place and not hashed. A record never spans two units. The table is empty after a
-// snapshot restore, and its owner rebuilds it. A store's derived tables can total 192 GiB.
+// snapshot restore, and its owner rebuilds it. A store's derived tables can total 64 GiB.
 template <TableRecord T>
 class DerivedTable {
  public:
@@ -133,10 +118,9 @@ class DerivedTable {
   static constexpr std::size_t kUnitSize = choose_unit_size(sizeof(T));
   static constexpr std::uint64_t kRecordsPerUnit = (kUnitSize - sizeof(UndoLog::Link)) / sizeof(T);
 
-  // Each of `part_count` equal parts of the table fills from its start.
-  DerivedTable(Store& store, std::uint64_t capacity, std::size_t part_count = 1)
+  DerivedTable(Store& store, std::uint64_t capacity)
       : undo_log_{&store.get_undo_log()},
-        units_{undo_log_->reserve_memory(((capacity / kRecordsPerUnit) + 1) * kUnitSize, part_count)},
+        units_{undo_log_->reserve_memory(((capacity / kRecordsPerUnit) + 1) * kUnitSize)},
         capacity_{capacity} {}
 
   [[nodiscard]] const T& get(std::uint64_t index) const {
@@ -153,15 +137,6 @@ class DerivedTable {
       undo_log_->save_unit<kUnitSize>(unit);
     }
     return record;
-  }
-
-  // Like mutate(), while other tasks use this method and get() for other records of the unit.
-  [[nodiscard]] T& mutate_concurrently(std::uint64_t index) {
-    check_index(index, capacity_);
-    const std::atomic_ref link{reinterpret_cast<UndoLog::Link*>(get_unit(index) + kUnitSize)[-1]};
-    if (undo_log_->is_saved(link.load(std::memory_order_acquire))) return get_record(index);
-    const std::lock_guard lock{get_first_write_mutex(index / kRecordsPerUnit)};
-    return mutate(index);
   }
 
   void prefetch_for_read(std::uint64_t index) const {

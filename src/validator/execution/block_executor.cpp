@@ -9,7 +9,8 @@ namespace {
 constexpr std::size_t kMaxSystemReceiptEventCount = 16;
 // A request executes only while the block's requests have fewer events than this times Genesis::max_block_actions.
 constexpr std::size_t kEventsPerBlockAction = 4;
-
+// The largest windows of a pipeline have this times Options::actions_per_window actions.
+constexpr std::size_t kMaxWindowGrowth = 8;
 // A reused body keeps at most this much unused capacity, in actions.
 constexpr std::size_t kMaxSpareActionCount = 16;
 // In requests.
@@ -23,16 +24,15 @@ BlockExecutor::BlockExecutor(const Genesis& genesis, exchange::Exchange& exchang
       filter_{filter},
       options_{std::move(options)},
       order_{exchange, filter, hash_seed},
-      sharded_window_{exchange.get_state(), hash_seed},
-      max_request_event_count_{kEventsPerBlockAction * genesis.max_block_actions},
-      sharded_action_limit_{options_.max_sharded_action_count} {}
+      index_pipeline_{exchange.get_indexes()},
+      max_request_event_count_{kEventsPerBlockAction * genesis.max_block_actions} {}
 
 void BlockExecutor::begin_block(const BlockContent& block) {
   FURROW_ASSERT(!is_ordered_, "the block before height {} is still open", block.height);
   phase_ = Phase::system;
   remaining_event_count_ = max_request_event_count_;
   filter_.begin_block(block.height, block.time_ms);
-  Window& window = window_;
+  Window& window = get_window(0);
   exchange_.begin_block(block.height, block.time_ms, window.events, filter_.is_congested());
   add_system_receipts(window);
   record_window(window);
@@ -41,9 +41,16 @@ void BlockExecutor::begin_block(const BlockContent& block) {
 bool BlockExecutor::execute_step(const BlockInput& input, std::size_t action_limit) {
   if (!is_ordered_) order_requests(input);
   for (std::size_t action_count = 0; action_count < action_limit;) {
-    if (taken_request_count_ == requests_.size()) return true;
-    action_count += is_parallel_ && sequential_action_count_ == 0 ? execute_sharded_window(input)
-                                                                  : execute_sequential_window(input);
+    Window& window = get_window(0);
+    action_count += take_requests(window);
+    if (std::ranges::all_of(windows_, [](const Window& other) { return other.requests.empty(); })) return true;
+    if (is_parallel_) {
+      run_pipeline_step(input);
+    } else {
+      decode_window(input, window);
+      execute_window(window);
+      record_window(window);
+    }
   }
   return false;
 }
@@ -52,7 +59,7 @@ ResultPages BlockExecutor::end_block() {
   FURROW_ASSERT(is_ordered_ && taken_request_count_ == requests_.size(), "{} of {} requests have executed",
                 taken_request_count_, requests_.size());
   is_ordered_ = false;
-  Window& window = window_;
+  Window& window = get_window(0);
   enter_phase(window, Phase::taking);
   exchange_.end_block(window.events);
   add_system_receipts(window);
@@ -62,37 +69,57 @@ ResultPages BlockExecutor::end_block() {
 
 void BlockExecutor::discard_block() {
   is_ordered_ = false;
-  window_ = {};
+  windows_ = {};
   results_.clear_pages();
 }
 
 void BlockExecutor::order_requests(const BlockInput& input) {
+  action_count_ = 0;
   std::size_t request_count = 0;
-  for (const auto& check : input.checks) request_count += check->requests.size();
+  for (const auto& check : input.checks) {
+    action_count_ += check->action_count;
+    request_count += check->requests.size();
+  }
   TaskRunner serial_runner;
   is_parallel_ = input.is_parallel;
   order_.order_requests(input, is_parallel_ ? *options_.executor_runner : serial_runner, requests_);
-
+  if (is_parallel_) index_pipeline_.clear_lookups();
   is_ordered_ = true;
   taken_request_count_ = 0;
-  sequential_action_count_ = 0;
+  taken_action_count_ = 0;
   copy_states_.assign(request_count + 1, CopyState::not_executed);
 }
 
-std::size_t BlockExecutor::execute_sequential_window(const BlockInput& input) {
-  const std::size_t target_count =
-      std::min(options_.actions_per_window, is_parallel_ ? sequential_action_count_ : SIZE_MAX);
+// Returns the window's number of actions. A pipeline's first and last windows are small, because the rules wait for
+// their other stages.
+std::size_t BlockExecutor::take_requests(Window& window) {
+  const std::size_t min_count = options_.actions_per_window;
+  const std::size_t target_count = std::clamp(std::min(taken_action_count_, (action_count_ - taken_action_count_) / 3),
+                                              min_count, is_parallel_ ? kMaxWindowGrowth * min_count : min_count);
   const std::size_t begin = taken_request_count_;
   std::size_t action_count = 0;
   while (action_count < target_count && taken_request_count_ < requests_.size()) {
     action_count += requests_[taken_request_count_++].action_count;
   }
-  sequential_action_count_ -= std::min(sequential_action_count_, action_count);
-  window_.requests = std::span{requests_}.subspan(begin, taken_request_count_ - begin);
-  decode_window(input, window_);
-  execute_window(window_);
-  record_window(window_);
+  window.requests = std::span{requests_}.subspan(begin, taken_request_count_ - begin);
+  taken_action_count_ += action_count;
   return action_count;
+}
+
+void BlockExecutor::run_pipeline_step(const BlockInput& input) {
+  index_pipeline_.begin_step(get_window(1).resolved_requests);
+  const auto execute = [&] { execute_window(get_window(2)); };
+  const auto look_up = [&] {
+    prefetch_requests(get_window(1), 0, get_window(1).requests.size());
+    index_pipeline_.update_client_ids();
+  };
+  const auto decode = [&] {
+    index_pipeline_.update_order_ids();
+    decode_window(input, get_window(0));
+  };
+  const auto record = [&] { record_window(get_window(3)); };
+  options_.executor_runner->run_functions(execute, look_up, decode, record);
+  ++step_count_;
 }
 
 void BlockExecutor::decode_window(const BlockInput& input, Window& window) {
@@ -101,11 +128,27 @@ void BlockExecutor::decode_window(const BlockInput& input, Window& window) {
   for (std::size_t index = 0, prefetched_count = 0; index < requests.size(); ++index) {
     for (; prefetched_count < std::min(index + kPrefetchDistance, requests.size()); ++prefetched_count) {
       state::prefetch_bytes<2 * state::kCacheLineSize>(requests[prefetched_count].get_bytes(input).data());
+      const std::size_t later_index = std::min(prefetched_count + kPrefetchDistance, requests.size() - 1);
+      state::prefetch_bytes_exclusively<sizeof(exchange::RequestBody)>(&window.bodies[later_index]);
+      for (const exchange::Action& action : window.bodies[prefetched_count].actions) {
+        state::prefetch_bytes_exclusively<2 * state::kCacheLineSize>(&action);
+      }
     }
     exchange::RequestBody& body = window.bodies[index];
     requests[index].decode_body(input, body);
     if (body.actions.capacity() > (2 * body.actions.size()) + kMaxSpareActionCount) body.actions.shrink_to_fit();
     window.resolved_requests.push_back({&body, requests[index].account});
+  }
+}
+
+// Another core has decoded the requests.
+void BlockExecutor::prefetch_requests(const Window& window, std::size_t begin, std::size_t end) {
+  for (std::size_t index = begin; index < end; ++index) {
+    state::prefetch_bytes<1>(&window.resolved_requests[index]);
+    state::prefetch_bytes<sizeof(exchange::RequestBody)>(&window.bodies[index]);
+  }
+  for (std::size_t index = begin; index < end; ++index) {
+    for (const exchange::Action& action : window.bodies[index].actions) state::prefetch_array_element<true>(action);
   }
 }
 
@@ -137,6 +180,7 @@ std::size_t BlockExecutor::find_run_end(const Window& window, std::size_t begin)
 
 // A request without events was skipped by the exchange. It leaves neither a receipt nor an entry in the request log.
 void BlockExecutor::execute_run(Window& window, std::size_t begin, std::size_t end) {
+  if (is_parallel_) prefetch_requests(window, begin, end);
   std::size_t event_offset = window.events.size();
   event_end_offsets_.clear();
   exchange_.execute_requests(std::span{window.resolved_requests}.subspan(begin, end - begin), window.events,
@@ -191,7 +235,6 @@ void BlockExecutor::record_window(Window& window) {
     results_.add_receipt(request_id, std::span{window.events}.subspan(event_offset, event_end_offset - event_offset));
     event_offset = event_end_offset;
   }
-
   window.requests = {};
   window.resolved_requests.clear();
   window.events.clear();

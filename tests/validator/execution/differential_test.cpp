@@ -121,7 +121,6 @@ class DifferentialRun {
   std::size_t thread_count_ = 1 + (seed_ % TaskRunner::kMaxThreadCount);
   Options options_{.actions_per_step = generator_.draw_one_of<std::size_t>({1, 30, 2'048}),
                    .actions_per_window = generator_.draw_one_of<std::size_t>({1, 4, 16, 64}),
-                   .min_sharded_action_count = 0,
                    .min_parallel_action_count = generator_.draw_one_of<std::size_t>({0, 0, 50}),
                    .min_parallel_actions_per_s = 0,
                    .executor_runner = std::make_shared<ThreadPool>(thread_count_, "executor"),

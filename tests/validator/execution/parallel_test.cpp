@@ -55,16 +55,12 @@ class ParallelTest : public ExecutionFixture, public testing::WithParamInterface
   }
 
   void expect_equal_results(const std::shared_ptr<TaskRunner>& runner, std::size_t actions_per_window) {
-    const auto statistics = std::make_shared<exchange::WindowStatistics>();
     Harness peer = make_peer({.actions_per_step = 64,
                               .actions_per_window = actions_per_window,
-                              .min_sharded_action_count = 0,
-                              .max_sharded_action_count = 16 * actions_per_window,
                               .min_parallel_action_count = 300,
                               .min_parallel_actions_per_s = 0,
                               .executor_runner = runner,
-                              .hasher_runner = runner,
-                              .window_statistics = statistics});
+                              .hasher_runner = runner});
     for (int round = 0; round < 12; ++round) {
       if (round % 6 == 0) restore_snapshot(peer);
       // The peer abandons one executed block, and one that is often unfinished.
@@ -79,7 +75,6 @@ class ParallelTest : public ExecutionFixture, public testing::WithParamInterface
       peer.commit_block(expected_header);
     }
     EXPECT_EQ(peer.get_counter("execution_parallel_blocks_total") > 0, runner->get_thread_count() > 1);
-    EXPECT_EQ(statistics->sharded_action_count > 0, runner->get_thread_count() > 1);
   }
 
  private:
