@@ -60,8 +60,9 @@ the present product. A superseded entry says at its top what has changed since.
 | [state-hash-per-block](state-hash-per-block.md) | Every height has a Merkle root of the whole state. | Current |
 | [executor-speed](executor-speed.md) | Tree searches start from hints, and a restore builds its indexes bottom-up. | Partly superseded by [parallel-execution](parallel-execution.md) and [stepped-marks](stepped-marks.md) |
 | [parallel-execution](parallel-execution.md) | The rules run on one thread, with lookups ahead of them and index updates behind. | Partly superseded by [execution-capacity](execution-capacity.md) and [deferred-lookups](deferred-lookups.md) |
-| [execution-capacity](execution-capacity.md) | Small gains were kept; a million orders a second needs rules that run in parallel. | Partly superseded by [deferred-lookups](deferred-lookups.md) |
+| [execution-capacity](execution-capacity.md) | Small gains were kept; a million orders a second needs rules that run in parallel. | Partly superseded by [deferred-lookups](deferred-lookups.md) and [sharded-rules](sharded-rules.md) |
 | [deferred-lookups](deferred-lookups.md) | Each client order id is looked up once and recorded cancels follow the rules; matching stays serial. | Current |
+| [sharded-rules](sharded-rules.md) | Rules sharded by account and market were built, were no faster, and were removed. | Current |
 | [cost-per-order](cost-per-order.md) | Where an order's processor time goes outside the rules, and what lowered it. | Current |
 | [ed25519-kernel](ed25519-kernel.md) | A vector kernel verifies signatures with cached comb tables. | Partly superseded by [batch-verification](batch-verification.md) |
 | [batch-verification](batch-verification.md) | Requests follow the cofactored rule, so that they can be verified in batches. | Current |

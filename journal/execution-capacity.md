@@ -1,6 +1,6 @@
 # The levers on execution's capacity
 
-Status: partly superseded by [deferred-lookups](deferred-lookups.md).
+Status: partly superseded by [deferred-lookups](deferred-lookups.md) and [sharded-rules](sharded-rules.md).
 
 ## Problem
 
