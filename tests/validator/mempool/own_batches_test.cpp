@@ -124,6 +124,14 @@ TEST_F(SealSpacingTest, SealsFourTimesInARoundThatDistanceLengthens) {
   EXPECT_NEAR(count_batches(200ms), 20, 1);
 }
 
+TEST_F(SealSpacingTest, SealsFewerBatchesThanBlocksCanListWhileItsOwnAreOverdue) {
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(100, 200ms)});
+  reported_round_time = 200ms;
+  ASSERT_FALSE(submit_request());
+  ASSERT_EQ(count_batches_after(1s), 1U);
+  EXPECT_NEAR(count_batches(200ms), 4, 1);
+}
+
 TEST_F(SealSpacingTest, LargeBatchDoesNotWaitForASlowRound) {
   for (PeerIndex author = 1; author < 20; ++author) receive_batch(make_batch(author));
   driver.deliver_message(ProposalScheduled{.round_time = 200ms});
