@@ -68,3 +68,18 @@ therefore lists an exhausted author's batch only with a quorum of holders, of wh
 
 Omission adds little to what delaying does: a leader that lists everything and holds each proposal for 540 ms also delays an order by four such rounds. The liar has this
 behavior, and docs/guarantees.md has its latencies. A `max_round_trip_ms` that fits the network is the remedy.
+
+## A backlog that honest leaders did not drain
+
+On four sites with smaller machines, the censors raised p50 / p99 to 3,270 / 6,030 ms, against 1,051 / 2,600 on an earlier build, and 16 MB stayed unlisted. The byte limit
+of a block, 6 MB, was not the likely cause. The honest validators sealed about 29,000 batches, and about 70 honest blocks of at most 400 batches can list no more than that.
+Authors seal four batches a round and a block lists four per validator, and the rule that spaced seals by the backlog's age had just been removed.
+
+An author now seals less often while its oldest batch is overdue. In the simulator with 100 validators, three seeds each, the p99 in ms:
+
+| Run | Before | After |
+|---|---|---|
+| 3,000 orders/s | 2,853; 2,280; 2,750 | 2,390; 2,337; 2,214 |
+| 2,000 orders/s, slow execution, and censors that withhold their votes | 3,247; 3,462; 3,787 | 3,456; 2,855; 2,670 |
+
+The simulator never reached 6 s; it has no client resends and no shared cores. So the cause is inferred from the counts, and the change is not measured on real machines.
