@@ -93,6 +93,8 @@ The last two show no gain above the noise. Runs of 10 s had given 39 / 74 and 41
 | 300,000 orders/s; the trace with 33 crashed | Build 3 of [traced-latency](traced-latency.md) |
 | The trace of the daily load | a1a27c3 |
 | The checker's run | 77343cb |
+| Simulator seeds | dca00bb |
+| Censors on four sites | e605b21 |
 | The other rows | 63097c4 |
 
 In the upgrade from 0.1.0, that release's generator reported 110,000 receipts as wrong. On four validators, the same happens for orders
