@@ -9,6 +9,14 @@ using testing::SizeIs;
 
 class LiquidationTest : public DefaultRulesTest {
  protected:
+  void start_with_hedged_account() {
+    start_with_dollars({18'200, 1'000'000});
+    execute_trade(0, 1, kLots, 0);
+    execute_trade(1, 0, 700'000, 1);
+    exceed_max_oracle_age();
+    set_oracle_price(90'200);
+  }
+
   std::vector<RejectReason> withdraw_one_dollar(std::uint32_t account) {
     return list_rejections(execute_request(account, {Withdraw{kDollar}}));
   }
@@ -88,11 +96,7 @@ TEST_F(LiquidationTest, PriceThatReversesWithinOneDriftEpochLiquidates) {
 
 TEST_F(LiquidationTest, HedgedAccountKeepsItsEquityAtOraclePricesAndCostsFundNothing) {
   config_.initial_insurance_fund = 50'000 * kDollar;
-  start_with_dollars({18'200, 1'000'000});
-  execute_trade(0, 1, kLots, 0);
-  execute_trade(1, 0, 700'000, 1);
-  exceed_max_oracle_age();
-  set_oracle_price(90'200);
+  start_with_hedged_account();
   const Amount fund = get_totals().insurance_fund;
   add_oracle_prices({85'000, 85'000}, 1);
   EXPECT_THAT(select_events<AccountLiquidated>(set_oracle_price(76'670)), SizeIs(1));
@@ -103,11 +107,7 @@ TEST_F(LiquidationTest, HedgedAccountKeepsItsEquityAtOraclePricesAndCostsFundNot
 TEST_F(LiquidationTest, HedgedAccountKeepsEquityBelowHalfItsMaintenanceMargin) {
   config_.initial_insurance_fund = 50'000 * kDollar;
   for (const std::uint32_t dollars : {32, 532, 1'032, 2'032, 3'032}) {
-    start_with_dollars({18'200, 1'000'000});
-    execute_trade(0, 1, kLots, 0);
-    execute_trade(1, 0, 700'000, 1);
-    exceed_max_oracle_age();
-    set_oracle_price(90'200);
+    start_with_hedged_account();
     const Amount fund = get_totals().insurance_fund;
     add_oracle_prices({70'000, 70'000}, 1);
     set_oracle_price(60'838 + dollars);
