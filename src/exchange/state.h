@@ -1,6 +1,7 @@
 #pragma once
 
 #include "exchange/allowance.h"
+#include "exchange/block_options.h"
 #include "exchange/deposit_ids.h"
 #include "exchange/orders.h"
 #include "exchange/portfolios.h"
@@ -49,7 +50,9 @@ struct State {
     return config.initial_insurance_fund + current_globals.insurance_fund_change;
   }
 
-  WorkCounts work;  // Only the store's thread uses it.
+  // Only the store's thread uses the members before `config`.
+  BlockOptions block_options;
+  WorkCounts work;
   const ExchangeConfig config;
   const ResourceAmounts amounts;
   state::HashedTable<Globals> globals;
@@ -66,6 +69,7 @@ struct BlockContext {
   BlockContext(State& exchange_state, std::vector<Event>& output_events)
       : state{exchange_state}, limits{state.config.limits}, globals{state.globals.mutate(0)}, events{output_events} {}
 
+  [[nodiscard]] bool is_version3() const { return state.block_options.is_version3; }
   // Returns this block's share of a rate of background work.
   [[nodiscard]] std::uint32_t compute_budget(std::uint64_t count_per_second) const {
     constexpr UnixTimeMs kMaxBudgetMs = 250;

@@ -73,7 +73,7 @@ class Rules final : public LegacyRules {
 
 std::shared_ptr<LegacyRules> make_legacy_rules(RulesVersion version, const Chain& chain, state::Store& store,
                                                std::uint64_t hash_seed, const ExportedState* imported_state) {
-  FURROW_ASSERT(version >= chain.get_initial_rules_version() && version < kRulesVersion,
+  FURROW_ASSERT(version >= chain.get_initial_rules_version() && version < kStateLayoutRulesVersion,
                 "version={} initial_rules_version={}", version, chain.get_initial_rules_version());
   if (version == v1::kVersion)
     return std::make_shared<Rules<v1::State, v1::BlockExecution>>(chain, store, hash_seed, nullptr);

@@ -51,8 +51,8 @@ class LegacyRules {
 
 // Adds the tables of the rules of `version` to `store`, which has an open layer and holds a restored snapshot or
 // nothing. An empty store takes `imported_state` of the version before, unless that is null. `version` is at least
-// chain.get_initial_rules_version() and below kRulesVersion. `hash_seed` is a local secret that does not affect
-// results.
+// chain.get_initial_rules_version() and below kStateLayoutRulesVersion. `hash_seed` is a local secret that does not
+// affect results.
 [[nodiscard]] std::shared_ptr<LegacyRules> make_legacy_rules(RulesVersion version, const Chain& chain,
                                                              state::Store& store, std::uint64_t hash_seed,
                                                              const ExportedState* imported_state = nullptr);

@@ -110,7 +110,7 @@ v1::Genesis get_version1_genesis(const Chain& chain) { return *json::parse_recor
 v2::Genesis get_version2_genesis(const Chain& chain) { return read_as_version2(chain, Defaults::keep_old); }
 
 bool has_same_options(const Chain& existing, const Chain& requested) {
-  if (existing.get_initial_rules_version() == kRulesVersion) return existing.get_id() == requested.get_id();
+  if (existing.get_initial_rules_version() == kStateLayoutRulesVersion) return existing.get_id() == requested.get_id();
   return std::ranges::any_of(std::array{Defaults::use_current, Defaults::keep_old}, [&](Defaults defaults) {
     v2::Genesis genesis = read_as_version2(existing, defaults);
     // The command implies the parameters that the old version lacks.

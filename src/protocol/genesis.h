@@ -19,10 +19,12 @@ using PeerIndex = std::uint16_t;
 using Term = StrongInteger<struct TermTag, std::uint64_t>;
 
 // Identifies the rules that turn a block into state and results. Validators propose and vote for blocks of
-// kRulesVersion only, and the first such block converts the state. docs/upgrading.md describes the mechanism.
+// kRulesVersion only. docs/upgrading.md describes the mechanism.
 using RulesVersion = std::uint32_t;
 inline constexpr RulesVersion kFirstRulesVersion = 1;
-inline constexpr RulesVersion kRulesVersion = 3;
+// The versions from this one on share the layout of the state and the genesis format, so they need no conversion.
+inline constexpr RulesVersion kStateLayoutRulesVersion = 3;
+inline constexpr RulesVersion kRulesVersion = 4;
 
 inline constexpr std::uint32_t kGenesisFormatVersion = 3;
 inline constexpr std::uint32_t kDefaultMinBlockIntervalMs = 5;

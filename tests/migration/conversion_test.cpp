@@ -16,13 +16,16 @@ Chain make_upgraded_chain(RandomHistory& history) {
   return upgrade_chain(history.draw_genesis<ReleasedGenesis>());
 }
 
+Chain make_version3_chain(RandomHistory& history) { return Chain{history.draw_genesis<Genesis>()}; }
+
 // The rules versions of a history's genesis and of its last block.
 struct Versions {
   RulesVersion first;
   RulesVersion last;
 
   [[nodiscard]] auto get_chain_factory() const {
-    return first == v1::kVersion ? make_upgraded_chain<v1::Genesis> : make_upgraded_chain<v2::Genesis>;
+    if (first == kStateLayoutRulesVersion) return &make_version3_chain;
+    return first == v1::kVersion ? &make_upgraded_chain<v1::Genesis> : &make_upgraded_chain<v2::Genesis>;
   }
 };
 
@@ -43,11 +46,21 @@ TEST(LegacyRulesTest, ConversionToVersion2GivesTheHeadersOfItsRelease) {
   EXPECT_EQ(format_digest({1, 2}, 40), "db5070d1747b1b56d1924abb470e50fba0a632f8c46e4c958f480f353cf7947d");
 }
 
+TEST(LegacyRulesTest, Version3GivesTheHeadersOfItsRelease) {
+  EXPECT_EQ(format_digest({3, 3}, 200), "d0984f4f447889e90fb9e9044fc4cf0384d95b44a462538cafad3d6e9a50da57");
+}
+
+TEST(LegacyRulesTest, ConversionToVersion3GivesTheHeadersOfItsRelease) {
+  EXPECT_EQ(format_digest({2, 3}, 40), "91ef16288b525b2745cd35bb0a27a7724d635487ff2386ce52a2d8d3d435ab56");
+}
+
 // Run it with --gtest_also_run_disabled_tests after any change to src/migration.
 TEST(LegacyRulesTest, DISABLED_GiveTheHeadersOfTheReleasesOnManySeeds) {
   EXPECT_EQ(format_digest({1, 1}, 3'000), "bdb92ee0afc863ad54cbe612ce10d529381604cfd346cc1c358acd84776d5245");
   EXPECT_EQ(format_digest({2, 2}, 3'000), "91ea60d6b110bc38b5c51e076c04e5e8131f6b4bcbfb1c081f819c2ad2cb1214");
   EXPECT_EQ(format_digest({1, 2}, 1'000), "3e42af7a8d72588997ca178ec85e66575143e5a3b345355493e15dd9e392191a");
+  EXPECT_EQ(format_digest({3, 3}, 3'000), "634263ec3dff75d4ea83197ee39ac065263eb9abf5acc1ae3fa6eee81661fe62");
+  EXPECT_EQ(format_digest({2, 3}, 1'000), "d83fe9d464c90ca0dcdf7afdde98cc93284ccdf06b6d295277837765135a552b");
 }
 
 FullBlock set_version(FullBlock full_block, RulesVersion version) {
@@ -240,7 +253,7 @@ TEST_P(ConversionTest, ForksBetweenAllVersionsLeaveNoTrace) {
   validator_.execute_block(draw_block(validator_.execute_block(draw_block(get_tip(), v2::kVersion)), kRulesVersion));
   validator_.execute_block(draw_block(get_tip(), kRulesVersion));
   std::vector<FullBlock> blocks{history_.draw_block(get_tip())};
-  for (const RulesVersion version : {v2::kVersion, kRulesVersion})
+  for (const RulesVersion version : {v2::kVersion, kStateLayoutRulesVersion, kRulesVersion})
     blocks.push_back(draw_block(validator_.execute_block(blocks.back()), version));
   const ExecutionHeader header = validator_.execute_block(blocks.back());
   for (const FullBlock& block : blocks) commit_on_both(*peer, block);

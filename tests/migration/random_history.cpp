@@ -95,6 +95,7 @@ Bytes RandomHistory::draw_entry(RequestBody body) {
   if (entries_.size() > kRepeatWindow && draw_chance(4))
     return entries_[entries_.size() - 1 - draw_below(kRepeatWindow)];
   body.expiry_ms = draw_time();
+  if (version_ > 2) body.nonce = (0xC5ULL << 56U) + draw_below(1'000);  // Version 4 gives these nonces a meaning.
   Bytes& entry = entries_.emplace_back(encode(body, draw_chance(2) ? Signature{} : Signature{{1}}));
   if (draw_chance(1)) entry.pop_back();
   return entry;

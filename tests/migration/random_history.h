@@ -4,7 +4,7 @@
 
 #include "execution_harness/harness.h"
 
-// This file and its implementation also compile against releases 0.1.0 and 0.2.0, which define the expected
+// This file and its implementation also compile against releases 0.1.0 to 0.3.0, which define the expected
 // results. See print_released_digest.
 namespace furrow::migration {
 
@@ -22,7 +22,7 @@ class RandomHistory {
   // Keys from kKeyCount upward serve as trade keys.
   [[nodiscard]] static PublicKey make_key(std::uint64_t number) { return {{static_cast<std::uint8_t>(number), 1}}; }
 
-  // Call it once, first. `ReleasedGenesis` is the genesis record of format_version 1 or 2.
+  // Call it once, first. `ReleasedGenesis` is the genesis record of any format_version.
   template <typename ReleasedGenesis>
   [[nodiscard]] ReleasedGenesis draw_genesis() {
     ReleasedGenesis genesis{.max_request_lifetime_ms = kLifetimeMs};
@@ -49,6 +49,10 @@ class RandomHistory {
     // It scales the resource prices of version 2.
     if (last_version_ > 1) config.collateral_decimals = draw_one_of<std::uint8_t>({0, 1, 2, 3});
     if constexpr (requires { config.resource_prices; }) draw_version2_parameters(genesis);
+    if constexpr (requires { config.max_stale_seconds; }) {
+      config.allows_deposit_without_id = true;
+      config.max_stale_seconds = draw_one_of({2U, 86'400U});
+    }
     return genesis;
   }
 

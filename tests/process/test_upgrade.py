@@ -132,7 +132,7 @@ def verify_frame(verifier: ProofVerifier, frame: Any) -> dict[str, int]:
     return {receipt.request_id.hex(): header.height for receipt in receipts if receipt.request_id}
 
 
-@pytest.fixture(params=[1, 2], ids="rules_version_{}".format)
+@pytest.fixture(params=[1, 2, 3], ids="rules_version_{}".format)
 def network(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[OldNetwork]:
     with ExitStack() as stack:
         yield OldNetwork(tmp_path, stack, request.param)

@@ -128,7 +128,7 @@ def _make_variant_decoder(variant_name: str) -> Decoder:
     return decode_variant
 
 
-_BLOCK_TYPES = {b"\0\2": "Version2Block", b"\0\3": "Version3Block"}
+_BLOCK_TYPES = {b"\0\2": "Version2Block", b"\0\3": "Version3Block", b"\0\4": "Version3Block"}
 
 
 def _decode_block(data: bytes, offset: int) -> tuple[Record, int]:
@@ -211,7 +211,7 @@ def _add_size(data: bytes) -> bytes:
 _NAMED_ENCODERS: dict[str, Encoder] = {
     "bytes": lambda value: _add_size(_encode_fixed_bytes(value)),
     "string": lambda value: _add_size(value.encode() if isinstance(value, str) else value),
-    "BlockContent": lambda block: encode(f"Version{block['rules_version']}Block", block),
+    "BlockContent": lambda block: encode(f"Version{min(block['rules_version'], 3)}Block", block),
 }
 
 

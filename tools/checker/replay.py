@@ -34,7 +34,8 @@ from .summary import Promise, Summary, shorten_digest
 
 MAX_REQUEST_BYTES = 16384
 MAX_ACTION_COUNT = 256
-MODEL_RULES_VERSION = 3
+MODEL_GENESIS_FORMAT_VERSION = 3
+MODEL_RULES_VERSION = 4
 FIRST_COFACTORED_RULES_VERSION = 3
 MAX_EVENTS_PER_BLOCK_ACTION = 4
 PAGE_BYTES = 512
@@ -94,7 +95,7 @@ def _prepare_blocks(headers: list[Record], directory: Path) -> tuple[Path, Summa
         block = full_block["block"]
         is_consistent = (block["height"], block["time_ms"]) == (header["height"], header["time_ms"])
         summary.check_promise(Promise.COMMON_PREFIX, is_consistent, f"header {header['height']} differs from its block")
-        requests.append(_select_requests(cluster.chain, header, full_block, summary))
+        requests.append((block["rules_version"], _select_requests(cluster.chain, header, full_block, summary)))
         reduced_receipts.append(reduce_receipts(header["height"], block["rules_version"], receipts))
     path = directory / str(headers[0]["height"])
     path.write_bytes(marshal.dumps((requests, reduced_receipts)))
@@ -142,8 +143,11 @@ def _compare_results(marshalled_results: bytes) -> Summary:
 
 def _prefetch_blocks(
     pool: Pool, headers: list[Record], window: int, summary: Summary
-) -> Iterator[tuple[list[tuple[Record, list[Request]]], list[bytes]]]:
-    """Yields each task's headers with their requests, and its argument of check_events, until a block is missing."""
+) -> Iterator[tuple[list[tuple[Record, tuple[int, list[Request]]]], list[bytes]]]:
+    """Yields each task's headers with their rules versions and requests, and its argument of check_events.
+
+    Stops at a missing block.
+    """
     results: deque[AsyncResult[tuple[Path, Summary]]] = deque()
     tasks = split_into_tasks(headers)
     with TemporaryDirectory() as directory:
@@ -189,7 +193,7 @@ class _RequestLog:
 
 def _create_model(genesis: Record) -> Exchange | None:
     """The model starts from an empty state, so it cannot follow a chain that began under earlier rules."""
-    if genesis["format_version"] != MODEL_RULES_VERSION:
+    if genesis["format_version"] != MODEL_GENESIS_FORMAT_VERSION:
         return None
     max_event_count = MAX_EVENTS_PER_BLOCK_ACTION * genesis["max_block_actions"]
     return Exchange(convert_json("ExchangeConfig", genesis["exchange"]), max_event_count)
@@ -205,11 +209,13 @@ def _replay_blocks(pool: Pool, event_pool: Pool, headers: list[Record], window: 
         event_checks.append(event_pool.apply_async(check_events, (reduced_receipts,)))
         if len(event_checks) > window:
             event_checks.popleft().get()
+        if any(rules_version != MODEL_RULES_VERSION for _, (rules_version, _) in blocks):
+            exchange = None
         if exchange is None:
             summary.counters["chain_blocks_without_model"] += len(blocks)
             continue
         results = []
-        for header, candidates in blocks:
+        for header, (_, candidates) in blocks:
             requests = request_log.remove_duplicates(candidates, header["time_ms"])
             summary.counters["chain_duplicates"] += len(candidates) - len(requests)
             receipts = exchange.execute_block(header["height"], header["time_ms"], requests, request_log.is_congested())

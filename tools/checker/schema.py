@@ -66,6 +66,7 @@ RECORDS = {
     "FinalityProof": "headers:ExecutionHeader[] certificate:QuorumCertificate",
     "PageProof": "page_index:u32 page:bytes path:bytes32[]",
     # A BlockContent is a Version1Block unless its first byte is 0. The second byte is then its version.
+    # Version 4 has the encoding of version 3.
     "BatchReference": "digest:bytes32 size_bytes:u32 action_count:u32",
     "Version3Block": "marker:u8 rules_version:u32 height:u64 time_ms:u64 proposer:u16 parent_height:u64 "
     "parent_id:bytes32 batches:BatchReference[] successor:u16?",

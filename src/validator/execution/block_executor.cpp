@@ -33,7 +33,9 @@ void BlockExecutor::begin_block(const BlockContent& block) {
   remaining_event_count_ = max_request_event_count_;
   filter_.begin_block(block.height, block.time_ms);
   Window& window = get_window(0);
-  exchange_.begin_block(block.height, block.time_ms, window.events, filter_.is_congested());
+  exchange_.begin_block(block.height, block.time_ms, window.events,
+                        {.is_request_log_congested = filter_.is_congested(),
+                         .is_version3 = block.rules_version <= kStateLayoutRulesVersion});
   add_system_receipts(window);
   record_window(window);
 }

@@ -5,7 +5,7 @@
 
 namespace furrow::execution {
 
-// The state under the current rules: the exchange and the replay filter in one store.
+// The state from kStateLayoutRulesVersion on: the exchange and the replay filter in one store.
 class ChainState final : public StateMachine {
  public:
   // `store` has its first layer open. Call one of the next two methods before any other.

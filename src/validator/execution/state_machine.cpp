@@ -9,7 +9,7 @@ InitialState initialize_state(const Chain& chain, std::unique_ptr<HashedStore> s
                               const Options& options) {
   HashedStore& hashed_store = *store;
   InitialState state;
-  if (store->read_rules_version(chain) == kRulesVersion) {
+  if (store->read_rules_version(chain) >= kStateLayoutRulesVersion) {
     auto machine = std::make_unique<ChainState>(chain.get_genesis(), std::move(store), hash_seed, options);
     machine->rebuild_indexes();
     state.machine = std::move(machine);

@@ -42,7 +42,7 @@ class LegacyState final : public StateMachine {
   std::shared_ptr<migration::LegacyRules> rules_;
 };
 
-// Holds one store for each rules version from the committed block's to the newest block's. A conversion builds a new
+// Holds one store for each state layout from the committed block's to the newest block's. A conversion builds a new
 // store from the newest layer and leaves the old store unchanged, so a fork can return to any block. The old store is
 // released when a later version's block commits.
 class UpgradingState final : public StateMachine {
@@ -55,8 +55,9 @@ class UpgradingState final : public StateMachine {
 
   // No quorum certifies a block of an earlier version than its parent's, so the result of such a block is never used.
   void begin_block(const BlockContent& block) override {
-    if (has_unused_conversion() && stages_.back().version != block.rules_version) stages_.pop_back();
-    if (stages_.back().version < block.rules_version) convert_state(block.rules_version);
+    const RulesVersion layout_version = std::min(block.rules_version, kStateLayoutRulesVersion);
+    if (has_unused_conversion() && stages_.back().version != layout_version) stages_.pop_back();
+    if (stages_.back().version < layout_version) convert_state(block.rules_version);
     ++stages_.back().block_count;
     stages_.back().machine->begin_block(block);
   }
@@ -90,7 +91,7 @@ class UpgradingState final : public StateMachine {
   struct Stage {
     RulesVersion version;
     std::unique_ptr<StateMachine> machine;
-    std::shared_ptr<const migration::LegacyRules> rules;  // Null for kRulesVersion.
+    std::shared_ptr<const migration::LegacyRules> rules;  // Null for kStateLayoutRulesVersion.
     std::size_t block_count = 0;                          // Of uncommitted blocks.
   };
 
@@ -113,10 +114,10 @@ class UpgradingState final : public StateMachine {
   void convert_state(RulesVersion version) {
     const migration::ExportedState exported = stages_.back().rules->export_state();
     auto store = std::make_unique<HashedStore>();
-    if (version == kRulesVersion) {
+    if (version >= kStateLayoutRulesVersion) {
       auto machine = std::make_unique<ChainState>(chain_.get_genesis(), std::move(store), hash_seed_, options_);
       machine->import_state(exported);
-      stages_.push_back({version, std::move(machine)});
+      stages_.push_back({kStateLayoutRulesVersion, std::move(machine)});
     } else {
       add_legacy_stage(version, std::move(store), &exported);
     }

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "common/types.h"
+
+namespace furrow::exchange {
+
+// The inputs of a block's execution besides its height, time and requests.
+struct BlockOptions {
+  bool is_request_log_congested = false;  // Long request lifetimes then cost allowance.
+  bool is_version3 = false;               // Selects the rules of release 0.3.0, for the blocks that it certified.
+};
+
+}  // namespace furrow::exchange
