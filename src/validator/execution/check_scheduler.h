@@ -4,6 +4,7 @@
 #include <boost/multi_index/key.hpp>
 #include <boost/multi_index/sequenced_index.hpp>
 #include <boost/multi_index_container.hpp>
+#include <deque>
 #include <map>
 
 #include "execution/checked_batch.h"
@@ -30,6 +31,9 @@ class CheckScheduler {
   // Returns the checks of the block's batches in order, and starts those that are missing.
   [[nodiscard]] std::vector<std::shared_ptr<const BatchCheck>> check_block(const FullBlock& full_block,
                                                                            bool needs_signature_check);
+  // Call it when the block no longer holds its checks. Cancels the unfinished ones that neither another block nor the
+  // mempool has started.
+  void cancel_checks(const Block& discarded_block);
   // Sends each open job that a block waits for.
   void send_awaited_job();
   void finish_job(const BatchCheckFinished& finished);
@@ -42,6 +46,7 @@ class CheckScheduler {
     std::size_t size_bytes;
     UnixTimeMs insertion_time_ms;  // The committed block time.
     std::shared_ptr<const BatchCheck> check;
+    bool is_prepared;  // The mempool started the check, and not a block.
   };
   // Oldest first, and by digest.
   using Cache = boost::multi_index_container<
@@ -57,18 +62,20 @@ class CheckScheduler {
   struct PendingItem {
     BatchCheckJob::Item item;
     bool is_live = true;  // False during catch-up.
-    std::shared_ptr<BatchCheck> check;
+    std::weak_ptr<BatchCheck> check;
   };
   struct PendingJob {
     std::vector<PendingItem> items;
     std::size_t size_bytes = 0;
     bool is_awaited = false;
+    MonotonicTime queue_time;
   };
 
-  std::shared_ptr<const BatchCheck> find_or_start_check(const BatchCheckJob::Item& item);
-  std::shared_ptr<BatchCheck> add_cache_entry(const Batch& batch);
+  std::shared_ptr<const BatchCheck> find_or_start_check(BatchCheckJob::Item item, bool is_prepared);
+  std::shared_ptr<BatchCheck> add_cache_entry(const Batch& batch, bool is_prepared);
   void add_job_item(PendingItem pending, bool is_awaited = false);
   void send_job(PendingJob& open_job);
+  void send_waiting_jobs();
   [[nodiscard]] UnixTimeMs& get_exclusion_end_time_ms(const Batch& batch);
   void evict_batch(const Hash& digest);
 
@@ -87,6 +94,9 @@ class CheckScheduler {
   std::vector<UnixTimeMs> exclusion_end_times_ms_;
   // Batches that are only decoded have their own job, so that they neither fill nor flush a batch of signatures.
   std::array<PendingJob, 2> open_jobs_;
+  // They would exceed max_checking_bytes. Their batches belong to the shadow chain, whose backlog limit bounds them.
+  std::deque<PendingJob> waiting_jobs_;
+  std::size_t waiting_bytes_ = 0;
   std::map<std::uint64_t, PendingJob> sent_jobs_;  // By number.
   std::uint64_t last_job_number_ = 0;
   std::size_t checking_bytes_ = 0;

@@ -21,6 +21,10 @@ struct BatchCheckJob {
     bool needs_signature_check = true;
     crypto::SignatureRule signature_rule = crypto::SignatureRule::cofactored;
     bool is_batch_verifiable = true;  // False if an invalid signature is likely.
+    // If set, only blocks need the check. It expires when the last of them is discarded, which cancels the check.
+    std::optional<std::weak_ptr<const void>> owner;
+
+    [[nodiscard]] bool is_canceled() const { return owner && owner->expired(); }
   };
   std::uint64_t number = 0;
   std::vector<Item> items;
@@ -29,7 +33,7 @@ struct BatchCheckJob {
 
 struct BatchCheckFinished {
   std::uint64_t number = 0;
-  std::vector<std::shared_ptr<const execution::CheckedBatch>> checks;  // One for each item.
+  std::vector<std::shared_ptr<const execution::CheckedBatch>> checks;  // One for each item; empty if canceled.
   Duration queue_delay{};
 };
 

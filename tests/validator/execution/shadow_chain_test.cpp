@@ -256,5 +256,30 @@ TEST_F(ShadowChainTest, WaitsForASlowHasher) {
   EXPECT_EQ(validator_.get_gauge("shadow_states"), 7);
 }
 
+TEST_F(ShadowChainTest, DiscardCancelsTheSignatureChecksOfItsBlock) {
+  const FullBlock block = generate_branch(1).front();
+  const ExecutionHeader expected_header = compute_headers({block}).front();
+  const std::size_t checked_count = verifier_.checked_count;
+  queue_blocks({block});
+  validator_.process_message(DiscardShadowStates{tip_.get_digest()});
+  EXPECT_EQ(verifier_.checked_count, checked_count);
+  EXPECT_EQ(validator_.get_gauge("execution_checking_bytes"), 0);
+  EXPECT_THAT((validator_.list_messages<MempoolInput, BatchesChecked>().back().valid_digests), IsEmpty());
+
+  queue_blocks({block});
+  validator_.deliver_message(DiscardShadowStates{tip_.get_digest()});
+  EXPECT_EQ(validator_.execute_block(block), expected_header);
+}
+
+TEST_F(ShadowChainTest, ChecksOfBlocksStayWithinMaxCheckingBytes) {
+  const std::vector<FullBlock> blocks = generate_branch(6);
+  const std::size_t max_checking_bytes = 3 * blocks[0].block->get_payload_bytes();
+  Harness peer = make_peer({.max_checking_bytes = max_checking_bytes});
+  peer.process_message(get_history());
+  for (const FullBlock& block : blocks) peer.deliver_message(ExecuteBlock{block});
+  EXPECT_LE(peer.get_gauge("execution_checking_bytes"), max_checking_bytes);
+  EXPECT_EQ(peer.execute_block(blocks.back()), compute_headers(blocks).back());
+}
+
 }  // namespace
 }  // namespace furrow::execution
