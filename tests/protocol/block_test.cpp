@@ -58,9 +58,13 @@ TEST(BlockTest, RejectsAnUnknownVersionAndASecondEncodingOfVersion1) {
 
 TEST(BlockTest, ProposalNeedsTheCurrentVersionAndRespectsTheLimits) {
   const Genesis genesis;
-  EXPECT_EQ(get_refusal({.batches = {{{}, genesis.max_block_bytes, genesis.max_block_actions}}}), "");
+  BlockContent largest{.batches = {genesis.max_block_bytes / kMaxBatchBytes, BatchReference{{}, kMaxBatchBytes}}};
+  largest.batches[0].action_count = genesis.max_block_actions;
+  EXPECT_EQ(get_refusal(largest), "");
+  largest.batches.push_back({{}, 1});
+  EXPECT_THAT(get_refusal(largest), HasSubstr("payload bytes"));
   EXPECT_THAT(get_refusal({.rules_version = kFirstRulesVersion}), HasSubstr("rules_version 1"));
-  EXPECT_THAT(get_refusal({.batches = {{{}, genesis.max_block_bytes + 1}}}), HasSubstr("payload bytes"));
+  EXPECT_THAT(get_refusal({.batches = {{{}, kMaxBatchBytes + 1}}}), HasSubstr("bytes in one batch"));
   EXPECT_THAT(get_refusal({.batches = {{{}, 1, UINT32_MAX}, {{}, 1, 2}}}), HasSubstr("4294967297 actions"));
   EXPECT_THAT(get_refusal({.batches = std::vector<BatchReference>(kMaxBatchesPerBlock + 1)}), HasSubstr("batches"));
 }

@@ -230,14 +230,14 @@ class AbandonedForkTest : public ScriptedTest<100>, public testing::WithParamInt
 // compares every committed header with a replay, and the clients check the sequence numbers.
 TEST_P(AbandonedForkTest, IsRolledBack) {
   const std::vector<Batch> batches{make_batch(), make_batch(), make_batch(), make_batch()};
-  const QuorumCertificate base_qc = certify_block(propose_batch(open_term({4}, genesis_qc), make_batch()));
+  const QuorumCertificate base_qc = certify_block(propose_batch(open_term({2}, genesis_qc), make_batch()));
   Certificates certificates{base_qc};
   for (std::size_t index = 0; index < GetParam(); ++index) {
     const Block block = propose_batch(certificates, batches[index]);
     ASSERT_TRUE(find_vote(block));
     certificates = {certify_block(block)};
   }
-  certificates = open_term({6}, base_qc);
+  certificates = open_term({4}, base_qc);
   std::optional<VoteData> vote;
   for (const Batch& batch : {batches[1], batches[0], batches[3], batches[2]}) {
     const Block block = propose_batch(certificates, batch);

@@ -93,6 +93,19 @@ BlockTree::Branch BlockTree::find_branch(BlockKey tip) {
   return {.nodes = {nodes.rbegin(), nodes.rend()}, .tip_id = tip_id, .is_complete = true};
 }
 
+std::vector<BlockTree::Node*> BlockTree::list_abandoned_nodes(const BlockKey& certified) {
+  std::set<BlockKey> ancestors{certified};
+  std::vector<Node*> abandoned;
+  for (auto& [key, node] : std::views::reverse(nodes_)) {
+    if (ancestors.erase(key) > 0 || key.height > certified.height) {
+      ancestors.insert({node.block->parent_height, node.block->parent_id});
+    } else {
+      abandoned.push_back(&node);
+    }
+  }
+  return abandoned;
+}
+
 std::vector<Block> BlockTree::list_ancestry(Hash block_id, Height height, std::size_t target_bytes) const {
   std::size_t total_bytes = 0;
   std::vector<Block> blocks;

@@ -28,7 +28,9 @@ class BlockTree {
     std::vector<Batch> inline_batches;  // Until the payload is requested.
     bool is_payload_requested = false;
     bool is_requested_as_certified = false;
-    std::optional<std::vector<Batch>> batches;
+    bool is_payload_pinned = false;  // The mempool may hold its batches: it was requested, or loaded from the disk.
+    std::uint32_t release_count = 0;
+    std::optional<std::vector<Batch>> batches;  // Present only while the mempool serves them.
     std::optional<ExecutionHeader> header;
   };
 
@@ -63,6 +65,8 @@ class BlockTree {
   [[nodiscard]] Node* find_node(const BlockKey& key);
   [[nodiscard]] std::vector<Batch> get_inline_batches(const Block& block) const;
   [[nodiscard]] Branch find_branch(BlockKey tip);
+  // The blocks up to the height of `certified` that are ancestors neither of it nor of a higher block, highest first.
+  [[nodiscard]] std::vector<Node*> list_abandoned_nodes(const BlockKey& certified);
   // The block `block_id` and its ancestors above `height`, children first, until they total `target_bytes`.
   [[nodiscard]] std::vector<Block> list_ancestry(Hash block_id, Height height,
                                                  std::size_t target_bytes = SIZE_MAX) const;

@@ -1,12 +1,14 @@
 #include "consensus/inclusion_rule.h"
 
 #include "consensus/certificates.h"
+#include "consensus/leader_schedule.h"
 
 namespace furrow::consensus {
 
 std::optional<Hash> find_omitted_batch(const Chain& chain, const RequiredBatches& required, const Proposal& proposal,
                                        const BlockTree& tree) {
-  if (required.entries.empty()) return std::nullopt;
+  if (required.entries.empty() || !may_have_payload(chain, proposal.block->height, proposal.block->parent_height))
+    return std::nullopt;
   // A block that has committed since the mempool's report may list them too.
   const Height base_height =
       std::min(required.committed_height, get_commit_certificate(proposal.certificates).get_committed_height());

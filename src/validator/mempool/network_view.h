@@ -2,6 +2,7 @@
 
 #include "mempool/author_budgets.h"
 #include "mempool/batch_pool.h"
+#include "mempool/batch_requester.h"
 #include "mempool/round_tracker.h"
 
 namespace furrow::mempool {
@@ -17,6 +18,7 @@ struct NetworkView {
   const RoundTracker& rounds;
   const BatchPool& pool;
   const AuthorBudgets& budgets;
+  const BatchRequester& requester;
 
   // The most that a block may make its leader upload to the voters: for the inline batch, and again for batches that
   // turn out to need fetches.

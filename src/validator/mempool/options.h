@@ -29,8 +29,11 @@ struct Options {
   // A validator whose checkers saturate starts earlier. 0 makes it check everything itself. See
   // journal/shared-signature-checks.md.
   std::size_t shared_check_threshold_per_s = 160'000;
+  // Requested batches in flight to one peer. The node derives it from the limits of its send queues.
+  std::size_t max_response_bytes_in_flight = 16 * kMebibyte;
   FURROW_RECORD(Options, author_quota_bytes, capacity_bytes, target_queue_delay_ms, usual_load_bytes_per_s,
-                use_inline_route, prefer_inline_route, relay_threshold_bytes_per_s, shared_check_threshold_per_s)
+                use_inline_route, prefer_inline_route, relay_threshold_bytes_per_s, shared_check_threshold_per_s,
+                max_response_bytes_in_flight)
 };
 
 }  // namespace furrow::mempool

@@ -78,6 +78,19 @@ class ConsensusTest : public testing::Test {
     receive_message(leader, proposal);
     return proposal.block;
   }
+  // Batches of max_block_bytes in total, which no other `height` lists.
+  [[nodiscard]] std::vector<BatchReference> make_largest_payload(std::uint8_t height) const {
+    std::vector<BatchReference> batches;
+    while (batches.size() * kMaxBatchBytes < network.chain.get_genesis().max_block_bytes)
+      batches.push_back({Hash{{height, static_cast<std::uint8_t>(batches.size())}}, kMaxBatchBytes});
+    return batches;
+  }
+  // Opens `term` by a TC, and makes its leader propose from then on.
+  void open_term(std::uint64_t term) {
+    const VoteData& parent = certificates.highest_qc.data;
+    certificates.highest_tc = network.certify_timeout({term - 1}, parent.height);
+    leader = schedule.get_leader(network.chain.get_first_height({term}), parent);
+  }
   void certify_block(const Block& block, std::optional<ExecutionHeader> header = {}) {
     certificates = {network.certify_vote(
         {block->height, block.get_digest(), block->successor.value_or(leader), demotions, header})};

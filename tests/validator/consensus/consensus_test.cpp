@@ -27,18 +27,15 @@ TEST_F(ConsensusTest, VoteWaitsForPayloadAndFsync) {
   EXPECT_EQ(count_votes_after_fsync(), 1U);
 }
 
-TEST_F(ConsensusTest, VoteSkipsTheMempoolOnlyForInlineBatchesThatAreDeclaredCorrectly) {
+TEST_F(ConsensusTest, VoteForInlineBatchesWaitsUntilTheMempoolServesThem) {
   enter_first_voting_term();
-  for (const std::uint32_t height : {9, 10}) {
-    const Batch batch{BatchContent{.requests = Bytes(height)}};
-    BatchReference reference = make_batch_reference(batch);
-    reference.size_bytes -= height - 9;
-    Proposal proposal = make_proposal(height, {reference});
-    proposal.inline_batches = {batch};
-    receive_message(leader, proposal);
-    EXPECT_EQ(count_votes_after_fsync(), height == 9 ? 1U : 0U);
-    certify_block(proposal.block);
-  }
+  const Batch batch{BatchContent{.requests = Bytes(9)}};
+  Proposal proposal = make_proposal(9, {make_batch_reference(batch)});
+  proposal.inline_batches = {batch};
+  receive_message(leader, proposal);
+  EXPECT_EQ(count_votes_after_fsync(), 0U);
+  driver.deliver_message(PayloadReady{{proposal.block, {batch}}});
+  EXPECT_EQ(count_votes_after_fsync(), 1U);
 }
 
 TEST_F(ConsensusTest, AValidatorWhoseExecutionLagsFetchesNoBatchThatCameInline) {
@@ -125,13 +122,45 @@ TEST_F(ConsensusTest, DelaysEarlyBlock) {
 TEST_F(ConsensusTest, RefusesDataPastTheUncommittedLimit) {
   enter_first_voting_term();
   for (std::uint8_t height = 9; height <= 12; ++height) {
-    certify_block(propose_block(height, {{Hash{{height}}, network.chain.get_genesis().max_block_bytes}}));
+    certify_block(propose_block(height, make_largest_payload(height)));
   }
   EXPECT_EQ((driver.take_messages<MempoolInput, FetchPayload>().back().block->height), Height{12});
   leader = get_term_leader(3);
   propose_block(13, {{{}, 1}});
   for (const auto& fetch : driver.take_messages<MempoolInput, FetchPayload>())
     EXPECT_LT(fetch.block->height, Height{13});
+}
+
+TEST_F(ConsensusTest, RefusesBatchesAfterTwoTermsWithoutACertificate) {
+  enter_first_voting_term();
+  open_term(3);
+  propose_block(13, {{Hash{{1}}, 36}});
+  EXPECT_TRUE((driver.take_messages<MempoolInput, FetchPayload>().empty()));
+  EXPECT_EQ(get_count("consensus_vote_refusals_total", "too_many_uncommitted_bytes"), 1);
+}
+
+TEST_F(ConsensusTest, RequiresNoOverdueBatchInABlockThatMustBeEmpty) {
+  enter_first_voting_term();
+  driver.deliver_message(RequiredBatches{{{Hash{{1}}}}});
+  open_term(3);
+  propose_block(13);
+  EXPECT_EQ(count_votes_after_fsync(), 1U);
+}
+
+TEST_F(ConsensusTest, ReleasesTheOldestAbandonedPayloadsWithoutACommit) {
+  enter_first_voting_term();
+  std::vector<Block> siblings;
+  for (std::uint8_t height = 9; height <= 14; ++height) {
+    leader = schedule.get_leader({height}, certificates.highest_qc.data);
+    siblings.push_back(propose_block(height, make_largest_payload(height)));
+    const Block certified = make_proposal(height).block;
+    certify_block(certified);
+    receive_message(leader, certificates);
+    receive_message(leader, BlockResponse{{certified}});
+  }
+  std::vector<Block> released;
+  for (const auto& release : driver.take_messages<MempoolInput, ReleasePayload>()) released.push_back(release.block);
+  EXPECT_EQ(released, (std::vector{siblings[0], siblings[1]}));
 }
 
 TEST_F(ConsensusTest, RefusesABatchThatIsListedTwice) {

@@ -17,6 +17,17 @@ class FetchingTest : public MempoolFixture {
     while (batches.size() < count) batches.push_back(make_batch(1, size_bytes));
     return batches;
   }
+  // Its batches do not exist.
+  Block make_largest_block(PeerIndex proposer) {
+    BlockContent content{.height = {++counter}, .proposer = proposer};
+    while (content.get_payload_bytes() < network.chain.get_genesis().max_block_bytes)
+      content.batches.push_back({crypto::compute_sha256(encode(counter, content.batches.size())), kMaxBatchBytes});
+    return Block{content};
+  }
+  bool is_fetched(const FetchPayload& request) {
+    driver.deliver_message(request);
+    return collect_requested_digests(100ms).contains(request.block->batches[0].digest);
+  }
   void follow_branch(std::vector<Block> blocks) {
     driver.deliver_message(ProposalScheduled{1, driver.now.monotonic, std::move(blocks)});
   }
@@ -162,16 +173,100 @@ TEST_F(FetchingTest, WaitsLongerForTheAuthorWhileRoundsAreSlow) {
   EXPECT_EQ(collect_requested_digests(50ms).size(), 1U);
 }
 
-TEST_F(FetchingTest, PinLimitAppliesOnlyToUncertifiedBlocksAndIgnoresAbandonedFetches) {
-  const BatchReference huge{{}, 2 * network.chain.get_genesis().max_uncommitted_bytes};
-  driver.deliver_message(FetchPayload{Block{BlockContent{.height = {1}, .batches = {huge}}}});
-  const Block block = make_block(5, {receive_batch(make_batch(2))});
-  driver.deliver_message(FetchPayload{block, false});
-  EXPECT_EQ(count_ready_payloads(), 0U);
-  driver.deliver_message(FetchPayload{make_block(4, {receive_batch(make_batch(2))}), true});
+TEST_F(FetchingTest, UncommittedBlocksOfOtherLeadersNeverPreventAFetch) {
+  for (PeerIndex proposer = 2; proposer < 12; ++proposer)
+    driver.deliver_message(FetchPayload{make_largest_block(proposer), true});
+  driver.deliver_message(FetchPayload{make_block(++counter, {receive_batch(make_batch(2))})});
   EXPECT_EQ(count_ready_payloads(), 1U);
-  follow_branch({block});
-  EXPECT_EQ(count_ready_payloads(), 1U);
+}
+
+TEST_F(FetchingTest, ReleasedPayloadIsFreedWithoutACommitAndCanBeFetchedAgain) {
+  const Batch batch = make_batch(2);
+  const Block block = make_block(5, {batch});
+  driver.deliver_message(BlockLoaded{{block, {batch}}});
+  EXPECT_TRUE(is_held(batch));
+  driver.deliver_message(ReleasePayload{block});
+  EXPECT_FALSE(is_held(batch));
+  driver.deliver_message(FetchPayload{.block = block, .inline_batches = {batch}, .release_count = 1});
+  EXPECT_EQ((driver.take_messages<ConsensusInput, PayloadReady>().at(0).release_count), 1U);
+}
+
+TEST_F(FetchingTest, ReadyPayloadStaysHeldWhenARepeatedRequestExceedsABudget) {
+  const Batch repeated_batch = receive_batch(make_batch(2, 250'000));
+  commit_block(make_block(1, {repeated_batch}));
+  const Batch batch = make_batch(1);
+  for (int count = 0; count < 20; ++count)
+    driver.deliver_message(FetchPayload{.block = make_block(2, {repeated_batch, batch}), .inline_batches = {batch}});
+  EXPECT_GT(count_ready_payloads(), 0U);
+  EXPECT_TRUE(is_held(batch));
+}
+
+TEST_F(FetchingTest, LeaderWhoseBlocksNeverCommitIsLimitedToRecoveryBlocksUntilOneCommits) {
+  std::size_t block_count = 0;
+  for (; block_count < 20 && is_fetched({make_largest_block(1)}); ++block_count)
+    commit_block(make_block(++counter, {}));
+  EXPECT_EQ(block_count, 3U) << "the burst is four blocks without their overhead";
+  EXPECT_TRUE(is_fetched({make_largest_block(2)}));
+  EXPECT_TRUE(is_fetched({.block = make_largest_block(1), .is_recovery_block = true}));
+  EXPECT_TRUE(is_fetched({make_largest_block(1), true}));
+  commit_block(make_block(++counter, {}));
+  commit_block(make_largest_block(1));
+  EXPECT_TRUE(is_fetched({make_largest_block(1)}));
+}
+
+TEST_F(FetchingTest, LeaderThatEquivocatesEarnsNoBudgetWithTheBlocksThatCommit) {
+  std::size_t sibling_count = 0;
+  for (; sibling_count < 20 && is_fetched({make_largest_block(1)}); ++sibling_count) {
+    BlockContent committed = *make_largest_block(1);
+    committed.height = committed.height - 1;
+    commit_block(Block{committed});
+  }
+  EXPECT_EQ(sibling_count, 3U);
+  EXPECT_FALSE(is_fetched({.block = make_largest_block(1), .is_recovery_block = true}));
+}
+
+TEST_F(FetchingTest, ServesAStoredBatchOfAnySizeWithinTheMessageLimit) {
+  const std::vector<Batch> batches{make_batch(2, 200'000), make_batch(2, kMaxBulkMessageBytes - 100)};
+  driver.deliver_message(BlockLoaded{{make_block(5, batches), batches}});
+  receive_message(3, BatchRequest{{batches[0].get_digest(), batches[1].get_digest()}});
+  const auto responses = take_sent<BatchResponse>();
+  ASSERT_EQ(responses.size(), 2U);
+  EXPECT_EQ(responses[1].message, BatchResponse{{batches[1]}});
+  EXPECT_LE(encode(responses[1].message).size(), encode(BatchMessage{batches[1]}).size());
+}
+
+TEST_F(FetchingTest, RepeatedRequestGetsNoCopyOfABatchInFlight) {
+  const Hash digest = receive_batch(make_batch(2)).get_digest();
+  const auto count_responses = [&](std::uint64_t received_count) {
+    receive_message(3, BatchRequest{{digest}, received_count});
+    return take_sent<BatchResponse>().size();
+  };
+  EXPECT_EQ(count_responses(0), 1U);
+  EXPECT_EQ(count_responses(0), 0U);
+  EXPECT_EQ(count_responses(take_sent<BatchResponseCount>().at(0).message.count), 1U);
+  driver.deliver_message(LinkChanged{3, false});
+  driver.deliver_message(LinkChanged{3, true});
+  EXPECT_EQ(count_responses(1), 1U);
+  EXPECT_EQ(count_responses(1), 0U);
+}
+
+TEST_F(FetchingTest, ResponsesInFlightStayWithinTheirLimit) {
+  const std::vector<Batch> batches = make_batches(96, 250'000);
+  driver.deliver_message(BlockLoaded{{make_block(5, batches), batches}});
+  BatchRequest request;
+  for (const Batch& batch : batches) request.digests.push_back(batch.get_digest());
+  for (int count = 0; count < 40; ++count) {
+    receive_message(3, request);
+    driver.advance_time(1s);
+  }
+  EXPECT_EQ(take_sent<BatchResponse>().size(), kOptions.max_response_bytes_in_flight / 250'000 + 1);
+}
+
+TEST_F(FetchingTest, RequestStatesHowManyResponsesHaveArrived) {
+  receive_message(1, BatchResponseCount{5});
+  receive_message(1, BatchResponse{{make_batch(2)}});
+  receive_message(1, BatchOffer{{make_batch(1).get_digest()}});
+  EXPECT_EQ(take_sent<BatchRequest>().at(0).message.received_response_count, 6U);
 }
 
 }  // namespace

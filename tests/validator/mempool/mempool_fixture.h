@@ -55,8 +55,10 @@ class MempoolFixture : public testing::Test {
     return driver.take_messages<GatewayInput, RequestsAdmitted>().at(0).refusals.at(0);
   }
   bool is_held(const Batch& batch) {
-    receive_message(6, BatchRequest{{batch.get_digest()}});
-    return !take_sent<BatchResponse>().empty();
+    receive_message(6, BatchRequest{{batch.get_digest()}, received_response_count});
+    const std::size_t response_count = take_sent<BatchResponse>().size();
+    received_response_count += response_count;
+    return response_count > 0;
   }
   std::vector<BatchReference> select_batches(std::vector<Block> ancestors = {}, std::size_t max_bytes = kMebibyte) {
     driver.deliver_message(SelectPayload{{}, {}, std::move(ancestors), max_bytes});
@@ -94,6 +96,7 @@ class MempoolFixture : public testing::Test {
   TestNetwork network;
   ComponentDriver<MempoolInput> driver;
   std::uint64_t counter = 0;
+  std::uint64_t received_response_count = 0;  // By is_held().
 };
 
 }  // namespace furrow::mempool

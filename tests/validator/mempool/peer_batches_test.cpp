@@ -286,7 +286,8 @@ TEST_F(PeerBatchesTest, LimitsTheUploadToOnePeer) {
   std::size_t served_count = 0;
   while (served_count < 1000 && is_held(batch)) ++served_count;
   EXPECT_EQ(served_count,
-            kDefaultUplinkBytesPerS / 4 / network.chain.get_max_faulty_count() / batch.get_encoded_size());
+            kDefaultUplinkBytesPerS / 4 / network.chain.get_max_faulty_count() / batch.get_encoded_size() + 1)
+      << "the last batch leaves a debt";
 }
 
 }  // namespace

@@ -2,8 +2,15 @@
 
 namespace furrow::mempool {
 
+// A response holds at most kMaxBatchBytes, or one batch. A larger batch, which only a block of rules version 3 or lower
+// can list, arrived in a bulk message, and no message has less overhead than a BatchResponse.
+static_assert(2 * kMaxBatchBytes <= kMaxBulkMessageBytes);
+static_assert(2 * kMaxBatchesPerBlock * Hash::size() <= kMaxBulkMessageBytes, "one BatchRequest covers a block");
+static_assert(BatchServer::kLookupsPerS >= kMaxBatchesPerBlock);
+
 BatchServer::BatchServer(const NetworkView& view)
     : view_{view},
+      windows_(view.context.chain.get_validator_count(), ResponseWindow{view.context}),
       refusal_count_{view.context.metrics.get_counter(
           "mempool_limited_peer_requests_total", "Fetches, offers and relays that exceeded their sender's limit.")} {
   const auto faulty_count = static_cast<double>(view.context.chain.get_max_faulty_count());
@@ -22,21 +29,40 @@ bool BatchServer::take_tokens(TokenBucket& bucket, std::size_t count, MonotonicT
   return false;
 }
 
+bool BatchServer::borrow_tokens(TokenBucket& bucket, std::size_t count, MonotonicTime now) {
+  if (!take_tokens(bucket, 0, now)) return false;
+  bucket.charge_tokens(count, now);
+  return true;
+}
+
 void BatchServer::answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now) {
-  if (!take_tokens(limits_[peer].lookups, request.digests.size(), now)) return;
+  if (!borrow_tokens(limits_[peer].lookups, request.digests.size(), now)) return;
+  ResponseWindow& window = windows_[peer];
+  window.remove_first_responses(request.received_response_count);
   BatchResponse response;
   std::size_t response_bytes = 0;
+  const auto send_response = [&] {
+    if (response.batches.empty()) return;
+    view_.context.outbox.send_to_peer(peer, std::exchange(response, {}));
+    window.count_response();
+    response_bytes = 0;
+  };
+  bool has_skipped_batch = false;
   for (const Hash& digest : request.digests) {
     const Batch* const batch = view_.pool.find_batch(digest);
     if (batch == nullptr) continue;
-    if (!take_tokens(limits_[peer].fetched_bytes, batch->get_encoded_size(), now)) break;
+    if (window.contains_batch(digest) || window.get_size_bytes() > view_.options.max_response_bytes_in_flight) {
+      has_skipped_batch = true;
+      continue;
+    }
+    if (!borrow_tokens(limits_[peer].fetched_bytes, batch->get_encoded_size(), now)) break;
+    if (response_bytes + batch->get_encoded_size() > kMaxBatchBytes) send_response();
     response.batches.push_back(*batch);
     response_bytes += batch->get_encoded_size();
-    if (response_bytes < kMaxBatchBytes) continue;
-    view_.context.outbox.send_to_peer(peer, std::exchange(response, {}));
-    response_bytes = 0;
+    window.add_batch(*batch);
   }
-  if (!response.batches.empty()) view_.context.outbox.send_to_peer(peer, std::move(response));
+  send_response();
+  if (has_skipped_batch) view_.context.outbox.send_to_peer(peer, BatchResponseCount{window.get_sent_count()});
 }
 
 void BatchServer::answer_offer(PeerIndex author, const BatchOffer& offer, MonotonicTime now) {
@@ -46,7 +72,7 @@ void BatchServer::answer_offer(PeerIndex author, const BatchOffer& offer, Monoto
   for (const Hash& digest : offer.digests) {
     if (view_.pool.is_new(digest)) request.digests.push_back(digest);
   }
-  if (!request.digests.empty()) view_.context.outbox.send_to_peer(author, std::move(request));
+  if (!request.digests.empty()) view_.requester.send_request(author, std::move(request));
 }
 
 bool BatchServer::verify_author(PeerIndex relay, const RelayedBatch& message, MonotonicTime now) {

@@ -2,6 +2,7 @@
 
 #include "common/token_bucket.h"
 #include "mempool/network_view.h"
+#include "mempool/voter/response_window.h"
 
 namespace furrow::mempool {
 
@@ -20,7 +21,11 @@ class BatchServer {
 
   explicit BatchServer(const NetworkView& view);
 
+  // Sends the held batches that are not in flight to `peer`. Each limit is checked before a batch's cost is added, so a
+  // repeated request gets every held batch, whatever its size and the settings.
   void answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now);
+  // The link has failed or is new, so the responses in flight may be lost.
+  void forget_responses(PeerIndex peer) { windows_[peer] = ResponseWindow{view_.context}; }
   // Requests the offered batches that have not come from `author`.
   void answer_offer(PeerIndex author, const BatchOffer& offer, MonotonicTime now);
   // An honest relay forwards only what it has verified, so a wrong signature uses up its lookups for some time, during
@@ -39,9 +44,12 @@ class BatchServer {
 
   // Counts a refusal.
   [[nodiscard]] bool take_tokens(TokenBucket& bucket, std::size_t count, MonotonicTime now);
+  // The same, but it refuses only while `bucket` is in debt, so `count` may exceed its capacity.
+  [[nodiscard]] bool borrow_tokens(TokenBucket& bucket, std::size_t count, MonotonicTime now);
 
   const NetworkView& view_;
   std::vector<PeerLimits> limits_;
+  std::vector<ResponseWindow> windows_;
   Metric& refusal_count_;
 };
 

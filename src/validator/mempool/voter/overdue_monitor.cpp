@@ -142,7 +142,7 @@ void OverdueMonitor::request_missing_batches() {
     reporters.resize(std::min<std::size_t>(reporters.size(), 2));
     for (const PeerIndex peer : reporters) requests[peer].digests.push_back(digest);
   }
-  for (auto& [peer, request] : requests) view_.context.outbox.send_to_peer(peer, std::move(request));
+  for (auto& [peer, request] : requests) view_.requester.send_request(peer, std::move(request));
 }
 
 // A leader that holds back its proposal gets less time, or it could hold back one more before any batch is required.
