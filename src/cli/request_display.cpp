@@ -176,7 +176,12 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
   sequence.make_submission = [&](std::size_t) {
     const Duration lifetime =
         options.lifetime_ms ? 1ms * *options.lifetime_ms : client::get_default_lifetime(cluster.get_chain(), actions);
-    EncodedRequest request = client::sign_actions(cluster.get_chain(), signer, actions, lifetime, owner);
+    // A cancel thus also covers the order of an earlier command that was interrupted.
+    const bool is_order_or_cancel =
+        client::contains_order(actions) || std::ranges::any_of(actions, exchange::is_cancel);
+    const std::uint64_t nonce =
+        is_order_or_cancel ? client::allocate_machine_nonce() : client::allocate_process_nonce();
+    EncodedRequest request = client::sign_actions(cluster.get_chain(), signer, actions, lifetime, owner, nonce);
     display.emplace(cluster.get_chain(), options.print_json, request.id);
     return client::Submission{.request = std::move(request), .send_pending_results = true};
   };

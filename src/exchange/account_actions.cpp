@@ -29,8 +29,8 @@ AccountHandle credit_account(BlockContext& block, const PublicKey& key, std::opt
 
 bool can_debit(BlockContext& block, const Account& account, Int128 amount) {
   Portfolios& portfolios = block.state.portfolios;
-  const Int128 entry_count =
-      std::max<std::int64_t>(account.order_count, account.recorded_cancel_count - kFreeRecordedCancelCount);
+  const std::int64_t free_count = block.get_free_record_count(block.state.orders.get_recorded_cancel_count());
+  const Int128 entry_count = std::max<std::int64_t>(account.order_count, account.recorded_cancel_count - free_count);
   return amount <= account.collateral &&
          portfolios.has_free_equity(account, MarginLevel::initial, amount + account.order_margin) &&
          portfolios.has_free_equity(account, MarginLevel::none,

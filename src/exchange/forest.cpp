@@ -15,9 +15,10 @@ constexpr std::size_t kMaxMergedSize = 13;
 constexpr std::size_t kMinShiftSize = 3;
 // A loaded node has room for some insertions before it splits.
 constexpr std::size_t kLoadedNodeSize = 13;
-// Sets the capacity of the node table. The sparsest trees have leaves that alternate between 1 and
-// kMaxUnderfullSize + 1 entries; the remainder covers the inner nodes.
-constexpr std::uint32_t kMinEntriesPerNode = 3;
+// Every node but a root has at least this many entries.
+constexpr std::uint32_t kMinNodeSize = 4;
+// Sets the capacity of the node table: n entries need at most n / 4 + n / 16 + ... = n / 3 nodes besides the roots.
+constexpr std::uint32_t kMinEntriesPerNode = kMinNodeSize - 1;
 constexpr std::uint32_t kSpareNodeCount = 1024;
 
 // Keys that collide lose their hints and nothing else, so this needs no secret.
@@ -232,13 +233,29 @@ void Forest::erase_from_root(TreeIndex tree, TreeEntry key) {
 
     const auto [parent_slot, child_index] = path.steps[level + 1];
     index = child_index;
-    if (node.entries[0] == kUnusedEntry) {
-      nodes_.release_slot(path.steps[level].node);
-    } else if (!merge_children(parent_slot, index, level == 0)) {
-      ++index;
-      if (!merge_children(parent_slot, index, level == 0)) return;
-    }
+    if (merge_children(parent_slot, index, level == 0) || merge_children(parent_slot, ++index, level == 0)) continue;
+    if (node.entries[kMinNodeSize - 1] == kUnusedEntry)
+      balance_children(parent_slot, std::max<std::size_t>(child_index, 1), level == 0);
+    return;
   }
+}
+
+// Divides the entries of the child at `right_index` and of its left sibling equally between them.
+void Forest::balance_children(Slot parent_slot, std::size_t right_index, bool are_leaves) {
+  Node& parent = nodes_.mutate(parent_slot);
+  TreeEntry& separator = parent.entries[right_index];
+  Node& left = nodes_.mutate(parent.entries[right_index - 1].get_slot());
+  Node& right = nodes_.mutate(separator.get_slot());
+  const std::size_t left_size = left.get_size();
+  const std::size_t total_size = left_size + right.get_size();
+  std::array<TreeEntry, 2 * kNodeCapacity> entries;
+  std::ranges::copy(left.entries, entries.begin());
+  std::ranges::copy(right.entries, entries.begin() + left_size);
+  if (!are_leaves) entries[left_size] = separator.replace_slot(entries[left_size].get_slot());
+  const std::size_t middle = total_size / 2;
+  left.assign_entries(std::span{entries}.first(middle));
+  right.assign_entries(std::span{entries}.subspan(middle, total_size - middle));
+  separator = entries[middle].replace_slot(separator.get_slot());
 }
 
 // Moves the entries of the child at `right_index` into its left sibling, if both exist and the entries fit. The caller

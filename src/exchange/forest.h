@@ -162,6 +162,7 @@ class Forest {
   void append_to_left_sibling(const Node& parent, std::size_t right_index, std::span<const TreeEntry> entries,
                               bool are_leaves);
   [[nodiscard]] bool merge_children(Slot parent_slot, std::size_t right_index, bool are_leaves);
+  void balance_children(Slot parent_slot, std::size_t right_index, bool are_leaves);
   void shrink_root(TreeIndex tree);
 
   state::DerivedTable<Subtree> roots_;

@@ -12,12 +12,6 @@ namespace furrow::exchange {
   return best_price.value != 0 && !is_more_aggressive(side, best_price, price);
 }
 
-// The most resting orders that one action visits.
-[[nodiscard]] inline std::uint32_t get_max_step_count(const ExchangeLimits& limits) {
-  constexpr std::uint32_t kStepsPerMatch = 16;
-  return kStepsPerMatch * limits.max_matches_per_order;
-}
-
 // Fills or cancels up to `max_step_count` crossing orders. Returns the reason if a check of the taker stopped it.
 std::optional<CancelReason> match_taker(BlockContext& block, Taker& taker, std::uint32_t max_step_count = UINT32_MAX);
 

@@ -17,6 +17,9 @@ struct Taker {
   Quantity remaining_quantity;
   bool is_post_only = false;  // It only cancels other accounts' orders that cannot fill.
   FillKind kind = FillKind::trade;
+  // No step starts once the work has reached this. Each takes one unit, and a maker's first fill one more for each
+  // reduce-only order that its review visits.
+  std::uint32_t work_limit = UINT32_MAX;
 };
 
 struct FillFees {

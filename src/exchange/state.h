@@ -2,9 +2,11 @@
 
 #include "exchange/allowance.h"
 #include "exchange/block_options.h"
+#include "exchange/cancel_barriers.h"
 #include "exchange/deposit_ids.h"
 #include "exchange/orders.h"
 #include "exchange/portfolios.h"
+#include "exchange/work_budget.h"
 
 namespace furrow::exchange {
 
@@ -41,7 +43,8 @@ struct State {
         orders{store, config, hasher},
         positions{store, config},
         portfolios{store, config.limits, markets, positions, work},
-        deposit_ids{store, config.limits.max_deposit_ids} {}
+        deposit_ids{store, config.limits.max_deposit_ids},
+        cancel_barriers{store, config.limits} {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -52,6 +55,7 @@ struct State {
 
   // Only the store's thread uses the members before `config`.
   BlockOptions block_options;
+  WorkBudget work_budget;
   WorkCounts work;
   const ExchangeConfig config;
   const ResourceAmounts amounts;
@@ -62,6 +66,8 @@ struct State {
   Positions positions;
   Portfolios portfolios;
   DepositIds deposit_ids;
+  // Rules version 3 leaves the tables from here on empty.
+  CancelBarriers cancel_barriers;
 };
 
 // What the rules work on while a block executes.
@@ -79,6 +85,15 @@ struct BlockContext {
   [[nodiscard]] Allowance compute_allowance(const Account& account) const {
     return {state.amounts, account, state.portfolios.compute_risk(account).equity, globals.time_ms};
   }
+  [[nodiscard]] std::uint32_t compute_work_limit(WorkKind kind, AccountHandle account) const {
+    return state.work_budget.compute_limit(
+        kind, account.id, [&] { return compute_allowance(*account.record).count_available_actions(); });
+  }
+  // Returns how many records an account can have without capital, in a table of max_orders that has `record_count`.
+  // Accounts can be free, so free records fill at most a quarter of it.
+  [[nodiscard]] std::int64_t get_free_record_count(std::uint64_t record_count) const {
+    return is_version3() || 4 * record_count < limits.max_orders ? kFreeRecordedCancelCount : 0;
+  }
 
   State& state;
   const ExchangeLimits& limits;
@@ -94,6 +109,7 @@ struct ActionContext {
   AccountHandle account;
   ActionIndex index = 0;
   UnixTimeMs request_expiry_ms = 0;
+  std::optional<SessionNonce> session_nonce;
   Rejection schedule_rejection;  // Of the request's latest ScheduleCancelAll.
 };
 

@@ -17,6 +17,7 @@ struct TestBlock {
   std::vector<RequestBody> system_requests;  // Before the oracle prices change.
   std::vector<RequestBody> maker_requests;   // Between the oracle prices and the liquidations.
   bool is_request_log_congested = false;
+  UnixTimeMs barrier_lifetime_ms = 2'000;
 };
 
 [[nodiscard]] PublicKey make_key(std::uint64_t number);
@@ -24,7 +25,8 @@ inline constexpr Amount kDollar = 1'000'000;
 inline const PublicKey kBridgeKey = make_key(1ULL << 40U);
 inline const std::vector<PublicKey> kOracleKeys{make_key(1ULL << 41U), make_key(1ULL << 42U), make_key(1ULL << 43U)};
 
-// An exchange with its store and state hasher.
+// An exchange with its store and state hasher. With FURROW_EXCHANGE_VERSION3 in the environment it runs rules version
+// 3, which shows the tests that depend on a fix of version 4.
 class Chain {
  public:
   // With a `pipeline_runner`, requests execute in steps of the index pipeline.

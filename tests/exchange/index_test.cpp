@@ -115,6 +115,40 @@ TEST(ForestHintTest, IgnoresAHintWhoseLeafNowBelongsToAnotherTree) {
   EXPECT_EQ(forest.find_slot(kNewestLayer, 0, {0, 7}), kNoSlot);
 }
 
+// Each loaded tree has three levels of 13 entries per node. Without a minimum node size, this order of erasures leaves
+// 63 nodes for 157 entries, because no underfull node has a sibling that it can merge with.
+TEST(ForestCapacityTest, NodeTableHoldsMaxEntryCountAfterErasuresThatAvoidMerges) {
+  constexpr std::uint32_t kFanout = 13;
+  constexpr std::uint32_t kLoadedCount = kFanout * kFanout * kFanout;
+  constexpr std::uint32_t kRemainingCount = 157;
+  constexpr std::uint32_t kTreeCount = 400;
+  state::Store store;
+  Forest forest{store, kTreeCount, (kTreeCount * kRemainingCount) + kLoadedCount};
+  store.open_layer();
+  for (TreeIndex tree = 0; tree < kTreeCount; ++tree) {
+    forest.load_entries([&](const auto& add) {
+      for (std::uint32_t rank = 0; rank < kLoadedCount; ++rank) add(tree, TreeEntry{0, rank, 1});
+    });
+    const auto shrink_leaves = [&](std::uint32_t first_parent, const std::vector<std::uint32_t>& leaves,
+                                   std::uint32_t size) {
+      for (std::uint32_t parent = first_parent; parent < kFanout; parent += 2) {
+        for (const std::uint32_t leaf : leaves) {
+          for (std::uint32_t index = size; index < kFanout; ++index)
+            forest.erase_entry(tree, {0, (((parent * kFanout) + leaf) * kFanout) + index});
+        }
+      }
+    };
+    shrink_leaves(0, {12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1}, 0);
+    shrink_leaves(0, {0}, 1);
+    shrink_leaves(1, {12, 11, 10, 9, 8, 7}, 0);
+    shrink_leaves(1, {0, 2, 4, 6}, 1);
+    shrink_leaves(1, {1, 3, 5}, 7);
+    std::uint32_t entry_count = 0;
+    forest.visit_group(kNewestLayer, tree, 0, [&](Slot) { ++entry_count; });
+    ASSERT_EQ(entry_count, kRemainingCount);
+  }
+}
+
 // The expiry index has a ring of 2^18 elements, which the reference model's flows are too short to fill.
 TEST(HashIndexTest, FindsExactlyTheInsertedSlotsDespiteEqualHashes) {
   state::Store store;

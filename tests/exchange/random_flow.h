@@ -38,6 +38,7 @@ class RandomFlow : public SeededRandom {
   std::uint64_t client_order_id_count_ = 0;
   std::int64_t volatility_permille_ = 0;
   std::uint64_t deposit_count_ = 0;
+  std::uint64_t request_count_ = 0;
   ExchangeConfig config_;
   std::vector<std::int64_t> prices_;
   Height height_;

@@ -20,6 +20,7 @@ bool is_release(const Action& action) {
 void ReferenceModel::execute_request(const RequestBody& request) {
   if (request.actions.size() > kMaxActionsPerRequest) return;
   request_ = &request;
+  request_work_ = get_max_request_work();
   const bool is_system_request = std::ranges::all_of(request.actions, [&](const Action& action) {
     return is_one_of<Deposit, DepositOnce>(action)
                ? request.signer == config_.bridge_key
@@ -123,6 +124,65 @@ AccountId ReferenceModel::credit_account(const PublicKey& key, Amount amount, Am
   accounts_[id.value].collateral += amount;
   set_points(id, points + (deposit > 0 ? get_savings(deposit) : 0));
   return id;
+}
+
+std::size_t ReferenceModel::get_work_limit(WorkPool& pool, AccountId id) const {
+  const std::int64_t share = std::max<std::int64_t>(0, (get_available_actions(id) / 32) - pool.used_shares[id]);
+  return 8 + std::min(request_work_, pool.remaining_work + share);
+}
+
+void ReferenceModel::charge_work(WorkPool& pool, AccountId id, std::size_t work) {
+  for (; work > 8; --work) {
+    if (request_work_ > 0) --request_work_;
+    if (pool.remaining_work > 0) {
+      --pool.remaining_work;
+    } else {
+      ++pool.used_shares[id];
+    }
+  }
+}
+
+void ReferenceModel::add_barrier(AccountId id, Scope scope) {
+  if (request_->nonce >> 56U != 0xC5) return;
+  const std::pair key{id, request_->nonce >> 32U};
+  const UnixTimeMs expiry_ms = ((now_ms_ + barrier_lifetime_ms_) / 1'000 * 1'000) + 1'000;
+  std::map<AccountId, std::int64_t> session_counts;
+  std::size_t shared_count = 0;
+  for (const auto& [other_key, session] : sessions_) shared_count += ++session_counts[other_key.first] > 2 ? 1 : 0;
+  const Integer required = (session_counts[id] + 1 - get_free_record_count(shared_count)) * get_equity_per_order();
+  if (!sessions_.contains(key) && session_counts[id] >= 2 &&
+      (shared_count == config_.limits.max_orders || required > std::max<Integer>(0, accounts_[id.value].collateral))) {
+    accounts_[id.value].blocked_until_ms = expiry_ms;
+    return;
+  }
+  sessions_[key].expiry_ms = expiry_ms;
+  auto& barriers = sessions_[key].barriers;
+  if (auto* client_order_id = std::get_if<ClientOrderId>(&scope)) client_order_id->value %= INT32_MAX;
+  barriers[scope] = std::max(barriers[scope], static_cast<std::uint32_t>(request_->nonce));
+  if (barriers.size() <= 1 + 13) return;
+  const auto oldest = std::ranges::min_element(std::next(barriers.begin()), barriers.end(), {},
+                                               [](const auto& entry) { return entry.second; });
+  barriers[{}] = std::max(barriers[{}], oldest->second);
+  barriers.erase(oldest);
+}
+
+bool ReferenceModel::is_overtaken(AccountId id, MarketId market, ClientOrderId client_order_id) const {
+  if (request_->nonce >> 56U != 0xC5) return false;
+  if (now_ms_ < accounts_[id.value].blocked_until_ms) return true;
+  const auto session = sessions_.find({id, request_->nonce >> 32U});
+  const std::set<Scope> scopes{Scope{}, market, ClientOrderId{client_order_id.value % INT32_MAX}};
+  return session != sessions_.end() && std::ranges::any_of(session->second.barriers, [&](const auto& barrier) {
+           return scopes.contains(barrier.first) && static_cast<std::uint32_t>(request_->nonce) < barrier.second;
+         });
+}
+
+void ReferenceModel::remove_expired_sessions() {
+  for (std::uint32_t count = get_budget(config_.limits.max_bulk_cancels_per_second); count > 0; --count) {
+    const auto earliest =
+        std::ranges::min_element(sessions_, {}, [](const auto& entry) { return entry.second.expiry_ms; });
+    if (earliest == sessions_.end() || earliest->second.expiry_ms >= now_ms_) return;
+    sessions_.erase(earliest);
+  }
 }
 
 }  // namespace furrow::exchange

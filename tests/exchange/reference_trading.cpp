@@ -208,7 +208,9 @@ void ReferenceModel::cancel_order(OrderId id, CancelReason reason, std::optional
 }
 
 void ReferenceModel::cancel_in_bulk(AccountId id, CancelReason reason) {
-  cancel_within_budget(id, reason, config_.limits.max_matches_per_order, SIZE_MAX);
+  const std::size_t order_count = orders_.size();
+  cancel_within_budget(id, reason, config_.limits.max_matches_per_order, get_work_limit(cancel_pool_, id));
+  charge_work(cancel_pool_, id, order_count - orders_.size());
 }
 
 void ReferenceModel::cancel_within_budget(AccountId id, CancelReason reason, std::size_t free_count,

@@ -75,7 +75,9 @@ def _select_requests(chain: Chain, header: Record, full_block: Record, summary: 
         elif 0 <= expiry_ms - header["time_ms"] <= chain.genesis["max_request_lifetime_ms"]:
             actions = [(action.pop("type"), tuple(action.values())) for action in body["actions"]]
             owner = body["owner"] or body["signer"]
-            requests.append((make_request_id(digest, expiry_ms), expiry_ms, body["signer"], owner, actions))
+            requests.append(
+                (make_request_id(digest, expiry_ms), expiry_ms, body["nonce"], body["signer"], owner, actions)
+            )
     digest = compute_digest(INVALID_SIGNATURES_DOMAIN, encode("u32[]", invalid_indexes))
     message = f"invalid_signatures_hash of height {header['height']} is not that of {invalid_indexes}"
     summary.check_promise(Promise.CORRECT_EXECUTION, digest == header["invalid_signatures_hash"], message)
@@ -196,7 +198,8 @@ def _create_model(genesis: Record) -> Exchange | None:
     if genesis["format_version"] != MODEL_GENESIS_FORMAT_VERSION:
         return None
     max_event_count = MAX_EVENTS_PER_BLOCK_ACTION * genesis["max_block_actions"]
-    return Exchange(convert_json("ExchangeConfig", genesis["exchange"]), max_event_count)
+    barrier_lifetime_ms = genesis["max_request_lifetime_ms"] + 2 * genesis["max_clock_skew_ms"]
+    return Exchange(convert_json("ExchangeConfig", genesis["exchange"]), max_event_count, barrier_lifetime_ms)
 
 
 def _replay_blocks(pool: Pool, event_pool: Pool, headers: list[Record], window: int, summary: Summary) -> None:

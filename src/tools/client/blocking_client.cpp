@@ -1,10 +1,13 @@
 #include "client/blocking_client.h"
 
+#include <atomic>
 #include <boost/describe/enum_to_string.hpp>
+#include <fstream>
 #include <random>
 
 #include "common/clock.h"
 #include "exchange_api/queries.h"
+#include "exchange_api/session_nonce.h"
 
 namespace furrow::client {
 namespace {
@@ -45,15 +48,29 @@ Duration get_default_lifetime(const Chain& chain, std::span<const exchange::Acti
   return std::min(contains_order(actions) ? order_lifetime : std::max(order_lifetime, kRequestLifetime), max_lifetime);
 }
 
+std::uint64_t allocate_process_nonce() {
+  // The random request number keeps the nonces of two processes distinct even if they draw the same session id.
+  static std::atomic<std::uint64_t> counter{(std::uint64_t{std::random_device{}()} << 32U) +
+                                            (std::random_device{}() / 4)};
+  return exchange::make_session_nonce(counter++);
+}
+
+std::uint64_t allocate_machine_nonce() {
+  // The request number carries into the session id every 19 hours.
+  constexpr std::chrono::microseconds kTickDuration{16};
+  std::string boot_id;
+  if (!std::getline(std::ifstream{"/proc/sys/kernel/random/boot_id"}, boot_id)) return allocate_process_nonce();
+  return exchange::make_session_nonce((std::hash<std::string>{}(boot_id) << 32U) +
+                                      (read_time_since_boot() / kTickDuration));
+}
+
 EncodedRequest sign_actions(const Chain& chain, const crypto::Signer& signer, std::vector<exchange::Action> actions,
-                            Duration lifetime, const std::optional<PublicKey>& owner) {
-  // Each thread counts from a random start, so equal actions with equal expiry still get distinct request ids.
-  thread_local std::uint32_t next_nonce = std::random_device{}();
+                            Duration lifetime, const std::optional<PublicKey>& owner, std::uint64_t nonce) {
   const UnixTimeMs expiry_ms = read_unix_time_ms() + lifetime / std::chrono::milliseconds{1};
   return sign_request(chain.get_id(),
                       {.signer = signer.get_public_key(),
                        .owner = owner,
-                       .nonce = next_nonce++,
+                       .nonce = nonce,
                        .expiry_ms = expiry_ms,
                        .actions = std::move(actions)},
                       signer);

@@ -7,10 +7,16 @@ namespace furrow::client {
 // It is short if `actions` contain an order, whose price must not execute long after it was chosen.
 [[nodiscard]] Duration get_default_lifetime(const Chain& chain, std::span<const exchange::Action> actions);
 
-// Signs `actions` with a fresh nonce. The request expires `lifetime` from now. `owner` is the account of a trade key.
+// Each returns a session nonce, so a cancel also rejects the orders with an earlier nonce that it overtakes. The first
+// session is this process's. The second is that of all processes on this machine that each sign a few requests.
+[[nodiscard]] std::uint64_t allocate_process_nonce();
+[[nodiscard]] std::uint64_t allocate_machine_nonce();
+
+// The request expires `lifetime` from now. `owner` is the account of a trade key.
 [[nodiscard]] EncodedRequest sign_actions(const Chain& chain, const crypto::Signer& signer,
                                           std::vector<exchange::Action> actions, Duration lifetime,
-                                          const std::optional<PublicKey>& owner = {});
+                                          const std::optional<PublicKey>& owner = {},
+                                          std::uint64_t nonce = allocate_process_nonce());
 
 // Decodes the events of a receipt, up to the first malformed one.
 [[nodiscard]] std::vector<exchange::Event> decode_events(ByteView encoded_events);

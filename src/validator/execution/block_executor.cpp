@@ -25,7 +25,8 @@ BlockExecutor::BlockExecutor(const Genesis& genesis, exchange::Exchange& exchang
       options_{std::move(options)},
       order_{exchange, filter, hash_seed},
       index_pipeline_{exchange.get_indexes()},
-      max_request_event_count_{kEventsPerBlockAction * genesis.max_block_actions} {}
+      max_request_event_count_{kEventsPerBlockAction * genesis.max_block_actions},
+      barrier_lifetime_ms_{genesis.max_request_lifetime_ms + (2ULL * genesis.max_clock_skew_ms)} {}
 
 void BlockExecutor::begin_block(const BlockContent& block) {
   FURROW_ASSERT(!is_ordered_, "the block before height {} is still open", block.height);
@@ -35,7 +36,8 @@ void BlockExecutor::begin_block(const BlockContent& block) {
   Window& window = get_window(0);
   exchange_.begin_block(block.height, block.time_ms, window.events,
                         {.is_request_log_congested = filter_.is_congested(),
-                         .is_version3 = block.rules_version <= kStateLayoutRulesVersion});
+                         .is_version3 = block.rules_version <= kStateLayoutRulesVersion,
+                         .barrier_lifetime_ms = barrier_lifetime_ms_});
   add_system_receipts(window);
   record_window(window);
 }

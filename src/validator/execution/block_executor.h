@@ -71,6 +71,7 @@ class BlockExecutor {
   BlockOrder order_;
   IndexPipeline index_pipeline_;
   std::size_t max_request_event_count_;
+  UnixTimeMs barrier_lifetime_ms_;
 
   std::vector<OrderedRequest> requests_;
   bool is_ordered_ = false;

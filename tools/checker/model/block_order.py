@@ -7,8 +7,8 @@ from .state import Account, State
 
 # The record name and the field values.
 Action = tuple[str, tuple[Any, ...]]
-# The request id, expiry_ms, signer, owner key and actions.
-Request = tuple[bytes, int, bytes, bytes, list[Action]]
+# The request id, expiry_ms, nonce, signer, owner key and actions.
+Request = tuple[bytes, int, int, bytes, bytes, list[Action]]
 
 SYSTEM_PHASE, CANCEL_PHASE, PASSIVE_PHASE, TAKING_PHASE = PHASES = range(4)
 SYSTEM_ACTIONS = {"Deposit", "DepositOnce", "UpdateOraclePrices"}
@@ -35,7 +35,7 @@ def assign_phases(state: State, requests: list[Request]) -> list[list[Request]]:
     phases: list[list[Request]] = [[] for _ in PHASES]
     latest_phases: dict[bytes, int] = {}
     for request in requests:
-        _, _, signer, owner, actions = request
+        *_, signer, owner, actions = request
         account, names = state.accounts.get(owner), {name for name, _ in actions}
         if signer == owner and signer in system_keys and names <= SYSTEM_ACTIONS:
             phase = SYSTEM_PHASE

@@ -4,11 +4,11 @@ from bisect import bisect_left, insort
 from heapq import heappop, heappush, nsmallest
 
 from ..codec import Record
-from .allowance import Allowances
+from .barriers import Barriers, get_order_scope
 from .state import CANCEL_REASON, EVENT, SIGNS, Account, Event, Market, Order
+from .work import FREE_WORK, Work
 
 MAX_TIME_MS = 2**47
-FREE_RECORDED_CANCEL_COUNT = 16
 CANCELS_PER_TURN = 128
 ORDERS_PER_SCAN_ACTION = 16
 MAX_REDUCE_ONLY_ORDER_COUNT = 32
@@ -20,7 +20,7 @@ def describe_order(order: Order) -> Event:
     return account.id, account.sequence, order.id, order.client_order_id, order.market.index, order.side, order.price
 
 
-class Book(Allowances):
+class Book(Barriers, Work):
     def __init__(self, config: Record) -> None:
         super().__init__(config)
         self.orders: dict[int, Order] = {}  # By id.
@@ -29,7 +29,6 @@ class Book(Allowances):
         self.cancel_budget = 0
         self.record_budget = 0
         self.cancel_cursor = 0
-        self.max_steps = 16 * self.limits["max_matches_per_order"]
         self.reduce_only_orders: dict[tuple[int, int], list[Order]] = {}  # By account id and market.
         self.unfinished_cancel_alls: dict[int, Account] = {}  # By account id.
         self.recorded_cancels: dict[tuple[Account, int], tuple[int, int]] = {}  # The expiry and a serial number.
@@ -99,10 +98,8 @@ class Book(Allowances):
 
     def cancel_order(self, account: Account, action_index: int, client_order_id: int) -> str | None:
         if order := account.orders.get(client_order_id):
-            self.cancel_open_order(order, "requested", action_index)
-            return None
-        paid_count = account.recorded_cancel_count + 1 - FREE_RECORDED_CANCEL_COUNT
-        if paid_count * self.equity_per_order > max(0, account.collateral):
+            return self.cancel_order_by_id(account, action_index, order.id)
+        if not self.can_back_record(account, account.recorded_cancel_count, len(self.recorded_cancels)):
             return "account_order_limit"
         if reason := self.check_order_limits(account.recorded_cancel_count, len(self.recorded_cancels)):
             return reason
@@ -112,6 +109,7 @@ class Book(Allowances):
             expiry_ms = max(expiry_ms, self.recorded_cancels[key][0])
         else:
             account.recorded_cancel_count += 1
+        self.add_barrier(account, get_order_scope(client_order_id))
         self.last_serial_number += 1
         self.recorded_cancels[key] = (expiry_ms, self.last_serial_number)
         heappush(self.recorded_cancel_expiries, (expiry_ms, self.last_serial_number, key))
@@ -122,6 +120,7 @@ class Book(Allowances):
         order = self.orders.get(order_id)
         if order is None or order.account is not account:
             return "unknown_order"
+        self.add_barrier(account, get_order_scope(order.client_order_id))
         self.cancel_open_order(order, "requested", action_index)
         return None
 
@@ -142,7 +141,9 @@ class Book(Allowances):
 
     def cancel_in_bulk(self, account: Account, reason: str) -> None:
         free_count = self.limits["max_matches_per_order"]
-        cancelled_count = self.cancel_first_orders(account, reason, free_count + self.cancel_budget)
+        max_count = min(free_count + self.cancel_budget, self.compute_work_limit(self.cancel_pool, account))
+        cancelled_count = self.cancel_first_orders(account, reason, max_count)
+        self.charge_work(self.cancel_pool, account, cancelled_count)
         self.cancel_budget -= max(0, cancelled_count - free_count)
 
     def cancel_all_in_market(self, account: Account, action_index: int, market_index: int) -> str | None:
@@ -151,9 +152,13 @@ class Book(Allowances):
         if (cost := len(account.orders) // ORDERS_PER_SCAN_ACTION) and not self.charge_actions(account, cost):
             return "rate_limited"
         orders = [order for _, order in sorted(account.orders.items()) if order.market.index == market_index]
-        for order in orders[: self.max_steps]:
+        if (count := min(len(orders), self.max_request_work)) > FREE_WORK + self.request_work:
+            return "rate_limited"
+        self.charge_work(None, account, count)
+        self.add_barrier(account, market_index)
+        for order in orders[:count]:
             self.cancel_open_order(order, "cancel_all")
-        fields = (*account.stamp_event(), market_index, len(orders[self.max_steps :]))
+        fields = (*account.stamp_event(), market_index, len(orders) - count)
         self.events.append((EVENT["CancelAllInMarketAccepted"], action_index, *fields))
         return None
 
@@ -161,6 +166,7 @@ class Book(Allowances):
         if account.cancel_all_deadline_ms <= self.now_ms:
             account.cancel_all_deadline_ms = 0
         self.cancel_in_bulk(account, "cancel_all")
+        self.add_barrier(account, None)
         self.events.append((EVENT["CancelAllAccepted"], action_index, *account.stamp_event(), len(account.orders)))
 
     def schedule_cancel_all(self, account: Account, action_index: int, deadline_ms: int) -> str | None:
@@ -188,6 +194,7 @@ class Book(Allowances):
             self.cancel_budget -= max(1, self.cancel_first_orders(account, "cancel_all", max_count))
 
     def run_timed_cancels(self) -> None:
+        self.remove_expired_sessions(self.cancel_budget)
         self.run_cancel_alls()
         while self.cancel_budget and self.order_expiries and self.order_expiries[0][0] <= self.now_ms:
             if order := self.orders.get(heappop(self.order_expiries)[1]):

@@ -4,7 +4,7 @@ from collections import OrderedDict
 
 from ..codec import Record
 from .allowance import NEW_ACCOUNT_POINTS, compute_savings
-from .book import FREE_RECORDED_CANCEL_COUNT, Book
+from .book import Book
 from .state import EVENT, MAX_AMOUNT, Account, encode_amount
 
 
@@ -34,7 +34,8 @@ class Collateral(Book):
     def check_debit(self, account: Account, amount: int, fee: int = 0) -> str | None:
         if amount <= 0:
             return "invalid_amount"
-        record_count = max(len(account.orders), account.recorded_cancel_count - FREE_RECORDED_CANCEL_COUNT)
+        paid_count = self.count_paid_records(account.recorded_cancel_count, len(self.recorded_cancels))
+        record_count = max(len(account.orders), paid_count)
         equity = self.valuator.compute_equity(account)
         required = max(account.initial_margin + account.order_margin, record_count * self.equity_per_order)
         max_amount = min(account.collateral, equity - required)

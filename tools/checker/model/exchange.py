@@ -24,9 +24,10 @@ def _split_events(events: list[Event]) -> list[Receipt]:
 
 
 class Exchange(Collateral, Orders, Liquidation):
-    def __init__(self, config: Record, max_request_event_count: int) -> None:
+    def __init__(self, config: Record, max_request_event_count: int, barrier_lifetime_ms: int) -> None:
         super().__init__(config)
         self.max_request_event_count = max_request_event_count
+        self.barrier_lifetime_ms = barrier_lifetime_ms
         self.request_event_count = 0  # In this block.
         self.executed_ids: set[bytes] = set()  # In this block.
         self.action_count = 0
@@ -61,6 +62,7 @@ class Exchange(Collateral, Orders, Liquidation):
         self.height, self.previous_ms, self.now_ms = height, self.now_ms, time_ms
         self.request_event_count, self.executed_ids, previous_order_id = 0, set(), self.last_order_id
         self.cancel_budget = self.record_budget = self.get_block_budget(self.limits["max_bulk_cancels_per_second"])
+        self.fill_work_pools()
         self.run_timed_cancels()
         receipts = _split_events(self.take_events())
         system_requests, cancel_requests, passive_requests, taking_requests = assign_phases(self, requests)
@@ -78,7 +80,7 @@ class Exchange(Collateral, Orders, Liquidation):
 
     def execute_requests(self, requests: list[Request]) -> list[Receipt]:
         receipts: list[Receipt] = []
-        for request_id, self.request_expiry_ms, signer, owner, actions in requests:
+        for request_id, self.request_expiry_ms, self.request_nonce, signer, owner, actions in requests:
             if request_id not in self.executed_ids and self.request_event_count < self.max_request_event_count:
                 self.execute_request(signer, owner, actions)
             if self.events:
@@ -116,6 +118,7 @@ class Exchange(Collateral, Orders, Liquidation):
 
     def execute_request(self, signer: bytes, owner: bytes, actions: list[Action]) -> None:
         account, is_owner, self.schedule_rejection = None, signer == owner, None
+        self.request_work = self.max_request_work
         if actions[0][0] in self.account_actions or not all(self.is_system_action(signer, name) for name, _ in actions):
             account = self.accounts.get(owner)
             if account is None or not is_authorized(account, signer, owner):

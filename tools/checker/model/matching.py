@@ -25,6 +25,7 @@ class Match:
     taker_fee_ppm: int
     order_margin: int = 0  # The taker's, before the first step.
     step_count: int = 0
+    work: int = 0
     taker_failure: str | None = None
     makers: list[Account] = field(default_factory=list)  # Of each fill.
 
@@ -115,15 +116,20 @@ class Matching(Book):
     def iterate_steps(self, match: Match, makers: Iterator[Order]) -> Iterator[tuple[Order, str | None]]:
         """Yields a resting order with the reason to cancel it, or None to fill it. The caller applies the step."""
         remaining_fill_count = self.limits["max_matches_per_order"]
+        work_limit, reviewed_ids = self.compute_work_limit(self.matching_pool, match.taker.account), set()
         while match.taker.open_quantity and remaining_fill_count and match.step_count < self.max_steps:
-            if (maker := next(makers, None)) is None:
+            if match.work >= work_limit or (maker := next(makers, None)) is None:
                 return
             match.step_count += 1
+            match.work += 1
             if not (reason := self.check_maker(match, maker)):
                 match.taker_failure = self.check_taker(match, maker)
                 remaining_fill_count -= 1
             if match.taker_failure:
                 return
+            if not reason and maker.account.id not in reviewed_ids:
+                reviewed_ids.add(maker.account.id)
+                match.work += len(self.list_reduce_only_orders(maker.account, maker.market))
             yield maker, reason
 
     def fill_order(self, match: Match, maker: Order) -> int:
@@ -145,6 +151,7 @@ class Matching(Book):
                 self.cancel_open_order(maker, reason)
             else:
                 self.fill_order(match, maker)
+        self.charge_work(self.matching_pool, match.taker.account, match.work)
 
     def simulate_trade(self, order: Order) -> Match:
         """Matches copies of the orders, the accounts and the market."""

@@ -59,15 +59,20 @@ class Orders(Matching):
             return "price_outside_band"
         if not is_reduce_only and not self.reserve_margin(order, price if can_rest else market.mark, released_margin):
             return "insufficient_margin"
-        step_count = 0
-        while order.is_post_only and market.is_crossed_by(order.side, price):
+        return self.check_post_only(order) if order.is_post_only else None
+
+    def check_post_only(self, order: Order) -> str | None:
+        market, step_count = order.market, 0
+        max_steps = min(self.max_steps, self.compute_work_limit(self.matching_pool, order.account))
+        while step_count < max_steps and market.is_crossed_by(order.side, order.price):
+            step_count += 1
             maker = market.get_best_order(1 - order.side)
             reason = self.check_maker(start_trade(order), maker)
-            if step_count == self.max_steps or not reason or reason == "self_trade":
-                return "post_only_would_cross"
-            step_count += 1
+            if not reason or reason == "self_trade":
+                break
             self.cancel_open_order(maker, reason)
-        return None
+        self.charge_work(self.matching_pool, order.account, step_count)
+        return "post_only_would_cross" if market.is_crossed_by(order.side, order.price) else None
 
     def check_fill_or_kill(self, order: Order) -> str | None:
         trial = self.simulate_trade(order)
@@ -75,6 +80,7 @@ class Orders(Matching):
         if cost <= available and not trial.taker.open_quantity:
             return None
         self.charge_actions(order.account, min(cost, available))
+        self.charge_work(self.matching_pool, order.account, min(trial.step_count, FREE_STEP_COUNT + available))
         return "rate_limited" if cost > available else "fill_or_kill_unfilled"
 
     def submit_order(self, order: Order, can_rest: bool) -> None:
@@ -114,6 +120,8 @@ class Orders(Matching):
             return "invalid_quantity"
         if not self.is_valid_deadline(good_till_ms):
             return "invalid_time"
+        if self.is_overtaken(account, market_index, client_order_id):
+            return "already_cancelled"
         can_rest = time_in_force in (GOOD_TILL_CANCEL, POST_ONLY)
         if can_rest and (reason := self.check_cancel_all(account)):
             return reason
@@ -149,6 +157,8 @@ class Orders(Matching):
         old = account.orders.get(client_order_id)
         if old is None or self.is_expired(old):
             return "unknown_order"
+        if self.is_overtaken(account, old.market.index, client_order_id):
+            return "already_cancelled"
         open_quantity = quantity - old.filled_quantity
         if open_quantity <= 0:
             self.cancel_open_order(old, "replaced", action_index)

@@ -8,14 +8,20 @@ A refusal breaks such a sequence. The queue then sends nothing until the validat
 shows whether a later request has overtaken the refused one.
 """
 
+import itertools
 from collections import OrderedDict
 from dataclasses import dataclass, field
 
+from furrow.actions import contains_cancel, contains_order
 from furrow.requests import Refused, list_client_order_ids
 from furrow.submission import Submission
 
 # The timeouts double with each consecutive timeout, up to this factor.
 MAX_BACKOFF_FACTOR = 64
+
+
+def _are_dependent(first_ids: set[int] | None, second_ids: set[int] | None) -> bool:
+    return first_ids is None or second_ids is None or not first_ids.isdisjoint(second_ids)
 
 
 @dataclass(slots=True)
@@ -60,6 +66,15 @@ class AccountQueue:
         self.endpoint, self.retry_after_s = None, 0.0
         self.unanswered_ids, self.accepted_ids, self.declined = set(), set(), {}
 
+    def list_overtaken_orders(self, committed: Submission) -> list[Submission]:
+        """Returns the earlier requests with orders that a cancel in `committed`, which is queued, may cover."""
+        if self.get_oldest_submission() is committed or not contains_cancel(committed.request.actions):
+            return []
+        earlier = itertools.takewhile(lambda submission: submission is not committed, self.submissions.values())
+        later_ids = list_client_order_ids(committed.request)
+        orders = [submission for submission in earlier if contains_order(submission.request.actions)]
+        return [entry for entry in orders if _are_dependent(list_client_order_ids(entry.request), later_ids)]
+
     def list_overtaken_submissions(self) -> list[tuple[Submission, Refused]]:
         """Returns the refused requests whose effect can depend on a later request that the validator has accepted."""
         if not self.declined or not self.accepted_ids:
@@ -76,6 +91,6 @@ class AccountQueue:
                     later_order_ids |= order_ids
             elif is_overtaken and (refusal := self.declined.get(request_id)):
                 order_ids = list_client_order_ids(submission.request)
-                if order_ids is None or later_order_ids is None or order_ids & later_order_ids:
+                if _are_dependent(order_ids, later_order_ids):
                     overtaken.append((submission, refusal))
         return overtaken

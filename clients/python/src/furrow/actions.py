@@ -129,5 +129,9 @@ def contains_order(actions: Iterable[Action]) -> bool:
     return any(isinstance(action, (PlaceOrder, ReplaceOrder)) for action in actions)
 
 
+def contains_cancel(actions: Iterable[Action]) -> bool:
+    return any(isinstance(action, (CancelOrder, CancelOrderById, CancelAll, CancelAllInMarket)) for action in actions)
+
+
 def is_cancel_only(actions: Iterable[Action]) -> bool:
     return all(isinstance(action, _CANCEL_TYPES) for action in actions)

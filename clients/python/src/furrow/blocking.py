@@ -132,10 +132,16 @@ class BlockingClient:
         check_request(request, self.chain_id)
         future: Future[Result] = Future()
         future.set_running_or_notify_cancel()
-        capacity = self._capacity
+        capacity, session = self._capacity, self._client.session
+        cancel_all_count = session.begin_submission(request)
         if not capacity.acquire(blocking=False):
-            capacity = self._cancel_capacity if is_cancel_only(request.actions) else capacity
+            if is_cancel_only(request.actions):
+                capacity = self._cancel_capacity
+                session.record_overtaking(request)
             capacity.acquire()
+            if error := session.check_overtaking(request, cancel_all_count):
+                capacity.release()
+                raise error
         with self._lock:
             if self._is_closed:
                 capacity.release()
@@ -150,7 +156,8 @@ class BlockingClient:
         self, *actions: Action, key: Key | None = None, on_update: UpdateCallback | None = None
     ) -> Result:
         """See `Client.execute_actions`."""
-        return self.submit_request(self.sign_actions(*actions, key=key), on_update).result()
+        nonce = self._client.session.allocate_submission_nonce(actions)
+        return self.submit_request(self._client.sign_with_nonce(actions, nonce, key), on_update).result()
 
     def _track_queued_requests(self) -> None:
         with self._lock:

@@ -1,7 +1,6 @@
 """The asyncio client."""
 
 import asyncio
-import secrets
 import time
 from collections.abc import AsyncGenerator, Sequence
 from os import PathLike
@@ -30,6 +29,7 @@ from furrow.queries import (
     ValidatorStatus,
 )
 from furrow.requests import Request, Result, check_request, sign_request
+from furrow.session import Session
 from furrow.settings import Settings
 from furrow.stream_connection import StreamConnectionPool
 from furrow.stream_reader import Stream
@@ -86,6 +86,7 @@ class Client:
         self._streams = StreamContext(self._transport, self._verifier, self._monitor, pool)
         # Shared with BlockingClient; not part of the documented interface.
         self.submitter = Submitter(self._transport, self._verifier, self._monitor)
+        self.session = Session()
         self._queries = QueryRunner(self._transport, self._verifier)
         self._capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
         self._cancel_capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
@@ -116,10 +117,19 @@ class Client:
         return self._markets[symbol_or_index]
 
     def sign_actions(self, *actions: Action, key: Key | None = None, expiry_ms: int | None = None) -> Request:
-        """Signs one request with a random nonce. Its lifetime starts now, and is short for an order. Thread-safe."""
+        """Signs one request with the session's next nonce. Thread-safe.
+
+        Its lifetime starts now, and is short for an order. A cancel in it covers the orders that were signed earlier.
+        """
+        return self.sign_with_nonce(actions, self.session.allocate_nonce(), key, expiry_ms)
+
+    def sign_with_nonce(
+        self, actions: Sequence[Action], nonce: int, key: Key | None, expiry_ms: int | None = None
+    ) -> Request:
+        """Shared with BlockingClient; not part of the documented interface."""
         if expiry_ms is None:
             expiry_ms = time.time_ns() // 1_000_000 + self._get_lifetime_ms(actions)
-        return sign_request(key or self._get_key(), self.chain_id, list(actions), expiry_ms, secrets.randbits(63))
+        return sign_request(key or self._get_key(), self.chain_id, list(actions), expiry_ms, nonce)
 
     async def submit_request(self, request: Request, on_update: UpdateCallback | None = None) -> asyncio.Future[Result]:
         """Queues `request`, after waiting while `max_in_flight_requests` are undecided. Cancels have as many again.
@@ -128,10 +138,14 @@ class Client:
         `on_update` receives the unverified progress, including pending events and their retractions.
         """
         check_request(request, self.chain_id)
-        capacity = (
-            self._cancel_capacity if self._capacity.locked() and is_cancel_only(request.actions) else self._capacity
-        )
+        capacity, cancel_all_count = self._capacity, self.session.begin_submission(request)
+        if capacity.locked() and is_cancel_only(request.actions):
+            capacity = self._cancel_capacity
+            self.session.record_overtaking(request)
         await capacity.acquire()
+        if error := self.session.check_overtaking(request, cancel_all_count):
+            capacity.release()
+            raise error
         if self._transport.is_closed:
             capacity.release()
             raise ClientClosedError
@@ -143,7 +157,8 @@ class Client:
         self, *actions: Action, key: Key | None = None, on_update: UpdateCallback | None = None
     ) -> Result:
         """Signs and submits one request, and waits for its verified result. An action in it may be rejected."""
-        return await (await self.submit_request(self.sign_actions(*actions, key=key), on_update))
+        request = self.sign_with_nonce(actions, self.session.allocate_submission_nonce(actions), key)
+        return await (await self.submit_request(request, on_update))
 
     async def fetch_status(self) -> ValidatorStatus:
         return await self._queries.fetch_value("/v1/status", queries.STATUS_CODEC.parse_json)

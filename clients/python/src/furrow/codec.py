@@ -44,7 +44,7 @@ def _write_varint(output: bytearray, value: int) -> None:
     output.append(value)
 
 
-def _read_varint(data: bytes, offset: int) -> tuple[int, int]:
+def read_varint(data: bytes, offset: int) -> tuple[int, int]:
     byte = data[offset]
     if byte < 0x80:
         return byte, offset + 1
@@ -78,7 +78,7 @@ def _make_integer_format(bounds: range) -> _Format:
         if value < 0x80:  # One byte fits every integer type.
             offset += 1
         else:
-            value, offset = _read_varint(data, offset)
+            value, offset = read_varint(data, offset)
             if value > maximum - minimum:
                 raise ValueError(f"the integer before offset {offset} is outside {minimum} to {maximum}")
         return (value >> 1) ^ -(value & 1) if is_signed else value, offset
@@ -99,7 +99,7 @@ def _make_bytes_format(fixed_size: int | None) -> _Format:
         output += value
 
     def read(data: bytes, offset: int) -> tuple[Any, int]:
-        size, offset = _read_varint(data, offset) if fixed_size is None else (fixed_size, offset)
+        size, offset = read_varint(data, offset) if fixed_size is None else (fixed_size, offset)
         if offset + size > len(data):
             raise ValueError(f"{size} bytes at offset {offset} exceed the size {len(data)}")
         return data[offset : offset + size], offset + size
@@ -143,7 +143,7 @@ def _make_list_format(element: _Format) -> _Format:
             element.write(output, value)
 
     def read(data: bytes, offset: int) -> tuple[Any, int]:
-        count, offset = _read_varint(data, offset)
+        count, offset = read_varint(data, offset)
         if count > MAX_LIST_LENGTH:
             raise ValueError(f"a list has {count} elements; the limit is {MAX_LIST_LENGTH}")
         values = []

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 
 from furrow.actions import Action, CancelOrder, Deposit, DepositOnce, PlaceOrder, ReplaceOrder
-from furrow.codec import U64, Bytes32, Codec
+from furrow.codec import U64, Bytes32, Codec, read_varint
 from furrow.digests import REQUEST_DOMAIN, compute_digest
 from furrow.errors import ActionRejectedError, InvalidInputError, check_type
 from furrow.events import EVENT_CODEC, ActionRejected, Event
@@ -45,6 +45,11 @@ class Request:
         """The `owner` of the request, or else its `signer`."""
         offset = KEY_BYTES + 1 if self.encoded[KEY_BYTES] else 0
         return self.encoded[offset : offset + KEY_BYTES]
+
+    @property
+    def nonce(self) -> int:
+        offset = KEY_BYTES + 1 + (KEY_BYTES if self.encoded[KEY_BYTES] else 0)
+        return read_varint(self.encoded, offset)[0]
 
     @property
     def actions(self) -> list[Action]:

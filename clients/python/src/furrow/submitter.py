@@ -336,6 +336,7 @@ class Submitter:
             for refusing_endpoint in submission.refusing_endpoints - {endpoint}:
                 self._ranking.demote_endpoint(refusing_endpoint)
             request = submission.request
+            self._stop_overtaken_orders(submission)
             result = Result(request.request_id, header.height, header.time_ms, receipt.encoded_events, proof, request)
             self._end_submission(submission, result)
         for submission in self._find_submissions(frame.request_ids):
@@ -345,6 +346,17 @@ class Submitter:
             self._commit_latency.add_sample(min(now - earliest_start_time, self._get_result_timeout_s()))
             if self._monitor.is_late(header.height):
                 self._ranking.demote_endpoint(endpoint)
+
+    def _stop_overtaken_orders(self, committed: Submission) -> None:
+        """No order is resent after its cancel has committed. Without a session nonce, the chain would execute it."""
+        if committed.request.request_id in self._watched:
+            return
+        for submission in self._queues[committed.request.account_key].list_overtaken_orders(committed):
+            if submission.last_refusal and not submission.unrefused_sends:
+                reason = "it was refused, and a later cancel has committed"
+                self._end_submission(submission, submission.make_refusal_error(submission.last_refusal, reason))
+            else:
+                self._start_watching(submission)
 
     def _record_recovery(self, queue: AccountQueue) -> None:
         """A commit shows that the endpoints that declined the queue were at fault, not the account."""

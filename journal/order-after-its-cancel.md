@@ -1,0 +1,40 @@
+# An order rested after its sender's later cancel
+
+Status: current.
+
+## Problem
+
+The independent, model-run client and exchange tests found seven ways in which an order committed after a later `cancel_all` of the same
+client, and then rested or filled. Four needed no fault: the order was skipped or refused and then resent, or it waited for the
+client's own capacity. The order of an account's requests rested on every client, mempool and leader keeping it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Patch each path | A copy that a paused or faulty validator holds is beyond the client's reach |
+| Reject orders that were signed before the cancel, by expiry or by a time stamp | Orders live for 3 s and cancels for 20 s, and an account's programs have different clocks |
+| The client adds a recorded cancel for each undecided order | It needs allowance and table space just when both are short, and 10,000 orders need 40 requests that do not commit together |
+| A new action that names a range of nonces | Each cancel's result gets another event, and old clients cannot decode the block |
+| Hold the cancel until the orders are decided | A cancel must not wait |
+| Number a client's requests in the nonce, and let each cancel leave a barrier | Chosen. It needs no new encoding, event, clock or allowance |
+
+## Fix
+
+[Cancel barriers](../docs/exchange-rules.md#cancel-barriers) are part of rules version 4. A tag byte keeps arbitrary nonces working: a random one
+meets a given session with a probability of 2^-32. When memory is short, a barrier is widened and never dropped. Widening within a
+session rejects only orders that arrive after 14 later cancels.
+
+The Python client numbers its requests, and stops resending an order once its cancel has committed. `execute_actions` numbers a cancel
+just above the last submitted request, so orders that were signed in advance still work. The C++ client has a session for each process.
+`furrow order` has one for each machine, from its boot id and its time since boot.
+
+## What remains
+
+A request is numbered when it is signed. A cancel that was signed before an order, or a request with another kind of nonce, gets only the
+client's rule against resending. A session also ends when its request number wraps, after 2^31 requests or 19 hours of `furrow order`.
+
+## Tests and cost
+
+`CancelBarrierTest` tries every arrival order, and `tests/process/test_cancel_finality.py` sends both clients through a reordering proxy. A
+session takes about 170 bytes for 64 s after its last cancel. Each of its orders and cancels takes one more index lookup.

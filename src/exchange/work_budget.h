@@ -1,0 +1,81 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "exchange_api/config.h"
+
+namespace furrow::exchange {
+
+// The most resting orders that one action visits.
+[[nodiscard]] inline std::uint32_t get_max_step_count(const ExchangeLimits& limits) {
+  constexpr std::uint32_t kStepsPerMatch = 16;
+  return kStepsPerMatch * limits.max_matches_per_order;
+}
+
+// Each has its own pool, so that no order takes work from a cancel.
+enum class WorkKind : std::uint8_t { matching, bulk_cancel };
+
+// Bounds the resting orders that the actions of one request and of one block visit. It lasts for one block.
+//
+// Work beyond an action's free units comes from the block's pool, and then from a share that only the acting account
+// can use. A block's work is therefore proportional to its actions and to the allowance of their accounts.
+class WorkBudget {
+ public:
+  static constexpr std::uint32_t kFreeWorkPerAction = 8;
+  // Keeps a receipt below 3.5 MiB, so that it fits in one peer message.
+  static constexpr std::uint32_t kMaxRequestWork = 16'000;
+
+  // Without `is_enforced`, every limit is UINT32_MAX.
+  void begin_block(const ExchangeLimits& limits, bool is_enforced) {
+    is_enforced_ = is_enforced;
+    max_request_work_ = std::min(get_max_step_count(limits), kMaxRequestWork);
+    pools_.fill({kRequestsPerPool * max_request_work_, {}});
+  }
+  void begin_request() { remaining_request_work_ = max_request_work_; }
+
+  // Returns the work that the request leaves its next action.
+  [[nodiscard]] std::uint32_t get_request_limit() const {
+    return is_enforced_ ? kFreeWorkPerAction + remaining_request_work_ : UINT32_MAX;
+  }
+  // Returns the work that both the request and the block leave it. count_available_actions() is called only if needed.
+  template <typename Counter>
+  [[nodiscard]] std::uint32_t compute_limit(WorkKind kind, AccountId account,
+                                            const Counter& count_available_actions) const {
+    const Pool& pool = pools_[static_cast<std::size_t>(kind)];
+    if (!is_enforced_ || pool.remaining_work >= remaining_request_work_) return get_request_limit();
+    std::uint32_t share = count_available_actions() / kActionsPerShareUnit;
+    if (const auto used = pool.used_shares.find(account); used != pool.used_shares.end())
+      share -= std::min(share, used->second);
+    return std::min(get_request_limit(), kFreeWorkPerAction + pool.remaining_work + share);
+  }
+
+  // `work` is the total of one action. Returns the part that is not free.
+  std::uint32_t charge_request(std::uint32_t work) {
+    const std::uint32_t paid_work = work - std::min(work, kFreeWorkPerAction);
+    remaining_request_work_ -= std::min(remaining_request_work_, paid_work);
+    return paid_work;
+  }
+  void charge_request_and_block(WorkKind kind, AccountId account, std::uint32_t work) {
+    Pool& pool = pools_[static_cast<std::size_t>(kind)];
+    const std::uint32_t paid_work = charge_request(work);
+    if (paid_work > pool.remaining_work) pool.used_shares[account] += paid_work - pool.remaining_work;
+    pool.remaining_work -= std::min(pool.remaining_work, paid_work);
+  }
+
+ private:
+  static constexpr std::uint32_t kRequestsPerPool = 4;
+  static constexpr std::uint32_t kActionsPerShareUnit = 32;
+
+  struct Pool {
+    std::uint32_t remaining_work = 0;
+    std::map<AccountId, std::uint32_t> used_shares;  // At most one entry for each request of the block.
+  };
+
+  bool is_enforced_ = false;
+  std::uint32_t max_request_work_ = 0;
+  std::uint32_t remaining_request_work_ = 0;
+  std::array<Pool, 2> pools_;  // By WorkKind.
+};
+
+}  // namespace furrow::exchange

@@ -1,0 +1,123 @@
+"""A committed cancel is final for its client's earlier orders, whenever those reach the chain."""
+
+import asyncio
+import random
+import subprocess
+
+import pytest
+
+import furrow
+from furrow import frames
+from furrow.requests import REQUEST_BODY_CODEC
+from localnet import Localnet, make_command
+from python_client_support import (
+    Proxy,
+    create_funded_keys,
+    list_endpoints,
+    run_async,
+    run_behind_proxy,
+    wait_for_condition,
+)
+
+SETTINGS = furrow.Settings(order_lifetime_s=25)
+
+
+def make_bid(client_order_id):
+    return furrow.PlaceOrder(0, "buy", 99_000, 200, client_order_id)
+
+
+@pytest.mark.parametrize("cancel", [furrow.CancelAll(), furrow.CancelAllInMarket(0)], ids=repr)
+def test_order_that_arrives_after_its_cancel_is_rejected(localnet: Localnet, cancel) -> None:
+    (key,) = create_funded_keys(localnet, 1)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key, SETTINGS) as client:
+        delayed_order = client.sign_actions(make_bid(1))
+        client.submit_request(client.sign_actions(cancel)).result().raise_for_rejection()
+        with pytest.raises(furrow.ActionRejectedError, match="already_cancelled"):
+            client.submit_request(delayed_order).result().raise_for_rejection()
+        client.execute_actions(make_bid(2)).raise_for_rejection()
+
+
+def test_order_that_is_signed_before_but_submitted_after_a_cancel_rests(localnet: Localnet) -> None:
+    (key,) = create_funded_keys(localnet, 1)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key, SETTINGS) as client:
+        order = client.sign_actions(make_bid(1))
+        client.execute_actions(furrow.CancelAll()).raise_for_rejection()
+        client.submit_request(order).result().raise_for_rejection()
+
+
+def test_orders_that_wait_for_capacity_fail_once_a_cancel_all_overtakes_them(localnet: Localnet) -> None:
+    (key,) = create_funded_keys(localnet, 1)
+
+    async def send_requests():
+        settings = furrow.Settings(order_lifetime_s=25, max_in_flight_requests=1)
+        async with furrow.Client(list_endpoints(localnet), localnet.genesis_file, key, settings) as client:
+            calls = map(client.execute_actions, (make_bid(1), make_bid(2), furrow.CancelAll()))
+            return await asyncio.gather(*calls, return_exceptions=True)
+
+    assert list(map(type, run_async(send_requests())))[1:] == [furrow.RequestRefusedError, furrow.Result]
+
+
+class ReorderingProxy(Proxy):
+    """Forwards each request after a delay of its own, also once the client has moved to another endpoint."""
+
+    def __init__(self, draw_delay_s):
+        super().__init__()
+        self.draw_delay_s = draw_delay_s
+        self.requests = []
+        self.tasks = []
+
+    async def forward_client_frame(self, frame, upstream, socket):
+        async def forward_request(request):
+            await asyncio.sleep(self.draw_delay_s())
+            await Proxy.forward_client_frame(self, frames.SubmitFrame([request], False), upstream, socket)
+
+        if not isinstance(frame, frames.SubmitFrame):
+            await super().forward_client_frame(frame, upstream, socket)
+            return
+        self.requests += frame.requests
+        self.tasks += [asyncio.create_task(forward_request(request)) for request in frame.requests]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_order_is_placed_after_a_later_cancel_in_a_random_arrival_order(localnet: Localnet, seed) -> None:
+    (key,) = create_funded_keys(localnet, 1)
+    generator = random.Random(seed)
+    actions = []
+    for index in range(200):
+        order = furrow.PlaceOrder(generator.randrange(3), "buy", 99_000, 200, index)
+        cancels = [furrow.CancelAll(), furrow.CancelAllInMarket(order.market), furrow.CancelOrder(max(index - 1, 0))]
+        actions += generator.choices([order, *cancels], [90, 1, 3, 6])
+
+    async def send_requests(client):
+        return await asyncio.gather(*map(client.execute_actions, actions), return_exceptions=True)
+
+    outcomes = run_behind_proxy(localnet, key, ReorderingProxy(lambda: generator.random() / 20), send_requests)
+    events = [outcome.events[-1] if isinstance(outcome, furrow.Result) else None for outcome in outcomes]
+    assert all(event for action, event in zip(actions, events, strict=True) if type(action) is not furrow.PlaceOrder)
+    for index, event in enumerate(events):
+        if isinstance(event, furrow.OrderPlaced):
+            cancels = [furrow.CancelAll(), furrow.CancelAllInMarket(event.market), furrow.CancelOrder(index)]
+            for action, later_event in zip(actions[index:], events[index:], strict=True):
+                assert action not in cancels or later_event.account.sequence > event.account.sequence
+
+
+def test_cancel_command_covers_the_order_of_an_interrupted_command(localnet: Localnet) -> None:
+    key_file = localnet.create_funded_key("trader")
+    key, proxy = furrow.load_key(key_file), ReorderingProxy(lambda: 3_600)
+
+    async def interrupt_and_cancel(client):
+        options = ("--genesis", localnet.genesis_file, "--endpoints", proxy.url, "--key", key_file)
+        order = ("--side", "buy", "--price", "990", "--quantity", "1", "--lifetime-ms", 50_000)
+        with subprocess.Popen(make_command("order", "place", *options, *order)) as process:
+            try:
+                await wait_for_condition(lambda: proxy.requests)
+            finally:
+                process.kill()
+        localnet.run_client("order", "cancel", "--all", "--key", key_file)
+        body = REQUEST_BODY_CODEC.decode_value(proxy.requests[0][:-64])
+        proxy.draw_delay_s = lambda: 0
+        request = furrow.sign_request(key, client.chain_id, body.actions, body.expiry_ms, body.nonce)
+        return await (await client.submit_request(request))
+
+    with pytest.raises(furrow.ActionRejectedError, match="already_cancelled"):
+        run_behind_proxy(localnet, key, proxy, interrupt_and_cancel).raise_for_rejection()
