@@ -23,6 +23,8 @@ constexpr std::size_t kMaxNewRunCount = 4;
 constexpr std::size_t kMaxPagesPerMerge = 2'048;
 
 bool matches_history(const CommittedHistory& history, const RunHeader& header) {
+  // The header of a restored snapshot stays readable after its block has been pruned.
+  if (history.find_stored_height(header.last_height) < header.first_height) return false;
   const Result<ExecutionHeader> block = history.read_header(header.last_height);
   return block && block->block_id.get_prefix() == header.block_id_prefix;
 }

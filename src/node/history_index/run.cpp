@@ -5,6 +5,8 @@
 
 #include <bit>
 
+#include "storage/file_names.h"
+
 namespace furrow::history_index {
 namespace {
 
@@ -33,9 +35,7 @@ Result<void> read_file_page(const storage::File& file, std::uint64_t file_page_i
 
 }  // namespace
 
-std::string RunHeader::get_file_name() const {
-  return fmt::format("{:012}-{:012}-{}.run", first_height, last_height, level);
-}
+std::string RunHeader::get_file_name() const { return storage::format_run_name(first_height, last_height, level); }
 
 std::uint64_t RunHeader::get_file_bytes() const { return level == 0 ? 0 : (1 + count_pages(*this)) * sizeof(Page); }
 

@@ -16,20 +16,21 @@ class DirectoryVerifier {
   VerificationReport verify_files(std::optional<Height> first_required_height) {
     const std::vector<HeightRange> indexed_ranges = catalog_.get_view()->get_ranges(EntryKind::commit);
     for (const storage::SegmentDescription& segment : catalog_.get_view()->list_segments()) verify_segment(segment);
+    for (const std::string& name : directory_.ignored_files)
+      report_.damage.push_back({name, 0, storage::kFirstRecordOffset});
     verify_snapshot();
     for_each_commit(history_, kAllHeights, [this](const auto& blocks, const QuorumCertificate& certificate) {
       verify_commit(blocks, certificate);
     });
     // A start needs every block above the snapshot, and what was indexed before damage was found has not been pruned.
     Height required_after = get_snapshot_height();
-    if (!report_.damage.empty() && !indexed_ranges.empty()) {
-      required_after = std::min(required_after, indexed_ranges.front().after);
-    }
+    if (!report_.damage.empty() || has_torn_results_)
+      required_after = extend_to_unpruned(required_after, indexed_ranges);
     if (first_required_height) required_after = std::min(required_after, std::max(*first_required_height, {1}) - 1);
     check_completeness("blocks", report_.block_ranges, {required_after, find_last_height()});
     // A start recomputes the results above the snapshot.
     check_completeness("results", catalog_.get_view()->get_ranges(EntryKind::results),
-                       {first_required_height ? required_after : get_snapshot_height(), get_snapshot_height()});
+                       {required_after, get_snapshot_height()});
     report_.is_valid = report_.errors.empty();
     return std::move(report_);
   }
@@ -47,9 +48,14 @@ class DirectoryVerifier {
     return derived_commit && derived_commit->certificate.get_committed_height() == height ? commit_height : height;
   }
 
-  // `required` extends down to the first of `ranges`, because pruning leaves no gaps.
+  // Lowers `required_after` to the start of `ranges`, but not into the pruned heights, of which a segment may remain.
+  [[nodiscard]] Height extend_to_unpruned(Height required_after, const std::vector<HeightRange>& ranges) const {
+    if (ranges.empty()) return required_after;
+    return std::min(required_after, std::max(ranges.front().after, catalog_.get_view()->marked_height));
+  }
+
   void check_completeness(std::string_view subject, const std::vector<HeightRange>& ranges, HeightRange required) {
-    if (!ranges.empty()) required.after = std::min(required.after, ranges.front().after);
+    required.after = extend_to_unpruned(required.after, ranges);
     for (const HeightRange& gap : storage::subtract_height_ranges({required}, ranges)) {
       report_.errors.push_back(fmt::format("the {} of heights {} to {} are missing", subject, gap.after + 1, gap.last));
     }
@@ -68,18 +74,62 @@ class DirectoryVerifier {
     const auto reader = catalog_.open_segment(segment.id.number);
     const auto scan = reader ? reader->scan_records() : reader.error();
     if (!scan) return report_.damage.push_back({name, 0, segment.summary.size_bytes});
-    for (const auto& [begin, end] : scan->damaged_ranges) report_.damage.push_back({name, begin, end});
+    if (scan->read_error) report_.errors.push_back(scan->read_error->message);
+    verify_index(segment.id);
+    for (const auto& [begin, end] : scan->damaged_ranges) {
+      const bool was_synced =
+          begin < scan->torn_offset ||
+          (segment.is_sealed() && segment.id.stream != storage::Stream::log && end <= segment.summary.size_bytes);
+      (was_synced ? report_.damage : report_.torn_tails).push_back({name, begin, end});
+      if (was_synced) report_lost_statement(*reader, begin);
+    }
+    has_torn_results_ |= segment.id.stream == storage::Stream::results && scan->torn_offset < scan->file_size;
     const std::uint64_t size_bytes = std::max(scan->used_size, segment.summary.size_bytes);
     if (scan->intact_size == size_bytes) return;
     // An interrupted compaction leaves bytes beyond the archive's index.
     const bool is_damage = segment.is_sealed() && (segment.id.stream != storage::Stream::archive ||
                                                    scan->intact_size < segment.summary.size_bytes);
     (is_damage ? report_.damage : report_.torn_tails).push_back({name, scan->intact_size, size_bytes});
+    if (is_damage) report_lost_statement(*reader, scan->intact_size);
+  }
+
+  // Unlike blocks and results, votes and evidence cannot be downloaded again.
+  void report_lost_statement(const storage::RecordReader& reader, std::uint64_t offset) {
+    if (reader.has_record<SafetyRecord>(offset) || reader.has_record<Equivocation>(offset) ||
+        reader.has_record<storage::ArchivedStatements>(offset)) {
+      report_.errors.push_back(
+          fmt::format("the signed statement at offset {} of {} is damaged", offset, reader.get_name()));
+    }
+  }
+
+  // An index file that ends early is valid, because its write was interrupted.
+  void verify_index(storage::SegmentId id) {
+    const std::string name = format_index_name(id);
+    const auto file = catalog_.get_directory().file_system->open_file(name);
+    const auto size_bytes = file ? (*file)->get_size() : file.error();
+    if (!size_bytes || catalog_.read_index(id)) return;
+    const auto reader = catalog_.get_directory().open_reader(name);
+    std::uint64_t offset = storage::kFirstRecordOffset;
+    for (int record_index = 0; record_index < 2; ++record_index) {
+      if (offset + storage::kFrameBytes > *size_bytes) return;
+      const auto frame = reader ? reader->read_frame(offset) : reader.error();
+      if (!frame) break;
+      offset = get_end_offset(frame->location);
+    }
+    if (offset > *size_bytes) return;
+    report_.errors.push_back(fmt::format("{} is damaged; remove it, and the next start rebuilds it", name));
   }
 
   void verify_snapshot() {
     if (directory_.snapshot_error) report_.errors.push_back(directory_.snapshot_error->message);
     if (!directory_.snapshot) return;
+    const auto reader = catalog_.get_directory().open_reader(storage::kSnapshotFileName);
+    const auto scan = reader ? reader->scan_records() : reader.error();
+    if (check_result(scan) && !scan->damaged_ranges.empty() && scan->damaged_ranges.front().begin < scan->torn_offset) {
+      const auto [begin, end] = scan->damaged_ranges.front();
+      report_.damage.push_back({reader->get_name(), begin, end});
+      report_.errors.push_back(fmt::format("bytes {} to {} of {} are damaged", begin, end, reader->get_name()));
+    }
     const QuorumCertificate& certificate = directory_.snapshot->get_header().certificate;
     report_.snapshot_height = certificate.get_committed_height();
     check_result(verify_certificate(chain_, *verifier_, certificate));
@@ -110,6 +160,7 @@ class DirectoryVerifier {
   storage::Catalog& catalog_ = history_.get_catalog();
   std::unique_ptr<crypto::Verifier> verifier_ = crypto::make_ed25519_verifier();
   std::optional<ExecutionHeader> previous_header_;
+  bool has_torn_results_ = false;
   VerificationReport report_;
 };
 

@@ -22,7 +22,7 @@ struct VerificationReport {
   // The heights whose blocks, batches and certificates passed.
   std::vector<HeightRange> block_ranges;
   std::vector<HeightRange> results_ranges;
-  // What the next start cuts: unsynced writes that a power loss left incomplete.
+  // Invalid bytes that a power loss may have left in an unsynced write.
   std::vector<FileDamage> torn_tails;
   std::vector<FileDamage> damage;
   std::vector<std::string> errors;

@@ -17,9 +17,8 @@ SegmentDescription get_unsealed_segment(const SegmentTable& table, SegmentNumber
 
 }  // namespace
 
-Catalog::Catalog(DataDirectory directory, SegmentTable segments)
-    : directory_{std::move(directory)},
-      view_{boost::make_shared<const CatalogView>(CatalogView{std::move(segments)})} {}
+Catalog::Catalog(DataDirectory directory, CatalogView view)
+    : directory_{std::move(directory)}, view_{boost::make_shared<const CatalogView>(std::move(view))} {}
 
 void Catalog::update_view(const std::function<void(CatalogView&)>& change) {
   for (View current = view_.load();;) {
@@ -78,7 +77,7 @@ Result<void> Catalog::seal_segment(SegmentNumber segment) {
   if (*file_size > used_size) FURROW_RETURN_IF_ERROR(file.truncate(used_size));
   FURROW_RETURN_IF_ERROR(file.sync_data());
   file.evict_from_page_cache(0, 0);
-  FURROW_RETURN_IF_ERROR(write_index(segment));
+  if (!description.has_unscanned_bytes) FURROW_RETURN_IF_ERROR(write_index(segment));
   update_segment(segment, [](SegmentDescription& sealed) {
     sealed.open_file.reset();
     sealed.entries.reset();
@@ -94,9 +93,24 @@ Result<void> Catalog::sync_results_segments() const {
 }
 
 Result<void> Catalog::remove_segment(SegmentId id, Height needed_height) {
+  const bool has_index_file = !get_view()->find_segment(id.number)->has_unscanned_bytes;
+  std::ignore = raise_pruning_marker(needed_height);  // A full disk may have space for it only after the removal.
   forget_segment(id.number, needed_height);
   FURROW_RETURN_IF_ERROR(directory_.file_system->remove_file(format_segment_name(id)));
-  return directory_.file_system->remove_file(format_index_name(id));
+  if (has_index_file) FURROW_RETURN_IF_ERROR(directory_.file_system->remove_file(format_index_name(id)));
+  return raise_pruning_marker(needed_height);
+}
+
+Result<void> Catalog::raise_pruning_marker(Height height) {
+  const Height marked_height = get_view()->marked_height;
+  if (height <= marked_height) return {};
+  FileSystem& file_system = *directory_.file_system;
+  FURROW_RETURN_IF_ERROR(file_system.create_file(format_pruning_marker_name(height)));
+  FURROW_RETURN_IF_ERROR(file_system.sync_directory());
+  update_view([&](CatalogView& view) { view.marked_height = height; });
+  // Only the highest marker counts.
+  if (marked_height != Height{}) std::ignore = file_system.remove_file(format_pruning_marker_name(marked_height));
+  return {};
 }
 
 Result<void> Catalog::recycle_segment(SegmentId id) {
@@ -192,6 +206,14 @@ void Catalog::discard_unlisted_heights(SegmentNumber segment, const SegmentEntri
     }
     description.entries = entries;
     description.is_damaged = true;
+  });
+}
+
+void Catalog::restore_entries(SegmentNumber segment, const std::vector<IndexEntry>& readable_entries,
+                              bool has_index_file) {
+  update_segment(segment, [&](SegmentDescription& description) {
+    for (const IndexEntry& entry : readable_entries) description.summary.add_entry(entry, segment);
+    if (has_index_file) description.entries.reset();
   });
 }
 

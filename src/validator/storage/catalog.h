@@ -16,6 +16,7 @@ struct LocatedEntry {
 
 // What a data directory held at one moment. A segment's file may have been removed since.
 struct CatalogView : SegmentTable {
+  Height marked_height;            // The highest height that was ever pruned, as the pruning marker records it.
   Height pruned_height;            // The highest height that was pruned since the start.
   std::uint64_t logged_bytes = 0;  // Added to log segments since the start.
   // The headers that have no commit record: that of height 0, and that of the last restored snapshot.
@@ -29,7 +30,7 @@ class Catalog {
  public:
   using View = boost::shared_ptr<const CatalogView>;
 
-  explicit Catalog(DataDirectory directory, SegmentTable segments = {});
+  explicit Catalog(DataDirectory directory, CatalogView view = {});
 
   [[nodiscard]] const DataDirectory& get_directory() const { return directory_; }
   [[nodiscard]] View get_view() const { return view_.load(); }
@@ -55,10 +56,13 @@ class Catalog {
   [[nodiscard]] Result<RecordReader> open_segment(SegmentNumber segment) const;
   // Reads the index file if necessary, or rebuilds it from the segment.
   [[nodiscard]] SegmentEntries load_entries(const SegmentDescription& segment);
-  // These two forget heights of a segment until the next start, so that they count as missing unless there is another
-  // copy.
+  // These two forget heights of a segment until restore_entries() or the next start, so that they count as missing
+  // unless there is another copy.
   void discard_entry(const LocatedEntry& located, const Error& cause);
   void discard_unlisted_heights(SegmentNumber segment, const SegmentEntries& entries);
+  // `readable_entries` are among those of the segment's index file, or of its own entries if it has no such file.
+  void restore_entries(SegmentNumber segment, const std::vector<IndexEntry>& readable_entries, bool has_index_file);
+  [[nodiscard]] Result<SegmentIndex> read_index(SegmentId id) const;
 
  private:
   // `change` runs again if another thread has published a view meanwhile.
@@ -66,7 +70,7 @@ class Catalog {
   // Does nothing if the segment has been removed.
   void update_segment(SegmentNumber segment, const std::function<void(SegmentDescription&)>& change);
   void forget_segment(SegmentNumber segment, Height needed_height);
-  [[nodiscard]] Result<SegmentIndex> read_index(SegmentId id) const;
+  [[nodiscard]] Result<void> raise_pruning_marker(Height height);
 
   DataDirectory directory_;
   std::atomic<SegmentNumber> next_segment_number_ = 1;

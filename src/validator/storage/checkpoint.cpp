@@ -28,7 +28,12 @@ std::optional<SegmentNumber> Checkpoint::find_first_segment() const {
 
 std::optional<CommitRecord> Checkpoint::derive_commit(Height committed_height) const {
   if (!safety) return std::nullopt;
-  const QuorumCertificate& certificate = get_commit_certificate(*safety);
+  auto commit = derive_commit(committed_height, get_commit_certificate(*safety));
+  return commit || !earlier_commit_certificate ? commit : derive_commit(committed_height, *earlier_commit_certificate);
+}
+
+std::optional<CommitRecord> Checkpoint::derive_commit(Height committed_height,
+                                                      const QuorumCertificate& certificate) const {
   const std::optional<ExecutionHeader>& header = certificate.data.committed_header;
   const auto stored = header ? uncommitted_blocks.find(header->block_id) : uncommitted_blocks.end();
   if (stored == uncommitted_blocks.end() || stored->second.block->parent_height != committed_height ||

@@ -12,6 +12,8 @@ struct Checkpoint {
   static constexpr std::size_t kMaxEquivocationsPerValidator = 4;
 
   std::optional<SafetyRecord> safety;
+  // Of the last safety record before a torn write. Its commit may have been reported, and then lost in that write.
+  std::optional<QuorumCertificate> earlier_commit_certificate;
   std::map<Hash, BlockRecord> uncommitted_blocks;
   std::vector<Equivocation> equivocations;
 
@@ -25,6 +27,10 @@ struct Checkpoint {
   [[nodiscard]] std::optional<CommitRecord> derive_commit(Height committed_height) const;
   // Returns the blocks above `committed_height` in ascending order, and removes the others and the unreadable ones.
   [[nodiscard]] std::vector<FullBlock> read_blocks_above(const History& history, Height committed_height);
+
+ private:
+  [[nodiscard]] std::optional<CommitRecord> derive_commit(Height committed_height,
+                                                          const QuorumCertificate& certificate) const;
 };
 
 }  // namespace furrow::storage

@@ -20,4 +20,24 @@ std::optional<SegmentId> parse_segment_name(std::string_view name) {
   return std::nullopt;
 }
 
+std::string format_pruning_marker_name(Height height) { return fmt::format("{:012}.pruned", height); }
+
+std::optional<Height> parse_pruning_marker_name(std::string_view name) {
+  Height height;
+  std::from_chars(name.data(), name.data() + name.size(), height.value);
+  return format_pruning_marker_name(height) == name ? std::optional{height} : std::nullopt;
+}
+
+std::string format_run_name(Height first_height, Height last_height, std::uint64_t level) {
+  return fmt::format("{:012}-{:012}-{}.run", first_height, last_height, level);
+}
+
+std::optional<Height> parse_last_run_height(std::string_view name) {
+  const std::size_t separator_index = name.find('-');
+  if (separator_index == std::string_view::npos || !name.ends_with(".run")) return std::nullopt;
+  Height height;
+  std::from_chars(name.data() + separator_index + 1, name.data() + name.size(), height.value);
+  return height;
+}
+
 }  // namespace furrow::storage

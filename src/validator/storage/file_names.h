@@ -28,4 +28,12 @@ inline constexpr std::string_view kIndexSuffix = ".index";
 [[nodiscard]] std::string format_index_name(SegmentId id);
 [[nodiscard]] std::optional<SegmentId> parse_segment_name(std::string_view name);
 
+// The name of an empty file that records the highest pruned height. Example: "000000004711.pruned".
+[[nodiscard]] std::string format_pruning_marker_name(Height height);
+[[nodiscard]] std::optional<Height> parse_pruning_marker_name(std::string_view name);
+
+// The name of a file of the history index. Example: "000000000001-000000004711-1.run".
+[[nodiscard]] std::string format_run_name(Height first_height, Height last_height, std::uint64_t level);
+[[nodiscard]] std::optional<Height> parse_last_run_height(std::string_view name);
+
 }  // namespace furrow::storage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -38,6 +39,8 @@ class File {
   virtual void evict_from_page_cache(std::uint64_t /*offset*/, std::uint64_t /*size*/) {}
 };
 
+using FileSizes = std::map<std::string, std::uint64_t>;
+
 // The data directory. Thread-safe. Created, renamed and removed names are durable only
 // after sync_directory().
 class FileSystem {
@@ -56,8 +59,8 @@ class FileSystem {
   [[nodiscard]] virtual Result<void> remove_file(const std::string& name) = 0;
   [[nodiscard]] virtual Result<void> sync_directory() = 0;
   [[nodiscard]] virtual Result<std::uint64_t> get_free_bytes() const = 0;
-  // The total size of the files in a subdirectory that others write, or 0 if it cannot be read.
-  [[nodiscard]] virtual std::uint64_t measure_subdirectory(const std::string& name) const = 0;
+  // The size of each file in a subdirectory that others write, by name. Empty if it cannot be read.
+  [[nodiscard]] virtual FileSizes measure_subdirectory(const std::string& name) const = 0;
 };
 
 }  // namespace furrow::storage

@@ -63,7 +63,13 @@ std::optional<LocatedEntry> History::load_entry(EntryKind kind, Height height) c
        view = get_view()) {
     const SegmentNumber number = segment->id.number;
     std::optional<SegmentEntries> entries = segment->entries ? segment->entries : cached_indexes_.find_value(number);
-    if (!entries) cached_indexes_.add_value(number, entries.emplace(catalog_->load_entries(*segment)));
+    if (!entries) {
+      entries = catalog_->load_entries(*segment);
+      // The catalog keeps an index that was rebuilt, which may be incomplete.
+      const Catalog::View current_view = get_view();
+      const SegmentDescription* const current = current_view->find_segment(number);
+      if (current != nullptr && !current->entries) cached_indexes_.add_value(number, *entries);
+    }
     if (const auto entry = entries->find_newest_entry(kind, height)) return LocatedEntry{number, *entry};
     catalog_->discard_unlisted_heights(number, *entries);
   }

@@ -28,6 +28,17 @@ std::vector<HeightRange> list_dependent_heights(std::span<const SegmentDescripti
   return heights;
 }
 
+// Whether a failed read may have hidden a commit that needs the first of `segments`.
+bool may_have_unlisted_dependents(std::span<const SegmentDescription> segments) {
+  const SegmentNumber source = segments.front().id.number;
+  return segments.front().may_hold_unlisted_heights() ||
+         std::ranges::any_of(segments.subspan(1), [&](const SegmentDescription& later) {
+           if (later.id.stream != Stream::log) return false;
+           return later.has_unscanned_bytes || (later.is_damaged && later.summary.last_referring_height != Height{} &&
+                                                later.summary.first_referred_segment <= source);
+         });
+}
+
 // What an archive takes for the batches of `commit` that are in `segment`.
 std::uint64_t estimate_archived_bytes(const StoredCommit& commit, SegmentNumber segment) {
   if (commit.is_archived()) return 0;
@@ -77,6 +88,7 @@ Result<std::uint64_t> LogCompactor::run_step() {
 }
 
 Result<void> LogCompactor::seal_archive() {
+  if (!archive_) return {};
   if (job_) next_segment_ = job_->source.id.number;
   job_.reset();
   FURROW_RETURN_IF_ERROR(archive_->flush());
@@ -95,7 +107,7 @@ Result<void> LogCompactor::start_next_job() {
   next_segment_ = source->id.number + 1;
   Job job{*source, archive_ ? archive_->get_size() : 0, list_dependent_heights({source, segments.end()})};
   job.remaining_heights = list_unarchived_heights(EntryKind::commit, job.heights);
-  if (source->is_damaged || !exceeds_compaction_threshold(job)) return {};
+  if (may_have_unlisted_dependents({source, segments.end()}) || !exceeds_compaction_threshold(job)) return {};
   job_ = std::move(job);
   if (archive_) return {};
   auto archive = SegmentWriter::create(catalog_, Stream::archive);
@@ -193,7 +205,7 @@ Result<std::uint64_t> LogCompactor::remove_sources(const Job& job) {
   std::uint64_t removed_bytes = log_bytes;
   for (const HeightRange& range : job.heights) {
     for (const SegmentDescription& segment : catalog_.get_view()->list_segments_with(EntryKind::results, range)) {
-      if (segment.id.stream != Stream::results || !segment.is_sealed()) continue;
+      if (segment.id.stream != Stream::results || !segment.is_sealed() || segment.may_hold_unlisted_heights()) continue;
       if (!list_unarchived_heights(EntryKind::results, segment.summary.results_ranges).empty()) continue;
       FURROW_RETURN_IF_ERROR(catalog_.remove_segment(segment.id, Height{}));
       removed_bytes += segment.summary.size_bytes;

@@ -29,7 +29,8 @@ class LogCompactor {
   [[nodiscard]] bool has_work() const { return job_ || next_segment_ < first_live_segment_; }
   // Requires has_work(). Returns the bytes read. It fails only if a write does: an unreadable segment is kept as it is.
   [[nodiscard]] Result<std::uint64_t> run_step();
-  // Requires an open archive, which otherwise stays open until it is full. It abandons the segment being compacted.
+  // Seals the open archive, if any, which otherwise stays open until it is full. It abandons the segment being
+  // compacted.
   [[nodiscard]] Result<void> seal_archive();
 
  private:

@@ -168,15 +168,16 @@ class PosixFileSystem final : public FileSystem {
     return std::uint64_t{status.f_bavail} * status.f_frsize;
   }
 
-  [[nodiscard]] std::uint64_t measure_subdirectory(const std::string& name) const override {
-    std::uint64_t total_bytes = 0;
+  [[nodiscard]] FileSizes measure_subdirectory(const std::string& name) const override {
+    FileSizes sizes;
     std::error_code error;
     for (std::filesystem::directory_iterator entry{directory_.get_path() / name, error}; !error && entry != end(entry);
          entry.increment(error)) {
-      const std::uintmax_t size_bytes = entry->file_size(error);
-      if (!error) total_bytes += size_bytes;
+      std::error_code size_error;
+      const std::uintmax_t size_bytes = entry->file_size(size_error);
+      if (!size_error) sizes[entry->path().filename().string()] = size_bytes;
     }
-    return total_bytes;
+    return sizes;
   }
 
  private:

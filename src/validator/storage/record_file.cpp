@@ -72,27 +72,26 @@ bool may_be_frame(ByteView bytes) {
          boost::endian::load_little_u64(&bytes[offsetof(Frame, payload_checksum)]) != 0;
 }
 
-// Serves mostly ascending reads from large reads of the file.
+// Serves mostly ascending reads from large reads of the file. A page that cannot be read appears as zeros.
 class ScanWindow {
  public:
   ScanWindow(const File& file, std::uint64_t file_size) : file_{file}, file_size_{file_size} {}
 
   // The range must lie within the file. The view is valid until the next call.
-  Result<ByteView> read_range(std::uint64_t offset, std::uint64_t size) {
+  ByteView read_range(std::uint64_t offset, std::uint64_t size) {
     if (offset < begin_ || offset + size > begin_ + buffer_.size()) {
       begin_ = offset;
       buffer_.resize(std::min(std::max<std::uint64_t>(size, kScanWindowBytes), file_size_ - offset));
-      FURROW_RETURN_IF_ERROR(file_.read_at(begin_, buffer_));
+      if (!file_.read_at(begin_, buffer_)) read_each_page();
     }
     return ByteView{buffer_}.subspan(offset - begin_, size);
   }
 
   // The offset of the first valid frame from `offset` on, or the file size.
-  Result<std::uint64_t> find_frame(std::uint64_t offset, std::uint64_t salt) {
+  std::uint64_t find_frame(std::uint64_t offset, std::uint64_t salt) {
     while (offset + kFrameBytes <= file_size_) {
-      const auto page = read_range(offset, std::min(kPageBytes, file_size_ - offset));
-      if (!page) return page.error();
-      for (ByteView bytes = *page; bytes.size() >= kFrameBytes; bytes = bytes.subspan(1), ++offset) {
+      for (ByteView bytes = read_range(offset, std::min(kPageBytes, file_size_ - offset)); bytes.size() >= kFrameBytes;
+           bytes = bytes.subspan(1), ++offset) {
         if (may_be_frame(bytes) && parse_frame(bytes, salt, offset)) return offset;
       }
     }
@@ -100,24 +99,39 @@ class ScanWindow {
   }
 
   // Where the zeros at the end of the file begin, but at least `min_offset`.
-  Result<std::uint64_t> find_trailing_zeros(std::uint64_t min_offset) {
+  std::uint64_t find_trailing_zeros(std::uint64_t min_offset) {
     std::uint64_t offset = file_size_;
     while (offset > min_offset) {
       const std::uint64_t size = std::min<std::uint64_t>(kScanWindowBytes, offset - min_offset);
-      const auto bytes = read_range(offset - size, size);
-      if (!bytes) return bytes.error();
-      const auto nonzero = std::find_if(bytes->rbegin(), bytes->rend(), [](std::uint8_t byte) { return byte != 0; });
-      offset -= nonzero - bytes->rbegin();
-      if (nonzero != bytes->rend()) break;
+      const ByteView bytes = read_range(offset - size, size);
+      const auto nonzero = std::find_if(bytes.rbegin(), bytes.rend(), [](std::uint8_t byte) { return byte != 0; });
+      offset -= nonzero - bytes.rbegin();
+      if (nonzero != bytes.rend()) break;
     }
     return offset;
   }
 
+  [[nodiscard]] const std::optional<Error>& get_read_error() const { return read_error_; }
+
  private:
+  void read_each_page() {
+    std::uint64_t offset = begin_;
+    for (std::span<std::uint8_t> remaining{buffer_}; !remaining.empty();) {
+      const auto page = remaining.first(std::min<std::uint64_t>(kPageBytes - offset % kPageBytes, remaining.size()));
+      if (const Result<void> result = file_.read_at(offset, page); !result) {
+        std::ranges::fill(page, 0);
+        if (!read_error_) read_error_ = result.error();
+      }
+      offset += page.size();
+      remaining = remaining.subspan(page.size());
+    }
+  }
+
   const File& file_;
   std::uint64_t file_size_;
   std::uint64_t begin_ = 0;
   Bytes buffer_;
+  std::optional<Error> read_error_;
 };
 
 void add_damaged_range(FileScan& scan, ByteRange range) {
@@ -128,27 +142,21 @@ void add_damaged_range(FileScan& scan, ByteRange range) {
   }
 }
 
-// A power loss can keep a later part of an unsynced write and lose an earlier one, so nothing after the first invalid
-// byte above `synced_size` counts.
-void cut_torn_tail(FileScan& scan, std::uint64_t synced_size) {
-  const auto torn = std::ranges::find_if(scan.damaged_ranges, [&](ByteRange range) { return range.end > synced_size; });
-  scan.intact_size = torn == scan.damaged_ranges.end() ? scan.file_size : std::max(torn->begin, synced_size);
-  scan.damaged_ranges.erase(torn != scan.damaged_ranges.end() && torn->begin < synced_size ? torn + 1 : torn,
-                            scan.damaged_ranges.end());
-  std::erase_if(scan.records, [&](const ScannedRecord& record) { return record.location.offset >= scan.intact_size; });
-}
-
 }  // namespace
 
 Result<std::optional<RecordReader>> RecordReader::open(FileSystem& file_system, const std::string& name,
-                                                       const Hash& chain_id) {
+                                                       const Hash& chain_id, std::optional<Error>* read_error) {
   const auto file = file_system.open_file(name);
   if (!file) return file.error();
   const auto size = (*file)->get_size();
   if (!size) return size.error();
   if (*size < kFirstRecordOffset) return std::optional<RecordReader>{};
   std::array<std::uint8_t, kFirstRecordOffset> bytes{};
-  FURROW_RETURN_IF_ERROR((*file)->read_at(0, bytes));
+  if (const Result<void> result = (*file)->read_at(0, bytes); !result) {
+    if (read_error == nullptr) return result.error();
+    *read_error = result.error();
+    return std::optional<RecordReader>{};
+  }
   for (const FileHeader& header : std::bit_cast<std::array<FileHeader, 2>>(bytes)) {
     if (header.magic != kMagic || header.checksum.value() != compute_checksum(header)) continue;
     if (const std::uint32_t version = header.format_version.value(); version == 0 || version > kDiskFormatVersion) {
@@ -171,31 +179,28 @@ Result<FileScan> RecordReader::scan_records() const {
   std::uint64_t synced_size = 0;
   std::uint64_t offset = kFirstRecordOffset;
   while (offset + kFrameBytes <= *file_size) {
-    const auto frame_bytes = window.read_range(offset, kFrameBytes);
-    if (!frame_bytes) return frame_bytes.error();
-    const auto frame = parse_frame(*frame_bytes, salt_, offset);
+    const auto frame = parse_frame(window.read_range(offset, kFrameBytes), salt_, offset);
     const RecordLocation location{offset, frame ? frame->payload_size.value() : 0};
-    if (frame && get_end_offset(location) <= *file_size) {
-      const auto framed = window.read_range(offset, kFrameBytes + location.size);
-      if (!framed) return framed.error();
-      if (frame->payload_checksum.value() == compute_checksum(framed->subspan(kFrameBytes), salt_)) {
-        if (frame->follows_sync != 0) synced_size = offset;
-        scan.records.push_back({frame->type, location});
-        offset = get_end_offset(location);
-        scan.used_size = offset;
-        continue;
-      }
+    if (frame && get_end_offset(location) <= *file_size &&
+        frame->payload_checksum.value() ==
+            compute_checksum(window.read_range(offset, kFrameBytes + location.size).subspan(kFrameBytes), salt_)) {
+      if (frame->follows_sync != 0) synced_size = offset;
+      scan.records.push_back({frame->type, location});
+      offset = get_end_offset(location);
+      scan.intact_size = offset;
+      continue;
     }
-    const auto next_offset = window.find_frame(offset + 1, salt_);
-    if (!next_offset) return next_offset.error();
-    add_damaged_range(scan, {offset, *next_offset});
-    offset = *next_offset;
+    const std::uint64_t next_offset = window.find_frame(offset + 1, salt_);
+    add_damaged_range(scan, {offset, next_offset});
+    offset = next_offset;
   }
   if (offset < *file_size) add_damaged_range(scan, {offset, *file_size});
-  const auto used_size = window.find_trailing_zeros(scan.used_size);
-  if (!used_size) return used_size.error();
-  scan.used_size = *used_size;
-  cut_torn_tail(scan, synced_size);
+  scan.read_error = window.get_read_error();
+  if (scan.read_error) scan.intact_size = *file_size;
+  scan.used_size = window.find_trailing_zeros(scan.intact_size);
+  std::erase_if(scan.damaged_ranges, [&](ByteRange range) { return range.begin >= scan.intact_size; });
+  const auto torn = std::ranges::lower_bound(scan.damaged_ranges, synced_size, {}, &ByteRange::begin);
+  scan.torn_offset = torn == scan.damaged_ranges.end() ? scan.intact_size : torn->begin;
   return scan;
 }
 
@@ -220,6 +225,12 @@ Result<Bytes> RecordReader::read_framed_payload(std::uint8_t type, RecordLocatio
     return describe_damage(location.offset);
   }
   return framed;
+}
+
+Result<Bytes> RecordReader::read_payload(ScannedRecord record) const {
+  auto bytes = read_framed_payload(record.type, record.location);
+  if (bytes) bytes->erase(bytes->begin(), bytes->begin() + kFrameBytes);
+  return bytes;
 }
 
 Error RecordReader::describe_damage(std::uint64_t offset) const {

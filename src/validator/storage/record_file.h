@@ -25,22 +25,28 @@ struct ScannedRecord {
 };
 
 struct FileScan {
-  std::vector<ScannedRecord> records;  // The valid records before `intact_size`.
-  std::vector<ByteRange> damaged_ranges;
-  // Where the torn tail begins: the first invalid byte that no later record shows to have been fsynced.
-  std::uint64_t intact_size = 0;
+  std::vector<ScannedRecord> records;     // Every valid record.
+  std::vector<ByteRange> damaged_ranges;  // The invalid bytes before `intact_size`.
+  // No valid record follows this offset.
+  std::uint64_t intact_size = kFirstRecordOffset;
+  // The first invalid byte that no later record shows to have been fsynced, or `intact_size`. From here on, damage
+  // cannot be distinguished from a write that a power loss interrupted.
+  std::uint64_t torn_offset = 0;
   std::uint64_t file_size = 0;
   // Where the zeros at the end of the file begin that belong to no record.
   std::uint64_t used_size = kFirstRecordOffset;
+  // The first failed read. Its bytes count as damaged, but a later scan may find records in them.
+  std::optional<Error> read_error;
 };
 
 // Thread-safe and cheap to copy.
 class RecordReader {
  public:
-  // Returns nothing if both copies of the file header are torn or damaged. Fails if the file cannot be read or is
-  // intact but has another format version or chain id.
+  // Returns nothing if both copies of the file header are torn or damaged, or if reading them fails and `read_error`
+  // receives that error. Fails if the file cannot be opened, or has another format version or chain id.
   [[nodiscard]] static Result<std::optional<RecordReader>> open(FileSystem& file_system, const std::string& name,
-                                                                const Hash& chain_id);
+                                                                const Hash& chain_id,
+                                                                std::optional<Error>* read_error = nullptr);
 
   template <typename T>
   [[nodiscard]] Result<T> read_record(RecordLocation location) const {
@@ -59,6 +65,8 @@ class RecordReader {
     offset = get_end_offset(frame->location);
     return read_record<T>(frame->location);
   }
+
+  [[nodiscard]] Result<Bytes> read_payload(ScannedRecord record) const;
 
   // The payload is not verified.
   [[nodiscard]] Result<ScannedRecord> read_frame(std::uint64_t offset) const;
@@ -82,7 +90,7 @@ class RecordReader {
     return prefix;
   }
 
-  // Verifies the whole file. Fails only if it cannot be read.
+  // Verifies the whole file. Fails only if its size cannot be read.
   [[nodiscard]] Result<FileScan> scan_records() const;
 
   [[nodiscard]] File& get_file() const { return *file_; }

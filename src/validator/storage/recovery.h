@@ -11,6 +11,9 @@ struct RecoveredDirectory {
   std::optional<SnapshotFileReader> snapshot;
   // Why an existing snapshot file cannot be opened.
   std::optional<Error> snapshot_error;
+  // The segments whose file header is damaged or unreadable.
+  std::vector<std::string> ignored_files;
+  bool has_unreadable_log_segment = false;
   // Set if the disk is full and pruning needs a snapshot of this height, which may therefore use the last free space.
   std::optional<Height> pruning_snapshot_height;
 };

@@ -12,9 +12,21 @@ bool has_retention_limit(const Options& options) {
   return options.retention_age_s != 0 || options.retention_bytes != 0;
 }
 
-std::uint64_t measure_index_bytes(const Catalog& catalog, const Options& options) {
-  if (options.retention_bytes == 0) return 0;
+FileSizes list_index_files(const Catalog& catalog, const Options& options) {
+  if (options.retention_bytes == 0) return {};
   return catalog.get_directory().file_system->measure_subdirectory(kHistoryIndexDirectoryName);
+}
+
+// What Options::retention_bytes limits. The index files of pruned heights do not count, because the index removes them
+// only at its next update.
+std::uint64_t count_retained_bytes(const CatalogView& view, const FileSizes& index_files) {
+  std::uint64_t byte_count = view.get_total_bytes();
+  const std::vector<HeightRange> ranges = view.get_ranges(EntryKind::commit);
+  for (const auto& [name, size_bytes] : index_files) {
+    const std::optional<Height> last_height = parse_last_run_height(name);
+    if (last_height && find_height_range(ranges, *last_height)) byte_count += size_bytes;
+  }
+  return byte_count;
 }
 
 bool is_nearly_full(const Catalog& catalog, const Options& options) {
@@ -41,18 +53,15 @@ bool is_readable(const SnapshotFileReader& snapshot) {
 Result<bool> prune_history(Catalog& catalog, const Options& options, const PruneHistory& request) {
   if (!has_retention_limit(options)) return false;
   const auto is_candidate = [&](const SegmentDescription& segment) {
+    if (segment.has_unscanned_bytes) return false;  // Its heights are unknown.
     if (!segment.is_sealed()) return segment.id.stream == Stream::archive && segment.needed_height != Height{};
     return segment.id.stream != Stream::log || segment.id.number < request.first_live_segment;
   };
-  const std::uint64_t index_bytes = measure_index_bytes(catalog, options);
-  const std::uint64_t initial_bytes = catalog.get_view()->get_total_bytes();
+  const FileSizes index_files = list_index_files(catalog, options);
   for (auto view = catalog.get_view(); const auto* segment = view->find_oldest_segment(is_candidate);
        view = catalog.get_view()) {
-    // The index shrinks with the history, but only afterwards.
-    const double kept_share = static_cast<double>(view->get_total_bytes()) / static_cast<double>(initial_bytes);
     const bool is_too_large =
-        options.retention_bytes != 0 &&
-        kept_share * static_cast<double>(initial_bytes + index_bytes) > static_cast<double>(options.retention_bytes);
+        options.retention_bytes != 0 && count_retained_bytes(*view, index_files) > options.retention_bytes;
     if (segment->needed_height > request.max_height) break;
     if (!is_too_large && !is_too_old(options, segment->summary.last_time_ms, request.committed_time_ms)) break;
     if (!segment->is_sealed()) return true;
@@ -96,7 +105,7 @@ std::optional<HeightRange> find_missing_history(const History& history, const Op
   constexpr std::uint64_t kAgeMarginMs = 1000;
   const std::uint64_t margin_bytes = std::min(2 * options.segment_bytes, options.retention_bytes / 2);
   const std::uint64_t newer_bytes = gap.after == view->pruned_height
-                                        ? view->get_total_bytes() + measure_index_bytes(catalog, options) + margin_bytes
+                                        ? count_retained_bytes(*view, list_index_files(catalog, options)) + margin_bytes
                                         : view->estimate_log_bytes({gap.last, committed_header.height});
   if (options.retention_bytes != 0 && newer_bytes >= options.retention_bytes) return std::nullopt;
   if (options.retention_age_s != 0 && gap.last < committed_header.height) {

@@ -17,6 +17,21 @@ bool has_damaged_batch(const CommitRecord& commit, SegmentNumber segment, const 
   return false;
 }
 
+// Whether the segment holds the parent block of `commit`, but not that block's commit.
+bool has_uncommitted_parent(const CommitRecord& commit, const RecordReader& reader, const SegmentScan& scan) {
+  const Height parent_height = commit.blocks.front().stored.block->parent_height;
+  const auto commits_parent = [&](const IndexEntry& entry) {
+    return entry.kind == EntryKind::commit && entry.heights.contains(parent_height);
+  };
+  const auto is_parent = [&](const ScannedRecord& record) {
+    if (record.type != kRecordType<BlockRecord>) return false;
+    const auto stored = reader.read_record<BlockRecord>(record.location);
+    return stored && stored->block.get_digest() == commit.blocks.front().stored.block->parent_id;
+  };
+  return std::none_of(scan.entries.rbegin(), scan.entries.rend(), commits_parent) &&
+         std::ranges::any_of(scan.file.records, is_parent);
+}
+
 }  // namespace
 
 Result<CommitRecord> read_logged_commit(const RecordReader& reader, ScannedRecord record) {
@@ -37,11 +52,16 @@ Result<SegmentScan> scan_segment(const RecordReader& reader, SegmentNumber segme
   auto file_scan = reader.scan_records();
   if (!file_scan) return file_scan.error();
   SegmentScan scan{std::move(*file_scan)};
+  bool ignores_commits = false;
   for (const auto& [type, location] : scan.file.records) {
     if (type == kRecordType<CommitRecord> || type == kRecordType<CommitReference>) {
       const auto commit = read_logged_commit(reader, {type, location});
       if (!commit || !commit->is_well_formed() || has_damaged_batch(*commit, segment, scan.file)) continue;
-      scan.entries.push_back(make_index_entry(*commit, segment, location));
+      // A power loss can keep a commit and lose its parent's, on every validator at once. Consensus commits both blocks
+      // again only if the later commit does not count.
+      ignores_commits =
+          ignores_commits || (location.offset > scan.file.torn_offset && has_uncommitted_parent(*commit, reader, scan));
+      if (!ignores_commits) scan.entries.push_back(make_index_entry(*commit, segment, location));
     } else if (type == kRecordType<ArchivedCommit>) {
       const auto commit = reader.read_record<ArchivedCommit>(location);
       if (!commit || !commit->is_well_formed() || is_damaged(commit->blocks, scan.file)) continue;

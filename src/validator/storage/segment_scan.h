@@ -6,7 +6,8 @@ namespace furrow::storage {
 
 struct SegmentScan {
   FileScan file;
-  // The commits and results in the file, except commits with a damaged batch in it.
+  // The commits and results in the file, except commits with a damaged batch in it, and those that follow
+  // the torn commit of a stored block.
   std::vector<IndexEntry> entries;
 };
 

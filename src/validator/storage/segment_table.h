@@ -31,10 +31,14 @@ struct SegmentDescription {
   // Absent if the index file has them.
   std::optional<SegmentEntries> entries;
   bool is_damaged = false;
+  // A read failed during its scan. It gets no index file, so that the next start scans it again.
+  bool has_unscanned_bytes = false;
   // The highest commit that has a record or a batch in the segment.
   Height needed_height;
 
   [[nodiscard]] bool is_sealed() const { return !open_file; }
+  // Whether the file may hold heights that `summary` omits.
+  [[nodiscard]] bool may_hold_unlisted_heights() const { return is_damaged || has_unscanned_bytes; }
   // Requires `entries`.
   void add_entries(std::span<const IndexEntry> added_entries);
   void remove_heights(EntryKind kind, const std::vector<HeightRange>& ranges);

@@ -39,7 +39,7 @@ class RandomHistory final : public CommittedHistory {
   }
 
   [[nodiscard]] Result<ExecutionHeader> read_header(Height target) const override {
-    if (!is_stored(target)) return make_error("height {} is not stored", target);
+    if (!is_stored(target) && target != restored_height) return make_error("height {} is not stored", target);
     const auto above = blocks_.upper_bound(target);
     return above == blocks_.begin() ? ExecutionHeader{} : std::prev(above)->second.header;
   }
@@ -59,6 +59,7 @@ class RandomHistory final : public CommittedHistory {
   Height height;
   Height first_stored_height{1};
   HeightRange gap;
+  std::optional<Height> restored_height;  // The header of a restored snapshot outlasts pruning.
   std::map<OrderId, std::set<Height>> order_heights;
   std::set<Height> trade_heights;
   mutable std::size_t read_count = 0;
@@ -196,6 +197,16 @@ TEST_F(IndexTest, FollowsPruningAndBackfill) {
   history.first_stored_height = Height{1};
   commit_blocks(1);
   EXPECT_EQ(count_false_candidates(), 0);
+}
+
+TEST_F(IndexTest, RemovesARunThatEndsAtTheRestoredSnapshot) {
+  while (disk.get_used_bytes() == 0) commit_blocks(1);
+  const std::string name = disk.copy_image().begin()->first;
+  history.restored_height = history.height;
+  commit_blocks(5);
+  history.first_stored_height = history.height;
+  commit_blocks(1);
+  EXPECT_FALSE(disk.copy_image().contains(name));
 }
 
 TEST_F(IndexTest, IndexesTheBlocksBelowAGap) {

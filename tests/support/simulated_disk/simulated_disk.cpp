@@ -54,6 +54,9 @@ class SimulatedDisk::OpenFile final : public storage::File {
     if (offset > content.size() || destination.size() > content.size() - offset) {
       return make_error("cannot read {} bytes at offset {} of {}", destination.size(), offset, content.size());
     }
+    if (offset < inode_->unreadable_range.second && offset + destination.size() > inode_->unreadable_range.first) {
+      return make_error("read error on the simulated disk at offset {}", offset);
+    }
     std::copy_n(content.begin() + offset, destination.size(), destination.begin());
     return {};
   }
@@ -187,7 +190,9 @@ class SimulatedDisk::Handle final : public storage::FileSystem {
     return disk_.capacity_bytes_ - std::min(disk_.capacity_bytes_, disk_.get_used_bytes());
   }
 
-  std::uint64_t measure_subdirectory(const std::string& /*name*/) const override { return disk_.subdirectory_bytes_; }
+  storage::FileSizes measure_subdirectory(const std::string& /*name*/) const override {
+    return disk_.subdirectory_files_;
+  }
 
  private:
   SimulatedDisk& disk_;
@@ -205,6 +210,10 @@ std::uint64_t SimulatedDisk::get_used_bytes() const {
   std::uint64_t used_bytes = 0;
   for (const auto& [name, inode] : visible_directory_) used_bytes += inode->visible.size();
   return used_bytes;
+}
+
+void SimulatedDisk::restore_reads() {
+  for (const auto& [name, inode] : visible_directory_) inode->unreadable_range = {};
 }
 
 void SimulatedDisk::crash_process() {

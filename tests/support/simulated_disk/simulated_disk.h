@@ -39,10 +39,17 @@ class SimulatedDisk {
   // As on Linux, the bytes of a failed File::sync_data() never reach the device, which holds zeros there, but they stay
   // readable until they are evicted from the page cache.
   void fail_operations_from(std::uint64_t count) { first_failing_operation_ = count; }
+  // Reads that touch the bytes from `begin_offset` up to `end_offset` of the file fail, until restore_reads().
+  void fail_reads(const std::string& name, std::uint64_t begin_offset, std::uint64_t end_offset) {
+    visible_directory_.at(name)->unreadable_range = {begin_offset, end_offset};
+  }
+  void restore_reads();
   // A write that would exceed the capacity writes a prefix and fails.
   void set_capacity(std::uint64_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
   [[nodiscard]] std::uint64_t get_used_bytes() const;
-  void set_subdirectory_bytes(std::uint64_t size_bytes) { subdirectory_bytes_ = size_bytes; }
+  void add_subdirectory_file(const std::string& name, std::uint64_t size_bytes) {
+    subdirectory_files_[name] = size_bytes;
+  }
 
   // Ends the process. Unsynced data stays readable, and a later power loss can still drop it.
   void crash_process();
@@ -76,6 +83,7 @@ class SimulatedDisk {
     std::size_t clean_size = visible.size();
     // The begin and end offsets of clean bytes that only the page cache holds.
     std::vector<std::pair<std::size_t, std::size_t>> unwritten_ranges;
+    std::pair<std::size_t, std::size_t> unreadable_range;
     mutable std::optional<std::size_t> data_size;  // A cache.
 
     // The size of `written` without the whole KiB of zeros at its end.
@@ -106,7 +114,7 @@ class SimulatedDisk {
   std::uint64_t operation_count_ = 0;
   std::uint64_t first_failing_operation_ = std::numeric_limits<std::uint64_t>::max();
   std::uint64_t capacity_bytes_ = std::uint64_t{1} << 40U;
-  std::uint64_t subdirectory_bytes_ = 0;
+  storage::FileSizes subdirectory_files_;
   const Handle* lock_holder_ = nullptr;
 };
 

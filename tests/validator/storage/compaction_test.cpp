@@ -69,6 +69,31 @@ TEST_F(CompactionTest, EveryBlockResultProofAndVoteIsKept) {
   }
 }
 
+TEST_F(CompactionTest, TransientReadErrorInAnySegmentDeletesNothing) {
+  chain.append_commits(40, {});
+  options.storage.min_compaction_gain_percent = 100;
+  restart_node();
+  store_and_compact(chain.commits);
+  const auto image = disk.copy_image();
+  options.storage.min_compaction_gain_percent = 10;
+  for (const auto& [name, content] : image) {
+    if (!parse_segment_name(name)) continue;
+    SCOPED_TRACE(name);
+    node.reset();
+    disk.restore_image(image);
+    node.emplace(chain.network, 0, disk.open_file_system(), options, TestNode::Parts::storage);
+    if (!disk.copy_image().contains(name)) continue;  // It was empty.
+    disk.fail_reads(name, kFirstRecordOffset, content.size() / 2);
+    for (const ExecutedBlock& block : chain.list_blocks()) std::ignore = find_difference({&block, 1});
+    node->process_message<StorageInput>(chain.commits.back());  // Starts the compaction.
+    node->run_for(3s);
+    ASSERT_THAT(list_file_names(disk.copy_image(), ".archive"), Not(IsEmpty()));
+    disk.restore_reads();
+    restart_node();
+    EXPECT_EQ(find_difference(chain.list_blocks()), "");
+  }
+}
+
 TEST_F(CompactionTest, ResultsReportTheSizeOfARunUnlessItIsCached) {
   chain.append_varied_commits(40);
   restart_node();

@@ -74,6 +74,70 @@ TEST_F(InspectTest, DamagedSnapshotIsInvalid) {
   EXPECT_THAT(report.errors, SizeIs(1));
 }
 
+TEST_F(InspectTest, DamagedResultsOfTheFirstBlockAreInvalid) {
+  flip_bit_within(image, chain.commits[0].blocks[0].results->pages.bytes);
+  EXPECT_THAT(inspect::verify_directory(chain.network.chain, open_image()).errors,
+              ElementsAre("the results of heights 1 to 1 are missing"));
+}
+
+TEST_F(InspectTest, DamagedVoteIsInvalid) {
+  const Block& block = chain.commits[1].blocks[0].committed.full_block.block;
+  flip_bit_within(image, encode(Vote{{block->height, block.get_digest()}}));
+  EXPECT_THAT(inspect::verify_directory(chain.network.chain, open_image()).errors,
+              ElementsAre(::testing::HasSubstr("signed statement")));
+}
+
+TEST_F(InspectTest, IndexFileIsInvalidIfDamagedButNotIfIncomplete) {
+  const std::string name = list_file_names(image, ".index").front();
+  for (Bytes& content = image.at(name); std::uint8_t& byte : std::span{content}.subspan(kFirstRecordOffset)) {
+    byte ^= 1U;
+    EXPECT_THAT(inspect::verify_directory(chain.network.chain, open_image()).errors,
+                ElementsAre(::testing::HasSubstr(name)));
+    byte ^= 1U;
+  }
+  for (Bytes& content = image.at(name); content.size() > 10; content.resize(content.size() - 10)) {
+    EXPECT_THAT(inspect::verify_directory(chain.network.chain, open_image()).errors, IsEmpty());
+  }
+}
+
+TEST_F(InspectTest, DamagedDeltaThatAnotherFollowsIsInvalid) {
+  const SnapshotFileReader snapshot = *open_image().snapshot;
+  const DataDirectory directory{disk.open_file_system(), chain.network.chain.get_id()};
+  SnapshotFileWriter writer = *SnapshotFileWriter::create(directory, snapshot.get_header());
+  std::vector<std::size_t> end_offsets;
+  for (const bool is_delta : {false, true, true}) {
+    for (std::uint32_t index = 0; index < snapshot.get_header().chunk_count; ++index) {
+      ASSERT_TRUE(is_delta ? writer.append_chunk({}, index) : writer.append_chunk(*snapshot.read_chunk(index), {}));
+    }
+    ASSERT_TRUE(writer.finish_snapshot(snapshot.get_header()));
+    end_offsets.push_back(disk.copy_image().at("snapshot").size());
+  }
+  image = disk.copy_image();
+  EXPECT_THAT(inspect::verify_directory(chain.network.chain, open_image()).errors, IsEmpty());
+  image.at("snapshot").at(end_offsets[1] - 1) ^= 1U;
+  EXPECT_THAT(inspect::verify_directory(chain.network.chain, open_image()).errors,
+              ElementsAre(::testing::HasSubstr("of snapshot are damaged")));
+}
+
+TEST_F(InspectTest, GapThatPruningLeavesIsValidUnlessItsHeightsAreRequired) {
+  options.storage.segment_bytes = Options{}.segment_bytes;
+  options.storage.snapshot_interval_blocks = 4;
+  chain.append_commits(30, {});
+  restart_from_image({});
+  store_commits(std::span{chain.commits}.first(3));
+  node->process_message<SnapshotWriterInput>(StoreBackfill{chain.commits[3].blocks, chain.commits[3].certificate});
+  store_commits(std::span{chain.commits}.subspan(4));
+  options.storage.retention_age_s = 2;
+  restart_node();
+  node->process_message<StorageInput>(chain.commits.back());
+  node->run_for(std::chrono::seconds{3});
+  image = disk.copy_image();
+  const auto report = inspect::verify_directory(chain.network.chain, open_image());
+  ASSERT_THAT(report.block_ranges, SizeIs(2));
+  EXPECT_THAT(report.errors, IsEmpty());
+  EXPECT_FALSE(inspect::verify_directory(chain.network.chain, open_image(), Height{1}).is_valid);
+}
+
 TEST_F(InspectTest, StateAtEveryHeightHasTheCommittedHeader) {
   const RecoveredDirectory directory = open_image();
   ASSERT_TRUE(directory.snapshot);

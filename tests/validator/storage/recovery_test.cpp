@@ -191,5 +191,114 @@ TEST_F(RecoveryTest, RecordInsideATornBatchIsNotAccepted) {
   EXPECT_EQ(get_loaded_safety().record->last_voted_height, Height{8});
 }
 
+TEST_F(RecoveryTest, BitFlipInTheOpenResultsSegmentKeepsTheLaterResults) {
+  chain.append_commits(5, {});
+  restart_node();
+  store_commits(chain.commits);
+  const std::vector<ExecutedBlock> blocks = chain.list_blocks();
+  auto image = disk.copy_image();
+  flip_bit_within(image, blocks[1].results->pages.bytes);
+  restart_from_image(image);
+  for (int restart = 0; restart < 2; ++restart, restart_node()) {
+    EXPECT_FALSE(node->get_history()->read_results({2}));
+    EXPECT_EQ(find_difference(std::span{blocks}.last(3)), "");
+  }
+}
+
+TEST_F(RecoveryTest, BitFlipInTheLastFsyncedGroupKeepsItsLaterCommits) {
+  chain.append_commits(4, {});
+  const std::vector<ExecutedBlock> blocks = chain.list_blocks();
+  for (const bool is_backfill : {true, false}) {
+    SCOPED_TRACE(is_backfill);
+    restart_from_image({});
+    for (const StoreCommit& commit : chain.commits) {
+      is_backfill ? node->send<SnapshotWriterInput>(StoreBackfill{commit.blocks, commit.certificate})
+                  : node->send<StorageInput>(commit);
+    }
+    node->run_for(1ms);
+    auto image = disk.copy_image();
+    flip_bit_within(image, encode(*chain.commits[1].certificate));
+    restart_from_image(image);
+    EXPECT_FALSE(node->get_history()->read_block({2}));
+    EXPECT_EQ(find_difference(std::span{blocks}.last(2)), "");
+  }
+}
+
+TEST_F(RecoveryTest, HoleBeforeTheLastVoteKeepsThatVoteAndTheReportedCommit) {
+  chain.append_commits(5, {.batch_count = 1});
+  const std::vector<ExecutedBlock> blocks = chain.list_blocks();
+  restart_node();
+  for (const ExecutedBlock& block : std::span{blocks}.first(3)) vote_for_block(block.committed.full_block);
+  vote_for_block(blocks[3].committed.full_block, *chain.commits[0].certificate);
+  const std::string log_name = list_file_names(disk.copy_image(), ".log").back();
+  const std::size_t commit_offset = disk.copy_image().at(log_name).size();
+  node->process_message<StorageInput>(chain.commits[0]);
+  ASSERT_THAT((node->list_messages<GatewayInput, StoreCommit>()), SizeIs(1));
+  vote_for_block(blocks[4].committed.full_block, *chain.commits[1].certificate);
+  auto image = disk.copy_image();
+  image.at(log_name).at(commit_offset) ^= 1U;
+  const std::size_t size_bytes = image.at(log_name).size();
+  restart_from_image(image);
+  EXPECT_EQ(get_loaded_safety().record->last_voted_height, Height{5});
+  EXPECT_TRUE(node->get_history()->read_finality({1}));
+  EXPECT_THAT(disk.copy_image().at(log_name), SizeIs(size_bytes));
+}
+
+TEST_F(RecoveryTest, ReadErrorInAnyFileAllowsAStartAndDeletesNothing) {
+  options.storage.segment_bytes = 20'000;
+  options.storage.snapshot_interval_blocks = 20;
+  chain.append_commits(30, {});
+  restart_node();
+  store_commits(chain.commits);
+  const auto image = disk.copy_image();
+  ASSERT_TRUE(image.contains("snapshot"));
+  for (const auto& [name, content] : image) {
+    for (const std::size_t offset : {std::size_t{0}, content.size() / 2, content.size() - 1}) {
+      SCOPED_TRACE(fmt::format("{} at {}", name, offset));
+      disk.restore_image(image);
+      disk.fail_reads(name, offset, offset + 1);
+      restart_node();
+      node->run_for(1s);
+      ASSERT_FALSE(node->stop_error) << node->stop_error->message;
+      EXPECT_TRUE(offset == 0 || count_unreadable_blocks() <= 6U);
+      disk.restore_reads();
+      restart_node();
+      EXPECT_EQ(find_difference(chain.list_blocks()), "");
+    }
+  }
+}
+
+TEST_F(RecoveryTest, HeightsReturnWhenAReadErrorEnds) {
+  options.storage.segment_bytes = 2500;
+  chain.append_commits(10, {});
+  restart_node();
+  store_commits(chain.commits);
+  restart_node();
+  for (const auto& [name, content] : disk.copy_image()) disk.fail_reads(name, 0, content.size());
+  ASSERT_EQ(count_unreadable_blocks(), 10U);
+  disk.restore_reads();
+  node->run_for(30s);
+  EXPECT_EQ(find_difference(chain.list_blocks()), "");
+}
+
+TEST_F(RecoveryTest, StartsThatFailAfterOpeningStorageLeaveABoundedNumberOfFiles) {
+  chain.append_commits(2, {});
+  restart_node();
+  store_commits(std::span{chain.commits}.first(1));
+  vote_for_block(chain.commits[1].blocks[0].committed.full_block);
+  const std::size_t file_count = disk.copy_image().size();
+  MetricRegistry metrics;
+  const ComponentContext context{chain.network.chain,     0,     chain.network.signers.front(),
+                                 *chain.network.verifier, *node, metrics};
+  for (int start_index = 0; start_index < 20; ++start_index) {
+    disk.crash_process();
+    ASSERT_TRUE(open_storage(context, disk.open_file_system(), options.storage));
+  }
+  EXPECT_LE(disk.copy_image().size(), file_count + 3);
+  restart_node();
+  expect_voted_blocks_present();
+  EXPECT_EQ(get_loaded_safety().record->last_voted_height, Height{2});
+}
+
 }  // namespace
 }  // namespace furrow::storage

@@ -1,3 +1,4 @@
+#include "storage/file_names.h"
 #include "storage_fixture.h"
 
 namespace furrow::storage {
@@ -49,13 +50,60 @@ TEST_F(RetentionTest, ByteLimitBoundsTheHistory) {
 
 TEST_F(RetentionTest, ByteLimitIncludesTheHistoryIndex) {
   options.storage.retention_bytes = 60'000;
-  disk.set_subdirectory_bytes(20'000);
+  disk.add_subdirectory_file(format_run_name({1}, {100}, 1), 20'000);
   restart_node();
   store_commits(chain.commits);
   node->run_for(3s);
   EXPECT_LE(node->metrics.get_gauge("storage_history_bytes", "").get(), 40'000);
   EXPECT_EQ(find_difference(list_last_blocks(15)), "");
   EXPECT_EQ(find_missing_history(), std::nullopt);
+}
+
+TEST_F(RetentionTest, RepeatedPruningWithAnUnchangedIndexRemovesNoMore) {
+  restart_node();
+  store_commits(chain.commits);
+  options.storage.retention_bytes = 60'000;
+  for (Height height{1}; height < chain.get_height(); height = height + 10) {
+    disk.add_subdirectory_file(format_run_name(height, height + 9, 1), 5'000);
+  }
+  for (int restart = 0; restart < 3; ++restart) {
+    restart_node();
+    node->process_message<StorageInput>(chain.commits.back());
+    node->run_for(30s);
+    EXPECT_EQ(find_difference(list_last_blocks(20)), "");
+    EXPECT_FALSE(node->get_history()->read_block({60}));
+  }
+}
+
+TEST_F(RetentionTest, ByteLimitBelowTheSegmentSizeKeepsMostOfTheLimit) {
+  options.storage.segment_bytes = Options{}.segment_bytes;
+  options.storage.max_prezeroed_bytes_per_s = 0;
+  options.storage.retention_bytes = 6 * kMebibyte;
+  chain.append_commits(100, {.padding_bytes = 50'000});
+  restart_node();
+  store_commits(chain.commits);
+  restart_node();
+  chain.append_commits(10, {});
+  store_commits(std::span{chain.commits}.last(10));
+  node->run_for(3s);
+  EXPECT_FALSE(node->get_history()->read_block({1}));
+  EXPECT_EQ(find_difference(list_last_blocks(40)), "");
+}
+
+TEST_F(RetentionTest, PruningWaitsUntilARecoveredArchiveIsSealed) {
+  options.storage.min_compaction_gain_percent = 10;
+  restart_node();
+  store_commits(chain.commits);
+  auto image = disk.copy_image();
+  std::erase_if(image, [](const auto& file) { return file.first.ends_with(".index"); });
+  disk.restore_image(image);
+  options.storage.retention_bytes = 1;
+  const ComponentContext context{chain.network.chain,     0,     chain.network.signers.front(),
+                                 *chain.network.verifier, *node, node->metrics};
+  const auto components = open_storage(context, disk.open_file_system(), options.storage);
+  components->snapshot_writer->handle_message(PruneHistory{chain.get_height()}, {});
+  EXPECT_FALSE(node->stop_error);
+  EXPECT_EQ(list_file_names(disk.copy_image(), ".archive"), list_file_names(image, ".archive"));
 }
 
 TEST_F(RetentionTest, BlocksAboveTheSnapshotAreKeptBeyondTheLimit) {
