@@ -1,6 +1,8 @@
 #include "cli/command.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <cmath>
@@ -8,6 +10,15 @@
 
 namespace furrow::cli {
 namespace {
+
+// Otherwise a file that is opened later gets a closed standard descriptor, and output overwrites its content. Standard
+// output is opened for reading, so that writing a result to it still fails.
+bool reserve_standard_descriptors() {
+  return std::ranges::all_of(std::array{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}, [](int descriptor) {
+    return fcntl(descriptor, F_GETFD) >= 0 ||
+           open("/dev/null", descriptor == STDERR_FILENO ? O_WRONLY : O_RDONLY) == descriptor;
+  });
+}
 
 // Validators and load generators hold more sockets than the usual soft limit of 1024.
 void raise_open_file_limit() {
@@ -47,6 +58,10 @@ void add_value_checks(CLI::App& command) {
 }  // namespace
 
 int run_command(CLI::App& app, int argc, char** argv) {
+  if (!reserve_standard_descriptors()) {
+    std::cerr << "furrow: a standard file descriptor is closed, and /dev/null cannot be opened\n";
+    return static_cast<int>(ExitCode::failure);
+  }
   raise_open_file_limit();
   std::signal(SIGPIPE, SIG_IGN);
   add_value_checks(app);

@@ -5,6 +5,7 @@
 
 #include "common/clock.h"
 #include "common/thread.h"
+#include "common/thread_watch.h"
 #include "messages/component.h"
 #include "network/event_loop.h"
 #include "network/receive_lease.h"
@@ -90,11 +91,19 @@ class ComponentRunner {
     configure_current_thread(name_, priority_);
     component.start(read_clocks());
     std::optional<MonotonicTime> deadline = component.advance(read_clocks());
-    while (wait_for_work(deadline)) deadline = handle_messages(component);
+    ThreadWatch watch{name_};
+    while (wait_for_work(deadline)) {
+      deadline = handle_messages(component, [&] {
+        const Instant now = read_clocks();
+        watch.record_progress(now.monotonic);
+        return now;
+      });
+      watch.record_idle();
+    }
   }
 
   void run_on_loop() {
-    const std::optional<MonotonicTime> deadline = handle_messages(*instances_.front());
+    const std::optional<MonotonicTime> deadline = handle_messages(*instances_.front(), read_clocks);
     // Most runs postpone the deadline, and one early expiry costs less than a system call for each of them.
     if (!deadline || *deadline >= timer_deadline_) return;
     timer_deadline_ = *deadline;
@@ -121,16 +130,16 @@ class ComponentRunner {
   }
 
   // Handles the instance's share of the inbox, and returns its next deadline.
-  std::optional<MonotonicTime> handle_messages(Component<Input>& component) {
+  std::optional<MonotonicTime> handle_messages(Component<Input>& component, auto read_time) {
     std::vector<Input> messages;
     Leases leases;
     take_messages(messages, leases);
     for (Input& message : messages) {
-      if (!is_stopping_) component.handle_message(std::move(message), read_clocks());
+      if (!is_stopping_) component.handle_message(std::move(message), read_time());
     }
     messages.clear();
     if (is_stopping_) return std::nullopt;
-    const std::optional<MonotonicTime> deadline = component.advance(read_clocks());
+    const std::optional<MonotonicTime> deadline = component.advance(read_time());
     if (lease_successor_ && !leases.empty()) lease_successor_(std::move(leases));
     return deadline;
   }

@@ -1,5 +1,17 @@
 #include "node/node_config.h"
 
+namespace {
+
+// toml++ 3.3 checks some of its input only with assertions, such as the first character of a value or a section name.
+struct TomlAssertionError : std::exception {};
+
+void check_toml_condition(bool condition) {
+  if (!condition) throw TomlAssertionError{};
+}
+
+}  // namespace
+
+#define TOML_ASSERT(condition) check_toml_condition(static_cast<bool>(condition))
 #include <toml++/toml.h>
 
 #include <boost/describe/enum_from_string.hpp>
@@ -128,6 +140,9 @@ Result<void> read_setting(const std::vector<Setting>& settings, std::string_view
   }
   const auto result = std::visit([&](const auto& target) { return read_target(node, target); }, setting->target);
   if (!result) return make_error("{} is {}; {}", key, format_toml(node), result.error().message);
+  const auto* const address = std::get_if<network::Address*>(&setting->target);
+  if (address != nullptr && split_key(key).first == "gateway" && !gateway::AddressRange::parse_text((*address)->host))
+    return make_error("{} is {}; expected an IP address as the host, such as 127.0.0.1", key, format_toml(node));
   return {};
 }
 
@@ -146,12 +161,25 @@ Result<void> read_table(const std::vector<Setting>& settings, const toml::table&
   return {};
 }
 
-Result<toml::table> parse_toml(std::string_view text) {
+// Returns nothing for input that fails an assertion.
+std::optional<Result<toml::table>> try_parse_toml(std::string_view text) {
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {
     return make_error("line {}: {}", error.source().begin.line, error.description());
+  } catch (const TomlAssertionError&) {
+    return std::nullopt;
   }
+}
+
+Result<toml::table> parse_toml(std::string_view text) {
+  if (auto table = try_parse_toml(text)) return *std::move(table);
+  std::size_t line_number = 1;
+  for (std::size_t end = text.find('\n'); end != std::string_view::npos && try_parse_toml(text.substr(0, end + 1));
+       end = text.find('\n', end + 1)) {
+    ++line_number;
+  }
+  return make_error("line {}: unexpected character", line_number);
 }
 
 }  // namespace

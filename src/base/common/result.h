@@ -10,6 +10,7 @@ namespace furrow {
 // An operational failure. `message` names the cause and the values involved.
 struct Error {
   std::string message;
+  int error_number = 0;  // The errno of a failed system call in the data directory, or 0.
 };
 
 // A value or an error. Test it with `if (result)`, then use `*result` or `result.error()`.

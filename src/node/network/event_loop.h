@@ -9,6 +9,7 @@
 
 #include "common/clock.h"
 #include "common/thread.h"
+#include "common/thread_watch.h"
 
 namespace furrow::network {
 
@@ -22,7 +23,9 @@ class EventLoop {
   void start(std::string thread_name) {
     thread_ = std::thread{[this, thread_name = std::move(thread_name)] {
       configure_current_thread(thread_name, ThreadPriority::latency);
-      const auto work_guard = asio::make_work_guard(context_);
+      ThreadWatch watch{thread_name};
+      asio::steady_timer timer{context_};
+      record_progress(watch, timer);
       context_.run();
     }};
   }
@@ -40,6 +43,15 @@ class EventLoop {
   [[nodiscard]] asio::io_context& get_context() { return context_; }
 
  private:
+  // The timer also keeps the loop running while it has no other work.
+  static void record_progress(ThreadWatch& watch, asio::steady_timer& timer) {
+    watch.record_progress(read_monotonic_time());
+    timer.expires_after(std::chrono::seconds{1});
+    timer.async_wait([&](const SystemError& error) {
+      if (!error) record_progress(watch, timer);
+    });
+  }
+
   asio::io_context context_{1};
   std::thread thread_;
 };

@@ -34,7 +34,8 @@ class Descriptor {
 };
 
 Error make_system_error(std::string_view operation, const std::filesystem::path& path, int error_number = errno) {
-  return make_error("{} of {} failed: {}", operation, path.string(), std::generic_category().message(error_number));
+  return {fmt::format("{} of {} failed: {}", operation, path.string(), std::generic_category().message(error_number)),
+          error_number};
 }
 
 Result<void> check_status(int status, std::string_view operation, const std::filesystem::path& path) {
