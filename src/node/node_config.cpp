@@ -5,7 +5,7 @@ namespace {
 // toml++ 3.3 checks some of its input only with assertions, such as the first character of a value or a section name.
 struct TomlAssertionError : std::exception {};
 
-void check_toml_condition(bool condition) {
+constexpr void check_toml_condition(bool condition) {
   if (!condition) throw TomlAssertionError{};
 }
 

@@ -67,6 +67,23 @@ TEST_F(ComponentRunnerTest, AdvancesAgainOnceTheDeadlineHasPassed) {
   EXPECT_GE(times[1] - times[0], kDelay);
 }
 
+TEST_F(ComponentRunnerTest, BlockedThreadCountsAsStuckAndAnIdleOneDoesNot) {
+  std::latch entered{1};
+  std::latch released{1};
+  start_runner({.handle_message = [&](int) {
+    entered.count_down();
+    released.wait();
+  }});
+  const MonotonicTime start_time = read_monotonic_time();
+  runner_.push_message(0);
+  entered.wait();
+  EXPECT_EQ(ThreadWatch::find_thread_stuck_since(start_time - Duration{1}), std::nullopt);
+  EXPECT_EQ(ThreadWatch::find_thread_stuck_since(read_monotonic_time()), "test");
+  released.count_down();
+  while (ThreadWatch::find_thread_stuck_since(read_monotonic_time())) std::this_thread::yield();
+  runner_.join_threads();
+}
+
 TEST(EventLoopRunnerTest, HandlesMessagesAndDeadlinesOnTheLoopsThread) {
   network::EventLoop loop;
   MetricRegistry metrics;

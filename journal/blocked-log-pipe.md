@@ -1,0 +1,23 @@
+# A full log pipe froze a node that stayed ready
+
+Status: fixed. Found by the independent, model-run node test and the test of other systems' public reports.
+
+## How it showed
+
+When the reader of standard error stalled, the node stopped committing at its next log line. It stayed ready and live, accepted orders, and ignored SIGTERM.
+
+## Cause
+
+Every thread wrote the log itself, under one mutex. The health checks learned of a stall only from consensus, which was the blocked thread.
+
+## Fix
+
+One thread writes the log from a queue of 2,048 lines, which drops the oldest and reports their count. It avoids stdio, whose lock it would hold while blocked. Independently, each component thread and network loop records its progress, and `/livez` names one that is stuck for 30 s. `/readyz` checks the age of the last commit itself.
+
+## Tests
+
+`test_full_log_pipe_stops_neither_commits_nor_the_exit` in `tests/process/test_node_process.py`, `ComponentRunnerTest.BlockedThreadCountsAsStuckAndAnIdleOneDoesNot`.
+
+## Cost
+
+One thread and about 0.8 MiB. A crash can lose the lines that are still queued.

@@ -1,0 +1,23 @@
+# An intact backup of a pruning node did not verify
+
+Status: fixed. Found by the independent, model-run operator and storage tests.
+
+## How it showed
+
+After a restart or an outage, verification failed with "the blocks of heights A to B are missing".
+
+## Cause
+
+Segments are pruned by their last height, and one can hold heights from both sides of another. Verification assumed that pruning leaves no gap.
+
+## Fix
+
+Pruning first records the height in the name of an empty file, which needs no data block on a full disk. Verification requires the heights above it. Inferring that height from the remaining segments would have passed a copy that lacks such a segment although nothing was pruned.
+
+## Tests
+
+`InspectTest.GapThatPruningLeavesIsValidUnlessItsHeightsAreRequired`.
+
+## Cost
+
+One fsync of the directory per pruned segment. A gap that release 0.3.0 left verifies once the node has pruned again.
