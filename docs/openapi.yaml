@@ -86,6 +86,7 @@ paths:
         - {name: cursor, in: query, schema: {$ref: '#/components/schemas/u64'}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
+        - {name: events, in: query, schema: {type: boolean, default: true}}
       responses:
         '200':
           description: Success
@@ -101,6 +102,7 @@ paths:
         - {name: cursor, in: query, schema: {$ref: '#/components/schemas/u64'}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
+        - {name: events, in: query, schema: {type: boolean, default: true}}
       responses:
         '200':
           description: Success
@@ -116,6 +118,7 @@ paths:
         - {name: cursor, in: query, schema: {$ref: '#/components/schemas/u64'}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
+        - {name: events, in: query, schema: {type: boolean, default: true}}
       responses:
         '200':
           description: Success
@@ -183,6 +186,7 @@ paths:
         - {name: cursor, in: query, schema: {$ref: '#/components/schemas/u64'}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
+        - {name: events, in: query, schema: {type: boolean, default: true}}
       responses:
         '200':
           description: Success

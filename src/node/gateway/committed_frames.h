@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/transport/message.h"
 #include "messages/committed_history.h"
 #include "protocol/client_frames.h"
 
@@ -32,15 +33,32 @@ class CommittedFrameBuilder {
   void add_receipt(const FinalityProof& finality, const RequestId& request_id, const PageProof& page) {
     if (frames_.empty() || frames_.back().pages.back().page_index != page.page_index) {
       if (frames_.empty() || frames_.back().pages.size() == kMaxPageCount) frames_.push_back({finality});
-      frames_.back().pages.push_back(page);
+      const bool is_large = page.page.size() >= kMinSharedPageBytes;
+      if (is_large) large_pages_.push_back(intern_buffer(page.page));
+      frames_.back().pages.push_back({page.page_index, is_large ? Bytes{} : page.page, page.path});
     }
     frames_.back().request_ids.push_back(request_id);
   }
 
-  [[nodiscard]] std::vector<CommittedFrame> take_frames() { return std::exchange(frames_, {}); }
+  [[nodiscard]] std::vector<CommittedFrame> take_frames() {
+    const std::vector<SharedBuffer> large_pages = std::exchange(large_pages_, {});
+    auto next_page = large_pages.begin();
+    for (CommittedFrame& frame : frames_) {
+      for (PageProof& proof : frame.pages) {
+        if (!proof.page.empty()) continue;
+        const ByteView content = as_byte_view(**next_page++);
+        proof.page.assign(content.begin(), content.end());
+      }
+    }
+    return std::exchange(frames_, {});
+  }
 
  private:
-  std::vector<CommittedFrame> frames_;
+  // The builders of all waiting clients exist at the same time, so they share pages of this size.
+  static constexpr std::size_t kMinSharedPageBytes = 32 * kKibibyte;
+
+  std::vector<CommittedFrame> frames_;  // Their empty pages stand for large_pages_, in order.
+  std::vector<SharedBuffer> large_pages_;
 };
 
 }  // namespace furrow::gateway

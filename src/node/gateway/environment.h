@@ -7,6 +7,7 @@
 #include "gateway/queries/results_reader.h"
 #include "gateway/transport/io_scheduler.h"
 #include "gateway/transport/job_queue.h"
+#include "gateway/transport/output_queue.h"
 
 namespace furrow::gateway {
 
@@ -53,6 +54,9 @@ struct Environment {
   [[nodiscard]] Height get_committed_height() const { return state ? state->get_header().height : Height{}; }
   [[nodiscard]] bool can_queue_job(const Share& share) const {
     return share.can_acquire(Resource::queued_jobs, 1, options.max_queued_queries);
+  }
+  [[nodiscard]] bool is_output_scarce() const {
+    return gateway::is_output_scarce(*listener_share, options.max_total_output_bytes);
   }
 
   // When `state` is abnormally far behind the chain, unless it advances.

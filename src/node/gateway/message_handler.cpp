@@ -9,11 +9,13 @@ void MessageHandler::handle_message(const ClientMessage& message, std::function<
   if (message.content.size() <= (message.is_binary ? kMaxInlineBinaryBytes : kMaxInlineJsonBytes)) {
     return handle_frame(message, parse_client_frame(message.content, message.is_binary), std::move(finish));
   }
+  // The content counts as the connection's input until the job has finished.
+  const SharePointer& share = message.client->get_share();
   environment_.parser.queue_job(
-      message.client->get_share(),
+      share, {share, Resource::unparsed_bytes},
       [message] {
-        const std::string_view content = message.client->is_open() ? message.content : "";
-        return std::bind_front(parse_client_frame, content, message.is_binary);
+        return std::bind_front(parse_client_frame, std::string{message.client->is_open() ? message.content : ""},
+                               message.is_binary);
       },
       [this, message, finish = std::move(finish)](RefusalOr<ClientFrame> frame) {
         environment_.scheduler.run_function(message.client->get_share(), [=, this, frame = std::move(frame)]() mutable {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/environment.h"
+#include "gateway/transport/message_writer.h"
 #include "gateway/transport/router.h"
 
 // The HTTP endpoints. The arguments must outlive `router`.
@@ -41,7 +42,7 @@ struct QuerySource {
   // Responds with the state's height and the fields of `records`.
   template <typename... Records>
   [[nodiscard]] HttpResponse make_response(const Records&... records) const {
-    return {.body = json::format_merged(HeightField{get_height()}, records...)};
+    return {.body = encode_json_message(HeightField{get_height()}, records...)};
   }
 
   [[nodiscard]] HttpResponse report_missing(std::string_view subject) const {
@@ -93,7 +94,7 @@ HttpResponse resolve_account(const QuerySource& source, const Parameters& parame
 // Responds with `height` and the fields of `record`.
 template <typename T>
 [[nodiscard]] HttpResponse make_response_at(Height height, const T& record) {
-  return {.body = json::format_merged(HeightField{height}, record)};
+  return {.body = encode_json_message(HeightField{height}, record)};
 }
 
 }  // namespace furrow::gateway

@@ -17,7 +17,8 @@ struct TargetParameters {
 
 // A refusal quotes the input, and must still be valid JSON and UTF-8.
 void check_refusal(const RefusedFrame& refusal) {
-  FURROW_ASSERT(json::parse_text(format_frame(refusal)), "the refusal is invalid JSON: {}", refusal.message);
+  FURROW_ASSERT(json::parse_text(encode_json_frame(refusal).render_whole()), "the refusal is invalid JSON: {}",
+                refusal.message);
 }
 
 void check_frame(std::string_view message, bool is_binary) {

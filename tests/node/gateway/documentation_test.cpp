@@ -159,7 +159,7 @@ json::Object make_test_vectors() {
   vectors["header"] = describe_hashed_value(header, hash_header(header));
   vectors["vote_data"] = describe_hashed_value(certificate.data, hash_vote(chain, certificate.data));
   vectors["committed_frame"] = describe_value(ServerFrame{frame});
-  vectors["committed_frame"].get_object()["json"] = *json::parse_text(format_frame(frame));
+  vectors["committed_frame"].get_object()["json"] = *json::parse_text(encode_json_frame(frame).render_whole());
   return vectors;
 }
 

@@ -61,6 +61,13 @@ class GatewayTest : public testing::Test {
     return client.receive_frame<RefusedFrame>().code;
   }
 
+  // Returns a metric of the client listener.
+  std::size_t read_metric(std::string_view name) const {
+    const std::string text = send_get(*validator.get_gateway().get_admin_port(), "/metrics").body;
+    const std::string series = fmt::format(R"(gateway_{}{{listener="api"}})", name);
+    return std::stoull(text.substr(text.find(series)).substr(series.size()));
+  }
+
   FakeValidator validator;
   std::uint16_t port = validator.get_gateway().get_listen_port();
   TestWebSocket client{port};

@@ -120,7 +120,9 @@ TEST_F(OutputLimitTest, ClosesOnlyTheConnectionThatHoldsTooMuch) {
   TestWebSocket stalled_client{port};
   stalled_client.send_frame(SubscribeFrame{AccountStream{trader_key}});
   EXPECT_EQ(stalled_client.receive_frame<SubscribedFrame>().from_height, Height{1});
-  for (std::size_t index = 0; index < kBlockCount; ++index) validator.commit_block({{{}, {4'000, make_fill(1)}}});
+  // Equal pages would be stored once.
+  for (std::size_t index = 0; index < kBlockCount; ++index)
+    validator.commit_block({{{}, {4'000, make_fill(index + 1)}}});
   // Under a sanitizer those commits take seconds, and the gateway would report their old times as clock skew.
   validator.set_block_time_to_now();
   validator.commit_block({});

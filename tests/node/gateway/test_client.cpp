@@ -39,14 +39,25 @@ std::string TestResponse::get_field(std::string_view pointer) const {
 }
 
 TestResponse exchange_bytes(std::uint16_t port, std::string_view bytes) {
+  return exchange_pieces(port, {std::string{bytes}}, [] {});
+}
+
+TestResponse exchange_pieces(std::uint16_t port, const std::vector<std::string>& pieces,
+                             const std::function<void()>& synchronize) {
   asio::io_context context;
   asio::ip::tcp::socket socket{context};
   socket.connect({asio::ip::address_v4::loopback(), port});
-  asio::write(socket, asio::buffer(bytes));
+  socket.set_option(asio::ip::tcp::no_delay{true});
+  for (const std::string& piece : pieces) {
+    asio::write(socket, asio::buffer(piece));
+    synchronize();
+  }
   beast::flat_buffer buffer;
-  beast::http::response<beast::http::string_body> response;
+  beast::http::response_parser<beast::http::string_body> parser;
+  parser.body_limit(64 * kMebibyte);
+  const auto& response = parser.get();
   const auto error =
-      run_operation(context, [&](auto handler) { beast::http::async_read(socket, buffer, response, handler); });
+      run_operation(context, [&](auto handler) { beast::http::async_read(socket, buffer, parser, handler); });
   if (error) throw boost::system::system_error{error};
   return {response.result_int(), response.body(), response[beast::http::field::access_control_allow_origin] == "*"};
 }
@@ -83,6 +94,11 @@ TestWebSocket::~TestWebSocket() = default;
 
 void TestWebSocket::send_message(std::string_view message, bool is_complete) {
   connection_->stream.write_some(is_complete, asio::buffer(message));
+}
+
+void TestWebSocket::send_bytes(std::string_view bytes) {
+  beast::error_code ignored;
+  asio::write(connection_->stream.next_layer(), asio::buffer(bytes), ignored);
 }
 
 void TestWebSocket::send_ping() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "json/json.h"
@@ -19,6 +20,9 @@ struct TestResponse {
 
 // Writes `bytes` to a new connection and reads one response.
 [[nodiscard]] TestResponse exchange_bytes(std::uint16_t port, std::string_view bytes);
+// The same, and calls `synchronize` after each piece.
+[[nodiscard]] TestResponse exchange_pieces(std::uint16_t port, const std::vector<std::string>& pieces,
+                                           const std::function<void()>& synchronize);
 [[nodiscard]] TestResponse send_get(std::uint16_t port, std::string_view target);
 [[nodiscard]] TestResponse send_post(std::uint16_t port, std::string_view target, std::string_view body);
 
@@ -30,6 +34,8 @@ class TestWebSocket {
 
   // `is_complete` false sends only the start of a message.
   void send_message(std::string_view message, bool is_complete = true);
+  // Bypasses the framing.
+  void send_bytes(std::string_view bytes);
   void send_ping();
   void send_frame(const ClientFrame& frame);
   // Sends `frame` and a close frame in one write. Returns the bytes that the gateway sends from then on.

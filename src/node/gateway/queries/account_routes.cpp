@@ -16,7 +16,8 @@ struct FillListParameters {
   std::optional<Height> cursor;
   std::uint32_t limit = 100;
   bool proofs = false;
-  FURROW_RECORD(FillListParameters, key, cursor, limit, proofs)
+  bool events = true;
+  FURROW_RECORD(FillListParameters, key, cursor, limit, proofs, events)
 };
 
 struct PositionList {
@@ -69,13 +70,14 @@ HttpResponse list_fills(const QuerySource& source, exchange::AccountId account, 
     if (!block && !page.blocks.empty()) break;
     if (!block) return report_unavailable(block.error());
     budget.charge_block(*block);
-    const auto& fills = page.blocks.emplace_back(collect_fills(*block, account, parameters.proofs)).fills;
+    auto& fills = page.blocks.emplace_back(collect_fills(*block, account, parameters.proofs)).fills;
     if (fills.empty() || block->header.height != height) {
       return make_error_response(ErrorCode::malformed,
                                  fmt::format("cursor {} is not a height with a fill of the account", height));
     }
     fill_count += fills.size();
     height = (fills[0].maker.account.id == account ? fills[0].maker : fills[0].taker).previous_fill_height;
+    if (!parameters.events) fills.clear();
   }
   if (height != Height{}) page.next_cursor = height;
   return source.make_response(page);

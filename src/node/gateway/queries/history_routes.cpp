@@ -56,8 +56,9 @@ std::optional<HttpResponse> check_block_exists(const QuerySource& source, Height
 
 template <typename T>
 HttpResponse make_binary_response(const T& record) {
-  const Bytes bytes = encode(record);
-  return {.content_type = "application/octet-stream", .body = {bytes.begin(), bytes.end()}};
+  BinaryMessageWriter writer;
+  writer.write_value(record);
+  return {.content_type = "application/octet-stream", .body = writer.take_message()};
 }
 
 template <typename T>

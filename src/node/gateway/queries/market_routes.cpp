@@ -27,7 +27,8 @@ struct EventListParameters {
   std::optional<Height> cursor;
   std::uint32_t limit = 100;
   bool proofs = false;
-  FURROW_RECORD(EventListParameters, market, cursor, limit, proofs)
+  bool events = true;
+  FURROW_RECORD(EventListParameters, market, cursor, limit, proofs, events)
 };
 
 struct BlockEvents {
@@ -97,10 +98,11 @@ HttpResponse list_events(const QuerySource& source, const EventListParameters& p
     const auto block = search.read_previous_block();
     if (!block && search.get_cursor() == cursor) return report_unavailable(block.error());
     if (!block || !*block) break;
-    const StreamContent content = collect_events(**block, key);
+    StreamContent content = collect_events(**block, key);
     if (content.is_empty()) continue;
     event_count += content.events.size();
-    page.blocks.push_back({(*block)->header.height, (*block)->header.time_ms, content.events});
+    page.blocks.push_back({(*block)->header.height, (*block)->header.time_ms});
+    if (parameters.events) page.blocks.back().events = std::move(content.events);
     if (parameters.proofs) page.blocks.back().proof = make_event_proof(**block, content);
   }
   if (search.get_cursor() != Height{}) page.next_cursor = search.get_cursor();

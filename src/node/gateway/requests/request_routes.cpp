@@ -77,9 +77,9 @@ Result<Bytes> parse_body(std::string_view body) {
 }
 
 void submit_body(Environment& environment, RequestSubmitter& submitter, SubmitParameters parameters,
-                 const HttpRequest& request, Responder respond) {
+                 const HttpRequest& request, const Responder& respond) {
   auto submit_request = [&environment, &submitter, parameters, share = request.share, size_bytes = request.body.size(),
-                         respond = std::move(respond)](Result<Bytes> encoded) {
+                         respond](Result<Bytes> encoded) {
     RefusalOr<Submission> submission = encoded ? submitter.parse_request(std::move(*encoded))
                                                : make_refusal(ErrorCode::malformed, encoded.error().message);
     if (!submission) {
@@ -91,11 +91,17 @@ void submit_body(Environment& environment, RequestSubmitter& submitter, SubmitPa
     submitter.submit_parsed_requests({std::move(*submission)}, read_clocks());
   };
   if (request.body.size() <= kMaxInlineJsonBytes) return submit_request(parse_body(request.body));
+  // The job outlives a connection that is closed for its input.
+  if (!request.share->can_acquire(Resource::unparsed_bytes, request.body.size(),
+                                  environment.options.max_total_input_bytes)) {
+    return respond(make_error_response(ErrorCode::overloaded));
+  }
   const auto make_work = [request] {
     const bool is_open = request.share->get_usage(Resource::connections) != 0;
     return std::bind_front(parse_body, is_open ? request.body : std::string{});
   };
-  environment.parser.queue_job(request.share, make_work, std::move(submit_request));
+  environment.parser.queue_job(request.share, {request.share, Resource::unparsed_bytes, request.body.size()}, make_work,
+                               std::move(submit_request));
 }
 
 void report_request(Environment& environment, RequestTracker& tracker, RequestParameters parameters,

@@ -3,13 +3,16 @@
 namespace furrow::gateway {
 namespace {
 
+// The cached frames of a block hold at most this many times its result pages.
+constexpr std::size_t kMaxCachedCopyCount = 4;
+
 // A subscription without content in `block` gets a frame only if `is_last`, to report its new cursor.
 void advance_catch_up(StreamBlock& block, bool is_last, CatchUp& catch_up, ReadBudget& budget) {
   StreamPosition& position = catch_up.position;
   const Height height = block.get_header().height;
   if (position.cursor > height || !(is_last || block.get_contents().contains(position.key))) return;
   const SharedFrame& frame = catch_up.frames.emplace_back(block.get_committed_frame(position));
-  budget.charge_bytes(frame->get_encoding(catch_up.format).size());
+  budget.charge_bytes(frame->get_encoding(catch_up.format)->get_size());
   position.cursor = height + 1;
 }
 
@@ -22,7 +25,9 @@ SharedFrame& StreamBlock::find_frame(const StreamPosition& position) {
 }
 
 SharedFrame StreamBlock::get_committed_frame(const StreamPosition& position) {
-  SharedFrame& shared = find_frame(position);
+  SharedFrame uncached;
+  // An account's frame rarely has a second receiver.
+  SharedFrame& shared = position.key.kind == StreamKey::Kind::account ? uncached : find_frame(position);
   if (shared) return shared;
   StreamFrame frame{position.stream, position.cursor, block_.header.height, block_.header.time_ms};
   if (position.key.kind == StreamKey::Kind::account) frame.account = {position.key.id};
@@ -31,7 +36,15 @@ SharedFrame StreamBlock::get_committed_frame(const StreamPosition& position) {
     frame.book_changes = content->second.book_changes;
     if (position.send_proofs) frame.proof = make_event_proof(block_, content->second);
   }
-  return shared = std::make_shared<OutgoingFrame>(std::move(frame));
+  std::size_t page_bytes = 0;
+  if (frame.proof && &shared != &uncached) {
+    for (const PageProof& proof : frame.proof->pages) page_bytes += proof.page.size();
+  }
+  auto outgoing = std::make_shared<OutgoingFrame>(std::move(frame));
+  // One page can concern every market.
+  if (cached_page_bytes_ + page_bytes > kMaxCachedCopyCount * block_.results->pages.bytes.size()) return outgoing;
+  cached_page_bytes_ += page_bytes;
+  return shared = std::move(outgoing);
 }
 
 SharedFrame StreamBlock::get_pending_frame(const StreamPosition& position) {
@@ -48,14 +61,17 @@ OutgoingFrame& StreamBlock::get_finality_frame() {
   return finality_frame_ ? *finality_frame_ : finality_frame_.emplace(FinalityFrame{block_.finality});
 }
 
-void read_history_slice(ResultsReader& reader, Height last_height, std::span<CatchUp> catch_ups) {
+void read_history_slice(ResultsReader& reader, Height last_height, std::size_t max_frame_bytes,
+                        std::span<CatchUp> catch_ups) {
   if (catch_ups.empty()) return;
   StreamKeySet keys;
   for (const CatchUp& catch_up : catch_ups) keys.insert(catch_up.position.key);
   CatchUp& owner = catch_ups.front();
   ReadBudget budget;
-  ReadBudget shared_budget;
-  for (Height height = owner.position.cursor; height <= last_height && !budget.is_exhausted();) {
+  ReadBudget owner_budget{max_frame_bytes};
+  ReadBudget shared_budget{max_frame_bytes};
+  for (Height height = owner.position.cursor;
+       height <= last_height && !budget.is_exhausted() && !owner_budget.is_exhausted();) {
     const Result<ProvenResults> results = reader.read_results(height);
     if (!results) {
       owner.error = results.error();
@@ -65,7 +81,7 @@ void read_history_slice(ResultsReader& reader, Height last_height, std::span<Cat
     height = results->header.height + 1;
     const bool is_last = height > last_height || budget.is_exhausted();
     StreamBlock block{*results, filter_events(results->results->pages, keys)};
-    advance_catch_up(block, is_last, owner, budget);
+    advance_catch_up(block, is_last, owner, owner_budget);
     for (CatchUp& other : catch_ups.subspan(1)) {
       if (!shared_budget.is_exhausted()) advance_catch_up(block, is_last, other, shared_budget);
     }

@@ -46,6 +46,7 @@ class StreamBlock {
   StreamContents contents_;
   // One frame per key and form, so that clients with different cursors cannot multiply the memory.
   boost::unordered_flat_map<std::pair<StreamKey, bool>, CachedFrame> frames_;
+  std::size_t cached_page_bytes_ = 0;
   std::optional<OutgoingFrame> finality_frame_;
 };
 
@@ -58,7 +59,9 @@ struct CatchUp {
 };
 
 // Reads for one ReadBudget from the cursor of the first of `catch_ups` towards `last_height`, which has a block. The
-// others, whose cursors are not lower, advance too while their frames are few. Blocks on the disk.
-void read_history_slice(ResultsReader& reader, Height last_height, std::span<CatchUp> catch_ups);
+// others, whose cursors are not lower, advance too. The frames of the first, and those of the others together, each
+// end with the frame that reaches `max_frame_bytes`. Blocks on the disk.
+void read_history_slice(ResultsReader& reader, Height last_height, std::size_t max_frame_bytes,
+                        std::span<CatchUp> catch_ups);
 
 }  // namespace furrow::gateway

@@ -6,6 +6,8 @@ namespace {
 constexpr std::size_t kMaxSubscriptionsPerScan = 1'024;
 // No ReadBudget covers more heights.
 constexpr std::uint64_t kMaxScanHeightCount = 256;
+// Limits the frames of one scan while output is scarce.
+constexpr std::size_t kScarceFrameBytes = 16 * kKibibyte;
 
 }  // namespace
 
@@ -47,8 +49,9 @@ void StreamScanner::queue_scan(const std::shared_ptr<Subscriber>& subscriber) {
       catch_ups.push_back({subscription->position, subscription->subscriber->get_client()->get_format()});
     }
     return [reader = environment_.results, last_height = environment_.get_committed_height(),
+            max_frame_bytes = environment_.is_output_scarce() ? kScarceFrameBytes : ReadBudget::kSliceBytes,
             catch_ups = std::move(catch_ups)]() mutable {
-      read_history_slice(*reader, last_height, catch_ups);
+      read_history_slice(*reader, last_height, max_frame_bytes, catch_ups);
       return std::move(catch_ups);
     };
   };
@@ -58,7 +61,9 @@ void StreamScanner::queue_scan(const std::shared_ptr<Subscriber>& subscriber) {
   };
   // Deferred, so that the subscriptions that resume together join one scan.
   boost::asio::post(environment_.scheduler.get_context(), [=, this] {
-    environment_.scans.queue_job(subscriber->get_client()->get_share(), make_work, finish);
+    // A connection queues at most one scan, so scans need no part of the limit on queries.
+    const SharePointer& share = subscriber->get_client()->get_share();
+    environment_.scans.queue_job(share, {share, Resource::queued_scans, 1}, make_work, finish);
   });
 }
 

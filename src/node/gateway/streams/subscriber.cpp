@@ -37,19 +37,37 @@ void Subscriber::send_backlog() {
       if (subscription->route) restart_subscription_(subscription);
     }
   }
-  if (is_sending_) return;
-  is_sending_ = true;
+  if (!std::exchange(is_sending_, true)) schedule_deliveries();
+}
+
+void Subscriber::schedule_deliveries() {
   environment_.scheduler.run_steps(client_->get_share(), [self = shared_from_this()] {
     if (!self->client_->is_open()) self->backlog_.clear();
+    if (self->must_wait_for_output()) {
+      self->burst_block_id_ = {};
+      self->client_->wait_until_drained([self] { self->schedule_deliveries(); });
+      return true;
+    }
     if (!self->backlog_.empty()) self->send_next_delivery();
     self->is_sending_ = !self->backlog_.empty();
     return !self->is_sending_;
   });
 }
 
+bool Subscriber::must_wait_for_output() const {
+  if (backlog_.empty() || !backlog_.front().subscription) return false;
+  if (backlog_.front().block->get_header().block_id != burst_block_id_) return false;
+  const std::size_t unsent_bytes = client_->get_share()->get_usage(Resource::unsent_bytes);
+  if (environment_.is_output_scarce()) return unsent_bytes > 0;
+  return unsent_bytes > burst_start_bytes_ + get_max_burst_bytes(environment_.options.max_connection_output_bytes);
+}
+
 void Subscriber::send_next_delivery() {
   const auto [block, subscription, queue_time] = std::move(backlog_.front());
   backlog_.pop_front();
+  if (std::exchange(burst_block_id_, block->get_header().block_id) != block->get_header().block_id) {
+    burst_start_bytes_ = client_->get_share()->get_usage(Resource::unsent_bytes);
+  }
   if (!subscription) return send_heartbeats(*block);
   const ExecutionHeader& header = block->get_header();
   if (!subscription->route || subscription->position.cursor > header.height) return;

@@ -56,6 +56,9 @@ class Subscriber : public std::enable_shared_from_this<Subscriber> {
     MonotonicTime queue_time;
   };
 
+  void schedule_deliveries();
+  // Whether the next delivery must wait for the earlier frames of its block to be sent.
+  [[nodiscard]] bool must_wait_for_output() const;
   void send_next_delivery();
   void send_heartbeats(StreamBlock& block);
   [[nodiscard]] bool should_conflate(const Subscription& subscription) const;
@@ -70,6 +73,9 @@ class Subscriber : public std::enable_shared_from_this<Subscriber> {
   std::vector<SharedSubscription> subscriptions_;
   std::deque<Delivery> backlog_;
   bool is_sending_ = false;
+  // The block of the last delivery, and the connection's unsent output before that block's frames.
+  Hash burst_block_id_;
+  std::size_t burst_start_bytes_ = 0;
   Height proven_height_;
 
   Reservation conflated_bytes_;

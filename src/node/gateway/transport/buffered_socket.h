@@ -37,6 +37,7 @@ class BufferedSocket {
   template <typename Buffers>
   std::size_t write_some(const Buffers& buffers) {
     const std::size_t size_bytes = boost::asio::buffer_size(buffers);
+    if (is_output_ended_) return size_bytes;
     if (chunks_.empty() || chunks_.back().size() + size_bytes > kChunkBytes) chunks_.emplace_back().reserve(size_bytes);
     for (const boost::asio::const_buffer buffer : boost::beast::buffers_range_ref(buffers)) {
       chunks_.back().append(static_cast<const char*>(buffer.data()), buffer.size());
@@ -64,6 +65,9 @@ class BufferedSocket {
     socket.post_completion(std::forward<Handler>(handler));
   }
 
+  // Later writes are discarded.
+  void end_output() { is_output_ended_ = true; }
+
   [[nodiscard]] std::size_t get_queued_bytes() const { return queued_bytes_; }
 
   // Requires queued bytes.
@@ -87,6 +91,7 @@ class BufferedSocket {
   std::function<void()> handle_output_;
   std::list<std::string> chunks_;
   std::size_t queued_bytes_ = 0;
+  bool is_output_ended_ = false;
 };
 
 }  // namespace furrow::gateway

@@ -1,14 +1,17 @@
 #include "gateway/transport/client.h"
 
 #include "gateway/transport/frame_json.h"
+#include "gateway/transport/message_writer.h"
 
 namespace furrow::gateway {
 namespace {
 
-std::string encode_message(const ServerFrame& frame, FrameFormat format) {
-  if (format == FrameFormat::json) return format_frame(frame);
-  const Bytes bytes = encode(frame);
-  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+Message encode_message(const ServerFrame& frame, FrameFormat format) {
+  if (format == FrameFormat::json) return encode_json_frame(frame);
+  BinaryMessageWriter writer;
+  writer.write_value(frame.index());
+  std::visit([&](const auto& alternative) { writer.write_value(alternative); }, frame);
+  return writer.take_message();
 }
 
 }  // namespace
@@ -23,12 +26,12 @@ QuorumCertificate* OutgoingFrame::find_certificate() {
       frame_);
 }
 
-const std::string& OutgoingFrame::get_encoding(FrameFormat format, bool omits_signatures) {
-  std::string& encoding = encodings_.at(static_cast<std::size_t>(format)).at(omits_signatures ? 1 : 0);
-  if (!encoding.empty()) return encoding;
+const SharedMessage& OutgoingFrame::get_encoding(FrameFormat format, bool omits_signatures) {
+  SharedMessage& encoding = encodings_.at(static_cast<std::size_t>(format)).at(omits_signatures ? 1 : 0);
+  if (encoding) return encoding;
   std::vector<ValidatorSignature> signatures;
   if (omits_signatures) signatures.swap(find_certificate()->signatures);
-  encoding = encode_message(frame_, format);
+  encoding = std::make_shared<const Message>(encode_message(frame_, format));
   if (omits_signatures) signatures.swap(find_certificate()->signatures);
   return encoding;
 }

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "gateway/transport/message.h"
 #include "gateway/transport/share.h"
 #include "protocol/client_frames.h"
 
@@ -18,11 +19,11 @@ class OutgoingFrame {
   // Returns null if the frame has no proof.
   [[nodiscard]] QuorumCertificate* find_certificate();
   // `omits_signatures` requires a certificate.
-  const std::string& get_encoding(FrameFormat format, bool omits_signatures = false);
+  const SharedMessage& get_encoding(FrameFormat format, bool omits_signatures = false);
 
  private:
   ServerFrame frame_;
-  std::array<std::array<std::string, 2>, 2> encodings_;
+  std::array<std::array<SharedMessage, 2>, 2> encodings_;
 };
 using SharedFrame = std::shared_ptr<OutgoingFrame>;
 

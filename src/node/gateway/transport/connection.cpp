@@ -22,27 +22,31 @@ void Connection::release_resources() {
   if (is_released_) return;
   is_released_ = true;
   share_->set_close_function(nullptr);
-  for (Reservation* reservation : {&connection_count_, &input_bytes_, &output_bytes_}) reservation->set_amount(0);
+  for (Reservation* reservation : {&connection_count_, &input_bytes_, &output_bytes_, &unsent_bytes_}) {
+    reservation->set_amount(0);
+  }
+  output_.clear_messages();
   pause_timer_.reset();
 }
 
 void Connection::set_input_bytes(std::size_t size_bytes) {
   if (is_released_) return;
   input_bytes_.set_amount(size_bytes);
-  enforce_limit(Resource::input_bytes, server_->options.max_total_input_bytes);
+  enforce_limit(Resource::input_bytes, server_->options.max_total_input_bytes, Resource::input_bytes);
 }
 
-void Connection::set_output_bytes(std::size_t size_bytes) {
-  if (is_released_) return;
-  output_bytes_.set_amount(size_bytes);
-  enforce_limit(Resource::output_bytes, server_->options.max_total_output_bytes);
+void Connection::set_output_bytes(std::size_t rendered_bytes) {
+  if (is_released_) return output_.clear_messages();
+  output_bytes_.set_amount(rendered_bytes + output_.get_overhead_bytes());
+  unsent_bytes_.set_amount(rendered_bytes + output_.get_counted_bytes());
+  enforce_limit(Resource::output_bytes, server_->options.max_total_output_bytes, Resource::unsent_bytes);
 }
 
-void Connection::enforce_limit(Resource resource, std::size_t limit) {
+void Connection::enforce_limit(Resource resource, std::size_t limit, Resource ranked_resource) {
   share_->record_activity();
   Share& total = *server_->share;
-  while (total.get_usage(resource) > limit) {
-    if (!total.find_largest_user(resource).close_connection()) return;
+  while (total.get_usage(resource) > limit && total.get_usage(ranked_resource) > 0) {
+    if (!total.find_largest_user(ranked_resource).close_connection()) return;
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "gateway/transport/message_writer.h"
+
 namespace furrow::gateway {
 namespace {
 
@@ -16,35 +18,12 @@ constexpr std::string_view get_status_label() {
   return kIsOneOf<Frame, RefusedFrame, ExpiredFrame, UnknownFrame> ? Frame::kName : "";
 }
 
-// Every client that has a result in a block gets the same certificate, which is most of a frame.
-void write_finality(json::TextWriter& writer, const FinalityProof& finality) {
-  if (finality.certificate.signatures.empty()) return writer.write_field("finality", finality);
-  thread_local std::pair<FinalityProof, std::string> cache;
-  if (cache.second.empty() || cache.first != finality) cache = {finality, json::format_record(finality)};
-  writer.write_name("finality");
-  writer.write_raw(cache.second);
-}
-
-template <typename Record>
-void write_members(json::TextWriter& writer, const Record& record) {
-  for_each_member(record, [&]<typename Member>(const char* name, const Member& member) {
-    if constexpr (std::same_as<Member, FinalityProof>) {
-      write_finality(writer, member);
-    } else if constexpr (std::same_as<Member, std::optional<EventProof>>) {
-      writer.write_name(name);
-      member ? writer.write_object([&] { write_members(writer, *member); }) : writer.write_value(member);
-    } else {
-      writer.write_field(name, member);
-    }
-  });
-}
-
 template <typename Frame>
-void write_fields(json::TextWriter& writer, const Frame& frame) {
-  write_members(writer, frame);
+void write_fields(JsonMessageWriter& writer, const Frame& frame) {
+  writer.write_fields(frame);
 }
 
-void write_fields(json::TextWriter& writer, const PendingFrame& frame) {
+void write_fields(JsonMessageWriter& writer, const PendingFrame& frame) {
   std::vector<DecodedReceipt> receipts;
   append_receipts(frame.receipts, receipts);
   writer.write_field("height", frame.height);
@@ -57,14 +36,14 @@ ExecutionHeader get_proven_header(const FinalityProof& finality) {
   return finality.certificate.data.committed_header.value_or(ExecutionHeader{});
 }
 
-void write_fields(json::TextWriter& writer, const FinalityFrame& frame) {
+void write_fields(JsonMessageWriter& writer, const FinalityFrame& frame) {
   const ExecutionHeader header = get_proven_header(frame.finality);
   writer.write_field("height", header.height);
   writer.write_field("time_ms", header.time_ms);
-  write_members(writer, frame);
+  writer.write_fields(frame);
 }
 
-void write_fields(json::TextWriter& writer, const CommittedFrame& frame) {
+void write_fields(JsonMessageWriter& writer, const CommittedFrame& frame) {
   const boost::unordered_flat_set<RequestId> request_ids{frame.request_ids.begin(), frame.request_ids.end()};
   std::vector<DecodedReceipt> receipts;
   for (const PageProof& page : frame.pages) append_receipts(page.page, receipts);
@@ -72,7 +51,7 @@ void write_fields(json::TextWriter& writer, const CommittedFrame& frame) {
                 [&](const auto& receipt) { return !receipt.request_id || !request_ids.contains(*receipt.request_id); });
   writer.write_field("height", get_proven_header(frame.finality).height);
   writer.write_field("receipts", receipts);
-  write_members(writer, frame);
+  writer.write_fields(frame);
 }
 
 // Replaces each request object of a submit frame by its hexadecimal encoding.
@@ -104,15 +83,15 @@ Result<ClientFrame> decode_binary_frame(ByteView bytes) {
 
 }  // namespace
 
-std::string format_frame(const ServerFrame& frame) {
-  json::TextWriter writer;
+Message encode_json_frame(const ServerFrame& frame) {
+  JsonMessageWriter writer;
   const auto write_frame = [&]<typename Frame>(const Frame& alternative) {
     writer.write_field("type", Frame::kName);
     if (!get_status_label<Frame>().empty()) writer.write_field("status", get_status_label<Frame>());
     write_fields(writer, alternative);
   };
   writer.write_object([&] { std::visit(write_frame, frame); });
-  return writer.take_text();
+  return writer.take_message();
 }
 
 Result<Bytes> parse_signed_request(const json::Value& value) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/refusal.h"
+#include "gateway/transport/message.h"
 #include "json/json.h"
 
 // The JSON form of frames: the generic form, plus a "status" label and receipts with decoded events.
@@ -10,7 +11,7 @@ namespace furrow::gateway {
 inline constexpr std::size_t kMaxInlineJsonBytes = 8 * kKibibyte;
 inline constexpr std::size_t kMaxInlineBinaryBytes = 64 * kKibibyte;
 
-[[nodiscard]] std::string format_frame(const ServerFrame& frame);
+[[nodiscard]] Message encode_json_frame(const ServerFrame& frame);
 
 // Returns the encoded SignedRequest that `value` holds, as an object or as a hexadecimal string.
 [[nodiscard]] Result<Bytes> parse_signed_request(const json::Value& value);

@@ -15,7 +15,7 @@ std::string_view take_until(std::string_view& text, char separator) {
 }  // namespace
 
 HttpResponse make_frame_response(const ServerFrame& frame) {
-  HttpResponse response{.body = format_frame(frame)};
+  HttpResponse response{.body = encode_json_frame(frame)};
   if (std::holds_alternative<AcceptedFrame>(frame)) response.status = 202;
   if (const auto* refusal = std::get_if<RefusedFrame>(&frame)) {
     response.status = describe_error(refusal->code).http_status;

@@ -10,12 +10,10 @@
 // HTTP requests and responses, independent of the library that carries them.
 namespace furrow::gateway {
 
-inline constexpr std::size_t kMaxHttpBodyBytes = 128 * kKibibyte;
-
 struct HttpResponse {
   unsigned status = 200;
   std::string_view content_type = "application/json";  // Refers to a literal.
-  std::string body;
+  Message body;
   std::uint32_t retry_after_ms = 0;
 };
 

@@ -1,12 +1,14 @@
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/basic_stream.hpp>
 #include <boost/beast/core/bind_handler.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http/read.hpp>
-#include <boost/beast/http/write.hpp>
+#include <boost/beast/core/buffers_to_string.hpp>
+#include <boost/beast/core/read_size.hpp>
+#include <boost/beast/http/empty_body.hpp>
 #include <boost/beast/websocket/rfc6455.hpp>
 
 #include "common/clock.h"
 #include "gateway/transport/connection.h"
+#include "gateway/transport/request_parser.h"
 
 namespace furrow::gateway {
 namespace {
@@ -17,7 +19,6 @@ namespace http = beast::http;
 constexpr auto kIdleTimeout = std::chrono::seconds{60};
 constexpr auto kTransferTimeout = std::chrono::seconds{30};
 constexpr auto kLingerTimeout = std::chrono::seconds{2};
-constexpr std::size_t kMaxHeaderBytes = 8 * kKibibyte;
 constexpr std::size_t kReadBufferBytes = 16 * kKibibyte;
 
 class HttpConnection final : public Connection, public std::enable_shared_from_this<HttpConnection> {
@@ -27,10 +28,8 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
 
   void read_header() {
     parser_.emplace();
-    parser_->header_limit(kMaxHeaderBytes);
-    parser_->body_limit(kMaxHttpBodyBytes);
     stream_.expires_after(kIdleTimeout);
-    http::async_read_header(stream_, buffer_, *parser_, bind_step(&HttpConnection::handle_header));
+    parse_input({}, 0);
   }
 
  private:
@@ -38,16 +37,29 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
   using BoundStep = decltype(beast::bind_front_handler(Step{}, std::shared_ptr<HttpConnection>{}));
   BoundStep bind_step(Step step) { return beast::bind_front_handler(step, shared_from_this()); }
 
-  void handle_header(beast::error_code error, std::size_t /*byte_count*/) {
-    is_head_request_ = parser_->get().method() == http::verb::head;
-    if (!error) update_forwarded_address();
-    if (error || parser_->is_done()) return handle_request(error, 0);
-    const std::size_t body_bytes = parser_->content_length().value_or(kMaxHttpBodyBytes);
-    if (body_bytes > get_server()->options.max_total_input_bytes) {
+  void parse_input(beast::error_code error, std::size_t byte_count) {
+    if (error) return;
+    buffer_.commit(byte_count);
+    const bool was_header_done = parser_->is_header_done();
+    error = parser_->parse_input(buffer_);
+    is_head_request_ = parser_->get_request().method() == http::verb::head;
+    if (error && error != http::error::need_more) return handle_parse_error(error);
+    if (!error && !was_header_done) update_forwarded_address();
+    const std::size_t input_bytes = parser_->get_memory_bytes() + buffer_.size();
+    if (input_bytes > get_server()->options.max_total_input_bytes) {
       return write_response(make_error_response(ErrorCode::overloaded), false);
     }
-    set_input_bytes(body_bytes);
-    if (beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
+    set_input_bytes(input_bytes);
+    if (error) {
+      return stream_.async_read_some(buffer_.prepare(beast::read_size(buffer_, kReadBufferBytes)),
+                                     bind_step(&HttpConnection::parse_input));
+    }
+    if (!parser_->is_done()) return request_body();
+    get_server()->scheduler.run_function(get_share(), [self = shared_from_this()] { self->dispatch_request(); });
+  }
+
+  void request_body() {
+    if (beast::iequals(parser_->get_request()[http::field::expect], "100-continue")) {
       constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
       return boost::asio::async_write(stream_, boost::asio::buffer(kContinue), bind_step(&HttpConnection::read_body));
     }
@@ -58,7 +70,7 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
     const std::vector<AddressRange>& trusted_proxies = get_server()->options.trusted_proxies;
     if (trusted_proxies.empty()) return;
     std::string entries;
-    for (auto [field, end] = parser_->get().equal_range("X-Forwarded-For"); field != end; ++field) {
+    for (auto [field, end] = parser_->get_request().equal_range("X-Forwarded-For"); field != end; ++field) {
       entries.append(",").append(field->value());
     }
     const auto address = find_forwarded_address(get_peer_address(stream_.socket()), entries, trusted_proxies);
@@ -68,17 +80,13 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
   void read_body(beast::error_code error, std::size_t /*byte_count*/) {
     if (error) return;
     stream_.expires_after(kTransferTimeout);
-    http::async_read(stream_, buffer_, *parser_, bind_step(&HttpConnection::handle_request));
-  }
-
-  void handle_request(beast::error_code error, std::size_t /*byte_count*/) {
-    if (error) return handle_read_error(error);
-    get_server()->scheduler.run_function(get_share(), [self = shared_from_this()] { self->dispatch_request(); });
+    buffer_.reserve(kReadBufferBytes);
+    parse_input({}, 0);
   }
 
   void dispatch_request() {
     if (!stream_.socket().is_open()) return;
-    auto request = parser_->release();
+    auto request = std::move(parser_->get_request());
     if (get_server()->handlers.handle_message && beast::websocket::is_upgrade(request) &&
         match_target(kWebSocketPath, request.target())) {
       release_resources();
@@ -95,45 +103,69 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
                                           respond);
   }
 
-  void handle_read_error(beast::error_code error) {
-    if (error == http::error::body_limit || error == http::error::header_limit ||
-        error == http::error::buffer_overflow) {
+  void handle_parse_error(beast::error_code error) {
+    if (error == http::error::body_limit || error == http::error::header_limit) {
       const std::string message =
-          fmt::format("expected at most {} bytes of header and {} of body", kMaxHeaderBytes, kMaxHttpBodyBytes);
+          fmt::format("expected at most {} bytes of header and {} of body", kMaxHttpHeaderBytes, kMaxHttpBodyBytes);
       return write_response(make_error_response(ErrorCode::too_large, message), false);
     }
-    const bool is_syntax_error = error.category() == make_error_code(http::error::bad_method).category() &&
-                                 error != http::error::end_of_stream && error != http::error::partial_message;
-    if (!is_syntax_error) return;
     write_response(make_error_response(ErrorCode::malformed, "invalid HTTP request: " + error.message()), false);
   }
 
   void write_response(HttpResponse response, bool keep_alive) {
-    set_input_bytes(0);
-    set_output_bytes(response.body.size());
-    response_ = {static_cast<http::status>(response.status), version_, std::move(response.body)};
-    response_.set(http::field::content_type, response.content_type);
+    parser_.emplace();
+    buffer_.shrink_to_fit();
+    set_input_bytes(buffer_.size());
+    keep_alive_ = keep_alive;
+    const auto body = std::make_shared<const Message>(std::exchange(response.body, {}));
+    get_output().push_message(body);
+    if (body->is_size_exact) return write_piece(format_header(response, body->get_size()));
+    // Content-Length needs a first pass over the body. The output queue alone owns it, so that a close frees it.
+    set_output_bytes(0);
+    get_server()->scheduler.run_steps(get_share(), [self = shared_from_this(), response, reader = MessageReader{*body},
+                                                    size_bytes = std::size_t{0}]() mutable {
+      if (self->get_output().is_empty()) return true;
+      size_bytes += reader.read_piece(self->get_piece_bytes()).size();
+      if (!reader.is_finished()) return false;
+      self->write_piece(self->format_header(response, size_bytes));
+      return true;
+    });
+  }
+
+  [[nodiscard]] std::string format_header(const HttpResponse& response, std::size_t body_bytes) const {
+    http::response<http::empty_body> header{static_cast<http::status>(response.status), version_};
+    header.set(http::field::content_type, response.content_type);
     if (get_server()->options.allows_any_origin) {
-      response_.set(http::field::access_control_allow_origin, "*");
-      response_.set(http::field::access_control_allow_headers, "Content-Type");
+      header.set(http::field::access_control_allow_origin, "*");
+      header.set(http::field::access_control_allow_headers, "Content-Type");
     }
-    response_.set("X-Content-Type-Options", "nosniff");
-    if (response.content_type.starts_with("text/html")) response_.set("Content-Security-Policy", "default-src 'self'");
+    header.set("X-Content-Type-Options", "nosniff");
+    if (response.content_type.starts_with("text/html")) header.set("Content-Security-Policy", "default-src 'self'");
     if (response.retry_after_ms != 0) {
-      response_.set(http::field::retry_after, std::to_string((response.retry_after_ms + 999) / 1000));
+      header.set(http::field::retry_after, std::to_string((response.retry_after_ms + 999) / 1000));
     }
-    response_.keep_alive(keep_alive);
-    response_.prepare_payload();
-    if (is_head_request_) response_.body().clear();  // Content-Length stays that of the GET response.
+    header.keep_alive(keep_alive_);
+    header.content_length(body_bytes);
+    return beast::buffers_to_string(http::fields::writer{header, version_, response.status}.get());
+  }
+
+  void write_piece(std::string header) {
+    written_piece_ = std::move(header);
+    if (is_head_request_) get_output().clear_messages();  // Content-Length stays that of the GET response.
+    if (!get_output().is_empty()) written_piece_ += get_output().take_piece(get_piece_bytes()).content;
+    set_output_bytes(written_piece_.size());
     stream_.expires_after(kTransferTimeout);
-    http::async_write(stream_, response_, bind_step(&HttpConnection::handle_written));
+    boost::asio::async_write(stream_, boost::asio::buffer(written_piece_), bind_step(&HttpConnection::handle_written));
   }
 
   void handle_written(beast::error_code error, std::size_t /*byte_count*/) {
-    std::string{}.swap(response_.body());
+    std::string{}.swap(written_piece_);
     set_output_bytes(0);
     if (error) return;
-    if (response_.keep_alive()) return resume_reading([self = shared_from_this()] { self->read_header(); });
+    if (!get_output().is_empty()) {
+      return get_server()->scheduler.run_function(get_share(), [self = shared_from_this()] { self->write_piece({}); });
+    }
+    if (keep_alive_) return resume_reading([self = shared_from_this()] { self->read_header(); });
     // Closing with unread input would reset the connection, and the client could lose the response.
     std::ignore = stream_.socket().shutdown(Socket::shutdown_send, error);
     stream_.expires_after(kLingerTimeout);
@@ -153,10 +185,11 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
 
   beast::basic_stream<boost::asio::ip::tcp, Socket::executor_type> stream_;
   beast::flat_buffer buffer_{kReadBufferBytes};
-  std::optional<http::request_parser<http::string_body>> parser_;
+  std::optional<RequestParser> parser_;
   unsigned version_ = 11;
   bool is_head_request_ = false;
-  http::response<http::string_body> response_;
+  bool keep_alive_ = false;
+  std::string written_piece_;
 };
 
 }  // namespace

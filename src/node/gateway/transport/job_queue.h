@@ -12,10 +12,10 @@ class JobQueue {
       : runner_{runner}, queue_{std::move(listener_share), id} {}
 
   // When it is the turn of `share`, calls make_work() on the I/O thread, the function that it returns on a worker, and
-  // finish(result) on the I/O thread. The worker's function must not own a client or a share. The job counts as
-  // Resource::queued_jobs until it starts.
+  // finish(result) on the I/O thread. The worker's function must not own a client or a share. The job holds
+  // `reservation` until it starts.
   template <typename MakeWork, typename Finish>
-  void queue_job(const SharePointer& share, MakeWork make_work, Finish finish) {
+  void queue_job(const SharePointer& share, Reservation reservation, MakeWork make_work, Finish finish) {
     auto start = [this, share, make_work = std::move(make_work), finish = std::move(finish)]() mutable {
       runner_.run_job(
           [work = make_work()]() mutable {
@@ -29,8 +29,14 @@ class JobQueue {
             start_jobs();
           });
     };
-    queue_.push_item(share, {{share, Resource::queued_jobs, 1}, std::move(start)});
+    queue_.push_item(share, {std::move(reservation), std::move(start)});
     start_jobs();
+  }
+
+  // The job counts as Resource::queued_jobs.
+  template <typename MakeWork, typename Finish>
+  void queue_job(const SharePointer& share, MakeWork make_work, Finish finish) {
+    queue_job(share, {share, Resource::queued_jobs, 1}, std::move(make_work), std::move(finish));
   }
 
  private:

@@ -70,7 +70,7 @@ class Listener : public std::enable_shared_from_this<Listener> {
     if (!is_full()) return serve_http(server_, std::move(share), std::move(socket));
     // The response fits the empty send buffer, so the write does not block.
     const std::string body =
-        make_error_response(ErrorCode::overloaded, "this validator has reached max_connections").body;
+        make_error_response(ErrorCode::overloaded, "this validator has reached max_connections").body.text;
     const std::string response = fmt::format(
         "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nContent-Length: {}\r\n"
         "Connection: close\r\n\r\n{}",
@@ -94,7 +94,8 @@ Result<std::uint16_t> start_server(IoScheduler& scheduler, const SharePointer& l
   };
   publish_usage(Resource::connections, "gateway_connections", "Open connections.");
   publish_usage(Resource::input_bytes, "gateway_input_bytes", "Messages that are partly received or not yet handled.");
-  publish_usage(Resource::output_bytes, "gateway_output_bytes", "Unsent output.");
+  publish_usage(Resource::output_bytes, "gateway_output_bytes",
+                "The memory of unsent output. What connections share counts once.");
   const auto server = std::make_shared<ServerState>(ServerState{
       options, std::move(handlers), listener_share, scheduler,
       metrics.get_counter("gateway_dropped_connections_total", "Connections closed for exceeding a limit.", labels),

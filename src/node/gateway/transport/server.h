@@ -31,7 +31,8 @@ struct ClientMessage {
 // Called on the I/O thread. Without handle_message, the server offers no WebSocket.
 struct ServerHandlers {
   std::function<void(const HttpRequest&, Responder)> handle_request;
-  // The content stays valid, and no further message of the connection is read, until `finish` is called.
+  // No further message of the connection is read until `finish` is called. The content is valid until then, or until
+  // the client is closed.
   std::function<void(const ClientMessage&, std::function<void()> finish)> handle_message;
   // The connection has ended, or will end for `code` once the frames sent during this call are written.
   std::function<void(const SharedClient&, std::optional<ErrorCode> code)> handle_close;

@@ -16,12 +16,15 @@ namespace furrow::gateway {
 enum class Resource : std::uint8_t {
   connections,
   input_bytes,
-  output_bytes,
+  unparsed_bytes,
+  output_bytes,  // Memory. What connections can share counts towards the listener alone.
+  unsent_bytes,  // The output of each connection, whether it is shared or not.
   unverified_bytes,
   optimistic_bytes,
   tracked_requests,
   lookup_requests,
   queued_jobs,
+  queued_scans,
   subscriptions,
 };
 inline constexpr std::size_t kResourceCount = static_cast<std::size_t>(Resource::subscriptions) + 1;
@@ -80,7 +83,7 @@ class Share : public std::enable_shared_from_this<Share> {
   [[nodiscard]] MonotonicTime get_resume_time() const { return connection_invalid_bytes_.get_ready_time(); }
 
   void record_activity() { activity_sequence_ = ++root_->activity_sequence_; }
-  // `close` must release the connection's `connections`, `input_bytes` and `output_bytes`, and call no handler.
+  // `close` must release the connection's `connections`, `input_bytes` and output, and call no handler.
   void set_close_function(std::function<void()> close) { close_ = std::move(close); }
   // Returns false if the connection is already closed.
   bool close_connection();

@@ -24,6 +24,10 @@ constexpr double kMaxControlFramesPerSecond = 100;
 constexpr double kMaxControlFrameBurst = 1'000;
 // A connection is drained with at most this fraction of max_connection_output_bytes unsent.
 constexpr std::size_t kDrainedOutputDivisor = 128;
+// A larger message is shared with its other receivers, and sent in fragments.
+constexpr std::size_t kMaxCopiedMessageBytes = 16 * kKibibyte;
+// A close frame with status 1008. Beast's async_close() would also read, and then asserts in the next read.
+constexpr std::string_view kSlowReaderCloseFrame = "\x88\x0d\x03\xf0slow_reader";
 
 class WebSocketConnection;
 
@@ -81,8 +85,12 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     const bool is_repeated = certificate != nullptr && certificate->data == last_vote_data_;
     if (certificate != nullptr && !is_repeated) last_vote_data_ = certificate->data;
     if (!client_->get_settings().omit_repeated_signatures) last_vote_data_.reset();
-    beast::error_code ignored;  // A write to a BufferedSocket cannot fail.
-    stream_.write(boost::asio::buffer(frame.get_encoding(client_->format, is_repeated)), ignored);
+    const SharedMessage& message = frame.get_encoding(client_->format, is_repeated);
+    if (get_output().is_empty() && message->insertions.empty() && message->text.size() <= kMaxCopiedMessageBytes) {
+      return write_fragment(message->text, true);
+    }
+    get_output().push_message(message);
+    render_output();
   }
 
   [[nodiscard]] bool is_drained() const {
@@ -91,7 +99,7 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
 
   void wait_until_drained(std::function<void()> resume) {
     drain_callbacks_.push_back(std::move(resume));
-    if (!is_drained() || drain_callbacks_.size() > 1) return;
+    if (!can_resume_senders() || drain_callbacks_.size() > 1) return;
     boost::asio::post(stream_.get_executor(), [self = shared_from_this()] { self->resume_senders(); });
   }
 
@@ -118,11 +126,13 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     if (!stream_.is_message_done()) return read_input();
     if (is_closing_ || !client_->is_open()) return discard_input();
     const std::string_view message{static_cast<const char*>(input_.cdata().data()), input_.size()};
+    is_handling_message_ = true;
     get_server()->handlers.handle_message({client_, message, stream_.got_binary()},
                                           [self = shared_from_this()] { self->discard_input(); });
   }
 
   void discard_input() {
+    is_handling_message_ = false;
     input_.clear();
     if (input_.capacity() > kMaxIdleInputBytes) input_.shrink_to_fit();
     set_input_bytes(0);
@@ -134,20 +144,43 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     has_finished_reading_ = true;
     client_->connection = nullptr;
     drain_callbacks_.clear();
+    render_output();
     get_server()->handlers.handle_close(client_, std::nullopt);
     if (get_unsent_bytes() == 0 || !get_socket().is_open()) return close_socket();
     start_closing();
   }
 
   [[nodiscard]] Socket& get_socket() { return stream_.next_layer().next_layer(); }
-  [[nodiscard]] std::size_t get_unsent_bytes() const {
+  [[nodiscard]] std::size_t get_rendered_bytes() const {
     return written_chunk_.size() + stream_.next_layer().get_queued_bytes();
+  }
+
+  [[nodiscard]] bool can_resume_senders() const { return is_output_scarce() ? get_unsent_bytes() == 0 : is_drained(); }
+
+  void write_fragment(std::string_view content, bool is_last) {
+    beast::error_code ignored;  // A write to a BufferedSocket cannot fail.
+    stream_.write_some(is_last, boost::asio::buffer(content), ignored);
+  }
+
+  // Moves the start of the output queue to the socket's queue, unless that already holds enough for a write.
+  void render_output() {
+    OutputQueue& output = get_output();
+    if (!stream_.is_open()) output.clear_messages();
+    while (!output.is_empty() && get_rendered_bytes() < get_piece_bytes()) {
+      const OutputQueue::Piece piece = output.take_piece(get_piece_bytes());
+      write_fragment(piece.content, piece.is_last);
+    }
+    if (output.is_empty() && std::exchange(is_close_frame_due_, false) && stream_.is_open()) {
+      stream_.next_layer().write_some(boost::asio::buffer(kSlowReaderCloseFrame));
+      stream_.next_layer().end_output();
+    }
+    write_output();
   }
 
   // The first message of a burst is written at once, and those that follow it share the next write.
   void write_output() {
-    set_output_bytes(get_unsent_bytes());
-    if (!written_chunk_.empty() || get_unsent_bytes() == 0) return;
+    set_output_bytes(get_rendered_bytes());
+    if (!written_chunk_.empty() || get_rendered_bytes() == 0) return;
     written_chunk_ = stream_.next_layer().take_chunk();
     boost::asio::async_write(get_socket(), boost::asio::buffer(written_chunk_),
                              [self = shared_from_this()](beast::error_code error, std::size_t) {
@@ -161,9 +194,9 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
 
   void handle_written() {
     std::string{}.swap(written_chunk_);
-    write_output();
+    render_output();
     if (has_finished_reading_ && get_unsent_bytes() == 0) close_socket();
-    if (is_drained()) resume_senders();
+    if (can_resume_senders()) resume_senders();
   }
 
   void resume_senders() {
@@ -185,8 +218,8 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     boost::asio::post(stream_.get_executor(), [self = shared_from_this()] {
       self->get_server()->handlers.handle_close(self->client_, ErrorCode::slow_reader);
       self->client_->connection = nullptr;
-      if (!self->stream_.is_open()) return;
-      self->stream_.async_close({websocket::close_code::policy_error, "slow_reader"}, [self](beast::error_code) {});
+      self->is_close_frame_due_ = true;
+      self->render_output();
     });
   }
 
@@ -196,6 +229,7 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     beast::error_code ignored;
     std::ignore = get_socket().close(ignored);
     drain_timer_.cancel();
+    if (is_handling_message_) input_ = {};
     release_resources();
   }
 
@@ -208,7 +242,9 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
   TokenBucket control_frame_limit_{kMaxControlFramesPerSecond, kMaxControlFrameBurst};
   std::vector<std::function<void()>> drain_callbacks_;
   bool is_discarding_message_ = false;
+  bool is_handling_message_ = false;
   bool is_closing_ = false;
+  bool is_close_frame_due_ = false;
   bool has_finished_reading_ = false;
 };
 

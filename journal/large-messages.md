@@ -1,0 +1,28 @@
+# Large results exhausted the memory, or could not be sent
+
+**Found by** the independent, model-run gateway test.
+
+- One request that filled 2,000 subscribed makers raised the node's peak memory from 60 to 3,246 MiB, and 1,141 of the makers lost their connection.
+- No validator could stream or page through a block of 560,000 fills. Its 280 MB of JSON exceeded `max_total_output_bytes`, so the connection was closed before the first byte.
+
+**Cause.** Each frame was encoded whole and copied to its connection. Every maker's frame held the same page, and `StreamBlock` cached them all, uncounted.
+
+**Options.**
+
+| Option | Outcome |
+|---|---|
+| Split frames and pages, with a cursor inside a block | Rejected. A proof still needs the whole page, and every client would change. |
+| Build frames only while the total has room | Rejected as the only measure. Stalled connections could hold that room and stop everyone's streams. |
+| Refer to the block's results from the queue | Rejected. A frame of 20 kB would retain a block of megabytes, so the limit on output would close the wrong connections. |
+| Share large fields by content, and render on demand | Chosen. The API is unchanged, and it also covers receipts, lookups and queries. |
+
+**Fix.** [gateway.md](../docs/gateway.md#large-messages) has the rules. The sweep now raises the peak from 62 to 153 MiB and closes no connection.
+`events=false` spares clients that read proofs four fifths of a history page.
+
+A first version also made a stream wait for the socket after a large frame of an earlier block. A client that never read then never got `slow_reader`, which
+`SlowReaderTest` showed. Only frames of the same block wait now. `OutputLimitTest` committed 120 equal pages, which are now stored once, so its blocks got distinct fills.
+
+**Tests.** `LargeResultTest`, with output limits far below the size of the results.
+
+**Cost.** Lists of 1,024 elements or more are rendered as JSON on the I/O thread, in fair time slices, for each receiver, and twice for HTTP, which needs the length first.
+A message over half of `max_total_output_bytes` lets the total exceed the limit by the difference.

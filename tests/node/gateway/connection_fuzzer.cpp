@@ -1,0 +1,113 @@
+#include <fuzzer/FuzzedDataProvider.h>
+#include <sys/socket.h>
+
+#include "common/assert.h"
+#include "gateway/transport/connection.h"
+
+// Sends HTTP or WebSocket input, split at arbitrary bytes, to a real connection. No input may abort the process or leak
+// a resource, and HTTP responses must not depend on the splitting.
+namespace furrow::gateway {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr std::string_view kUpgradeRequest =
+    "GET /v1/ws HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+    "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n\r\n";
+constexpr std::array kHttpTokens{"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"sv,
+                                 "GET / HTTP/1.1\r\n"sv,
+                                 "HEAD / HTTP/1.0\r\n"sv,
+                                 "Content-Length: "sv,
+                                 "Connection: "sv,
+                                 "Transfer-Encoding: "sv,
+                                 "Expect: 100-continue\r\n"sv,
+                                 "a: b\r\n"sv,
+                                 "1\r\nx\r\n"sv,
+                                 "0\r\n"sv,
+                                 ";a=\""sv,
+                                 "\r\n"sv};
+// Whole and fragmented messages, the start of a large one, a ping, a pong and a close frame.
+constexpr std::array kWebSocketTokens{"\x81\x81\0\0\0\0x"sv, "\x01\x81\0\0\0\0x"sv,       "\x00\x80\0\0\0\0"sv,
+                                      "\x80\x81\0\0\0\0x"sv, "\x82\xfe\x50\0\0\0\0\0"sv,  "\x89\x80\0\0\0\0"sv,
+                                      "\x8a\x80\0\0\0\0"sv,  "\x88\x82\0\0\0\0\x03\xe8"sv};
+constexpr std::size_t kMaxInputBytes = 40 * kKibibyte;
+
+ServerHandlers make_echo_handlers() {
+  return {
+      [](const HttpRequest& request, const Responder& respond) { respond({.body = request.target + request.body}); },
+      [](const ClientMessage& message, const std::function<void()>& finish) {
+        const RefusedFrame frame{.message = std::string(2 * message.content.size(), 'x')};
+        for (int index = 0; index < 3; ++index) message.client->send_frame(frame);
+        finish();
+      },
+      [](const SharedClient&, std::optional<ErrorCode>) {}};
+}
+
+// Sends `input` in pieces of `piece_sizes`, and then the rest. Returns the server's output.
+std::string serve_input(bool is_websocket, std::string_view input, const Bytes& piece_sizes,
+                        std::size_t max_connection_output_bytes) {
+  boost::asio::io_context context;
+  MetricRegistry metrics;
+  Metric& counter = metrics.get_counter("events_total", "");
+  const auto share = std::make_shared<Share>();
+  IoScheduler scheduler{context, share};
+  const ServerOptions options{.max_connection_output_bytes = max_connection_output_bytes,
+                              .max_total_output_bytes = 100 * kKibibyte,
+                              .max_total_input_bytes = kMebibyte};
+  std::array<int, 2> sockets{};
+  FURROW_ASSERT(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()) == 0, "errno is {}", errno);
+  serve_http(
+      std::make_shared<ServerState>(ServerState{options, make_echo_handlers(), share, scheduler, counter, counter}),
+      share->add_connection("client"), Socket{context, boost::asio::ip::tcp::v4(), sockets[0]});
+  std::string output;
+  const auto read_output = [&] {
+    std::array<char, 4 * kKibibyte> buffer{};
+    for (ssize_t size = 1; size > 0; output.append(buffer.data(), std::max<ssize_t>(size, 0))) {
+      context.poll();
+      size = read(sockets[1], buffer.data(), buffer.size());
+    }
+  };
+  if (is_websocket) {
+    std::ignore = send(sockets[1], kUpgradeRequest.data(), kUpgradeRequest.size(), MSG_NOSIGNAL);
+    read_output();
+  }
+  for (std::size_t index = 0; !input.empty(); ++index) {
+    const std::uint8_t choice = index < piece_sizes.size() ? piece_sizes[index] : 0;
+    const std::string_view piece = index < piece_sizes.size() ? input.substr(0, 1 + choice % 16) : input;
+    std::ignore = send(sockets[1], piece.data(), piece.size(), MSG_NOSIGNAL);
+    input.remove_prefix(piece.size());
+    // The next piece can arrive between any two handlers.
+    for (int handler_count = 0; handler_count < choice / 16; ++handler_count) context.poll_one();
+  }
+  read_output();
+  close(sockets[1]);
+  context.run();
+  for (std::size_t index = 0; index < kResourceCount; ++index) {
+    FURROW_ASSERT(share->get_usage(static_cast<Resource>(index)) == 0, "resource {} has leaked", index);
+  }
+  return output;
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  FuzzedDataProvider provider{data, size};
+  const bool is_websocket = provider.ConsumeBool();
+  const std::size_t max_output_bytes = std::size_t{1} << provider.ConsumeIntegralInRange(6U, 18U);
+  const Bytes piece_sizes = provider.ConsumeBytes<std::uint8_t>(provider.ConsumeIntegralInRange<std::size_t>(0, 64));
+  const std::span<const std::string_view> tokens =
+      is_websocket ? std::span<const std::string_view>{kWebSocketTokens} : kHttpTokens;
+  std::string input;
+  while (provider.remaining_bytes() > 0 && input.size() < kMaxInputBytes) {
+    const auto choice = provider.ConsumeIntegralInRange<std::size_t>(0, tokens.size() + 1);
+    if (choice < tokens.size()) input += tokens[choice];
+    if (choice == tokens.size()) input += provider.ConsumeRandomLengthString(16);
+    if (choice > tokens.size()) input.append(provider.ConsumeIntegralInRange<std::size_t>(0, 24 * kKibibyte), 'a');
+  }
+  const std::string output = serve_input(is_websocket, input, piece_sizes, max_output_bytes);
+  FURROW_ASSERT(is_websocket || output == serve_input(false, input, {}, max_output_bytes),
+                "the responses depend on how the input is split: {}", output);
+  return 0;
+}
+
+}  // namespace furrow::gateway

@@ -1,0 +1,71 @@
+#include "gateway_test_fixture.h"
+
+namespace furrow::gateway {
+namespace {
+
+using namespace std::string_literals;
+
+const std::string kChunkedHeader = "POST /v1/requests HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+
+class SplitInputTest : public GatewayTest {
+ protected:
+  SplitInputTest() : GatewayTest{{.max_connection_output_bytes = kMebibyte}} {}
+
+  // The gateway reads each piece before the next is sent.
+  TestResponse send_pieces(const std::vector<std::string>& pieces) {
+    return exchange_pieces(port, pieces, [this] {
+      for (int index = 0; index < 2; ++index) client.expect_no_frame();
+    });
+  }
+};
+
+TEST_F(SplitInputTest, AnswersAChunkedRequestThatArrivesByteByByte) {
+  const std::string body = json::format_record(validator.make_request().bytes);
+  for (const auto& [chunks, expected_status] :
+       {std::pair{"0\r\n\r\n"s, 400}, {fmt::format("{:x};a=b\r\n{}\r\n0\r\nc: d\r\n\r\n", body.size(), body), 202}}) {
+    std::vector<std::string> pieces;
+    for (const char byte : kChunkedHeader + chunks) pieces.emplace_back(1, byte);
+    EXPECT_EQ(send_pieces(pieces).status, expected_status);
+  }
+}
+
+TEST_F(SplitInputTest, LimitsTheWholeHeader) {
+  for (const std::size_t header_bytes : {8 * kKibibyte, 8 * kKibibyte + 1}) {
+    // Each piece ends one byte into a field.
+    std::vector<std::string> pieces{"GET /livez HTTP/1.1\r\na"};
+    pieces.insert(pieces.end(), 8, ":" + std::string(996, 'b') + "\r\na");
+    pieces.push_back(":" + std::string(header_bytes - pieces[0].size() - 8'005, 'b') + "\r\n\r\n");
+    EXPECT_EQ(send_pieces(pieces).status, header_bytes > 8 * kKibibyte ? 413 : 200);
+  }
+}
+
+TEST_F(SplitInputTest, LimitsChunkExtensionsAndTheTrailer) {
+  const std::string chunk = "1;" + std::string(5'000, 'a') + "\r\n \r\n";
+  EXPECT_EQ(send_pieces({kChunkedHeader, chunk, chunk + "0\r\n\r\n"}).status, 413);
+  EXPECT_EQ(send_pieces({kChunkedHeader, "0\r\na: " + std::string(9'000, 'b') + "\r\n\r\n"}).status, 413);
+}
+
+TEST_F(SplitInputTest, RefusesAnUnsupportedTransferCoding) {
+  EXPECT_EQ(send_pieces({"GET /livez HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n"}).status, 400);
+}
+
+TEST_F(SplitInputTest, ClosesASlowReaderThatIsPausedWithinAMessage) {
+  TestWebSocket slow_client{port};
+  slow_client.send_frame(SubscribeFrame{AccountStream{trader_key}});
+  std::ignore = slow_client.receive_frame<SubscribedFrame>();
+  // A binary frame with a zero mask and 16 MiB of payload, for which the connection earns read pauses.
+  slow_client.send_bytes("\x82\xff\0\0\0\0\x01\0\0\0\0\0\0\0"s);
+  const std::string part(64 * kKibibyte, 'x');
+  std::size_t sent_bytes = 0;
+  for (; sent_bytes < 15 * kMebibyte && read_metric("read_pauses_total") == 0; sent_bytes += part.size()) {
+    slow_client.send_bytes(part);
+  }
+  while (read_metric("dropped_connections_total") == 0) validator.commit_block({{{}, {1'000, make_fill(1)}}});
+  slow_client.send_bytes(std::string(16 * kMebibyte - sent_bytes, 'x'));
+  while (slow_client.receive_message()) {
+  }
+  client.expect_no_frame();
+}
+
+}  // namespace
+}  // namespace furrow::gateway
