@@ -104,7 +104,7 @@ bool ConsensusLiar::abuse_hand_over(const Proposal& proposal) {
         !schedule_.may_hand_over(block.height, parent, *block.successor))
       return false;
   }
-  Proposal sibling = sign_sibling(std::move(block), proposal);
+  Proposal sibling = context_.sign_sibling(std::move(block), proposal);
   if (context_.random.draw_chance(50)) {
     // Only with the liars' own votes do the others make a quorum.
     std::erase_if(peers,
@@ -115,18 +115,11 @@ bool ConsensusLiar::abuse_hand_over(const Proposal& proposal) {
   return true;
 }
 
-Proposal ConsensusLiar::sign_sibling(BlockContent block, const Proposal& proposal) const {
-  Proposal sibling = context_.sign_proposal(std::move(block), proposal.certificates);
-  sibling.inline_batches = proposal.inline_batches;
-  sibling.hand_over_signatures = proposal.hand_over_signatures;
-  return sibling;
-}
-
 void ConsensusLiar::send_equivocation(Peers peers, const Proposal& proposal) {
   BlockContent block = *proposal.block;
   ++block.time_ms;
   if (context_.random.draw_chance(50)) std::ranges::reverse(block.batches);
-  const Proposal sibling = sign_sibling(std::move(block), proposal);
+  const Proposal sibling = context_.sign_sibling(std::move(block), proposal);
   const Peers sibling_peers = context_.split_peers(peers);
   context_.outbox.send_to_peers(peers, proposal);
   send_fork_tip(sibling_peers, sibling, false);

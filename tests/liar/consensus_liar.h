@@ -35,7 +35,6 @@ class ConsensusLiar {
   // Returns whether `proposal`, this validator's own, has been replaced or dropped.
   void hand_over_accomplice_term(Term term);
   [[nodiscard]] bool affects_next_leader(const Proposal& proposal) const;
-  [[nodiscard]] Proposal sign_sibling(BlockContent block, const Proposal& proposal) const;
   [[nodiscard]] bool abuse_hand_over(const Proposal& proposal);
   void send_equivocation(Peers peers, const Proposal& proposal);
   void send_on_stale_parent(const Peers& peers, const Proposal& proposal);

@@ -62,6 +62,11 @@ Batch LiarContext::make_junk_batch(PeerIndex author, std::size_t request_bytes, 
   return Batch{BatchContent{author, Hash{}, expiry_ms, encode(request)}};
 }
 
+void LiarContext::supply_batch(const Batch& batch) const {
+  const PeerIndex sender = self == 0 ? 1 : 0;
+  outbox.send<MempoolInput>(FromPeer<MempoolPeerMessage>{sender, BatchMessage{batch}});
+}
+
 void LiarContext::sign_message(PeerMessage& message) const {
   auto* body = std::get_if<ConsensusPeerMessage>(&message);
   if (auto* proposal = std::get_if<Proposal>(body)) proposal->signature = sign_proposal(*proposal->block, {}).signature;
@@ -87,6 +92,13 @@ Proposal LiarContext::sign_proposal(BlockContent block, Certificates certificate
   proposal.signature =
       signer.sign_message(hash_proposal(chain, proposal.block->height, proposal.block.get_digest()).get_view());
   return proposal;
+}
+
+Proposal LiarContext::sign_sibling(BlockContent block, const Proposal& proposal) const {
+  Proposal sibling = sign_proposal(std::move(block), proposal.certificates);
+  sibling.inline_batches = proposal.inline_batches;
+  sibling.hand_over_signatures = proposal.hand_over_signatures;
+  return sibling;
 }
 
 }  // namespace furrow::liar

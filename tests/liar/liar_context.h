@@ -31,12 +31,16 @@ class LiarContext : public ComponentContext {
 
   // A batch of one malformed request of `request_bytes` bytes, at least 8.
   [[nodiscard]] Batch make_junk_batch(PeerIndex author, std::size_t request_bytes, UnixTimeMs expiry_ms = 0);
+  // The honest mempool gets an invented batch as if by a fetch, and then serves it.
+  void supply_batch(const Batch& batch) const;
 
   // Replaces the sender's signature, if the message has one.
   void sign_message(PeerMessage& message) const;
   void sign_timeout(Timeout& timeout) const;
   [[nodiscard]] Vote sign_vote(VoteData data) const;
   [[nodiscard]] Proposal sign_proposal(BlockContent block, Certificates certificates) const;
+  // A proposal of `block` with the certificates, inline batches and hand-over of `proposal`.
+  [[nodiscard]] Proposal sign_sibling(BlockContent block, const Proposal& proposal) const;
 
   const Options options;
   sim::Random random;

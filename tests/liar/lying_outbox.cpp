@@ -6,6 +6,7 @@
 #include "liar/consensus_liar.h"
 #include "liar/corruption.h"
 #include "liar/data_liar.h"
+#include "liar/fixed_strategy.h"
 #include "liar/payload_liar.h"
 #include "liar/timing_liar.h"
 
@@ -27,6 +28,7 @@ class LyingOutbox final : public Outbox {
     // The honest code would refuse the accomplices' blocks and its own.
     if (auto* required = std::get_if<RequiredBatches>(std::get_if<ConsensusInput>(&envelope)))
       return payload_liar_.set_required_batches(std::move(*required));
+    if (strategy_ && !strategy_->intercept_envelope(envelope)) return;
     timing_liar_.observe_envelope(envelope);
     consensus_liar_.intercept_envelope(envelope);
     if (data_liar_.intercept_envelope(envelope) && payload_liar_.intercept_envelope(envelope)) {
@@ -37,8 +39,10 @@ class LyingOutbox final : public Outbox {
   void send_to_peers(std::span<const PeerIndex> peers, PeerMessage message) override {
     const std::scoped_lock lock{mutex_};
     context_.run_due_tasks();
-    if (!context_.is_enabled(Behavior::silence))
-      timing_liar_.send_message({peers.begin(), peers.end()}, std::move(message));
+    if (context_.is_enabled(Behavior::silence)) return;
+    Peers recipients{peers.begin(), peers.end()};
+    if (strategy_ && !strategy_->intercept_peer_message(recipients, message)) return;
+    timing_liar_.send_message(std::move(recipients), std::move(message));
   }
 
   void stop_validator(StopReason reason, Error error) override {
@@ -74,6 +78,7 @@ class LyingOutbox final : public Outbox {
   // Recursive, because the gateway runs on the thread that sends to it.
   std::recursive_mutex mutex_;
   LiarContext context_;
+  std::unique_ptr<FixedStrategy> strategy_ = make_fixed_strategy(context_);
   ConsensusLiar consensus_liar_{context_};
   DataLiar data_liar_{context_};
   PayloadLiar payload_liar_{context_};

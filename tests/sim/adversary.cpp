@@ -37,10 +37,28 @@ std::vector<PeerIndex> choose_validators(Cluster& cluster) {
   return validators;
 }
 
-liar::Options draw_options(Random& random) {
+liar::StrategyOptions draw_fixed_strategy(const Chain& chain) {
+  using enum liar::Strategy;
+  // A generator of its own leaves the seed's other choices unchanged.
+  Random random{chain.get_id().get_prefix()};
+  const auto strategy = static_cast<liar::Strategy>(random.draw_below(liar::list_enumerators<liar::Strategy>().size()));
+  // The most that one message can carry, or two batches, so that a seed stays cheap.
+  std::size_t payload_bytes = 2 * kMaxBatchBytes;
+  if (strategy == oversized_batch || strategy == oversized_batch_then_silence)
+    payload_bytes = kMaxBulkMessageBytes - kKibibyte;
+  payload_bytes = std::min<std::size_t>(payload_bytes, chain.get_genesis().max_block_bytes);
+  if (strategy == repeated_inline_batches) payload_bytes = payload_bytes * kMaxInlineBytes / kMaxBatchBytes;
+  return {.strategy = strategy,
+          .payload_bytes = payload_bytes,
+          .run_length = random.draw_between(1, std::min(kMaxChosenLeaderCount, chain.get_max_faulty_count())),
+          .repetition_count = random.draw_between(2, 12)};
+}
+
+liar::Options draw_options(const Chain& chain, Random& random) {
   // Many small batches or a few large ones, so that a seed stays cheap.
   const auto batch_count = random.draw_one_of<std::size_t>({16, 128, 256});
-  return {.flood_message_count = 1,
+  return {.strategy = draw_fixed_strategy(chain),
+          .flood_message_count = 1,
           .flood_batch_bytes = batch_count == 16 ? 16 * kKibibyte : 256,
           .invented_batch_count = batch_count,
           .proposal_delay_ms = static_cast<std::uint32_t>(random.draw_between(20, 700))};
@@ -52,19 +70,32 @@ Adversary::Adversary(Cluster& cluster, std::vector<PeerIndex> validators, liar::
     : simulator_{cluster.get_simulator()}, validators_{std::move(validators)} {
   simulator_.write_trace("the adversary controls validators {}", fmt::join(validators_, ","));
   options.is_enabled = [this](Behavior behavior) { return std::ranges::count(strategy_, behavior) > 0; };
+  if (options.strategy) {
+    fixed_strategy_ = options.strategy->strategy;
+    options.strategy->is_triggered = [this] { return has_fixed_strategy_started_; };
+    for (PeerIndex validator = 0; options.strategy->targets.size() < validators_.size(); ++validator) {
+      if (std::ranges::count(validators_, validator) == 0) options.strategy->targets.push_back(validator);
+    }
+  }
   std::map<PeerIndex, liar::Options> liars;
   for (const PeerIndex validator : validators_) liars[validator] = options;
   cluster.install_liars(liars);
 }
 
 Adversary::Adversary(Cluster& cluster)
-    : Adversary{cluster, choose_validators(cluster), draw_options(cluster.get_simulator().get_random())} {}
+    : Adversary{cluster, choose_validators(cluster),
+                draw_options(cluster.get_chain(), cluster.get_simulator().get_random())} {}
 
 void Adversary::set_strategy(Strategy strategy) {
   strategy_ = std::move(strategy);
   std::string names;
   for (const Behavior behavior : strategy_) names += fmt::format(" {}", boost::describe::enum_to_string(behavior, ""));
   simulator_.write_trace("the adversary's strategy is:{}", names);
+}
+
+void Adversary::start_fixed_strategy() {
+  has_fixed_strategy_started_ = true;
+  simulator_.write_trace("the adversary starts {}", boost::describe::enum_to_string(fixed_strategy_.value(), ""));
 }
 
 Adversary::Strategy Adversary::draw_strategy() {

@@ -10,7 +10,7 @@ class Adversary {
  public:
   using Strategy = std::vector<liar::Behavior>;
 
-  // Call these before the processes start.
+  // Call these before the processes start. The targets of a fixed strategy are the first f honest validators.
   Adversary(Cluster& cluster, std::vector<PeerIndex> validators, liar::Options options = {});
   // Chooses the validators and the options from the seed.
   explicit Adversary(Cluster& cluster);
@@ -21,11 +21,15 @@ class Adversary {
   void set_strategy(Strategy strategy);
   // Combines behaviors as leader, as voter and in other roles.
   [[nodiscard]] Strategy draw_strategy();
+  // Starts liar::Options::strategy, in addition to the behaviors.
+  void start_fixed_strategy();
 
  private:
   Simulator& simulator_;
   std::vector<PeerIndex> validators_;
   Strategy strategy_;
+  std::optional<liar::Strategy> fixed_strategy_;
+  bool has_fixed_strategy_started_ = false;
 };
 
 }  // namespace furrow::sim
