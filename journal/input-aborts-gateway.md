@@ -21,6 +21,6 @@ reader, so every end of a connection passes through `finish_reading`. That also 
 | Boost.JSON's sizes and exponents | Input has at most 1 MiB and 16 levels, and an exponent that overflows is an error. |
 
 **Tests.** `SplitInputTest.AnswersAChunkedRequestThatArrivesByteByByte` and `ClosesASlowReaderThatIsPausedWithinAMessage`. `connection_fuzzer` splits
-HTTP and WebSocket input at arbitrary bytes and between arbitrary handlers, and checks that nothing leaks and that HTTP responses do not depend on the split.
+HTTP and WebSocket input at arbitrary bytes and between arbitrary handlers, and checks that nothing leaks and that the same HTTP requests succeed. Its first version also compared error responses, which was wrong: Beast reports a syntax error in a split header only at the header's end.
 
 **Cost.** None.

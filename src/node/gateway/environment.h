@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/clock.h"
 #include "gateway/commit_clock.h"
 #include "gateway/gateway.h"
 #include "gateway/lag_monitor.h"
@@ -40,6 +41,7 @@ struct Environment {
   SharedState state;
   std::shared_ptr<ResultsReader> results;
   std::shared_ptr<const QuorumCertificate> certificate;  // It commits `state`. Null at height 0.
+  Height initial_stored_height;
   LagMonitor lag;
   QueryBarrier query_barrier;
   ConsensusStatus consensus;
@@ -69,18 +71,30 @@ struct Environment {
     return is_follower() || sync.is_syncing || now >= get_lag_deadline();
   }
 
+  // Whether the block of `state`, which is not null, is older than that of a current node on a live chain. A validator
+  // learns from a quorum whether height 0 is current, and a follower cannot.
+  [[nodiscard]] bool is_state_old(UnixTimeMs now_ms) const {
+    const ExecutionHeader& header = state->get_header();
+    if (header.height == Height{}) return is_follower();
+    return now_ms > header.time_ms + kStaleAgeMs + 4 * UnixTimeMs{get_genesis().block_interval_ms};
+  }
+
   // Whether `state`, which is not null, is too old to refuse a request by.
   [[nodiscard]] bool is_state_stale(Instant now) const {
-    const ExecutionHeader& header = state->get_header();
-    const bool is_old = header.height != Height{} &&
-                        now.unix_ms > header.time_ms + kStaleAgeMs + 4 * UnixTimeMs{get_genesis().block_interval_ms};
-    return is_old || sync.is_syncing || now.monotonic >= lag.get_deadline(kStaleLag);
+    return is_state_old(now.unix_ms) || sync.is_syncing || now.monotonic >= lag.get_deadline(kStaleLag);
+  }
+
+  // Whether the disk holds commits from before the start that `state` lacks.
+  [[nodiscard]] bool is_replaying() const {
+    return !is_open() || (sync.is_syncing && get_committed_height() < initial_stored_height);
   }
 
   // Why `state` cannot be presented as the current state, if it cannot.
   [[nodiscard]] std::optional<ErrorCode> get_state_refusal() const {
     if (!is_open() || consensus.is_recovering) return ErrorCode::recovering;
-    return sync.is_syncing ? std::optional{ErrorCode::syncing} : std::nullopt;
+    // A follower's upstreams can all be behind or faulty, so only a recent certified time shows that it is current.
+    const bool is_behind = sync.is_syncing || (is_follower() && is_state_old(read_unix_time_ms()));
+    return is_behind ? std::optional{ErrorCode::syncing} : std::nullopt;
   }
 
   [[nodiscard]] bool must_delay_queries() const {

@@ -24,6 +24,13 @@ void MessageHandler::handle_message(const ClientMessage& message, std::function<
       });
 }
 
+void MessageHandler::release_held_messages() {
+  if (!environment_.is_open()) return;
+  for (const auto& [message, finish] : std::exchange(held_messages_, {})) {
+    message.client->is_open() ? handle_message(message, finish) : finish();
+  }
+}
+
 void MessageHandler::handle_frame(const ClientMessage& message, RefusalOr<ClientFrame> frame,
                                   std::function<void()> finish) {
   const SharedClient& client = message.client;
@@ -31,6 +38,15 @@ void MessageHandler::handle_frame(const ClientMessage& message, RefusalOr<Client
     client->get_share()->charge_invalid_input(message.content.size(), read_monotonic_time());
     client->send_frame(frame.error());
     return finish();
+  }
+  if (!environment_.is_open() && std::holds_alternative<WatchFrame>(*frame)) {
+    std::erase_if(held_messages_, [](const auto& held) {
+      const bool is_closed = !held.first.client->is_open();
+      if (is_closed) held.second();
+      return is_closed;
+    });
+    held_messages_.emplace_back(message, std::move(finish));
+    return;
   }
   FrameProgress progress;
   if (handle_next_part(client, *frame, progress)) return finish();

@@ -15,6 +15,8 @@ class MessageHandler {
 
   // As ServerHandlers::handle_message.
   void handle_message(const ClientMessage& message, std::function<void()> finish);
+  // A `watch` frame that arrives before storage has opened the disk waits for this call.
+  void release_held_messages();
 
  private:
   void handle_frame(const ClientMessage& message, RefusalOr<ClientFrame> frame, std::function<void()> finish);
@@ -25,6 +27,8 @@ class MessageHandler {
   RequestSubmitter& submitter_;
   RequestTracker& tracker_;
   StreamHub& streams_;
+  // At most one for each connection, with its `finish`.
+  std::vector<std::pair<ClientMessage, std::function<void()>>> held_messages_;
 };
 
 }  // namespace furrow::gateway

@@ -5,7 +5,7 @@
 #include "gateway/transport/connection.h"
 
 // Sends HTTP or WebSocket input, split at arbitrary bytes, to a real connection. No input may abort the process or leak
-// a resource, and HTTP responses must not depend on the splitting.
+// a resource, and the splitting must not change which HTTP requests succeed.
 namespace furrow::gateway {
 namespace {
 
@@ -88,6 +88,11 @@ std::string serve_input(bool is_websocket, std::string_view input, const Bytes& 
   return output;
 }
 
+// Whether a syntax error is noticed before the end of the header depends on the splitting.
+std::string remove_error_response(const std::string& output) {
+  return output.substr(0, std::min(output.find("HTTP/1.0 4"), output.find("HTTP/1.1 4")));
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -105,7 +110,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (choice > tokens.size()) input.append(provider.ConsumeIntegralInRange<std::size_t>(0, 24 * kKibibyte), 'a');
   }
   const std::string output = serve_input(is_websocket, input, piece_sizes, max_output_bytes);
-  FURROW_ASSERT(is_websocket || output == serve_input(false, input, {}, max_output_bytes),
+  FURROW_ASSERT(is_websocket || remove_error_response(output) ==
+                                    remove_error_response(serve_input(false, input, {}, max_output_bytes)),
                 "the responses depend on how the input is split: {}", output);
   return 0;
 }

@@ -64,6 +64,7 @@ class FakeValidator::History final : public CommittedHistory {
     gap_ = heights;
   }
   std::unique_lock<std::mutex> block_reads() { return std::unique_lock{mutex_}; }
+  std::unique_lock<std::mutex> block_result_reads() { return std::unique_lock{result_read_mutex_}; }
   std::size_t get_read_count() const { return read_count_; }
   void set_archive_bytes(std::size_t size_bytes) { archive_bytes_ = size_bytes; }
 
@@ -82,7 +83,7 @@ class FakeValidator::History final : public CommittedHistory {
   Result<FinalityProof> read_finality(Height height) const override { return read_results(height)->finality; }
 
   Result<ProvenResults> read_results(Height height) const override {
-    const std::lock_guard lock{mutex_};
+    const std::scoped_lock lock{result_read_mutex_, mutex_};
     ++read_count_;
     const auto block = blocks_.lower_bound(height);
     if (block == blocks_.end() || gap_.contains(block->first)) return make_error("height {} is not held", height);
@@ -104,12 +105,14 @@ class FakeValidator::History final : public CommittedHistory {
 
   Height find_stored_height(Height max_height) const override {
     const std::lock_guard lock{mutex_};
+    max_height = std::min(max_height, blocks_.empty() ? Height{} : blocks_.rbegin()->first);
     return gap_.contains(max_height) ? gap_.after : max_height;
   }
 
  private:
   ExecutionHeader genesis_header_;
   mutable std::mutex mutex_;
+  mutable std::mutex result_read_mutex_;
   std::map<Height, std::pair<FullBlock, ProvenResults>> blocks_;
   HeightRange gap_;
   mutable std::atomic<std::size_t> read_count_ = 0;
@@ -195,11 +198,15 @@ FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms, s
                             get_test_signer(0), *this, *this, metrics_, 0, uplink_bytes_per_s},
                            options);
   gateway_->start({});
+  if (initial_refusal != ErrorCode::recovering) finish_startup(initial_refusal);
+}
+
+void FakeValidator::finish_startup(std::optional<ErrorCode> refusal) {
   deliver_message(HistoryOpened{history_});
   announce_restored_state();
   deliver_message(ConsensusStatus{.is_recovering = false, .is_voting = true, .has_quorum_links = true});
   deliver_message(SyncStatus{.is_syncing = false});
-  deliver_message(AdmissionChanged{initial_refusal});
+  deliver_message(AdmissionChanged{refusal});
 }
 
 FakeValidator::~FakeValidator() = default;
@@ -245,6 +252,8 @@ std::vector<RequestId> FakeValidator::list_submitted_ids() {
 }
 
 std::unique_lock<std::mutex> FakeValidator::block_history() { return history_->block_reads(); }
+
+std::unique_lock<std::mutex> FakeValidator::block_result_reads() { return history_->block_result_reads(); }
 
 void FakeValidator::set_archive_bytes(std::size_t size_bytes) { history_->set_archive_bytes(size_bytes); }
 

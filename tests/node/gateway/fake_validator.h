@@ -38,6 +38,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
                          std::uint64_t uplink_bytes_per_s = kDefaultUplinkBytesPerS,
                          std::optional<ErrorCode> initial_refusal = {});
   ~FakeValidator() override;
+  // Opens the history. The constructor does so unless `initial_refusal` is `recovering`.
+  void finish_startup(std::optional<ErrorCode> refusal = {});
 
   [[nodiscard]] const Chain& get_chain() const { return chain_; }
   [[nodiscard]] const Gateway& get_gateway() const { return *gateway_; }
@@ -52,6 +54,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   // The gateway's signature checks, or its reads of result pages, block while the returned lock is held.
   [[nodiscard]] std::unique_lock<std::mutex> block_verifier() { return std::unique_lock{verifier_mutex_}; }
   [[nodiscard]] std::unique_lock<std::mutex> block_history();
+  // Unlike block_history(), it lets the test append blocks.
+  [[nodiscard]] std::unique_lock<std::mutex> block_result_reads();
   [[nodiscard]] std::size_t get_history_read_count() const;
   // Each later read of results reports that it decoded an archive of this size.
   void set_archive_bytes(std::size_t size_bytes);

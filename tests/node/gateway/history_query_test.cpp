@@ -113,6 +113,14 @@ TEST_P(HistoryQueryTest, AveragesThePricesOfTakerAndMakerFillsAcrossReplacements
   EXPECT_EQ(get_order(1).get_field("/filled_notional"), "0");
 }
 
+TEST_P(HistoryQueryTest, FindsThePlacementBeforeABlockThatExceedsTheReadBudget) {
+  const Event event = place_order(UINT64_MAX / 2, UINT32_MAX, UINT32_MAX);
+  std::vector<Event> events(17 * kMebibyte / encode(event).size(), event);
+  events.push_back(cancel_order(20, 3));
+  commit_blocks({{place_order(20, 0, 5)}, events});
+  EXPECT_EQ(send_get(port, "/v1/orders/20").get_field("/filled_quantity"), "2");
+}
+
 TEST_P(HistoryQueryTest, NeverReportsAPrunedOrderAsUnused) {
   validator.append_block({{{}, {place_order(20, 0, 0), place_order(30, 0, 5)}}});
   validator.announce_restored_state();
@@ -185,6 +193,19 @@ TEST_F(IndexedLookupTest, ReadsOnlyTheBlocksThatHoldTheAnswer) {
   EXPECT_EQ(send_get(port, "/v1/orders/5").get_field("/status"), "cancelled");
   EXPECT_EQ(send_get(port, fmt::format("/v1/accounts/{}/orders/9", trader_key)).status, 404);
   EXPECT_EQ(validator.get_history_read_count(), read_count + 1);
+}
+
+TEST_F(IndexedLookupTest, FindsAnOrderWhoseRangeOfIdsSpansManyLargeBlocks) {
+  for (std::uint64_t order_id = 2; order_id < 250; ++order_id)
+    validator.append_block({{{}, {make_placed(kTrader, order_id)}}});
+  validator.append_block(
+      {{{}, {exchange::OrderCancelled{.account = {kTrader}, .order_id = {5}, .cancelled_quantity = {3}}}}});
+  validator.advance_block_time(4'000);
+  validator.update_index();
+  validator.set_archive_bytes(kMebibyte);
+  const TestResponse order = send_get(port, "/v1/orders/5");
+  EXPECT_EQ(order.get_field("/filled_quantity"), "2");
+  EXPECT_EQ(order.get_field("/filled_notional"), "200");
 }
 
 }  // namespace

@@ -127,6 +127,15 @@ TEST_F(LaggingNodeTest, KeepsTheOrderOfAnAccountWhoseAllowanceOnlyAStaleStateDen
   EXPECT_THAT(validator.list_submitted_ids(), ElementsAre(requests[0].id, requests[1].id));
 }
 
+TEST_F(LaggingNodeTest, KeepsTheOrderOfAConnectionAcrossAccounts) {
+  validator.add_account(get_test_signer(FakeValidator::kStrangerIndex).get_public_key(), {9});
+  const std::vector requests{validator.make_request(30'000, FakeValidator::kStrangerIndex), validator.make_request()};
+  report_chain_height(validator.append_block({}).height);
+  client.send_frame(SubmitFrame{{requests[0].bytes, requests[1].bytes}});
+  EXPECT_THAT(client.receive_frame<AcceptedFrame>().request_ids, ElementsAre(requests[0].id, requests[1].id));
+  EXPECT_THAT(validator.list_submitted_ids(), ElementsAre(requests[0].id, requests[1].id));
+}
+
 TEST_F(LaggingNodeTest, AdmitsMoreOfAnUnknownAccountAsItsRequestsExecute) {
   start_syncing();
   const std::size_t size_bytes = make_large_request(0).bytes.size();
@@ -197,6 +206,34 @@ TEST(StartingNodeTest, HoldsASubmissionUntilItHasAQuorumOrTheTimeoutEnds) {
   }
 }
 
+TEST(StartingNodeTest, NeverCallsAStoredRequestUnknown) {
+  FakeValidator validator{{}, 250, kDefaultUplinkBytesPerS, ErrorCode::recovering};
+  const std::uint16_t port = validator.get_gateway().get_listen_port();
+  const RequestId request_id = validator.make_request().id;
+  validator.append_block({{request_id}});
+  TestWebSocket client{port};
+  client.send_frame(WatchFrame{{request_id}});
+  EXPECT_EQ(send_get(port, fmt::format("/v1/requests/{}", request_id)).get_field("/code"), "recovering");
+  validator.finish_startup();
+  EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(request_id));
+}
+
+TEST(LaggingFollowerTest, PresentsOnlyARecentStateAsCurrent) {
+  FakeValidator follower{{.upstreams = {kPeer}}};
+  const std::uint16_t port = follower.get_gateway().get_listen_port();
+  // At height 0, and then at a block that is 10 s old.
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_EQ(send_get(port, "/readyz").get_field("/reason"), "syncing");
+    EXPECT_EQ(send_get(port, "/v1/orders/5").get_field("/code"), "syncing");
+    const EncodedRequest request = follower.make_request(30'000, FakeValidator::kStrangerIndex);
+    EXPECT_EQ(send_post(port, "/v1/requests", json::format_record(request.bytes)).status, 202);
+    follower.commit_block({});
+  }
+  follower.set_block_time_to_now();
+  follower.commit_block({});
+  EXPECT_EQ(send_get(port, "/v1/orders/5").get_field("/code"), "not_found");
+}
+
 class ReceiptServerTest : public GatewayTest {
  protected:
   void request_receipt(const RequestId& request_id, PeerIndex peer = kPeer) {
@@ -211,6 +248,20 @@ TEST_F(ReceiptServerTest, SendsAReceiptAtItsCommitOrAtOnce) {
   EXPECT_EQ(validator.receive_peer_message<ReceiptResponse>(), validator.make_receipt_response(height));
   request_receipt(request_id);
   EXPECT_EQ(validator.receive_peer_message<ReceiptResponse>(), validator.make_receipt_response(height));
+}
+
+TEST_F(ReceiptServerTest, SplitsLargeReceiptsIntoSeveralResponses) {
+  const std::vector request_ids{validator.make_request().id, validator.make_request().id};
+  for (const RequestId& request_id : request_ids) request_receipt(request_id);
+  const std::vector<Event> fills(7 * kMebibyte / 2 / encode(make_fill(1)).size(), make_fill(1));
+  const Height height = validator.commit_block({{request_ids[0], fills}, {request_ids[1], fills}}).height;
+  const std::deque<GatewayPeerMessage> messages = validator.take_peer_messages();
+  ASSERT_EQ(messages.size(), 2);
+  for (std::size_t index = 0; index < 2; ++index) {
+    EXPECT_LT(encode(messages[index]).size(), kMaxBulkMessageBytes);
+    EXPECT_TRUE(std::get<ReceiptResponse>(messages[index]).pages.at(0) ==
+                validator.make_receipt_response(height).pages[index]);
+  }
 }
 
 TEST_F(ReceiptServerTest, RefusesWhileItIsBehindAndFetchesNothingForPeers) {

@@ -21,7 +21,7 @@ class LargeResultTest : public GatewayTest {
   }
 
   // Commits one receipt that fills all makers, whose subscriptions are divided among `connection_count` connections.
-  void expect_delivered_sweep(std::size_t connection_count) {
+  void expect_delivered_sweep(std::size_t connection_count, bool is_read_from_history = false) {
     constexpr std::size_t kFillsPerMaker = 500;
     for (std::uint8_t index = 0; index < kMakerCount; ++index) validator.add_account({{index}}, {100U + index});
     validator.commit_block({});
@@ -35,7 +35,15 @@ class LargeResultTest : public GatewayTest {
     for (std::uint32_t index = 0; index < fills.size(); ++index) {
       std::get<exchange::Fill>(fills[index]).maker.account.id = {100 + index % kMakerCount};
     }
-    validator.commit_block({{{}, fills}});
+    validator.append_block({{{}, fills}});
+    is_read_from_history ? validator.announce_restored_state() : validator.announce_commit();
+    // Each of these scans gives the makers' connections a turn too, while they do not read.
+    for (std::uint8_t index = 0; index < kMakerCount; ++index) {
+      TestWebSocket other_client{port};
+      other_client.send_frame(SubscribeFrame{PriceStream{}, Height{2}});
+      std::ignore = other_client.receive_frame<SubscribedFrame>();
+      std::ignore = other_client.receive_frame<StreamFrame>();
+    }
     EXPECT_LE(read_metric("output_bytes"), kMaxOutputBytes);
     for (TestWebSocket& connection : connections) {
       for (std::size_t index = 0; index < kMakerCount / connection_count; ++index) {
@@ -51,6 +59,8 @@ class LargeResultTest : public GatewayTest {
 TEST_F(LargeResultTest, SendsOneReceiptToManyConnections) { expect_delivered_sweep(kMakerCount); }
 
 TEST_F(LargeResultTest, SendsOneReceiptToManySubscriptionsOfAConnection) { expect_delivered_sweep(1); }
+
+TEST_F(LargeResultTest, ReadsOneReceiptForManySubscriptionsOfAConnection) { expect_delivered_sweep(1, true); }
 
 TEST_F(LargeResultTest, SendsAPageThatExceedsEveryOutputLimit) {
   const EncodedRequest request = submit_accepted_request();

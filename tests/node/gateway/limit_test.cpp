@@ -233,5 +233,17 @@ TEST_F(QueryQueueTest, LooksUpAResultWhileAnotherClientWatchesInventedIds) {
   EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(request.id));
 }
 
+TEST_F(QueryQueueTest, AnswersQueriesWhileManyStreamsWaitForTheHistory) {
+  validator.append_block({});
+  validator.announce_restored_state();
+  const auto read_lock = validator.block_result_reads();
+  std::list<TestWebSocket> subscribers;
+  while (subscribers.size() < 40) {
+    subscribers.emplace_back(port).send_frame(SubscribeFrame{TradeStream{}, Height{1}});
+    std::ignore = subscribers.back().receive_frame<SubscribedFrame>();
+  }
+  EXPECT_EQ(send_get(port, "/v1/markets").status, 200);
+}
+
 }  // namespace
 }  // namespace furrow::gateway

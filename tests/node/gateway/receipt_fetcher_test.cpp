@@ -138,6 +138,27 @@ TEST_F(ReceiptFetcherTest, ReplacesASilentPrimaryWithTheBackupThatAnswers) {
   EXPECT_EQ(expect_request(add_request()), backup);
 }
 
+TEST_F(ReceiptFetcherTest, ReplacesAPrimaryOnlyIfItClearlyLosesARace) {
+  for (const Duration lead : {5ms, 50ms}) {
+    PeerIndex primary = 0;
+    for (int index = 0; index < 8; ++index) {
+      const RequestId request_id = add_request();
+      primary = expect_request(request_id);
+      EXPECT_TRUE(prove_request(primary, request_id));
+    }
+    driver.advance_time(1s);
+    const RequestId raced_id = add_request();
+    const auto requests = take_requests();
+    ASSERT_EQ(requests.size(), 2);
+    const PeerIndex challenger = requests[0].peers.at(0);
+    EXPECT_TRUE(prove_request(challenger, raced_id));
+    driver.advance_time(lead);
+    EXPECT_FALSE(prove_request(primary, raced_id));
+    EXPECT_EQ(expect_request(add_request()), lead == 5ms ? primary : challenger);
+    awaited_ids.clear();
+  }
+}
+
 TEST_F(ReceiptFetcherTest, KeepsThePrimaryAndBacksOffForARequestThatNeverExecutes) {
   const PeerIndex primary = expect_request(add_request());
   driver.advance_time(10min);

@@ -81,6 +81,37 @@ TEST_F(StreamTest, SharesOneScanAmongSubscriptionsThatResumeTogether) {
   EXPECT_LT(validator.get_history_read_count(), 10 * kBlockCount);
 }
 
+TEST_F(StreamTest, BecomesLiveAlthoughBlocksCommitDuringItsLastScan) {
+  validator.update_index();
+  validator.append_block({{{}, {make_placed(kTrader, 1)}}});
+  validator.announce_restored_state();
+  auto read_lock = validator.block_result_reads();
+  subscribe_client({account_stream, Height{2}});
+  client.expect_no_frame();
+  validator.commit_block({{{}, {make_placed(kTrader, 2)}}});
+  validator.commit_block({});
+  read_lock.unlock();
+  // A further scan would end with an empty frame.
+  for (std::uint64_t sequence = 1; sequence <= 3; ++sequence) {
+    if (sequence == 3) validator.commit_block({{{}, {make_placed(kTrader, sequence)}}});
+    EXPECT_THAT(client.receive_frame<StreamFrame>().events, ElementsAre(make_placed(kTrader, sequence)));
+  }
+}
+
+TEST_F(StreamTest, ShowsTheAgeOfResumedContentInItsFinalityFrames) {
+  const ExecutionHeader old_header = validator.commit_block({{{}, {make_placed(kTrader, 1)}}});
+  validator.advance_block_time(5'000);
+  const ExecutionHeader new_header = validator.commit_block({});
+  const auto receive_header = [&] { return *verify_header_chain(client.receive_frame<FinalityFrame>().finality); };
+  client.send_frame(ConfigureFrame{.finality_interval_ms = 250});
+  EXPECT_EQ(receive_header(), new_header);
+  subscribe_client({account_stream, Height{1}});
+  for (const ExecutionHeader& header : {old_header, new_header}) {
+    EXPECT_EQ(receive_header(), header);
+    EXPECT_EQ(client.receive_frame<StreamFrame>().height, header.height);
+  }
+}
+
 TEST_F(StreamTest, WaitsForACursorAboveTheCommittedHeight) {
   subscribe_client({account_stream, Height{2}});
   validator.commit_block({{{}, {make_placed(kTrader, 1)}}});

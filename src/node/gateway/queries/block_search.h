@@ -14,8 +14,8 @@ class BlockSearch {
   [[nodiscard]] Result<std::optional<ProvenResults>> read_previous_block();
   // After a failed read, moves the cursor below the missing blocks. Returns false if that leaves nothing to read.
   [[nodiscard]] bool skip_gap();
-  // Applies to the blocks at or below the cursor.
-  void set_keys(std::vector<history_index::Key> keys) { keys_ = std::move(keys); }
+  // Also reads the block at or below the cursor that assigned `order_id`. It replaces the order of an earlier call.
+  void include_creation(exchange::OrderId order_id);
   // Every block above it has been returned or has none of the keys.
   [[nodiscard]] Height get_cursor() const { return cursor_; }
 
@@ -23,6 +23,8 @@ class BlockSearch {
   ResultsReader& reader_;
   std::vector<history_index::Key> keys_;
   Height cursor_;
+  exchange::OrderId created_order_id_;
+  Height max_creation_height_;
   ReadBudget budget_{ReadBudget::kQueryBytes};
 };
 

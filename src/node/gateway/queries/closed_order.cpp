@@ -98,10 +98,10 @@ class OrderTrace {
 }  // namespace
 
 Result<ClosedOrder> read_closed_order(ResultsReader& reader, OrderId order_id, Height height) {
-  BlockSearch search{
-      reader, {history_index::make_order_range_key(order_id), history_index::make_order_key(order_id)}, height};
+  BlockSearch search{reader, {history_index::make_order_key(order_id)}, height};
   std::optional<ClosedOrder> order;
   for (std::uint64_t cancelled_lots = 0; !order || !order->filled_quantity;) {
+    if (order) search.include_creation(order_id);
     const auto block = search.read_previous_block();
     if (order && (!block || !*block)) break;
     if (!block && search.skip_gap()) continue;  // An order closes only once.

@@ -65,7 +65,7 @@ FillSummary read_fill_summary(ResultsReader& reader, exchange::OrderId order_id,
   NotionalTrace trace{order_id, filled_quantity};
   BlockSearch search{reader, {}, height};
   while (!trace.is_complete()) {
-    search.set_keys({history_index::make_order_range_key(trace.get_order_id())});
+    search.include_creation(trace.get_order_id());
     const auto block = search.read_previous_block();
     if (!block || !*block) return {};
     std::vector<exchange::Event> events;

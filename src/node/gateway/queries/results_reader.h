@@ -19,9 +19,10 @@ class ReadBudget {
 
   void charge_bytes(std::size_t size_bytes) { used_bytes_ += size_bytes; }
   void charge_reads(std::size_t read_count = 1) { charge_bytes(read_count * kReadOverheadBytes); }
-  void charge_block(const ProvenResults& block) {
+  void charge_block(const ProvenResults& block, std::size_t max_bytes = SIZE_MAX) {
     // Unlike the block's own results, the rest of an archive is only decompressed and hashed.
-    charge_bytes(kReadOverheadBytes + block.results->pages.bytes.size() + (block.decoded_archive_bytes / 2));
+    charge_bytes(std::min(max_bytes,
+                          kReadOverheadBytes + block.results->pages.bytes.size() + (block.decoded_archive_bytes / 2)));
   }
   [[nodiscard]] bool is_exhausted() const { return used_bytes_ >= limit_bytes_; }
 

@@ -17,6 +17,11 @@ constexpr Duration kRefusalSuspension = 250ms;
 constexpr Duration kInvalidProofSuspension = 60s;
 // The nearest of this many random peers is chosen.
 constexpr std::size_t kCandidateCount = 4;
+// A race needs this much time and this many responses of the primary since the last one.
+constexpr Duration kRaceInterval = 1s;
+constexpr std::size_t kResponsesPerRace = 8;
+// A smaller lead is within the normal spread of the validators' commit times.
+constexpr Duration kMinRaceLead = 20ms;
 
 void append_ids(std::span<const RequestId> request_ids, ReceiptRequest& request) {
   const std::span part =
@@ -45,9 +50,12 @@ std::optional<ExecutionHeader> ReceiptFetcher::verify_response(PeerIndex peer, c
                                                                MonotonicTime now) {
   if (!context_.chain.is_validator(peer)) return std::nullopt;
   Peer& sender = peers_[peer];
-  if ((peer != primary_ && !sender.is_backup) || sender.useless_bytes.is_in_debt(now)) return std::nullopt;
+  const bool is_challenger = race_ && race_->challenger == peer;
+  if ((peer != primary_ && !sender.is_backup && !is_challenger) || sender.useless_bytes.is_in_debt(now))
+    return std::nullopt;
   if (!has_awaited_receipt(response)) {
     sender.useless_bytes.charge_tokens(response.estimate_size_bytes(), now);
+    if (peer == primary_) check_late_response(response);
     return std::nullopt;
   }
   const Result<ExecutionHeader> header = verify_proofs(response);
@@ -58,8 +66,31 @@ std::optional<ExecutionHeader> ReceiptFetcher::verify_response(PeerIndex peer, c
     suspend_peer(peer, now + kInvalidProofSuspension);
     return std::nullopt;
   }
-  if (peer != primary_) set_primary(peer);
+  if (peer == primary_) {
+    ++primary_response_count_;
+    if (race_ && race_->height != Height{} && race_->height <= header->height) race_.reset();
+  } else if (sender.is_backup) {
+    set_primary(peer);
+  } else if (race_ && race_->height == Height{}) {
+    race_ = {peer, header->height, now + kMinRaceLead};
+  }
   return *header;
+}
+
+void ReceiptFetcher::check_late_response(const ReceiptResponse& response) {
+  if (!race_ || race_->height == Height{} || response.pages.empty()) return;
+  const Result<ExecutionHeader> header = verify_proofs(response);
+  if (header && header->height >= race_->height) race_.reset();
+}
+
+void ReceiptFetcher::start_due_race(const ReceiptRequest& request, NextDeadline& deadline) {
+  if (primary_response_count_ < kResponsesPerRace || deadline.get_now() < next_race_time_) return;
+  primary_response_count_ = 0;
+  next_race_time_ = deadline.get_now() + kRaceInterval;
+  const std::optional<PeerIndex> challenger = choose_peer(deadline);
+  if (!challenger) return;
+  race_ = Race{*challenger};
+  context_.outbox.send_to_peer(*challenger, request);
 }
 
 bool ReceiptFetcher::has_awaited_receipt(const ReceiptResponse& response) const {
@@ -107,6 +138,7 @@ void ReceiptFetcher::suspend_peer(PeerIndex peer, MonotonicTime end_time) {
 void ReceiptFetcher::set_primary(std::optional<PeerIndex> peer) {
   primary_ = peer;
   is_primary_new_ = true;
+  race_.reset();
   backup_.reset();
   for (Peer& other : peers_) other.is_backup = false;
 }
@@ -127,6 +159,7 @@ void ReceiptFetcher::remove_resolved(std::vector<RequestId>& request_ids) const 
 }
 
 void ReceiptFetcher::advance(Duration commit_delay, UnixTimeMs now_ms, NextDeadline& deadline) {
+  if (race_ && race_->height != Height{} && deadline.poll_timer(race_->deadline)) set_primary(race_->challenger);
   const bool has_due_group = !groups_.empty() && (is_primary_new_ || deadline.poll_timer(groups_.begin()->first));
   if ((unsent_ids_.empty() && !has_due_group) || !deadline.consume_period(next_send_time_, kSendInterval)) return;
   const Duration timeout = std::max({kMinRetryTimeout, kRetryCommitDelayCount * commit_delay,
@@ -159,6 +192,7 @@ void ReceiptFetcher::send_new_requests(Duration timeout, NextDeadline& deadline)
   remove_resolved(request.request_ids);
   if (request.request_ids.empty()) return;
   groups_.emplace(deadline.get_now() + timeout, Group{request.request_ids, timeout});
+  start_due_race(request, deadline);
   if (primary_) context_.outbox.send_to_peer(*primary_, std::move(request));
 }
 

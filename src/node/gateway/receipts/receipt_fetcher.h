@@ -14,7 +14,8 @@ namespace furrow::gateway {
 //
 // One peer, the primary, is asked for everything. What it has not proven in time is also asked of a backup, and a
 // backup that proves a receipt first becomes the primary. A request that never executes therefore costs a few retries,
-// and does not count against the primary.
+// and does not count against the primary. Now and then another peer races the primary, and replaces it if it is clearly
+// faster.
 class ReceiptFetcher {
  public:
   // `is_awaited` tells whether a client still waits for a request's result.
@@ -44,6 +45,17 @@ class ReceiptFetcher {
     Duration timeout{};  // It doubles with each retry.
   };
 
+  // One message that was sent to `challenger` as well as to the primary.
+  struct Race {
+    PeerIndex challenger = 0;
+    // Set once the challenger has proven a receipt first: the primary must prove that height by the deadline.
+    Height height;
+    MonotonicTime deadline = MonotonicTime::max();
+  };
+
+  // `response` is from the primary, and has no awaited receipt.
+  void check_late_response(const ReceiptResponse& response);
+  void start_due_race(const ReceiptRequest& request, NextDeadline& deadline);
   [[nodiscard]] bool has_awaited_receipt(const ReceiptResponse& response) const;
   [[nodiscard]] Result<ExecutionHeader> verify_proofs(const ReceiptResponse& response);
   // Returns a connected peer that is neither suspended nor the primary.
@@ -66,6 +78,9 @@ class ReceiptFetcher {
   TokenBucket primary_choices_{4, 8};
   std::optional<PeerIndex> backup_;
   MonotonicTime next_backup_time_;
+  std::optional<Race> race_;
+  MonotonicTime next_race_time_ = MonotonicTime::min();
+  std::size_t primary_response_count_ = 0;  // Since the last race.
 
   // Both shed resolved requests, so the tracker's limits bound them.
   std::vector<RequestId> unsent_ids_;

@@ -9,7 +9,8 @@ constexpr double kCommonUplinkShare = 0.125;
 constexpr double kBurstSeconds = 0.5;
 // What looking at one requested id costs a peer's budget.
 constexpr std::size_t kRequestIdCostBytes = 128;
-constexpr std::size_t kMaxResponseBytes = kMaxBulkMessageBytes / 2;
+// The estimate of a response omits its lengths and indexes.
+constexpr std::size_t kMaxResponseBytes = kMaxBulkMessageBytes - 16 * kKibibyte;
 static_assert(CommittedFrameBuilder::kMaxPageCount <= ReceiptResponse::kMaxPageCount);
 
 TokenBucket make_byte_budget(const ComponentContext& context, double uplink_share) {
@@ -93,16 +94,26 @@ void ReceiptServer::handle_link_change(LinkChanged change) {
 void ReceiptServer::send_receipts(PeerIndex peer, const CommittedFrame& frame) {
   const std::vector<ExecutionHeader>& headers = frame.finality.headers;
   if (headers.size() > ReceiptResponse::kMaxHeaderCount) return;
-  ReceiptResponse response{
-      {headers.begin(), headers.end()}, frame.finality.certificate, {frame.pages.begin(), frame.pages.end()}};
-  const std::size_t size_bytes = response.estimate_size_bytes();
-  if (size_bytes > kMaxResponseBytes) return;
-  Outbox& outbox = environment_.context.outbox;
-  if (!try_charge_bytes(get_peer(peer), size_bytes, environment_.last_message_time)) {
-    return outbox.send_to_peer(peer, ReceiptRefusal{});
+  const ReceiptResponse empty_response{{headers.begin(), headers.end()}, frame.finality.certificate};
+  for (auto page = frame.pages.begin(); page != frame.pages.end();) {
+    ReceiptResponse response = empty_response;
+    std::size_t size_bytes = response.estimate_size_bytes();
+    for (; page != frame.pages.end(); ++page) {
+      const std::size_t page_bytes = page->page.size() + std::span{page->path}.size_bytes();
+      // Only earlier rules versions produced such a page. The peer gets it by sync.
+      if (empty_response.estimate_size_bytes() + page_bytes > kMaxResponseBytes) continue;
+      if (size_bytes + page_bytes > kMaxResponseBytes) break;
+      size_bytes += page_bytes;
+      response.pages.push_back(*page);
+    }
+    if (response.pages.empty()) return;
+    Outbox& outbox = environment_.context.outbox;
+    if (!try_charge_bytes(get_peer(peer), size_bytes, environment_.last_message_time)) {
+      return outbox.send_to_peer(peer, ReceiptRefusal{});
+    }
+    outbox.send_to_peer(peer, std::move(response));
   }
   served_count_.add(std::ssize(frame.request_ids));
-  outbox.send_to_peer(peer, std::move(response));
 }
 
 }  // namespace furrow::gateway

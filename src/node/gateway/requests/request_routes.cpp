@@ -107,6 +107,10 @@ void submit_body(Environment& environment, RequestSubmitter& submitter, SubmitPa
 void report_request(Environment& environment, RequestTracker& tracker, RequestParameters parameters,
                     const HttpRequest& request, Responder respond) {
   const RequestId& request_id = parameters.request_id;
+  // The rest of the log can hold the request, so `unknown` would be premature.
+  if (!environment.is_open() || (environment.is_replaying() && !parameters.wait)) {
+    return respond(make_error_response(ErrorCode::recovering));
+  }
   const SharedClient client = HttpClient::create_client(environment.scheduler.get_context(), request.share, request_id,
                                                         parameters.wait, std::move(respond));
   if (parameters.wait) return tracker.watch_requests(client, {&request_id, 1}, request.time.unix_ms);

@@ -8,10 +8,6 @@ namespace {
 // A frame of empty requests must not produce a reply per byte.
 constexpr std::size_t kMaxMalformedRequestsPerFrame = 256;
 
-std::pair<const Share*, PublicKey> get_deferral_key(const Submission& submission) {
-  return {submission.client->get_share().get(), exchange::get_account_key(submission.body)};
-}
-
 }  // namespace
 
 bool RequestSubmitter::submit_requests(const SharedClient& client, SubmitFrame& frame, FrameProgress& progress,
@@ -101,7 +97,7 @@ std::optional<RequestPriority> RequestSubmitter::admit_submission(Submission& su
   }
 
   // A request that has just expired may be in an uncommitted block, so the next commits decide it.
-  if (environment_.get_order_refusal(now)) {
+  if (environment_.get_order_refusal(now) && !environment_.is_replaying()) {
     replies.unknown.request_ids.push_back(request_id);
   } else {
     tracker_.watch_request(submission.client, request_id, now.unix_ms, replies);
@@ -111,7 +107,8 @@ std::optional<RequestPriority> RequestSubmitter::admit_submission(Submission& su
 
 RefusalOr<std::optional<RequestPriority>> RequestSubmitter::admit_new_request(Submission& submission, Instant now) {
   RefusalOr<std::optional<AdmissionPolicy::Admission>> verdict = std::optional<AdmissionPolicy::Admission>{};
-  if (!deferred_accounts_.contains(get_deferral_key(submission))) verdict = policy_.admit_request(submission, now);
+  if (!deferred_queues_.contains(submission.client->get_share().get()))
+    verdict = policy_.admit_request(submission, now);
   if (!verdict) return verdict.error();
   if (std::optional<AdmissionPolicy::Admission>& admission = *verdict) {
     tracker_.add_submission(submission, std::move(admission->charge));
@@ -126,10 +123,10 @@ bool RequestSubmitter::try_defer_submission(Submission& submission) {
   const std::size_t size_bytes = get_memory_size({&submission, 1});
   if (!share->can_acquire(Resource::unverified_bytes, size_bytes, environment_.options.max_unverified_bytes))
     return false;
-  const auto [account, is_new] = deferred_accounts_.try_emplace(get_deferral_key(submission));
-  if (is_new) deferred_heights_.emplace(submission.chain_height, account);
-  account->second.reservations.emplace_back(share, Resource::unverified_bytes, size_bytes);
-  account->second.submissions.push_back(std::move(submission));
+  const auto [queue, is_new] = deferred_queues_.try_emplace(share.get());
+  if (is_new) deferred_heights_.emplace(submission.chain_height, queue);
+  queue->second.reservations.emplace_back(share, Resource::unverified_bytes, size_bytes);
+  queue->second.submissions.push_back(std::move(submission));
   environment_.request_advance();
   return true;
 }
@@ -141,8 +138,8 @@ void RequestSubmitter::advance(Instant now, NextDeadline& deadline) {
   std::vector<Submission> submissions;
   while (!deferred_heights_.empty() &&
          (is_stale || deferred_heights_.begin()->first <= environment_.get_committed_height())) {
-    const auto account = deferred_accounts_.extract(deferred_heights_.extract(deferred_heights_.begin()).mapped());
-    std::ranges::move(account.mapped().submissions, std::back_inserter(submissions));
+    const auto queue = deferred_queues_.extract(deferred_heights_.extract(deferred_heights_.begin()).mapped());
+    std::ranges::move(queue.mapped().submissions, std::back_inserter(submissions));
   }
   if (!submissions.empty()) admit_submissions(submissions, now);
   deadline.schedule_wakeup(environment_.lag.get_deadline(Environment::kStaleLag));

@@ -53,15 +53,13 @@ class RequestSubmitter {
     std::vector<RequestId> request_ids;
   };
 
-  // Anyone can name an account, so a deferred request must delay only its own connection.
-  using DeferralKey = std::pair<const Share*, PublicKey>;
-  // A request that waits for the start-up or for the state to reach its chain_height, and the later ones of its
-  // connection and account.
-  struct DeferredAccount {
+  // A request that waits for the start-up or for the state to reach its chain_height, and all later ones of its
+  // connection. Anyone can name an account, so other connections do not wait for it.
+  struct DeferredQueue {
     std::vector<Submission> submissions;
     std::vector<Reservation> reservations;
   };
-  using DeferredAccounts = std::map<DeferralKey, DeferredAccount>;
+  using DeferredQueues = std::map<const Share*, DeferredQueue>;
 
   // Returns a priority if the request must be sent to the mempool.
   std::optional<RequestPriority> admit_submission(Submission& submission, Instant now, ClientReplies& replies);
@@ -76,8 +74,8 @@ class RequestSubmitter {
   LookupScheduler& lookups_;
   RequestMetrics& metrics_;
 
-  DeferredAccounts deferred_accounts_;
-  std::multimap<Height, DeferredAccounts::iterator> deferred_heights_;  // Of each account's first submission.
+  DeferredQueues deferred_queues_;
+  std::multimap<Height, DeferredQueues::iterator> deferred_heights_;  // Of each queue's first submission.
   std::map<std::uint64_t, UnansweredSubmission> unanswered_submissions_;
   std::uint64_t last_submission_id_ = 0;
 };

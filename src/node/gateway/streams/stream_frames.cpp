@@ -13,6 +13,8 @@ void advance_catch_up(StreamBlock& block, bool is_last, CatchUp& catch_up, ReadB
   if (position.cursor > height || !(is_last || block.get_contents().contains(position.key))) return;
   const SharedFrame& frame = catch_up.frames.emplace_back(block.get_committed_frame(position));
   budget.charge_bytes(frame->get_encoding(catch_up.format)->get_size());
+  catch_up.last_finality = block.get_finality_frame();
+  if (!catch_up.first_finality) catch_up.first_finality = catch_up.last_finality;
   position.cursor = height + 1;
 }
 
@@ -57,8 +59,9 @@ SharedFrame StreamBlock::get_pending_frame(const StreamPosition& position) {
   return shared = std::make_shared<OutgoingFrame>(std::move(frame));
 }
 
-OutgoingFrame& StreamBlock::get_finality_frame() {
-  return finality_frame_ ? *finality_frame_ : finality_frame_.emplace(FinalityFrame{block_.finality});
+const SharedFrame& StreamBlock::get_finality_frame() {
+  if (!finality_frame_) finality_frame_ = std::make_shared<OutgoingFrame>(FinalityFrame{block_.finality});
+  return finality_frame_;
 }
 
 void read_history_slice(ResultsReader& reader, Height last_height, std::size_t max_frame_bytes,

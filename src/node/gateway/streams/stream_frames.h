@@ -31,7 +31,7 @@ class StreamBlock {
 
   [[nodiscard]] SharedFrame get_committed_frame(const StreamPosition& position);
   [[nodiscard]] SharedFrame get_pending_frame(const StreamPosition& position);
-  [[nodiscard]] OutgoingFrame& get_finality_frame();
+  [[nodiscard]] const SharedFrame& get_finality_frame();
 
  private:
   struct CachedFrame {
@@ -47,7 +47,7 @@ class StreamBlock {
   // One frame per key and form, so that clients with different cursors cannot multiply the memory.
   boost::unordered_flat_map<std::pair<StreamKey, bool>, CachedFrame> frames_;
   std::size_t cached_page_bytes_ = 0;
-  std::optional<OutgoingFrame> finality_frame_;
+  SharedFrame finality_frame_;
 };
 
 // A subscription that is behind the committed height, and what one pass over the history produced for it.
@@ -56,6 +56,9 @@ struct CatchUp {
   FrameFormat format{};
   std::vector<SharedFrame> frames;  // Encoded in `format`.
   std::optional<Error> error;       // The block at position.cursor cannot be read.
+  // The finality frames of the blocks of the first and the last of `frames`.
+  SharedFrame first_finality;
+  SharedFrame last_finality;
 };
 
 // Reads for one ReadBudget from the cursor of the first of `catch_ups` towards `last_height`, which has a block. The

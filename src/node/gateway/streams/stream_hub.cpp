@@ -12,6 +12,9 @@ constexpr std::uint32_t kDefaultHeartbeatCheckIntervalMs = 500;
 // Subscriptions to accounts that do not exist take turns in this many lookups per commit. Each also has one with its
 // heartbeat, at its own connection's cost.
 constexpr std::size_t kMaxAccountLookupCount = 64;
+// The blocks that are retained for subscriptions that read the history.
+constexpr std::size_t kMaxRecentBlockCount = 512;
+constexpr std::size_t kMaxRecentBytes = 4 * kMebibyte;
 
 bool needs_snapshot(const SubscribeFrame& frame) {
   return !frame.from_height && std::holds_alternative<BookStream>(frame.stream);
@@ -39,7 +42,7 @@ StreamHub::StreamHub(Environment& environment, PendingBlocks& pending_blocks)
     : environment_{environment},
       pending_blocks_{pending_blocks},
       scanner_{environment, [this](const SharedSubscription& subscription, const std::optional<Error>& error) {
-                 if (!error) return continue_subscription(subscription);
+                 if (!error) return finish_scan(subscription);
                  end_subscription(subscription, make_refusal(ErrorCode::history_unavailable, error->message));
                }} {
   environment.listener_share->publish_usage(
@@ -126,6 +129,7 @@ void StreamHub::send_book_snapshot(const SharedSubscription& subscription) {
       [this, subscription](OutgoingFrame frame) {
         if (!subscription->subscriber) return;
         subscription->position.cursor = std::get<SubscribedFrame>(frame.get_frame()).from_height;
+        subscription->subscriber->prove_height(subscription->position.cursor - 1);
         subscription->subscriber->get_client()->send_shared_frame(frame);
         continue_subscription(subscription);
       });
@@ -141,12 +145,17 @@ void StreamHub::resolve_key(Subscription& subscription) const {
 void StreamHub::continue_subscription(const SharedSubscription& subscription) {
   remove_route(*subscription);
   resolve_key(*subscription);
+  add_route(subscription);
   const StreamPosition& position = subscription->position;
+  const Height committed_height = environment_.get_committed_height();
   // An account that does not exist has had no event.
-  if (position.cursor > environment_.get_committed_height() || position.key.kind == StreamKey::Kind::missing_account) {
-    return add_route(subscription);
-  }
+  if (position.cursor > committed_height || position.key.kind == StreamKey::Kind::missing_account) return;
+  subscription->deferred = DeferredBlocks{committed_height + 1};
   scanner_.add_subscription(subscription);
+}
+
+void StreamHub::finish_scan(const SharedSubscription& subscription) {
+  if (!subscription->subscriber->try_make_live(subscription)) scanner_.add_subscription(subscription);
 }
 
 void StreamHub::add_route(const SharedSubscription& subscription) {
@@ -165,6 +174,7 @@ void StreamHub::remove_route(Subscription& subscription) {
     routes_.erase(entry);
   }
   subscription.route.reset();
+  subscription.deferred.reset();
   subscription.conflated_frame.reset();
   if (subscription.send_pending_results) --pending_route_count_;
 }
@@ -199,14 +209,24 @@ std::shared_ptr<StreamBlock> StreamHub::route_block(const ProvenResults& results
                                                     Subscribers& recipients) {
   auto block =
       std::make_shared<StreamBlock>(results, routes_.empty() ? StreamContents{} : filter_events(pages, routed_keys_));
+  bool is_deferred = false;
   for (const auto& [key, content] : block->get_contents()) {
     for (const SharedSubscription& subscription : routes_.at(key)) {
       if (!block->is_committed() && !subscription->send_pending_results) continue;
       subscription->subscriber->queue_block(block, subscription);
       recipients.push_back(subscription->subscriber.get());
+      is_deferred = is_deferred || subscription->deferred;
     }
   }
+  if (is_deferred && block->is_committed()) retain_block(block, pages);
   return block;
+}
+
+void StreamHub::retain_block(const std::shared_ptr<StreamBlock>& block, const ResultPages& pages) {
+  recent_bytes_ += recent_blocks_.emplace_back(block, pages.bytes.size()).second;
+  for (; recent_bytes_ > kMaxRecentBytes || recent_blocks_.size() > kMaxRecentBlockCount; recent_blocks_.pop_front()) {
+    recent_bytes_ -= recent_blocks_.front().second;
+  }
 }
 
 void StreamHub::handle_shadow_block(const ShadowExecuted& block) {
@@ -263,7 +283,8 @@ void StreamHub::handle_committed_blocks(std::span<const ProvenResults> blocks, H
 void StreamHub::handle_skipped_blocks() {
   for (const auto& [client, subscriber] : subscribers_) {
     for (const SharedSubscription& subscription : subscriber->get_subscriptions()) {
-      if (subscription->route) continue_subscription(subscription);
+      if (subscription->deferred) subscription->deferred = DeferredBlocks{environment_.get_committed_height() + 1};
+      if (subscription->is_live()) continue_subscription(subscription);
     }
   }
 }

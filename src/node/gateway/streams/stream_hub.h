@@ -36,6 +36,8 @@ class StreamHub {
   void send_book_snapshot(const SharedSubscription& subscription);
   // Makes the subscription live, or passes it to the scanner if its cursor is behind.
   void continue_subscription(const SharedSubscription& subscription);
+  // The same for a subscription that a scan has advanced.
+  void finish_scan(const SharedSubscription& subscription);
   void add_route(const SharedSubscription& subscription);
   void remove_route(Subscription& subscription);
   void resolve_key(Subscription& subscription) const;
@@ -44,16 +46,20 @@ class StreamHub {
   // Queues the block's content, and appends the subscribers that get any to `recipients`.
   std::shared_ptr<StreamBlock> route_block(const ProvenResults& results, const ResultPages& pages,
                                            Subscribers& recipients);
+  void retain_block(const std::shared_ptr<StreamBlock>& block, const ResultPages& pages);
   void queue_heartbeats(const std::shared_ptr<StreamBlock>& block, Subscribers& recipients);
 
   Environment& environment_;
   PendingBlocks& pending_blocks_;
   StreamScanner scanner_;
   std::map<SharedClient, std::shared_ptr<Subscriber>> subscribers_;
-  // The live subscriptions. No list is empty.
+  // The latest blocks, and the sizes of their results, for the DeferredBlocks of subscriptions.
+  std::deque<std::pair<std::shared_ptr<StreamBlock>, std::size_t>> recent_blocks_;
+  std::size_t recent_bytes_ = 0;
+  // The subscriptions that have a cursor. No list is empty.
   std::unordered_map<StreamKey, std::list<SharedSubscription>, boost::hash<StreamKey>> routes_;
   StreamKeySet routed_keys_;             // The keys of routes_, which this finds faster.
-  std::size_t pending_route_count_ = 0;  // Of the live subscriptions with send_pending_results.
+  std::size_t pending_route_count_ = 0;  // Of the routed subscriptions with send_pending_results.
   // By the block time of each subscriber's next finality frame and heartbeats.
   std::multimap<UnixTimeMs, std::weak_ptr<Subscriber>> heartbeat_schedule_;
 };

@@ -6,8 +6,12 @@ namespace {
 constexpr std::size_t kMaxSubscriptionsPerScan = 1'024;
 // No ReadBudget covers more heights.
 constexpr std::uint64_t kMaxScanHeightCount = 256;
-// Limits the frames of one scan while output is scarce.
-constexpr std::size_t kScarceFrameBytes = 16 * kKibibyte;
+
+// One scan's frames must leave a connection far below its output limit.
+std::size_t get_max_frame_bytes(const Environment& environment) {
+  if (environment.is_output_scarce()) return 16 * kKibibyte;
+  return std::clamp<std::size_t>(environment.options.max_connection_output_bytes / 16, 1, ReadBudget::kSliceBytes);
+}
 
 }  // namespace
 
@@ -29,10 +33,12 @@ std::vector<SharedSubscription> StreamScanner::take_subscriptions(Subscriber& su
   const Height first_height = first->first.first;
   std::vector<SharedSubscription> subscriptions{waiting_.extract(first).key().second};
   auto entry = waiting_.lower_bound({first_height, nullptr});
-  while (entry != waiting_.end() && entry->first.first < first_height + kMaxScanHeightCount &&
-         subscriptions.size() < kMaxSubscriptionsPerScan) {
-    subscriptions.push_back(entry->first.second);
-    entry = waiting_.erase(entry);
+  for (std::size_t count = 1; count < kMaxSubscriptionsPerScan; ++count) {
+    if (entry == waiting_.end() || entry->first.first >= first_height + kMaxScanHeightCount) break;
+    const auto other = entry++;
+    if (other->first.second->subscriber->get_client()->is_drained()) {
+      subscriptions.push_back(waiting_.extract(other).key().second);
+    }
   }
   if (own_count > 1) queue_scan(subscriber.shared_from_this());
   return subscriptions;
@@ -43,14 +49,20 @@ void StreamScanner::queue_scan(const std::shared_ptr<Subscriber>& subscriber) {
   const auto subscriptions = std::make_shared<std::vector<SharedSubscription>>();
   auto make_work = [this, subscriber, subscriptions] {
     queued_subscribers_.erase(subscriber.get());
-    *subscriptions = take_subscriptions(*subscriber);
+    if (const SharedClient& client = subscriber->get_client(); client->is_drained()) {
+      *subscriptions = take_subscriptions(*subscriber);
+    } else if (!subscriber->exchange_scan_waiting(true)) {
+      client->wait_until_drained([this, subscriber] {
+        subscriber->exchange_scan_waiting(false);
+        queue_scan(subscriber);
+      });
+    }
     std::vector<CatchUp> catch_ups;
     for (const SharedSubscription& subscription : *subscriptions) {
       catch_ups.push_back({subscription->position, subscription->subscriber->get_client()->get_format()});
     }
     return [reader = environment_.results, last_height = environment_.get_committed_height(),
-            max_frame_bytes = environment_.is_output_scarce() ? kScarceFrameBytes : ReadBudget::kSliceBytes,
-            catch_ups = std::move(catch_ups)]() mutable {
+            max_frame_bytes = get_max_frame_bytes(environment_), catch_ups = std::move(catch_ups)]() mutable {
       read_history_slice(*reader, last_height, max_frame_bytes, catch_ups);
       return std::move(catch_ups);
     };
@@ -69,7 +81,7 @@ void StreamScanner::queue_scan(const std::shared_ptr<Subscriber>& subscriber) {
 
 void StreamScanner::finish_catch_up(const SharedSubscription& subscription, const CatchUp& result) {
   if (!subscription->subscriber) return;
-  for (const SharedFrame& frame : result.frames) subscription->subscriber->send_stream_frame(*subscription, *frame);
+  subscription->subscriber->send_catch_up(*subscription, result);
   if (result.error) return receiver_(subscription, result.error);
   if (result.frames.empty()) return add_subscription(subscription);
   subscription->subscriber->get_client()->wait_until_drained([this, subscription] {

@@ -9,6 +9,8 @@ namespace {
 // The backlog retains the results of its blocks.
 constexpr std::size_t kMaxDeliveriesPerSubscription = 64;
 constexpr Duration kMaxBacklogAge = std::chrono::seconds{2};
+// Finality frames follow a stream that is further behind the committed block than this.
+constexpr UnixTimeMs kMaxUnreportedLagMs = 1'000;
 constexpr std::chrono::milliseconds kMaxBookInterval{1'000};
 // Beyond this size, conflated changes are summed by level, and sent at once unless that halves them.
 constexpr std::size_t kMaxConflatedBytes = kMebibyte;
@@ -25,7 +27,34 @@ Subscriber::Subscriber(SharedClient client, Environment& environment, PendingBlo
       conflation_timer_{environment.scheduler.get_context()} {}
 
 void Subscriber::queue_block(std::shared_ptr<StreamBlock> block, SharedSubscription subscription) {
+  if (subscription && subscription->deferred) {
+    if (!block->is_committed()) return;
+    auto& [first_height, blocks] = *subscription->deferred;
+    blocks.emplace_back(block->get_header().height, block);
+    if (blocks.size() <= kMaxDeliveriesPerSubscription / 2) return;
+    first_height = std::max(first_height, blocks.front().first + 1);
+    blocks.erase(blocks.begin());
+    return;
+  }
   backlog_.push_back({std::move(block), std::move(subscription), environment_.last_message_time});
+}
+
+bool Subscriber::try_make_live(const SharedSubscription& subscription) {
+  const Height cursor = subscription->position.cursor;
+  const DeferredBlocks& deferred = subscription->deferred.value();
+  if (cursor < deferred.first_height) return false;
+  const MonotonicTime queue_time = backlog_.empty() ? environment_.last_message_time : backlog_.front().queue_time;
+  std::vector<Delivery> deliveries;
+  for (const auto& [height, block] : deferred.blocks) {
+    if (height < cursor) continue;
+    deliveries.push_back({block.lock(), subscription, queue_time});
+    if (!deliveries.back().block) return false;
+  }
+  subscription->deferred.reset();
+  // They must precede the queued heartbeats, which would move the cursor past them.
+  backlog_.insert(backlog_.begin(), deliveries.begin(), deliveries.end());
+  if (!backlog_.empty() && !std::exchange(is_sending_, true)) schedule_deliveries();
+  return true;
 }
 
 void Subscriber::send_backlog() {
@@ -34,7 +63,7 @@ void Subscriber::send_backlog() {
       backlog_.back().queue_time - backlog_.front().queue_time > kMaxBacklogAge) {
     backlog_.clear();
     for (const SharedSubscription& subscription : subscriptions_) {
-      if (subscription->route) restart_subscription_(subscription);
+      if (subscription->is_live()) restart_subscription_(subscription);
     }
   }
   if (!std::exchange(is_sending_, true)) schedule_deliveries();
@@ -70,7 +99,7 @@ void Subscriber::send_next_delivery() {
   }
   if (!subscription) return send_heartbeats(*block);
   const ExecutionHeader& header = block->get_header();
-  if (!subscription->route || subscription->position.cursor > header.height) return;
+  if (!subscription->is_live() || subscription->position.cursor > header.height) return;
   if (!block->is_committed()) {
     if (!pending_blocks_.add_recipient(header.height, header.block_id, client_)) return;
     return client_->send_shared_frame(*block->get_pending_frame(subscription->position));
@@ -81,14 +110,17 @@ void Subscriber::send_next_delivery() {
 
 void Subscriber::send_heartbeats(StreamBlock& block) {
   const ExecutionHeader& header = block.get_header();
-  if (client_->get_settings().finality_interval_ms != 0 && header.height > proven_height_) {
-    proven_height_ = header.height;
-    client_->send_shared_frame(block.get_finality_frame());
+  const bool has_old_stream = std::ranges::any_of(subscriptions_, [&](const SharedSubscription& subscription) {
+    return subscription->deferred && subscription->last_frame_time_ms + kMaxUnreportedLagMs < header.time_ms;
+  });
+  if (client_->get_settings().finality_interval_ms != 0 && header.height > proven_height_ && !has_old_stream) {
+    send_finality(header.height, header.time_ms, *block.get_finality_frame());
   }
   for (const SharedSubscription& subscription : subscriptions_) {
     const StreamPosition& position = subscription->position;
     const bool is_due = header.time_ms >= subscription->last_frame_time_ms + kHeartbeatIntervalMs;
-    if (!is_due || !subscription->route || subscription->conflated_frame || position.cursor > header.height) continue;
+    if (!is_due || !subscription->is_live() || subscription->conflated_frame || position.cursor > header.height)
+      continue;
     if (position.key.kind == StreamKey::Kind::missing_account &&
         resolve_stream(position.stream, environment_.state->get_exchange()) != position.key) {
       restart_subscription_(subscription);
@@ -98,11 +130,33 @@ void Subscriber::send_heartbeats(StreamBlock& block) {
   }
 }
 
+void Subscriber::send_catch_up(Subscription& subscription, const CatchUp& catch_up) {
+  const bool needs_finality = client_->get_settings().finality_interval_ms != 0;
+  const UnixTimeMs committed_time_ms = environment_.state->get_header().time_ms;
+  for (const SharedFrame& frame : catch_up.frames) {
+    const auto& content = std::get<StreamFrame>(frame->get_frame());
+    const bool is_first = frame == catch_up.frames.front();
+    const bool is_misleading =
+        content.height > proven_height_ || content.time_ms + kMaxUnreportedLagMs < proven_time_ms_;
+    if (needs_finality && (is_first || frame == catch_up.frames.back()) && is_misleading &&
+        content.time_ms + kMaxUnreportedLagMs < committed_time_ms) {
+      send_finality(content.height, content.time_ms, is_first ? *catch_up.first_finality : *catch_up.last_finality);
+    }
+    send_stream_frame(subscription, *frame);
+  }
+}
+
+void Subscriber::send_finality(Height height, UnixTimeMs time_ms, OutgoingFrame& frame) {
+  proven_height_ = height;
+  proven_time_ms_ = time_ms;
+  client_->send_shared_frame(frame);
+}
+
 void Subscriber::prove_height(Height height) {
   if (client_->get_settings().finality_interval_ms == 0 || height <= proven_height_ || !environment_.certificate)
     return;
-  proven_height_ = environment_.get_committed_height();
-  client_->send_frame(FinalityFrame{{{}, *environment_.certificate}});
+  OutgoingFrame frame{FinalityFrame{{{}, *environment_.certificate}}};
+  send_finality(environment_.get_committed_height(), environment_.state->get_header().time_ms, frame);
 }
 
 void Subscriber::send_stream_frame(Subscription& subscription, OutgoingFrame& frame) {

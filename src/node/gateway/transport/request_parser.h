@@ -11,8 +11,8 @@ namespace furrow::gateway {
 inline constexpr std::size_t kMaxHttpHeaderBytes = 8 * kKibibyte;
 inline constexpr std::size_t kMaxHttpBodyBytes = 128 * kKibibyte;
 
-// Parses one HTTP request. The outcome does not depend on how the input is split, which Beast's parser alone does not
-// ensure.
+// Parses one HTTP request. Whether it is accepted does not depend on how the input is split, which Beast's parser alone
+// does not ensure.
 class RequestParser {
  public:
   using Request = boost::beast::http::request<boost::beast::http::string_body>;

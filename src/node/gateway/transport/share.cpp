@@ -31,6 +31,7 @@ Share::Share(SharePointer parent, std::string key)
 Share::~Share() {
   if (!parent_) return;
   for (std::size_t index = 0; index < kQueueCount; ++index) set_waiting(static_cast<QueueId>(index), false);
+  parent_->connected_children_.erase(rank_);
   parent_->children_.erase(key_);
 }
 
@@ -65,15 +66,24 @@ void Share::move_to(SharePointer parent) {
     parent->add_usage(static_cast<Resource>(index), static_cast<std::int64_t>(usage_[index]));
   }
   parent->children_.insert(parent_->children_.extract(key_));
+  parent_->connected_children_.erase(rank_);
   parent_ = std::move(parent);
+  update_rank();
   for (std::size_t index = 0; index < kQueueCount; ++index)
     set_waiting(static_cast<QueueId>(index), was_waiting[index]);
+}
+
+void Share::update_rank() {
+  parent_->connected_children_.erase(rank_);
+  rank_ = {~get_usage(Resource::connections), activity_sequence_, this};
+  if (get_usage(Resource::connections) != 0) parent_->connected_children_.insert(rank_);
 }
 
 void Share::add_usage(Resource resource, std::int64_t amount) {
   const auto index = static_cast<std::size_t>(resource);
   for (Share* node = this; node != nullptr; node = node->parent_.get()) {
     node->usage_[index] += static_cast<std::size_t>(amount);
+    if (resource == Resource::connections && node->parent_) node->update_rank();
   }
   if (Metric* const gauge = root_->gauges_[index]) gauge->set(static_cast<std::int64_t>(root_->usage_[index]));
 }
@@ -96,10 +106,19 @@ bool Share::can_acquire(Resource resource, std::size_t amount, std::size_t limit
 Share& Share::find_largest_user(Resource resource) {
   FURROW_ASSERT(get_usage(resource) > 0, "no connection uses resource {}", static_cast<int>(resource));
   Share* node = this;
-  while (!node->children_.empty()) {
-    node = std::ranges::max_element(node->children_, {}, [&](const auto& child) {
-             return std::pair{child.second->get_usage(resource), ~child.second->activity_sequence_};
-           })->second;
+  while (!node->connected_children_.empty()) {
+    const auto get_priority = [&](const Rank& rank) {
+      const Share& child = *std::get<Share*>(rank);
+      return std::pair{child.get_usage(resource), ~child.activity_sequence_};
+    };
+    const std::set<Rank>& ranks = node->connected_children_;
+    if (resource != Resource::connections) {
+      node = std::get<Share*>(std::ranges::max(ranks, {}, get_priority));
+    } else if (const auto [count, sequence, child] = *ranks.begin(); sequence == child->activity_sequence_) {
+      node = child;
+    } else {
+      child->update_rank();
+    }
   }
   return *node;
 }

@@ -4,6 +4,8 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
+#include <tuple>
 #include <utility>
 
 #include "common/bytes.h"
@@ -90,6 +92,8 @@ class Share : public std::enable_shared_from_this<Share> {
 
  private:
   using WaitingChildren = std::multimap<std::uint64_t, Share*>;
+  // The complement of the connection count, and the activity sequence: the first node is evicted first.
+  using Rank = std::tuple<std::size_t, std::uint64_t, Share*>;
 
   struct Schedule {
     std::uint64_t service = 0;       // In the virtual time of the parent.
@@ -101,12 +105,17 @@ class Share : public std::enable_shared_from_this<Share> {
   [[nodiscard]] Schedule& get_schedule(QueueId queue) { return schedules_[static_cast<std::size_t>(queue)]; }
   [[nodiscard]] SharePointer get_child(const std::string& key);
   [[nodiscard]] Share& get_peer_node() const { return *parent_->parent_->parent_; }
+  // Updates this node's entry in its parent's connected_children_.
+  void update_rank();
   void move_to(SharePointer parent);
 
   SharePointer parent_;
   Share* root_;
   std::string key_;
   std::map<std::string, Share*> children_;
+  // The children that have connections. An entry's activity sequence can be out of date.
+  std::set<Rank> connected_children_;
+  Rank rank_;
   std::array<std::size_t, kResourceCount> usage_{};
   std::array<Metric*, kResourceCount> gauges_{};
   std::array<Schedule, kQueueCount> schedules_;
