@@ -1,6 +1,6 @@
 # Liquidating a hedge while mark prices lag
 
-Status: current.
+Status: partly superseded by [solvent-hedges](solvent-hedges.md).
 
 ## Problem
 

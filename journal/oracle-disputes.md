@@ -1,6 +1,6 @@
 # The first report of a gap pauses its market
 
-Status: current.
+Status: partly superseded by [unanswered-reports](unanswered-reports.md).
 
 ## Problem
 

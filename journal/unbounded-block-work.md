@@ -25,6 +25,8 @@ See [Work](../docs/exchange-rules.md#work). An order at its limit ends as one at
 leaves unfillable orders to the timed cancels. `cancel_all_in_market` uses no pool, because its remaining orders would stay fillable. It is
 therefore the one action that can still reach the block's limit on events, with 2.4 million resting orders in 150 requests.
 
+A rejected `fill_or_kill` order also costs one action of allowance for each step. With 16 free steps, 486,000 of them had delayed others by a second.
+
 ## Tests and cost
 
 `WorkBudgetTest` covers each limit. In the original case an unrelated order now takes at most 0.4 s. A request makes at most about 18,000 fills.

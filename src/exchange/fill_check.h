@@ -16,6 +16,10 @@ struct FillTerms {
   [[nodiscard]] SignedQuantity get_size_change() const {
     return get_sign(side) * static_cast<SignedQuantity>(quantity.value);
   }
+  // An account with this much equity above its initial margin passes the fill check, whatever its position is.
+  [[nodiscard]] Int128 compute_max_cost(const LotValues& values) const {
+    return std::max<Int128>(loss, 0) + reserved_margin + values.compute_initial_margin(get_size_change());
+  }
 };
 
 // An account's equity and margins, and its position in the fill's market.

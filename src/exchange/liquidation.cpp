@@ -1,4 +1,5 @@
 #include "common/assert.h"
+#include "exchange/account_exposure.h"
 #include "exchange/fill_check.h"
 #include "exchange/matching.h"
 #include "exchange/prefetcher.h"
@@ -10,6 +11,10 @@ namespace {
 constexpr std::uint64_t kEventsPerLiquidationStep = 4;
 // In the units of MarginScan::budget. Both costs are measured in journal/stepped-marks.md.
 constexpr std::int64_t kEventCost = 128;
+// From rules version 4 on, the events that touch no book cost less. See journal/liquidation-backlog.md.
+constexpr std::int64_t kDeleverageFillCost = 48;
+constexpr std::int64_t kAccountLiquidatedCost = 16;
+constexpr std::int64_t kCachedPositionsPerUnit = 16;
 // The account's other orders can no longer fill, and the timed cancels remove them.
 constexpr std::uint32_t kMaxCancelCount = 16;
 
@@ -27,14 +32,17 @@ class Liquidator {
   void spend_budget() {
     Markets& markets = state_.markets;
     const UnixTimeMs time_ms = block_.globals.time_ms;
-    if (scan_.cursor == kNoSlot && markets.is_funding_due(time_ms)) {
+    if (scan_.cursor == kNoSlot && is_funding_due()) {
       markets.apply_funding(time_ms, block_.events);
       scan_.cursor = Portfolios::kFirstSlot;
     }
     close_expired_markets();
     // Funding precedes all fills of its block, so it waits for the next one.
-    while (finish_pass() && has_budget() && !markets.is_funding_due(time_ms)) {
-      const std::int64_t market_count = markets.move_mark_prices(block_.events);
+    while (finish_pass() && has_budget() && !is_funding_due() && check_waiting_accounts()) {
+      const StepFraction fraction = markets.compute_step_fraction();
+      if (!block_.is_version3()) state_.waiting_accounts.clear_for_step(fraction.numerator != fraction.denominator);
+      exposure_.reset();
+      const std::int64_t market_count = markets.move_mark_prices(fraction, block_.events);
       if (market_count == 0) return;
       scan_.budget -= market_count;
       scan_.cursor = Portfolios::kFirstSlot;
@@ -44,6 +52,21 @@ class Liquidator {
  private:
   [[nodiscard]] const Account& get_account(AccountId id) const { return state_.accounts.get_account(kNewestLayer, id); }
 
+  [[nodiscard]] bool has_margin(AccountId id) const {
+    return state_.portfolios.has_free_equity(get_account(id), MarginLevel::maintenance, 0);
+  }
+  [[nodiscard]] Int128 compute_equity(AccountId id) const {
+    const Int128 equity = state_.portfolios.compute_risk(get_account(id)).equity;
+    FURROW_ASSERT(equity >= 0, "account={} has equity={}", id.value, equity);
+    return equity;
+  }
+  // A waiting account may be unable to pay it.
+  [[nodiscard]] bool is_funding_due() const {
+    return state_.markets.is_funding_due(block_.globals.time_ms) && state_.waiting_accounts.get_count() == 0;
+  }
+
+  // has_budget() charges kEventCost for each event.
+  void lower_event_cost(std::int64_t cost) { scan_.budget += block_.is_version3() ? 0 : kEventCost - cost; }
   // Also charges the events since the last call.
   [[nodiscard]] bool has_budget() {
     const std::int64_t event_count = std::ssize(block_.events);
@@ -56,10 +79,11 @@ class Liquidator {
     while (scan_.cursor != kNoSlot && scan_.cursor != state_.portfolios.get_end_slot()) {
       if (!has_budget()) return false;
       if (const std::optional<AccountId> id = state_.portfolios.find_shortfall(state_.accounts, scan_)) {
-        const std::optional<Position> position = select_position(*id);
-        if (position) liquidate_position(*position);
-        scan_.budget -= state_.portfolios.get_visit_cost(scan_.cursor);
-        if (!position) ++scan_.cursor;
+        if (try_start_waiting(*id)) {
+          scan_.budget -= state_.portfolios.get_visit_cost(scan_.cursor++);
+        } else {
+          liquidate_account(*id);
+        }
       }
     }
     scan_.cursor = kNoSlot;
@@ -78,27 +102,54 @@ class Liquidator {
     }
   }
 
-  // Returns the largest position, or nothing if the account can wait for a gain that a lagging mark price still owes
-  // it. Positions with such a gain come first, so that it pays for the lag of the others.
-  [[nodiscard]] std::optional<Position> select_position(AccountId id) const {
-    Position selected_position{};
-    std::pair<bool, Int128> highest_rank;
-    Int128 worst_equity = state_.portfolios.compute_risk(get_account(id)).equity;
-    FURROW_ASSERT(worst_equity >= 0, "account={} has equity={}", id.value, worst_equity);
-    bool has_pending_gain = false;
-    std::uint32_t position_count = 0;
-    state_.positions.visit_positions(kNewestLayer, id, [&](const Position& position) {
-      ++position_count;
-      const LotValues values = state_.markets.get_lot_values(kNewestLayer, position.get_market());
-      const Int128 lots = get_magnitude(position.size);
-      worst_equity -= lots * values.get_max_step();
-      has_pending_gain |= values.get_gain(position.size) > values.get_tolerance();
-      const std::pair rank{values.get_gain(position.size) > 0, lots * values.maintenance_margin};
-      if (rank > highest_rank) std::tie(selected_position, highest_rank) = std::tie(position, rank);
-    });
-    state_.work.position_count += position_count;
-    if (position_count > 1 && has_pending_gain && worst_equity >= 0) return std::nullopt;
-    return selected_position;
+  [[nodiscard]] AccountExposure& get_exposure(AccountId id) {
+    if (!exposure_ || exposure_->get_account_id() != id) exposure_.emplace(state_, id);
+    return *exposure_;
+  }
+
+  // Returns whether the pass moves past an account that is below its maintenance margin.
+  [[nodiscard]] bool try_start_waiting(AccountId id) {
+    const auto [survives_any_step, is_solvent] = get_exposure(id).compute_outlook(compute_equity(id));
+    const bool is_listed = !block_.is_version3() && (survives_any_step || is_solvent) &&
+                           state_.waiting_accounts.try_add_account(id, state_.portfolios.get_visit_cost(scan_.cursor));
+    return is_listed || survives_any_step;
+  }
+
+  // Since the pass visited them, the oracle prices may have changed, and deleveraging may have taken a position. So
+  // this repeats until each one has its margin or can still wait and survives the next step. Returns false if the
+  // budget ends.
+  [[nodiscard]] bool check_waiting_accounts() {
+    const WaitingAccounts& waiting = state_.waiting_accounts;
+    for (bool needs_round = waiting.get_count() != 0; std::exchange(needs_round, false);
+         scan_.budget -= waiting.get_cost()) {
+      if (!has_budget()) return false;
+      const StepFraction fraction = state_.markets.compute_step_fraction();
+      for (std::uint32_t index = 0; index < waiting.get_count(); ++index) {
+        for (const AccountId id = waiting.get_id(index); !has_margin(id) && !can_wait_through_step(id, fraction);) {
+          if (!has_budget()) return false;
+          liquidate_account(id);
+          needs_round = true;
+        }
+      }
+    }
+    return true;
+  }
+
+  [[nodiscard]] bool can_wait_through_step(AccountId id, StepFraction fraction) {
+    const AccountExposure& exposure = get_exposure(id);
+    const Int128 equity = compute_equity(id);
+    const auto [survives_any_step, is_solvent] = exposure.compute_outlook(equity);
+    return survives_any_step || (is_solvent && equity + exposure.compute_step_gain(fraction) >= 0);
+  }
+
+  // Reduces one position.
+  void liquidate_account(AccountId id) {
+    AccountExposure& exposure = get_exposure(id);
+    const Position position = exposure.select_position();
+    liquidate_position(position);
+    exposure.update_position(position.get_market());
+    const std::int64_t cost = state_.portfolios.get_visit_cost(get_account(id).portfolio);
+    scan_.budget -= block_.is_version3() ? cost : divide_rounding_up(cost, kCachedPositionsPerUnit);
   }
 
   // Returns the lots whose closing covers the account's shortfall at the worst price and with the fee.
@@ -140,6 +191,7 @@ class Liquidator {
     block_.events.emplace_back(AccountLiquidated{account.allocate_stamp(), saturate_amount(risk.equity),
                                                  saturate_amount(risk.maintenance_margin),
                                                  saturate_amount(insurance_payment)});
+    lower_event_cost(kAccountLiquidatedCost);
   }
 
   // One liquidation has too few cache misses to overlap them, so this also covers the next accounts of the pass.
@@ -162,9 +214,7 @@ class Liquidator {
       const Account& account = get_account(id);
       budget -= kEventCost * (state_.portfolios.get_portfolio(kNewestLayer, account.portfolio).position_count + 1);
       if (budget < 0) break;
-      if (id == first_position.account || state_.portfolios.has_free_equity(account, MarginLevel::maintenance, 0))
-        continue;
-      if (const std::optional<Position> position = select_position(id)) add_taker(*position);
+      if (id != first_position.account && !has_margin(id)) add_taker(AccountExposure{state_, id}.select_position());
     }
     prefetch_fills(state_, prefetched_takers_);
   }
@@ -227,6 +277,7 @@ class Liquidator {
     const std::size_t first_event_index = block_.events.size();
     taker.kind = FillKind::deleverage;
     settle_fill(block_, taker, {.account = {counterparty.account}}, price, quantity);
+    lower_event_cost(kDeleverageFillCost);
     review_parties(block_, taker, first_event_index);
   }
 
@@ -234,6 +285,7 @@ class Liquidator {
   State& state_;
   MarginScan scan_;
   std::int64_t charged_event_count_;
+  std::optional<AccountExposure> exposure_;  // Of the account that was examined last.
   std::vector<Trade> prefetched_takers_;
 };
 

@@ -1,14 +1,26 @@
 #pragma once
 
+#include "exchange/block_options.h"
 #include "exchange_api/config.h"
 #include "state/table.h"
 
 namespace furrow::exchange {
 
-// Each oracle's latest price for each market, and what a majority of them say.
+// What rules version 4 adds to an oracle's report. Times are block times.
+struct ReportHistory {
+  UnixTimeMs receive_time_ms;
+  UnixTimeMs near_time_ms;              // Of the last report that was not far when it was stored.
+  UnixTimeMs claim_time_ms;             // Of the last claim, which is a far report that asks for a new answer.
+  UnixTimeMs previous_cooldown_end_ms;  // Before the last dispute.
+  Price claimed_price;                  // 0 after a report that is not far.
+  std::uint32_t is_claim_new;
+};
+
+// Each oracle's latest price for each market, and what a majority of them say (oracle_reports.cpp).
 //
 // The first report of a gap is public before a majority has confirmed it. So a report that is more than the maintenance
-// margin from the oracle price opens a dispute, which pauses the market until the other oracles have answered it.
+// margin from the oracle price opens a dispute, which pauses the market until the other oracles have answered it
+// (oracle_disputes.cpp).
 class OracleReports {
  public:
   struct Agreement {
@@ -16,8 +28,9 @@ class OracleReports {
     UnixTimeMs valid_until_ms = 0;
   };
 
-  // `config` outlives this object.
-  OracleReports(state::Store& store, const ExchangeConfig& config);
+  // The last three arguments outlive this object.
+  OracleReports(state::Store& store, const ExchangeConfig& config, const BlockOptions& options,
+                state::HashedTable<ReportHistory>& histories);
 
   // Returns false, without a change, unless the report is newer than the oracle's last one for that market.
   bool add_report(MarketId market, std::size_t oracle_index, Price price, UnixTimeMs publish_time_ms);
@@ -26,9 +39,11 @@ class OracleReports {
   // `agreement`, whose validity ends if a majority contradicts it.
   [[nodiscard]] Agreement update_agreement(MarketId market, Agreement agreement, UnixTimeMs time_ms) const;
 
-  // Opens a dispute if the oracle's report is far from `oracle_price`, unless it has one or is in its cooldown.
-  void open_dispute(MarketId market, std::size_t oracle_index, Price oracle_price, UnixTimeMs time_ms);
-  // Ends the disputes and cooldowns that `agreement` answers. Returns whether any dispute stays open.
+  // Follows add_report(), and compares the report with `agreement`.
+  void record_claim(MarketId market, std::size_t oracle_index, const Agreement& agreement, UnixTimeMs time_ms);
+  // Follows update_agreement(). Opens and ends disputes, and returns whether any is open.
+  [[nodiscard]] bool update_disputes(MarketId market, Price old_price, Price price, UnixTimeMs time_ms);
+  // The same for rules version 3, in any block.
   [[nodiscard]] bool settle_disputes(MarketId market, const Agreement& agreement, UnixTimeMs time_ms);
 
  private:
@@ -38,14 +53,35 @@ class OracleReports {
     Price disputed_price;  // The oracle price at the start of the last dispute; 0 once that is confirmed.
     std::uint32_t is_dispute_open;
     UnixTimeMs dispute_time_ms;  // The start of the open dispute, or else the end of the cooldown.
+
+    [[nodiscard]] bool agrees_with(std::int64_t reference_price) const;
+    [[nodiscard]] bool can_open_dispute(UnixTimeMs time_ms) const;
   };
 
+  [[nodiscard]] bool is_current(const Report& report, UnixTimeMs time_ms) const {
+    return report.price != 0 && report.publish_time_ms + max_age_ms_ >= time_ms;
+  }
+  // For both, `reports` start with the newest, and valid_until_ms is 0 unless a majority agrees.
+  [[nodiscard]] Agreement find_agreement(std::span<const Report> reports, std::int64_t price) const;
+  // Of the midpoints of two reports on which a majority agrees, returns that of the closest two and the latest
+  // validity.
+  [[nodiscard]] Agreement find_midpoint_agreement(std::span<const Report> reports) const;
   [[nodiscard]] bool exceeds_margin(MarketId market, std::int64_t distance, Price oracle_price) const;
+  [[nodiscard]] bool is_far(MarketId market, const Report& report, Price price) const {
+    return exceeds_margin(market, report.price - price.value, price);
+  }
+  [[nodiscard]] bool is_confirmed(MarketId market, const Report& report, Price price) const {
+    return exceeds_margin(market, 2 * (std::int64_t{report.disputed_price.value} - price.value), price);
+  }
+  [[nodiscard]] bool is_answered(MarketId market, const ReportHistory& history, Price price) const;
 
   const ExchangeConfig* config_;
+  const BlockOptions* options_;
   std::size_t oracle_count_;
+  std::size_t majority_count_;
   UnixTimeMs max_age_ms_;
   state::HashedTable<Report> reports_;
+  state::HashedTable<ReportHistory>* histories_;
 };
 
 }  // namespace furrow::exchange

@@ -57,8 +57,12 @@ class Positions {
   Positions(state::Store& store, const ExchangeConfig& config);
 
   [[nodiscard]] std::uint32_t get_count() const { return positions_.get_used_count(); }
+  // The result has size 0 if there is no such position.
+  [[nodiscard]] const Position& get_position(AccountId account, MarketId market) const {
+    return positions_.get(find_slot(account, market));
+  }
   [[nodiscard]] SignedQuantity get_size(AccountId account, MarketId market) const {
-    return positions_.get(find_slot(account, market)).size;
+    return get_position(account, market).size;
   }
   [[nodiscard]] Quantity get_reducible_quantity(AccountId account, MarketId market, Side side) const {
     return compute_reducible_quantity(get_size(account, market), side);

@@ -62,6 +62,18 @@ void run_timed_cancels(BlockContext& block);
 // negative.
 void run_liquidations(BlockContext& block);
 
+// impact_price.cpp
+
+// Returns nothing unless the impact price is more aggressive than the oracle price.
+[[nodiscard]] std::optional<Price> find_impact_price(const BlockContext& block, MarketId market, Side side);
+
+// liquidation_price.cpp
+
+// Returns the most adverse mark price at which an account with `risk` keeps its maintenance margin, or nothing if it
+// keeps it at all valid prices or at none. `size` and `values` are those of one of its positions.
+[[nodiscard]] std::optional<Price> find_liquidation_price(const MarketConfig& market, const AccountRisk& risk,
+                                                          SignedQuantity size, const LotValues& values);
+
 // reader.cpp
 
 [[nodiscard]] std::shared_ptr<const ExchangeReader> make_reader(std::shared_ptr<const State> state, state::View view);

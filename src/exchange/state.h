@@ -6,6 +6,7 @@
 #include "exchange/deposit_ids.h"
 #include "exchange/orders.h"
 #include "exchange/portfolios.h"
+#include "exchange/waiting_accounts.h"
 #include "exchange/work_budget.h"
 
 namespace furrow::exchange {
@@ -38,13 +39,15 @@ struct State {
       : config{std::move(exchange_config)},
         amounts{config},
         globals{store, 1},
-        markets{store, config, amounts, work},
+        markets{store, config, amounts, work, block_options, market_extensions},
         accounts{store, config.limits, hasher},
         orders{store, config, hasher},
         positions{store, config},
         portfolios{store, config.limits, markets, positions, work},
         deposit_ids{store, config.limits.max_deposit_ids},
-        cancel_barriers{store, config.limits} {}
+        cancel_barriers{store, config.limits},
+        market_extensions{store, config},
+        waiting_accounts{store} {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -68,6 +71,8 @@ struct State {
   DepositIds deposit_ids;
   // Rules version 3 leaves the tables from here on empty.
   CancelBarriers cancel_barriers;
+  MarketExtensions market_extensions;
+  WaitingAccounts waiting_accounts;
 };
 
 // What the rules work on while a block executes.

@@ -73,6 +73,8 @@ void import_records(Exchange& target, const StateRecords& records, TaskRunner& r
                 state.accounts.get_count(kNewestLayer));
   FURROW_ASSERT(std::ranges::is_sorted(records.orders, {}, &OrderInfo::order_id),
                 "the orders are not sorted by order_id");
+  // A fork can follow one conversion with a block of either version.
+  state.block_options.is_version3 = true;
   Globals& globals = state.globals.mutate(0);
   globals = {.net_deposits = records.net_deposits,
              .insurance_fund_change = records.insurance_fund - state.config.initial_insurance_fund,

@@ -97,19 +97,31 @@ void CollusionFlow::add_trade(std::uint32_t maker, std::uint32_t taker, PlaceOrd
   block.requests.push_back(make_request(maker, {CancelAll{}}));
 }
 
+Price CollusionFlow::draw_report(const PublicKey& key, MarketId id) {
+  const Market& market = markets_[id.value];
+  if (key == kOracleKeys.front()) {
+    const bool is_spike = conditions_.oracle_fault == OracleFault::earlier_spike && height_ + 10 == kGapHeight;
+    return offset_price(market.price, is_spike ? 60'000 : 0);
+  }
+  if (key != kOracleKeys.back()) return offset_price(market.delayed_price, 0);
+  if (!conditions_.has_staggered_gap)
+    return offset_price(market.delayed_price, draw_element({-900'000, 19'000, 900'000}));
+  const bool confirms_gap = conditions_.oracle_fault == OracleFault::retraction && height_ == kGapHeight + 1;
+  return offset_price(confirms_gap ? market.price : market.delayed_price, 0);
+}
+
 TestBlock CollusionFlow::start_block(UnixTimeMs elapsed_ms) {
   height_ = height_ + 1;
   time_ms_ += elapsed_ms;
   TestBlock block{height_, time_ms_};
   for (const PublicKey& key : kOracleKeys) {
-    UpdateOraclePrices update{time_ms_};
+    const bool has_fast_clock = conditions_.oracle_fault == OracleFault::fast_clocks && key != kOracleKeys.front();
+    UpdateOraclePrices update{time_ms_ + (has_fast_clock ? 5'000 : 0)};
     for (MarketId id; id.value < kMarketCount; ++id.value) {
       Market& market = markets_[id.value];
       if (market.has_outage) continue;
       if (!is_gap_unconfirmed()) market.delayed_price = market.price;
-      const bool is_faulty = key == kOracleKeys.back() && !conditions_.has_staggered_gap;
-      update.prices.push_back({id, offset_price(key == kOracleKeys.front() ? market.price : market.delayed_price,
-                                                is_faulty ? draw_element({-900'000, 19'000, 900'000}) : 0)});
+      update.prices.push_back({id, draw_report(key, id)});
     }
     block.system_requests.push_back({.signer = key, .actions = {update}});
   }
@@ -174,7 +186,8 @@ TestBlock CollusionFlow::generate_block(const EventLedger& ledger) {
 }
 
 void CollusionFlow::add_group_requests(const EventLedger& ledger, TestBlock& block) {
-  if (conditions_.has_staggered_gap && height_ <= kGapHeight) return;
+  const Height last_idle_height = kGapHeight + (conditions_.oracle_fault == OracleFault::retraction ? 1 : 0);
+  if (conditions_.has_staggered_gap && height_ <= last_idle_height) return;
   for (std::uint64_t count = draw_integer(0, 4); count > 0; --count) add_group_step(ledger, block);
 }
 

@@ -6,6 +6,13 @@
 
 namespace furrow::exchange {
 
+enum class OracleFault : std::uint8_t {
+  none,
+  retraction,     // The last oracle confirms the first report for one block.
+  earlier_spike,  // The first oracle has reported a false gap for one block.
+  fast_clocks,    // Of the slower oracles.
+};
+
 // What the colluding accounts cannot control.
 struct MarketConditions {
   bool has_price_drift = false;
@@ -17,6 +24,7 @@ struct MarketConditions {
   // All markets gap once, and one oracle reports that several blocks early. The group acts from that report on. The
   // other positions are older and leveraged, and there is no funding.
   bool has_staggered_gap = false;
+  OracleFault oracle_fault = OracleFault::none;  // In a staggered gap.
 
   [[nodiscard]] bool has_constant_prices() const {
     return !has_price_drift && !has_price_gaps && !has_oracle_outages && !has_single_gap();
@@ -55,6 +63,7 @@ class CollusionFlow : public SeededRandom {
   [[nodiscard]] bool is_gap_unconfirmed() const;
   [[nodiscard]] std::uint32_t draw_member() { return draw_integer(0, kMemberCount - 1); }
   [[nodiscard]] std::uint32_t draw_outsider() { return draw_integer(kMemberCount, kAccountCount - 1); }
+  [[nodiscard]] Price draw_report(const PublicKey& key, MarketId id);
   [[nodiscard]] MarketId draw_market();
   [[nodiscard]] RequestBody draw_deposit(std::uint32_t account);
   [[nodiscard]] RequestBody make_request(std::uint32_t account, std::vector<Action> actions) const;

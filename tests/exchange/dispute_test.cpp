@@ -80,6 +80,50 @@ TEST_F(DisputeTest, LastsWhileOtherOraclesAreSilent) {
   EXPECT_EQ(publish_prices({kGapPrice, kMarkPrice, kMarkPrice}), MarketStatus::active);
 }
 
+TEST_F(DisputeTest, RetractedConfirmationReopensTheDisputeUntilAMajorityAnswers) {
+  for (const UnixTimeMs delay_ms : {0, 10'000}) {
+    start_market();
+    publish_prices({kGapPrice});
+    ASSERT_EQ(publish_prices({kGapPrice, kGapPrice}), MarketStatus::active);
+    block_.time_ms += delay_ms;
+    EXPECT_EQ(publish_prices({kGapPrice, kMarkPrice}), MarketStatus::disputed);
+    block_.time_ms += 2'000;
+    EXPECT_EQ(publish_prices({kGapPrice, kMarkPrice, kMarkPrice}), MarketStatus::active);
+  }
+}
+
+TEST_F(DisputeTest, ReturnToThePriceBeforeAGradualMoveIsDisputed) {
+  start_market();
+  for (const std::uint32_t price : {97'000, 94'000, 91'000})
+    ASSERT_EQ(publish_prices({price, price}), MarketStatus::active);
+  EXPECT_EQ(publish_prices({91'000, kMarkPrice}), MarketStatus::disputed);
+}
+
+TEST_F(DisputeTest, EarlierReportsOfOraclesWithFastClocksAreNoAnswer) {
+  start_market();
+  block_.time_ms += 30'000;
+  add_oracle_prices({kMarkPrice, kMarkPrice, kMarkPrice});
+  block_.time_ms -= 30'000;
+  block_.system_requests.erase(block_.system_requests.begin());
+  execute_block();
+  EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed);
+}
+
+TEST_F(DisputeTest, OracleDisputesRealGapAfterSeveralShortSpikesAndOneThatWasAnswered) {
+  start_market();
+  for (int count = 0; count < 3; ++count) measure_pauses({94'000, kMarkPrice}, 500);
+  measure_pauses({94'000}, 5'000);
+  ASSERT_EQ(get_market().status, MarketStatus::active);
+  EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed);
+}
+
+TEST_F(DisputeTest, OutlierDoesNotEndTheAgreementOfTwoReportsThatAreOverTwoPercentApart) {
+  start_market();
+  for (int count = 0; count < 10; ++count) publish_prices({1, kMarkPrice, 102'100});
+  for (int count = 0; count < 500; ++count) ASSERT_EQ(publish_prices({1, kMarkPrice, 102'100}), MarketStatus::active);
+  EXPECT_EQ(get_market().oracle_price.value, 101'050);
+}
+
 TEST_F(DisputeTest, ReportWithinMaintenanceMarginPausesNothing) {
   start_market();
   EXPECT_EQ(publish_prices({95'000}), MarketStatus::active);

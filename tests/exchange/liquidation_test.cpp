@@ -1,4 +1,5 @@
 #include "exchange_fixture.h"
+#include "seeded_random.h"
 
 namespace furrow::exchange {
 namespace {
@@ -28,7 +29,7 @@ class LiquidationTest : public DefaultRulesTest {
 
 TEST_F(LiquidationTest, MarketIsPausedDuringBacklogAndNewPositionPaysForNoEarlierLoss) {
   constexpr std::uint32_t kMaker = 21;
-  config_.limits.max_liquidation_steps_per_second = 8;
+  config_.limits.max_liquidation_steps_per_second = 2;
   std::vector<Amount> deposits(kMaker + 1, 101);
   deposits[0] = deposits[kMaker] = 1'000'000;
   start_with_dollars(deposits);
@@ -119,7 +120,7 @@ TEST_F(LiquidationTest, HedgedAccountKeepsEquityBelowHalfItsMaintenanceMargin) {
 // The counterparty's equity above its maintenance margin covers only a part of the winning position's pending gain.
 TEST_F(LiquidationTest, OppositeHedgesThatAreSolventAtOraclePricesKeepTheirEquityAndCostFundNothing) {
   config_.initial_insurance_fund = 50'000 * kDollar;
-  for (const std::uint32_t price : {50'000, 150'000, 200'000}) {
+  for (const std::uint32_t price : {50'000, 150'000, 200'000, 400'000, 4'000'000}) {
     start_with_dollars({18'200, 18'200});
     execute_trade(0, 1, kLots, 0);
     execute_trade(1, 0, 700'000, 1);
@@ -131,6 +132,62 @@ TEST_F(LiquidationTest, OppositeHedgesThatAreSolventAtOraclePricesKeepTheirEquit
     set_oracle_price(12'300 + (price * 7 / 10));
     EXPECT_EQ(get_account(0).equity, 462 * kDollar) << "price " << price;
     EXPECT_EQ(get_totals().insurance_fund, fund) << "price " << price;
+  }
+}
+
+TEST_F(LiquidationTest, RandomHedgesThatAreAllSolventAtOraclePricesKeepTheirEquityAndCostFundNothing) {
+  constexpr std::uint32_t kAccountCount = 4;
+  config_.initial_insurance_fund = 1'000'000 * kDollar;
+  std::size_t liquidation_count = 0;
+  for (std::uint64_t seed = 1; seed <= 4 * get_seed_count() && !HasFailure(); ++seed) {
+    SeededRandom random{seed};
+    config_.limits.max_liquidation_steps_per_second = random.draw_element({2U, 32'768U});
+    const auto price = static_cast<std::int64_t>(random.draw_integer(20'000, 400'000));
+    start_with_dollars(std::vector<Amount>(kAccountCount, 10'000'000));
+    for (int count = 0; count < 5; ++count) {
+      const std::uint32_t buyer = random.draw_integer(0, kAccountCount - 1);
+      const std::uint32_t seller = (buyer + random.draw_integer(1, kAccountCount - 1)) % kAccountCount;
+      execute_trade(buyer, seller, kLots, 0);
+      execute_trade(seller, buyer, random.draw_integer(kLots * 8 / 10, kLots * 12 / 10), 1);
+    }
+    std::vector<Amount> expected_equities;
+    for (std::uint32_t id = 0; id < kAccountCount; ++id) {
+      const AccountInfo account = get_account(id);
+      Amount gain = 0;
+      for (const PositionInfo& position : account.positions) gain += position.size * (price - kMarkPrice);
+      const Amount equity = std::max(account.initial_margin, (20 * kDollar) - gain);
+      execute_request(id, {Withdraw{account.equity - equity}});
+      expected_equities.push_back(equity + gain);
+    }
+    exceed_max_oracle_age();
+    const Amount fund = get_totals().insurance_fund;
+    while (get_market(0).mark_price.value != price || get_market(1).mark_price.value != price) {
+      add_oracle_prices(std::vector<std::uint32_t>(2, price), 1);
+      liquidation_count += select_events<AccountLiquidated>(set_oracle_price(price)).size();
+    }
+    EXPECT_EQ(get_totals().insurance_fund, fund) << "seed " << seed;
+    for (std::uint32_t id = 0; id < kAccountCount; ++id)
+      EXPECT_EQ(get_account(id).equity, expected_equities[id]) << "seed " << seed;
+  }
+  EXPECT_GT(liquidation_count, 0);
+}
+
+TEST_F(LiquidationTest, MarkPriceOfFewTicksMovesWithItsHedgeWhileThirdMarketCrashes) {
+  config_.markets = make_default_config(3, kBridgeKey, kOracleKeys).markets;
+  config_.markets[1].initial_price = {100};
+  start_with_dollars({21'200, 1'000'000, 1'000});
+  execute_trade(0, 1, kLots, 0);
+  add_request(1, {set_market(1, make_order(1, Side::buy, 100, 1'000 * kLots))});
+  execute_request(0, {set_market(1, make_taker(Side::sell, 100, 1'000 * kLots))});
+  execute_trade(2, 1, 1'000, 2);
+  add_oracle_prices({70, 70}, 1);
+  add_oracle_prices({5'000, 5'000}, 2);
+  const std::vector<Event> events = set_oracle_price(70'000);
+  EXPECT_THAT(select_events<Fill>(events), IsEmpty());
+  std::array<std::int64_t, 3> marks{kMarkPrice, 100};
+  for (const MarkPriceUpdated& event : select_events<MarkPriceUpdated>(events)) {
+    marks.at(event.market.value) = event.mark_price.value;
+    ASSERT_LT(std::abs(marks[0] - (1'000 * marks[1])), 2'000);
   }
 }
 
@@ -277,6 +334,28 @@ TEST_F(LiquidationTest, TenThousandSmallestAccountsDelayLargeLiquidationByLessTh
   const auto liquidations = select_events<AccountLiquidated>(set_oracle_price(90'000));
   ASSERT_THAT(liquidations, SizeIs(kLargeAccount));
   EXPECT_EQ(liquidations.back().account.id.value, kLargeAccount);
+}
+
+// A twentieth of 798,000 positions, with a twentieth of the budget.
+TEST_F(LiquidationTest, SmallPositionsInOtherMarketsDelayLiquidationByLessThanThreeSeconds) {
+  constexpr std::uint16_t kMarketCount = 400;
+  constexpr std::uint32_t kLargeAccount = 101;
+  config_.markets = make_default_config(kMarketCount, kBridgeKey, kOracleKeys).markets;
+  config_.limits.max_liquidation_steps_per_second /= 20;
+  std::vector<Amount> deposits(kLargeAccount + 1, 802);
+  deposits[0] = 10'000'000;
+  deposits[kLargeAccount] = 10'100;
+  start_with_dollars(deposits);
+  for (std::uint32_t account = 1; account < kLargeAccount; ++account) {
+    for (std::uint16_t market = 1; market < kMarketCount; ++market) add_trade(0, account, 200, market);
+  }
+  add_trade(kLargeAccount, 0);
+  execute_block();
+  ASSERT_THAT(get_account(1).positions, SizeIs(kMarketCount - 1));
+  for (std::uint16_t market = 1; market < kMarketCount; ++market) add_oracle_prices({107'000, 107'000}, market);
+  add_oracle_prices({94'000, 94'000});
+  for (UnixTimeMs time_ms = 0; time_ms < 3'000; time_ms += block_interval_ms_) execute_block();
+  EXPECT_LT(get_size(kLargeAccount), kLots);
 }
 
 TEST_F(LiquidationTest, OneLotBidsBeyondBlockBudgetForceNoDeleveraging) {

@@ -116,7 +116,7 @@ TEST_F(MarginTest, PriceDropOf20PercentLiquidates10000AccountsIn250Ms) {
   add_oracle_prices({800, 800});
   std::vector<std::size_t> liquidation_counts(6);
   for (std::size_t& count : liquidation_counts) count = select_events<AccountLiquidated>(execute_block()).size();
-  EXPECT_THAT(liquidation_counts, testing::Each(testing::Le(3'277)));  // Two events each.
+  EXPECT_THAT(liquidation_counts, testing::Each(testing::Le(6'554 * 128 / (48 + 16))));  // The budget of 50 ms.
   EXPECT_EQ(std::reduce(liquidation_counts.begin(), liquidation_counts.end() - 1), kLeveragedCount);
 }
 

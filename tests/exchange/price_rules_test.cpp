@@ -37,6 +37,24 @@ TEST_F(PriceRulesTest, OneOracleCannotSetMarkPriceWhileAnotherIsDown) {
   EXPECT_THAT(publish_prices({100 * kMarkPrice, kMarkPrice}), ElementsAre(MarkPriceUpdated{{0}, {kMarkPrice}, true}));
 }
 
+TEST_F(PriceRulesTest, BareMajorityMovesThePriceOnlyAsFarAsBothReportsSay) {
+  set_oracle_price(kMarkPrice);
+  for (const std::uint32_t price : {101'000, 104'000, 96'100})
+    EXPECT_THAT(publish_prices({kMarkPrice, price}), IsEmpty());
+  EXPECT_THAT(publish_prices({100'100, 102'000}), ElementsAre(MarkPriceUpdated{{0}, {100'100}, false}));
+}
+
+TEST_F(PriceRulesTest, BidThatItsAccountCannotAffordSetsNoFunding) {
+  block_.system_requests.push_back({.signer = kBridgeKey, .actions = {Deposit{make_key(2), 21'120 * kDollar}}});
+  execute_trade(2, 1, 2 * kLots, 1);
+  execute_request(2, {make_order(1, Side::buy, 100'500, 50'000), make_order(2, Side::buy, 100'500, 50'000)});
+  run_until_funding();
+  ASSERT_EQ(run_until_funding(), 5'000);
+  add_oracle_prices({99'800, 99'800}, 1);  // The account can then afford either bid, but not both.
+  run_until_funding();
+  EXPECT_EQ(run_until_funding(), 0);
+}
+
 TEST_F(PriceRulesTest, MarkPriceThatMajorityContradictsIsStaleAtOnce) {
   set_oracle_price(kMarkPrice);
   EXPECT_THAT(publish_prices({90'000, 80'000, 70'000}), ElementsAre(MarkPriceUpdated{{0}, {kMarkPrice}, true}));

@@ -24,51 +24,92 @@ void ReferenceModel::run_steps_and_passes() {
     if (pass_index_ == traders_.size()) pass_index_.reset();
     if (!has_budget()) return;
     if (pass_index_) {
-      const AccountId id = traders_[*pass_index_];
-      if (get_equity(id) >= get_maintenance_margin(id) || can_await_gain(id)) {
-        ++*pass_index_;
-      } else {
-        liquidate_position(id);
-      }
-      liquidation_budget_ -= accounts_[id.value].positions.empty() ? 1 : 4 + std::ssize(accounts_[id.value].positions);
+      visit_account(traders_[*pass_index_]);
       continue;
     }
-    if (is_funding_due() || std::ranges::none_of(markets_, is_lagging)) return;
-    liquidation_budget_ -= std::ranges::count_if(markets_, is_lagging);
-    move_marks();
+    if (is_funding_due()) return;
+    if (!check_waiting_accounts()) continue;
+    waiting_accounts_.clear();
+    waiting_cost_ = 0;
+    const std::int64_t lagging_count = std::ranges::count_if(markets_, is_lagging);
+    if (lagging_count > 0) move_marks();
+    was_last_step_partial_ = std::ranges::any_of(markets_, is_lagging);
+    if (lagging_count == 0) return;
+    liquidation_budget_ -= lagging_count;
     pass_index_ = 0;
   }
 }
 
-void ReferenceModel::move_marks() {
-  std::vector<MarketInfo> open_markets = list_markets();
-  std::erase_if(open_markets, [](const MarketInfo& info) { return info.open_interest.value == 0; });
+void ReferenceModel::visit_account(AccountId id) {
+  if (get_equity(id) < get_maintenance_margin(id)) {
+    if (!can_await_gain(id)) return liquidate_position(id);
+    waiting_accounts_.push_back(id);
+    waiting_cost_ += get_visit_cost(id);
+  }
+  ++*pass_index_;
+  liquidation_budget_ -= get_visit_cost(id);
+}
+
+// Returns whether a whole round found nothing to liquidate.
+bool ReferenceModel::check_waiting_accounts() {
+  const std::vector<Integer> next_step = plan_step();
+  const std::size_t event_count = events_.size();
+  for (const AccountId id : waiting_accounts_) {
+    while (get_equity(id) < get_maintenance_margin(id) && !can_await_gain(id, next_step)) {
+      if (!has_budget()) return false;
+      liquidate_position(id);
+    }
+  }
+  liquidation_budget_ -= waiting_cost_;
+  return events_.size() == event_count;
+}
+
+std::vector<ReferenceModel::Integer> ReferenceModel::plan_step() const {
   const auto get_distance = [](const MarketInfo& info) {
     return Integer{info.oracle_price.value} - info.mark_price.value;
   };
-  for (ModelMarket& market : markets_) {
-    Integer move = get_distance(market.info);
+  std::vector<MarketInfo> open_markets = list_markets();
+  std::erase_if(open_markets,
+                [&](const MarketInfo& info) { return info.open_interest.value == 0 || get_distance(info) == 0; });
+  std::vector<Integer> moves;
+  for (const ModelMarket& market : markets_) {
+    const Integer remainder = market.mark_remainder * get_distance(market.info) > 0 ? market.mark_remainder : 0;
+    const Integer distance = (get_distance(market.info) * kTickScale) - remainder;
+    Integer move = distance;
     for (const MarketInfo& other : open_markets) {
-      if (get_distance(other) == 0 || get_open_interest(market.info.market) == 0) continue;
-      const Integer max_step =
-          divide_up(apply_rate(other.mark_price.value, config_.markets[other.market.value].maintenance_margin_ppm), 2);
-      const Integer limit = get_distance(market.info) * max_step / abs(get_distance(other));
-      if (abs(limit) < abs(move)) move = limit;
+      const Integer limit = distance * divide_up(get_lot_maintenance(other.market), 2) / abs(get_distance(other));
+      if (abs(limit) < abs(move) && get_open_interest(market.info.market) > 0) move = limit;
     }
-    market.info.mark_price = offset_mark(market.info.market, move);
-    if (move != 0)
+    moves.push_back(remainder + move);
+  }
+  return moves;
+}
+
+void ReferenceModel::move_marks() {
+  const std::vector<Integer> moves = plan_step();
+  for (ModelMarket& market : markets_) {
+    if (market.info.mark_price == market.info.oracle_price) continue;
+    const Integer& move = moves[market.info.market.value];
+    market.mark_remainder = move % kTickScale;
+    market.info.mark_price = offset_mark(market.info.market, move / kTickScale);
+    if (move / kTickScale != 0)
       events_.emplace_back(MarkPriceUpdated{market.info.market, market.info.mark_price, market.info.is_stale});
   }
 }
 
-bool ReferenceModel::can_await_gain(AccountId id) const {
+bool ReferenceModel::can_await_gain(AccountId id, const std::vector<Integer>& next_step) const {
   Integer max_loss;
+  Integer oracle_loss;
+  Integer next_loss;
   bool has_gain = false;
   for (const auto& [market, position] : accounts_[id.value].positions) {
     max_loss += std::abs(position.size) * divide_up(get_lot_maintenance(market), 2);
-    has_gain = has_gain || get_lot_gain(market, position.size) > get_tolerance(market);
+    oracle_loss -= std::abs(position.size) * get_lot_gain(market, position.size);
+    if (!next_step.empty()) next_loss -= position.size * (next_step[market.value] / kTickScale);
+    has_gain = has_gain || get_lot_gain(market, position.size) > (was_last_step_partial_ ? 0 : get_tolerance(market));
   }
-  return accounts_[id.value].positions.size() > 1 && has_gain && get_equity(id) >= max_loss;
+  return accounts_[id.value].positions.size() > 1 && has_gain &&
+         get_equity(id) >= std::min(max_loss, std::max(oracle_loss, next_loss));
 }
 
 OrderInfo ReferenceModel::plan_liquidation(AccountId id) const {
@@ -114,6 +155,7 @@ void ReferenceModel::liquidate_position(AccountId id) {
   event.account = stamp_account(id);
   event.insurance_payment = saturate_amount(payment);
   events_.emplace_back(event);
+  liquidation_budget_ += 128 - 16 - ((get_visit_cost(id) + 15) / 16);
 }
 
 Price ReferenceModel::get_close_price(const OrderInfo& taker, const Integer& max_distance) const {
@@ -153,6 +195,7 @@ void ReferenceModel::deleverage_counterparty(OrderInfo& taker, Price price) {
   if (get_sign(maker.side) * (price.value - get_mark(maker.market)) > max_loss)
     maker.price = offset_mark(maker.market, get_sign(maker.side) * max_loss);
   apply_fill(maker, taker, maker.resting_quantity.value, {FillKind::deleverage});
+  liquidation_budget_ += 128 - 48;
   review_parties(taker, {maker.account});
 }
 

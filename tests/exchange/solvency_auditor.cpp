@@ -8,11 +8,15 @@ SolvencyAuditor::SolvencyAuditor(const ExchangeConfig& config) : config_{&config
 }
 
 void SolvencyAuditor::audit_block(const TestBlock& block, const std::vector<Event>& events) {
-  if (!block.system_requests.empty()) {
-    for (const auto& [market, price] : std::get<UpdateOraclePrices>(block.system_requests[0].actions.at(0)).prices)
-      true_prices_[market.value] = price.value;
-    for (const auto& [market, price] : std::get<UpdateOraclePrices>(block.system_requests.at(1).actions.at(0)).prices)
-      oracle_prices_[market.value] = price.value;
+  std::map<MarketId, std::vector<std::int64_t>> reports;
+  for (const RequestBody& request : block.system_requests) {
+    for (const auto& [market, price] : std::get<UpdateOraclePrices>(request.actions.at(0)).prices)
+      reports[market].push_back(price.value);
+  }
+  for (auto& [market, prices] : reports) {
+    true_prices_[market.value] = prices.front();
+    std::ranges::sort(prices);
+    oracle_prices_[market.value] = prices.at(1);
   }
   for (const Event& event : events) {
     Amount max_gain = ledger_.get_total_equity() - ledger_.get_net_deposits();
@@ -22,7 +26,11 @@ void SolvencyAuditor::audit_block(const TestBlock& block, const std::vector<Even
     audit_event(event);
     const Amount excess = ledger_.get_total_equity() - ledger_.get_net_deposits() - max_gain;
     check_property(excess <= 0, "riskless profit: the accounts gained {}", excess);
-    if (!liquidated_account_) audit_equities();
+    // A step moves all its mark prices at once, and reports them in market order.
+    const auto* mark = std::get_if<MarkPriceUpdated>(&event);
+    const auto* next_mark = &event == &events.back() ? nullptr : std::get_if<MarkPriceUpdated>(&event + 1);
+    const bool is_within_step = mark != nullptr && next_mark != nullptr && mark->market < next_mark->market;
+    if (!liquidated_account_ && !is_within_step) audit_equities();
   }
   const bool has_default_budget = config_->limits == ExchangeLimits{};
   check_property(!has_default_budget || !has_backlog(), "solvency: liquidations remain although the budget suffices");
@@ -112,6 +120,15 @@ void SolvencyAuditor::audit_forced_fill(const Fill& fill) {
   check_property(fill.kind == FillKind::deleverage ? lot_loss * (lag - lot_loss) >= 0 : lot_loss <= lag + tolerance,
                  "isolation: account {} was closed at {} with the mark at {} and a lag of {}", taker, fill.price, mark,
                  lag);
+  // Rounding the mark prices of a step to ticks can cost each lot one unit.
+  Amount max_rounding = 0;
+  for (MarketId market; market < config_->get_end_market(); ++market.value)
+    max_rounding += std::abs(ledger_.get_position(taker, market));
+  const bool is_solvent_hedge = max_rounding > std::abs(ledger_.get_position(taker, fill.market)) &&
+                                ledger_.get_equity(taker) + get_pending_gain(taker, oracle_prices_) > max_rounding &&
+                                ledger_.get_equity(taker) > max_rounding;
+  check_property(!is_solvent_hedge || fill.kind != FillKind::deleverage || lot_loss == lag || -lag <= tolerance,
+                 "isolation: account {} is solvent at the oracle prices, but lost a gain", taker);
   const Amount old_surplus = get_surplus(fill.maker.account.id);
   ledger_.apply_event(fill);
   if (fill.kind == FillKind::deleverage) audit_counterparty(fill, old_surplus);

@@ -15,17 +15,21 @@ namespace furrow::exchange {
 // - isolation: balances change only as the events say, and no incoming order passes the price band. No action causes a
 //   liquidation or increases the deficit at the oracle prices, nor a trade that at the first oracle's prices. Only an
 //   account below its maintenance margin is liquidated, within the tolerance of the oracle price. Deleveraging causes
-//   no liquidation, and withholds a gain only if the counterparty cannot pay it.
+//   no liquidation, and withholds a gain only if the counterparty cannot pay it, and never from a solvent hedge.
 class SolvencyAuditor {
  public:
   explicit SolvencyAuditor(const ExchangeConfig& config);
 
-  // The first of the block's system requests has the true prices, and the second those that become the oracle prices.
+  // The first of the block's system requests has the true prices, and the medians of the three become the oracle
+  // prices.
   void audit_block(const TestBlock& block, const std::vector<Event>& events);
   // `reader` has the state after the block that was audited last.
   void audit_state(const ExchangeReader& reader);
 
   [[nodiscard]] const EventLedger& get_ledger() const { return ledger_; }
+  [[nodiscard]] Price get_oracle_price(MarketId market) const {
+    return {static_cast<std::uint32_t>(oracle_prices_[market.value])};
+  }
   [[nodiscard]] Amount get_oracle_profit(AccountId id) const {
     return ledger_.get_profit(id) + get_pending_gain(id, oracle_prices_);
   }

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "collusion_flow.h"
 #include "invariants.h"
 #include "solvency_auditor.h"
@@ -49,7 +51,7 @@ class ProfitSearch {
     ASSERT_FALSE(validate_config(flow_.get_config()));
     for (const TestBlock& block : flow_.generate_initial_blocks()) commit_block(block);
     for (int count = 0; count < kBlockCount && !testing::Test::HasFailure(); ++count) {
-      commit_block(select_plan(flow_.generate_block(auditor_.get_ledger())));
+      commit_and_audit_premiums(select_plan(flow_.generate_block(auditor_.get_ledger())));
       audit_fork(flow_.generate_withdrawal_block());
     }
     if (!testing::Test::HasFailure()) finish_passes();
@@ -109,6 +111,42 @@ class ProfitSearch {
     return auditor;
   }
 
+  // Returns the markets in which a taker at the end of `block` would fill a lot beyond the oracle price.
+  std::set<MarketId> list_markets_with_premium(TestBlock block) {
+    const PublicKey key = make_key(1'000);
+    RequestBody probe{.signer = key};
+    const SolvencyAuditor auditor = audit_fork(block);
+    for (MarketId market; market < flow_.get_config().get_end_market(); ++market.value) {
+      const Price price = auditor.get_oracle_price(market);
+      for (const Side side : {Side::buy, Side::sell}) {
+        probe.actions.emplace_back(PlaceOrder{
+            market, side, side == Side::buy ? price - 1 : price + 1, {1}, {}, TimeInForce::immediate_or_cancel});
+      }
+    }
+    block.requests.push_back({.signer = kBridgeKey, .actions = {DepositOnce{key, 1'000 * kDollar, UINT64_MAX}}});
+    block.requests.push_back(probe);
+    std::set<MarketId> markets;
+    for (const Event& event : chain_.execute_block(block)) {
+      if (std::holds_alternative<Deposited>(event)) markets.clear();
+      if (const auto* fill = std::get_if<Fill>(&event)) markets.insert(fill->market);
+    }
+    chain_.discard_block();
+    return markets;
+  }
+
+  // A predicted rate that was 0 before the block can only come from its own sample.
+  void commit_and_audit_premiums(const TestBlock& block) {
+    const std::set<MarketId> expected_markets = list_markets_with_premium(block);
+    const std::vector<MarketInfo> old_markets = chain_.create_reader()->list_markets();
+    commit_block(block);
+    for (const MarketInfo& market : chain_.create_reader()->list_markets()) {
+      const bool has_new_premium = old_markets[market.market.value].predicted_funding_rate_ppm == 0 &&
+                                   !old_markets[market.market.value].is_stale && market.predicted_funding_rate_ppm != 0;
+      EXPECT_TRUE(!has_new_premium || market.status != MarketStatus::active || expected_markets.contains(market.market))
+          << "riskless profit: orders that cannot fill set a premium at height " << block.height.value;
+    }
+  }
+
   void commit_block(const TestBlock& block) {
     const std::vector<Event> events = chain_.execute_block(block);
     chain_.commit_block();
@@ -161,7 +199,8 @@ void search_for_profit(const MarketConditions& conditions) {
   }
   if (testing::Test::HasFailure()) return;
   // The search reaches the rules that matter. At constant prices, only funding can lead to a liquidation.
-  EXPECT_GT(coverage.fill_counts[FillKind::liquidation], 0);
+  // A retracted confirmation has liquidated the old positions before the group can quote.
+  EXPECT_TRUE(coverage.fill_counts[FillKind::liquidation] > 0 || conditions.oracle_fault == OracleFault::retraction);
   EXPECT_TRUE(conditions.has_constant_prices() ||
               (coverage.fill_counts[FillKind::deleverage] > 0 && coverage.backlog_count > 0));
   EXPECT_TRUE(!conditions.has_price_gaps || coverage.insurance_payment_count > 0);
@@ -181,6 +220,18 @@ TEST(SolvencyTest, HoldsAcrossPriceGaps) { search_for_profit({.has_price_gaps = 
 TEST(SolvencyTest, GroupGainsNothingFromForeseenGap) { search_for_profit({.has_foreseen_gap = true}); }
 
 TEST(SolvencyTest, GroupGainsNothingFromFirstReportOfGap) { search_for_profit({.has_staggered_gap = true}); }
+
+TEST(SolvencyTest, GroupGainsNothingFromRetractedConfirmation) {
+  search_for_profit({.has_staggered_gap = true, .oracle_fault = OracleFault::retraction});
+}
+
+TEST(SolvencyTest, GroupGainsNothingFromGapAfterSpike) {
+  search_for_profit({.has_staggered_gap = true, .oracle_fault = OracleFault::earlier_spike});
+}
+
+TEST(SolvencyTest, GroupGainsNothingFromFastOracleClocks) {
+  search_for_profit({.has_staggered_gap = true, .oracle_fault = OracleFault::fast_clocks});
+}
 
 TEST(SolvencyTest, HoldsAcrossOracleOutages) { search_for_profit({.has_oracle_outages = true}); }
 

@@ -64,6 +64,14 @@ TEST_F(WorkBudgetTest, RejectedFillOrKillOrdersUseTheWorkOfTheirRequest) {
   EXPECT_EQ(select_events<Fill>(execute_request(0, actions)).size(), kFreeWork);
 }
 
+TEST_F(WorkBudgetTest, RejectedFillOrKillOrderCostsOneActionForEachStep) {
+  place_asks(kMaker, 16);
+  const std::uint32_t allowance = get_account(0).allowance_capacity;
+  block_.time_ms += 60'000;
+  execute_request(0, {make_sweep(17, TimeInForce::fill_or_kill)});
+  EXPECT_EQ(get_account(0).remaining_allowance, allowance - 16);
+}
+
 TEST_F(WorkBudgetTest, CancelAllsRemoveBoundedOrdersInOneBlockAndNoOtherOrderFills) {
   for (std::uint32_t account = 0; account < kTakerCount; ++account) place_asks(account, 1'500);
   for (std::uint32_t account = 0; account < kTakerCount; ++account) add_request(account, {CancelAll{}});

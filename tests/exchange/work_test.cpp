@@ -13,6 +13,7 @@ constexpr std::uint64_t kPositionCount = std::uint64_t{kHolderCount} * kMarketCo
 constexpr std::uint64_t kSampleCount = 4;
 constexpr std::uint64_t kEventBudget = 40;
 constexpr std::uint64_t kVisitBudget = 128 * kEventBudget;
+constexpr std::uint64_t kDeleveragingBudget = kVisitBudget / (48 + 16);  // A fill and an AccountLiquidated each.
 constexpr std::uint64_t kCancelBudget = 100;
 
 struct BlockWork {
@@ -54,8 +55,10 @@ class WorkTest : public DefaultRulesTest {
     const std::size_t market_event_count =
         select_events<MarkPriceUpdated>(work.events).size() + select_events<MarketStatusChanged>(work.events).size();
     EXPECT_LE(market_event_count, 2 * kMarketCount);
-    EXPECT_LE(work.events.size() - market_event_count - block_.system_requests.size(),
-              std::max(kEventBudget + 1, kCancelBudget));
+    const std::size_t liquidation_count = select_events<AccountLiquidated>(work.events).size();
+    EXPECT_LE(liquidation_count, kDeleveragingBudget + 1);
+    EXPECT_LE(work.events.size() - market_event_count - block_.system_requests.size() - (2 * liquidation_count),
+              kCancelBudget);
     EXPECT_LE(work.counts.market_count, kSampleCount + block_.system_requests.size() + market_event_count);
     EXPECT_LE(work.counts.level_count, 1'000 * kSampleCount);
     EXPECT_LE(work.counts.portfolio_count, kVisitBudget);
@@ -90,7 +93,7 @@ TEST_F(WorkTest, CrashOfAllMarketsIsSpreadOverBlocks) {
     ASSERT_LT(block_count, 5'000);
     execute_bounded_block();
   }
-  EXPECT_GT(block_count, 2 * kPositionCount / kEventBudget);
+  EXPECT_GT(block_count, kPositionCount / kDeleveragingBudget);
   EXPECT_THAT(get_account(0).positions, testing::IsEmpty());
 }
 

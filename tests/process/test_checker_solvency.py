@@ -51,7 +51,7 @@ def close_long(price: int, kind: str, payment: int) -> list[Record]:
 def list_violations(*blocks: tuple[int, list[Record]]) -> list[str]:
     """Each block is a rules version and events. They follow deposits of 1,000 and a trade of 100 lots at 100."""
     summary = Summary()
-    markets = [{"initial_price": 100, "maintenance_margin_ppm": 50_000}]
+    markets = [{"initial_price": 100, "maintenance_margin_ppm": 50_000}] * 2
     ledger = Ledger({"markets": markets, "initial_insurance_fund": INITIAL_FUND, "collateral_decimals": 0}, summary)
     deposits = [make_payment("Deposited", account, 1000) for account in (LONG, SHORT, IDLE)]
     for height, block in enumerate([(blocks[0][0], [*deposits, make_fill(LONG, SHORT, 100, 100)]), *blocks], 1):
@@ -91,6 +91,13 @@ CASES: dict[str, tuple[list[Record], str | None]] = {
 def test_solvency_verdict(events: list[Record], expected_message: str | None) -> None:
     violations = list_violations((3, events))
     assert violations == [] if expected_message is None else expected_message in violations[0]
+
+
+@pytest.mark.parametrize(("marks", "is_allowed"), [((93, 99), True), ((93, 100), False), ((91, 101), False)])
+def test_account_waits_below_its_margin_only_for_a_gain(marks: tuple[int, int], is_allowed: bool) -> None:
+    hedge = make_fill(IDLE, LONG, 100, 10) | {"market": 1}
+    step = [event | {"market": market} for market, event in enumerate(make_marks(*marks))]
+    assert (list_violations((4, [hedge, *make_marks(97, 94), *step])) == []) == is_allowed
 
 
 # The long's deficit is 1,000 and the fund has 510. Only version 2 has idle accounts, which do not share the rest.

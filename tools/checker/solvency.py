@@ -38,7 +38,7 @@ class Ledger:
         self.paused_markets: set[int] = set()
         self.fund = self.assets = int(config["initial_insurance_fund"])
         self.balances: dict[int, _Balance] = {}
-        self.height = 0
+        self.height = self.rules_version = 0
         self.covered_height = 0  # Of the last block of IDLE_ACCOUNTS_RULES_VERSION whose fund covered all deficits.
         self.is_enforced = False
 
@@ -112,6 +112,22 @@ class Ledger:
         equities = ((balance, self.valuator.compute_equity(balance)) for balance in self.valuator.list_shortfalls())
         return [(balance, -equity) for balance, equity in equities if equity < 0]
 
+    def may_await_gain(self, balance: _Balance, changes: dict[int, LotValues]) -> bool:
+        """Returns whether an account may begin the step to `changes` below its maintenance margin."""
+        old_values = self.valuator.lot_values
+        if len(balance.positions) < 2:
+            return False
+        if self.rules_version == FIRST_SOLVENT_RULES_VERSION:
+            losses = (
+                abs(item.size) * ((old_values[key].maintenance + 1) // 2) for key, item in balance.positions.items()
+            )
+            return self.valuator.compute_equity(balance) >= sum(losses)
+        moves = {market: values.mark - old_values[market].mark for market, values in changes.items()}
+        best_gain = max(item.size * moves.get(market, 0) for market, item in balance.positions.items())
+        # Only a step of the greatest length can move a lagging mark price by less than a tick.
+        is_longest = any(abs(move) == (old_values[market].maintenance + 1) // 2 for market, move in moves.items())
+        return best_gain > 0 or (best_gain == 0 and is_longest)
+
     def apply_step(self, events: list[Record]) -> None:
         """`events` change the mark prices, or the funding indexes, of distinct markets together."""
         changes = {}
@@ -125,11 +141,7 @@ class Ledger:
             self.check_solvency(is_bounded, "market {} moved from {} to {} in one step", market, old.mark, mark)
         is_checked = self.is_enforced and any(self.open_interests[market] for market in changes)
         for balance in self.valuator.list_shortfalls() if is_checked else ():
-            lot_values = self.valuator.lot_values
-            losses = [
-                abs(item.size) * ((lot_values[key].maintenance + 1) // 2) for key, item in balance.positions.items()
-            ]
-            may_await_gain = len(losses) > 1 and self.valuator.compute_equity(balance) >= sum(losses)
+            may_await_gain = self.may_await_gain(balance, changes)
             self.check_solvency(may_await_gain, "a step began with account {} below its maintenance margin", balance.id)
         self.valuator.set_lot_values(changes)
         for balance, deficit in self.list_deficits() if is_checked else ():
@@ -167,7 +179,7 @@ class Ledger:
 
     def apply_block(self, height: int, rules_version: int, events: list[Record]) -> None:
         """`events` are the block's MONEY_EVENTS. Earlier rules allowed bad debt, so their blocks are only recorded."""
-        self.height = height
+        self.height, self.rules_version = height, rules_version
         if rules_version >= FIRST_SOLVENT_RULES_VERSION and not self.is_enforced:
             self.is_enforced = True
             self.write_down_debt()

@@ -5,11 +5,29 @@ from math import trunc
 
 from ..codec import Record
 from ..valuation import apply_rate
-from .matching import DELEVERAGE, LIQUIDATION, Match, Matching
+from .matching import DELEVERAGE, LIQUIDATION, Match
 from .prices import Prices
-from .state import ACTIVE, BUY, EVENT, MAX_PRICE, SELL, SIGNS, Account, Market, Order, clamp_value, encode_amount
+from .state import (
+    ACTIVE,
+    BUY,
+    EVENT,
+    MAX_PRICE,
+    SELL,
+    SIGNS,
+    Account,
+    Market,
+    Order,
+    clamp_value,
+    divide_truncated,
+    encode_amount,
+)
 
 UNITS_PER_EVENT = 128
+UNITS_PER_DELEVERAGE_FILL = 48
+UNITS_PER_ACCOUNT_LIQUIDATED = 16
+REVISIT_COST_DIVISOR = 16
+MAX_WAITING_COST = 2**20
+TICK_SCALE = 2**20
 EVENTS_PER_LIQUIDATION_STEP = 4
 CANCELS_PER_LIQUIDATION = 16
 SMALL_POSITION_FACTOR = 100
@@ -22,13 +40,19 @@ def _make_taker(account: Account, market: Market) -> Order:
     return Order(account, 0, 0, market, SELL if size > 0 else BUY, 0, abs(size))
 
 
-class Liquidation(Matching, Prices):
+class Liquidation(Prices):
     def __init__(self, config: Record) -> None:
         super().__init__(config)
         self.unit_count = 0  # Without those that self.events take.
         self.pass_cursor: int | None = None
         self.shortfalls: list[Account] = []  # At the start of the pass, by descending pass_index.
+        self.waiting_accounts: list[Account] = []
+        self.waiting_cost = 0
+        self.was_last_step_partial = False
         self.liquidation_count = 0
+
+    def is_funding_due(self) -> bool:
+        return not self.waiting_accounts and super().is_funding_due()
 
     def get_remaining_units(self) -> int:
         return self.unit_count - UNITS_PER_EVENT * len(self.events)
@@ -60,13 +84,13 @@ class Liquidation(Matching, Prices):
         elif self.get_remaining_units() <= 0:
             return False
         elif self.pass_cursor is None:
-            return not self.is_funding_due() and self.take_step()
+            return not self.is_funding_due() and (self.liquidate_waiting_accounts() or self.take_step())
         elif self.shortfalls and (account := self.shortfalls[-1]).pass_index == self.pass_cursor:
-            if self.valuator.compute_surplus_bound(account) < 0 and not self.awaits_gain(account):
+            if self.valuator.compute_surplus_bound(account) < 0 and not self.start_waiting(account):
                 self.liquidate_position(account)
             else:
                 self.pass_cursor = self.shortfalls.pop().pass_index + 1
-            self.unit_count -= self.visit_costs[account.pass_index]
+                self.unit_count -= self.visit_costs[account.pass_index]
         else:
             end = self.shortfalls[-1].pass_index if self.shortfalls else len(self.visit_costs)
             costs = self.visit_costs[self.pass_cursor : min(end, self.pass_cursor + ACCOUNTS_PER_SUM)]
@@ -76,29 +100,76 @@ class Liquidation(Matching, Prices):
             self.unit_count -= sum(costs)
         return True
 
-    def awaits_gain(self, account: Account) -> bool:
+    def compute_outlook(self, account: Account) -> tuple[bool, bool]:
+        """Returns whether an account that is owed a gain survives any step, and is solvent at the oracle prices."""
         positions = [(self.markets[index], entry.size) for index, entry in account.positions.items()]
+        if len(positions) == 1 or not any(
+            market.get_lot_gain(size) > (0 if self.was_last_step_partial else market.get_tolerance())
+            for market, size in positions
+        ):
+            return False, False
         max_loss = sum(abs(size) * ((market.get_lot_maintenance() + 1) // 2) for market, size in positions)
-        has_gain = any(market.get_lot_gain(size) > market.get_tolerance() for market, size in positions)
-        return len(positions) > 1 and has_gain and self.valuator.compute_equity(account) >= max_loss
+        equity = self.valuator.compute_equity(account)
+        return equity >= max_loss, equity >= sum(size * (market.mark - market.oracle) for market, size in positions)
+
+    def start_waiting(self, account: Account) -> bool:
+        survives_any_step, is_solvent = self.compute_outlook(account)
+        cost = self.visit_costs[account.pass_index]
+        if (survives_any_step or is_solvent) and self.waiting_cost + cost <= MAX_WAITING_COST:
+            self.waiting_accounts.append(account)
+            self.waiting_cost += cost
+            return True
+        return survives_any_step
+
+    def can_wait_through_step(self, account: Account, moves: dict[int, int]) -> bool:
+        survives_any_step, is_solvent = self.compute_outlook(account)
+        gain = sum(
+            entry.size * divide_truncated(moves.get(key, 0), TICK_SCALE) for key, entry in account.positions.items()
+        )
+        return survives_any_step or (is_solvent and self.valuator.compute_equity(account) + gain >= 0)
+
+    def liquidate_waiting_accounts(self) -> bool:
+        """Returns False if all of them can take the next step."""
+        moves, event_count = self.plan_step() if self.waiting_accounts else {}, len(self.events)
+        for account in self.waiting_accounts:
+            while self.valuator.compute_surplus_bound(account) < 0 and not self.can_wait_through_step(account, moves):
+                if self.get_remaining_units() <= 0:
+                    return True
+                self.liquidate_position(account)
+        self.unit_count -= self.waiting_cost
+        return len(self.events) > event_count
 
     def start_pass(self) -> None:
         """No action takes an account below its maintenance margin, which the solvency ledger checks."""
         self.pass_cursor = 0
         self.shortfalls = sorted(self.valuator.list_shortfalls(), key=lambda account: -account.pass_index)
 
-    def take_step(self) -> bool:
-        """Returns False if every mark price equals its oracle price."""
+    def plan_step(self) -> dict[int, int]:
+        """Returns the move of each lagging market by index, in units of 1 / TICK_SCALE."""
         markets = [market for market in self.changed_markets if market.mark != market.oracle]
-        if not markets:
-            return False
         fraction: Fraction | int = 1
         for market in markets:
             max_move, distance = (market.get_lot_maintenance() + 1) // 2, abs(market.oracle - market.mark)
             if market.open_interest and max_move < distance:
                 fraction = min(fraction, Fraction(max_move, distance))
-        for market in sorted(markets, key=lambda market: market.index):
-            if move := trunc((market.oracle - market.mark) * (fraction if market.open_interest else 1)):
+        moves = {}
+        for market in markets:
+            distance = (market.oracle - market.mark) * TICK_SCALE
+            remainder = market.mark_remainder if market.mark_remainder * distance > 0 else 0
+            moves[market.index] = remainder + trunc((distance - remainder) * (fraction if market.open_interest else 1))
+        return moves
+
+    def take_step(self) -> bool:
+        """Returns False if every mark price equals its oracle price."""
+        self.waiting_accounts, self.waiting_cost, self.was_last_step_partial = [], 0, False
+        if not (moves := self.plan_step()):
+            return False
+        markets = [self.markets[index] for index in sorted(moves)]
+        for market in markets:
+            move = divide_truncated(moves[market.index], TICK_SCALE)
+            market.mark_remainder = moves[market.index] - move * TICK_SCALE
+            self.was_last_step_partial |= market.mark + move != market.oracle
+            if move:
                 market.mark += move
                 self.emit_mark_price(market)
         self.unit_count -= len(markets)
@@ -131,6 +202,8 @@ class Liquidation(Matching, Prices):
         account.collateral += payment
         self.insurance_fund -= payment
         self.liquidation_count += 1
+        self.unit_count += UNITS_PER_EVENT - UNITS_PER_ACCOUNT_LIQUIDATED
+        self.unit_count += -self.visit_costs[account.pass_index] // REVISIT_COST_DIVISOR
         amounts = map(encode_amount, (equity, margin, payment))
         self.events.append((EVENT["AccountLiquidated"], *account.stamp_event(), *amounts))
 
@@ -175,4 +248,5 @@ class Liquidation(Matching, Prices):
             surplus += old_margin - new_margin
             price = market.mark + SIGNS[side] * clamp_value(surplus // lots, 0, lot_loss)
         self.emit_fill(DELEVERAGE, Order(account, 0, 0, market, side, price, lots), taker, lots, (0, 0))
+        self.unit_count += UNITS_PER_EVENT - UNITS_PER_DELEVERAGE_FILL
         self.review_parties(taker, [account])

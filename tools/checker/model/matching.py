@@ -41,6 +41,10 @@ def get_fill_lots(maker: Order, taker: Order) -> int:
     return min(lots, maker.account.get_reducible(maker.market, maker.side)) if maker.is_reduce_only else lots
 
 
+def compute_fill_loss(order: Order, price: int, lots: int, fee_ppm: int) -> int:
+    return SIGNS[order.side] * (price - order.market.mark) * lots + apply_rate(lots * price, fee_ppm)
+
+
 def _iterate_best_orders(match: Match) -> Iterator[Order]:
     market, side = match.taker.market, match.taker.side
     while market.is_crossed_by(side, match.price):
@@ -71,10 +75,12 @@ class Matching(Book):
             self.set_points(recipient, points)
 
     def can_fill(self, order: Order, price: int, lots: int, fee_ppm: int, order_margin: int = 0) -> bool:
+        return self.can_bear_loss(order, lots, compute_fill_loss(order, price, lots, fee_ppm), order_margin)
+
+    def can_bear_loss(self, order: Order, lots: int, loss: int, order_margin: int = 0) -> bool:
         account, market, sign, valuator = order.account, order.market, SIGNS[order.side], self.valuator
         size = position.size if (position := account.positions.get(market.index)) else 0
         is_reducing = lots <= -sign * size
-        loss = sign * (price - market.mark) * lots + apply_rate(lots * price, fee_ppm)
         old_initial, old_maintenance = valuator.get_margins(market.index, size)
         initial, maintenance = valuator.get_margins(market.index, size + sign * lots)
         # The initial margin includes the lag, so such a fill leaves no deficit at the oracle prices.

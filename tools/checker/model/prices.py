@@ -1,37 +1,19 @@
 """Oracle prices and funding."""
 
+from itertools import islice, takewhile
+
 from ..codec import Record
-from ..valuation import PPM, apply_rate
-from .book import Book
+from ..events import MARKET_STATUS
+from ..valuation import PPM
+from .matching import Matching, compute_fill_loss
 from .state import ACTIVE, BUY, EVENT, MAX_PRICE, SELL, SIGNS, Market, clamp_value, divide_truncated, encode_amount
 
 MAX_FUNDING_INDEX = 2**61
-ORACLE_TOLERANCE_PPM = 20_000
 MAX_SAMPLED_LEVEL_COUNT = 1000
-DISPUTE_ANSWER_DELAY_MS = 2000
-COOLDOWN_FACTOR = 100
+MAX_SAMPLED_ORDER_COUNT = 2000
 
 
-def _find_impact_price(market: Market, missing_notional: int, max_order_id: int) -> int:
-    side = BUY if market.is_crossed_by(SELL, market.oracle + 1) else SELL
-    level_count = 0
-    for key in reversed(market.level_keys[side]):
-        if key <= SIGNS[side] * market.oracle:
-            break
-        orders = market.levels[key].values()
-        lots = sum([order.open_quantity for order in orders if order.id <= max_order_id])
-        missing_notional -= abs(key) * lots
-        level_count += lots > 0
-        if missing_notional <= 0 or level_count == MAX_SAMPLED_LEVEL_COUNT:
-            return abs(key)
-    return market.oracle
-
-
-def _agrees_with(price: int, reference_price: int) -> bool:
-    return abs(price - reference_price) <= apply_rate(reference_price, ORACLE_TOLERANCE_PPM)
-
-
-class Prices(Book):
+class Prices(Matching):
     def __init__(self, config: Record) -> None:
         super().__init__(config)
         self.next_price_update_ms = 0
@@ -54,40 +36,10 @@ class Prices(Book):
                 return "invalid_price"
         for entry in prices:
             market = self.markets[entry["market"]]
-            if publish_time_ms > market.reports.get(signer, (0, 0))[1]:
-                market.reports[signer], market.has_new_report = (entry["price"], publish_time_ms), True
-                self.next_price_update_ms = 0
-                may_dispute = market.valid_until_ms and self.now_ms >= market.cooldowns.get(signer, (0, 0))[0]
-                if may_dispute and market.is_far(entry["price"]):
-                    market.disputes.setdefault(signer, (self.now_ms, market.oracle))
+            market.reports.store_report(signer, entry["price"], publish_time_ms, market.oracle, self.now_ms)
+        self.next_price_update_ms = 0
         self.events.append((EVENT["OraclePricesAccepted"], action_index))
         return None
-
-    def evaluate_reports(self, market: Market) -> None:
-        max_age_ms, majority = self.config["max_oracle_age_ms"], len(self.config["oracle_keys"]) // 2 + 1
-        reports = sorted(report for report in market.reports.values() if report[1] + max_age_ms >= self.now_ms)
-        if len(reports) < majority:
-            return
-        median = (reports[(len(reports) - 1) // 2][0] + reports[len(reports) // 2][0]) // 2
-        times_ms = sorted(time_ms for price, time_ms in reports if _agrees_with(price, median))
-        if len(times_ms) >= majority:
-            market.set_oracle_price(median)
-            market.valid_until_ms = times_ms[-majority] + max_age_ms
-        elif market.valid_until_ms and sum(not _agrees_with(price, market.oracle) for price, _ in reports) >= majority:
-            market.valid_until_ms = -1
-
-    def end_disputes(self, market: Market) -> None:
-        max_age_ms = self.config["max_oracle_age_ms"]
-        for signer, (open_ms, old_oracle) in list(market.disputes.items()):
-            is_answered = (market.valid_until_ms or 0) > open_ms + DISPUTE_ANSWER_DELAY_MS + max_age_ms
-            if is_answered or not market.is_far(market.reports[signer][0]):
-                del market.disputes[signer]
-                duration_ms = min(max(self.now_ms - open_ms, DISPUTE_ANSWER_DELAY_MS), max_age_ms)
-                market.cooldowns[signer] = (self.now_ms + COOLDOWN_FACTOR * duration_ms, old_oracle)
-        for signer, (_, old_oracle) in list(market.cooldowns.items()):
-            if 2 * abs(market.oracle - old_oracle) > market.get_dispute_distance():
-                del market.cooldowns[signer]
-        market.is_disputed = bool(market.disputes)
 
     def emit_mark_price(self, market: Market) -> None:
         self.events.append((EVENT["MarkPriceUpdated"], market.index, market.mark, int(market.is_stale)))
@@ -98,18 +50,20 @@ class Prices(Book):
         changed_markets = [market for market in self.markets if self.apply_oracle_price(market)]
         self.changed_markets.update(changed_markets)
         self.update_lot_values(changed_markets)
-        ends_ms = (market.valid_until_ms for market in self.markets if market.valid_until_ms and not market.is_stale)
-        self.next_price_update_ms = min(ends_ms, default=2**64)
+        ends_ms = (market.reports.valid_until_ms for market in self.markets if not market.is_stale)
+        self.next_price_update_ms = min(filter(None, ends_ms), default=2**64)
 
     def apply_oracle_price(self, market: Market) -> bool:
         """Returns whether the oracle price, the staleness or is_disputed changed."""
         old_oracle, old_mark, was_stale, was_disputed = market.oracle, market.mark, market.is_stale, market.is_disputed
-        if market.has_new_report:
-            market.has_new_report = False
-            self.evaluate_reports(market)
-        if market.valid_until_ms:
-            market.is_stale = self.now_ms > market.valid_until_ms
-        self.end_disputes(market)
+        reports = market.reports
+        if reports.has_new_report:
+            reports.has_new_report = False
+            market.set_oracle_price(reports.update_price(old_oracle, self.now_ms))
+            if reports.valid_until_ms:
+                market.is_disputed = reports.update_disputes(old_oracle, market.oracle, self.now_ms)
+        if reports.valid_until_ms:
+            market.is_stale = self.now_ms > reports.valid_until_ms
         if (market.oracle, market.is_stale, market.is_disputed) == (old_oracle, was_stale, was_disputed):
             return False
         if not market.is_stale:
@@ -120,6 +74,29 @@ class Prices(Book):
             self.emit_mark_price(market)
         return True
 
+    def find_impact_price(self, market: Market, max_order_id: int) -> int:
+        side = BUY if market.is_crossed_by(SELL, market.oracle + 1) else SELL
+        keys = takewhile(lambda key: key > SIGNS[side] * market.oracle, reversed(market.level_keys[side]))
+        orders = (order for key in keys for order in market.levels[key].values() if order.id <= max_order_id)
+        missing_notional = self.convert_micros(market.config["impact_notional_micros"])
+        counted: dict[int, tuple[int, int]] = {}  # The lots and their loss, by account id.
+        prices = set()
+        for order in islice(orders, MAX_SAMPLED_ORDER_COUNT):
+            lots = order.open_quantity
+            total_lots, loss = counted.get(order.account.id, (0, 0))
+            total_lots += lots
+            loss += compute_fill_loss(order, order.price, lots, market.config["maker_fee_ppm"])
+            if order.is_reduce_only and total_lots > order.account.get_reducible(market, side):
+                continue
+            if self.check_fillable(order) or not self.can_bear_loss(order, total_lots, loss):
+                continue
+            counted[order.account.id] = total_lots, loss
+            prices.add(order.price)
+            missing_notional -= lots * order.price
+            if missing_notional <= 0 or len(prices) == MAX_SAMPLED_LEVEL_COUNT:
+                return order.price
+        return market.oracle
+
     def sample_markets(self, max_order_id: int) -> None:
         count = len(self.markets)
         for turn in range(self.previous_ms * count // 1000, self.now_ms * count // 1000)[:count]:
@@ -128,10 +105,9 @@ class Prices(Book):
             if market.is_stale and market.open_interest and market.mark == market.oracle:
                 market.stale_seconds = min(market.stale_seconds + 1, self.config["max_stale_seconds"])
                 self.update_lot_values([market])
-            elif market.get_status() == ACTIVE:
+            elif market.get_status() in (ACTIVE, MARKET_STATUS["disputed"]):
                 max_ppm = min(market.config["max_funding_rate_ppm"], market.config["maintenance_margin_ppm"] // 2)
-                notional = self.convert_micros(market.config["impact_notional_micros"])
-                distance = _find_impact_price(market, notional, max_order_id) - market.oracle
+                distance = self.find_impact_price(market, max_order_id) - market.oracle
                 market.premium_sum += clamp_value(divide_truncated(distance * PPM, market.oracle), -max_ppm, max_ppm)
 
     def is_funding_due(self) -> bool:

@@ -10,6 +10,7 @@ from ..codec import Record, encode_zigzag
 from ..events import MARKET_STATUS
 from ..schema import ENUMERATIONS, VARIANTS, get_indexes
 from ..valuation import LotValues, Portfolio, Position, Valuator, apply_rate
+from .oracles import Reports
 
 # The values of an event in encoding order: unsigned integers, which are encoded as LEB128, and raw bytes.
 Event = tuple[int | bytes, ...]
@@ -89,14 +90,11 @@ class Market:
     index: int
     config: Record
     is_stale: bool
+    reports: Reports
     mark: int = 0
     oracle: int = 0
     band_width: int = 0
-    valid_until_ms: int | None = None  # None until the first oracle price.
-    reports: dict[bytes, tuple[int, int]] = field(default_factory=dict)  # Each oracle's price and publish time.
-    has_new_report: bool = False
-    disputes: dict[bytes, tuple[int, int]] = field(default_factory=dict)  # The time and oracle price when each opened.
-    cooldowns: dict[bytes, tuple[int, int]] = field(default_factory=dict)  # The end time and the disputed oracle price.
+    mark_remainder: int = 0
     is_disputed: bool = False
     stale_seconds: int = 0
     reported_status: int = 0
@@ -124,12 +122,6 @@ class Market:
 
     def get_tolerance(self) -> int:
         return self.get_lot_maintenance() // 4
-
-    def get_dispute_distance(self) -> int:
-        return apply_rate(self.oracle, self.config["maintenance_margin_ppm"])
-
-    def is_far(self, price: int) -> bool:
-        return abs(price - self.oracle) > self.get_dispute_distance()
 
     def get_lot_gain(self, size: int) -> int:
         return self.oracle - self.mark if size > 0 else self.mark - self.oracle
@@ -169,7 +161,11 @@ class State:
         self.equity_per_order = self.resource_prices["equity_per_order"]
         self.min_notional = self.resource_prices["min_notional"]
         is_stale = bool(config["oracle_keys"]) and not config["is_initial_price_tradable"]
-        self.markets = [Market(index, market, is_stale) for index, market in enumerate(config["markets"])]
+        majority, max_age_ms = len(config["oracle_keys"]) // 2 + 1, config["max_oracle_age_ms"]
+        self.markets = [
+            Market(index, market, is_stale, Reports(majority, max_age_ms, market["maintenance_margin_ppm"]))
+            for index, market in enumerate(config["markets"])
+        ]
         lot_values = [market.get_lot_values() for market in self.markets]
         self.valuator: Valuator[Account] = Valuator(lot_values, self.resource_prices["min_position_margin"])
         self.accounts: dict[bytes, Account] = {}  # By owner key.

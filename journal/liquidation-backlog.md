@@ -1,0 +1,26 @@
+# Small positions delayed liquidations in another market
+
+Status: current.
+
+## Problem
+
+In a case from the independent, model-run test of release 0.1.0, 798,000 positions of $20 delayed four liquidations in another market by 11 s. Its
+limit had been 3 s. A rise of 7% closes 350,000 of those positions, and no mark price moves before the pass ends. Each closing took about 600
+units of budget: 256 for two events, and the rest to visit the account's 399 positions again.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Liquidate large accounts first | The victims fail in the third step, which waits for the second pass |
+| Step the markets that no failing account holds | Accounts would lack their maintenance margin between passes, hedges would lose the common fraction, and one more position in each account defeats it |
+| Make a closing cheaper | Chosen |
+
+## Fix
+
+An account's positions are read once for all its liquidations in a row, so rules version 4 charges a 16th of a visit for each. The cost of an event
+was measured for fills on the book. A deleverage fill now takes 48 units and `account_liquidated` 16.
+
+The case now takes 1.9 s. The delay is still proportional to the backlog, at about 0.5 s for each 100,000 positions that fail, which need $200,000.
+
+`LiquidationTest.SmallPositionsInOtherMarketsDelayLiquidationByLessThanThreeSeconds` fails under version 3. A block can deleverage four times as many accounts as before.

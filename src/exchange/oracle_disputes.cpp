@@ -1,0 +1,109 @@
+#include "exchange/arithmetic.h"
+#include "exchange/oracle_reports.h"
+
+namespace furrow::exchange {
+namespace {
+
+constexpr UnixTimeMs kMaxFeedDelayMs = 2'000;  // A slower oracle may repeat the old price for this long.
+// A dispute adds this multiple of its duration to its oracle's cooldown. A faulty oracle thus pauses a market for a
+// third of 1% of the time, and the rest of that 1% covers kDisputeCreditMs.
+constexpr UnixTimeMs kCooldownFactor = 300;
+// The cooldown of one dispute that the others have answered leaves an oracle able to report a real gap.
+constexpr UnixTimeMs kDisputeCreditMs = 3'500;
+constexpr UnixTimeMs kMaxChargedDurationMs = 20'000;  // A longer dispute is due to the silence of the others.
+
+}  // namespace
+
+bool OracleReports::Report::can_open_dispute(UnixTimeMs time_ms) const {
+  return is_dispute_open == 0 && dispute_time_ms <= time_ms + (kCooldownFactor * kDisputeCreditMs);
+}
+
+bool OracleReports::exceeds_margin(MarketId market, std::int64_t distance, Price oracle_price) const {
+  return std::abs(distance) > apply_rate(oracle_price.value, config_->markets[market.value].maintenance_margin_ppm);
+}
+
+void OracleReports::record_claim(MarketId market, std::size_t oracle_index, const Agreement& agreement,
+                                 UnixTimeMs time_ms) {
+  const std::size_t index = (market.value * oracle_count_) + oracle_index;
+  Report& report = reports_.mutate(index);
+  const bool is_report_far = agreement.valid_until_ms != 0 && is_far(market, report, agreement.price);
+  if (options_->is_version3) {
+    if (is_report_far && report.is_dispute_open == 0 && report.dispute_time_ms <= time_ms)
+      report = {report.publish_time_ms, report.price, agreement.price, 1, time_ms};
+    return;
+  }
+  ReportHistory& history = histories_->mutate(index);
+  history.receive_time_ms = time_ms;
+  if (!is_report_far) {
+    history.near_time_ms = time_ms;
+    history.claimed_price = {};
+    return;
+  }
+  const bool is_repetition = history.claimed_price.value != 0 && !is_far(market, report, history.claimed_price) &&
+                             time_ms < report.dispute_time_ms;
+  if (is_repetition || !report.can_open_dispute(time_ms)) return;
+  history.claim_time_ms = time_ms;
+  history.claimed_price = clamp_price(report.price);
+  history.is_claim_new = 1;
+}
+
+// Only block time orders two reports, because an oracle's clock can be ahead.
+bool OracleReports::is_answered(MarketId market, const ReportHistory& history, Price price) const {
+  std::size_t answer_count = 0;
+  for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
+    const Report& answer = reports_.get(index);
+    const UnixTimeMs receive_time_ms = histories_->get(index).receive_time_ms;
+    if (receive_time_ms >= history.near_time_ms && !is_far(market, answer, price) &&
+        std::min(receive_time_ms, answer.publish_time_ms) > history.claim_time_ms + kMaxFeedDelayMs) {
+      ++answer_count;
+    }
+  }
+  return answer_count >= majority_count_;
+}
+
+bool OracleReports::update_disputes(MarketId market, Price old_price, Price price, UnixTimeMs time_ms) {
+  bool has_open_dispute = false;
+  for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
+    Report& report = reports_.mutate(index);
+    ReportHistory& history = histories_->mutate(index);
+    const bool is_unanswered = is_far(market, report, price) && !is_answered(market, history, price);
+    const bool has_become_far = std::exchange(history.is_claim_new, 0) != 0 || !is_far(market, report, old_price);
+    if (is_unanswered && has_become_far && is_current(report, time_ms) && report.can_open_dispute(time_ms)) {
+      history.previous_cooldown_end_ms = report.dispute_time_ms;
+      report = {report.publish_time_ms, report.price, price, 1, time_ms};
+    } else if (!is_unanswered && report.is_dispute_open != 0) {
+      const UnixTimeMs duration_ms = std::min(time_ms - report.dispute_time_ms, kMaxChargedDurationMs);
+      report.is_dispute_open = 0;
+      report.dispute_time_ms = std::max(history.previous_cooldown_end_ms, time_ms) + (kCooldownFactor * duration_ms);
+    }
+    if (report.is_dispute_open != 0) {
+      has_open_dispute = true;
+    } else if (report.disputed_price.value != 0 && is_confirmed(market, report, price)) {
+      report = {report.publish_time_ms, report.price, {}, 0, history.previous_cooldown_end_ms};
+    }
+  }
+  return has_open_dispute;
+}
+
+bool OracleReports::settle_disputes(MarketId market, const Agreement& agreement, UnixTimeMs time_ms) {
+  constexpr UnixTimeMs kVersion3CooldownFactor = 100;
+  const auto [price, valid_until_ms] = agreement;
+  bool has_open_dispute = false;
+  for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
+    const Report report = reports_.get(index);
+    if (report.disputed_price.value == 0) continue;
+    if (report.is_dispute_open != 0 && is_far(market, report, price) &&
+        valid_until_ms <= report.dispute_time_ms + kMaxFeedDelayMs + max_age_ms_) {
+      has_open_dispute = true;
+    } else if (is_confirmed(market, report, price)) {
+      reports_.mutate(index) = {report.publish_time_ms, report.price};
+    } else if (report.is_dispute_open != 0) {
+      const UnixTimeMs duration_ms = std::min(std::max(time_ms - report.dispute_time_ms, kMaxFeedDelayMs), max_age_ms_);
+      reports_.mutate(index).is_dispute_open = 0;
+      reports_.mutate(index).dispute_time_ms = time_ms + (kVersion3CooldownFactor * duration_ms);
+    }
+  }
+  return has_open_dispute;
+}
+
+}  // namespace furrow::exchange

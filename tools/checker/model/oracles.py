@@ -1,0 +1,108 @@
+"""One market's oracle reports: their agreement and their disputes."""
+
+from dataclasses import dataclass, field
+from itertools import combinations
+
+from ..valuation import apply_rate
+
+TOLERANCE_PPM = 20_000
+ANSWER_DELAY_MS = 2000
+COOLDOWN_FACTOR = 300
+MAX_CHARGED_DURATION_MS = 20_000
+MAX_REMAINING_COOLDOWN_MS = 1_050_000
+
+
+@dataclass(slots=True)
+class _Oracle:
+    price: int = 0
+    publish_ms: int = 0
+    receive_ms: int = 0
+    near_ms: int = 0
+    claim_ms: int = 0
+    claimed_price: int = 0
+    has_new_claim: bool = False
+    dispute_start_ms: int = 0  # 0 without an open dispute.
+    disputed_price: int = 0
+    cooldown_end_ms: int = 0
+    previous_cooldown_end_ms: int = 0
+
+    def can_dispute(self, now_ms: int) -> bool:
+        return not self.dispute_start_ms and self.cooldown_end_ms <= now_ms + MAX_REMAINING_COOLDOWN_MS
+
+
+def _list_agreeing_times(reports: list[_Oracle], price: int) -> list[int]:
+    tolerance = apply_rate(price, TOLERANCE_PPM)
+    return sorted([report.publish_ms for report in reports if abs(report.price - price) <= tolerance])
+
+
+@dataclass(slots=True)
+class Reports:
+    majority: int
+    max_age_ms: int
+    maintenance_margin_ppm: int
+    valid_until_ms: int = 0  # 0 until the first oracle price.
+    oracles: dict[bytes, _Oracle] = field(default_factory=dict)
+    has_new_report: bool = False
+
+    def is_far(self, distance: int, price: int) -> bool:
+        return abs(distance) > apply_rate(price, self.maintenance_margin_ppm)
+
+    def store_report(self, signer: bytes, price: int, publish_ms: int, oracle_price: int, now_ms: int) -> None:
+        oracle = self.oracles.get(signer) or _Oracle()
+        if publish_ms <= oracle.publish_ms:
+            return
+        self.oracles[signer], self.has_new_report = oracle, True
+        oracle.price, oracle.publish_ms, oracle.receive_ms = price, publish_ms, now_ms
+        if not self.valid_until_ms or not self.is_far(price - oracle_price, oracle_price):
+            oracle.near_ms, oracle.claimed_price = now_ms, 0
+        elif oracle.can_dispute(now_ms) and (
+            self.is_far(price - oracle.claimed_price, oracle.claimed_price) or now_ms >= oracle.cooldown_end_ms
+        ):
+            oracle.claim_ms, oracle.claimed_price, oracle.has_new_claim = now_ms, price, True
+
+    def update_price(self, old_price: int, now_ms: int) -> int:
+        reports = [oracle for oracle in self.oracles.values() if oracle.publish_ms + self.max_age_ms >= now_ms]
+        if len(reports) < self.majority:
+            return old_price
+        prices, is_bare = sorted(report.price for report in reports), len(reports) == self.majority
+        low, high = prices[(len(prices) - 1) // 2], prices[len(prices) // 2]
+        candidates = [(-1, min(max(old_price, low), high) if is_bare and self.valid_until_ms else (low + high) // 2)]
+        if len(_list_agreeing_times(reports, candidates[0][1])) < len(reports):
+            candidates += sorted((second - first, (first + second) // 2) for first, second in combinations(prices, 2))
+        agreements = [
+            (distance, price, times_ms[-self.majority])
+            for distance, price in candidates
+            if len(times_ms := _list_agreeing_times(reports, price)) >= self.majority
+        ]
+        if not agreements or agreements[0][0] >= 0:
+            if self.valid_until_ms and len(reports) - len(_list_agreeing_times(reports, old_price)) >= self.majority:
+                self.valid_until_ms = -1
+            if not agreements or (is_bare and now_ms <= self.valid_until_ms):
+                return old_price
+        self.valid_until_ms = max(time_ms for _, _, time_ms in agreements) + self.max_age_ms
+        return agreements[0][1]
+
+    def is_answered(self, oracle: _Oracle, price: int) -> bool:
+        return self.majority <= sum(
+            other.receive_ms >= oracle.near_ms
+            and min(other.receive_ms, other.publish_ms) > oracle.claim_ms + ANSWER_DELAY_MS
+            and not self.is_far(other.price - price, price)
+            for other in self.oracles.values()
+        )
+
+    def update_disputes(self, old_price: int, price: int, now_ms: int) -> bool:
+        """Returns whether a dispute is open."""
+        for oracle in self.oracles.values():
+            has_new_claim, oracle.has_new_claim = oracle.has_new_claim, False
+            if self.is_far(oracle.price - price, price) and not self.is_answered(oracle, price):
+                is_new = has_new_claim or not self.is_far(oracle.price - old_price, old_price)
+                if is_new and oracle.can_dispute(now_ms) and oracle.publish_ms + self.max_age_ms >= now_ms:
+                    oracle.dispute_start_ms, oracle.disputed_price = now_ms, price
+                    oracle.previous_cooldown_end_ms = oracle.cooldown_end_ms
+            elif oracle.dispute_start_ms:
+                duration_ms, oracle.dispute_start_ms = min(now_ms - oracle.dispute_start_ms, MAX_CHARGED_DURATION_MS), 0
+                oracle.cooldown_end_ms = max(oracle.cooldown_end_ms, now_ms) + COOLDOWN_FACTOR * duration_ms
+            is_ended = oracle.disputed_price and not oracle.dispute_start_ms
+            if is_ended and self.is_far(2 * (price - oracle.disputed_price), price):
+                oracle.disputed_price, oracle.cooldown_end_ms = 0, oracle.previous_cooldown_end_ms
+        return any(oracle.dispute_start_ms for oracle in self.oracles.values())
