@@ -1583,7 +1583,8 @@ components:
       additionalProperties: false
       required: [chain_id, validator, time_ms, committed_height, committed_time_ms, state_hash, accepting_orders,
         refusal, syncing, sync_target_height, sync_progress, recovering, voting, current_height, certified_height,
-        locked_height, leader, connected_peer_count, totals, last_commit_age_ms, clock_skew_ms, is_follower]
+        locked_height, leader, connected_peer_count, totals, last_commit_age_ms, clock_skew_ms, is_follower,
+        missing_height_count]
       properties:
         chain_id: {$ref: '#/components/schemas/bytes32'}
         validator: {$ref: '#/components/schemas/u16'}
@@ -1607,6 +1608,7 @@ components:
         last_commit_age_ms: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}
         clock_skew_ms: {$ref: '#/components/schemas/i64'}
         is_follower: {type: boolean}
+        missing_height_count: {$ref: '#/components/schemas/u64'}
     PipelineBlock:
       type: object
       additionalProperties: false

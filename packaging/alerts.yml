@@ -14,7 +14,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "The node refuses orders: {{ $labels.reason }}."
+          summary: "The node is not ready: {{ $labels.reason }}."
       - alert: FurrowSyncSlow
         expr: furrow_not_ready{reason="syncing"} == 1
         for: 10m

@@ -2,6 +2,7 @@
 
 #include "protocol/block.h"
 #include "protocol/bounded_vector.h"
+#include "protocol/height_ranges.h"
 #include "protocol/proof.h"
 
 // The records that catching-up validators exchange with their peers. docs/sync.md states the rules.
@@ -15,20 +16,12 @@ struct CommittedBlock {
   FURROW_RECORD(CommittedBlock, full_block, header, invalid_signature_indexes)
 };
 
-// The heights above `after`, up to and including `last`.
-struct HeightRange {
-  Height after;
-  Height last;
-  FURROW_RECORD(HeightRange, after, last)
-
-  [[nodiscard]] bool contains(Height height) const { return after < height && height <= last; }
-};
-
 inline constexpr std::size_t kMaxSyncResponseBytes = 2 * kMebibyte;
 // The most headers in one response, and so the most blocks that one certificate can prove to a peer.
-inline constexpr std::size_t kMaxHeadersPerResponse = 4096;
-inline constexpr std::size_t kMaxSpansPerRequest = 64;
+inline constexpr std::size_t kMaxHeadersPerResponse = 16384;
+inline constexpr std::size_t kMaxSpansPerRequest = 1024;
 inline constexpr std::size_t kMaxFollowingResults = 512;
+inline constexpr std::size_t kMaxHistoryRanges = 1024;
 
 // Asks for a CommitAnnouncement: one, or for a follower one for every commit until the link closes.
 struct CommitQuery {
@@ -69,6 +62,21 @@ struct SnapshotOffer {
   FURROW_RECORD(SnapshotOffer, certificate)
 };
 
+// A node's retention settings. Zero means no limit.
+struct RetentionLimits {
+  std::uint64_t age_s = 0;
+  std::uint64_t size_bytes = 0;
+  FURROW_RECORD(RetentionLimits, age_s, size_bytes)
+
+  // Whether a node with these limits keeps heights that a node with `other` prunes, and prunes none earlier.
+  [[nodiscard]] bool is_longer_than(const RetentionLimits& other) const {
+    const auto is_at_least = [](std::uint64_t limit, std::uint64_t other_limit) {
+      return limit == 0 || (other_limit != 0 && limit >= other_limit);
+    };
+    return *this != other && is_at_least(age_s, other.age_s) && is_at_least(size_bytes, other.size_bytes);
+  }
+};
+
 // Asks how much log lies between `after_height` and the peer's executed height.
 struct GapRequest {
   Height after_height;
@@ -78,7 +86,21 @@ struct GapRequest {
 // The maximum value if the peer lacks some of those blocks.
 struct GapResponse {
   std::uint64_t gap_bytes = 0;
-  FURROW_RECORD(GapResponse, gap_bytes)
+  RetentionLimits retention;
+  FURROW_RECORD(GapResponse, gap_bytes, retention)
+};
+
+// Asks which of the heights in `gaps` the peer can serve with their results.
+struct HistoryRequest {
+  BoundedVector<HeightRange, kMaxHistoryRanges> gaps;
+  FURROW_RECORD(HistoryRequest, gaps)
+};
+
+struct HistoryResponse {
+  BoundedVector<HeightRange, kMaxHistoryRanges> ranges;
+  RetentionLimits retention;
+  bool is_final = false;  // False while the peer may still execute or download more of the requested heights.
+  FURROW_RECORD(HistoryResponse, ranges, retention, is_final)
 };
 
 // Asks for the headers of the first blocks in `heights`. The response may extend past them to reach a certificate.
@@ -119,7 +141,7 @@ struct BatchSpan {
   FURROW_RECORD(BatchSpan, height, first_index, count)
 };
 
-// The batches must not exceed kMaxSyncResponseBytes. The response holds all of them, in order.
+// The batches must not exceed kMaxSyncResponseBytes. The response holds those of the first spans, in order.
 struct BatchesRequest {
   BoundedVector<BatchSpan, kMaxSpansPerRequest> spans;
   FURROW_RECORD(BatchesRequest, spans)
@@ -130,8 +152,23 @@ struct BatchesResponse {
   FURROW_RECORD(BatchesResponse, batches)
 };
 
-// Asks for the encoded ResultPages of a block: `size` bytes from `offset`, or all that remain if there are fewer.
-// What is left of `size` is filled with the whole, non-empty results of the next blocks up to `last_height`.
+// Asks for the encoding of a batch that exceeds kMaxSyncResponseBytes: that many bytes from `offset`, or all that
+// remain.
+struct BatchSliceRequest {
+  Height height;
+  std::uint32_t index = 0;
+  std::uint32_t offset = 0;
+  FURROW_RECORD(BatchSliceRequest, height, index, offset)
+};
+
+struct BatchSliceResponse {
+  Bytes bytes;
+  FURROW_RECORD(BatchSliceResponse, bytes)
+};
+
+// Asks for a block's ResultPages::bytes from `offset`: up to the last page end within `size` bytes, or `size` bytes if
+// no page ends there. After the last page, what is left of `size` is filled with the whole, non-empty results of the
+// next blocks up to `last_height`.
 struct ResultsRequest {
   Height height;
   std::uint64_t offset = 0;
@@ -149,7 +186,10 @@ struct FollowingResults {
 struct ResultsResponse {
   Bytes bytes;
   BoundedVector<FollowingResults, kMaxFollowingResults> following;
-  FURROW_RECORD(ResultsResponse, bytes, following)
+  // Of the pages that end in `bytes`, with their Merkle path.
+  std::vector<std::uint32_t> page_end_offsets;
+  std::vector<Hash> path;
+  FURROW_RECORD(ResultsResponse, bytes, following, page_end_offsets, path)
 };
 
 // Asks for a chunk of an offered snapshot, or without `chunk_index` for its manifest.
@@ -169,10 +209,11 @@ struct UnavailableResponse {
   FURROW_RECORD(UnavailableResponse)
 };
 
-using SyncRequestBody =
-    std::variant<GapRequest, HeadersRequest, SummariesRequest, BatchesRequest, ResultsRequest, SnapshotPieceRequest>;
-using SyncResponseBody = std::variant<UnavailableResponse, GapResponse, HeadersResponse, SummariesResponse,
-                                      BatchesResponse, ResultsResponse, SnapshotPieceResponse>;
+using SyncRequestBody = std::variant<GapRequest, HeadersRequest, SummariesRequest, BatchesRequest, ResultsRequest,
+                                     SnapshotPieceRequest, HistoryRequest, BatchSliceRequest>;
+using SyncResponseBody =
+    std::variant<UnavailableResponse, GapResponse, HeadersResponse, SummariesResponse, BatchesResponse, ResultsResponse,
+                 SnapshotPieceResponse, HistoryResponse, BatchSliceResponse>;
 
 struct SyncRequest {
   std::uint64_t request_id = 0;

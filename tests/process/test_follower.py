@@ -56,13 +56,11 @@ def test_follower_serves_orders_and_full_history_while_validators_prune_and_fail
     wait_until(lambda: standby.try_fetch_json(f"/v1/blocks/{heights[0]}/requests") is None, "the upstream has pruned")
     assert any(follower.fetch_json(f"/v1/blocks/{height}/results")["receipts"] for height in heights)
 
-    # The follower's history stays whole only if it never needs a block that its upstream has pruned or skipped.
-    follower.wait_until_ready(standby.get_committed_height())
     standby.kill_process()
     wait_until(lambda: follower.fetch_metrics()['furrow_not_ready{reason="no_quorum"}'], "the follower is not ready")
     assert follower.fetch_json("/v1/status")["refusal"] == "no_quorum"
     assert follower.fetch_metrics()["furrow_follower_usable_upstreams"] == 0
-    standby.restart_process()
+    active.restart_process()
     follower.wait_until_ready(follower.get_committed_height() + 20)
     assert "committed" in network.place_order(key_file)
 

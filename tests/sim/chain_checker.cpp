@@ -18,7 +18,7 @@ void ChainChecker::observe_start(Host& host) {
   ++statistics_.process_starts;
   HostRecord& record = records_[host.get_index()];
   const bool is_same_disk = record.disk_generation == host.get_disk_generation();
-  record = {.reported_height = is_same_disk ? record.reported_height : Height{},
+  record = {.reported_heights = is_same_disk ? std::move(record.reported_heights) : std::set<Height>{},
             .disk_generation = host.get_disk_generation()};
 }
 
@@ -102,12 +102,11 @@ void ChainChecker::check_report(Host& host, const StoreCommit& commit) {
   }
   for (const ExecutedBlock& block : commit.blocks) {
     check_header(host, block.committed.header);
+    records_[host.get_index()].reported_heights.insert(block.committed.header.height);
     if (block.committed.header.height <= highest_reported_height_) continue;
     highest_reported_height_ = block.committed.header.height;
     check_durability(commit, block.committed.full_block);
   }
-  Height& reported_height = records_[host.get_index()].reported_height;
-  reported_height = std::max(reported_height, commit.certificate->get_committed_height());
 }
 
 // A Byzantine validator's claim cannot be checked, and one that has lost a disk is excused.
@@ -131,9 +130,9 @@ void ChainChecker::check_durability(const StoreCommit& commit, const FullBlock& 
 }
 
 void ChainChecker::check_opened_storage(Host& host, const StorageOpened& opened) {
-  const Height height = records_[host.get_index()].reported_height;
-  if (height == Height{} || host.is_byzantine()) return;
-  // Result pages are not checked here: they may be recomputed by the replay that follows.
+  const std::set<Height>& reported_heights = records_[host.get_index()].reported_heights;
+  if (reported_heights.empty() || host.is_byzantine()) return;
+  const Height height = *reported_heights.rbegin();
   const CommittedHistory& history = *host.get_view().history;
   const auto finality = history.read_finality(height);
   const auto header =
@@ -144,6 +143,26 @@ void ChainChecker::check_opened_storage(Host& host, const StorageOpened& opened)
   if (!is_served && !may_be_pruned) {
     simulator_.report_violation("durability: host {} reported height {} but cannot prove it after a restart",
                                 host.get_index(), height);
+  }
+  check_reported_results(host, opened.snapshot ? opened.snapshot->certificate->get_committed_height() : Height{});
+}
+
+// Up to the snapshot the results must be stored. Above it, the log must have every block that their replay needs.
+void ChainChecker::check_reported_results(Host& host, Height snapshot_height) {
+  const std::set<Height>& reported_heights = records_[host.get_index()].reported_heights;
+  const CommittedHistory& history = *host.get_view().history;
+  const bool may_be_pruned = environment_.options.storage.retention_bytes > 0;
+  for (const auto& [height, header] : headers_) {
+    if (height > *reported_heights.rbegin()) return;
+    if (height > snapshot_height && !history.read_finality(height)) {
+      return simulator_.report_violation("durability: host {} cannot replay its reported results without height {}",
+                                         host.get_index(), height);
+    }
+    if (height <= snapshot_height && !may_be_pruned && reported_heights.contains(height) &&
+        !history.read_results(height)) {
+      return simulator_.report_violation("durability: host {} has lost its reported results of height {}",
+                                         host.get_index(), height);
+    }
   }
 }
 

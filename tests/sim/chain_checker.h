@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sim/reference_executor.h"
 #include "sim/signature_checker.h"
 #include "sim/statistics.h"
@@ -28,7 +30,7 @@ class ChainChecker final : public HostObserver {
  private:
   struct HostRecord {
     std::map<Hash, Height> pending_blocks;
-    Height reported_height;  // Across restarts on one disk.
+    std::set<Height> reported_heights;  // Of the blocks whose results clients have heard, across restarts on one disk.
     std::uint64_t disk_generation = 0;
     Height served_height;  // By the running process.
   };
@@ -39,6 +41,7 @@ class ChainChecker final : public HostObserver {
   void check_report(Host& host, const StoreCommit& commit);
   void check_durability(const StoreCommit& commit, const FullBlock& full_block);
   void check_opened_storage(Host& host, const StorageOpened& opened);
+  void check_reported_results(Host& host, Height snapshot_height);
   void add_pending_block(Host& host, const ShadowExecuted& executed);
   void settle_pending_blocks(Host& host, Height committed_height);
   [[nodiscard]] bool has_valid_results(const ProvenResults& proven) const;

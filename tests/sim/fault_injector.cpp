@@ -16,6 +16,7 @@ FaultInjector::FaultInjector(Cluster& cluster)
   enabled_faults_ = {&FaultInjector::stop_hosts,
                      &FaultInjector::cut_cluster_power,
                      &FaultInjector::cut_power_at_disk_operation,
+                     &FaultInjector::cut_power_around_restore,
                      &FaultInjector::pause_hosts,
                      &FaultInjector::partition_network,
                      &FaultInjector::partition_network,
@@ -43,9 +44,13 @@ FaultInjector::FaultInjector(Cluster& cluster)
   assign_twins();
 }
 
-// A stale disk counts as faulty until its validator durably holds a QC from a term in which it may vote.
 void FaultInjector::observe_envelope(Host& host, const Envelope& envelope) {
   const HostIndex index = host.get_index();
+  if (restoring_hosts_.contains(index) && find_message<StorageInput, SnapshotFinished>(envelope) != nullptr) {
+    restoring_hosts_.clear();
+    schedule_in_phase(random_.draw_duration(0us, 20ms), [this] { cut_cluster_power(); });
+  }
+  // A stale disk counts as faulty until its validator durably holds a QC from a term in which it may vote.
   if (!stale_hosts_.contains(index)) return;
   if (find_message<ConsensusInput, SafetyLoaded>(envelope) != nullptr) recovery_sequences_.erase(index);
   if (const auto* persist = find_message<StorageInput, PersistSafety>(envelope)) {
@@ -86,6 +91,7 @@ std::vector<Host*> FaultInjector::heal_cluster(bool is_partial) {
     healed_hosts.pop_back();
   }
   skewed_hosts_.clear();
+  restoring_hosts_.clear();
   for (const auto& host : cluster_.get_hosts()) {
     const HostIndex index = host->get_index();
     for (HostIndex other = 0; other < cluster_.get_hosts().size(); ++other) {
@@ -174,6 +180,15 @@ void FaultInjector::cut_power_at_disk_operation() {
   for (Host* host : draw_hosts()) {
     host->schedule_power_loss(random_.draw_between(1, 12));
     for (int attempt = 0; attempt < 3; ++attempt) schedule_recovery([host] { host->start_process(); });
+  }
+}
+
+// The second power loss meets hosts that have replaced their stored state, while the others hold unsynced results.
+void FaultInjector::cut_power_around_restore() {
+  for (Host* host : draw_hosts()) {
+    host->lose_power();
+    restoring_hosts_.insert(host->get_index());
+    schedule_in_phase(random_.draw_duration(0us, 50ms), [host] { host->start_process(); });
   }
 }
 

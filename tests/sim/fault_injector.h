@@ -34,6 +34,7 @@ class FaultInjector final : public HostObserver {
 
   void stop_hosts();
   void cut_cluster_power();
+  void cut_power_around_restore();
   void cut_power_at_disk_operation();
   void pause_hosts();
   void partition_network();
@@ -57,6 +58,8 @@ class FaultInjector final : public HostObserver {
   std::map<HostIndex, SimulatedDisk::Image> backups_;
   std::set<HostIndex> stale_hosts_;
   std::set<HostIndex> skewed_hosts_;
+  // All hosts lose power when one of these next finishes a snapshot.
+  std::set<HostIndex> restoring_hosts_;
   // By stale host: the PersistSafety sequence whose record ends its staleness.
   std::map<HostIndex, std::uint64_t> recovery_sequences_;
   std::set<std::pair<HostIndex, HostIndex>> twin_blocks_;

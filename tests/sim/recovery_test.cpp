@@ -68,6 +68,23 @@ TEST_P(RecoveryTest, RepeatedPowerLossesOnAllHostsKeepEveryReportedCommit) {
   }
 }
 
+TEST_P(RecoveryTest, PowerLossesBeforeAndAfterASnapshotDownloadLoseNoResult) {
+  RunningCluster run = start_cluster({.validator = {.storage = {.snapshot_write_bytes_per_s = kKibibyte},
+                                                    .sync = {.response_bytes = 2 * kKibibyte,
+                                                             .snapshot_sync_gap_bytes = kKibibyte,
+                                                             .serve_bytes_per_s = 256 * kKibibyte}}});
+  Host& host = run.cluster.get_host(1);
+  run.simulator.run_for(3s);
+  host.lose_power();
+  run.simulator.run_for(60s);
+  const Height height = run.cluster.get_committed_height();
+  host.start_process();
+  ASSERT_TRUE(run.simulator.run_until([&] { return host.get_view().reported_height > height; }, 60s, 1ms));
+  EXPECT_GT(run.cluster.get_statistics().snapshot_restores, 0U);
+  for (const auto& other : run.cluster.get_hosts()) other->lose_power();
+  run.expect_recovery();
+}
+
 TEST_P(RecoveryTest, OrdersCommitOnceAForwardStepOfAllClocksIsUndone) {
   RunningCluster run = start_cluster();
   for (const auto& host : run.cluster.get_hosts()) host->set_clock_offset(1h);

@@ -39,12 +39,14 @@ MerkleTree::MerkleTree(std::span<const ByteView> leaves) : leaf_count_{leaves.si
   }
 }
 
-std::vector<Hash> MerkleTree::get_path(std::size_t leaf_index) const {
-  FURROW_ASSERT(leaf_index < leaf_count_, "leaf_index={} leaf_count={}", leaf_index, leaf_count_);
+std::vector<Hash> MerkleTree::get_range_path(std::size_t first_index, std::size_t last_index) const {
+  FURROW_ASSERT(first_index <= last_index && last_index < leaf_count_, "first_index={} last_index={} leaf_count={}",
+                first_index, last_index, leaf_count_);
   std::vector<Hash> path;
   std::size_t level_offset = 0;
-  for (std::size_t index = leaf_index, width = leaf_count_; width > 1; index /= 2, width = count_parents(width)) {
-    if ((index ^ 1) < width) path.push_back(nodes_[level_offset + (index ^ 1)]);
+  for (std::size_t width = leaf_count_; width > 1; first_index /= 2, last_index /= 2, width = count_parents(width)) {
+    if (first_index % 2 == 1) path.push_back(nodes_[level_offset + first_index - 1]);
+    if (last_index % 2 == 0 && last_index + 1 < width) path.push_back(nodes_[level_offset + last_index + 1]);
     level_offset += width;
   }
   return path;
@@ -64,6 +66,27 @@ std::optional<Hash> compute_merkle_root(ByteView leaf, std::size_t leaf_index, s
   }
   if (!path.empty()) return std::nullopt;
   return node;
+}
+
+std::optional<Hash> compute_merkle_range_root(std::span<const ByteView> leaves, std::size_t first_index,
+                                              std::size_t leaf_count, std::span<const Hash> path) {
+  if (leaves.empty() || first_index >= leaf_count || leaves.size() > leaf_count - first_index) return std::nullopt;
+  std::vector<Hash> nodes(leaves.size());
+  compute_sha256_many(kLeafPrefix, leaves, nodes);
+  for (std::size_t width = leaf_count; width > 1; first_index /= 2, width = count_parents(width)) {
+    const std::size_t end_index = first_index + nodes.size();
+    const std::size_t left_count = first_index % 2;
+    const std::size_t right_count = end_index < width ? end_index % 2 : 0;
+    if (path.size() < left_count + right_count) return std::nullopt;
+    if (left_count == 1) nodes.insert(nodes.begin(), path.front());
+    if (right_count == 1) nodes.push_back(path[left_count]);
+    path = path.subspan(left_count + right_count);
+    std::vector<Hash> parents(count_parents(nodes.size()));
+    hash_level(nodes, parents);
+    nodes = std::move(parents);
+  }
+  if (!path.empty()) return std::nullopt;
+  return nodes.front();
 }
 
 }  // namespace furrow::crypto

@@ -21,7 +21,11 @@ class MerkleTree {
   [[nodiscard]] Hash get_root() const { return nodes_.empty() ? Hash{} : nodes_.back(); }
   [[nodiscard]] std::size_t get_leaf_count() const { return leaf_count_; }
   // Returns the sibling hashes from the leaf level upward. Requires leaf_index < get_leaf_count().
-  [[nodiscard]] std::vector<Hash> get_path(std::size_t leaf_index) const;
+  [[nodiscard]] std::vector<Hash> get_path(std::size_t leaf_index) const {
+    return get_range_path(leaf_index, leaf_index);
+  }
+  // The same for consecutive leaves: at each level the left and then the right sibling that the range lacks.
+  [[nodiscard]] std::vector<Hash> get_range_path(std::size_t first_index, std::size_t last_index) const;
 
  private:
   std::size_t leaf_count_ = 0;
@@ -33,5 +37,9 @@ class MerkleTree {
 // root.
 [[nodiscard]] std::optional<Hash> compute_merkle_root(ByteView leaf, std::size_t leaf_index, std::size_t leaf_count,
                                                       std::span<const Hash> path);
+
+// The same for consecutive `leaves` from `first_index` on, and the path of MerkleTree::get_range_path().
+[[nodiscard]] std::optional<Hash> compute_merkle_range_root(std::span<const ByteView> leaves, std::size_t first_index,
+                                                            std::size_t leaf_count, std::span<const Hash> path);
 
 }  // namespace furrow::crypto

@@ -56,7 +56,7 @@ class DirectoryVerifier {
 
   void check_completeness(std::string_view subject, const std::vector<HeightRange>& ranges, HeightRange required) {
     required.after = extend_to_unpruned(required.after, ranges);
-    for (const HeightRange& gap : storage::subtract_height_ranges({required}, ranges)) {
+    for (const HeightRange& gap : subtract_height_ranges({required}, ranges)) {
       report_.errors.push_back(fmt::format("the {} of heights {} to {} are missing", subject, gap.after + 1, gap.last));
     }
   }
@@ -149,8 +149,8 @@ class DirectoryVerifier {
         continue;
       }
       ++report_.block_count;
-      storage::add_height_range(report_.block_ranges, heights);
-      if (history_.read_results(header.height)) storage::add_height_range(report_.results_ranges, heights);
+      add_height_range(report_.block_ranges, heights);
+      if (history_.read_results(header.height)) add_height_range(report_.results_ranges, heights);
     }
   }
 

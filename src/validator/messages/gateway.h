@@ -38,6 +38,12 @@ struct StateCommitted {
   SharedState state;
 };
 
+// From storage, instead of a StoreCommit or StoreRestoredState that a restart could not reach, because it builds on a
+// downloaded state that is not durable yet. Once it is, a StoreRestoredState repeats the last of these headers.
+struct CommitWithheld {
+  std::vector<ExecutionHeader> headers;
+};
+
 // From storage, once at start.
 struct HistoryOpened {
   std::shared_ptr<const CommittedHistory> history;
@@ -58,8 +64,9 @@ struct FromGatewayPeer {
 
 // StoreCommit and StoreRestoredState come from storage; a commit is durable and readable in the history by then.
 // StoreEquivocation comes from consensus, and at start from storage for the evidence that it holds.
-using GatewayInput = std::variant<RequestsAdmitted, AdmissionChanged, ShadowExecuted, ShadowDiscarded, StateCommitted,
-                                  StoreCommit, StoreRestoredState, HistoryOpened, BlockProposed, StoreEquivocation,
-                                  ConsensusStatus, SyncStatus, LinkChanged, RoundTripsMeasured, FromGatewayPeer>;
+using GatewayInput =
+    std::variant<RequestsAdmitted, AdmissionChanged, ShadowExecuted, ShadowDiscarded, StateCommitted, StoreCommit,
+                 StoreRestoredState, HistoryOpened, BlockProposed, StoreEquivocation, ConsensusStatus, SyncStatus,
+                 LinkChanged, RoundTripsMeasured, FromGatewayPeer, CommitWithheld>;
 
 }  // namespace furrow

@@ -43,6 +43,11 @@ struct SyncStatus {
   bool is_syncing = true;
   Height target_height;
   std::string progress;  // For operators, such as "snapshot: 120 of 310 chunks".
+  // `is_syncing` is true only because a downloaded state is not durable yet. The validator votes meanwhile.
+  bool is_saving_state = false;
+  // The history lacks retained heights that a peer has or may have, or has not been checked yet.
+  bool is_backfilling = false;
+  std::uint64_t missing_height_count = 0;  // Includes the heights that no peer has.
   bool operator==(const SyncStatus&) const = default;
 };
 

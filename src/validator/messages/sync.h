@@ -40,12 +40,17 @@ struct StorageOpened {
   // The highest stored certificate that commits a block, or null.
   std::shared_ptr<const QuorumCertificate> certificate;
   std::optional<BeginSnapshotRestore> snapshot;
+  // The stored commits above the snapshot whose results were lost. A replay recomputes them.
+  std::vector<HeightRange> missing_results;
+  RetentionLimits retention;
 };
 
-// From storage, for each StoreCommit and StoreRestoredState that it forwards to the gateway.
+// From storage, for each StoreCommit, StoreRestoredState and CommitWithheld that it sends to the gateway.
 struct CommitStored {
   std::shared_ptr<const QuorumCertificate> certificate;
   ExecutionHeader header;
+  Height restored_height;  // Of the last StoreRestoredState from execution. The history may have a gap below it.
+  bool is_withheld = false;
 };
 
 // From the history reader. `read_bytes` is the cost to charge against the serving rate.
@@ -66,9 +71,10 @@ struct StoredSnapshotChunkRead {
   std::optional<Bytes> chunk;
 };
 
-// From the history reader: the highest range that the retention settings cover and the history lacks.
+// From the history reader: the ranges that the retention settings cover and the history lacks.
 struct MissingHistoryFound {
-  std::optional<HeightRange> heights;
+  std::vector<HeightRange> gaps;  // Ascending: the highest kMaxHistoryRanges.
+  bool is_disk_short = false;     // There is too little free space to download them.
 };
 
 // From the snapshot writer.

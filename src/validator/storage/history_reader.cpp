@@ -45,7 +45,17 @@ class HistoryReader final : public Component<HistoryReaderInput> {
   MissingHistoryFound answer_input(const FindMissingHistory& input) {
     is_scrub_enabled_ = true;
     snapshot_.reset();
-    return {find_missing_history(*history_, options_, input)};
+    MissingHistoryFound found;
+    for (FindMissingHistory request = input; found.gaps.size() < kMaxHistoryRanges;) {
+      const auto gap = find_missing_history(*history_, options_, request);
+      if (!gap) break;
+      add_height_range(found.gaps, *gap);
+      request.last_height = gap->after;
+    }
+    if (found.gaps.empty()) return found;
+    const auto free_bytes = history_->get_catalog().get_directory().file_system->get_free_bytes();
+    found.is_disk_short = !free_bytes || *free_bytes / 2 < options_.nearly_full_free_bytes;
+    return found;
   }
 
   StoredBlocksRead answer_input(const ReadStoredBlocks& input) {
@@ -88,7 +98,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
     std::uint64_t read_bytes = located->entry.location.size;
     if (const auto commit = history_->read_blocks_after(scrub_height_)) {
       for (const CommittedBlock& block : commit->first) {
-        read_bytes += estimate_window_bytes(*block.full_block.block);
+        read_bytes += block.full_block.block->get_payload_bytes();
         const auto proven = history_->read_results(block.header.height);
         if (proven) read_bytes += proven->results->pages.bytes.size();
       }
@@ -99,7 +109,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
   Outbox& outbox_;
   Options options_;
   std::shared_ptr<History> history_;
-  HistoryServer server_{*history_};
+  HistoryServer server_{*history_, {options_.retention_age_s, options_.retention_bytes}};
   std::optional<SnapshotFileReader> snapshot_;
   std::vector<StoredSnapshotChunkRead> unread_chunks_;  // Sync's window bounds them.
   Height scrub_height_;

@@ -197,15 +197,4 @@ inline constexpr auto kRecordType = static_cast<std::uint8_t>(boost::mp11::mp_fi
 [[nodiscard]] IndexEntry make_index_entry(const ResultsRecordPrefix& results, SegmentNumber segment,
                                           RecordLocation location);
 
-// Adds `range` to `ranges`, which ascend and neither overlap nor touch.
-void add_height_range(std::vector<HeightRange>& ranges, HeightRange range);
-[[nodiscard]] std::vector<HeightRange> subtract_height_ranges(const std::vector<HeightRange>& ranges,
-                                                              const std::vector<HeightRange>& removed_ranges);
-[[nodiscard]] std::vector<HeightRange> intersect_height_ranges(const std::vector<HeightRange>& ranges,
-                                                               HeightRange bounds);
-[[nodiscard]] std::uint64_t count_heights(const std::vector<HeightRange>& ranges);
-// The highest height of `ranges` up to `max_height`, or 0.
-[[nodiscard]] Height find_highest_height(const std::vector<HeightRange>& ranges, Height max_height);
-[[nodiscard]] std::optional<HeightRange> find_height_range(const std::vector<HeightRange>& ranges, Height height);
-
 }  // namespace furrow::storage

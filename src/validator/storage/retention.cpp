@@ -99,8 +99,6 @@ std::optional<HeightRange> find_missing_history(const History& history, const Op
   gap.after = std::max(gap.after, view->pruned_height);
   if (gap.last <= gap.after) return std::nullopt;
 
-  const auto free_bytes = catalog.get_directory().file_system->get_free_bytes();
-  if (!free_bytes || *free_bytes / 2 < options.nearly_full_free_bytes) return std::nullopt;
   // Pruning removes whole segments, so it leaves the history somewhat short of either limit.
   constexpr std::uint64_t kAgeMarginMs = 1000;
   const std::uint64_t margin_bytes = std::min(2 * options.segment_bytes, options.retention_bytes / 2);

@@ -1,38 +1,24 @@
 #include "sync/backfill.h"
 
 #include "common/assert.h"
-#include "common/log.h"
 
 namespace furrow::sync {
-namespace {
 
-std::int64_t count_heights(const std::vector<HeightRange>& ranges) {
-  std::uint64_t count = 0;
-  for (const HeightRange& range : ranges) count += range.last.value - range.after.value;
-  return static_cast<std::int64_t>(count);
-}
-
-}  // namespace
-
-Backfill::Backfill(const DownloadContext& context)
+Backfill::Backfill(const DownloadContext& context, SyncRequestId first_request_id)
     : context_{context},
+      sources_{context, first_request_id},
       stored_blocks_{context.component.metrics.get_counter("sync_backfilled_blocks_total",
                                                            "Blocks downloaded to fill gaps in the history.")},
-      lost_heights_{context.component.metrics.get_gauge(
-          "sync_lost_heights", "Heights that this node should keep, lacks, and cannot download.")},
       window_bytes_{std::min(context.options.window_bytes, kMaxWindowBytes)},
       pacer_{make_pacer(context.options.backfill_bytes_per_s)} {}
 
 void Backfill::handle_missing_history(const MissingHistoryFound& found, MonotonicTime now) {
-  FURROW_ASSERT(is_poll_pending_ && !download_, "is_poll_pending={}", is_poll_pending_);
-  is_poll_pending_ = false;
+  FURROW_ASSERT(pending_check_ && !download_, "{} gaps answer no check", found.gaps.size());
+  checked_ = *std::exchange(pending_check_, {});
   next_poll_time_ = now + kPollInterval;
-  if (!found.heights) return finish_pass(now);
-  gap_ = *found.heights;
-  const Height last = found.heights->last;
-  step_heights_ = std::min(step_heights_, last.value - found.heights->after.value);
-  download_.emplace(context_, HeightRange{last - step_heights_, last}, BlockDownload::Content::blocks_and_results);
-  is_paused_ = true;
+  sources_.set_gaps(checked_.scope.empty() ? found.gaps : find_common_heights(found.gaps, checked_.scope), now);
+  can_start_step_ = !found.is_disk_short && !sources_.get_gaps().empty();
+  if (!can_start_step_) step_heights_ = kInitialStepHeights;
 }
 
 void Backfill::handle_stored_commit() {
@@ -45,30 +31,28 @@ ResponseQuality Backfill::handle_response(AnsweredRequest answered, MonotonicTim
   return download_ ? download_->handle_response(std::move(answered), now) : answered.get_presumed_quality();
 }
 
-void Backfill::advance(const ExecutionHeader& stored_header, NextDeadline& deadline) {
+void Backfill::advance(const ExecutionHeader& stored_header, const std::vector<HeightRange>& scope,
+                       NextDeadline& deadline) {
   if (download_) advance_download(deadline);
-  if (download_ || is_poll_pending_ || !unstored_commit_bytes_.empty() || !deadline.poll_timer(next_poll_time_)) return;
-  is_poll_pending_ = true;
-  const Height last_height = unavailable_gaps_.empty() ? stored_header.height : unavailable_gaps_.back().after;
-  context_.component.outbox.send<HistoryReaderInput>(FindMissingHistory{stored_header, last_height});
+  sources_.advance(deadline);
+  if (download_ || pending_check_ || !unstored_commit_bytes_.empty()) return;
+  if (deadline.poll_timer(next_poll_time_)) {
+    pending_check_ = {stored_header.height, scope};
+    context_.component.outbox.send<HistoryReaderInput>(FindMissingHistory{stored_header});
+  } else if (can_start_step_) {
+    start_step(deadline);
+  }
 }
 
-void Backfill::skip_unavailable_gap() {
-  unavailable_gaps_.push_back(gap_);
-  lost_heights_.set(std::max(count_heights(unavailable_gaps_), count_heights(reported_gaps_)));
-  if (std::ranges::find(reported_gaps_, gap_) != reported_gaps_.end()) return;
-  log_message(LogLevel::warning,
-              "sync: the history lacks heights {} to {}, and none of {} connected validators serves them; only a "
-              "backup or a node that has not pruned them can restore them",
-              gap_.after + 1, gap_.last, context_.links.get_connected_peers().size());
-}
-
-void Backfill::finish_pass(MonotonicTime now) {
-  if (!unavailable_gaps_.empty()) next_poll_time_ = now + kRetryInterval;
-  lost_heights_.set(count_heights(unavailable_gaps_));
-  reported_gaps_ = std::move(unavailable_gaps_);
-  unavailable_gaps_.clear();
-  step_heights_ = 1;
+void Backfill::start_step(NextDeadline& deadline) {
+  const auto step = sources_.choose_step(step_heights_, deadline);
+  if (!step) return;
+  step_ = *step;
+  outcome_ = {};
+  can_start_step_ = false;
+  is_paused_ = true;
+  download_.emplace(context_, step_.heights, BlockDownload::Content::blocks_and_results);
+  advance_download(deadline);
 }
 
 void Backfill::advance_download(NextDeadline& deadline) {
@@ -85,24 +69,37 @@ void Backfill::advance_download(NextDeadline& deadline) {
     }
     pacer_.charge_tokens(size_bytes, now);
     unstored_bytes_ += unstored_commit_bytes_.emplace_back(size_bytes);
+    outcome_.stored_bytes += size_bytes;
+    resume_time_ = now;
     stored_blocks_.add(std::ssize(commit->blocks));
     context_.component.outbox.send<SnapshotWriterInput>(std::move(*commit));
   }
-  if (download_->is_finished()) {
-    step_heights_ = std::min(2 * step_heights_, kMaxStepHeights);
-    next_poll_time_ = now;
-    return download_.reset();
-  }
-  const bool was_paused = is_paused_;
-  is_paused_ = !can_store() || context_.links.get_connected_peers().empty();
+  const bool was_paused = std::exchange(is_paused_, !can_store());
+  if (!was_paused) outcome_.duration += now - advance_time_;
+  advance_time_ = now;
   if (was_paused || is_paused_) resume_time_ = now;
-  if (context_.pool.poll_stall_timer(std::max(resume_time_, download_->get_progress_time()), kStallTimeout, deadline)) {
-    if (step_heights_ == 1) skip_unavailable_gap();
-    next_poll_time_ = now;
-    step_heights_ = std::max<std::uint64_t>(1, step_heights_ / 4);
-    return download_.reset();
+  const std::vector<PeerIndex> peers = sources_.list_peers(step_.heights);
+  if (download_->is_finished() || peers.empty() || has_step_timed_out(deadline)) return finish_step(now);
+  download_->send_requests(peers, window_bytes_, deadline);
+}
+
+bool Backfill::has_step_timed_out(NextDeadline& deadline) const {
+  if (step_.claimant) {
+    const Duration timeout =
+        sources_.get_step_timeout(*step_.claimant, outcome_.stored_bytes + download_->get_verified_bytes());
+    if (deadline.poll_timer(deadline.get_now() + timeout - outcome_.duration)) return true;
   }
-  download_->send_requests(window_bytes_, deadline);
+  return context_.pool.poll_stall_timer(std::max(resume_time_, download_->get_progress_time()), kStallTimeout,
+                                        deadline);
+}
+
+void Backfill::finish_step(MonotonicTime now) {
+  outcome_.is_finished = download_->is_finished();
+  download_.reset();
+  sources_.finish_step(step_, outcome_, now);
+  step_heights_ =
+      std::clamp<std::uint64_t>(outcome_.is_finished ? 2 * step_heights_ : step_heights_ / 4, 1, kMaxStepHeights);
+  next_poll_time_ = now;
 }
 
 }  // namespace furrow::sync

@@ -2,52 +2,78 @@
 
 #include "common/token_bucket.h"
 #include "sync/block_download.h"
+#include "sync/history_sources.h"
 
 namespace furrow::sync {
 
-// Downloads the blocks and results that the history lacks below the committed height, after a snapshot or damage.
-// It works in steps from the top of the highest gap, so recent history is available first. It reports a gap that no
-// peer can fill, and goes on to the gaps below it.
+// Downloads the blocks and results that the history lacks below the committed height, after a snapshot or damage. It
+// works in steps, which HistorySources chooses, and asks storage after each what is still missing.
 class Backfill {
  public:
   static constexpr Duration kPollInterval = std::chrono::seconds{1};
-  // A step that stalls for this long may start below what the peers retain, so it is retried with fewer heights.
+  // A step that stalls for this long is chosen again, from the peers' newer answers and with fewer heights.
   static constexpr Duration kStallTimeout = std::chrono::seconds{3};
-  // The pause after a pass that left a gap.
-  static constexpr Duration kRetryInterval = std::chrono::seconds{20};
+  // Steps start small and double, so that the latest blocks come soon and a retention limit is not overshot by much.
+  static constexpr std::uint64_t kInitialStepHeights = 16;
   static constexpr std::uint64_t kMaxStepHeights = 4096;
   static constexpr std::uint64_t kMaxWindowBytes = 16 * kMebibyte;
 
-  explicit Backfill(const DownloadContext& context);
+  Backfill(const DownloadContext& context, SyncRequestId first_request_id);
 
+  [[nodiscard]] HistorySources& get_sources() { return sources_; }
   void handle_missing_history(const MissingHistoryFound& found, MonotonicTime now);
   void handle_stored_commit();
   [[nodiscard]] ResponseQuality handle_response(AnsweredRequest answered, MonotonicTime now);
-  void advance(const ExecutionHeader& stored_header, NextDeadline& deadline);
+  // Fills the gaps up to `stored_header`, and only those within `scope` unless that is empty.
+  void advance(const ExecutionHeader& stored_header, const std::vector<HeightRange>& scope, NextDeadline& deadline);
+
+  // Call it instead of advance() while catch-up needs the link.
+  void pause_download() {
+    is_paused_ = true;
+    next_poll_time_ = MonotonicTime::min();
+  }
+
+  // Whether the node has all retained heights that it can get, by a check of at least those up to `min_checked_height`.
+  [[nodiscard]] bool is_complete(Height min_checked_height) const {
+    return checked_.scope.empty() && checked_.height >= min_checked_height && !sources_.is_waiting();
+  }
+  // Whether storage has reported that it lacks no retained height of `scope`.
+  [[nodiscard]] bool has_stored(const std::vector<HeightRange>& scope) const {
+    return checked_.scope == scope && sources_.get_gaps().empty();
+  }
+  [[nodiscard]] std::uint64_t count_missing_heights() const { return count_heights(sources_.get_gaps()); }
 
  private:
+  // The extent of one FindMissingHistory.
+  struct Check {
+    std::optional<Height> height;
+    std::vector<HeightRange> scope;
+  };
+
+  void start_step(NextDeadline& deadline);
   void advance_download(NextDeadline& deadline);
-  void skip_unavailable_gap();
-  void finish_pass(MonotonicTime now);
+  [[nodiscard]] bool has_step_timed_out(NextDeadline& deadline) const;
+  void finish_step(MonotonicTime now);
 
   DownloadContext context_;
+  HistorySources sources_;
   Metric& stored_blocks_;
-  Metric& lost_heights_;
   std::uint64_t window_bytes_;
   TokenBucket pacer_;
   std::optional<BlockDownload> download_;
-  HeightRange gap_;
-  // The gaps that could not be filled in this pass over the history, descending, and those of the last pass.
-  std::vector<HeightRange> unavailable_gaps_;
-  std::vector<HeightRange> reported_gaps_;
-  // Each pass starts at 1 and doubles, so that the latest blocks never wait for a step that stalls.
-  std::uint64_t step_heights_ = 1;
+  HistorySources::Step step_;
+  HistorySources::StepOutcome outcome_;
+  std::uint64_t step_heights_ = kInitialStepHeights;
   std::deque<std::uint64_t> unstored_commit_bytes_;
   std::uint64_t unstored_bytes_ = 0;
-  bool is_poll_pending_ = false;
+  std::optional<Check> pending_check_;
+  Check checked_;
+  // No step has started since the last check, which found enough free space.
+  bool can_start_step_ = false;
   MonotonicTime next_poll_time_ = MonotonicTime::min();
-  // Time spent waiting for the rate limit, the disk or a link does not count as a stall.
+  // Time spent waiting for the rate limit or the disk counts neither as a stall nor in a step's duration.
   MonotonicTime resume_time_;
+  MonotonicTime advance_time_;
   bool is_paused_ = true;
 };
 

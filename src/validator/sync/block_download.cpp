@@ -7,11 +7,6 @@ namespace {
 
 constexpr std::size_t kEstimatedPageBytes = kResultPageTargetBytes * 5 / 4;
 
-// A page ends with a whole receipt, so the page count gives no strict bound.
-std::uint64_t estimate_max_results_bytes(const ExecutionHeader& header) {
-  return 64 * kKibibyte + 4 * kEstimatedPageBytes * header.result_page_count;
-}
-
 }  // namespace
 
 BlockDownload::BlockDownload(const DownloadContext& context, HeightRange heights, Content content)
@@ -26,7 +21,9 @@ void BlockDownload::update_range(HeightRange heights) {
   batch_tasks_.remove_if([&](const BatchTask& task) { return task.request.spans.back().height <= heights.after; });
 }
 
-void BlockDownload::send_requests(std::uint64_t window_bytes, NextDeadline& deadline) {
+void BlockDownload::send_requests(std::span<const PeerIndex> peers, std::uint64_t window_bytes,
+                                  NextDeadline& deadline) {
+  peers_.assign(peers.begin(), peers.end());
   schedule_blocks(window_bytes);
   const Height last_header_height = get_height_before(blocks_.size());
   const std::size_t queued_header_bytes = (blocks_.size() - summarized_count_) * sizeof(PendingBlock);
@@ -37,14 +34,37 @@ void BlockDownload::send_requests(std::uint64_t window_bytes, NextDeadline& dead
     const HeightRange heights{blocks_[summarized_count_].get_height() - 1, last_header_height};
     ensure_request(summaries_request_id_, SummariesRequest{limit_heights(heights)}, deadline);
   }
+  retry_headers(deadline);
   if (content_ == Content::blocks_and_results) request_results(deadline);
   // An overdue response may be on its way over a slow link, so its request is repeated only if there is no new one.
   for (const bool is_repetition : {false, true}) {
     for (BatchTask& task : batch_tasks_) {
-      if (task.request_id.has_value() == is_repetition && !ensure_request(task.request_id, task.request, deadline))
-        return;
+      if (task.request_id.has_value() == is_repetition && !request_batches(task, deadline)) return;
     }
   }
+}
+
+void BlockDownload::retry_headers(NextDeadline& deadline) {
+  const HeightRange heights{heights_.after, get_next_commit_height()};
+  if (blocks_.empty() || heights.last == heights.after + 1) return;
+  if (!header_retry_time_) header_retry_time_ = deadline.get_now() + kHeaderRetryInterval;
+  if (!deadline.poll_timer(*header_retry_time_)) return;
+  std::vector<PeerIndex> other_peers = peers_;
+  std::erase(other_peers, blocks_.front().header_source);
+  if (context_.pool.ensure_request(header_retry_request_id_, HeadersRequest{limit_heights(heights)}, other_peers,
+                                   deadline)) {
+    deadline.consume_period(*header_retry_time_, kHeaderRetryInterval);
+  }
+}
+
+// Slices are requested from one peer while it answers in time, so that a wrong digest identifies it.
+bool BlockDownload::request_batches(BatchTask& task, NextDeadline& deadline) {
+  if (task.size_bytes <= kMaxSyncResponseBytes) return ensure_request(task.request_id, task.request, deadline);
+  const BatchSpan& span = task.request.spans.front();
+  const BatchSliceRequest request{span.height, span.first_index, static_cast<std::uint32_t>(task.slices.size())};
+  return (task.slice_source && !task.request_id && context_.links.is_up(*task.slice_source) &&
+          context_.pool.ensure_request(task.request_id, request, {&*task.slice_source, 1}, deadline)) ||
+         ensure_request(task.request_id, request, deadline);
 }
 
 // A full response then holds about kMaxProofsPerResponse proofs, and a slow link gets smaller ones.
@@ -55,7 +75,7 @@ HeightRange BlockDownload::limit_heights(HeightRange heights) const {
 
 bool BlockDownload::ensure_request(std::optional<SyncRequestId>& request_id, const SyncRequestBody& body,
                                    NextDeadline& deadline) {
-  return context_.pool.ensure_request(request_id, body, context_.links.get_connected_peers(), deadline);
+  return context_.pool.ensure_request(request_id, body, peers_, deadline);
 }
 
 void BlockDownload::schedule_blocks(std::uint64_t window_bytes) {
@@ -99,8 +119,8 @@ void BlockDownload::request_results(NextDeadline& deadline) {
   for (std::size_t index = 0; index < scheduled_count_ && partial_count < kMaxContinuedResults; ++index) {
     PendingBlock& block = blocks_[index];
     if (block.executed.results) continue;
-    if (block.partial_results) continue_results(block, deadline);
-    if (block.partial_results) {
+    if (block.partial_results.get_received_bytes() > 0) {
+      continue_results(block, deadline);
       ++partial_count;
       continue;
     }
@@ -115,8 +135,8 @@ bool BlockDownload::request_results_from(std::size_t first_index, NextDeadline& 
     const PendingBlock& block = blocks_[end_index];
     const std::size_t page_count = block.executed.committed.header.result_page_count;
     size_bytes += page_count * kEstimatedPageBytes;
-    const bool is_needed =
-        !block.executed.results && !block.partial_results && !context_.pool.is_awaited(block.results_request_id);
+    const bool is_needed = !block.executed.results && block.partial_results.get_received_bytes() == 0 &&
+                           !context_.pool.is_awaited(block.results_request_id);
     if (end_index > first_index && (size_bytes > max_bytes || (page_count > 0 && !is_needed))) break;
   }
   const ResultsRequest request{blocks_[first_index].get_height(), 0, max_bytes, get_height_before(end_index)};
@@ -127,17 +147,20 @@ bool BlockDownload::request_results_from(std::size_t first_index, NextDeadline& 
 }
 
 void BlockDownload::continue_results(PendingBlock& block, NextDeadline& deadline) {
-  PartialResults& partial = *block.partial_results;
-  const bool has_failed = partial.request_id && !context_.pool.is_awaited(partial.request_id);
-  if (has_failed || !context_.links.is_up(partial.peer) || context_.pool.is_banned(partial.peer, deadline.get_now())) {
-    block.partial_results.reset();
-    return;
+  PartialResults& partial = block.partial_results;
+  const bool has_failed = block.results_request_id && !context_.pool.is_awaited(block.results_request_id);
+  if (const auto peer = partial.get_open_page_source();
+      peer && (has_failed || !context_.links.is_up(*peer) || context_.pool.is_banned(*peer, deadline.get_now()))) {
+    partial.discard_open_page();
   }
   // Each slice costs a round trip, so their size doubles.
-  const auto size_bytes = static_cast<std::uint32_t>(std::clamp<std::size_t>(
-      partial.bytes.size(), choose_response_bytes(), context_.pool.scale_response_bytes(kMaxSyncResponseBytes)));
-  const ResultsRequest request{block.get_height(), partial.bytes.size(), size_bytes};
-  context_.pool.ensure_request(partial.request_id, request, {&partial.peer, 1}, deadline);
+  const auto size_bytes =
+      static_cast<std::uint32_t>(std::clamp<std::size_t>(partial.get_received_bytes(), choose_response_bytes(),
+                                                         context_.pool.scale_response_bytes(kMaxSyncResponseBytes)));
+  const ResultsRequest request{block.get_height(), partial.get_received_bytes(), size_bytes};
+  const std::optional<PeerIndex> source = partial.get_open_page_source();
+  context_.pool.ensure_request(block.results_request_id, request,
+                               source ? std::span{&*source, 1} : std::span<const PeerIndex>{peers_}, deadline);
 }
 
 ResponseQuality BlockDownload::handle_response(AnsweredRequest answered, MonotonicTime now) {
@@ -167,12 +190,14 @@ ResponseQuality BlockDownload::add_response(PeerIndex peer, const HeadersRequest
       return ResponseQuality::invalid;
     }
     previous_height = proof.certificate.get_committed_height();
+    if (!merge_proof(proof)) return ResponseQuality::invalid;
     const Height last_known_height = get_height_before(blocks_.size());
+    if (request.heights.after > last_known_height) break;
     if (previous_height <= last_known_height) continue;
     if (!context_.certificates.verify_certificate(proof.certificate)) {
       return ResponseQuality::invalid;
     }
-    progress_time_ = now_;
+    if (blocks_.empty()) progress_time_ = now_;
     proof.headers.push_back(*proof.certificate.data.committed_header);
     if (!proof_limit_.admit_size(proof.headers.size(), kExpectedProofBlocks)) return ResponseQuality::oversized;
     proof_limit_ = {};
@@ -184,6 +209,30 @@ ResponseQuality BlockDownload::add_response(PeerIndex peer, const HeadersRequest
     headers_request_id_.reset();
   }
   return ResponseQuality::useful;
+}
+
+bool BlockDownload::merge_proof(const FinalityProof& proof) {
+  const auto find_block = [this](Height height) {
+    return std::ranges::lower_bound(blocks_, height, {}, &PendingBlock::get_height);
+  };
+  const auto is_omitted = [&](const ExecutionHeader& header) {
+    const auto block = find_block(header.height);
+    return header.height > heights_.after && block != blocks_.end() && block->get_height() != header.height;
+  };
+  const auto omitted = std::ranges::find_if(proof.headers, is_omitted);
+  const ExecutionHeader& header = omitted != proof.headers.end() ? *omitted : *proof.certificate.data.committed_header;
+  const auto block = find_block(header.height);
+  if (header.height <= heights_.after || block == blocks_.end() || (!is_omitted(header) && block->certificate))
+    return true;
+  if (!context_.certificates.verify_certificate(proof.certificate)) return false;
+  if (is_omitted(header)) {
+    context_.pool.ban_peer(block->header_source, now_);
+    discard_blocks();
+  } else {
+    block->certificate = std::make_shared<const QuorumCertificate>(proof.certificate);
+    if (find_scheduled_block(header.height) != nullptr) ++scheduled_commit_count_;
+  }
+  return true;
 }
 
 ResponseQuality BlockDownload::add_response(PeerIndex /*peer*/, const SummariesRequest& request,
@@ -213,7 +262,7 @@ ResponseQuality BlockDownload::add_response(PeerIndex /*peer*/, const SummariesR
     ++summarized_count_;
     queued_summary_bytes_ += pending.get_summary_bytes();
     summaries_request_id_.reset();
-    progress_time_ = now_;
+    record_progress(pending.get_height());
   }
   return ResponseQuality::useful;
 }
@@ -232,48 +281,78 @@ ResponseQuality BlockDownload::add_response(PeerIndex /*peer*/, const BatchesReq
                                             BatchesResponse& response) {
   const auto task = std::ranges::find(batch_tasks_, request, &BatchTask::request);
   if (task == batch_tasks_.end()) return ResponseQuality::useful;
-  std::span<Batch> batches{response.batches};
-  for (const BatchSpan& span : request.spans) {
-    if (batches.size() < span.count) return ResponseQuality::invalid;
-    PendingBlock* const block = find_scheduled_block(span.height);
-    for (std::uint32_t offset = 0; block != nullptr && offset < span.count; ++offset) {
-      const std::size_t index = span.first_index + offset;
-      if (batches[offset].get_digest() != block->get_block().batches[index].digest) return ResponseQuality::invalid;
-      Batch& slot = block->executed.committed.full_block.batches[index];
-      if (!slot) --block->missing_batch_count;
-      slot = std::move(batches[offset]);
+  if (response.batches.empty()) return ResponseQuality::invalid;
+  auto span = request.spans.begin();
+  for (std::span<Batch> batches{response.batches}; span != request.spans.end() && !batches.empty(); ++span) {
+    if (batches.size() < span->count) return ResponseQuality::invalid;
+    for (std::uint32_t offset = 0; offset < span->count; ++offset) {
+      if (!add_batch(span->height, span->first_index + offset, std::move(batches[offset])))
+        return ResponseQuality::invalid;
     }
-    batches = batches.subspan(span.count);
+    batches = batches.subspan(span->count);
   }
-  batch_tasks_.erase(task);
-  progress_time_ = now_;
+  task->request.spans.assign(span, request.spans.end());
+  task->request_id.reset();
+  if (task->request.spans.empty()) batch_tasks_.erase(task);
   return ResponseQuality::useful;
 }
 
+ResponseQuality BlockDownload::add_response(PeerIndex peer, const BatchSliceRequest& request,
+                                            BatchSliceResponse& response) {
+  const auto task =
+      std::ranges::find(batch_tasks_, BatchesRequest{{{request.height, request.index, 1}}}, &BatchTask::request);
+  const ResponseQuality quality = request.offset == 0 ? ResponseQuality::useful : ResponseQuality::continuation;
+  if (task == batch_tasks_.end() || task->slices.size() != request.offset) return quality;
+  if (response.bytes.size() != std::min<std::size_t>(task->size_bytes - request.offset, kMaxSyncResponseBytes))
+    return ResponseQuality::invalid;
+  task->slice_source = request.offset == 0 || task->slice_source == peer ? std::optional{peer} : std::nullopt;
+  task->slices.insert(task->slices.end(), response.bytes.begin(), response.bytes.end());
+  task->request_id.reset();
+  record_progress(request.height);
+  if (task->slices.size() < task->size_bytes) return quality;
+  auto batch = decode<Batch>(std::exchange(task->slices, {}));
+  if (!batch || !add_batch(request.height, request.index, std::move(*batch))) {
+    return std::exchange(task->slice_source, {}) ? ResponseQuality::invalid : quality;
+  }
+  batch_tasks_.erase(task);
+  return quality;
+}
+
+bool BlockDownload::add_batch(Height height, std::size_t index, Batch batch) {
+  PendingBlock* const block = find_scheduled_block(height);
+  if (block == nullptr) return true;
+  if (batch.get_digest() != block->get_block().batches[index].digest) return false;
+  Batch& slot = block->executed.committed.full_block.batches[index];
+  if (slot) return true;
+  --block->missing_batch_count;
+  verified_bytes_ += batch.get_encoded_size();
+  record_progress(height);
+  slot = std::move(batch);
+  return true;
+}
+
 ResponseQuality BlockDownload::add_response(PeerIndex peer, const ResultsRequest& request, ResultsResponse& response) {
-  if (response.bytes.size() > request.size || request.offset > kMaxResultsBytes) return ResponseQuality::invalid;
+  if (response.bytes.size() > request.size) return ResponseQuality::invalid;
   for (auto& [height, pages] : response.following) {
     PendingBlock* const following = find_scheduled_block(height);
     if (following == nullptr || following->executed.results) continue;
     if (!following->add_results(std::move(pages))) return ResponseQuality::invalid;
   }
   PendingBlock* const block = find_scheduled_block(request.height);
-  const ResponseQuality quality = request.offset == 0 ? ResponseQuality::useful : ResponseQuality::continuation;
-  if (block == nullptr || block->executed.results) return quality;
-  std::optional<PartialResults>& partial = block->partial_results;
-  if (!partial && request.offset == 0) partial = PartialResults{.peer = peer};
-  if (!partial || partial->peer != peer || partial->bytes.size() != request.offset) return quality;
-  partial->bytes.insert(partial->bytes.end(), response.bytes.begin(), response.bytes.end());
-  partial->request_id.reset();
-  progress_time_ = now_;
-  if (response.bytes.size() < request.size) {
-    auto pages = decode<ResultPages>(std::exchange(partial, {})->bytes);
-    return pages && block->add_results(std::move(*pages)) ? quality : ResponseQuality::invalid;
-  }
-  const std::uint64_t expected_bytes = estimate_max_results_bytes(block->executed.committed.header);
-  if (block->results_limit.admit_size(partial->bytes.size(), expected_bytes)) return quality;
-  partial.reset();
-  return ResponseQuality::oversized;
+  if (block == nullptr || block->executed.results)
+    return request.offset == 0 ? ResponseQuality::useful : ResponseQuality::continuation;
+  const ExecutionHeader& header = block->executed.committed.header;
+  PartialResults& partial = block->partial_results;
+  const std::size_t received_bytes = partial.get_received_bytes();
+  const std::size_t verified_bytes = partial.get_verified_bytes();
+  const ResponseQuality quality = partial.add_slice(peer, header, request, response);
+  if (partial.get_received_bytes() == received_bytes) return quality;
+  verified_bytes_ += partial.get_verified_bytes() - verified_bytes;
+  block->results_request_id.reset();
+  record_progress(request.height);
+  if (partial.get_page_count() == header.result_page_count)
+    block->executed.results = std::make_shared<const BlockResults>(partial.take_pages());
+  return quality;
 }
 
 bool BlockDownload::PendingBlock::add_results(ResultPages pages) {
@@ -306,6 +385,16 @@ void BlockDownload::discard_blocks() {
   summaries_request_id_.reset();
 }
 
+void BlockDownload::record_progress(Height height) {
+  if (progress_time_ != now_ && height <= get_next_commit_height()) progress_time_ = now_;
+}
+
+Height BlockDownload::get_next_commit_height() const {
+  const auto last_block =
+      std::ranges::find_if(blocks_, [](const PendingBlock& block) { return block.certificate != nullptr; });
+  return last_block == blocks_.end() ? heights_.last : last_block->get_height();
+}
+
 Height BlockDownload::get_height_before(std::size_t index) const {
   return index == 0 ? heights_.after : blocks_[index - 1].get_height();
 }
@@ -328,6 +417,7 @@ void BlockDownload::remove_first_block() {
     queued_summary_bytes_ -= blocks_.front().get_summary_bytes();
   }
   if (summarized_count_ > 0) --summarized_count_;
+  header_retry_time_.reset();
   blocks_.pop_front();
   FURROW_ASSERT(!blocks_.empty() || (scheduled_bytes_ == 0 && queued_summary_bytes_ == 0),
                 "no block is left, but scheduled_bytes={} queued_summary_bytes={}", scheduled_bytes_,

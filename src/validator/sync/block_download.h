@@ -4,7 +4,7 @@
 #include <list>
 
 #include "sync/download_context.h"
-#include "sync/size_limit.h"
+#include "sync/partial_results.h"
 
 namespace furrow::sync {
 
@@ -23,7 +23,9 @@ class BlockDownload {
   // All blocks of a commit are held in memory, so a peer must not withhold the certificates between them. Honest
   // commits exceed Genesis::max_uncommitted_bytes by at most execution's backlog, which is less than this.
   static constexpr std::uint64_t kMaxCommitExcessBytes = 128 * kMebibyte;
-  static constexpr std::size_t kMaxResultsBytes = 256 * kMebibyte;
+  // While the next commit is incomplete, its headers are requested from another peer this often. Their source may have
+  // left out blocks, or the certificates before one that only faulty validators hold.
+  static constexpr Duration kHeaderRetryInterval = std::chrono::milliseconds{250};
   // The most blocks whose results are received beyond their first slice at one time.
   static constexpr std::size_t kMaxContinuedResults = 2;
 
@@ -34,30 +36,25 @@ class BlockDownload {
   // Drops the blocks up to `heights.after` and extends the range to `heights.last`. Neither height decreases.
   void update_range(HeightRange heights);
   // The next commit is always downloaded, and more while the total stays within `window_bytes`.
-  void send_requests(std::uint64_t window_bytes, NextDeadline& deadline);
+  void send_requests(std::span<const PeerIndex> peers, std::uint64_t window_bytes, NextDeadline& deadline);
   [[nodiscard]] ResponseQuality handle_response(AnsweredRequest answered, MonotonicTime now);
   // Returns the next blocks up to a certificate, once they are complete. Content::blocks leaves their results null.
   [[nodiscard]] std::optional<StoreBackfill> take_commit();
 
   [[nodiscard]] bool is_finished() const { return heights_.after >= heights_.last; }
-  // When a response last added something.
+  // Of batches and results.
+  [[nodiscard]] std::uint64_t get_verified_bytes() const { return verified_bytes_; }
+  // When a response last added something to the next commit. Later ones keep arriving also if that one never will.
   [[nodiscard]] MonotonicTime get_progress_time() const { return progress_time_; }
 
  private:
-  // Slices come from one peer, because only the whole can be verified.
-  struct PartialResults {
-    PeerIndex peer = 0;
-    Bytes bytes;
-    std::optional<SyncRequestId> request_id;
-  };
   struct PendingBlock {
     ExecutedBlock executed;
     std::shared_ptr<const QuorumCertificate> certificate;
     PeerIndex header_source = 0;
     std::size_t missing_batch_count = 0;
     std::optional<SyncRequestId> results_request_id;
-    std::optional<PartialResults> partial_results;
-    SizeLimit results_limit;
+    PartialResults partial_results;
 
     [[nodiscard]] Height get_height() const { return executed.committed.header.height; }
     [[nodiscard]] const BlockContent& get_block() const { return *executed.committed.full_block.block; }
@@ -72,10 +69,16 @@ class BlockDownload {
     BatchesRequest request;
     std::uint64_t size_bytes = 0;
     std::optional<SyncRequestId> request_id;
+    // A batch above kMaxSyncResponseBytes has a task of its own, and arrives in slices.
+    Bytes slices;
+    std::optional<PeerIndex> slice_source;  // Absent if the slices are from several peers.
   };
 
   void schedule_blocks(std::uint64_t window_bytes);
   void schedule_batches(PendingBlock& block);
+  void retry_headers(NextDeadline& deadline);
+  // Returns false if it cannot.
+  [[nodiscard]] bool request_batches(BatchTask& task, NextDeadline& deadline);
   void request_results(NextDeadline& deadline);
   // Requests the results of blocks_[first_index] and of as many later blocks as should fit. Returns false if it cannot.
   [[nodiscard]] bool request_results_from(std::size_t first_index, NextDeadline& deadline);
@@ -89,7 +92,16 @@ class BlockDownload {
   ResponseQuality add_response(PeerIndex peer, const HeadersRequest& request, HeadersResponse& response);
   ResponseQuality add_response(PeerIndex peer, const SummariesRequest& request, SummariesResponse& response);
   ResponseQuality add_response(PeerIndex peer, const BatchesRequest& request, BatchesResponse& response);
+  ResponseQuality add_response(PeerIndex peer, const BatchSliceRequest& request, BatchSliceResponse& response);
   ResponseQuality add_response(PeerIndex peer, const ResultsRequest& request, ResultsResponse& response);
+  // Compares a proof with blocks_, which it may split into shorter commits or show to be incomplete. Returns false if
+  // its certificate is invalid.
+  [[nodiscard]] bool merge_proof(const FinalityProof& proof);
+  // Returns false if `batch` does not match the block.
+  [[nodiscard]] bool add_batch(Height height, std::size_t index, Batch batch);
+  void record_progress(Height height);
+  // The height of the first certificate in blocks_, or heights_.last.
+  [[nodiscard]] Height get_next_commit_height() const;
   [[nodiscard]] bool is_header_chain_usable(const PendingBlock& block);
   void discard_blocks();
 
@@ -102,6 +114,8 @@ class BlockDownload {
   DownloadContext context_;
   HeightRange heights_;
   Content content_;
+  std::vector<PeerIndex> peers_;
+  std::uint64_t verified_bytes_ = 0;
   MonotonicTime now_;
   MonotonicTime progress_time_ = MonotonicTime::min();
 
@@ -118,6 +132,8 @@ class BlockDownload {
   SizeLimit proof_limit_;  // For the proof that follows blocks_.
   std::optional<SyncRequestId> headers_request_id_;
   std::optional<SyncRequestId> summaries_request_id_;
+  std::optional<SyncRequestId> header_retry_request_id_;
+  std::optional<MonotonicTime> header_retry_time_;
 };
 
 }  // namespace furrow::sync

@@ -15,6 +15,8 @@ void CatchUp::open_storage(StorageOpened opened, MonotonicTime now) {
   progress_time_ = now;
   if (opened.certificate) stored_log_height_ = opened.certificate->get_committed_height();
   candidate_snapshot_ = std::move(opened.snapshot);
+  missing_results_ = std::move(opened.missing_results);
+  gap_poll_.set_retention(opened.retention);
   stored_snapshot_time_ = now + kStoredSnapshotDelay;
 }
 
@@ -132,7 +134,7 @@ void CatchUp::choose_first_snapshot(NextDeadline& deadline) {
   if (!stored_snapshot_) {
     stored_snapshot_.emplace(context_.component.outbox, *candidate_snapshot_, get_chunk_window(context_.options));
   }
-  if (!deadline.poll_timer(stored_snapshot_time_)) {
+  if (!is_replay_required() && !deadline.poll_timer(stored_snapshot_time_)) {
     const std::optional<bool> is_gap_large = gap_poll_.is_gap_large(height, deadline);
     if (!is_gap_large) return;
     if (*is_gap_large) {
@@ -156,7 +158,7 @@ bool CatchUp::check_stall(NextDeadline& deadline) {
   if (!context_.pool.poll_stall_timer(progress_time_, get_stall_timeout(), deadline)) return false;
   progress_time_ = deadline.get_now();
   deadline.schedule_wakeup(progress_time_ + kStallTimeout);
-  return stored_height_ == applied_height_ && !is_log_read_pending_;
+  return stored_height_ == applied_height_ && !is_log_read_pending_ && (is_log_gap_reached_ || !is_replay_required());
 }
 
 bool CatchUp::needs_snapshot(NextDeadline& deadline) {
@@ -167,7 +169,14 @@ bool CatchUp::needs_snapshot(NextDeadline& deadline) {
     gap_poll_.clear_answers();
     return false;
   }
-  return gap_poll_.is_gap_large(applied_height_, deadline).value_or(false);
+  if (!gap_poll_.is_gap_large(applied_height_, deadline).value_or(false)) return false;
+  is_snapshot_deferred_ = is_replay_required();
+  if (is_snapshot_deferred_) gap_poll_.clear_answers();  // The replay outdates them.
+  return !is_snapshot_deferred_;
+}
+
+std::vector<HeightRange> CatchUp::list_awaited_results() const {
+  return is_snapshot_deferred_ && is_replay_required() ? missing_results_ : std::vector<HeightRange>{};
 }
 
 void CatchUp::advance_blocks(NextDeadline& deadline) {
@@ -193,7 +202,7 @@ void CatchUp::advance_blocks(NextDeadline& deadline) {
     block_download_.emplace(context_, HeightRange{applied_height_, lag_.get_target_height()},
                             BlockDownload::Content::blocks);
   }
-  block_download_->send_requests(get_free_window_bytes(), deadline);
+  block_download_->send_requests(context_.links.get_connected_peers(), get_free_window_bytes(), deadline);
 }
 
 void CatchUp::apply_commit(ApplyCommittedBlocks commit) {

@@ -37,6 +37,11 @@ class CatchUp {
     if (snapshot_download_) snapshot_download_->handle_check(check, now);
   }
 
+  // The results that only a replay can recompute, if a snapshot download waits for them, and otherwise nothing.
+  [[nodiscard]] std::vector<HeightRange> list_awaited_results() const;
+  // Backfill has made those results durable, so the rest of the replay may be skipped.
+  void note_results_stored() { missing_results_.clear(); }
+
   void advance(NextDeadline& deadline);
   [[nodiscard]] std::string describe_progress() const;
 
@@ -46,6 +51,10 @@ class CatchUp {
     std::uint64_t window_bytes = 0;
   };
 
+  // A downloaded state replaces the stored snapshot, from which alone missing_results_ may be computable.
+  [[nodiscard]] bool is_replay_required() const {
+    return !missing_results_.empty() && stored_height_ < missing_results_.back().last;
+  }
   // Returns whether a snapshot is being restored.
   bool advance_snapshots(NextDeadline& deadline);
   void advance_snapshot_download(NextDeadline& deadline);
@@ -77,6 +86,8 @@ class CatchUp {
 
   // The highest commit that the disk held at the start.
   Height stored_log_height_;
+  std::vector<HeightRange> missing_results_;  // See StorageOpened.
+  bool is_snapshot_deferred_ = false;
   bool is_log_read_pending_ = false;
   // The last read found that the next block is missing.
   bool is_log_gap_reached_ = false;

@@ -16,10 +16,18 @@ class GapPoll {
   explicit GapPoll(const DownloadContext& context) : context_{context} {}
 
   void add_answer(PeerIndex peer, const GapResponse& response) {
-    answers_[peer] = response.gap_bytes;
+    // A follower that archives what its upstreams prune takes their blocks in order, however many. After a snapshot it
+    // would need their results too, and share its link with the new blocks. A validator must vote again soon instead.
+    const bool needs_blocks = !context_.component.chain.is_validator(context_.component.self) &&
+                              retention_.is_longer_than(response.retention) &&
+                              response.gap_bytes != std::numeric_limits<std::uint64_t>::max();
+    const std::uint64_t gap_bytes =
+        needs_blocks ? std::min(response.gap_bytes, get_max_gap_bytes()) : response.gap_bytes;
+    answers_[peer] = gap_bytes;
     block_holders_.erase(peer);
-    if (response.gap_bytes > 0 && response.gap_bytes <= get_max_gap_bytes()) block_holders_.insert(peer);
+    if (gap_bytes > 0 && gap_bytes <= get_max_gap_bytes()) block_holders_.insert(peer);
   }
+  void set_retention(RetentionLimits retention) { retention_ = retention; }
   void remove_peer(PeerIndex peer) { block_holders_.erase(peer); }
   // A gap below the size of the snapshot that was just restored is not large. The gap grows during a restore, so one
   // would otherwise lead to the next, which takes the memory of two states.
@@ -76,6 +84,7 @@ class GapPoll {
   }
 
   DownloadContext context_;
+  RetentionLimits retention_;
   std::map<PeerIndex, std::uint64_t> answers_;
   // Kept from poll to poll, because on a slow link the answers queue behind the blocks.
   std::set<PeerIndex> block_holders_;

@@ -52,7 +52,6 @@ const SnapshotPinned* SnapshotServer::find_pin(Height height) const {
 void SnapshotServer::advance(NextDeadline& deadline) {
   request_pin(deadline);
   release_pins(deadline);
-  update_retained_height(deadline);
   pin_count_.set(std::ssize(pins_));
 }
 
@@ -95,13 +94,12 @@ bool SnapshotServer::is_reserved(Height height) const {
   return std::ranges::any_of(reserved_heights_, [&](const auto& entry) { return entry.second == height; });
 }
 
-void SnapshotServer::update_retained_height(NextDeadline& deadline) {
+std::optional<Height> SnapshotServer::poll_retained_height(NextDeadline& deadline) {
   std::erase_if(retention_end_times_, [&](const auto& entry) { return deadline.poll_timer(entry.second); });
   std::optional<Height> height;
   if (!retention_end_times_.empty()) height = retention_end_times_.begin()->first;
   if (!pins_.empty() && (!height || pins_.begin()->first < *height)) height = pins_.begin()->first;
-  if (height != retained_height_) outbox_.send<StorageInput>(RetainHistory{height});
-  retained_height_ = height;
+  return height;
 }
 
 }  // namespace furrow::sync

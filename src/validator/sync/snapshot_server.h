@@ -27,6 +27,8 @@ class SnapshotServer {
   // Returns null unless `height` is pinned. The pointer is valid until the next advance().
   [[nodiscard]] const SnapshotPinned* find_pin(Height height) const;
   void advance(NextDeadline& deadline);
+  // Returns the height above which the requesters of snapshots need the blocks.
+  [[nodiscard]] std::optional<Height> poll_retained_height(NextDeadline& deadline);
 
  private:
   struct Query {
@@ -43,7 +45,6 @@ class SnapshotServer {
   void request_pin(NextDeadline& deadline);
   void release_pins(NextDeadline& deadline);
   [[nodiscard]] bool is_reserved(Height height) const;
-  void update_retained_height(NextDeadline& deadline);
 
   const Chain& chain_;
   Outbox& outbox_;
@@ -56,7 +57,6 @@ class SnapshotServer {
   std::map<PinClass, Height> reserved_heights_;
   // A requester needs the blocks above a snapshot next. They are kept for as long again as the snapshot was pinned.
   std::map<Height, MonotonicTime> retention_end_times_;
-  std::optional<Height> retained_height_;
 };
 
 }  // namespace furrow::sync

@@ -21,7 +21,7 @@ class Sync final : public Component<SyncInput> {
  public:
   Sync(const ComponentContext& context, const Options& options) : context_{context}, options_{options} {}
 
-  void start(Instant /*now*/) override { send_status({.progress = "opening storage"}); }
+  void start(Instant /*now*/) override { send_status({.progress = "opening storage", .is_backfilling = true}); }
 
   void handle_message(SyncInput message, Instant now) override {
     now_ = now.monotonic;
@@ -35,20 +35,33 @@ class Sync final : public Component<SyncInput> {
     catch_up_pool_.expire_requests(deadline);
     backfill_pool_.expire_requests(deadline);
     catch_up_.advance(deadline);
-    if (!lag_.is_syncing()) backfill_.advance(*stored_header_, deadline);
+    advance_backfill(deadline);
     server_.advance(deadline);
     report_status(deadline);
     return deadline.get_earliest();
   }
 
  private:
+  // While the node is syncing, only the results that delay a snapshot download are backfilled.
+  void advance_backfill(NextDeadline& deadline) {
+    if (!lag_.is_syncing()) {
+      backfill_.advance(*stored_header_, {}, deadline);
+    } else if (const std::vector<HeightRange> awaited = catch_up_.list_awaited_results(); !awaited.empty()) {
+      backfill_.advance(opened_header_, awaited, deadline);
+      if (backfill_.has_stored(awaited)) catch_up_.note_results_stored();
+    } else {
+      backfill_.pause_download();
+    }
+    server_.set_backfilling(!backfill_.is_complete(restored_height_));
+  }
+
   void handle_input(FromPeer<SyncPeerMessage> input) {
     const PeerIndex peer = input.peer;
     const auto handle = [&]<typename Message>(Message& message) {
       if constexpr (std::is_constructible_v<ServingQueue::Message, Message>) {
         server_.handle_message(peer, std::move(message));
       } else if constexpr (std::is_same_v<Message, SnapshotRenewal>) {
-        server_.get_snapshot_server().renew_pin(peer, message.height, now_);
+        server_.handle_renewal(peer, message, now_);
       } else if (context_.chain.is_validator(peer)) {  // Followers are never asked for anything.
         this->handle_answer(peer, std::move(message));
       }
@@ -64,6 +77,8 @@ class Sync final : public Component<SyncInput> {
         return catch_up_pool_.ban_peer(peer, now_);
       }
       lag_.add_target(*certificate->data.committed_header, now_);
+      // If its holders hid it from consensus, every honest validator could skip the block by their snapshot.
+      context_.outbox.send<AuthenticatorInput>(FromPeer<ConsensusPeerMessage>{peer, Certificates{*certificate}});
     }
     lag_.add_startup_report(peer);
   }
@@ -76,8 +91,10 @@ class Sync final : public Component<SyncInput> {
       if (const auto* const gap = std::get_if<GapResponse>(&response.body)) catch_up_.handle_gap(peer, *gap);
       return;
     }
-    if (!deliver_response(catch_up_pool_, catch_up_, peer, response)) {
-      deliver_response(backfill_pool_, backfill_, peer, response);
+    if (deliver_response(catch_up_pool_, catch_up_, peer, response)) return;
+    if (deliver_response(backfill_pool_, backfill_, peer, response)) return;
+    if (const auto* const history = std::get_if<HistoryResponse>(&response.body)) {
+      backfill_.get_sources().add_answer(peer, response.request_id, *history);
     }
   }
 
@@ -94,6 +111,7 @@ class Sync final : public Component<SyncInput> {
     if (!change.is_up) {
       server_.remove_peer(change.peer);
       catch_up_.remove_peer(change.peer);
+      backfill_.get_sources().remove_peer(change.peer);
       catch_up_pool_.cancel_requests(change.peer);
       backfill_pool_.cancel_requests(change.peer);
     } else if (context_.chain.is_validator(change.peer)) {
@@ -103,7 +121,9 @@ class Sync final : public Component<SyncInput> {
   }
 
   void handle_input(StorageOpened opened) {
-    if (opened.certificate) lag_.add_target(*opened.certificate->data.committed_header, now_);
+    if (opened.certificate) opened_header_ = *opened.certificate->data.committed_header;
+    lag_.add_target(opened_header_, now_);
+    backfill_.get_sources().set_retention(opened.retention);
     lag_.add_startup_report(context_.self);
     server_.open_storage(opened.certificate);
     catch_up_.open_storage(std::move(opened), now_);
@@ -111,6 +131,8 @@ class Sync final : public Component<SyncInput> {
 
   void handle_input(const CommitStored& commit) {
     stored_header_ = commit.header;
+    restored_height_ = commit.restored_height;
+    is_commit_withheld_ = commit.is_withheld;
     catch_up_.note_stored_height(stored_header_->height);
     server_.handle_commit(commit);
   }
@@ -132,25 +154,49 @@ class Sync final : public Component<SyncInput> {
   void handle_input(const MissingHistoryFound& found) { backfill_.handle_missing_history(found, now_); }
   void handle_input(BackfillStored /*input*/) { backfill_.handle_stored_commit(); }
 
-  void report_status(NextDeadline& deadline) {
-    if (!lag_.is_syncing()) {
-      if (!status_.is_syncing) return;
-      log_message(LogLevel::info, "sync: caught up at height {}", stored_header_->height);
-      return send_status({false, stored_header_->height});
+  [[nodiscard]] SyncStatus compute_status() const {
+    SyncStatus status{.is_syncing = lag_.is_syncing() || is_commit_withheld_,
+                      .is_saving_state = !lag_.is_syncing() && is_commit_withheld_,
+                      .is_backfilling = !backfill_.is_complete(restored_height_),
+                      .missing_height_count = backfill_.count_missing_heights()};
+    if (!status.is_syncing) {
+      status.target_height = status_.is_syncing ? stored_header_->height : status_.target_height;
+    } else if (status.is_saving_state) {
+      status.target_height = restored_height_;
+      status.progress = "writing the downloaded state";
+    } else {
+      status.target_height = lag_.get_target_height();
+      status.progress = catch_up_.describe_progress();
     }
-    SyncStatus status{true, lag_.get_target_height(), catch_up_.describe_progress()};
-    if (status == status_ || (status_.is_syncing && !deadline.poll_timer(next_progress_time_))) return;
+    return status;
+  }
+
+  void report_status(NextDeadline& deadline) {
+    const auto get_flags = [](const SyncStatus& status) {
+      return std::tuple{status.is_syncing, status.is_saving_state, status.is_backfilling};
+    };
+    SyncStatus status = compute_status();
+    if (status == status_) return;
+    if (get_flags(status) == get_flags(status_) && !deadline.poll_timer(next_progress_time_)) return;
     next_progress_time_ = deadline.get_now() + kProgressInterval;
-    if (deadline.get_now() >= next_log_time_) {
+    if (status_.is_syncing && !status.is_syncing) {
+      log_message(LogLevel::info, "sync: caught up at height {}", stored_header_->height);
+    } else if (deadline.get_now() >= next_log_time_ && (status.is_syncing || status.missing_height_count > 0)) {
       next_log_time_ = deadline.get_now() + kProgressLogInterval;
-      log_message(LogLevel::info, "sync: {}", status.progress);
+      log_message(LogLevel::info, "sync: {}",
+                  status.is_syncing ? status.progress
+                                    : fmt::format("backfill: {} heights are missing", status.missing_height_count));
     }
     send_status(std::move(status));
   }
 
   void send_status(SyncStatus status) {
     status_ = std::move(status);
-    context_.outbox.send<MempoolInput>(status_);
+    // The mempool needs only execution to have caught up.
+    const SyncStatus mempool_status{status_.is_syncing && !status_.is_saving_state, status_.target_height,
+                                    status_.progress};
+    if (std::exchange(mempool_status_, mempool_status) != mempool_status)
+      context_.outbox.send<MempoolInput>(mempool_status);
     context_.outbox.send<GatewayInput>(status_);
   }
 
@@ -163,13 +209,18 @@ class Sync final : public Component<SyncInput> {
   RequestPool catch_up_pool_{context_, make_first_request_id(context_, "catch-up requests")};
   RequestPool backfill_pool_{context_, make_first_request_id(context_, "backfill requests")};
   CatchUp catch_up_{{context_, options_, links_, certificates_, catch_up_pool_}, lag_};
-  Backfill backfill_{{context_, options_, links_, certificates_, backfill_pool_}};
+  Backfill backfill_{{context_, options_, links_, certificates_, backfill_pool_},
+                     make_first_request_id(context_, "history requests")};
   SyncServer server_{context_, options_};
 
   MonotonicTime now_;
   // Absent until storage has opened and stored execution's initial state.
   std::optional<ExecutionHeader> stored_header_;
+  ExecutionHeader opened_header_;  // Of the highest commit that the disk held at the start.
+  Height restored_height_;
+  bool is_commit_withheld_ = false;
   SyncStatus status_;
+  std::optional<SyncStatus> mempool_status_;
   MonotonicTime next_progress_time_ = MonotonicTime::min();
   MonotonicTime next_log_time_ = MonotonicTime::min();
 };

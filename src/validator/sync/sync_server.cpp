@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kServingBurst = std::chrono::milliseconds{100};
 
+static_assert(kMaxSyncResponseBytes <= kMaxBulkMessageBytes / 2 && kMaxSnapshotPieceBytes <= kMaxBulkMessageBytes / 2);
+static_assert(kMaxHeadersPerResponse * sizeof(ExecutionHeader) <= kMaxBulkMessageBytes * 3 / 4);
 static_assert(ServingQueue::kMaxMessagesPerPeer > 3 * RequestPool::kMaxRequestsPerPeer);
 
 }  // namespace
@@ -43,7 +45,18 @@ void SyncServer::handle_message(PeerIndex peer, ServingQueue::Message message) {
   if (request_id) outbox_.send_to_peer(peer, SyncPeerMessage{SyncResponse{*request_id, UnavailableResponse{}}});
 }
 
+void SyncServer::handle_renewal(PeerIndex peer, SnapshotRenewal renewal, MonotonicTime now) {
+  snapshots_.renew_pin(peer, renewal.height, now);
+  leases_.renew_lease(peer, now);
+}
+
 void SyncServer::handle_served(HistoryServed served, MonotonicTime now) {
+  if (auto* const history = std::get_if<HistoryResponse>(&served.response); history != nullptr && pending_read_) {
+    const PeerIndex peer = pending_read_->peer;
+    if (!history->ranges.empty()) leases_.set_lease(peer, history->ranges.front().after, now);
+    // A validator asks this node's sources itself, and two validators must not wait for each other.
+    if (is_backfilling_ && !chain_.is_validator(peer)) history->is_final = false;
+  }
   finish_read(std::move(served.response), served.read_bytes, now);
 }
 
@@ -67,6 +80,16 @@ void SyncServer::advance(NextDeadline& deadline) {
     std::visit([&](auto& message) { serve_message(next.first, std::move(message), deadline.get_now()); }, next.second);
   }
   snapshots_.advance(deadline);
+  update_retained_height(deadline);
+}
+
+void SyncServer::update_retained_height(NextDeadline& deadline) {
+  std::optional<Height> height = snapshots_.poll_retained_height(deadline);
+  if (const auto leased_height = leases_.poll_retained_height(deadline)) {
+    height = std::min(*leased_height, height.value_or(*leased_height));
+  }
+  if (height != retained_height_) outbox_.send<StorageInput>(RetainHistory{height});
+  retained_height_ = height;
 }
 
 // Validators learn of commits from consensus, so only followers may subscribe.
@@ -83,6 +106,8 @@ void SyncServer::serve_message(PeerIndex peer, SnapshotQuery query, MonotonicTim
 
 void SyncServer::serve_message(PeerIndex peer, SyncRequest request, MonotonicTime now) {
   pending_read_ = {peer, request.request_id};
+  if (const auto* const gap = std::get_if<GapRequest>(&request.body))
+    leases_.extend_lease(peer, gap->after_height, now);
   const auto* const piece = std::get_if<SnapshotPieceRequest>(&request.body);
   if (piece == nullptr) {
     return outbox_.send<HistoryReaderInput>(ServeHistory{std::move(request.body), response_bytes_, executed_height_});

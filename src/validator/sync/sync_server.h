@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/token_bucket.h"
+#include "sync/history_leases.h"
 #include "sync/options.h"
 #include "sync/serving_queue.h"
 #include "sync/snapshot_server.h"
@@ -20,6 +21,8 @@ class SyncServer {
   void open_storage(std::shared_ptr<const QuorumCertificate> certificate);
   void handle_commit(const CommitStored& commit);
   void handle_message(PeerIndex peer, ServingQueue::Message message);
+  void handle_renewal(PeerIndex peer, SnapshotRenewal renewal, MonotonicTime now);
+  void set_backfilling(bool is_backfilling) { is_backfilling_ = is_backfilling; }
   void handle_served(HistoryServed served, MonotonicTime now);
   void handle_chunk(SnapshotChunkRead read, MonotonicTime now);
   void remove_peer(PeerIndex peer);
@@ -36,6 +39,7 @@ class SyncServer {
   void serve_message(PeerIndex peer, CommitQuery query, MonotonicTime now);
   void serve_message(PeerIndex peer, SnapshotQuery query, MonotonicTime now);
   void serve_message(PeerIndex peer, SyncRequest request, MonotonicTime now);
+  void update_retained_height(NextDeadline& deadline);
   void announce_commit(std::span<const PeerIndex> peers);
   // Answers the request of pending_read_.
   void finish_read(SyncResponseBody body, std::uint64_t cost_bytes, MonotonicTime now);
@@ -48,10 +52,13 @@ class SyncServer {
   Metric& refused_requests_;
   TokenBucket pacer_;
   SnapshotServer snapshots_;
+  HistoryLeases leases_;
+  std::optional<Height> retained_height_;
   ServingQueue queue_;
   std::optional<PendingRead> pending_read_;
 
   bool is_storage_open_ = false;
+  bool is_backfilling_ = true;
   std::shared_ptr<const QuorumCertificate> certificate_;
   Height executed_height_;
   std::set<PeerIndex> subscribers_;

@@ -340,6 +340,12 @@ void FakeValidator::announce_commit() {
                               std::make_shared<const QuorumCertificate>(certify_header(chain_, header_))});
 }
 
+void FakeValidator::withhold_commit() {
+  unannounced_blocks_.clear();
+  deliver_message(StateCommitted{make_state()});
+  deliver_message(CommitWithheld{{header_}});
+}
+
 void FakeValidator::announce_restored_state() {
   unannounced_blocks_.clear();
   deliver_message(StateCommitted{make_state()});

@@ -80,6 +80,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   void announce_commit();
   // Announces the state after the appended blocks as a restored snapshot.
   void announce_restored_state();
+  void withhold_commit();
   ExecutionHeader commit_block(const std::vector<TestReceipt>& receipts);
   void execute_shadow_block(Height height, const Hash& block_id, const std::vector<TestReceipt>& receipts);
 

@@ -134,6 +134,34 @@ TEST_F(HttpTest, RefusesTheCurrentStateButServesTheHistoryWhileCatchingUp) {
   EXPECT_EQ(send_get(port, "/v1/blocks/1").status, 200);
 }
 
+TEST_F(HttpTest, ReportsVotingOnlyOnceExecutionHasCaughtUp) {
+  validator.deliver_message(SyncStatus{.is_syncing = true});
+  EXPECT_EQ(send_get(port, "/v1/status").get_field("/voting"), "false");
+  validator.deliver_message(SyncStatus{.is_syncing = true, .is_saving_state = true});
+  EXPECT_EQ(send_get(port, "/v1/status").get_field("/voting"), "true");
+}
+
+TEST_F(HttpTest, IsNotReadyButServesTheStateWhileBackfilling) {
+  validator.commit_block({});
+  validator.deliver_message(SyncStatus{.is_syncing = false, .is_backfilling = true, .missing_height_count = 7});
+  EXPECT_EQ(send_get(admin_port, "/readyz").get_field("/reason"), "backfilling");
+  EXPECT_EQ(send_get(port, "/v1/status").get_field("/missing_height_count"), "7");
+  EXPECT_EQ(send_get(port, account_path).status, 200);
+}
+
+TEST_F(HttpTest, ShowsWithheldCommitsOnlyOnceTheirStateIsDurable) {
+  ExecutionHeader header;
+  for (int index = 0; index < 2; ++index) {
+    header = validator.append_block({});
+    validator.withhold_commit();
+  }
+  for (const char* const path : {"/v1/blocks/1", "/v1/blocks/1/results", "/v1/blocks/1/requests", "/v1/finality"}) {
+    EXPECT_EQ(send_get(port, path).status, 404) << path;
+  }
+  validator.deliver_message(StoreRestoredState{.header = header});
+  EXPECT_EQ(send_get(port, "/v1/status").get_field("/committed_height"), "2");
+}
+
 TEST_F(HttpTest, GivesTheReasonWhenNotReady) {
   validator.commit_block({});
   EXPECT_EQ(send_get(admin_port, "/readyz").status, 200);

@@ -249,7 +249,7 @@ TEST_F(CompactionTest, DamagedArchiveIsNeverServedAndCountsAsMissing) {
   EXPECT_FALSE(node->get_history()->read_block({1}));
   EXPECT_TRUE(node->get_history()->read_block({20}));
   node->process_message<HistoryReaderInput>(FindMissingHistory{chain.list_blocks().back().committed.header});
-  EXPECT_EQ((node->list_messages<SyncInput, MissingHistoryFound>().back().heights.value().after), Height{0});
+  EXPECT_EQ((node->list_messages<SyncInput, MissingHistoryFound>().back().gaps.at(0).after), Height{0});
   EXPECT_FALSE(inspect::verify_directory(chain.network.chain, open_read_only()).is_valid);
 }
 

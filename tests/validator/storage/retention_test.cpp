@@ -22,7 +22,8 @@ class RetentionTest : public StorageFixture {
 
   [[nodiscard]] std::optional<HeightRange> find_missing_history() {
     node->process_message<HistoryReaderInput>(FindMissingHistory{chain.commits.back().get_header()});
-    return node->list_messages<SyncInput, MissingHistoryFound>().back().heights;
+    const auto gaps = node->list_messages<SyncInput, MissingHistoryFound>().back().gaps;
+    return gaps.empty() ? std::nullopt : std::optional{gaps.back()};
   }
 };
 

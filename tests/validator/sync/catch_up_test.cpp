@@ -92,6 +92,10 @@ TEST_F(CatchUpTest, RestartReplaysTheStoredSnapshotAndLogWithoutPeers) {
   wait_until([&] { return get_client_height() == chain.get_height(); });
   disk.lose_power();
   restart_client();
+  // Lost results need the replay whatever peers answer, so only the next start waits for the gap poll.
+  EXPECT_EQ(get_client_height(), chain.get_height());
+  EXPECT_EQ(find_difference(), "");
+  restart_client();
   run_for(CatchUp::kStoredSnapshotDelay / 2);
   const std::uint32_t chunk_count = get_last_message<SyncInput, SnapshotManifestChecked>().chunk_count.value();
   EXPECT_THAT((client->list_messages<SyncInput, SnapshotChunkChecked>()), SizeIs(chunk_count - 1));
@@ -197,6 +201,21 @@ TEST_F(CatchUpTest, GapSmallerThanTheRestoredSnapshotCausesNoSecondRestore) {
   set_links(true);
   wait_until([&] { return get_client_height() == chain.get_height(); });
   EXPECT_EQ(count_restored_snapshots(), 1U);
+}
+
+TEST_F(CatchUpTest, LaterBlocksAreNotProgressWhileTheNextOneIsUnavailable) {
+  const Batch withheld_batch = chain.append_commit({}).blocks[0].committed.full_block.batches[0];
+  behaviors[1] = behaviors[2] = behaviors[3] = [&](SyncPeerMessage& message) {
+    const auto* const response = find_response_body<BatchesResponse>(message);
+    if (response != nullptr && response->batches.front() == withheld_batch)
+      std::get<SyncResponse>(message).body = UnavailableResponse{};
+    return 0s;
+  };
+  on_block_interval = [this] { commit_block(); };
+  start_server();
+  restart_client();
+  set_links(true);
+  wait_until([this] { return count_restored_snapshots() == 1; });
 }
 
 TEST_F(CatchUpTest, ShortLagIsClosedWithoutReportingSyncing) {
@@ -349,6 +368,19 @@ TEST_F(CatchUpTest, DamageBelowTheSnapshotIsRepairedByBackfill) {
   restart_with_flipped_bit(encode(chain.commits[3].blocks[0].results->pages));
   run_for(5s);
   EXPECT_EQ(find_difference(), "");
+}
+
+TEST_F(CatchUpTest, ScrubOfSmallBlocksKeepsItsConfiguredRate) {
+  options.storage = {.segment_bytes = 40'000,
+                     .snapshot_interval_blocks = 2,
+                     .min_compaction_gain_percent = 100,
+                     .scrub_bytes_per_s = 100'000};
+  chain.append_commits(500, {});
+  connect_and_catch_up();
+  run_for(1s);
+  restart_with_flipped_bit(encode(chain.commits[0].blocks[0].results->pages));
+  run_for(2s + std::chrono::seconds{disk.get_used_bytes() / options.storage.scrub_bytes_per_s});
+  EXPECT_GT(count_requests<ResultsRequest>(), 0U);
 }
 
 TEST_F(CatchUpTest, DamagedArchiveIsRepairedByBackfill) {

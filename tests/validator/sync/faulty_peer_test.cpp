@@ -47,6 +47,12 @@ class FaultyPeerTest : public SyncFixture, public ::testing::WithParamInterface<
   }
 
   static void corrupt_body(Fault /*fault*/, UnavailableResponse& /*body*/) {}
+  static void corrupt_body(Fault fault, HistoryResponse& body) {
+    if (fault == Fault::wrong_gap) body.ranges.clear();
+  }
+  static void corrupt_body(Fault fault, BatchSliceResponse& body) {
+    if (fault == Fault::wrong_batches) body.bytes.back() ^= 1U;
+  }
   static void corrupt_body(Fault fault, GapResponse& body) {
     if (fault == Fault::wrong_gap) body.gap_bytes = body.gap_bytes > 0 ? 0 : UINT64_MAX;
   }

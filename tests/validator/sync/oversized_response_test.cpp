@@ -73,6 +73,50 @@ TEST_P(OversizedResponseTest, EndlessSlicesWithGrowingDelaysDoNotStallBackfill) 
   EXPECT_GT(count_oversized_responses(), 0);
 }
 
+TEST_P(OversizedResponseTest, BatchLargerThanAMessageIsDownloadedAndBackfilled) {
+  chain.append_commit({});
+  chain.append_commit({.batch_count = 1, .padding_bytes = kMaxBulkMessageBytes});
+  chain.append_commit({.padding_bytes = kMaxSyncResponseBytes});
+  set_fault<BatchSliceRequest>([](const BatchSliceRequest& /*request*/, SyncResponseBody& body) {
+    std::get<BatchSliceResponse>(body).bytes.back() ^= 1U;
+    return 0ms;
+  });
+  for (const std::size_t snapshot_count : {0, 1}) {
+    connect_and_catch_up();
+    EXPECT_EQ(count_restored_snapshots(), snapshot_count);
+    wait_for_backfill();
+    options.sync.snapshot_sync_gap_bytes = 1;
+    disk.restore_image({});
+  }
+}
+
+TEST_P(OversizedResponseTest, ProofThatEndsInAHiddenCommitCostsOneRetry) {
+  chain.append_commits(40, {});
+  start_server();
+  const Height honest_height = chain.get_height();
+  chain.append_commit({});
+  for (const bool omits_headers : {false, true}) {
+    std::optional<PeerIndex> liar;  // The first peer to be asked.
+    for (PeerIndex peer = 1; peer < GetParam(); ++peer) {
+      behaviors[peer] = [&, peer](SyncPeerMessage& message) {
+        auto* const response = find_response_body<HeadersResponse>(message);
+        if (response == nullptr || liar.value_or(peer) != peer) return 0ms;
+        liar = peer;
+        response->proofs = {{.certificate = *chain.commits.back().certificate}};
+        for (std::size_t index = 0; !omits_headers && index + 1 < chain.commits.size(); ++index) {
+          response->proofs[0].headers.push_back(chain.commits[index].get_header());
+        }
+        return 0ms;
+      };
+    }
+    disk.restore_image({});
+    restart_client();
+    set_links(true);
+    EXPECT_LT(wait_until([&] { return get_client_height() == honest_height; }),
+              2 * BlockDownload::kHeaderRetryInterval);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(ValidatorCounts, OversizedResponseTest, ::testing::Values(4, 100));
 
 }  // namespace

@@ -133,6 +133,22 @@ TEST_F(ServerTest, RenewalsKeepAPinAndTheHistoryAboveItForALimitedTime) {
   EXPECT_EQ((server->list_messages<StorageInput, RetainHistory>().back().after_height), std::nullopt);
 }
 
+TEST_F(ServerTest, RequestsForHistoryDelayPruningForALimitedTime) {
+  chain.append_commits(3, {});
+  start_server();
+  const auto request_history = [this] {
+    send_message(1, SyncRequest{1, HistoryRequest{{{{1}, {3}}}}});
+    server->run_for(1s);
+    const auto messages = server->list_messages<StorageInput, RetainHistory>();
+    return messages.empty() ? std::nullopt : messages.back().after_height;
+  };
+  for (Duration age = 1s; age < HistoryLeases::kMaxPruningDelay; age += 1s) ASSERT_EQ(request_history(), Height{1});
+  for (Duration age{}; age < HistoryLeases::kPruningPause; age += 1s) ASSERT_EQ(request_history(), std::nullopt);
+  EXPECT_EQ(request_history(), Height{1});
+  server->run_for(HistoryLeases::kLeaseDuration);
+  EXPECT_EQ((server->list_messages<StorageInput, RetainHistory>().back().after_height), std::nullopt);
+}
+
 TEST_F(ServerTest, SubscriptionIsForFollowersAndEndsWithTheLink) {
   start_server();
   send_message(1, CommitQuery{true});

@@ -34,10 +34,11 @@ struct NodeStatus {
   std::optional<std::int64_t> last_commit_age_ms;
   std::int64_t clock_skew_ms = 0;
   bool is_follower = false;
+  std::uint64_t missing_height_count = 0;
   FURROW_RECORD(NodeStatus, chain_id, validator, time_ms, committed_height, committed_time_ms, state_hash,
                 accepting_orders, refusal, syncing, sync_target_height, sync_progress, recovering, voting,
                 current_height, certified_height, locked_height, leader, connected_peer_count, totals,
-                last_commit_age_ms, clock_skew_ms, is_follower)
+                last_commit_age_ms, clock_skew_ms, is_follower, missing_height_count)
 };
 
 struct PipelineView {
@@ -82,7 +83,8 @@ NodeStatus describe_status(const Environment& environment, const PipelineMonitor
           .sync_target_height = environment.sync.target_height,
           .sync_progress = environment.sync.progress,
           .recovering = consensus.is_recovering,
-          .voting = consensus.is_voting,
+          // A validator votes only for blocks that it has executed.
+          .voting = consensus.is_voting && (!environment.sync.is_syncing || environment.sync.is_saving_state),
           .current_height = consensus.current_height,
           .certified_height = consensus.certified_height,
           .locked_height = consensus.locked_height,
@@ -91,7 +93,8 @@ NodeStatus describe_status(const Environment& environment, const PipelineMonitor
           .totals = environment.state ? environment.state->get_exchange().get_totals() : exchange::ExchangeTotals{},
           .last_commit_age_ms = commit_age ? std::optional{*commit_age / std::chrono::milliseconds{1}} : std::nullopt,
           .clock_skew_ms = environment.commit_clock.get_skew_ms(),
-          .is_follower = environment.is_follower()};
+          .is_follower = environment.is_follower(),
+          .missing_height_count = environment.sync.missing_height_count};
 }
 
 HealthReport check_liveness(const Environment& environment, const RequestSubmitter& submitter) {
@@ -111,6 +114,12 @@ HealthReport check_readiness(const Environment& environment, const RequestSubmit
   std::optional<ErrorCode> code = environment.get_order_refusal(now);
   if (!code) code = environment.get_state_refusal();
   if (!code && environment.consensus.health == ChainHealth::stalled) code = ErrorCode::consensus_stalled;
+  if (!code && environment.sync.is_backfilling) {
+    const std::uint64_t height_count = environment.sync.missing_height_count;
+    return {false, "backfilling",
+            height_count == 0 ? "the node is checking its history for gaps"
+                              : fmt::format("the history lacks {} heights that peers may have", height_count)};
+  }
   if (!code) return {true, std::nullopt, "the validator accepts orders"};
   std::string message{describe_error(*code).message};
   if (code == ErrorCode::syncing && !environment.sync.progress.empty()) message += ": " + environment.sync.progress;
@@ -122,19 +131,20 @@ void publish_status_metrics(const Environment& environment, const NodeStatus& st
   const auto set_gauge = [&](std::string_view name, std::string_view help, auto value, std::string_view labels = {}) {
     context.metrics.get_gauge(name, help, labels).set(static_cast<std::int64_t>(value));
   };
-  for (const std::string_view reason :
-       {"unresponsive", "recovering", "syncing", "no_quorum", "consensus_stalled", "disk_full", "clock_skew"}) {
+  for (const std::string_view reason : {"unresponsive", "recovering", "syncing", "no_quorum", "consensus_stalled",
+                                        "disk_full", "clock_skew", "backfilling"}) {
     set_gauge("not_ready", "1 for the reason that /readyz gives.", readiness.reason == reason,
               fmt::format(R"(reason="{}")", reason));
   }
   set_gauge("clock_skew_seconds", "This node's clock minus the block time, at the latest commit.",
             status.clock_skew_ms / 1000);
   set_gauge("is_validator", "1 on a validator and 0 on a follower.", !status.is_follower);
-  set_gauge("consensus_is_voting", "1 once the terms in which a started validator abstains have passed.",
+  set_gauge("consensus_is_voting", "1 while a validator has caught up and its start-up abstention has passed.",
             status.voting);
   set_gauge("chain_validators", "Validators in the genesis.", context.chain.get_validator_count());
   set_gauge("chain_quorum_validators", "Validators that make a quorum.", context.chain.get_quorum_size());
   set_gauge("peer_connected_validators", "Other validators with a live link.", status.connected_peer_count);
+  set_gauge("sync_missing_heights", "Heights that this node should keep and lacks.", status.missing_height_count);
   set_gauge("sync_target_height", "The height that the latest sync aims for.", status.sync_target_height.value);
 }
 

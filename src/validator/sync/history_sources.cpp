@@ -1,0 +1,178 @@
+#include "sync/history_sources.h"
+
+#include "common/log.h"
+
+namespace furrow::sync {
+namespace {
+
+// A step may last as long as its claimant's debt, so that a slow link gets ever more time. This bounds both.
+constexpr Duration kMaxRecordedDebt = std::chrono::minutes{5};
+
+Duration compute_transfer_time(std::uint64_t size_bytes) {
+  return std::chrono::milliseconds{size_bytes * 1000 / HistorySources::kMinBytesPerSecond};
+}
+
+}  // namespace
+
+HistorySources::HistorySources(const DownloadContext& context, SyncRequestId first_request_id)
+    : context_{context},
+      is_validator_{context.component.chain.is_validator(context.component.self)},
+      lost_heights_{context.component.metrics.get_gauge(
+          "sync_lost_heights", "Heights that this node should keep, lacks, and cannot download.")},
+      peers_(context.component.chain.get_validator_count()),
+      request_id_{first_request_id} {}
+
+void HistorySources::set_gaps(std::vector<HeightRange> gaps, MonotonicTime now) {
+  if (gaps == gaps_) return;
+  gaps_ = std::move(gaps);
+  needs_update_ = true;
+  for (Peer& peer : peers_) peer.claimed_ranges = find_common_heights(peer.claimed_ranges, gaps_);
+  if (subtract_height_ranges(gaps_, known_gaps_).empty()) return;
+  known_gaps_ = gaps_;
+  is_waiting_ = true;
+  ++request_id_;
+  answer_deadline_ = now + kAnswerTimeout;
+  for (Peer& peer : peers_) peer = {std::move(peer.claimed_ranges), peer.prunes_earlier};
+}
+
+void HistorySources::add_answer(PeerIndex peer, SyncRequestId request_id, const HistoryResponse& response) {
+  Peer& state = peers_[peer];
+  if (request_id != request_id_ || !std::exchange(state.is_answer_awaited, false)) return;
+  if (!are_ranges_normalized(response.ranges)) return;
+  state.claimed_ranges = find_common_heights(response.ranges, gaps_);
+  state.prunes_earlier = retention_.is_longer_than(response.retention);
+  state.has_final_answer = response.is_final && response.ranges.size() < kMaxHistoryRanges;
+  needs_update_ = true;
+}
+
+// The debt stays, so that reconnecting gains nothing.
+void HistorySources::remove_peer(PeerIndex peer) {
+  if (!context_.component.chain.is_validator(peer)) return;
+  peers_[peer] = {.debt = peers_[peer].debt};
+  needs_update_ = true;
+}
+
+void HistorySources::advance(NextDeadline& deadline) {
+  if (!gaps_.empty()) send_requests(deadline);
+  const bool has_answers = gaps_.empty() || has_enough_answers(deadline);
+  if (std::exchange(had_enough_answers_, has_answers) == has_answers && !needs_update_) return;
+  needs_update_ = false;
+  confirmed_ranges_ = find_confirmed_ranges();
+  std::vector<HeightRange> unclaimed_ranges = subtract_height_ranges(gaps_, confirmed_ranges_);
+  for (const Peer& peer : peers_) {
+    if (peer.debt < kMaxDebt) unclaimed_ranges = subtract_height_ranges(unclaimed_ranges, peer.claimed_ranges);
+  }
+  // An unconfirmed claim alone does not end a node's readiness.
+  if (!confirmed_ranges_.empty()) is_waiting_ = true;
+  if (has_answers && unclaimed_ranges == gaps_ && !gaps_.empty()) is_waiting_ = false;
+  report_lost_ranges(has_answers ? unclaimed_ranges : find_common_heights(unclaimed_ranges, lost_ranges_));
+}
+
+void HistorySources::send_requests(NextDeadline& deadline) {
+  std::vector<PeerIndex> due_peers;
+  for (const PeerIndex index : context_.links.get_connected_peers()) {
+    Peer& peer = peers_[index];
+    // A request also renews the peer's HistoryLeases.
+    const Duration interval =
+        is_waiting_ || is_step_running_ || !peer.has_final_answer ? kPollInterval : kRetryInterval;
+    if (!deadline.poll_timer(peer.request_time + interval)) continue;
+    peer.request_time = deadline.get_now();
+    peer.is_answer_awaited = true;
+    deadline.schedule_wakeup(peer.request_time + interval);
+    due_peers.push_back(index);
+  }
+  if (due_peers.empty()) return;
+  context_.component.outbox.send_to_peers(due_peers, SyncPeerMessage{SyncRequest{request_id_, HistoryRequest{gaps_}}});
+}
+
+std::size_t HistorySources::count_tolerated_peers() const {
+  const std::size_t max_faulty_count = context_.component.chain.get_max_faulty_count();
+  return is_validator_ ? max_faulty_count : std::min(max_faulty_count, context_.links.get_connected_peers().size() / 2);
+}
+
+std::vector<HeightRange> HistorySources::find_confirmed_ranges() const {
+  std::vector<std::pair<Height, int>> count_changes;
+  for (const Peer& peer : peers_) {
+    for (const auto& [after, last] : peer.claimed_ranges)
+      count_changes.insert(count_changes.end(), {{after, 1}, {last, -1}});
+  }
+  std::ranges::sort(count_changes);
+  std::vector<HeightRange> ranges;
+  int claim_count = 0;
+  for (Height previous_height; const auto& [height, change] : count_changes) {
+    if (std::cmp_greater(claim_count, count_tolerated_peers())) add_height_range(ranges, {previous_height, height});
+    claim_count += change;
+    previous_height = height;
+  }
+  return ranges;
+}
+
+bool HistorySources::has_enough_answers(NextDeadline& deadline) const {
+  const auto answer_count = static_cast<std::size_t>(std::ranges::count_if(peers_, &Peer::has_final_answer));
+  if (answer_count == peers_.size() - (is_validator_ ? 1 : 0)) return true;
+  const std::size_t required_count = is_validator_ ? context_.component.chain.get_quorum_size() - 1 : 1;
+  return answer_count >= required_count && deadline.poll_timer(answer_deadline_);
+}
+
+void HistorySources::report_lost_ranges(std::vector<HeightRange> lost_ranges) {
+  for (const HeightRange& range : subtract_height_ranges(lost_ranges, lost_ranges_)) {
+    log_message(LogLevel::warning,
+                "sync: the history lacks heights {} to {}, and none of {} connected validators serves them; only a "
+                "backup or a node that has not pruned them can restore them",
+                range.after + 1, range.last, context_.links.get_connected_peers().size());
+  }
+  lost_ranges_ = std::move(lost_ranges);
+  lost_heights_.set(static_cast<std::int64_t>(count_heights(lost_ranges_)));
+}
+
+std::optional<HistorySources::Step> HistorySources::choose_step(std::uint64_t max_height_count,
+                                                                NextDeadline& deadline) {
+  Step step;
+  for (const PeerIndex index : context_.links.get_connected_peers()) {
+    const Peer& peer = peers_[index];
+    if (!confirmed_ranges_.empty() || peer.claimed_ranges.empty() || !deadline.poll_timer(peer.retry_time)) continue;
+    if (!step.claimant || peer.debt < peers_[*step.claimant].debt) step.claimant = index;
+  }
+  const std::vector<HeightRange>& ranges = step.claimant ? peers_[*step.claimant].claimed_ranges : confirmed_ranges_;
+  if (ranges.empty()) return std::nullopt;
+
+  // Clients ask for the newest heights first, but peers prune the oldest first.
+  int pruning_majority = 0;
+  for (const Peer& peer : peers_) {
+    if (find_height_range(peer.claimed_ranges, ranges.front().after + 1))
+      pruning_majority += peer.prunes_earlier ? 1 : -1;
+  }
+  const bool is_oldest_first = pruning_majority >= 0;
+  const HeightRange range = is_oldest_first ? ranges.front() : ranges.back();
+  const std::uint64_t height_count = std::min(max_height_count, count_heights({range}));
+  step.heights = is_oldest_first ? HeightRange{range.after, range.after + height_count}
+                                 : HeightRange{range.last - height_count, range.last};
+  is_step_running_ = true;
+  return step;
+}
+
+std::vector<PeerIndex> HistorySources::list_peers(HeightRange heights) const {
+  std::vector<PeerIndex> peers = context_.links.get_connected_peers();
+  std::erase_if(peers, [&](PeerIndex peer) {
+    return find_highest_height(peers_[peer].claimed_ranges, heights.last) <= heights.after;
+  });
+  return peers;
+}
+
+Duration HistorySources::get_step_timeout(PeerIndex claimant, std::uint64_t verified_bytes) const {
+  return std::max(kMaxDebt, peers_[claimant].debt) + compute_transfer_time(verified_bytes);
+}
+
+void HistorySources::finish_step(const Step& step, const StepOutcome& outcome, MonotonicTime now) {
+  is_step_running_ = false;
+  needs_update_ = true;
+  if (outcome.is_finished) known_gaps_ = subtract_height_ranges(known_gaps_, {step.heights});
+  if (!step.claimant) return;
+  Peer& peer = peers_[*step.claimant];
+  peer.debt = std::clamp(peer.debt + outcome.duration - compute_transfer_time(outcome.stored_bytes), Duration{},
+                         kMaxRecordedDebt);
+  if (outcome.is_finished && peer.debt < kMaxDebt) is_waiting_ = true;
+  if (!outcome.is_finished && peer.debt >= kMaxDebt) peer.retry_time = now + kRetryInterval;
+}
+
+}  // namespace furrow::sync

@@ -1,0 +1,91 @@
+#pragma once
+
+#include "sync/download_context.h"
+
+namespace furrow::sync {
+
+// Asks all peers which of the missing heights they hold, chooses what to download next, and decides when the node stops
+// waiting for the rest.
+//
+// A claim of more than f peers includes an honest one, so the node waits for those heights however long they take.
+// Fewer peers may all lie, so their claims count only until each has used up its own time budget.
+class HistorySources {
+ public:
+  static constexpr Duration kPollInterval = std::chrono::seconds{1};
+  // The poll interval for heights that nobody serves, and a peer's pause after a failed download.
+  static constexpr Duration kRetryInterval = std::chrono::seconds{20};
+  // Once a quorum has answered, the other peers may be faulty, so their answers are awaited no longer than this.
+  static constexpr Duration kAnswerTimeout = std::chrono::seconds{5};
+  // A peer's debt is the time by which the downloads of its unconfirmed claims fell short of kMinBytesPerSecond.
+  static constexpr Duration kMaxDebt = std::chrono::seconds{5};
+  static constexpr std::uint64_t kMinBytesPerSecond = 256 * kKibibyte;
+
+  struct Step {
+    HeightRange heights;
+    // The peer that is charged for the step. Absent if more than f peers claim the heights.
+    std::optional<PeerIndex> claimant;
+  };
+  struct StepOutcome {
+    bool is_finished = false;
+    Duration duration{};
+    std::uint64_t stored_bytes = 0;
+  };
+
+  // Request ids count up from `first_request_id`.
+  HistorySources(const DownloadContext& context, SyncRequestId first_request_id);
+
+  void set_retention(RetentionLimits retention) { retention_ = retention; }
+  void set_gaps(std::vector<HeightRange> gaps, MonotonicTime now);
+  void add_answer(PeerIndex peer, SyncRequestId request_id, const HistoryResponse& response);
+  void remove_peer(PeerIndex peer);
+  void advance(NextDeadline& deadline);
+
+  [[nodiscard]] std::optional<Step> choose_step(std::uint64_t max_height_count, NextDeadline& deadline);
+  // The peers that claim any of `heights`.
+  [[nodiscard]] std::vector<PeerIndex> list_peers(HeightRange heights) const;
+  // How long a step with a claimant may last, given the bytes that it has received and verified.
+  [[nodiscard]] Duration get_step_timeout(PeerIndex claimant, std::uint64_t verified_bytes) const;
+  void finish_step(const Step& step, const StepOutcome& outcome, MonotonicTime now);
+
+  [[nodiscard]] const std::vector<HeightRange>& get_gaps() const { return gaps_; }
+  // Whether a peer has, or may have, some of the gaps.
+  [[nodiscard]] bool is_waiting() const { return !gaps_.empty() && is_waiting_; }
+
+ private:
+  struct Peer {
+    std::vector<HeightRange> claimed_ranges;  // Within gaps_.
+    bool prunes_earlier = false;
+    bool is_answer_awaited = false;
+    bool has_final_answer = false;
+    MonotonicTime request_time = MonotonicTime::min();
+    MonotonicTime retry_time = MonotonicTime::min();
+    Duration debt{};
+  };
+
+  void send_requests(NextDeadline& deadline);
+  // The most connected peers that may be faulty.
+  [[nodiscard]] std::size_t count_tolerated_peers() const;
+  [[nodiscard]] std::vector<HeightRange> find_confirmed_ranges() const;
+  [[nodiscard]] bool has_enough_answers(NextDeadline& deadline) const;
+  void report_lost_ranges(std::vector<HeightRange> lost_ranges);
+
+  DownloadContext context_;
+  bool is_validator_;
+  Metric& lost_heights_;
+  RetentionLimits retention_;
+  std::vector<Peer> peers_;
+  // It changes whenever new heights are missing, which earlier answers do not cover.
+  SyncRequestId request_id_;
+  MonotonicTime answer_deadline_;
+  std::vector<HeightRange> gaps_;
+  // The gaps that are not new if they reappear, as those at a retention limit do.
+  std::vector<HeightRange> known_gaps_;
+  std::vector<HeightRange> confirmed_ranges_;
+  std::vector<HeightRange> lost_ranges_;
+  bool is_waiting_ = false;
+  bool is_step_running_ = false;
+  bool needs_update_ = false;  // Of confirmed_ranges_, lost_ranges_ and is_waiting_.
+  bool had_enough_answers_ = false;
+};
+
+}  // namespace furrow::sync

@@ -1,0 +1,238 @@
+#include "sync/backfill.h"
+#include "sync/catch_up.h"
+#include "sync_fixture.h"
+
+namespace furrow::sync {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::IsEmpty;
+
+// A node keeps every result that it has reported, and is not complete while it lacks one that a peer has.
+class HistoryTest : public SyncFixture {
+ protected:
+  explicit HistoryTest(std::size_t validator_count = 4) : SyncFixture{validator_count} {}
+
+  [[nodiscard]] std::string find_difference(HeightRange heights) const {
+    std::vector<ExecutedBlock> blocks = chain.list_blocks();
+    std::erase_if(blocks, [&](const ExecutedBlock& block) { return !heights.contains(block.committed.header.height); });
+    return find_history_difference(*client->get_history(), chain.network, blocks);
+  }
+  [[nodiscard]] bool is_complete() const { return !is_syncing() && !get_status().is_backfilling; }
+  Duration wait_until_complete() {
+    return wait_until([this] { return is_complete(); });
+  }
+  [[nodiscard]] std::int64_t count_lost_heights() { return client->metrics.get_gauge("sync_lost_heights", "").get(); }
+
+  void catch_up_by_snapshot() {
+    options.sync.snapshot_sync_gap_bytes = 1;
+    connect_and_catch_up();
+    ASSERT_EQ(count_restored_snapshots(), 1U);
+  }
+
+  // Commits `block_count` blocks on both nodes, and removes their results from the client's disk, as a power loss may.
+  void commit_and_lose_results(std::size_t block_count) {
+    const auto durable_names = list_file_names(disk.copy_image(), ".results");
+    connect_and_catch_up();
+    for (std::size_t index = 0; index < block_count; ++index) {
+      commit_block();
+      apply_commit(*client, chain.commits.back());
+    }
+    auto image = disk.copy_image();
+    for (const std::string& name : list_file_names(image, ".results")) {
+      if (std::ranges::count(durable_names, name) == 0) image.erase(name);
+    }
+    disk.restore_image(image);
+  }
+
+  // The peer answers truthfully which heights it has, but serves no results.
+  static std::optional<Duration> withhold_results(SyncPeerMessage& message) {
+    if (find_response_body<ResultsResponse>(message) != nullptr)
+      std::get<SyncResponse>(message).body = UnavailableResponse{};
+    return 0s;
+  }
+  static std::optional<Duration> deny_history(SyncPeerMessage& message) {
+    if (auto* const history = find_response_body<HistoryResponse>(message)) history->ranges.clear();
+    return withhold_results(message);
+  }
+  static std::optional<Duration> drop_history_answers(SyncPeerMessage& message) {
+    return find_response_body<HistoryResponse>(message) == nullptr ? std::optional<Duration>{0s} : std::nullopt;
+  }
+};
+
+TEST_F(HistoryTest, LostResultsAreRecomputedBeforeASnapshotIsDownloaded) {
+  options.storage.snapshot_interval_blocks = 10;
+  chain.append_commits(5, {});
+  connect_and_catch_up();
+  run_for(1s);
+  options.storage.snapshot_interval_blocks = 1000;
+  commit_and_lose_results(10);
+  for (int index = 0; index < 200; ++index) commit_block({.padding_bytes = 1000});
+  options.sync = {.window_bytes = 1, .snapshot_sync_gap_bytes = 1};
+  behaviors[1] = behaviors[2] = behaviors[3] = [](SyncPeerMessage& message) { return *deny_history(message) + 100ms; };
+  connect_and_catch_up();
+  EXPECT_GT(count_requests<SnapshotPieceRequest>(), 0U);
+  disk.lose_power();
+  restart_client();
+  EXPECT_EQ(find_difference({{0}, {15}}), "");
+}
+
+TEST_F(HistoryTest, ReplayIsSkippedOnceTheLostResultsAreDownloaded) {
+  commit_and_lose_results(40);
+  options.sync = {.window_bytes = 1, .snapshot_sync_gap_bytes = 1};
+  // The replay stops at its first block, which is damaged here and slow to download.
+  const Batch first_batch = chain.commits[0].blocks[0].committed.full_block.batches[0];
+  auto image = disk.copy_image();
+  flip_bit_within(image, encode(first_batch));
+  disk.restore_image(image);
+  behaviors[1] = behaviors[2] = behaviors[3] = [&](SyncPeerMessage& message) {
+    const auto* const response = find_response_body<BatchesResponse>(message);
+    return response != nullptr && response->batches.front() == first_batch ? 20s : 0s;
+  };
+  restart_client();
+  ASSERT_FALSE((get_last_message<SyncInput, StorageOpened>().missing_results.empty()));
+  set_links(true);
+  EXPECT_LT(wait_until([this] { return count_requests<SnapshotPieceRequest>() > 0; }), 5s);
+  disk.lose_power();
+  restart_client();
+  EXPECT_THAT((client->list_messages<SyncInput, StorageOpened>().at(0).missing_results), IsEmpty());
+}
+
+TEST_F(HistoryTest, AnnouncedCertificateIsPassedToConsensus) {
+  chain.append_commit({});
+  connect_and_catch_up();
+  const auto inputs = client->list_messages<AuthenticatorInput, FromPeer<ConsensusPeerMessage>>();
+  EXPECT_EQ(std::get<Certificates>(inputs.at(0).message).highest_qc, *chain.commits.back().certificate);
+}
+
+TEST_F(HistoryTest, DownloadedStateIsReportedOnlyOnceItIsDurable) {
+  options.sync.snapshot_sync_gap_bytes = 1;
+  chain.append_commits(20, {});
+  start_server();
+  restart_client();
+  client->pause_component<SnapshotWriterInput>();
+  set_links(true);
+  wait_until([this] { return get_client_height() == chain.get_height(); });
+  commit_block();
+  apply_commit(*client, chain.commits.back());
+  run_for(1s);
+  EXPECT_TRUE(is_syncing() && get_status().is_saving_state);
+  EXPECT_EQ(count_restored_snapshots(), 0U);
+  EXPECT_THAT((client->list_messages<GatewayInput, StoreCommit>()), IsEmpty());
+  EXPECT_GE((get_last_message<ConsensusInput, StorageProgress>().stored_height), Height{20});
+
+  client->resume_components();
+  wait_until([this] { return !is_syncing(); });
+  EXPECT_EQ((get_last_message<GatewayInput, StoreRestoredState>().header.height), chain.get_height());
+  disk.lose_power();
+  restart_client();
+  run_for(CatchUp::kStoredSnapshotDelay);
+  EXPECT_EQ(get_client_height(), chain.get_height());
+}
+
+TEST_F(HistoryTest, NodeIsCompleteOnlyWithTheHistoryOfItsPeers) {
+  options.sync.backfill_bytes_per_s = 100'000;
+  chain.append_varied_commits(100);
+  behaviors[1] = deny_history;
+  catch_up_by_snapshot();
+  run_for(1s);
+  EXPECT_GT(get_status().missing_height_count, 0U);
+  wait_until_complete();
+  EXPECT_EQ(find_difference({{0}, chain.get_height()}), "");
+  EXPECT_EQ(get_status().missing_height_count, 0U);
+}
+
+TEST_F(HistoryTest, NodeIsIncompleteUntilAQuorumHasAnswered) {
+  chain.append_commits(20, {});
+  behaviors = {{1, deny_history}, {2, drop_history_answers}, {3, drop_history_answers}};
+  catch_up_by_snapshot();
+  run_for(60s);
+  EXPECT_FALSE(is_complete());
+  behaviors.erase(2);
+  wait_until_complete();
+  EXPECT_EQ(find_difference({{0}, chain.get_height()}), "");
+}
+
+TEST_F(HistoryTest, NodeIsIncompleteWhileFreeSpaceIsShort) {
+  chain.append_commits(20, {});
+  disk.set_capacity(3 * options.storage.nearly_full_free_bytes / 2);
+  catch_up_by_snapshot();
+  run_for(60s);
+  EXPECT_FALSE(is_complete());
+  EXPECT_EQ(get_status().missing_height_count, 20U);
+}
+
+TEST_F(HistoryTest, FalseClaimDelaysCompletionOnceAndBriefly) {
+  chain.append_commits(20, {});
+  behaviors = {{1, withhold_results}, {2, deny_history}, {3, deny_history}};
+  catch_up_by_snapshot();
+  EXPECT_LT(wait_until_complete(), 2 * HistorySources::kMaxDebt);
+  for (int index = 0; index < 600; ++index) {
+    if (index % 100 == 0) {
+      for (const bool is_up : {false, true}) client->send<SyncInput>(LinkChanged{1, is_up});
+    }
+    run_for(100ms);
+    ASSERT_TRUE(is_complete());
+    ASSERT_EQ(count_lost_heights(), 20);
+  }
+  EXPECT_EQ(get_status().missing_height_count, 20U);
+}
+
+TEST_F(HistoryTest, GapAtAllPeersDoesNotBlockOlderHeights) {
+  server_options.storage = {.segment_bytes = 1, .snapshot_interval_blocks = 2, .min_compaction_gain_percent = 100};
+  chain.append_commits(60, {});
+  start_server();
+  restart_client();
+  run_for(1s);
+  auto image = server_disk.copy_image();
+  for (const std::size_t index : {10, 30, 31, 50})
+    flip_bit_within(image, encode(chain.commits[index].blocks[0].committed.full_block.batches[0]));
+  server_disk.restore_image(image);
+  server.emplace(chain.network, 0, server_disk.open_file_system(), server_options,
+                 TestNode::Parts::storage_sync_execution, now);
+  run_for(1s);
+  catch_up_by_snapshot();
+  run_for(30s);
+  EXPECT_TRUE(is_complete());
+  EXPECT_EQ(find_difference({{0}, {10}}) + find_difference({{11}, {30}}) + find_difference({{32}, {50}}), "");
+  EXPECT_EQ(count_lost_heights(), 4);
+}
+
+class LargeClusterHistoryTest : public HistoryTest {
+ protected:
+  LargeClusterHistoryTest() : HistoryTest{100} {}
+};
+
+TEST_F(LargeClusterHistoryTest, OnlyHolderIsFoundAmongFalseClaims) {
+  chain.append_varied_commits(60);
+  for (PeerIndex peer = 1; peer < 99; ++peer) behaviors[peer] = peer <= 33 ? withhold_results : deny_history;
+  catch_up_by_snapshot();
+  wait_until_complete();
+  EXPECT_EQ(find_difference({{0}, chain.get_height()}), "");
+}
+
+// The parameter is the client's index: that of a validator, or of a follower.
+class ArchiveTest : public HistoryTest, public ::testing::WithParamInterface<PeerIndex> {};
+
+TEST_P(ArchiveTest, OutageWithinThePeersRetentionLosesNoHeight) {
+  client_index = GetParam();
+  server_options.storage = {
+      .segment_bytes = 1, .snapshot_interval_blocks = 2, .min_compaction_gain_percent = 100, .retention_age_s = 30};
+  options.sync.snapshot_sync_gap_bytes = 100'000;
+  const TestChain::Shape shape{.padding_bytes = 10'000};
+  chain.append_commits(112, shape);
+  on_block_interval = [&] { commit_block(shape); };
+  link_bytes_per_s = 250'000;
+  connect_and_catch_up();
+  wait_until_complete();
+  EXPECT_EQ(find_difference({{0}, {112}}), "");
+  EXPECT_EQ(count_restored_snapshots() > 0, chain.network.chain.is_validator(client_index));
+  const auto commits = client->list_messages<SnapshotWriterInput, StoreBackfill>();
+  EXPECT_TRUE(std::ranges::is_sorted(
+      commits, {}, [](const StoreBackfill& commit) { return commit.certificate->get_committed_height(); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(Roles, ArchiveTest, ::testing::Values(0, 4));
+
+}  // namespace
+}  // namespace furrow::sync
