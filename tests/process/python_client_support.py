@@ -1,10 +1,11 @@
 """Shared by the tests of the Python client."""
 
 import asyncio
+import itertools
 import os
 import sys
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import aclosing, asynccontextmanager, suppress
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -13,6 +14,9 @@ from aiohttp import web
 
 import furrow
 from furrow import frames
+from furrow.digests import REQUEST_DOMAIN, compute_digest
+from furrow.keys import SIGNATURE_BYTES
+from furrow.requests import REQUEST_BODY_CODEC
 from furrow.transport import SUBPROTOCOL
 from localnet import REPOSITORY_DIRECTORY, TIMEOUT_S, Localnet
 
@@ -45,6 +49,18 @@ def create_funded_keys(localnet: Localnet, count: int) -> list[furrow.Key]:
         deposits = [furrow.Deposit(key.public_key, client.collateral.to_units(1_000_000)) for key in keys]
         localnet.wait_until_ready(client.execute_actions(*deposits).raise_for_rejection().height)
     return keys
+
+
+def decode_request(chain_id: bytes, encoded: bytes) -> furrow.Request:
+    body = encoded[:-SIGNATURE_BYTES]
+    expiry_ms = REQUEST_BODY_CODEC.decode_value(body).expiry_ms
+    return furrow.Request(compute_digest(REQUEST_DOMAIN, chain_id + body)[:16] + expiry_ms.to_bytes(8, "big"), encoded)
+
+
+def make_trade(client: furrow.BlockingClient, taker: furrow.Key, market_index: int) -> furrow.Result:
+    market = client.get_market(market_index)
+    client.execute_actions(market.make_order("sell", "1000", "1"))
+    return client.execute_actions(market.make_order("buy", "1000", "1"), key=taker)
 
 
 async def collect_events(stream: AsyncGenerator[furrow.StreamUpdate, None], count: int) -> list[furrow.Event]:
@@ -127,6 +143,39 @@ class Proxy:
             start_server(self.handle_socket, self.handle_query) as self.url,
         ):
             yield
+
+
+class QueryProxy(Proxy):
+    """`filter_body` gets the path and the parsed body. It changes the body, or returns another response."""
+
+    def __init__(self, filter_body: Callable[[str, dict[str, Any]], web.Response | None]) -> None:
+        super().__init__()
+        self.filter_body = filter_body
+
+    async def handle_query(self, request: web.Request) -> web.StreamResponse:
+        async with self._session.get(self._upstream_url + request.path_qs) as response:
+            replacement = self.filter_body(request.path_qs, body := await response.json())
+        return web.json_response(body, status=response.status) if replacement is None else replacement
+
+
+def run_with_proxies(
+    localnet: Localnet,
+    key: furrow.Key,
+    proxies: list[Proxy],
+    use_client: Callable[[furrow.Client], Awaitable[T]],
+    **settings: Any,
+) -> T:
+    """Returns the result of `use_client` for a client whose endpoints are `proxies`, which share the validators."""
+
+    async def run_client() -> T:
+        async with AsyncExitStack() as stack:
+            for proxy, endpoint in zip(proxies, itertools.cycle(list_endpoints(localnet))):
+                await stack.enter_async_context(proxy.serve_upstream(endpoint))
+            endpoints = [proxy.url for proxy in proxies]
+            async with furrow.Client(endpoints, localnet.genesis_file, key, furrow.Settings(**settings)) as client:
+                return await use_client(client)
+
+    return run_async(run_client())
 
 
 def run_behind_proxy(

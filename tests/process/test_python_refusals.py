@@ -4,7 +4,6 @@ import asyncio
 import pickle
 import time
 from collections.abc import Callable
-from contextlib import AsyncExitStack
 
 import pytest
 
@@ -15,8 +14,8 @@ from python_client_support import (
     Proxy,
     create_funded_keys,
     list_endpoints,
-    run_async,
     run_behind_proxy,
+    run_with_proxies,
     wait_for_condition,
 )
 
@@ -151,16 +150,7 @@ def test_cancel_waits_neither_for_a_retry_delay_nor_for_capacity(
 
 def run_behind_proxies(localnet: Localnet, key: furrow.Key, proxies: list[Proxy], scenario: Callable) -> None:
     """Only all of `proxies` together confirm a refusal, as on a chain with many validators."""
-
-    async def run_client() -> None:
-        async with AsyncExitStack() as stack:
-            for proxy in proxies:
-                await stack.enter_async_context(proxy.serve_upstream(localnet.validators[0].api_url))
-            settings = furrow.Settings(max_faulty_endpoints=len(proxies) - 1, order_lifetime_s=30)
-            async with furrow.Client([proxy.url for proxy in proxies], localnet.genesis_file, key, settings) as client:
-                await scenario(client)
-
-    run_async(run_client())
+    run_with_proxies(localnet, key, proxies, scenario, max_faulty_endpoints=len(proxies) - 1, order_lifetime_s=30)
 
 
 @pytest.fixture
@@ -195,16 +185,15 @@ def test_refused_order_does_not_execute_after_a_later_cancel_all(shared_localnet
         has_cancel_result.set()
         await client.execute_actions(furrow.Withdraw(1))
         assert await client.fetch_open_orders() == []
-        assert order.exception().code == "rate_limited"
+        with pytest.raises(furrow.RequestExpiredError, match="rate_limited"):
+            await order
 
     proxies = [RateLimitingProxy(), RateLimitingProxy(), ThirdProxy()]
     run_behind_proxies(shared_localnet, key, [*proxies, DelayingProxy()], run_scenario)
 
 
 @pytest.mark.usefixtures("disabled_timeouts")
-def test_next_order_tries_other_endpoints_after_an_unconfirmed_refusal(
-    shared_localnet: Localnet, key: furrow.Key
-) -> None:
+def test_order_tries_further_endpoints_after_an_unconfirmed_refusal(shared_localnet: Localnet, key: furrow.Key) -> None:
     async def execute_order(client: furrow.Client) -> furrow.Result:
         request = client.sign_actions(BID)
         for proxy in proxies:
@@ -212,8 +201,6 @@ def test_next_order_tries_other_endpoints_after_an_unconfirmed_refusal(
         return await (await client.submit_request(request))
 
     async def run_scenario(client: furrow.Client) -> None:
-        with pytest.raises(furrow.RequestRefusedError, match="rate_limited"):
-            await execute_order(client)
         (await execute_order(client)).raise_for_rejection()
 
     proxies = [RateLimitingProxy() for _ in range(5)]

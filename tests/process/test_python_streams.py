@@ -13,15 +13,9 @@ import pytest
 import furrow
 from furrow import book, frames, stream_connection, streams, subscription
 from localnet import TIMEOUT_S, Localnet
-from python_client_support import Proxy, collect_events, run_behind_proxy, wait_for_condition
+from python_client_support import Proxy, collect_events, make_trade, run_behind_proxy, wait_for_condition
 
 MAX_U64 = 2**64 - 1
-
-
-def make_trade(client: furrow.BlockingClient, taker: furrow.Key, market_index: int) -> furrow.Result:
-    market = client.get_market(market_index)
-    client.execute_actions(market.make_order("sell", "1000", "1"))
-    return client.execute_actions(market.make_order("buy", "1000", "1"), key=taker)
 
 
 def test_cancelled_reads_lose_no_event(shared_localnet: Localnet, key: furrow.Key) -> None:

@@ -63,7 +63,10 @@ class MarketMaker:
         )
 
     async def replace_quotes(self) -> None:
-        mark_ticks = (await self.client.fetch_market(self.market)).mark_price
+        state = await self.client.fetch_market(self.market)
+        if not state.is_confirmed:
+            raise furrow.UnavailableError(f"the endpoints do not confirm the mark_price {state.mark_price}")
+        mark_ticks = state.mark_price
         deadline_ms = time.time_ns() // 1_000_000 + CANCEL_ALL_DELAY_MS
         actions: list[furrow.Action] = [furrow.CancelAll(), furrow.ScheduleCancelAll(deadline_ms)]
         if self.position_lots < MAX_POSITION_QUOTES * self.quote_lots:
@@ -97,7 +100,9 @@ async def run_market_maker(arguments: argparse.Namespace) -> None:
     if arguments.owner is not None:
         key = key.as_trade_key(bytes.fromhex(arguments.owner))
     async with furrow.Client(arguments.endpoints, arguments.genesis_file, key) as client:
-        account = await client.fetch_account()
+        while (account := await client.fetch_account()) and not account.is_confirmed and not is_stopping.is_set():
+            print("the endpoints do not confirm the account's state", file=sys.stderr)
+            await asyncio.sleep(arguments.interval_s)
         if account is None:
             raise SystemExit(f"{arguments.key_file} has no account; deposit collateral first")
         maker = MarketMaker(client, account, arguments)

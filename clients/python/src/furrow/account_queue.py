@@ -9,10 +9,10 @@ shows whether a later request has overtaken the refused one.
 """
 
 import itertools
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 
-from furrow.actions import contains_cancel, contains_order
+from furrow.actions import ScheduleCancelAll, contains_cancel, contains_order, is_cancel_only
 from furrow.requests import Refused, list_client_order_ids
 from furrow.submission import Submission
 
@@ -22,6 +22,30 @@ MAX_BACKOFF_FACTOR = 64
 
 def _are_dependent(first_ids: set[int] | None, second_ids: set[int] | None) -> bool:
     return first_ids is None or second_ids is None or not first_ids.isdisjoint(second_ids)
+
+
+def _find_overtaken(candidates: list[Submission], successors: list[Submission]) -> dict[int, Submission]:
+    """Returns, by index, each of `candidates` that depends on one of `successors` with a higher index."""
+    if not candidates or not successors:
+        return {}
+    successor_indexes = {submission.index for submission in successors}
+    overtaken, has_successor, has_later_schedule = {}, False, False
+    later_order_ids: set[int] | None = set()
+    for submission in sorted(candidates + successors, key=lambda entry: -entry.index):
+        order_ids = list_client_order_ids(submission.actions)
+        has_schedule = ScheduleCancelAll in map(type, submission.actions)
+        if submission.index in successor_indexes:
+            has_successor, has_later_schedule = True, has_later_schedule or has_schedule
+            if order_ids is None or later_order_ids is None:
+                later_order_ids = None
+            else:
+                later_order_ids |= order_ids
+        elif is_cancel_only(submission.actions):
+            if has_schedule and has_later_schedule:
+                overtaken[submission.index] = submission
+        elif has_successor and _are_dependent(order_ids, later_order_ids):
+            overtaken[submission.index] = submission
+    return overtaken
 
 
 @dataclass(slots=True)
@@ -42,6 +66,11 @@ class AccountQueue:
     # Since the start of the latest attempt.
     has_unsent_cancel: bool = False
     has_refused_cancel: bool = False
+    # Those that committed before an earlier request. They are dropped when that ends or times out.
+    early_commits: deque[Submission] = field(default_factory=deque)
+    # The earliest time at which overdue cancels are sent to further endpoints, and how often in a row they were.
+    broadcast_time: float = 0.0
+    broadcast_count: int = 0
 
     def get_oldest_submission(self) -> Submission:
         return next(iter(self.submissions.values()))
@@ -59,6 +88,20 @@ class AccountQueue:
         self.unanswered_ids.discard(request_id)
         self.accepted_ids.discard(request_id)
 
+    def record_commit(self, submission: Submission) -> None:
+        oldest = self.get_oldest_submission()
+        while self.early_commits and self.early_commits[0].index < oldest.index:
+            self.early_commits.popleft()
+        if submission.index > oldest.index:
+            self.early_commits.append(submission)
+
+    def list_through_last_cancel(self, max_start_time: float) -> list[Submission]:
+        """Returns the last cancel that was submitted by `max_start_time`, behind all of its predecessors."""
+        entries = list(itertools.takewhile(lambda entry: entry.start_time <= max_start_time, self.submissions.values()))
+        while entries and not is_cancel_only(entries[-1].actions):
+            entries.pop()
+        return entries
+
     def double_timeouts(self) -> None:
         self.backoff_factor = min(2 * self.backoff_factor, MAX_BACKOFF_FACTOR)
 
@@ -68,29 +111,22 @@ class AccountQueue:
 
     def list_overtaken_orders(self, committed: Submission) -> list[Submission]:
         """Returns the earlier requests with orders that a cancel in `committed`, which is queued, may cover."""
-        if self.get_oldest_submission() is committed or not contains_cancel(committed.request.actions):
+        if self.get_oldest_submission() is committed or not contains_cancel(committed.actions):
             return []
         earlier = itertools.takewhile(lambda submission: submission is not committed, self.submissions.values())
-        later_ids = list_client_order_ids(committed.request)
-        orders = [submission for submission in earlier if contains_order(submission.request.actions)]
-        return [entry for entry in orders if _are_dependent(list_client_order_ids(entry.request), later_ids)]
+        later_ids = list_client_order_ids(committed.actions)
+        orders = [submission for submission in earlier if contains_order(submission.actions)]
+        return [entry for entry in orders if _are_dependent(list_client_order_ids(entry.actions), later_ids)]
 
-    def list_overtaken_submissions(self) -> list[tuple[Submission, Refused]]:
-        """Returns the refused requests whose effect can depend on a later request that the validator has accepted."""
-        if not self.declined or not self.accepted_ids:
-            return []
-        overtaken, is_overtaken = [], False
-        later_order_ids: set[int] | None = set()
-        for request_id, submission in reversed(self.submissions.items()):
-            if request_id in self.accepted_ids:
-                is_overtaken = True
-                order_ids = list_client_order_ids(submission.request)
-                if order_ids is None or later_order_ids is None:
-                    later_order_ids = None
-                else:
-                    later_order_ids |= order_ids
-            elif is_overtaken and (refusal := self.declined.get(request_id)):
-                order_ids = list_client_order_ids(submission.request)
-                if _are_dependent(order_ids, later_order_ids):
-                    overtaken.append((submission, refusal))
-        return overtaken
+    def list_overtaken_submissions(self) -> list[Submission]:
+        """Returns the requests whose effect can depend on a later one that has committed, or was accepted instead.
+
+        A late cancel is safer than a lost one, so it is listed only if it would undo a later ScheduleCancelAll.
+        """
+        refused = [
+            self.submissions[key] for key, refusal in self.declined.items() if refusal and key in self.submissions
+        ]
+        accepted = [self.submissions[request_id] for request_id in self.accepted_ids]
+        overtaken = _find_overtaken(refused, accepted)
+        overtaken |= _find_overtaken(list(self.submissions.values()), list(self.early_commits))
+        return list(overtaken.values())

@@ -135,3 +135,7 @@ def contains_cancel(actions: Iterable[Action]) -> bool:
 
 def is_cancel_only(actions: Iterable[Action]) -> bool:
     return all(isinstance(action, _CANCEL_TYPES) for action in actions)
+
+
+def moves_collateral(actions: Iterable[Action]) -> bool:
+    return any(isinstance(action, (Deposit, DepositOnce, Withdraw, Transfer, FundInsurance)) for action in actions)

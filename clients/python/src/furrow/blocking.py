@@ -1,10 +1,10 @@
 """A blocking wrapper that runs a `Client` on its own thread."""
 
 import asyncio
-import threading
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
-from concurrent.futures import CancelledError, Future
+from concurrent.futures import Future
+from functools import partial
 from os import PathLike
 from typing import Any, ParamSpec, Self, TypeVar
 
@@ -13,10 +13,11 @@ from furrow.client import Client
 from furrow.errors import ClientClosedError
 from furrow.genesis import Genesis
 from furrow.keys import Key
-from furrow.requests import Request, Result, check_request
+from furrow.requests import Request, Result, add_request_note, check_request
 from furrow.settings import Settings
 from furrow.stream_reader import Stream
 from furrow.submission import UpdateCallback, Waiter
+from furrow.threads import LoopThread, ReentrantSemaphore, ThreadFuture
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -68,7 +69,10 @@ class BlockingStream(Generator[T, None, None]):
 
 
 class BlockingClient:
-    """The methods of `Client` without `await`. Thread-safe. Callbacks run on the client's thread and must not block."""
+    """The methods of `Client` without `await`, for any thread or signal handler of the process that created it.
+
+    Callbacks run on the client's threads and must not block.
+    """
 
     def __init__(
         self,
@@ -101,14 +105,10 @@ class BlockingClient:
         self.stream_trades = self._wrap_stream(client.stream_trades)
         self.stream_prices = self._wrap_stream(client.stream_prices)
         self.stream_book = self._wrap_stream(client.stream_book)
-        self._capacity = threading.Semaphore(client.settings.max_in_flight_requests)
-        self._cancel_capacity = threading.Semaphore(client.settings.max_in_flight_requests)
-        self._lock = threading.Lock()  # Guards the next two members, so that no call is scheduled after the shutdown.
-        self._queued_requests: list[tuple[Request, UpdateCallback | None, Waiter]] = []
-        self._is_closed = False
-        self._loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(target=self._loop.run_forever, name="furrow-client", daemon=True)
-        self._thread.start()
+        self._capacity = ReentrantSemaphore(client.settings.max_in_flight_requests)
+        self._cancel_capacity = ReentrantSemaphore(client.settings.max_in_flight_requests)
+        self._thread = LoopThread()
+        client.set_log_executor(self._thread.defer_log_call)
 
     def __enter__(self) -> Self:
         return self
@@ -118,20 +118,13 @@ class BlockingClient:
 
     def close(self) -> None:
         """Ends each undecided request with OutcomeUnknownError."""
-        with self._lock:
-            if self._is_closed:
-                return
-            self._is_closed = True
-        asyncio.run_coroutine_threadsafe(self._shut_down(), self._loop).result()
-        self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-        self._loop.close()
+        self._thread.stop_loop(self._client.close)
 
     def submit_request(self, request: Request, on_update: UpdateCallback | None = None) -> Future[Result]:
         """See `Client.submit_request`. The future cannot be cancelled."""
         check_request(request, self.chain_id)
-        future: Future[Result] = Future()
-        future.set_running_or_notify_cancel()
+        self._thread.check_process()
+        future: ThreadFuture[Result] = ThreadFuture(self._thread)
         capacity, session = self._capacity, self._client.session
         cancel_all_count = session.begin_submission(request)
         if not capacity.acquire(blocking=False):
@@ -142,14 +135,12 @@ class BlockingClient:
             if error := session.check_overtaking(request, cancel_all_count):
                 capacity.release()
                 raise error
-        with self._lock:
-            if self._is_closed:
-                capacity.release()
-                raise ClientClosedError
-            # One wakeup of the event loop serves all requests that are queued before it runs.
-            if not self._queued_requests:
-                self._loop.call_soon_threadsafe(self._track_queued_requests)
-            self._queued_requests.append((request, on_update, Waiter(future, capacity)))
+        waiter = Waiter(future, capacity)
+        try:
+            self._thread.schedule_call(partial(self._client.submitter.track_request, request, on_update, waiter))
+        except ClientClosedError:
+            capacity.release()
+            raise
         return future
 
     def execute_actions(
@@ -157,36 +148,22 @@ class BlockingClient:
     ) -> Result:
         """See `Client.execute_actions`."""
         nonce = self._client.session.allocate_submission_nonce(actions)
-        return self.submit_request(self._client.sign_with_nonce(actions, nonce, key), on_update).result()
-
-    def _track_queued_requests(self) -> None:
-        with self._lock:
-            queued_requests, self._queued_requests = self._queued_requests, []
-        for request, on_update, waiter in queued_requests:
-            self._client.submitter.track_request(request, on_update, waiter)
-
-    def _run_call(self, coroutine: Coroutine[Any, Any, T]) -> T:
-        with self._lock:
-            if self._is_closed:
-                coroutine.close()
-                raise ClientClosedError
-            future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+        request = self._client.sign_with_nonce(actions, nonce, key)
         try:
-            return future.result()
-        except CancelledError:
-            raise ClientClosedError from None
-        finally:
-            future.cancel()  # It is still running if a signal handler has raised an exception.
+            return self.submit_request(request, on_update).result()
+        except BaseException as error:
+            add_request_note(error, request)
+            raise
 
     def _wrap_query(self, query: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
         def run_query(*arguments: P.args, **options: P.kwargs) -> T:
-            return self._run_call(query(*arguments, **options))
+            return self._thread.run_coroutine(query(*arguments, **options))
 
         return run_query
 
     def _wrap_stream(self, open_stream: Callable[P, Stream[T]]) -> Callable[P, BlockingStream[T]]:
         def open_blocking_stream(*arguments: P.args, **options: P.kwargs) -> BlockingStream[T]:
-            return BlockingStream(open_stream(*arguments, **options), self._run_call)
+            return BlockingStream(open_stream(*arguments, **options), self._thread.run_coroutine)
 
         return open_blocking_stream
 
@@ -200,15 +177,7 @@ class BlockingClient:
             async def receive_block() -> T | None:
                 return await anext(blocks, None)
 
-            while (block := self._run_call(receive_block())) is not None:
+            while (block := self._thread.run_coroutine(receive_block())) is not None:
                 yield block
 
         return iterate_history
-
-    async def _shut_down(self) -> None:
-        await self._client.close()
-        tasks = asyncio.all_tasks() - {asyncio.current_task()}
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-        await self._loop.shutdown_asyncgens()

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from furrow import frames
 from furrow.errors import ProtocolError
 from furrow.monitor import MAX_LAG_S
+from furrow.stream_connection import FINALITY_INTERVAL_MS
 from furrow.stream_reader import compute_age_s
 from furrow.subscription import StreamContext, Subscription
 
@@ -63,7 +64,7 @@ class BookSubscription(Subscription[Book]):
         super().__init__(context)
         self._stream = frames.BookStream(market)
         self._book: Book | None = None
-        # After a failover, the new validator has until `_catch_up_deadline` to pass the last published height.
+        # After a failover, a book must pass this height, unless no endpoint has proven it by `_catch_up_deadline`.
         self._published_height = -1
         self._catch_up_deadline = 0.0
 
@@ -86,7 +87,10 @@ class BookSubscription(Subscription[Book]):
         if len(book.bids) + len(book.asks) > MAX_BOOK_LEVELS:
             raise ProtocolError(f"the book has more than {MAX_BOOK_LEVELS} levels")
         self._book = book
-        if book.height > self._published_height or time.monotonic() >= self._catch_up_deadline:
+        is_unproven = self._published_height > self._verifier.highest_height and not self._context.monitor.is_late(
+            book.height
+        )
+        if book.height > self._published_height or (is_unproven and time.monotonic() >= self._catch_up_deadline):
             self._published_height = book.height
             self._updates.clear()
             self.add_update(book, 0)
@@ -96,6 +100,7 @@ class BookSubscription(Subscription[Book]):
         if is_unread:
             self._updates.clear()
         book = _apply_changes(book, frame, is_shared=not is_unread)
+        book.time_ms = min(book.time_ms, self._verifier.find_time_ms(book.height) + FINALITY_INTERVAL_MS)
         self.record_progress()
         return book
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Callable, Sequence
 from os import PathLike
 from typing import Self
 
@@ -28,7 +28,7 @@ from furrow.queries import (
     QueryRunner,
     ValidatorStatus,
 )
-from furrow.requests import Request, Result, check_request, sign_request
+from furrow.requests import Request, Result, add_request_note, check_request, sign_request
 from furrow.session import Session
 from furrow.settings import Settings
 from furrow.stream_connection import StreamConnectionPool
@@ -83,11 +83,11 @@ class Client:
         self._transport = Transport(parse_endpoints(endpoints), self.settings, self.genesis)
         self._monitor = ChainMonitor(self._transport, self._verifier)
         pool = StreamConnectionPool(self._transport, self._verifier)
-        self._streams = StreamContext(self._transport, self._verifier, self._monitor, pool)
+        self._queries = QueryRunner(self._transport, self._verifier)
+        self._streams = StreamContext(self._transport, self._verifier, self._monitor, self._queries, pool)
         # Shared with BlockingClient; not part of the documented interface.
         self.submitter = Submitter(self._transport, self._verifier, self._monitor)
         self.session = Session()
-        self._queries = QueryRunner(self._transport, self._verifier)
         self._capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
         self._cancel_capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
         self.chain_id = self._verifier.chain_id
@@ -105,6 +105,10 @@ class Client:
         await self._streams.close()
         await self._monitor.close()
         await self._transport.close()
+
+    def set_log_executor(self, execute_call: Callable[[Callable[[], None]], None]) -> None:
+        """Shared with BlockingClient; not part of the documented interface."""
+        self._transport.execute_log_call = execute_call
 
     def get_market(self, symbol_or_index: str | int) -> Market:
         """The metadata comes from the genesis, so no validator can change the scale of a price."""
@@ -158,28 +162,35 @@ class Client:
     ) -> Result:
         """Signs and submits one request, and waits for its verified result. An action in it may be rejected."""
         request = self.sign_with_nonce(actions, self.session.allocate_submission_nonce(actions), key)
-        return await (await self.submit_request(request, on_update))
+        future = await self.submit_request(request, on_update)
+        try:
+            return await future
+        except BaseException as error:
+            add_request_note(error, request)
+            raise
 
     async def fetch_status(self) -> ValidatorStatus:
-        return await self._queries.fetch_value("/v1/status", queries.STATUS_CODEC.parse_json)
+        return await self._queries.fetch_value("/v1/status", queries.STATUS_CODEC.parse_json, needs_recent_commit=False)
 
     async def fetch_markets(self) -> list[MarketState]:
-        return (await self._queries.fetch_value("/v1/markets", queries.MARKET_LIST_CODEC.parse_json)).markets
+        return (await self._queries.fetch_record("/v1/markets", queries.MARKET_LIST_CODEC.parse_json)).markets
 
     async def fetch_market(self, market: Market | str | int) -> MarketState:
         path = f"/v1/markets/{self._resolve_market_index(market)}"
-        return await self._queries.fetch_value(path, queries.MARKET_CODEC.parse_json)
+        return await self._queries.fetch_record(path, queries.MARKET_CODEC.parse_json)
 
     async def fetch_book(self, market: Market | str | int, depth: int = 100) -> BookSnapshot:
         if not 1 <= depth <= MAX_BOOK_DEPTH:
             raise InvalidInputError(f"depth must be from 1 to {MAX_BOOK_DEPTH}, got {depth}")
         path = f"/v1/markets/{self._resolve_market_index(market)}/book?depth={depth}"
-        return await self._queries.fetch_value(path, queries.BOOK_CODEC.parse_json)
+        return await self._queries.fetch_record(path, queries.BOOK_CODEC.parse_json)
 
     async def fetch_account(self, account_key: bytes | None = None) -> Account | None:
         """Returns the balances and positions, or None if the account does not exist."""
         path = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}"
-        return await self._queries.find_value(path, queries.ACCOUNT_CODEC.parse_json)
+        if not self._monitor.is_head_recent():
+            await self._monitor.refresh_head()  # It bounds the account's `height`, from which a stream can start.
+        return await self._queries.find_record(path, queries.ACCOUNT_CODEC.parse_json)
 
     async def fetch_open_orders(self, account_key: bytes | None = None) -> OpenOrders:
         """Reads all pages. Pages of 1,000 orders can come from different heights."""
@@ -197,21 +208,21 @@ class Client:
     async def fetch_order_status(self, client_order_id: int, account_key: bytes | None = None) -> OrderStatus | None:
         """Returns the latest order with this id, open or closed, or None if there has been none."""
         path = self._make_order_path(client_order_id, account_key)
-        return await self._queries.find_value(path, queries.ORDER_STATUS_CODEC.parse_json)
+        return await self._queries.find_record(path, queries.ORDER_STATUS_CODEC.parse_json)
 
     async def fetch_order_status_by_id(self, order_id: int) -> OrderStatus | None:
-        return await self._queries.find_value(_make_order_id_path(order_id), queries.ORDER_STATUS_CODEC.parse_json)
+        return await self._queries.find_record(_make_order_id_path(order_id), queries.ORDER_STATUS_CODEC.parse_json)
 
     def iterate_trades(self, market: Market | str | int) -> AsyncGenerator[BlockEvents[Fill], None]:
         """Yields the market's verified fills by block, from the latest block backwards, as do the next two methods."""
-        return iterate_market_history(self._queries, self._verifier, self._resolve_market_index(market), Fill)
+        return iterate_market_history(self._streams, self._resolve_market_index(market), Fill)
 
     def iterate_mark_prices(self, market: Market | str | int) -> AsyncGenerator[BlockEvents[MarkPriceUpdated], None]:
         index = self._resolve_market_index(market)
-        return iterate_market_history(self._queries, self._verifier, index, MarkPriceUpdated)
+        return iterate_market_history(self._streams, index, MarkPriceUpdated)
 
     def iterate_funding(self, market: Market | str | int) -> AsyncGenerator[BlockEvents[FundingApplied], None]:
-        return iterate_market_history(self._queries, self._verifier, self._resolve_market_index(market), FundingApplied)
+        return iterate_market_history(self._streams, self._resolve_market_index(market), FundingApplied)
 
     def iterate_fills(self, account_key: bytes | None = None) -> AsyncGenerator[BlockFills, None]:
         """Yields the account's verified fills by block, from the latest block backwards."""
@@ -222,7 +233,7 @@ class Client:
     ) -> Stream[StreamUpdate]:
         """Yields each event of the account once, from `cursor` or else from the account's first event."""
         key = self._resolve_account_key(account_key)
-        return Stream(AccountSubscription(self._streams, self._queries, key, cursor or Cursor(), include_pending))
+        return Stream(AccountSubscription(self._streams, key, cursor or Cursor(), include_pending))
 
     def stream_trades(
         self, market: Market | str | int | None = None, cursor: Cursor | None = None, *, include_pending: bool = False

@@ -5,12 +5,13 @@ alternatives and values are declared in the order of the specification.
 """
 
 import dataclasses
+import itertools
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import NoneType, UnionType
 from typing import Annotated, Any, Generic, Literal, TypeVar, Union, get_args, get_origin, get_type_hints
 
-from furrow.errors import InvalidInputError, ProtocolError
+from furrow.errors import InvalidInputError, ProtocolError, SizeLimitError
 
 U8 = Annotated[int, range(1 << 8)]
 U16 = Annotated[int, range(1 << 16)]
@@ -136,7 +137,7 @@ def _make_enumeration_format(values: tuple[Any, ...]) -> _Format:
     )
 
 
-def _make_list_format(element: _Format) -> _Format:
+def _make_list_format(element: _Format, max_length: int) -> _Format:
     def write(output: bytearray, values: Any) -> None:
         _write_varint(output, len(values))
         for value in values:
@@ -144,8 +145,8 @@ def _make_list_format(element: _Format) -> _Format:
 
     def read(data: bytes, offset: int) -> tuple[Any, int]:
         count, offset = read_varint(data, offset)
-        if count > MAX_LIST_LENGTH:
-            raise ValueError(f"a list has {count} elements; the limit is {MAX_LIST_LENGTH}")
+        if count > max_length:
+            raise SizeLimitError(f"a list has {count} elements; the limit is {max_length}")
         values = []
         for _ in range(count):
             value, offset = element.read(data, offset)
@@ -168,8 +169,8 @@ def _make_optional_format(content: _Format) -> _Format:
     return _Format(write, read, lambda value: None if value is None else content.parse_json(value))
 
 
-def _make_variant_format(alternatives: tuple[type, ...]) -> _Format:
-    formats = [_make_format(alternative) for alternative in alternatives]
+def _make_variant_format(alternatives: tuple[type, ...], max_list_length: int) -> _Format:
+    formats = [_make_format(alternative, max_list_length) for alternative in alternatives]
     indexes = {alternative: index for index, alternative in enumerate(alternatives)}
     json_types = [re.sub("(?<=.)([A-Z])", r"_\1", alternative.__name__).lower() for alternative in alternatives]
 
@@ -193,8 +194,8 @@ def list_encoded_fields(record_type: type) -> list[tuple[str, Any]]:
     return [(field.name, hints[field.name]) for field in dataclasses.fields(record_type) if field.init]
 
 
-def _make_record_format(record_type: type) -> _Format:
-    fields = [(name, _make_format(hint)) for name, hint in list_encoded_fields(record_type)]
+def _make_record_format(record_type: type, max_list_length: int) -> _Format:
+    fields = [(name, _make_format(hint, max_list_length)) for name, hint in list_encoded_fields(record_type)]
 
     def write(output: bytearray, record: Any) -> None:
         for name, field in fields:
@@ -222,29 +223,30 @@ def _make_record_format(record_type: type) -> _Format:
     return _Format(write, read, parse_json)
 
 
-def _make_format(hint: Any) -> _Format:
+def _make_format(hint: Any, max_list_length: int) -> _Format:
     origin, arguments = get_origin(hint), get_args(hint)
     if origin is Annotated:
         return _make_integer_format(arguments[1]) if arguments[0] is int else _make_bytes_format(arguments[1])
     if origin is Literal:
         return _make_enumeration_format(arguments)
     if origin is list:
-        return _make_list_format(_make_format(arguments[0]))
+        return _make_list_format(_make_format(arguments[0], max_list_length), max_list_length)
     if origin in (Union, UnionType):
-        is_optional = arguments[-1] is NoneType
-        return _make_optional_format(_make_format(arguments[0])) if is_optional else _make_variant_format(arguments)
+        if arguments[-1] is NoneType:
+            return _make_optional_format(_make_format(arguments[0], max_list_length))
+        return _make_variant_format(arguments, max_list_length)
     if hint is bool:
         return _make_enumeration_format((False, True))
     if hint is bytes:
         return _make_bytes_format(None)
-    return _make_string_format() if hint is str else _make_record_format(hint)
+    return _make_string_format() if hint is str else _make_record_format(hint, max_list_length)
 
 
 class Codec(Generic[T]):
     """Converts values of the type `hint`."""
 
-    def __init__(self, hint: object) -> None:
-        self._format = _make_format(hint)
+    def __init__(self, hint: object, max_list_length: int = MAX_LIST_LENGTH) -> None:
+        self._format = _make_format(hint, max_list_length)
 
     def encode_value(self, value: T) -> bytes:
         output = bytearray()
@@ -255,20 +257,23 @@ class Codec(Generic[T]):
         return bytes(output)
 
     def decode_values(self, data: bytes) -> list[T]:
-        """Decodes a concatenation of values."""
-        values: list[T] = []
+        """Decodes a concatenation of values that no proof covers."""
+        values = list(itertools.islice(self.iterate_values(data), MAX_LIST_LENGTH + 1))
+        if len(values) > MAX_LIST_LENGTH:
+            raise ProtocolError(f"{len(data)} bytes have more than {MAX_LIST_LENGTH} values")
+        return values
+
+    def iterate_values(self, data: bytes) -> Iterator[T]:
+        """Decodes a concatenation of any number of values."""
         offset, read = 0, self._format.read
         try:
             while offset < len(data):
-                if len(values) == MAX_LIST_LENGTH:
-                    raise ValueError(f"more than {MAX_LIST_LENGTH} values")
                 value, offset = read(data, offset)
-                values.append(value)
+                yield value
         except IndexError:
             raise ProtocolError(f"the value at offset {offset} is truncated or has an unknown tag") from None
         except ValueError as error:
             raise ProtocolError(f"the value at offset {offset} is malformed: {error}") from None
-        return values
 
     def decode_value(self, data: bytes) -> T:
         values = self.decode_values(data)

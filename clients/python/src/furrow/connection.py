@@ -8,8 +8,8 @@ from socket import SHUT_RDWR
 import aiohttp
 
 from furrow import frames
-from furrow.errors import ClientClosedError, ProtocolError
-from furrow.transport import ENDPOINT_ERRORS, MAX_MESSAGE_BYTES, Transport
+from furrow.errors import ClientClosedError, ProtocolError, SizeLimitError
+from furrow.transport import ENDPOINT_ERRORS, MAX_MESSAGE_BYTES, Transport, convert_library_errors
 
 # A failed validator never completes the closing handshake.
 CLOSE_TIMEOUT_S = 0.05
@@ -19,8 +19,9 @@ KEEPALIVE_INTERVAL_S = 0.25
 class _MessageLimiter(asyncio.Protocol):
     """Counts the bytes on their way to aiohttp, whose old versions buffer a whole frame before checking its size."""
 
-    def __init__(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+    def __init__(self, socket: aiohttp.ClientWebSocketResponse, owner: "Connection") -> None:
         self.byte_count = 0  # Since the last whole message.
+        self._owner = owner
         connection = socket._response.connection
         if connection is None or connection.transport is None or connection.protocol is None:
             raise ConnectionError("the WebSocket ended after its handshake")
@@ -28,10 +29,11 @@ class _MessageLimiter(asyncio.Protocol):
         self._transport.set_protocol(self)
 
     def data_received(self, data: bytes) -> None:
-        if self.byte_count > MAX_MESSAGE_BYTES:
+        if self.byte_count > self._owner.max_message_bytes:
             self._transport.abort()
         else:
             self.byte_count += len(data)
+            self._owner.received_count += 1
             self._protocol.data_received(data)
 
     def eof_received(self) -> None:
@@ -57,7 +59,9 @@ class Connection(ABC):
         self.endpoint = endpoint
         self.is_open = False
         self.failure: Exception | None = None
-        self.received_count = 0  # Of messages, pongs included.
+        self.received_count = 0  # Of reads, so that a long message does not look like silence.
+        self._size_scale = transport.size_scale.get_scale()
+        self.max_message_bytes = self._size_scale * MAX_MESSAGE_BYTES
         self._transport = transport
         self._has_output = asyncio.Event()
         self._is_ping_due = False
@@ -89,15 +93,18 @@ class Connection(ABC):
     async def _run_connection(self) -> None:
         socket, tasks = None, []
         try:
-            socket = await self._transport.open_socket(self.endpoint)
-            self.is_open = True
-            self.received_count += 1
-            loops = (self._read_messages(socket), self._write_messages(socket), self._check_liveness())
-            tasks = [asyncio.create_task(loop) for loop in loops]
-            finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            finished_tasks.pop().result()
+            with convert_library_errors():
+                socket = await self._transport.open_socket(self.endpoint, self.max_message_bytes)
+                self.is_open = True
+                self.received_count += 1
+                loops = (self._read_messages(socket), self._write_messages(socket), self._check_liveness())
+                tasks = [asyncio.create_task(loop) for loop in loops]
+                finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                finished_tasks.pop().result()
         except ENDPOINT_ERRORS as error:
             self.failure = error
+            if isinstance(error, SizeLimitError):
+                self._transport.size_scale.record_excess(self.endpoint, self._size_scale)
             self._transport.record_failure(self.endpoint, error)
             self.handle_failure(error)
         except ClientClosedError:
@@ -110,23 +117,22 @@ class Connection(ABC):
                 await _close_socket(socket)
 
     async def _read_messages(self, socket: aiohttp.ClientWebSocketResponse) -> None:
-        decode_frame = frames.SERVER_FRAME_CODEC.decode_value
-        limiter = _MessageLimiter(socket)
+        decode_frame = frames.get_server_frame_codec(self._size_scale).decode_value
+        limiter = _MessageLimiter(socket, self)
         while True:
             limiter.byte_count = 0
             kind, data, _ = await socket.receive()
             if kind is aiohttp.WSMsgType.BINARY:
-                self.received_count += 1
                 self.handle_frame(decode_frame(data), len(data))
             elif kind is aiohttp.WSMsgType.PONG:
-                self.received_count += 1
+                continue
             elif kind is aiohttp.WSMsgType.PING:
                 self._unanswered_ping = data
                 self.wake_writer()
-            elif isinstance(data, aiohttp.WebSocketError):
+            elif isinstance(data, aiohttp.WebSocketError) and data.code != aiohttp.WSCloseCode.MESSAGE_TOO_BIG:
                 raise ProtocolError(f"invalid WebSocket message: {data}")
-            elif limiter.byte_count > MAX_MESSAGE_BYTES:
-                raise ProtocolError(f"a WebSocket message exceeds {MAX_MESSAGE_BYTES} bytes")
+            elif isinstance(data, aiohttp.WebSocketError) or limiter.byte_count > self.max_message_bytes:
+                raise SizeLimitError(f"a WebSocket message exceeds {self.max_message_bytes} bytes")
             else:
                 raise ConnectionError(f"the WebSocket ended with a message of type {kind.name}")
 

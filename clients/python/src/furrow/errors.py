@@ -43,6 +43,10 @@ class ProtocolError(FurrowError):
     """Data from a validator is malformed or inconsistent. The client reacts by using another validator."""
 
 
+class SizeLimitError(ProtocolError):
+    """A message exceeds the current limit on its bytes or on the length of a list."""
+
+
 class ProofError(ProtocolError):
     """A proof does not verify against the genesis."""
 
@@ -64,10 +68,10 @@ class OutcomeUnknownError(RequestError):
 
 
 class RequestRefusedError(OutcomeUnknownError):
-    """Validators refused the request with `code`, and the client no longer sends it.
+    """Every validator that got the request refused it, the last with `code`, so no correct validator holds it.
 
     A new request can succeed after `retry_after_s`, which is None if waiting cannot help.
-    It is not final: a validator that holds a copy, such as a faulty one, can still propose it until its expiry.
+    A faulty validator can keep a request that it refuses, and propose it until its expiry.
     """
 
     def __init__(self, message: str, request: "Request", code: str, retry_after_s: float | None) -> None:

@@ -1,10 +1,11 @@
 """The messages of the WebSocket API."""
 
 from dataclasses import dataclass
+from functools import cache
 from typing import Literal
 
 from furrow.actions import Side
-from furrow.codec import I64, U16, U32, U64, Bytes24, Bytes32, Codec
+from furrow.codec import I64, MAX_LIST_LENGTH, U16, U32, U64, Bytes24, Bytes32, Codec
 from furrow.events import Event
 from furrow.proofs import EventProof, FinalityProof, PageProof
 
@@ -203,5 +204,11 @@ ServerFrame = (
     | FinalityFrame
 )
 
+
+@cache
+def get_server_frame_codec(size_scale: int) -> Codec[ServerFrame]:
+    return Codec(ServerFrame, size_scale * MAX_LIST_LENGTH)
+
+
 CLIENT_FRAME_CODEC: Codec[ClientFrame] = Codec(ClientFrame)
-SERVER_FRAME_CODEC: Codec[ServerFrame] = Codec(ServerFrame)
+SERVER_FRAME_CODEC = get_server_frame_codec(1)

@@ -22,6 +22,10 @@ IDLE_TIMEOUT_S = 10.0
 HEAD_TOLERANCE_MS = 250
 # A block is late if it arrives this long after a higher block was proven.
 MAX_LAG_S = 1.0
+# A proven block that is older than this, by this machine's clock, may be far below the chain's height.
+MAX_HEAD_AGE_S = 3.5
+# A connection, the status and a proof.
+PROBE_ROUND_TRIP_COUNT = 3
 
 _FINALITY_CODEC: Codec[FinalityProof] = Codec(FinalityProof)
 
@@ -46,23 +50,50 @@ class ChainMonitor:
     def is_late(self, height: int) -> bool:
         return height < self._past_heights[0]
 
-    async def refresh_head(self) -> bool:
-        """Raises the proven height to that of a correct endpoint, if one answers. Returns whether any answered."""
+    def is_head_recent(self) -> bool:
+        return time.time() - self._verifier.highest_time_ms / 1000 < MAX_HEAD_AGE_S
+
+    async def refresh_head(self) -> int:
+        """Raises the proven height. Returns how many current endpoints answered, and waits for `agreement_count`."""
         required_count = self._transport.agreement_count
-        probes = {
-            self._start_probe(endpoint, 0) for endpoint in self._transport.ranking.endpoints[: 2 * required_count]
-        }
+        endpoints = self._transport.ranking.endpoints[: 2 * required_count]
+        probes = {self._start_probe(endpoint, 0): endpoint for endpoint in endpoints}
         answer_count = 0
         while probes and answer_count < required_count:
-            finished_probes, probes = await asyncio.wait(probes, return_when=asyncio.FIRST_COMPLETED)
-            answer_count += sum(probe.result() for probe in finished_probes)
-        return answer_count > 0
+            finished_probes, _ = await asyncio.wait(probes, return_when=asyncio.FIRST_COMPLETED)
+            for probe in finished_probes:
+                answer_count += not self._transport.is_stalled(probes.pop(probe)) and self._has_succeeded(probe)
+        if answer_count < required_count and len(endpoints) < len(self._transport.endpoints):
+            for endpoint in filter(self._transport.is_stalled, endpoints):
+                self._transport.ranking.demote_endpoint(endpoint)
+        return answer_count
+
+    async def find_responsive_endpoint(self, endpoints: list[str]) -> str | None:
+        """Probes f + 1 of `endpoints` at a time, so that the timeouts of paused ones overlap. It prefers the first."""
+        batch_size = self._transport.confirmation_count
+        for start_index in range(0, len(endpoints), batch_size):
+            batch = endpoints[start_index : start_index + batch_size]
+            probes = {endpoint: self._start_probe(endpoint, HEAD_TOLERANCE_MS) for endpoint in batch}
+            timeout_s = self._transport.get_response_timeout_s(batch[0], PROBE_ROUND_TRIP_COUNT)
+            await asyncio.wait([probes[batch[0]]], timeout=timeout_s)
+            pending_probes = set(probes.values())
+            while pending_probes:
+                _, pending_probes = await asyncio.wait(pending_probes, return_when=asyncio.FIRST_COMPLETED)
+                for endpoint, probe in probes.items():
+                    if self._has_succeeded(probe):
+                        return endpoint
+        return None
 
     async def close(self) -> None:
         tasks = [task for task in (self._task, *self._probes.values()) if task is not None]
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _has_succeeded(self, probe: asyncio.Task[bool]) -> bool:
+        if self._transport.is_closed:
+            raise ClientClosedError
+        return probe.done() and probe.result()
 
     async def _run_probes(self) -> None:
         endpoints = self._transport.endpoints

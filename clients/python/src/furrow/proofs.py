@@ -1,6 +1,7 @@
 """Verifies that result pages belong to a committed block."""
 
 import bisect
+from collections.abc import Iterator
 from dataclasses import dataclass
 from hashlib import sha256
 
@@ -139,12 +140,12 @@ class ProofVerifier:
                 verify_page(header, page)
         # The order and the repetition of pages are not proven.
         pages = sorted({page.page_index: page.page for page in proof.pages}.items())
-        return header, [receipt for _, page in pages for receipt in RECEIPT_CODEC.decode_values(page)]
+        return header, [receipt for _, page in pages for receipt in RECEIPT_CODEC.iterate_values(page)]
 
-    def verify_events(self, proof: EventProof) -> tuple[ExecutionHeader, list[Event]]:
-        """Returns the proven header and the events of the proven pages, or raises ProofError."""
+    def verify_events(self, proof: EventProof) -> tuple[ExecutionHeader, Iterator[Event]]:
+        """Returns the proven header and the lazily decoded events of the proven pages, or raises ProofError."""
         header, receipts = self.verify_receipts(proof)
-        return header, [event for receipt in receipts for event in EVENT_CODEC.decode_values(receipt.encoded_events)]
+        return header, (event for receipt in receipts for event in EVENT_CODEC.iterate_values(receipt.encoded_events))
 
     def _verify_certificate(self, certificate: QuorumCertificate) -> None:
         digest = compute_digest(VOTE_DOMAIN, self.chain_id + VOTE_DATA_CODEC.encode_value(certificate.data))

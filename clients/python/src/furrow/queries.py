@@ -1,8 +1,9 @@
-"""Queries of committed state, with failover. Only fills have proofs; the other answers are one validator's claim."""
+"""Queries of committed state, with failover. Only events have proofs, so f + 1 endpoints confirm the state."""
 
-import asyncio
+import logging
+import time
 from collections.abc import AsyncGenerator, Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Literal, TypeVar
 
@@ -11,12 +12,25 @@ from furrow.codec import I32, I64, U16, U32, U64, Bytes32, Codec
 from furrow.errors import ProofError, UnavailableError
 from furrow.events import CancelReason, Fill, MarketStatus, get_sequence
 from furrow.frames import BookLevel, ErrorCode
-from furrow.poll import Poll, StaleAnswerError
 from furrow.proofs import EventProof, ProofVerifier
-from furrow.transport import MAX_MESSAGE_BYTES, MAX_STATE_RESPONSE_BYTES, Transport, logger
+from furrow.query import Query
+from furrow.transport import Transport
 
 T = TypeVar("T")
 PAGE_LIMIT = 1000
+# The limit of a page of fills starts here. It doubles after a page that took less than this time, and else halves.
+INITIAL_FILL_LIMIT = 32
+TARGET_PAGE_TIME_S = 2.0
+
+
+@dataclass(slots=True)
+class StateRecord:
+    """`is_confirmed` is False for one endpoint's claim: the state changed too fast, or too few endpoints answered."""
+
+    is_confirmed: bool = field(default=True, init=False, compare=False)
+
+
+R = TypeVar("R", bound=StateRecord)
 
 
 @dataclass(slots=True)
@@ -30,7 +44,7 @@ class Position:
 
 
 @dataclass(slots=True)
-class Account:
+class Account(StateRecord):
     height: U64
     id: U32
     owner: Bytes32
@@ -51,7 +65,7 @@ class Account:
 
 
 @dataclass(slots=True)
-class Order:
+class Order(StateRecord):
     account: U32
     order_id: U64
     client_order_id: U64
@@ -68,14 +82,15 @@ class Order:
 class OpenOrders(list[Order]):
     """Its pages were read at heights from `height` to `max_height`, which are equal for up to 1,000 orders."""
 
-    def __init__(self, orders: Iterable[Order], height: int, max_height: int) -> None:
+    def __init__(self, orders: Iterable[Order], height: int, max_height: int, is_confirmed: bool = True) -> None:
         super().__init__(orders)
         self.height = height
         self.max_height = max_height
+        self.is_confirmed = is_confirmed
 
 
 @dataclass(slots=True)
-class OrderStatus:
+class OrderStatus(StateRecord):
     """An open or closed order. The totals of its fills are None if the validator has pruned its placement."""
 
     height: U64
@@ -97,7 +112,7 @@ class OrderStatus:
 
 
 @dataclass(slots=True)
-class MarketState:
+class MarketState(StateRecord):
     market: U16
     symbol: str
     mark_price: U32
@@ -111,7 +126,7 @@ class MarketState:
 
 
 @dataclass(slots=True)
-class BookSnapshot:
+class BookSnapshot(StateRecord):
     height: U64
     bids: list[BookLevel]
     asks: list[BookLevel]
@@ -139,15 +154,20 @@ class BlockFills:
 
 
 @dataclass(slots=True)
-class MarketList:
+class MarketList(StateRecord):
     markets: list[MarketState]
 
 
 @dataclass(slots=True)
-class OrderPage:
+class OrderPage(StateRecord):
     height: U64
     orders: list[Order]
     next_cursor: U64 | None
+
+
+@dataclass(slots=True)
+class _FillHeight(StateRecord):
+    last_fill_height: U64
 
 
 @dataclass(slots=True)
@@ -170,7 +190,7 @@ MARKET_LIST_CODEC: Codec[MarketList] = Codec(MarketList)
 BOOK_CODEC: Codec[BookSnapshot] = Codec(BookSnapshot)
 STATUS_CODEC: Codec[ValidatorStatus] = Codec(ValidatorStatus)
 HISTORY_PAGE_CODEC: Codec[HistoryPage] = Codec(HistoryPage)
-_HEIGHT_CODEC: Codec[int] = Codec(U64)
+_FILL_HEIGHT_CODEC: Codec[_FillHeight] = Codec(_FillHeight)
 
 
 class QueryRunner:
@@ -180,70 +200,82 @@ class QueryRunner:
         self._transport = transport
         self._verifier = verifier
 
-    async def find_value(self, path: str, parse: Callable[[Any], T], agreement_count: int = 1) -> T | None:
-        """Returns the first value that `agreement_count` endpoints give, or None if enough report `not_found`."""
-        min_height = self._verifier.highest_height
+    async def find_value(self, path: str, parse: Callable[[Any], T], **options: bool) -> T | None:
+        """Returns a value that f + 1 endpoints give, or None if they report `not_found`. `options` go to Query."""
+        return await Query(self._transport, self._verifier, path, parse, **options).find_answer()
 
-        async def fetch_answer(endpoint: str) -> T | None:
-            body = await self._fetch_current_json(endpoint, path, min_height)
-            return None if body is None else parse(body)
+    async def find_record(self, path: str, parse: Callable[[Any], R | None], **options: bool) -> R | None:
+        """Like `find_value`, but returns an unconfirmed record if the endpoints cannot agree."""
+        query = Query(self._transport, self._verifier, path, parse, **options)
+        record = await query.find_answer(allows_unconfirmed=True)
+        if record is not None:
+            record.is_confirmed = query.poll.is_confirmed
+            for entry in (*getattr(record, "markets", ()), *getattr(record, "orders", ())):
+                entry.is_confirmed = record.is_confirmed
+        return record
 
-        poll = Poll(self._transport, fetch_answer, agreement_count)
-        try:
-            async with asyncio.timeout(self._transport.settings.query_timeout_s):
-                return await poll.find_agreement()
-        except TimeoutError:
-            message = f"no answer to {path} within query_timeout_s; the last errors were {poll.errors}"
-            raise UnavailableError(message) from None
+    async def fetch_record(self, path: str, parse: Callable[[Any], R]) -> R:
+        return _require_value(await self.find_record(path, parse), path)
 
-    async def fetch_value(self, path: str, parse: Callable[[Any], T]) -> T:
-        value = await self.find_value(path, parse)
-        if value is None:
-            raise UnavailableError(f"the validators report not_found for {path}")
-        return value
+    async def fetch_value(self, path: str, parse: Callable[[Any], T], **options: bool) -> T:
+        """Takes one endpoint's answer, which `parse` verifies, or which only describes that endpoint."""
+        query = Query(self._transport, self._verifier, path, parse, needs_agreement=False, **options)
+        return _require_value(await query.find_answer(), path)
 
     async def find_account_id(self, key: bytes) -> int | None:
         """No proof binds a key to its account id, so enough endpoints must agree on it."""
-        path = f"/v1/accounts/{key.hex()}"
         return await self.find_value(
-            path, lambda body: ACCOUNT_CODEC.parse_json(body).id, self._transport.confirmation_count
+            f"/v1/accounts/{key.hex()}", lambda body: ACCOUNT_CODEC.parse_json(body).id, is_immutable=True
         )
 
     async def find_open_order(self, path: str) -> Order | None:
-        def parse_orders(body: Any) -> list[Order]:
-            return [ORDER_CODEC.parse_json(body)] if ORDER_STATUS_CODEC.parse_json(body).status == "open" else []
+        """A validator searches its history only for an order that is not open."""
 
-        return next(iter(await self.find_value(path, parse_orders) or []), None)
+        def parse_order(body: Any) -> Order | None:
+            return ORDER_CODEC.parse_json(body) if ORDER_STATUS_CODEC.parse_json(body).status == "open" else None
+
+        return await self.find_record(path, parse_order, needs_history=False)
 
     async def list_open_orders(self, key: bytes, max_order_count: int) -> OpenOrders:
         orders: list[Order] = []
-        heights, cursor, min_height = [], 0, self._verifier.highest_height
+        heights, cursor, min_height, is_confirmed = [], 0, self._verifier.highest_height, True
         # Orders that are placed meanwhile can add pages, but a faulty validator must not add them without a limit.
         max_page_count = 2 * (max_order_count // PAGE_LIMIT + 1)
         for _ in range(max_page_count):
             path = f"/v1/accounts/{key.hex()}/orders?limit={PAGE_LIMIT}&cursor={cursor}"
-            page = await self.find_value(path, ORDER_PAGE_CODEC.parse_json)
+            page = await self.find_record(path, ORDER_PAGE_CODEC.parse_json)
             if page is None:
-                logger.warning("key %s has no account; a trade key is used as key.as_trade_key(owner)", key.hex())
+                message = "key %s has no account; a trade key is used as key.as_trade_key(owner)"
+                self._transport.log_message(logging.WARNING, message, key.hex())
                 return OpenOrders([], min_height, min_height)
             orders += page.orders
             heights.append(page.height)
+            is_confirmed = is_confirmed and page.is_confirmed
             if page.next_cursor is None:
-                return OpenOrders(orders, min(heights), max(heights))
+                return OpenOrders(orders, min(heights), max(heights), is_confirmed)
             cursor = page.next_cursor
         raise UnavailableError(f"the open orders exceed {max_page_count} pages")
 
     async def iterate_fills(self, key: bytes) -> AsyncGenerator[BlockFills, None]:
         account_id = await self.find_account_id(key)
+        if account_id is None:
+            return
+        latest = await self.fetch_record(f"/v1/accounts/{key.hex()}", _FILL_HEIGHT_CODEC.parse_json)
+        min_height, limit = latest.last_fill_height if latest.is_confirmed else 0, INITIAL_FILL_LIMIT
         next_height: int | None = None
-        while account_id is not None and next_height != 0:
-            cursor = "" if next_height is None else f"&cursor={next_height}"
-            path = f"/v1/accounts/{key.hex()}/fills?proofs=true&limit={PAGE_LIMIT}{cursor}"
-            blocks, next_height = await self.fetch_value(path, partial(self._verify_fills, account_id, next_height))
+        while next_height != 0:
+            cursor, start_time = "" if next_height is None else f"&cursor={next_height}", time.monotonic()
+            path = f"/v1/accounts/{key.hex()}/fills?proofs=true&events=false&limit={limit}{cursor}"
+            verify_fills = partial(self._verify_fills, account_id, next_height or min_height, next_height)
+            blocks, next_height = await self.fetch_value(path, verify_fills, is_immutable=bool(cursor))
+            is_fast = time.monotonic() < start_time + TARGET_PAGE_TIME_S
+            limit = min(2 * limit, PAGE_LIMIT) if is_fast else max(1, limit // 2)
             for block in blocks:
                 yield block
 
-    def _verify_fills(self, account_id: int, next_height: int | None, body: Any) -> tuple[list[BlockFills], int]:
+    def _verify_fills(
+        self, account_id: int, min_height: int, next_height: int | None, body: Any
+    ) -> tuple[list[BlockFills], int]:
         """Follows `previous_fill_height` from `next_height`. Returns the blocks and the next height, or 0."""
         blocks = []
         for block in HISTORY_PAGE_CODEC.parse_json(body).blocks:
@@ -255,26 +287,12 @@ class QueryRunner:
             party = fills[0].maker if fills[0].maker.account.id == account_id else fills[0].taker
             next_height = party.previous_fill_height
             blocks.append(BlockFills(header.height, header.time_ms, fills))
-        if not blocks and next_height is not None:
-            raise ProofError(f"expected fills at height {next_height}, got none")
+        if (first_height := blocks[0].height if blocks else 0) < min_height:
+            raise ProofError(f"expected fills at height {min_height}, got none above {first_height}")
         return blocks, next_height or 0
 
-    async def _fetch_current_json(self, endpoint: str, path: str, min_height: int) -> Any:
-        max_bytes = MAX_MESSAGE_BYTES if "proofs=true" in path else MAX_STATE_RESPONSE_BYTES
-        body = await self._transport.fetch_json(endpoint, path, max_bytes)
-        if body is None:
-            # `not_found` has no height, so the query is repeated after a check of the validator's height.
-            await self._check_validator_height(endpoint, min_height)
-            body = await self._transport.fetch_json(endpoint, path, max_bytes)
-        if body is not None:
-            _check_height(body.get("height", body.get("committed_height")), min_height)
-        return body
 
-    async def _check_validator_height(self, endpoint: str, min_height: int) -> None:
-        status = STATUS_CODEC.parse_json(await self._transport.fetch_status(endpoint))
-        _check_height(status.committed_height, min_height)
-
-
-def _check_height(json_height: object, min_height: int) -> None:
-    if _HEIGHT_CODEC.parse_json(json_height) < min_height:
-        raise StaleAnswerError(f"the validator is at height {json_height}, below the verified height {min_height}")
+def _require_value(value: T | None, path: str) -> T:
+    if value is None:
+        raise UnavailableError(f"the validators report not_found for {path}")
+    return value

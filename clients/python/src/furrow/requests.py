@@ -1,12 +1,13 @@
 """Signed requests, and what a caller learns about them."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 
-from furrow.actions import Action, CancelOrder, Deposit, DepositOnce, PlaceOrder, ReplaceOrder
+from furrow.actions import Action, CancelOrder, Deposit, DepositOnce, PlaceOrder, ReplaceOrder, UpdateOraclePrices
 from furrow.codec import U64, Bytes32, Codec, read_varint
 from furrow.digests import REQUEST_DOMAIN, compute_digest
-from furrow.errors import ActionRejectedError, InvalidInputError, check_type
+from furrow.errors import ActionRejectedError, FurrowError, InvalidInputError, check_type
 from furrow.events import EVENT_CODEC, ActionRejected, Event
 from furrow.frames import ErrorCode
 from furrow.keys import KEY_BYTES, SIGNATURE_BYTES, Key
@@ -29,12 +30,17 @@ class RequestBody:
 REQUEST_BODY_CODEC: Codec[RequestBody] = Codec(RequestBody)
 
 
-@dataclass(slots=True)
+@dataclass
 class Request:
     """A signed request. It executes at most once, however often it is submitted."""
 
     request_id: bytes
     encoded: bytes = field(repr=False)
+    # False from the signing until the submission. It is not a field, so it is true in a copy or a restored request.
+    may_be_held = True
+
+    def __reduce__(self) -> tuple[type["Request"], tuple[bytes, bytes]]:
+        return Request, (self.request_id, self.encoded)
 
     @property
     def expiry_ms(self) -> int:
@@ -64,13 +70,13 @@ def check_request(request: Request, chain_id: bytes) -> None:
         raise InvalidInputError(f"request {request.request_id.hex()} was not signed for chain_id {chain_id.hex()}")
 
 
-def list_client_order_ids(request: Request) -> set[int] | None:
-    """Returns the orders that `request` names, or None if it can affect anything else. A deposit affects none."""
+def list_client_order_ids(actions: Iterable[Action]) -> set[int] | None:
+    """Returns the orders that `actions` name, or None if their effect can depend on any other action."""
     order_ids = set()
-    for action in request.actions:
+    for action in actions:
         if isinstance(action, PlaceOrder | CancelOrder | ReplaceOrder):
             order_ids.add(action.client_order_id)
-        elif not isinstance(action, Deposit | DepositOnce):
+        elif not isinstance(action, Deposit | DepositOnce | UpdateOraclePrices):
             return None
     return order_ids
 
@@ -85,7 +91,15 @@ def sign_request(key: Key, chain_id: bytes, actions: list[Action], expiry_ms: in
     encoded = body + key.sign_digest(digest)
     if len(encoded) > MAX_REQUEST_BYTES:
         raise InvalidInputError(f"a signed request has at most {MAX_REQUEST_BYTES} bytes, got {len(encoded)}")
-    return Request(digest[:_DIGEST_PREFIX_BYTES] + expiry_ms.to_bytes(8, "big"), encoded)
+    request = Request(digest[:_DIGEST_PREFIX_BYTES] + expiry_ms.to_bytes(8, "big"), encoded)
+    request.may_be_held = False
+    return request
+
+
+def add_request_note(error: BaseException, request: Request) -> None:
+    """`error`, such as a KeyboardInterrupt, has interrupted the wait for `request`."""
+    if not isinstance(error, FurrowError):
+        error.add_note(f"request {request.request_id.hex()} may still execute")
 
 
 @dataclass
@@ -101,7 +115,7 @@ class Result:
 
     @cached_property
     def events(self) -> list[Event]:
-        events = EVENT_CODEC.decode_values(self.encoded_events)
+        events = list(EVENT_CODEC.iterate_values(self.encoded_events))
         if rejections := [event for event in events if isinstance(event, ActionRejected)]:
             actions = dict(enumerate(self.request.actions))
             for rejection in rejections:

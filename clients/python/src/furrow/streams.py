@@ -4,13 +4,13 @@ import asyncio
 import itertools
 import random
 from abc import abstractmethod
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, replace
 
 from furrow import frames
 from furrow.codec import MAX_LIST_LENGTH
 from furrow.errors import (
-    FurrowError,
     InvalidInputError,
     ProofError,
     ProtocolError,
@@ -19,12 +19,13 @@ from furrow.errors import (
     check_type,
 )
 from furrow.events import Event, Fill, FundingApplied, MarketStatusChanged, MarkPriceUpdated, get_sequence
+from furrow.height_search import StartTime, find_retained_height
 from furrow.monitor import MAX_LAG_S
-from furrow.queries import ACCOUNT_CODEC, Account, QueryRunner
+from furrow.queries import ACCOUNT_CODEC, Account
 from furrow.requests import PendingEvents, Retraction
 from furrow.stream_reader import compute_age_s
-from furrow.subscription import MAX_FRAME_INTERVAL_S, CursorError, ResubscribeError, StreamContext, Subscription
-from furrow.transport import ENDPOINT_ERRORS, RETRY_DELAY_S
+from furrow.subscription import CursorError, ResubscribeError, StreamContext, Subscription
+from furrow.transport import ENDPOINT_ERRORS, RETRY_DELAY_S, HistoryUnavailableError
 
 MAX_PENDING_BLOCKS = 1024
 MAX_HEIGHT = (1 << 63) - 1
@@ -78,27 +79,27 @@ class _EventSubscription(Subscription[StreamUpdate]):
             check_type("cursor", cursor, Cursor, "an earlier update")
         super().__init__(context)
         self._stream = stream
-        self._has_start_height = cursor is not None
+        self._start_time = StartTime(context.transport, context.verifier) if cursor is None else None
         self._cursor = cursor or Cursor()
         self._include_pending = include_pending
         self._pending_heights: dict[bytes, int] = {}  # By block id.
         # Set by a detected omission, and cleared by the next event. Until then, no claim of an empty range is kept.
         self._is_rewinding = False
+        # f + 1 endpoints have confirmed a further event up to this height. Until it arrives, nothing is yielded.
+        self._missing_event_height: int | None = None
+        self._has_skipped_heights = False  # The channel starts above the cursor, at its endpoint's oldest block.
 
     @abstractmethod
-    def select_events(self, height: int, events: list[Event]) -> list[tuple[int, Event]]:
+    def select_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
         """Returns the events of this stream, each with its sequence number."""
 
     @abstractmethod
     def is_gap(self, last_sequence: int, sequence: int) -> bool: ...
 
     async def make_subscribe_frame(self) -> frames.SubscribeFrame:
-        if not self._has_start_height:
-            while not await self._context.monitor.refresh_head():
-                self._transport.check_configuration()
-                await asyncio.sleep(RETRY_DELAY_S)
-            start_height = self._verifier.highest_height + 1
-            self._cursor, self._has_start_height = Cursor(start_height, start_height), True
+        if self._start_time is not None:
+            start_height = await self._start_time.find_height(self._context.monitor, self._context.queries)
+            self._cursor, self._start_time = Cursor(start_height, start_height), None
         if self._is_rewinding or await self._is_beyond_chain(self._cursor.next_height):
             if await self._is_beyond_chain(self._cursor.rewind_height):
                 raise StreamError(f"{self._cursor} is beyond the chain's height {self._verifier.highest_height}")
@@ -113,8 +114,7 @@ class _EventSubscription(Subscription[StreamUpdate]):
             return False
         await asyncio.sleep(MAX_LAG_S)
         await self._context.monitor.refresh_head()
-        is_head_recent = compute_age_s(self._verifier.highest_time_ms) < MAX_FRAME_INTERVAL_S
-        return is_head_recent and height > self._verifier.highest_height + 1
+        return self._context.monitor.is_head_recent() and height > self._verifier.highest_height + 1
 
     def handle_disconnect(self) -> None:
         block_ids, self._pending_heights = self._pending_heights, {}
@@ -125,10 +125,16 @@ class _EventSubscription(Subscription[StreamUpdate]):
         match frame:
             case frames.StreamFrame():
                 update = self._verify_frame(frame)
-                self._cursor = update.cursor
                 pending = self._pending_heights.items()
                 self._pending_heights = {block_id: height for block_id, height in pending if height > update.height}
-                self.add_update(update, size_bytes)
+                if self._missing_event_height is None:
+                    self._cursor = update.cursor
+                    if not self._is_rewinding:
+                        self.record_progress()
+                    self.add_update(update, size_bytes)
+                elif update.height >= self._missing_event_height:
+                    self._is_rewinding = True
+                    raise CursorError(f"the event after {self._cursor} is missing up to height {update.height}")
             case frames.PendingStreamFrame():
                 if not self._include_pending:
                     raise ProtocolError("pending content was not requested")
@@ -155,15 +161,15 @@ class _EventSubscription(Subscription[StreamUpdate]):
                 continue
             if self.is_gap(last_sequence, sequence):
                 # Before a rewind, the omission can be that of a previous endpoint.
-                error_type = CursorError if self._is_rewinding else ProtocolError
+                error_type = CursorError if self._is_rewinding or self._has_skipped_heights else ProtocolError
                 self._is_rewinding = True
                 raise error_type(f"an event was omitted: sequence number {sequence} follows {last_sequence}")
             events.append(event)
             last_sequence = sequence
         rewind_height = header.height if events else self._cursor.rewind_height
         if events:
-            self._is_rewinding = False
-            self.record_progress()
+            self._is_rewinding = self._has_skipped_heights = False
+            self._missing_event_height = None
         cursor = Cursor(header.height + 1, rewind_height, last_sequence)
         return CommittedEvents(header.height, header.time_ms, events, cursor)
 
@@ -177,7 +183,7 @@ class TradeSubscription(_EventSubscription):
         super().__init__(context, frames.TradeStream(market), cursor, include_pending)
         self._market = market
 
-    def select_events(self, height: int, events: list[Event]) -> list[tuple[int, Event]]:
+    def select_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
         fills = (event for event in events if isinstance(event, Fill))
         return [(fill.trade_id, fill) for fill in fills if self._market in (None, fill.market)]
 
@@ -194,7 +200,7 @@ class PriceSubscription(_EventSubscription):
         super().__init__(context, frames.PriceStream(market), cursor, include_pending)
         self._market = market
 
-    def select_events(self, height: int, events: list[Event]) -> list[tuple[int, Event]]:
+    def select_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
         prices = (
             event for event in events if isinstance(event, MarkPriceUpdated | FundingApplied | MarketStatusChanged)
         )
@@ -208,11 +214,11 @@ class PriceSubscription(_EventSubscription):
 class AccountSubscription(_EventSubscription):
     """Also audits the stream against the other endpoints, because no gap shows an omission of the latest events."""
 
-    def __init__(
-        self, context: StreamContext, queries: QueryRunner, key: bytes, cursor: Cursor, include_pending: bool
-    ) -> None:
+    def __init__(self, context: StreamContext, key: bytes, cursor: Cursor, include_pending: bool) -> None:
         super().__init__(context, frames.AccountStream(key), cursor, include_pending)
-        self._queries = queries
+        self._queries = context.queries
+        self._skipping_sequence: int | None = None  # The `last_sequence` whose successor can be above pruned heights.
+        self._start_sequence = cursor.last_sequence
         self._key = key
         self._path = f"/v1/accounts/{key.hex()}"
         self._account_id: int | None = None
@@ -220,12 +226,14 @@ class AccountSubscription(_EventSubscription):
         self._claiming_endpoint: str | None = None
 
     async def run_subscription(self) -> None:
-        auditor = asyncio.create_task(self._run_audits())
+        tasks = [asyncio.create_task(super().run_subscription()), asyncio.create_task(self._run_audits())]
         try:
-            await super().run_subscription()
+            finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            finished_tasks.pop().result()
         finally:
-            auditor.cancel()
-            await asyncio.gather(auditor, return_exceptions=True)
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
 
     async def make_subscribe_frame(self) -> frames.SubscribeFrame:
         if self._account_id is None:
@@ -236,9 +244,30 @@ class AccountSubscription(_EventSubscription):
             self._transport.record_failure(self._claiming_endpoint, error)
             await asyncio.sleep(RETRY_DELAY_S)
         self._claiming_endpoint = None
+        if self._is_skipping() and self._missing_event_height is None:
+            height, last_sequence = self._verifier.highest_height + 1, self._cursor.last_sequence
+            comparison, self._missing_event_height = await self._compare_sequence(last_sequence)
+            if comparison == 0:
+                self._cursor = Cursor(height, height, last_sequence)
+                self._skipping_sequence, self._is_rewinding = None, False
         return await super().make_subscribe_frame()
 
-    def select_events(self, height: int, events: list[Event]) -> list[tuple[int, Event]]:
+    async def prepare_request(self, endpoint: str, request: frames.SubscribeFrame) -> frames.SubscribeFrame:
+        """The sequence number of the next event shows whether the pruned heights had any."""
+        height = self._cursor.next_height
+        if self._is_skipping() and self._missing_event_height is not None:
+            height = await find_retained_height(self._transport, endpoint, height, self._verifier.highest_height)
+        self._has_skipped_heights = height > self._cursor.next_height
+        return replace(request, from_height=height)
+
+    def enable_skipping(self) -> bool:
+        was_skipping, self._skipping_sequence = self._is_skipping(), self._cursor.last_sequence
+        return not was_skipping and HistoryUnavailableError in map(type, self._cursor_errors.values())
+
+    def _is_skipping(self) -> bool:
+        return self._skipping_sequence == self._cursor.last_sequence
+
+    def select_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
         if self._account_id is None:
             self._claiming_endpoint = self.endpoint
             raise ResubscribeError
@@ -260,25 +289,45 @@ class AccountSubscription(_EventSubscription):
             if account is not None and account.height <= self._verifier.highest_height:
                 await self._check_sequence(account.last_sequence, self._verifier.highest_height)
 
+    def _has_passed_height(self, height: int) -> bool:
+        return self._channel is not None and not self._channel.end_cause.done() and (self._next_height or 0) > height
+
     async def _check_sequence(self, expected_sequence: int, height: int) -> None:
         """Rewinds on another endpoint if the stream passes `height` below `expected_sequence`."""
-        while self._cursor.next_height <= height and self._cursor.last_sequence < expected_sequence:
+        while not self._has_passed_height(height) and self._cursor.last_sequence != expected_sequence:
             await asyncio.sleep(RETRY_DELAY_S)  # The subscription leaves an endpoint that stays behind.
-        last_sequence = self._cursor.last_sequence
-        if last_sequence >= expected_sequence or not await self._confirm_later_event(last_sequence):
+        last_sequence, channel = self._cursor.last_sequence, self._channel
+        # The sequence number of the caller's cursor is unverified, and only the state at its height can disprove it.
+        is_unverified = last_sequence == self._start_sequence and self._cursor.rewind_height <= height + 1
+        if last_sequence == expected_sequence or (last_sequence > expected_sequence and not is_unverified):
+            return
+        comparison, event_height = await self._compare_sequence(last_sequence)
+        if comparison == -1 and is_unverified:
+            raise StreamError(f"{self._cursor} has a last_sequence above that of the account")
+        # One faulty endpoint cannot force a rewind. Without any agreement, a rewind is the safe choice.
+        if comparison in (0, -1) or last_sequence > expected_sequence:
             return
         await asyncio.sleep(RETRY_DELAY_S)  # The confirmed event can be one that has only just committed.
-        if self._cursor.last_sequence == last_sequence and self._channel is not None:
-            self._is_rewinding = True
+        if self._cursor.last_sequence == last_sequence and self._channel is channel and channel is not None:
+            error_type = ProtocolError if self._missing_event_height is None else CursorError
+            self._is_rewinding, self._missing_event_height = True, event_height
             message = f"the stream is at sequence number {last_sequence}, the account at {expected_sequence}"
-            self._channel.end_channel(ProtocolError(message))
+            channel.end_channel(error_type(message))
 
-    async def _confirm_later_event(self, last_sequence: int) -> bool:
-        """Keeps one faulty endpoint from forcing a rewind. Without any agreement, a rewind is the safe choice."""
+    async def _compare_sequence(self, last_sequence: int) -> tuple[int | None, int | None]:
+        """Returns the confirmed sign of the account's sequence number minus `last_sequence`, or None.
 
-        def has_later_event(body: object) -> bool:
-            return ACCOUNT_CODEC.parse_json(body).last_sequence > last_sequence
+        If it is 1, the second value is an upper bound on the height of the next event.
+        """
+        heights = []
 
-        with suppress(FurrowError):
-            return bool(await self._queries.find_value(self._path, has_later_event, self._transport.confirmation_count))
-        return True
+        def compare_sequence(body: object) -> int:
+            account = ACCOUNT_CODEC.parse_json(body)
+            heights.append(account.height)
+            return max(-1, min(1, account.last_sequence - last_sequence))
+
+        with suppress(UnavailableError):
+            if (comparison := await self._queries.find_value(self._path, compare_sequence)) is None:
+                return -min(1, last_sequence), None
+            return comparison, max(heights) if comparison == 1 else None
+        return None, None

@@ -5,17 +5,17 @@ refusal is not final, because a faulty validator can refuse a request and still 
 """
 
 import asyncio
-import concurrent.futures
-import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from furrow.actions import Action
 from furrow.errors import FurrowError, RequestRefusedError
 from furrow.requests import Refused, Request, RequestUpdate, Result, Retraction
+from furrow.threads import ReentrantSemaphore, ThreadFuture
 
 UpdateCallback = Callable[[RequestUpdate], None]
-ResultFuture = asyncio.Future[Result] | concurrent.futures.Future[Result]
+ResultFuture = asyncio.Future[Result] | ThreadFuture[Result]
 
 # The refusals that a retry cannot cure, with their usual cause.
 PERMANENT_REFUSALS = {
@@ -35,7 +35,7 @@ class Waiter:
     """`capacity` is released when the request ends, even if the caller has cancelled `future`."""
 
     future: ResultFuture
-    capacity: asyncio.Semaphore | threading.Semaphore
+    capacity: asyncio.Semaphore | ReentrantSemaphore
 
 
 @dataclass(slots=True)
@@ -43,8 +43,10 @@ class Submission:
     """Times are those of `time.monotonic`."""
 
     request: Request
+    index: int  # In the client's order of submission.
     start_time: float
     deadline: float
+    has_other_copy: bool  # It was accepted or submitted earlier, which no later refusal undoes.
     waiters: list[Waiter] = field(default_factory=list)
     callbacks: list[UpdateCallback] = field(default_factory=list)
     send_time: float = 0.0
@@ -52,8 +54,22 @@ class Submission:
     watch_round_count: int = 0
     last_refusal: Refused | None = None
     refusing_endpoints: frozenset[str] = frozenset()  # With a refusal that counts toward ending the request.
+    all_refusing_endpoints: frozenset[str] = frozenset()
+    # Set once refusals have ended its sending. It is reported if the outstanding copies are refused too.
+    refusal_error: RequestRefusedError | None = None
     expired_endpoints: frozenset[str] = frozenset()
     pending_block_id: bytes | None = None
+    _actions: list[Action] | None = None
+
+    @property
+    def actions(self) -> list[Action]:
+        if self._actions is None:
+            self._actions = self.request.actions
+        return self._actions
+
+    @property
+    def may_be_held(self) -> bool:
+        return self.has_other_copy or bool(self.unrefused_sends)
 
     @property
     def has_left_client(self) -> bool:
@@ -90,9 +106,11 @@ class Submission:
         self.retract_pending_result()
         for waiter in self.waiters:
             waiter.capacity.release()
-            if waiter.future.done():
+            if isinstance(waiter.future, ThreadFuture):
+                waiter.future.deliver_outcome(outcome)
+            elif waiter.future.done():
                 continue
-            if isinstance(outcome, Result):
+            elif isinstance(outcome, Result):
                 waiter.future.set_result(outcome)
             else:
                 waiter.future.set_exception(outcome)

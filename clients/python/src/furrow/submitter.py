@@ -7,7 +7,7 @@ from collections.abc import Container, Iterator
 
 from furrow import frames
 from furrow.account_queue import AccountQueue
-from furrow.actions import contains_order, is_cancel_only
+from furrow.actions import contains_order, is_cancel_only, moves_collateral
 from furrow.endpoints import LatencyEstimator
 from furrow.errors import (
     ConfigurationError,
@@ -23,16 +23,16 @@ from furrow.proofs import EventProof, ProofVerifier
 from furrow.request_connection import RequestConnection
 from furrow.requests import Accepted, PendingEvents, Refused, Request, Result
 from furrow.submission import PERMANENT_REFUSALS, Submission, UpdateCallback, Waiter
-from furrow.transport import RETRY_DELAY_S, Transport
+from furrow.transport import COMMIT_INTERVAL_COUNT, RETRY_DELAY_S, Transport
 
 TIMER_INTERVAL_S = 0.02
 MIN_RESULT_TIMEOUT_S = 0.2
-# A commit takes at most this many block intervals while the leaders are correct.
-COMMIT_INTERVAL_COUNT = 4
 # A deposit or a trade key that is still being committed gets at least this long to reach the validators.
 MIN_ACCOUNT_GRACE_S = 1.0
-# A queue waits before its next attempt each time that this many endpoints have declined it.
-MAX_IMMEDIATE_RETRY_COUNT = 4
+# A queue waits before its next attempt each time that this many endpoints, or f + 1 if more, have declined it.
+MIN_IMMEDIATE_RETRY_COUNT = 4
+# After one failure, this many further endpoints are used concurrently. After more failures, f + 1 are.
+INITIAL_FAN_OUT = 4
 MAX_RETRY_DELAY_S = 1.0
 MAX_REFUSAL_MESSAGE_LENGTH = 500
 
@@ -52,6 +52,7 @@ class Submitter:
         self._watched: dict[bytes, Submission] = {}
         self._connections: dict[str, RequestConnection] = {}
         self._failed_endpoints: set[str] = set()
+        self._submission_indexes = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
         self._last_connection_failure = ""
 
@@ -74,7 +75,9 @@ class Submitter:
 
     def _add_submission(self, request: Request) -> Submission:
         now = time.monotonic()
-        submission = Submission(request, now, now + self._settings.outcome_timeout_s)
+        deadline = now + self._settings.outcome_timeout_s
+        submission = Submission(request, next(self._submission_indexes), now, deadline, request.may_be_held)
+        request.may_be_held = True
         submission.deadline += max(0.0, submission.get_remaining_lifetime_s())
         self._submissions[request.request_id] = submission
         if (queue := self._queues.get(request.account_key)) is None:
@@ -129,6 +132,43 @@ class Submitter:
     def _end_as_unknown(self, submission: Submission, reason: str) -> None:
         self._end_submission(submission, OutcomeUnknownError(submission.describe_failure(reason), submission.request))
 
+    def _stop_refused_submission(self, submission: Submission, refusal: Refused, reason: str) -> None:
+        """Sends no further copy. While one may be held, only a proof or the expiry ends `submission`."""
+        # A faulty validator can keep what it refuses, and a repeated payment cannot be undone.
+        is_trusted = refusal.code in PERMANENT_REFUSALS or self._transport.confirmation_count == 1
+        if is_trusted or not moves_collateral(submission.actions):
+            submission.refusal_error = submission.make_refusal_error(refusal, reason)
+        if not self._report_refusal(submission):
+            max_wait_s = self._transport.genesis.max_request_lifetime_ms / 1000 + self._settings.outcome_timeout_s
+            submission.deadline = min(submission.deadline, time.monotonic() + max_wait_s)
+            self._start_watching(submission)
+
+    def _report_refusal(self, submission: Submission) -> bool:
+        """The only function that ends a request as refused. Returns whether it did."""
+        if submission.refusal_error is None or submission.may_be_held:
+            return False
+        submission.request.may_be_held = False
+        self._end_submission(submission, submission.refusal_error)
+        return True
+
+    def _stop_sending(self, submission: Submission, reason: str, min_refusal_count: int) -> None:
+        if submission.last_refusal and len(submission.all_refusing_endpoints) >= min_refusal_count:
+            self._stop_refused_submission(submission, submission.last_refusal, reason)
+        else:
+            self._start_watching(submission)
+
+    def _stop_overtaken_submissions(self, queue: AccountQueue) -> None:
+        for submission in queue.list_overtaken_submissions():
+            reason = "it was refused and a later request was accepted, so a resend would execute out of order"
+            self._stop_sending(submission, reason, self._transport.agreement_count)
+        queue.early_commits.clear()
+
+    def _stop_expiring_submission(self, submission: Submission) -> None:
+        if submission.last_refusal and self._ends_retries(submission, submission.last_refusal):
+            self._stop_sending(submission, "no endpoint accepted it within its lifetime", MIN_IMMEDIATE_RETRY_COUNT)
+        else:
+            self._start_watching(submission)
+
     def _find_queue(self, submission: Submission, endpoint: str) -> AccountQueue | None:
         """Returns the queue of `submission` if its current attempt is at `endpoint`."""
         queue = self._queues.get(submission.request.account_key)
@@ -137,9 +177,7 @@ class Submitter:
 
     def _move_queue(self, queue: AccountQueue) -> None:
         """Ends the current attempt. The next starts at once, unless many have failed."""
-        for submission, refusal in queue.list_overtaken_submissions():
-            reason = "it was refused and a later request was accepted, so a resend would execute out of order"
-            self._end_submission(submission, submission.make_refusal_error(refusal, reason))
+        self._stop_overtaken_submissions(queue)
         connection = self._connections.get(queue.endpoint or "")
         for request_id, submission in queue.submissions.items():
             submission.retract_pending_result()
@@ -148,34 +186,32 @@ class Submitter:
         queue.failure_count += 1
         retry_period = len(self._ranking.endpoints)
         if queue.declined:
-            retry_period = min(retry_period, MAX_IMMEDIATE_RETRY_COUNT)
+            retry_period = min(retry_period, max(MIN_IMMEDIATE_RETRY_COUNT, self._transport.confirmation_count))
         queue.retry_time = time.monotonic() + min(max(queue.retry_after_s, RETRY_DELAY_S), MAX_RETRY_DELAY_S)
         queue.end_attempt()
         if queue.failure_count % retry_period or queue.is_cancel_due() or self._end_refused_orders(queue):
             self._start_attempt(queue)
 
     def _end_refused_orders(self, queue: AccountQueue) -> bool:
-        """Orders do not wait for a later attempt. Returns whether only those that have ended had been refused."""
+        """Orders do not wait for a later attempt. Returns whether the next attempt is due at once."""
         refusals = [(entry, entry.last_refusal) for entry in queue.submissions.values() if entry.last_refusal]
         failures = [pair for pair in refusals if not pair[0].unrefused_sends and self._ends_retries(*pair)]
         for submission, refusal in failures:
-            self._end_submission(submission, submission.make_refusal_error(refusal, "no endpoint accepted it"))
-        # All of these endpoints can be faulty, so the next order tries others after the preferred one.
-        for endpoint in self._ranking.endpoints[1:]:
-            if failures and endpoint in queue.excluded_endpoints:
-                self._ranking.demote_endpoint(endpoint)
+            if any(self._iterate_responsive_endpoints(submission.all_refusing_endpoints)):
+                return True
+            self._stop_refused_submission(submission, refusal, "no endpoint accepted it")
         return 0 < len(failures) == len(refusals)
 
     def _ends_retries(self, submission: Submission, refusal: Refused) -> bool:
         """True for a temporary refusal of an order, which is not retried by default."""
         is_temporary = refusal.code not in PERMANENT_REFUSALS
-        return is_temporary and not self._settings.retry_refused_orders and contains_order(submission.request.actions)
+        return is_temporary and not self._settings.retry_refused_orders and contains_order(submission.actions)
 
     def _start_attempt(self, queue: AccountQueue) -> None:
         now = time.monotonic()
         for submission in list(queue.submissions.values()):
             if now >= submission.deadline or (submission.has_left_client and self._is_near_expiry(submission)):
-                self._start_watching(submission)
+                self._stop_expiring_submission(submission)
         if not queue.submissions:
             return
         candidates = self._iterate_responsive_endpoints(queue.excluded_endpoints)
@@ -184,7 +220,7 @@ class Submitter:
             queue.excluded_endpoints.clear()
             queue.endpoint = self._choose_best_endpoint()
         # The connections for the next attempts open now, so that the timeouts of paused validators overlap.
-        for endpoint in itertools.islice(candidates, MAX_IMMEDIATE_RETRY_COUNT if queue.excluded_endpoints else 0):
+        for endpoint in itertools.islice(candidates, self._get_fan_out(queue.failure_count)):
             self._open_connection(endpoint)
         queue.unanswered_ids = set(queue.submissions)
         queue.has_unsent_cancel = queue.has_refused_cancel = False
@@ -201,11 +237,35 @@ class Submitter:
             for endpoint in itertools.islice(candidates, self._transport.confirmation_count):
                 self._open_connection(endpoint).send_request(oldest)
 
+    def _get_fan_out(self, failure_count: int) -> int:
+        return max(INITIAL_FAN_OUT, self._transport.confirmation_count if failure_count > 1 else 0)
+
+    def _broadcast_overdue_cancels(self, queue: AccountQueue, now: float, result_timeout_s: float) -> None:
+        """One of f + 1 endpoints is correct, however the others delay the attempts of `queue`."""
+        if now < max(queue.broadcast_time, queue.get_oldest_submission().start_time + result_timeout_s):
+            return
+        if queue.list_through_last_cancel(now - result_timeout_s):
+            queue.broadcast_count += 1
+            self._stop_overtaken_submissions(queue)
+            submissions = queue.list_through_last_cancel(now - result_timeout_s)
+            endpoint_count = min(self._get_fan_out(queue.broadcast_count), self._transport.confirmation_count)
+            for endpoint in itertools.islice(
+                self._iterate_responsive_endpoints([queue.endpoint or ""]), endpoint_count
+            ):
+                for submission in submissions:
+                    self._open_connection(endpoint).send_request(submission)
+        else:
+            queue.broadcast_count = 0
+        delay_s = result_timeout_s * max(1, queue.broadcast_count)
+        queue.broadcast_time = now + min(delay_s, MAX_RETRY_DELAY_S)
+
     def _is_near_expiry(self, submission: Submission) -> bool:
         """Validators refuse a request that has less than one block interval left."""
         return submission.get_remaining_lifetime_s() < self._block_interval_s
 
     def _start_watching(self, submission: Submission) -> None:
+        if submission.request.request_id in self._watched:
+            return
         self._remove_from_queue(submission)
         self._watched[submission.request.request_id] = submission
         self._watch_submission(submission, time.monotonic())
@@ -233,19 +293,22 @@ class Submitter:
         now, self._timer = time.monotonic(), None
         # After the event loop was blocked, the answers that arrived meanwhile are read before any timeout is judged.
         is_delayed = now > due_time + TIMER_INTERVAL_S and not was_delayed
-        if not is_delayed:
-            self._check_timeouts(now)
         if self._submissions:
             self._schedule_timer(is_delayed)
+        if not is_delayed:
+            self._check_timeouts(now)
 
     def _check_timeouts(self, now: float) -> None:
         awaited_endpoints = {queue.endpoint for queue in self._queues.values()}
+        has_timeout = any(queue.backoff_factor > 1 for queue in self._queues.values())
         for endpoint, connection in self._connections.items():
-            if endpoint in awaited_endpoints or not connection.is_open:
+            if has_timeout or endpoint in awaited_endpoints or not connection.is_open:
                 connection.add_waiting_time(TIMER_INTERVAL_S)
         result_timeout_s = self._get_result_timeout_s()
         for queue in list(self._queues.values()):
             self._check_queue(queue, now, result_timeout_s)
+            if queue.submissions:
+                self._broadcast_overdue_cancels(queue, now, result_timeout_s)
         for submission in list(self._watched.values()):
             if now >= min(submission.deadline, submission.send_time + MAX_RETRY_DELAY_S * submission.watch_round_count):
                 self._watch_submission(submission, now)
@@ -336,6 +399,8 @@ class Submitter:
             for refusing_endpoint in submission.refusing_endpoints - {endpoint}:
                 self._ranking.demote_endpoint(refusing_endpoint)
             request = submission.request
+            if account_queue := self._queues.get(request.account_key):
+                account_queue.record_commit(submission)
             self._stop_overtaken_orders(submission)
             result = Result(request.request_id, header.height, header.time_ms, receipt.encoded_events, proof, request)
             self._end_submission(submission, result)
@@ -352,11 +417,8 @@ class Submitter:
         if committed.request.request_id in self._watched:
             return
         for submission in self._queues[committed.request.account_key].list_overtaken_orders(committed):
-            if submission.last_refusal and not submission.unrefused_sends:
-                reason = "it was refused, and a later cancel has committed"
-                self._end_submission(submission, submission.make_refusal_error(submission.last_refusal, reason))
-            else:
-                self._start_watching(submission)
+            reason = "it was refused, and a later cancel has committed"
+            self._stop_sending(submission, reason, self._transport.agreement_count)
 
     def _record_recovery(self, queue: AccountQueue) -> None:
         """A commit shows that the endpoints that declined the queue were at fault, not the account."""
@@ -376,6 +438,7 @@ class Submitter:
 
     def _handle_accepted(self, endpoint: str, submission: Submission) -> None:
         queue, request_id = self._find_queue(submission, endpoint), submission.request.request_id
+        submission.has_other_copy = True
         if queue is not None and request_id in queue.unanswered_ids:
             queue.accepted_ids.add(request_id)
             submission.send_update(Accepted(endpoint))
@@ -390,19 +453,20 @@ class Submitter:
             submission.last_refusal = refusal
         if refusal.endpoint in submission.unrefused_sends:
             submission.unrefused_sends.remove(refusal.endpoint)
+        submission.all_refusing_endpoints |= {refusal.endpoint}
+        if self._report_refusal(submission):
+            return
         if queue := self._find_queue(submission, refusal.endpoint):
             queue.retry_after_s = refusal.retry_after_s
-            queue.has_refused_cancel = queue.has_refused_cancel or is_cancel_only(submission.request.actions)
+            queue.has_refused_cancel = queue.has_refused_cancel or is_cancel_only(submission.actions)
             if submission.request.request_id not in queue.declined:
                 submission.send_update(refusal)
         is_permanent = not is_aged_out and self._is_permanent_refusal(submission, refusal)
         if is_permanent or self._ends_retries(submission, refusal):
             submission.refusing_endpoints |= {refusal.endpoint}
             count = len(submission.refusing_endpoints)
-            if count >= self._transport.agreement_count and (is_permanent or not submission.unrefused_sends):
-                self._end_submission(
-                    submission, submission.make_refusal_error(refusal, f"{count} endpoints refused it")
-                )
+            if count >= self._transport.agreement_count:
+                self._stop_refused_submission(submission, refusal, f"{count} endpoints refused it")
                 if queue is not None and queue.is_declined():
                     self._move_queue(queue)
                 return
@@ -430,7 +494,7 @@ class Submitter:
         if queue is None:
             return
         if self._is_near_expiry(submission):
-            self._start_watching(submission)
+            self._stop_expiring_submission(submission)
         else:
             queue.accepted_ids.discard(request_id)
             queue.declined[request_id] = refusal

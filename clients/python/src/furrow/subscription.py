@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import time
 from abc import ABC, abstractmethod
 from collections import deque
 from dataclasses import dataclass, field
@@ -9,8 +10,10 @@ from typing import Any, Generic, TypeVar
 
 from furrow import frames
 from furrow.errors import ClientClosedError, ProtocolError, StreamError
+from furrow.limit_scale import LimitScale
 from furrow.monitor import PROBE_INTERVAL_S, ChainMonitor
 from furrow.proofs import ProofVerifier
+from furrow.queries import QueryRunner
 from furrow.stream_connection import Channel, StreamConnection, StreamConnectionPool
 from furrow.transport import RETRY_DELAY_S, HistoryUnavailableError, Transport
 
@@ -37,6 +40,10 @@ class ResubscribeError(ProtocolError):
     """The subscription must start again, through no fault of its endpoint."""
 
 
+class BufferFullError(ResubscribeError):
+    """The reader is slow, or the endpoint has padded its frames."""
+
+
 @dataclass(slots=True)
 class StreamContext:
     """What the streams of one client share."""
@@ -44,6 +51,7 @@ class StreamContext:
     transport: Transport
     verifier: ProofVerifier
     monitor: ChainMonitor
+    queries: QueryRunner
     pool: StreamConnectionPool
     subscriptions: dict["Subscription[Any]", asyncio.Task[None]] = field(default_factory=dict)
 
@@ -66,6 +74,11 @@ class Subscription(ABC, Generic[T]):
         self._channel: Channel | None = None
         self._next_height: int | None = None  # Of the channel's next frame, by its validator's claim.
         self._cursor_errors: dict[str, Exception] = {}
+        self._cursor_deadline: float | None = None
+        # Each endpoint is used once per round, so no group of endpoints can keep the stream among themselves.
+        self._tried_endpoints: set[str] = set()
+        # Of MAX_FRAME_INTERVAL_S. A large frame can take longer on every endpoint.
+        self._timeout_scale = LimitScale(context.transport.agreement_count)
         self._failure_count = 0
         self._late_check_limit = MIN_LATE_CHECK_COUNT
         self._updates: deque[tuple[T, int]] = deque()
@@ -86,16 +99,25 @@ class Subscription(ABC, Generic[T]):
     def handle_disconnect(self) -> None:
         """Drops whatever rests on the last validator's claims."""
 
+    async def prepare_request(self, endpoint: str, request: frames.SubscribeFrame) -> frames.SubscribeFrame:
+        """Adapts the result of `make_subscribe_frame` to `endpoint`."""
+        return request
+
+    def enable_skipping(self) -> bool:
+        """No reachable endpoint can continue from the cursor. Returns whether a later start is still worth a try."""
+        return False
+
     def add_update(self, update: T, size_bytes: int) -> None:
         self._updates.append((update, size_bytes))
         self._unread_bytes += size_bytes
         self._is_readable.set()
         if self._unread_bytes > MAX_UNREAD_BYTES and self._channel is not None:
             self._is_drained.clear()
-            self._channel.end_channel(ResubscribeError())
+            self._channel.end_channel(BufferFullError())
 
     def record_progress(self) -> None:
         self._cursor_errors.clear()
+        self._cursor_deadline = None
         self._failure_count = 0
 
     async def read_update(self) -> T:
@@ -131,16 +153,48 @@ class Subscription(ABC, Generic[T]):
             if self._unread_bytes > MAX_UNREAD_BYTES:
                 await self._is_drained.wait()
             self._context.monitor.keep_running()
-            channel = Channel(await self.make_subscribe_frame(), self._check_frame)
-            self.endpoint = self._transport.ranking.choose_endpoint(self._cursor_errors)
+            endpoint = await self._choose_endpoint()
+            request = await self.make_subscribe_frame()
+            # The queries for the frame have demoted the endpoints that do not answer.
+            self.endpoint = endpoint or self._transport.ranking.choose_endpoint(self._tried_endpoints)
+            channel = Channel(await self.prepare_request(self.endpoint, request), self._check_frame)
             self._channel, self._next_height = channel, None
             connection = self._context.pool.open_channel(self.endpoint, channel)
             try:
-                await self._check_progress(channel)
+                await self._check_progress(channel, self.endpoint)
             finally:
                 connection.remove_channel(channel)
             self.handle_disconnect()
             await self._handle_failure(connection, channel.end_cause.result())
+
+    async def _choose_endpoint(self) -> str | None:
+        """Returns None unless the last subscription has failed."""
+        if self._failure_count == 0:
+            if len(self._tried_endpoints) == len(self._transport.endpoints):
+                self._tried_endpoints.clear()
+            return None
+        while True:
+            excluded = self._tried_endpoints | self._cursor_errors.keys()
+            candidates = [endpoint for endpoint in self._transport.ranking.endpoints if endpoint not in excluded]
+            if endpoint := await self._context.monitor.find_responsive_endpoint(candidates):
+                return endpoint
+            self._transport.check_configuration()
+            self._end_round()
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    def _end_round(self) -> None:
+        """Every reachable endpoint has failed."""
+        remaining_endpoints = self._tried_endpoints - self._cursor_errors.keys()
+        self._tried_endpoints.clear()
+        if len(remaining_endpoints) < self._transport.agreement_count:
+            self._transport.size_scale.accept_excess(remaining_endpoints)
+            self._timeout_scale.accept_excess(remaining_endpoints)
+        if len(self._cursor_errors) < self._transport.agreement_count or self.enable_skipping():
+            self._cursor_errors.clear()
+            return
+        self._cursor_deadline = self._cursor_deadline or time.monotonic() + self._transport.settings.query_timeout_s
+        if not remaining_endpoints or time.monotonic() > self._cursor_deadline:
+            raise StreamError(f"no validator can continue the stream: {self._cursor_errors}")
 
     def _handle_task_end(self, task: asyncio.Task[None]) -> None:
         del self._context.subscriptions[self]
@@ -153,8 +207,10 @@ class Subscription(ABC, Generic[T]):
             if frame.from_height != self._next_height or frame.height < frame.from_height:
                 heights = f"{frame.from_height} to {frame.height}"
                 raise ProtocolError(f"expected a frame from height {self._next_height}, got {heights}")
-            if frame.proof is None:
+            if isinstance(frame.stream, frames.BookStream):
                 self._check_proven_height(frame.height - (MAX_UNPROVEN_BOOK_HEIGHTS if frame.book_changes else 0))
+            elif frame.proof is None:
+                self._check_proven_height(frame.height)
             self._next_height = frame.height + 1
         elif isinstance(frame, frames.SubscribedFrame):
             assert self._channel is not None
@@ -170,7 +226,7 @@ class Subscription(ABC, Generic[T]):
         if height > self._verifier.highest_height:
             raise ProtocolError(f"a frame claims a height beyond the proven {self._verifier.highest_height}")
 
-    async def _check_progress(self, channel: Channel) -> None:
+    async def _check_progress(self, channel: Channel, endpoint: str) -> None:
         """Returns when `channel` has ended, and ends it if its height departs from the chain's proven height."""
         height, proven_height = 0, self._verifier.highest_height
         recent_heights = deque([0] * round(MAX_FRAME_INTERVAL_S / PROBE_INTERVAL_S))
@@ -190,9 +246,12 @@ class Subscription(ABC, Generic[T]):
                 late_count = self._count_late_checks(late_count, height, progress < MIN_CATCH_UP_RATIO * chain_progress)
             elif late_count > 0:
                 late_count += 1
+            timeout_scale = 1 if self._next_height is None else self._timeout_scale.get_scale()
             # A halted chain sends no frames on any validator.
             chain_idle_s = (self._verifier.highest_time_ms - idle_start_time_ms) / 1000 if height else idle_s
-            if min(idle_s, chain_idle_s) >= MAX_FRAME_INTERVAL_S:
+            if min(idle_s, chain_idle_s) >= timeout_scale * MAX_FRAME_INTERVAL_S:
+                if self._next_height is not None:
+                    self._timeout_scale.record_excess(endpoint, timeout_scale)
                 channel.end_channel(TimeoutError(f"the stream has stayed at height {height} for {idle_s} s"))
             elif recent_heights.popleft() > self._verifier.highest_height:
                 channel.end_channel(TimeoutError(f"no validator proves the stream's height {height}"))
@@ -206,10 +265,15 @@ class Subscription(ABC, Generic[T]):
             return late_count + 1 if is_slow else 0
         self._late_check_limit = max(MIN_LATE_CHECK_COUNT, self._late_check_limit - 1)
         self._context.pool.backoff_factor = 1.0
+        if self._failure_count == 0:
+            self._tried_endpoints.clear()
+            self._timeout_scale.reset_scale()
         return 0
 
     async def _handle_failure(self, connection: StreamConnection, error: Exception) -> None:
         endpoint = connection.endpoint
+        if type(error) is not ResubscribeError:
+            self._tried_endpoints.add(endpoint)
         if isinstance(error, ResubscribeError):
             return
         self._transport.check_configuration()
@@ -220,7 +284,3 @@ class Subscription(ABC, Generic[T]):
         if not isinstance(error, HistoryUnavailableError) and error is not connection.failure:
             self._transport.record_failure(endpoint, error)
         self._failure_count += 1
-        if self._failure_count % len(self._transport.endpoints) == 0:
-            if len(self._cursor_errors) >= self._transport.agreement_count:
-                raise StreamError(f"no validator can continue the stream: {self._cursor_errors}")
-            await asyncio.sleep(RETRY_DELAY_S)

@@ -3,19 +3,27 @@
 import asyncio
 import json
 import logging
+import operator
 import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import partial
 from http import HTTPStatus
 from typing import Any
 
 import aiohttp
 
+from furrow.codec import U64, Codec
 from furrow.endpoints import EndpointRanking
-from furrow.errors import ClientClosedError, ConfigurationError, ProtocolError
+from furrow.errors import ClientClosedError, ConfigurationError, ProtocolError, SizeLimitError
 from furrow.genesis import Genesis, get_max_faulty_count
+from furrow.limit_scale import LimitScale
 from furrow.settings import Settings
 
 SUBPROTOCOL = "furrow.binary.v1"
-# Of a WebSocket message or a page of history. It is the most that a validator queues for one connection.
+# Of a WebSocket message or a page of history, until correct endpoints exceed it.
 MAX_MESSAGE_BYTES = 32 << 20
 MAX_STATE_RESPONSE_BYTES = 4 << 20
 # A parsed JSON value takes up to 25 times its text, so the values are limited as well as the bytes.
@@ -25,6 +33,12 @@ RETRY_DELAY_S = 0.25
 # The assumed upper bound of a round trip until one is measured.
 DEFAULT_ROUND_TRIP_S = 0.25
 MIN_RESPONSE_TIMEOUT_S = 0.15
+# An endpoint's chain id and progress are checked again before any use after this long.
+STATUS_LIFETIME_S = 0.25
+# A commit takes at most this many block intervals while the leaders are correct.
+COMMIT_INTERVAL_COUNT = 4
+# A node is stalled after this long without a commit, in addition to those intervals.
+MAX_COMMIT_DELAY_MS = 2000
 # The failures of one endpoint. OSError includes TimeoutError.
 ENDPOINT_ERRORS = (aiohttp.ClientError, OSError, ProtocolError)
 
@@ -43,19 +57,59 @@ class HistoryUnavailableError(ProtocolError):
     """The endpoint lacks the blocks that the answer needs."""
 
 
+@dataclass(slots=True)
+class _NodeProgress:
+    time_ms: U64
+    committed_time_ms: U64
+    last_commit_age_ms: U64 | None
+    refusal: str | None
+    recovering: bool
+    syncing: bool
+    is_follower: bool
+
+    def is_stalled(self, genesis: Genesis) -> bool:
+        max_age_ms = MAX_COMMIT_DELAY_MS + COMMIT_INTERVAL_COUNT * genesis.block_interval_ms
+        if self.last_commit_age_ms is None or self.last_commit_age_ms > max_age_ms:
+            return True
+        has_old_block = self.time_ms - self.committed_time_ms > max_age_ms + 2 * genesis.max_clock_skew_ms
+        return has_old_block or self.recovering or self.syncing or self.refusal == "no_quorum"
+
+
+@dataclass(slots=True)
+class _CheckedStatus:
+    check_time: float
+    is_stalled: bool
+    is_follower: bool
+
+
+_PROGRESS_CODEC: Codec[_NodeProgress] = Codec(_NodeProgress)
+
+
+@contextmanager
+def convert_library_errors() -> Iterator[None]:
+    """aiohttp raises exceptions such as ValueError for some malformed responses."""
+    try:
+        yield
+    except (*ENDPOINT_ERRORS, ClientClosedError):
+        raise
+    except Exception as error:
+        raise ProtocolError(f"cannot process the response: {error!r:.200}") from error
+
+
 async def _reject_redirect(_session: object, _context: object, parameters: aiohttp.TraceRequestRedirectParams) -> None:
     parameters.response.close()
     raise NotAnApiError(f"it redirects to {parameters.response.headers.get('Location')!r:.200}")
 
 
-async def _read_body(response: aiohttp.ClientResponse, max_bytes: int) -> bytearray:
+async def _read_body(response: aiohttp.ClientResponse, max_bytes: int, on_chunk: Callable[[], None]) -> bytearray:
     body = bytearray()
     async for chunk in response.content.iter_any():
+        on_chunk()
         body += chunk
         if max(len(body), response.content_length or 0) > max_bytes:
-            raise ProtocolError(f"the response to {response.url.path} exceeds {max_bytes} bytes")
+            raise SizeLimitError(f"the response to {response.url.path} exceeds {max_bytes} bytes")
     if sum(map(body.count, b",[{")) > max_bytes // MIN_BYTES_PER_JSON_VALUE:
-        raise ProtocolError(f"the response to {response.url.path} has too many JSON values")
+        raise SizeLimitError(f"the response to {response.url.path} has too many JSON values")
     return body
 
 
@@ -72,9 +126,12 @@ class Transport:
         self.confirmation_count = 1 + (get_max_faulty_count(genesis) if max_faulty_count is None else max_faulty_count)
         # For a statement that makes nothing final, all endpoints suffice if there are fewer.
         self.agreement_count = min(self.confirmation_count, len(endpoints))
+        self.size_scale = LimitScale(self.agreement_count)  # Of MAX_MESSAGE_BYTES and MAX_LIST_LENGTH.
+        self.receiving_counts: Counter[str] = Counter()  # Of the response bodies that are arriving, by endpoint.
         self.is_closed = False
+        self.execute_log_call: Callable[[Callable[[], None]], None] = operator.call
         self._session: aiohttp.ClientSession | None = None
-        self._checked_endpoints: set[str] = set()
+        self._checked_endpoints: dict[str, _CheckedStatus] = {}
         self._configuration_errors: dict[str, Exception] = {}
 
     def get_response_timeout_s(self, endpoint: str, round_trip_count: int) -> float:
@@ -82,11 +139,14 @@ class Transport:
         timeout_s = round_trip_count * self.ranking.get_round_trip_bound_s(endpoint, DEFAULT_ROUND_TRIP_S)
         return min(MIN_RESPONSE_TIMEOUT_S + timeout_s, self.settings.failover_timeout_s)
 
+    def log_message(self, level: int, message: str, *arguments: object) -> None:
+        self.execute_log_call(partial(logger.log, level, message, *arguments))
+
     def record_failure(self, endpoint: str, error: Exception) -> None:
-        log = logger.warning if isinstance(error, ProtocolError) else logger.info
-        log("%s failed: %r", endpoint, error)
+        level = logging.WARNING if isinstance(error, ProtocolError) else logging.INFO
+        self.log_message(level, "%s failed: %r", endpoint, error)
         self.ranking.demote_endpoint(endpoint)
-        self._checked_endpoints.discard(endpoint)
+        self._checked_endpoints.pop(endpoint, None)
         self._configuration_errors.pop(endpoint, None)
         if isinstance(error, NotAnApiError | WrongChainError | aiohttp.ClientSSLError):
             self._configuration_errors[endpoint] = error
@@ -109,24 +169,41 @@ class Transport:
         if status["chain_id"] != (chain_id := self.genesis.chain_id.hex()):
             raise WrongChainError(f"it reports chain_id {status['chain_id']!s:.64}, but the genesis has {chain_id}")
         self.ranking.record_round_trip(endpoint, time.monotonic() - start_time)
-        self._checked_endpoints.add(endpoint)
+        progress = _PROGRESS_CODEC.parse_json(status)
+        is_stalled = progress.is_stalled(self.genesis)
+        self._checked_endpoints[endpoint] = _CheckedStatus(time.monotonic(), is_stalled, progress.is_follower)
         self._configuration_errors.pop(endpoint, None)
         return status
 
-    async def fetch_json(self, endpoint: str, path: str, max_bytes: int = MAX_STATE_RESPONSE_BYTES) -> Any:
-        """Returns None for `not_found`, and raises one of ENDPOINT_ERRORS for any other failure."""
-        if endpoint not in self._checked_endpoints:
-            await self.fetch_status(endpoint)
-        return await self._fetch_object(endpoint, path, max_bytes)
+    def is_stalled(self, endpoint: str) -> bool:
+        """By its latest status. Either the node is behind or cut off, or the chain has halted."""
+        return endpoint in self._checked_endpoints and self._checked_endpoints[endpoint].is_stalled
 
-    async def open_socket(self, endpoint: str) -> aiohttp.ClientWebSocketResponse:
+    def is_follower(self, endpoint: str) -> bool:
+        return endpoint in self._checked_endpoints and self._checked_endpoints[endpoint].is_follower
+
+    async def fetch_json(self, endpoint: str, path: str, silence_timeout_s: float | None = None) -> Any:
+        """Returns None for `not_found`, and raises one of ENDPOINT_ERRORS for any other failure.
+
+        With `silence_timeout_s`, the caller must limit the total time, which is otherwise `failover_timeout_s`.
+        """
+        await self._refresh_status(endpoint)
+        if "proofs=true" not in path:
+            return await self._fetch_object(endpoint, path, MAX_STATE_RESPONSE_BYTES, silence_timeout_s)
+        size_scale = self.size_scale.get_scale()
+        try:
+            return await self._fetch_object(endpoint, path, size_scale * MAX_MESSAGE_BYTES, silence_timeout_s)
+        except SizeLimitError:
+            self.size_scale.record_excess(endpoint, size_scale)
+            raise
+
+    async def open_socket(self, endpoint: str, max_message_bytes: int) -> aiohttp.ClientWebSocketResponse:
         """The caller answers pings."""
         async with asyncio.timeout(self.settings.failover_timeout_s):
-            if endpoint not in self._checked_endpoints:
-                await self.fetch_status(endpoint)
+            await self._refresh_status(endpoint)
             try:
                 return await self._get_session().ws_connect(
-                    endpoint + "/v1/ws", protocols=[SUBPROTOCOL], max_msg_size=MAX_MESSAGE_BYTES, autoping=False
+                    endpoint + "/v1/ws", protocols=[SUBPROTOCOL], max_msg_size=max_message_bytes, autoping=False
                 )
             except aiohttp.WSServerHandshakeError as error:
                 if error.status >= HTTPStatus.TOO_MANY_REQUESTS:
@@ -138,12 +215,28 @@ class Transport:
         if self._session is not None:
             await self._session.close()
 
-    async def _fetch_object(self, endpoint: str, path: str, max_bytes: int) -> Any:
-        async with (
-            asyncio.timeout(self.settings.failover_timeout_s),
-            self._get_session().get(endpoint + path) as response,
-        ):
-            body = await _read_body(response, max_bytes)
+    async def _refresh_status(self, endpoint: str) -> None:
+        status = self._checked_endpoints.get(endpoint)
+        if status is None or time.monotonic() > status.check_time + STATUS_LIFETIME_S:
+            await self.fetch_status(endpoint)
+
+    async def _fetch_object(
+        self, endpoint: str, path: str, max_bytes: int, silence_timeout_s: float | None = None
+    ) -> Any:
+        def extend_timeout() -> None:
+            if silence_timeout_s is not None:
+                timeout.reschedule(asyncio.get_running_loop().time() + silence_timeout_s)
+
+        with convert_library_errors():
+            async with (
+                asyncio.timeout(silence_timeout_s or self.settings.failover_timeout_s) as timeout,
+                self._get_session().get(endpoint + path) as response,
+            ):
+                self.receiving_counts[endpoint] += 1
+                try:
+                    body = await _read_body(response, max_bytes, extend_timeout)
+                finally:
+                    self.receiving_counts[endpoint] -= 1
         if response.status == HTTPStatus.NOT_FOUND:
             return None
         if response.status != HTTPStatus.OK:

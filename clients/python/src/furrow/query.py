@@ -1,0 +1,110 @@
+"""One query, which takes answers only from endpoints whose state is current."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import fields, is_dataclass
+from typing import Any, Generic, TypeVar
+
+from furrow.codec import U64, Codec
+from furrow.errors import UnavailableError
+from furrow.genesis import get_max_faulty_count
+from furrow.poll import Poll, StaleAnswerError
+from furrow.proofs import ProofVerifier
+from furrow.transport import HistoryUnavailableError, Transport
+
+T = TypeVar("T")
+
+# These differ between the heights of an otherwise unchanged state.
+_UNCONFIRMED_FIELDS = ("height", "remaining_allowance")
+_HEIGHT_CODEC: Codec[int] = Codec(U64)
+
+
+class Query(Generic[T]):
+    """Without `needs_history`, `history_unavailable` counts as `not_found`.
+
+    With `is_immutable`, a value never changes once it exists, so only `not_found` needs a current endpoint.
+    """
+
+    def __init__(
+        self,
+        transport: Transport,
+        verifier: ProofVerifier,
+        path: str,
+        parse: Callable[[Any], T | None],
+        *,
+        needs_history: bool = True,
+        needs_recent_commit: bool = True,
+        is_immutable: bool = False,
+        needs_agreement: bool = True,
+    ) -> None:
+        agreement_count = transport.agreement_count if needs_agreement else 1
+        self.poll = Poll(transport, self._fetch_answer, agreement_count, _format_confirmed_fields)
+        self._transport = transport
+        self._min_height = verifier.highest_height
+        self._path = path
+        self._parse = parse
+        self._needs_history = needs_history
+        self._needs_recent_commit = needs_recent_commit
+        self._is_immutable = is_immutable
+        self._stalled_validators: set[str] = set()
+        self._timeout_counts: Counter[str] = Counter()
+
+    async def find_answer(self, allows_unconfirmed: bool = False) -> T | None:
+        try:
+            async with asyncio.timeout(self._transport.settings.query_timeout_s):
+                return await self.poll.find_agreement(allows_unconfirmed)
+        except TimeoutError:
+            message = f"no answer to {self._path} within query_timeout_s; the last errors were {self.poll.errors}"
+            raise UnavailableError(message) from None
+
+    async def _fetch_answer(self, endpoint: str) -> T | None:
+        body = await self._fetch_body(endpoint)
+        if body is None:
+            # `not_found` has no height, so the query is repeated after a check of the validator's height.
+            _check_height((await self._transport.fetch_status(endpoint)).get("committed_height"), self._min_height)
+            body = await self._fetch_body(endpoint)
+        if body is not None and self._is_immutable:
+            return self._parse(body)
+        if self._needs_recent_commit:
+            self._check_progress(endpoint)
+        if body is None:
+            return None
+        _check_height(body.get("height", body.get("committed_height")), self._min_height)
+        return self._parse(body)
+
+    async def _fetch_body(self, endpoint: str) -> Any:
+        # A validator can take seconds to prepare a large page.
+        timeout_s = self._transport.settings.failover_timeout_s * 2 ** self._timeout_counts[endpoint]
+        try:
+            return await self._transport.fetch_json(endpoint, self._path, timeout_s)
+        except TimeoutError:
+            self._timeout_counts[endpoint] += 1
+            raise
+        except HistoryUnavailableError:
+            if self._needs_history:
+                raise
+            return None
+
+    def _check_progress(self, endpoint: str) -> None:
+        """A stalled node's state is current only if the chain has halted, which f + 1 stalled validators imply."""
+        if not self._transport.is_stalled(endpoint):
+            self._stalled_validators.discard(endpoint)
+            return
+        if not self._transport.is_follower(endpoint):
+            self._stalled_validators.add(endpoint)
+        stalled_count, max_faulty_count = len(self._stalled_validators), get_max_faulty_count(self._transport.genesis)
+        # Faulty validators can claim to be stalled, so the others get the first chance to agree.
+        if stalled_count <= (1 if self.poll.has_all_outcomes() else 2) * max_faulty_count:
+            raise StaleAnswerError("the node has no recent commit, and too few validators confirm a halt of the chain")
+
+
+def _format_confirmed_fields(value: object) -> str:
+    if not is_dataclass(value):
+        return repr(value)
+    return repr([getattr(value, entry.name) for entry in fields(value) if entry.name not in _UNCONFIRMED_FIELDS])
+
+
+def _check_height(json_height: object, min_height: int) -> None:
+    if _HEIGHT_CODEC.parse_json(json_height) < min_height:
+        raise StaleAnswerError(f"the validator is at height {json_height}, below the verified height {min_height}")

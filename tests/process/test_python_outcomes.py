@@ -1,0 +1,198 @@
+"""The Python client reports no request as refused that can execute, and gets each cancel to a live chain."""
+
+import asyncio
+import pickle
+import time
+
+import pytest
+
+import furrow
+from furrow import frames
+from localnet import TIMEOUT_S
+from python_client_support import (
+    Proxy,
+    create_funded_keys,
+    decode_request,
+    list_endpoints,
+    run_with_proxies,
+    wait_for_condition,
+)
+
+BID = furrow.PlaceOrder(0, "buy", 99_000, 100, 1)
+WITHDRAWAL = furrow.Withdraw(7)
+
+
+class ScriptedProxy(Proxy):
+    """Answers the requests whose first action is in `actions` with `answer`, and keeps them instead of forwarding."""
+
+    def __init__(self, client, actions, answer="overloaded"):
+        super().__init__()
+        self.chain_id, self.actions, self.answer = client.chain_id, actions, answer
+        self.kept_requests = []
+
+    async def forward_client_frame(self, frame, upstream, socket):
+        for encoded in list(getattr(frame, "requests", ())):
+            request = decode_request(self.chain_id, encoded)
+            if request.actions[0] in self.actions:
+                frame.requests.remove(encoded)
+                self.kept_requests.append(request)
+                if self.answer == "accepted":
+                    await self.forward_server_frame(frames.AcceptedFrame([request.request_id]), socket)
+                elif self.answer is not None:
+                    refusal = frames.RefusedFrame([request.request_id], self.answer, 0, "")
+                    await self.forward_server_frame(refusal, socket)
+        await super().forward_client_frame(frame, upstream, socket)
+
+
+async def release_after_cancel(client, actions, proposer):
+    """Returns the outcome of a request that `proposer` commits after the client's later cancel."""
+    request = client.sign_actions(*actions)
+    future = await client.submit_request(request)
+    await client.execute_actions(furrow.CancelOrderById(2**60))
+    await asyncio.wrap_future(proposer.submit_request(request))
+    return (await asyncio.gather(future, return_exceptions=True))[0]
+
+
+@pytest.mark.parametrize("code", ["disk_full", "expiry_too_late"])
+@pytest.mark.parametrize("action", [BID, WITHDRAWAL], ids=["order", "withdrawal"])
+def test_request_that_a_silent_validator_holds_is_not_refused(shared_localnet, client, key, action, code):
+    silent_proxy = ScriptedProxy(client, [action, furrow.CancelOrderById(2**60)], None)
+    proxies = [silent_proxy, *(ScriptedProxy(client, [action], code) for _ in range(3))]
+
+    async def run_scenario(other):
+        request = other.sign_actions(action)
+        future = await other.submit_request(request)
+        await wait_for_condition(lambda: silent_proxy.kept_requests)
+        await other.execute_actions(furrow.CancelOrderById(2**60))
+        await asyncio.wrap_future(client.submit_request(request))
+        await future
+
+    run_with_proxies(shared_localnet, key, proxies, run_scenario, order_lifetime_s=30)
+
+
+@pytest.mark.parametrize(
+    ("actions", "refusing_count"),
+    [
+        ([BID], 1),
+        ([WITHDRAWAL], 4),
+        ([BID, WITHDRAWAL], 4),
+    ],
+)
+def test_request_that_a_faulty_validator_refuses_and_keeps_is_not_refused(
+    shared_localnet, client, key, actions, refusing_count
+):
+    proxies = [ScriptedProxy(client, actions[: index < refusing_count]) for index in range(4)]
+    outcome = run_with_proxies(
+        shared_localnet, key, proxies, lambda other: release_after_cancel(other, actions, client), order_lifetime_s=30
+    )
+    assert isinstance(outcome, furrow.Result)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a signed order is valid until its expiry")
+def test_order_that_all_endpoints_refuse_cannot_execute(shared_localnet, client, key):
+    proxies = [ScriptedProxy(client, [BID]) for _ in range(4)]
+    with pytest.raises(furrow.RequestRefusedError) as refusal:
+        run_with_proxies(shared_localnet, key, proxies, lambda other: other.execute_actions(BID), order_lifetime_s=30)
+    assert client.submit_request(refusal.value.request).exception(TIMEOUT_S) is not None
+
+
+def test_restored_request_is_not_refused(shared_localnet, client, key):
+    request = client.sign_actions(BID, expiry_ms=time.time_ns() // 10**6 + 30_000)
+    restored, proxy = pickle.loads(pickle.dumps(request)), ScriptedProxy(client, [BID])
+
+    async def run_scenario(other):
+        updates = []
+        future = await other.submit_request(restored, updates.append)
+        await wait_for_condition(lambda: updates)
+        await asyncio.wrap_future(client.submit_request(request))
+        await future
+
+    run_with_proxies(shared_localnet, key, [proxy], run_scenario)
+
+
+def test_interrupted_call_names_its_request(shared_localnet, client, key):
+    proxy = ScriptedProxy(client, [WITHDRAWAL], "accepted")
+
+    async def run_scenario(other):
+        task = asyncio.current_task()
+        with pytest.raises(asyncio.CancelledError) as error:
+            await other.execute_actions(WITHDRAWAL, on_update=lambda _update: task.cancel())
+        assert proxy.kept_requests[0].request_id.hex() in error.value.__notes__[0]
+
+    run_with_proxies(shared_localnet, key, [proxy], run_scenario)
+
+
+def test_skipped_withdrawal_is_not_resent_after_a_later_one_commits(shared_localnet, client, key):
+    async def run_scenario(other):
+        skipped = await other.submit_request(other.sign_actions(WITHDRAWAL))
+        await other.execute_actions(furrow.Withdraw(8))
+        for proxy in proxies:
+            proxy.actions = []
+        with pytest.raises(furrow.RequestExpiredError):
+            await skipped
+
+    proxies = [ScriptedProxy(client, [WITHDRAWAL], "accepted") for _ in range(4)]
+    run_with_proxies(shared_localnet, key, proxies, run_scenario, request_lifetime_s=8)
+
+
+@pytest.mark.parametrize("later_action", [furrow.CancelOrderById(2**60), WITHDRAWAL], ids=["cancel", "withdrawal"])
+def test_refused_cancel_is_resent_behind_a_later_request(shared_localnet, client, key, later_action):
+    client.execute_actions(BID).raise_for_rejection()
+    proxies = [ScriptedProxy(client, [furrow.CancelOrder(1)]), Proxy(), Proxy()]
+
+    async def run_scenario(other):
+        await asyncio.gather(other.execute_actions(furrow.CancelOrder(1)), other.execute_actions(later_action))
+        assert await other.fetch_open_orders() == []
+
+    run_with_proxies(shared_localnet, key, proxies, run_scenario)
+
+
+class PausedProxy(Proxy):
+    async def handle_query(self, request):
+        await asyncio.Event().wait()
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_cancel_commits_behind_33_faulty_endpoints(shared_localnet, client, key, is_paused):
+    cancel = furrow.CancelAll()
+    proxies = [PausedProxy() if is_paused else ScriptedProxy(client, [cancel], "accepted") for _ in range(33)]
+    result = run_with_proxies(
+        shared_localnet, key, [*proxies, Proxy()], lambda other: other.execute_actions(cancel), max_faulty_endpoints=33
+    )
+    assert isinstance(result.events[0], furrow.CancelAllAccepted)
+
+
+def test_stream_tries_paused_endpoints_concurrently(shared_localnet, key):
+    async def list_used_endpoints(client):
+        books, endpoints = client.stream_book(0), set()
+        read = asyncio.ensure_future(anext(books))
+        await wait_for_condition(lambda: endpoints.add(books.endpoint) or read.done())
+        await read
+        return endpoints - {None}
+
+    proxies = [*(PausedProxy() for _ in range(5)), Proxy()]
+    endpoints = run_with_proxies(shared_localnet, key, proxies, list_used_endpoints, max_faulty_endpoints=5)
+    assert endpoints <= {proxies[0].url, proxies[-1].url}
+
+
+class LateCommitError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=LateCommitError, reason="a locked block commits after an outage of any length")
+def test_no_order_commits_after_its_lifetime(start_localnet):
+    localnet = start_localnet("--min-block-interval-ms", 250, block_interval_ms=250)
+    (key,) = create_funded_keys(localnet, 1)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key) as client:
+        futures = []
+        while sum(future.done() and future.exception() is None for future in futures) < 50:
+            futures.append(client.submit_request(client.sign_actions(BID)))
+            time.sleep(0.01)
+        for validator in localnet.validators[2:]:
+            validator.pause_process()
+        time.sleep(4)
+        undecided = [future for future in futures if not future.done()]
+        for validator in localnet.validators[2:]:
+            validator.resume_process()
+        if any(future.exception(TIMEOUT_S) is None for future in undecided):
+            raise LateCommitError

@@ -1,0 +1,74 @@
+"""BlockingClient in a signal handler and in a forked process. Each case is a program, because a failure hangs it."""
+
+import subprocess
+import sys
+
+import pytest
+
+from localnet import TIMEOUT_S
+from python_client_support import EXAMPLE_ENVIRONMENT, list_endpoints
+
+PROLOGUE = """
+import concurrent.futures, logging, os, signal, sys
+import furrow
+
+client = furrow.BlockingClient(sys.argv[1], sys.argv[2], furrow.load_key(sys.argv[3]))
+results = [client.execute_actions(furrow.CancelAll())]
+signal.signal(signal.SIGUSR1, lambda *_arguments: results.append(client.execute_actions(furrow.CancelAll())))
+"""
+
+SIGNAL_AT_EACH_LINE = """
+visited_lines = set()
+
+def raise_signal_once(frame, _event, _argument):
+    line = (frame.f_code, frame.f_lineno)
+    is_traced = any(name in frame.f_code.co_filename for name in ("blocking", "thread", "futures"))
+    if is_traced and line not in visited_lines:
+        visited_lines.add(line)
+        signal.raise_signal(signal.SIGUSR1)
+    return raise_signal_once
+
+sys.settrace(raise_signal_once)
+for _ in range(20):
+    client.submit_request(client.sign_actions(furrow.CancelAll())).exception()
+    concurrent.futures.wait([client.submit_request(client.sign_actions(furrow.CancelAll()))])
+    client.fetch_status()
+sys.settrace(None)
+assert len(results) > 50
+"""
+
+SIGNAL_DURING_LOGGING = """
+class InterruptedHandler(logging.Handler):
+    def emit(self, record):
+        if record.name == "root":
+            signal.raise_signal(signal.SIGUSR2)
+
+signal.signal(signal.SIGUSR2, lambda *_arguments: results.append(client.fetch_open_orders(bytes(32))))
+logging.getLogger().addHandler(InterruptedHandler())
+logging.warning("the client logs a warning for an unknown account while this handler is locked")
+assert results[1] == []
+"""
+
+FORK = """
+if os.fork() == 0:
+    signal.alarm(60)
+    error_count = 0
+    books = client.stream_book(0)
+    for call in (client.fetch_account, lambda: client.execute_actions(furrow.CancelAll()), books.read_update):
+        try:
+            call()
+        except furrow.InvalidInputError as error:
+            error_count += "fork" in str(error)
+    client.close()
+    os._exit(error_count)
+assert os.waitstatus_to_exitcode(os.wait()[1]) == 3
+client.execute_actions(furrow.CancelAll())
+"""
+
+
+@pytest.mark.parametrize("program", [SIGNAL_AT_EACH_LINE, SIGNAL_DURING_LOGGING, FORK], ids=["signal", "log", "fork"])
+def test_call_ends(shared_localnet, key, tmp_path, program):
+    key.save_file(tmp_path / "trader.key")
+    arguments = [",".join(list_endpoints(shared_localnet)), shared_localnet.genesis_file, tmp_path / "trader.key"]
+    command = [sys.executable, "-c", PROLOGUE + program + "client.close()", *arguments]
+    subprocess.run(command, env=EXAMPLE_ENVIRONMENT, check=True, timeout=2 * TIMEOUT_S)

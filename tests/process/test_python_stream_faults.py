@@ -1,0 +1,184 @@
+"""Where the Python client's streams start, and what one false endpoint can do to them."""
+
+import dataclasses
+import time
+
+import pytest
+from aiohttp import web
+
+import furrow
+from furrow import book, frames, streams, subscription
+from python_client_support import (
+    Proxy,
+    QueryProxy,
+    collect_events,
+    make_trade,
+    run_behind_proxy,
+    run_with_proxies,
+    wait_for_condition,
+)
+
+
+async def collect_events_through(updates, height):
+    events = []
+    async for update in updates:
+        events += update.events
+        if update.height >= height:
+            return events
+
+
+def test_stream_starts_at_its_creation_and_not_at_its_first_read(client, unused_keys):
+    taker = unused_keys.pop()
+    make_trade(client, taker, 0)
+    updates = client.stream_trades(0)
+    results = [make_trade(client, taker, 0) for _ in range(3)]
+    events = []
+    for update in updates:
+        events += update.events
+        if update.height >= results[-1].height:
+            break
+    assert events == [result.events[0] for result in results]
+
+
+def test_stream_does_not_start_at_the_height_of_a_recovering_node(shared_localnet, client, key, unused_keys):
+    old_statuses = [shared_localnet.validators[0].fetch_json("/v1/status") | {"recovering": True}] * 5
+    height = make_trade(client, unused_keys.pop(), 1).height
+    shared_localnet.wait_until_ready(height)
+    proxy = QueryProxy(lambda path, body: body.update(old_statuses.pop() if "status" in path and old_statuses else {}))
+
+    def read_events(other):
+        return collect_events_through(other.stream_trades(1), height)
+
+    assert run_with_proxies(shared_localnet, key, [proxy], read_events) == []
+
+
+def test_cursor_with_a_false_sequence_number_is_an_error(shared_localnet, client, key):
+    cursor = dataclasses.replace(furrow.make_account_cursor(client.fetch_account()), last_sequence=1000)
+    with pytest.raises(furrow.StreamError, match="last_sequence above"):
+        run_behind_proxy(shared_localnet, key, Proxy(), lambda other: collect_events(other.stream_account(cursor), 1))
+
+
+def test_failure_of_the_audit_ends_the_stream(client, monkeypatch):
+    async def run_audits(_self):
+        raise ZeroDivisionError
+
+    monkeypatch.setattr(streams.AccountSubscription, "_run_audits", run_audits)
+    with pytest.raises(ZeroDivisionError):
+        next(client.stream_account())
+
+
+def test_response_that_the_http_library_cannot_process_causes_a_failover(shared_localnet, key):
+    class PaddingProxy(Proxy):
+        async def handle_query(self, request):
+            request.transport.write(b"HTTP/1.1 200 OK\r\nContent-Length: " + b"0" * 5000 + b"2\r\n\r\n{}")
+            request.transport.close()
+            return web.Response()
+
+    assert run_behind_proxy(shared_localnet, key, PaddingProxy(), furrow.Client.fetch_account).owner == key.public_key
+
+
+def test_book_change_does_not_move_an_event_cursor_past_the_chain(shared_localnet, key):
+    def raise_height(frame):
+        if not isinstance(frame, frames.SubscribedFrame):
+            return frame
+        changes, height = [frames.BookChange("buy", 1, 1)], frame.from_height
+        return [frame, frames.StreamFrame(frame.stream, height, height + 60_000, 0, None, [], changes, None)]
+
+    update = run_behind_proxy(shared_localnet, key, raise_height, lambda client: anext(client.stream_account()))
+    assert update.height <= max(validator.get_committed_height() for validator in shared_localnet.validators)
+
+
+def test_endpoint_cannot_hold_a_stream_by_filling_its_buffer(shared_localnet, key, monkeypatch):
+    monkeypatch.setattr(subscription, "MAX_UNREAD_BYTES", 10_000)
+
+    def send_pending_content(frame):
+        if isinstance(frame, frames.SubscribedFrame):
+            events = [furrow.OraclePricesAccepted(0)] * 10_000
+            return [frame, frames.PendingStreamFrame(frame.stream, 1, bytes(32), events, [])]
+        return frame
+
+    async def read_committed_events(client):
+        async for update in client.stream_account(include_pending=True):
+            if isinstance(update, furrow.CommittedEvents) and update.events:
+                return update.events
+
+    events = run_behind_proxy(shared_localnet, key, send_pending_content, read_committed_events)
+    assert isinstance(events[0], furrow.Deposited)
+
+
+def test_errors_of_a_passed_cursor_do_not_end_the_stream(shared_localnet, client, key):
+    cursor = furrow.make_account_cursor(client.fetch_account())
+
+    def report_pruned(frame):
+        if isinstance(frame, frames.SubscribedFrame) and frame.from_height <= cursor.next_height:
+            return frames.UnsubscribedFrame(frame.stream, frame.from_height, "history_unavailable", "")
+        return frame
+
+    async def run_scenario(other):
+        updates = other.stream_prices(cursor=cursor)
+        height = (await anext(updates)).height
+        archive.filter_frame = lambda _frame: frames.RefusedFrame([], "recovering", 0, "")
+        while updates.endpoint == archive.url:
+            await anext(updates)
+        await wait_for_condition(lambda: archive.open_socket_count == 0)
+        assert (await anext(updates)).height > height
+
+    archive = Proxy()
+    run_with_proxies(shared_localnet, key, [*(Proxy(report_pruned) for _ in range(3)), archive], run_scenario)
+
+
+def test_book_height_does_not_decrease_after_a_failover(shared_localnet, key, monkeypatch):
+    monkeypatch.setattr(book, "MAX_LAG_S", 0)
+
+    def lower_height(frame):
+        return dataclasses.replace(frame, from_height=1) if isinstance(frame, frames.SubscribedFrame) else frame
+
+    async def read_heights(client):
+        books = client.stream_book(2)
+        heights = [(await anext(books)).height]
+        proxies[0].filter_frame = lambda _frame: frames.RefusedFrame([], "recovering", 0, "")
+        while books.endpoint != proxies[2].url:
+            heights.append((await anext(books)).height)
+        return heights
+
+    proxies = [Proxy(), Proxy(lower_height), Proxy()]
+    heights = run_with_proxies(shared_localnet, key, proxies, read_heights)
+    assert heights == sorted(heights)
+
+
+def test_book_cannot_be_dated_in_the_future(shared_localnet, key):
+    def raise_time(frame):
+        return dataclasses.replace(frame, time_ms=2**60) if isinstance(frame, frames.StreamFrame) else frame
+
+    async def read_second_book(client):
+        await anext(books := client.stream_book(2))
+        return await anext(books)
+
+    assert (
+        run_with_proxies(shared_localnet, key, [Proxy(raise_time)], read_second_book).time_ms / 1000 < time.time() + 1
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a book snapshot has no proof")
+def test_false_endpoint_cannot_add_a_level_to_a_streamed_book(shared_localnet, key):
+    def add_level(frame):
+        if isinstance(frame, frames.SubscribedFrame):
+            frame.book.bids.append(furrow.BookLevel(7, 1, 1))
+        return frame
+
+    assert run_behind_proxy(shared_localnet, key, add_level, lambda client: anext(client.stream_book(3))).bids == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one market's fills have no sequence numbers")
+def test_false_endpoint_cannot_omit_a_fill_of_one_market(shared_localnet, client, key, unused_keys):
+    height = make_trade(client, unused_keys.pop(), 4).height
+
+    def omit_events(frame):
+        if not isinstance(frame, frames.StreamFrame) or frame.proof is None:
+            return frame
+        return [frames.FinalityFrame(frame.proof.finality), dataclasses.replace(frame, events=[], proof=None)]
+
+    def read_events(other):
+        return collect_events_through(other.stream_trades(4, furrow.Cursor(height, height)), height)
+
+    assert run_behind_proxy(shared_localnet, key, omit_events, read_events)
