@@ -155,7 +155,9 @@ class PausedProxy(Proxy):
 @pytest.mark.parametrize("is_paused", [False, True])
 def test_cancel_commits_behind_33_faulty_endpoints(shared_localnet, client, key, is_paused):
     cancel = furrow.CancelAll()
-    proxies = [PausedProxy() if is_paused else ScriptedProxy(client, [cancel], "accepted") for _ in range(33)]
+    proxies = [ScriptedProxy(client, [cancel], "accepted") for _ in range(33)]
+    for proxy in proxies * is_paused:
+        proxy.handle_socket = PausedProxy().handle_query
     result = run_with_proxies(
         shared_localnet, key, [*proxies, Proxy()], lambda other: other.execute_actions(cancel), max_faulty_endpoints=33
     )

@@ -147,7 +147,12 @@ def test_endless_empty_pages_do_not_hang_market_history(
 ):
     result, cursors = make_trade(client, unused_keys.pop(), CURSOR_MARKET), iter(range(2**62, 0, -1))
     shared_localnet.wait_until_ready(result.height)
-    proxy = QueryProxy(lambda _path, body: body.update(blocks=[], next_cursor=next(cursors)))
+
+    def replace_page(path, _body):
+        page = {"height": 2**62, "blocks": [], "next_cursor": next(cursors)}
+        return web.json_response(page) if "/trades" in path else None
+
+    proxy = QueryProxy(replace_page)
 
     def read_block(**settings):
         def read_first_block(other):

@@ -1,0 +1,14 @@
+# Python queries returned an isolated validator's state, or another chain's
+
+Status: current.
+
+The independent, model-run client test cut off the first validator, and `fetch_account` showed a balance from before a withdrawal for as long as the
+partition lasted. A client that only queries has no proven height to compare with. In a second case, the validators were replaced by those of another
+chain, whose id the client did not check again.
+
+An endpoint's status is now valid for 250 ms. A node without a recent commit counts only once `f + 1` validators are in that state, because no quorum
+exists without them. Faulty validators can claim that too, so the other endpoints get the first chance to agree. Comparing block times with the
+client's clock was rejected: a wrong clock would fail every query, and so would a halt.
+
+`test_state_of_an_isolated_validator_is_not_returned` and `test_chain_id_is_checked_again_after_an_idle_time` fail without the fix. Most queries take
+one more round trip. A client that reaches at most `f` validators cannot read state during a halt.
