@@ -22,12 +22,16 @@ into one receipt, which no reader accepted. The only limit was 2.4 million event
 ## Fix
 
 See [Work](../docs/exchange-rules.md#work). An order at its limit ends as one at `max_matches_per_order` does. A `cancel_all` at its limit
-leaves unfillable orders to the timed cancels. `cancel_all_in_market` uses no pool, because its remaining orders would stay fillable. It is
-therefore the one action that can still reach the block's limit on events, with 2.4 million resting orders in 150 requests.
+leaves unfillable orders to the timed cancels.
+
+`cancel_all_in_market` at first used no pool, because its remaining orders stayed fillable. It could then still reach the block's limit on events
+with 150 requests. It also scanned all of an account's orders, and was rejected without the allowance for that. It now has an index by account and
+market, needs no allowance, and leaves its remaining orders unfillable too.
 
 A rejected `fill_or_kill` order also costs one action of allowance for each step. With 16 free steps, 486,000 of them had delayed others by a second.
 
 ## Tests and cost
 
 `WorkBudgetTest` covers each limit. In the original case an unrelated order now takes at most 0.4 s. A request makes at most about 18,000 fills.
-Each fill takes one more lookup of the maker's reduce-only orders.
+The new index takes 52 MiB at 2 million resting orders. `exchange_benchmark` with 5,000 actions a block gave these nanoseconds per action, in
+three alternating runs on a busy machine: 1,274, 1,380 and 1,393 for version 3; 1,430, 1,395 and 1,535 for version 4 without the index; 1,515, 1,507 and 1,679 with it.

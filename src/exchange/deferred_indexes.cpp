@@ -38,6 +38,7 @@ DeferredIndexes::DeferredIndexes(state::Store& store, const HashedPool<Order>& o
       recorded_cancels_{store, limits, hasher},
       client_ids_{store, limits},
       order_ids_{store, limits, hasher, 1},
+      market_index_{store, limits},
       current_{hasher} {}
 
 void DeferredIndexes::defer_changes() {
@@ -66,6 +67,7 @@ void DeferredIndexes::apply_to_client_ids(ChangeLog& changes) {
 
 void DeferredIndexes::apply_to_order_ids(ChangeLog& changes) {
   apply_changes(order_ids_, changes.orders, changes.order_id_count);
+  apply_changes(market_index_, changes.orders, changes.market_count);
 }
 
 void DeferredIndexes::prepare_lookups(std::span<const ResolvedRequest> requests) {
@@ -148,6 +150,12 @@ ExpiryIndex& DeferredIndexes::get_order_ids(NewestLayer /*source*/) {
   return order_ids_;
 }
 
+MarketIndex& DeferredIndexes::get_market_index(NewestLayer /*source*/) {
+  if (updater_ != nullptr) updater_->update_order_ids();
+  apply_changes(market_index_, changes_.orders, changes_.market_count);
+  return market_index_;
+}
+
 // The rules visit a request's actions in order, so a cyclic search takes amortized constant time.
 Slot* DeferredIndexes::find_selected_slot(ClientOrderKey key) {
   for (std::size_t count = selected_lookups_.size(); count != 0; --count) {
@@ -162,6 +170,7 @@ void DeferredIndexes::add_change(const OrderChange& change) {
   if (!is_deferring_) {
     if (change.is_recorded_cancel) return recorded_cancels_.apply_change(change);
     client_ids_.apply_change(change);
+    market_index_.apply_change(change);
     return order_ids_.apply_change(change);
   }
   constexpr std::size_t kPrefetchDistance = 16;

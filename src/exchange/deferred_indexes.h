@@ -41,7 +41,7 @@ class IndexUpdater {
  public:
   virtual ~IndexUpdater() = default;
   virtual void update_client_ids() = 0;  // Includes the recorded cancels.
-  virtual void update_order_ids() = 0;
+  virtual void update_order_ids() = 0;   // Includes the index by market.
 };
 
 // Owns the recorded cancels and the indexes of order_indexes.h. Between defer_changes() and finish_changes(), a change
@@ -87,9 +87,11 @@ class DeferredIndexes {
 
   [[nodiscard]] ClientIdIndex& get_client_ids(NewestLayer source);
   [[nodiscard]] ExpiryIndex& get_order_ids(NewestLayer source);
+  [[nodiscard]] MarketIndex& get_market_index(NewestLayer source);
   [[nodiscard]] RecordedCancels& get_recorded_cancels();
   [[nodiscard]] const ClientIdIndex& get_client_ids(const state::View& /*view*/) const { return client_ids_; }
   [[nodiscard]] const ExpiryIndex& get_order_ids(const state::View& /*view*/) const { return order_ids_; }
+  [[nodiscard]] const MarketIndex& get_market_index(const state::View& /*view*/) const { return market_index_; }
 
  private:
   void search_indexes(const PrefetchBatch<Lookup*>& lookups) const;
@@ -100,6 +102,7 @@ class DeferredIndexes {
   RecordedCancels recorded_cancels_;
   ClientIdIndex client_ids_;
   ExpiryIndex order_ids_;
+  MarketIndex market_index_;
   bool is_deferring_ = false;
   IndexUpdater* updater_ = nullptr;
   PreparedLookups current_;

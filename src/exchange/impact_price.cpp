@@ -62,7 +62,7 @@ class ImpactPriceSearch {
   // Returns whether the order's account could fill all of it together with its lots that count already.
   [[nodiscard]] bool try_add_fill(const Order& order) {
     const Account& account = state_.accounts.get_account(kNewestLayer, order.account);
-    if (account.is_cancelling_all(block_.globals.time_ms) || order.is_expired(block_.globals.time_ms)) return false;
+    if (block_.find_pending_cancel(order)) return false;
     const LotValues values = state_.markets.get_lot_values(kNewestLayer, market_);
     FillTerms& counted = counted_fills_[order.account.value];
     const Int128 lots = order.resting_lots;

@@ -10,7 +10,8 @@ namespace furrow::exchange {
 struct OrderChange {
   std::uint64_t number;  // The order id, or the recorded cancel's number.
   ClientOrderId client_order_id;
-  UnixTimeMs expiry_ms : 62;  // 0 for an order that never expires.
+  UnixTimeMs expiry_ms : 49;  // 0 for an order that never expires.
+  std::uint64_t market_index : 13;
   bool is_recorded_cancel : 1;
   bool is_removal : 1;
   AccountId account;
@@ -28,17 +29,25 @@ struct alignas(state::kCacheLineSize) ChangeLog {
   // How many of them each index has applied.
   std::size_t client_id_count = 0;
   std::size_t order_id_count = 0;
+  std::size_t market_count = 0;
   std::size_t cancel_count = 0;
 
   void clear_changes() {
     orders.clear();
     cancels.clear();
-    client_id_count = order_id_count = cancel_count = 0;
+    client_id_count = order_id_count = market_count = cancel_count = 0;
   }
 };
 
 [[nodiscard]] inline OrderChange make_change(const Order& order, Slot slot, bool is_removal = false) {
-  return {order.id.value, order.client_order_id, order.get_good_till_ms(), false, is_removal, order.account, slot};
+  return {order.id.value,
+          order.client_order_id,
+          order.get_good_till_ms(),
+          order.market_index,
+          false,
+          is_removal,
+          order.account,
+          slot};
 }
 
 }  // namespace furrow::exchange

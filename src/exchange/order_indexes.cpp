@@ -30,6 +30,26 @@ void ClientIdIndex::rebuild_index(const HashedPool<Order>& orders) {
       orders, [](const Order& order, Slot slot) { return make_entry({order.account, order.client_order_id}, slot); });
 }
 
+void MarketIndex::apply_change(const OrderChange& change) {
+  if (change.is_removal) return forest_.erase_entry(get_account_tree(change.account), make_entry(change));
+  forest_.insert_entry(get_account_tree(change.account), make_entry(change));
+}
+
+void MarketIndex::prefetch_changes(std::span<const OrderChange> changes) const {
+  PrefetchBatch<Forest::Search> searches;
+  for (const OrderChange& change : changes) searches.push_back({make_entry(change), get_account_tree(change.account)});
+  forest_.prefetch_searches(searches);
+}
+
+void MarketIndex::rebuild_index(const HashedPool<Order>& orders, bool is_for_reduce_only_orders) {
+  forest_.load_entries([&](const auto& add) {
+    orders.visit_records([&](Slot slot, const Order& order) {
+      if (!is_for_reduce_only_orders || order.is_reduce_only != 0)
+        add(get_account_tree(order.account), make_entry(make_change(order, slot)));
+    });
+  });
+}
+
 void ExpiryIndex::apply_change(const OrderChange& change) {
   if (change.is_removal) {
     index_.erase_slot(hash_change(change), change.slot);

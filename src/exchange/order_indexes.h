@@ -2,7 +2,7 @@
 
 #include "exchange/order_change.h"
 
-// The indexes that matching does not read. Each reads and writes only its own tables.
+// Indexes that follow OrderChange records. Each reads and writes only its own tables.
 namespace furrow::exchange {
 
 // The resting orders by account and client order id.
@@ -37,6 +37,51 @@ class ClientIdIndex {
 
   [[nodiscard]] static TreeEntry make_entry(ClientOrderKey key, Slot slot = kNoSlot) {
     return {key.account.value, key.id.value, slot};
+  }
+
+  Forest forest_;
+};
+
+// Resting orders by account, market and the low bits of the order id.
+class MarketIndex {
+ public:
+  MarketIndex(state::Store& store, const ExchangeLimits& limits)
+      : forest_{store, count_account_trees(limits.max_accounts), limits.max_orders} {}
+
+  void apply_change(const OrderChange& change);
+
+  // Calls visit(slot) for the account's orders in `market` by order id, from `first_id` until it returns false.
+  template <typename Source, typename Visitor>
+  void visit_slots(const Source& source, AccountId account, MarketId market, OrderId first_id, Visitor&& visit) const {
+    const TreeEntry first_key =
+        make_entry({.number = first_id.value, .market_index = market.value, .account = account});
+    forest_.visit_entries(source, get_account_tree(account), first_key, [&](TreeEntry entry) {
+      return entry.get_group() == account.value && entry.get_rank() >> kOrderIdBitCount == market.value &&
+             visit(entry.get_slot());
+    });
+  }
+  // Returns the first `max_count` of them, which is not 0.
+  template <typename Source>
+  [[nodiscard]] std::vector<Slot> list_slots(const Source& source, AccountId account, MarketId market,
+                                             std::size_t max_count) const {
+    std::vector<Slot> slots;
+    visit_slots(source, account, market, {}, [&](Slot slot) {
+      slots.push_back(slot);
+      return slots.size() < max_count;
+    });
+    return slots;
+  }
+
+  void prefetch_changes(std::span<const OrderChange> changes) const;
+  void rebuild_index(const HashedPool<Order>& orders, bool is_for_reduce_only_orders);
+
+ private:
+  static constexpr unsigned kOrderIdBitCount = 52;
+  static_assert(kMaxMarketCount <= 1ULL << (64 - kOrderIdBitCount));
+
+  [[nodiscard]] static TreeEntry make_entry(const OrderChange& change) {
+    const std::uint64_t id_bits = change.number & ((1ULL << kOrderIdBitCount) - 1);
+    return {change.account.value, (std::uint64_t{change.market_index} << kOrderIdBitCount) | id_bits, change.slot};
   }
 
   Forest forest_;

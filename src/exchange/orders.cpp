@@ -8,14 +8,6 @@ namespace {
 // More than the orders that can expire in a block by default.
 constexpr std::uint32_t kFreeSlotHintCount = 1U << 16U;
 
-// Orders by account, by market, then by the low bits of the order id.
-constexpr unsigned kOrderIdBitCount = 52;
-static_assert(kMaxMarketCount <= 1ULL << (64 - kOrderIdBitCount));
-TreeEntry make_reduce_only_entry(const Order& order, Slot slot) {
-  const std::uint64_t id_bits = order.id.value & ((1ULL << kOrderIdBitCount) - 1);
-  return {order.account.value, (std::uint64_t{order.market_index} << kOrderIdBitCount) | id_bits, slot};
-}
-
 }  // namespace
 
 Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher)
@@ -23,7 +15,7 @@ Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHa
       free_slot_hints_{store, kFreeSlotHintCount},
       recorded_cancel_count_{store, 1},
       books_{store, config},
-      reduce_only_index_{store, count_account_trees(config.limits.max_accounts), config.limits.max_orders},
+      reduce_only_index_{store, config.limits},
       indexes_{std::make_unique<DeferredIndexes>(store, orders_, config.limits, hasher)} {}
 
 Slot Orders::add_unindexed_order(AccountHandle account, const Order& order) {
@@ -37,9 +29,7 @@ void Orders::add_order(AccountHandle account, const Order& order) {
   const Slot slot = add_unindexed_order(account, order);
   books_.append_order(slot, order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
   indexes_->add_change(make_change(order, slot));
-  if (order.is_reduce_only != 0) {
-    reduce_only_index_.insert_entry(get_account_tree(order.account), make_reduce_only_entry(order, slot));
-  }
+  if (order.is_reduce_only != 0) reduce_only_index_.apply_change(make_change(order, slot));
 }
 
 void Orders::reduce_order(AccountHandle account, Slot slot, Quantity reduction, bool is_fill) {
@@ -60,9 +50,7 @@ void Orders::remove_order(AccountHandle account, Slot slot) {
   account->order_margin -= static_cast<Amount>(order.get_margin());
   books_.remove_order(slot, order.get_market(), order.get_side(), order.get_resting_quantity());
   indexes_->add_change(make_change(order, slot, true));
-  if (order.is_reduce_only != 0) {
-    reduce_only_index_.erase_entry(get_account_tree(order.account), make_reduce_only_entry(order, slot));
-  }
+  if (order.is_reduce_only != 0) reduce_only_index_.apply_change(make_change(order, slot, true));
   free_slot_hints_.mutate(orders_.get_free_count() % kFreeSlotHintCount) = slot;
   orders_.release_slot(slot);
 }
@@ -97,50 +85,37 @@ void Orders::remove_expired_cancels(Accounts& accounts, UnixTimeMs time_ms, std:
 }
 
 std::vector<Slot> Orders::list_reduce_only_orders(AccountId account, MarketId market) const {
-  std::vector<Slot> slots;
-  const TreeEntry first_key = make_reduce_only_entry({.market_index = market.value, .account = account}, kNoSlot);
-  reduce_only_index_.visit_entries(kNewestLayer, get_account_tree(account), first_key, [&](TreeEntry entry) {
-    if (entry.get_group() != account.value || entry.get_rank() >> kOrderIdBitCount != market.value) return false;
-    slots.push_back(entry.get_slot());
-    return slots.size() < kMaxReduceOnlyOrdersPerPosition;
-  });
+  return reduce_only_index_.list_slots(kNewestLayer, account, market, kMaxReduceOnlyOrdersPerPosition);
+}
+
+std::vector<Slot> Orders::list_market_orders(AccountId account, MarketId market, std::size_t max_count) const {
+  std::vector<Slot> slots =
+      indexes_->get_market_index(kNewestLayer).list_slots(kNewestLayer, account, market, max_count);
+  std::ranges::sort(slots, {}, [&](Slot slot) { return orders_.get(slot).client_order_id; });
   return slots;
 }
 
-std::vector<Slot> Orders::list_market_orders(AccountId account, MarketId market) const {
-  std::vector<Slot> account_slots;
-  visit_account_orders(kNewestLayer, account, {}, [&](Slot slot) {
-    account_slots.push_back(slot);
+std::uint32_t Orders::count_market_orders(AccountId account, MarketId market, OrderId first_id) const {
+  std::uint32_t count = 0;
+  indexes_->get_market_index(kNewestLayer).visit_slots(kNewestLayer, account, market, first_id, [&](Slot /*slot*/) {
+    ++count;
     return true;
   });
-  std::vector<Slot> slots;
-  for_each_batch(std::span{account_slots}, [&](std::span<const Slot> batch) {
-    prefetch_reads(orders_, batch);
-    std::ranges::copy_if(batch, std::back_inserter(slots),
-                         [&](Slot slot) { return orders_.get(slot).get_market() == market; });
-  });
-  return slots;
+  return count;
 }
 
 std::vector<std::function<void()>> Orders::list_rebuild_tasks() {
   std::vector<std::function<void()>> tasks{[this] { indexes_->get_client_ids(kNewestLayer).rebuild_index(orders_); },
                                            [this] { indexes_->get_order_ids(kNewestLayer).rebuild_index(orders_); }};
   std::ranges::move(books_.list_rebuild_tasks(orders_), std::back_inserter(tasks));
-  tasks.emplace_back([this] { rebuild_reduce_only_index(); });
+  tasks.emplace_back([this] { indexes_->get_market_index(kNewestLayer).rebuild_index(orders_, false); });
+  tasks.emplace_back([this] { reduce_only_index_.rebuild_index(orders_, true); });
   tasks.emplace_back([this] {
     RecordedCancels& cancels = indexes_->get_recorded_cancels();
     cancels.index.rebuild_index(cancels.records);
     recorded_cancel_count_.mutate(0) = cancels.records.get_used_count();
   });
   return tasks;
-}
-
-void Orders::rebuild_reduce_only_index() {
-  reduce_only_index_.load_entries([&](const auto& add) {
-    orders_.visit_records([&](Slot slot, const Order& order) {
-      if (order.is_reduce_only != 0) add(get_account_tree(order.account), make_reduce_only_entry(order, slot));
-    });
-  });
 }
 
 void Orders::prefetch_free_slots(std::size_t count) const {

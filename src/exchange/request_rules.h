@@ -40,7 +40,7 @@ template <typename Source>
 // request needs none. It has at most kMaxActionsPerRequest actions.
 template <typename Source>
 [[nodiscard]] bool releases_resources(const State& state, const Source& source, AccountId id,
-                                      const RequestBody& request) {
+                                      const RequestBody& request, bool is_version3 = false) {
   boost::container::static_vector<Slot, kMaxActionsPerRequest> slots;
   bool cancels_all = false;
   bool revokes_key = false;
@@ -50,6 +50,9 @@ template <typename Source>
       slot = state.orders.find_by_client_id(source, id, cancel->client_order_id);
     } else if (const auto* cancel_by_id = std::get_if<CancelOrderById>(&action)) {
       slot = state.orders.find_own_order(source, id, cancel_by_id->order_id);
+    } else if (const auto* in_market = std::get_if<CancelAllInMarket>(&action)) {
+      if (!is_version3 && in_market->market < state.config.get_end_market())
+        slot = state.orders.find_oldest_market_order(source, id, in_market->market);
     } else if (const auto* revocation = std::get_if<RevokeTradeKey>(&action)) {
       revokes_key |= is_signed_by_owner(request) && state.accounts.has_trade_key(source, id, revocation->trade_key);
     } else if (std::holds_alternative<CancelAll>(action)) {

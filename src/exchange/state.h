@@ -4,6 +4,7 @@
 #include "exchange/block_options.h"
 #include "exchange/cancel_barriers.h"
 #include "exchange/deposit_ids.h"
+#include "exchange/market_cancels.h"
 #include "exchange/orders.h"
 #include "exchange/portfolios.h"
 #include "exchange/waiting_accounts.h"
@@ -47,7 +48,8 @@ struct State {
         deposit_ids{store, config.limits.max_deposit_ids},
         cancel_barriers{store, config.limits},
         market_extensions{store, config},
-        waiting_accounts{store} {}
+        waiting_accounts{store},
+        market_cancels{store, config.limits} {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -73,6 +75,7 @@ struct State {
   CancelBarriers cancel_barriers;
   MarketExtensions market_extensions;
   WaitingAccounts waiting_accounts;
+  MarketCancels market_cancels;
 };
 
 // What the rules work on while a block executes.
@@ -89,6 +92,14 @@ struct BlockContext {
   }
   [[nodiscard]] Allowance compute_allowance(const Account& account) const {
     return {state.amounts, account, state.portfolios.compute_risk(account).equity, globals.time_ms};
+  }
+  // Returns a reason if `order` only awaits its removal by the timed cancels.
+  [[nodiscard]] std::optional<CancelReason> find_pending_cancel(const Order& order) const {
+    if (state.accounts.get_account(kNewestLayer, order.account).is_cancelling_all(globals.time_ms) ||
+        state.market_cancels.is_covered(order)) {
+      return CancelReason::cancel_all;
+    }
+    return order.is_expired(globals.time_ms) ? std::optional{CancelReason::expired} : std::nullopt;
   }
   [[nodiscard]] std::uint32_t compute_work_limit(WorkKind kind, AccountHandle account) const {
     return state.work_budget.compute_limit(

@@ -34,31 +34,25 @@ class WorkBudget {
   }
   void begin_request() { remaining_request_work_ = max_request_work_; }
 
-  // Returns the work that the request leaves its next action.
-  [[nodiscard]] std::uint32_t get_request_limit() const {
-    return is_enforced_ ? kFreeWorkPerAction + remaining_request_work_ : UINT32_MAX;
-  }
-  // Returns the work that both the request and the block leave it. count_available_actions() is called only if needed.
+  // Returns the work that the request and the block leave the next action. count_available_actions() is called only if
+  // needed.
   template <typename Counter>
   [[nodiscard]] std::uint32_t compute_limit(WorkKind kind, AccountId account,
                                             const Counter& count_available_actions) const {
     const Pool& pool = pools_[static_cast<std::size_t>(kind)];
-    if (!is_enforced_ || pool.remaining_work >= remaining_request_work_) return get_request_limit();
+    if (!is_enforced_) return UINT32_MAX;
+    if (pool.remaining_work >= remaining_request_work_) return kFreeWorkPerAction + remaining_request_work_;
     std::uint32_t share = count_available_actions() / kActionsPerShareUnit;
     if (const auto used = pool.used_shares.find(account); used != pool.used_shares.end())
       share -= std::min(share, used->second);
-    return std::min(get_request_limit(), kFreeWorkPerAction + pool.remaining_work + share);
+    return kFreeWorkPerAction + std::min(remaining_request_work_, pool.remaining_work + share);
   }
 
-  // `work` is the total of one action. Returns the part that is not free.
-  std::uint32_t charge_request(std::uint32_t work) {
+  // `work` is the total of one action.
+  void charge_work(WorkKind kind, AccountId account, std::uint32_t work) {
+    Pool& pool = pools_[static_cast<std::size_t>(kind)];
     const std::uint32_t paid_work = work - std::min(work, kFreeWorkPerAction);
     remaining_request_work_ -= std::min(remaining_request_work_, paid_work);
-    return paid_work;
-  }
-  void charge_request_and_block(WorkKind kind, AccountId account, std::uint32_t work) {
-    Pool& pool = pools_[static_cast<std::size_t>(kind)];
-    const std::uint32_t paid_work = charge_request(work);
     if (paid_work > pool.remaining_work) pool.used_shares[account] += paid_work - pool.remaining_work;
     pool.remaining_work -= std::min(pool.remaining_work, paid_work);
   }

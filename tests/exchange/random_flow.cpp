@@ -150,11 +150,13 @@ RequestBody RandomFlow::draw_request(OrderId last_order_id) {
     request.owner = std::exchange(request.signer, draw_flag(0.9) ? draw_trade_key() : draw_owner_key());
   const std::size_t action_count = draw_flag(0.003) ? kMaxActionsPerRequest + draw_integer(0, 1) : draw_integer(0, 5);
   while (request.actions.size() < action_count) request.actions.push_back(draw_action(last_order_id));
-  // Repeated scans use up an allowance within a request.
+  // Rejected fill_or_kill orders use up an allowance and the work of a request.
   if (draw_flag(0.01)) {
     request.actions.assign(kMaxActionsPerRequest, CancelAllInMarket{draw_market()});
     for (std::uint64_t index = 0; index < 128; ++index)
       request.actions[index] = PlaceOrder{{0}, Side::buy, {1}, {1}, {1'000 + index}};
+    std::fill_n(request.actions.begin() + 128, 126,
+                PlaceOrder{{0}, Side::sell, {1}, {2}, {999}, TimeInForce::fill_or_kill});
   }
   if (draw_flag(0.1)) std::erase_if(request.actions, std::not_fn(is_cancel));
   return request;

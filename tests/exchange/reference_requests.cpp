@@ -64,7 +64,12 @@ bool ReferenceModel::releases_resources(AccountId id, const RequestBody& request
   const auto has_action = [&](const Action& action) { return std::ranges::count(request.actions, action) > 0; };
   const auto orders = list_account_orders(id);
   std::size_t count = std::ranges::count_if(orders, [&](const auto& ids) {
-    return has_action(CancelOrder{ids.first}) || has_action(CancelOrderById{ids.second});
+    const MarketId market = orders_.at(ids.second).market;
+    const auto is_older = [&](const auto& other) {
+      return other.second < ids.second && orders_.at(other.second).market == market;
+    };
+    return has_action(CancelOrder{ids.first}) || has_action(CancelOrderById{ids.second}) ||
+           (has_action(CancelAllInMarket{market}) && std::ranges::none_of(orders, is_older));
   });
   if (has_action(CancelAll{}) && !orders.empty()) ++count;
   const bool revokes_key = std::ranges::any_of(

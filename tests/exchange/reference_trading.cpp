@@ -203,8 +203,20 @@ FillParty ReferenceModel::settle_party(OrderInfo& order, Price price, std::uint6
 
 void ReferenceModel::cancel_order(OrderId id, CancelReason reason, std::optional<ActionIndex> index) {
   const ModelOrder order = orders_.extract(id).mapped();
+  covered_order_ids_.erase(id);
   events_.emplace_back(OrderCancelled{index, stamp_account(order.account), id, order.client_order_id, order.market,
                                       order.side, order.price, order.resting_quantity, reason});
+}
+
+std::uint32_t ReferenceModel::cancel_covered_orders(AccountId id, MarketId market, std::size_t max_count) {
+  std::map<ClientOrderId, OrderId> order_ids;
+  for (const OrderId order_id : covered_order_ids_) {
+    const ModelOrder& order = orders_.at(order_id);
+    if (order.account == id && order.market == market && order_ids.size() < max_count)
+      order_ids[order.client_order_id] = order_id;
+  }
+  for (const auto& [client_order_id, order_id] : order_ids) cancel_order(order_id, CancelReason::cancel_all);
+  return static_cast<std::uint32_t>(order_ids.size());
 }
 
 void ReferenceModel::cancel_in_bulk(AccountId id, CancelReason reason) {

@@ -322,6 +322,13 @@ TEST_F(ResourceTest, LargeCancelAllDelaysNeitherSmallOnesNorOtherAccountsTurns) 
   EXPECT_EQ(get_account(0).open_order_count, 5'000 - 1'000 - 256 - 156);
 }
 
+TEST_F(ResourceTest, TablesOfTheLargestLimitsFitInTheStore) {
+  for_each_member(config_.limits, [](const char* /*name*/, std::uint32_t& limit) { limit = kMaxLimit; });
+  config_.markets = make_default_config(kMaxMarketCount, kBridgeKey, kOracleKeys).markets;
+  start_with_dollars({1});
+  EXPECT_EQ(get_totals().account_count, 1);
+}
+
 TEST_F(ResourceTest, CancelAllInMarketLeavesOtherMarketsAndReportsWhatRemains) {
   config_.limits.max_matches_per_order = 1;
   start_with_dollars({1'000});

@@ -84,11 +84,27 @@ TEST_F(WorkBudgetTest, CancelAllsRemoveBoundedOrdersInOneBlockAndNoOtherOrderFil
   EXPECT_EQ(get_totals().resting_order_count, 0);
 }
 
-TEST_F(WorkBudgetTest, CancelAllInMarketBeyondTheWorkOfItsRequestIsRejectedInsteadOfTruncated) {
-  for (const std::uint16_t market : {0, 1}) place_asks(kMaker, 1'000, market);
-  EXPECT_THAT(list_rejections(execute_request(kMaker, {CancelAllInMarket{{0}}, CancelAllInMarket{{1}}})),
-              testing::ElementsAre(RejectReason::rate_limited));
-  EXPECT_EQ(get_account(kMaker).open_order_count, 1'000);
+TEST_F(WorkBudgetTest, OrdersThatCancelAllInMarketLeavesNeverFillAndLaterOnesDo) {
+  block_interval_ms_ = 1;
+  place_asks(kMaker, 10, 1);
+  place_asks(kMaker, 2 * kRequestWork);
+  const std::vector<Event> events =
+      execute_request(kMaker, {CancelAllInMarket{{0}}, make_order(0, Side::sell, kMarkPrice, 100)});
+  EXPECT_EQ(select_events<CancelAllInMarketAccepted>(events).at(0).remaining_order_count, kRequestWork);
+  chain_ = chain_->restore_snapshot(2);
+  EXPECT_EQ(count_filled_lots(execute_request(0, {make_sweep(2, TimeInForce::immediate_or_cancel)})), 100);
+  EXPECT_EQ(get_account(kMaker).open_order_count, 10);
+}
+
+TEST_F(WorkBudgetTest, CancelAllInMarketNeedsNoAllowance) {
+  block_interval_ms_ = 1;
+  execute_block();
+  place_asks(0, get_account(0).remaining_allowance);
+  ASSERT_EQ(get_account(0).remaining_allowance, 0);
+  EXPECT_THAT(select_events<CancelAllInMarketAccepted>(execute_request(0, {CancelAllInMarket{{0}}})), SizeIs(1));
+  block_.time_ms += 250;
+  execute_block();
+  EXPECT_EQ(get_account(0).open_order_count, 0);
 }
 
 }  // namespace

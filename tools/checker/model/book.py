@@ -6,11 +6,10 @@ from heapq import heappop, heappush, nsmallest
 from ..codec import Record
 from .barriers import Barriers, get_order_scope
 from .state import CANCEL_REASON, EVENT, SIGNS, Account, Event, Market, Order
-from .work import FREE_WORK, Work
+from .work import Work
 
 MAX_TIME_MS = 2**47
 CANCELS_PER_TURN = 128
-ORDERS_PER_SCAN_ACTION = 16
 MAX_REDUCE_ONLY_ORDER_COUNT = 32
 
 
@@ -28,7 +27,8 @@ class Book(Barriers, Work):
         self.request_expiry_ms = 0
         self.cancel_budget = 0
         self.record_budget = 0
-        self.cancel_cursor = 0
+        self.cancel_cursor = self.market_cancel_cursor = 0
+        self.covered_ids: dict[tuple[int, int], set[int]] = {}  # By account id and market.
         self.reduce_only_orders: dict[tuple[int, int], list[Order]] = {}  # By account id and market.
         self.unfinished_cancel_alls: dict[int, Account] = {}  # By account id.
         self.recorded_cancels: dict[tuple[Account, int], tuple[int, int]] = {}  # The expiry and a serial number.
@@ -70,6 +70,10 @@ class Book(Barriers, Work):
         order.account.order_margin -= order.open_quantity * order.margin_per_lot
         if order.is_reduce_only:
             self.reduce_only_orders[order.account.id, market.index].remove(order)
+        if order.is_covered:
+            self.covered_ids[order.account.id, market.index].remove(order.id)
+            if not self.covered_ids[order.account.id, market.index]:
+                del self.covered_ids[order.account.id, market.index]
         if not level:
             keys = market.level_keys[order.side]
             del market.levels[key], keys[bisect_left(keys, key)]
@@ -83,7 +87,7 @@ class Book(Barriers, Work):
         return list(self.reduce_only_orders.get((account.id, market.index), ()))[:MAX_REDUCE_ONLY_ORDER_COUNT]
 
     def check_fillable(self, order: Order) -> str | None:
-        if self.is_cancelling(order.account):
+        if self.is_cancelling(order.account) or order.is_covered:
             return "cancel_all"
         if self.is_expired(order):
             return "expired"
@@ -146,18 +150,24 @@ class Book(Barriers, Work):
         self.charge_work(self.cancel_pool, account, cancelled_count)
         self.cancel_budget -= max(0, cancelled_count - free_count)
 
+    def cancel_covered_orders(self, key: tuple[int, int], max_count: int) -> int:
+        orders = [self.orders[order_id] for order_id in nsmallest(max_count, self.covered_ids.get(key, ()))]
+        for order in sorted(orders, key=lambda order: order.client_order_id):
+            self.cancel_open_order(order, "cancel_all")
+        return len(orders)
+
     def cancel_all_in_market(self, account: Account, action_index: int, market_index: int) -> str | None:
         if market_index >= len(self.markets):
             return "unknown_market"
-        if (cost := len(account.orders) // ORDERS_PER_SCAN_ACTION) and not self.charge_actions(account, cost):
-            return "rate_limited"
-        orders = [order for _, order in sorted(account.orders.items()) if order.market.index == market_index]
-        if (count := min(len(orders), self.max_request_work)) > FREE_WORK + self.request_work:
-            return "rate_limited"
-        self.charge_work(None, account, count)
+        orders = [order for order in account.orders.values() if order.market.index == market_index]
+        for order in orders:
+            order.is_covered = True
+        key = account.id, market_index
+        if orders:
+            self.covered_ids[key] = {order.id for order in orders}
+        count = self.cancel_covered_orders(key, min(self.max_steps, self.compute_work_limit(self.cancel_pool, account)))
+        self.charge_work(self.cancel_pool, account, count)
         self.add_barrier(account, market_index)
-        for order in orders[:count]:
-            self.cancel_open_order(order, "cancel_all")
         fields = (*account.stamp_event(), market_index, len(orders) - count)
         self.events.append((EVENT["CancelAllInMarketAccepted"], action_index, *fields))
         return None
@@ -196,6 +206,10 @@ class Book(Barriers, Work):
     def run_timed_cancels(self) -> None:
         self.remove_expired_sessions(self.cancel_budget)
         self.run_cancel_alls()
+        while self.cancel_budget and self.covered_ids:
+            _, turn = min((turn[0] < self.market_cancel_cursor, turn) for turn in self.covered_ids)
+            self.market_cancel_cursor = turn[0] + 1
+            self.cancel_budget -= self.cancel_covered_orders(turn, min(CANCELS_PER_TURN, self.cancel_budget))
         while self.cancel_budget and self.order_expiries and self.order_expiries[0][0] <= self.now_ms:
             if order := self.orders.get(heappop(self.order_expiries)[1]):
                 self.cancel_open_order(order, "expired")

@@ -104,6 +104,9 @@ class Exchange(Collateral, Orders, Liquidation):
                 order = (account.orders if name == "CancelOrder" else self.orders).get(fields[0])
                 if order and order.account is account:
                     released.add(order)
+            elif name == "CancelAllInMarket":
+                order_ids = [order.id for order in account.orders.values() if order.market.index == fields[0]]
+                released.update([self.orders[min(order_ids)]] if order_ids else [])
             elif (name == "CancelAll" and account.orders) or (
                 name == "RevokeTradeKey" and is_owner and fields[0] in account.trade_keys
             ):

@@ -53,6 +53,7 @@ class Order:
     is_reduce_only: int = 0
     good_till_ms: int = 0
     margin_per_lot: int = 0
+    is_covered: bool = False  # By an unfinished cancel_all_in_market.
 
     def get_effective_price(self) -> int:
         market = self.market

@@ -36,9 +36,8 @@ class Work(Allowances):
         share = self.count_available_actions(account) // ACTIONS_PER_SHARE_UNIT - pool.used_shares[account.id]
         return FREE_WORK + min(self.request_work, pool.remaining_work + max(0, share))
 
-    def charge_work(self, pool: WorkPool | None, account: Account, work: int) -> None:
+    def charge_work(self, pool: WorkPool, account: Account, work: int) -> None:
         if (paid_work := work - FREE_WORK) > 0:
             self.request_work = max(0, self.request_work - paid_work)
-            if pool:
-                pool.used_shares[account.id] += max(0, paid_work - pool.remaining_work)
-                pool.remaining_work = max(0, pool.remaining_work - paid_work)
+            pool.used_shares[account.id] += max(0, paid_work - pool.remaining_work)
+            pool.remaining_work = max(0, pool.remaining_work - paid_work)
