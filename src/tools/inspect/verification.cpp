@@ -2,6 +2,7 @@
 
 #include "crypto/ed25519.h"
 #include "inspect/replay.h"
+#include "storage/statements.h"
 
 namespace furrow::inspect {
 namespace {
@@ -81,7 +82,7 @@ class DirectoryVerifier {
           begin < scan->torn_offset ||
           (segment.is_sealed() && segment.id.stream != storage::Stream::log && end <= segment.summary.size_bytes);
       (was_synced ? report_.damage : report_.torn_tails).push_back({name, begin, end});
-      if (was_synced) report_lost_statement(*reader, begin);
+      if (was_synced) check_result(storage::check_damaged_record(*reader, begin));
     }
     has_torn_results_ |= segment.id.stream == storage::Stream::results && scan->torn_offset < scan->file_size;
     const std::uint64_t size_bytes = std::max(scan->used_size, segment.summary.size_bytes);
@@ -90,16 +91,7 @@ class DirectoryVerifier {
     const bool is_damage = segment.is_sealed() && (segment.id.stream != storage::Stream::archive ||
                                                    scan->intact_size < segment.summary.size_bytes);
     (is_damage ? report_.damage : report_.torn_tails).push_back({name, scan->intact_size, size_bytes});
-    if (is_damage) report_lost_statement(*reader, scan->intact_size);
-  }
-
-  // Unlike blocks and results, votes and evidence cannot be downloaded again.
-  void report_lost_statement(const storage::RecordReader& reader, std::uint64_t offset) {
-    if (reader.has_record<SafetyRecord>(offset) || reader.has_record<Equivocation>(offset) ||
-        reader.has_record<storage::ArchivedStatements>(offset)) {
-      report_.errors.push_back(
-          fmt::format("the signed statement at offset {} of {} is damaged", offset, reader.get_name()));
-    }
+    if (is_damage) check_result(storage::check_damaged_record(*reader, scan->intact_size));
   }
 
   // An index file that ends early is valid, because its write was interrupted.

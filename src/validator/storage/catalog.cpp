@@ -93,7 +93,10 @@ Result<void> Catalog::sync_results_segments() const {
 }
 
 Result<void> Catalog::remove_segment(SegmentId id, Height needed_height) {
-  const bool has_index_file = !get_view()->find_segment(id.number)->has_unscanned_bytes;
+  const SegmentDescription segment = *get_view()->find_segment(id.number);
+  // A file that is still open would keep its space.
+  if (!segment.is_sealed()) FURROW_RETURN_IF_ERROR(segment.open_file->get_file().truncate(0));
+  const bool has_index_file = segment.is_sealed() && !segment.has_unscanned_bytes;
   std::ignore = raise_pruning_marker(needed_height);  // A full disk may have space for it only after the removal.
   forget_segment(id.number, needed_height);
   FURROW_RETURN_IF_ERROR(directory_.file_system->remove_file(format_segment_name(id)));

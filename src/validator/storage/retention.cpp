@@ -1,5 +1,7 @@
 #include "storage/retention.h"
 
+#include <ranges>
+
 namespace furrow::storage {
 namespace {
 
@@ -48,6 +50,23 @@ bool is_readable(const SnapshotFileReader& snapshot) {
   return true;
 }
 
+// Pruning needs a snapshot, and the snapshot needs space. If the retention limit ends above the stored snapshot, every
+// result is either beyond that limit or recomputed by the replay, so the results segments can supply that space.
+Result<void> remove_results_for_snapshot(Catalog& catalog, const Options& options, HeightRange replayed_heights) {
+  const Catalog::View view = catalog.get_view();
+  if (options.retention_bytes == 0 || !view->contains_range(EntryKind::commit, replayed_heights)) return {};
+  const auto exceeds_limit = [&](std::uint64_t after) {
+    return view->estimate_log_bytes({{after}, replayed_heights.last}) > options.retention_bytes;
+  };
+  if (!exceeds_limit(replayed_heights.after.value)) return {};
+  const auto heights = std::views::iota(replayed_heights.after.value, replayed_heights.last.value + 1);
+  const Height pruned_height{*std::ranges::partition_point(heights, exceeds_limit) - 1};
+  for (const SegmentDescription& segment : view->list_segments()) {
+    if (segment.id.stream == Stream::results) FURROW_RETURN_IF_ERROR(catalog.remove_segment(segment.id, pruned_height));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<bool> prune_history(Catalog& catalog, const Options& options, const PruneHistory& request) {
@@ -75,7 +94,8 @@ Result<void> prune_full_disk(RecoveredDirectory& recovered, const Options& optio
   if (!has_retention_limit(options) || !is_nearly_full(catalog, options)) return {};
   const auto last_commit = recovered.history->read_last_commit();
   ExecutionHeader header;
-  if (recovered.snapshot && is_readable(*recovered.snapshot)) {
+  const bool is_snapshot_damaged = recovered.snapshot ? !is_readable(*recovered.snapshot) : recovered.snapshot_error.has_value();
+  if (recovered.snapshot && !is_snapshot_damaged) {
     header = *recovered.snapshot->get_header().certificate.data.committed_header;
     const SegmentNumber first_live_segment =
         recovered.checkpoint.find_first_segment().value_or(std::numeric_limits<SegmentNumber>::max());
@@ -84,6 +104,7 @@ Result<void> prune_full_disk(RecoveredDirectory& recovered, const Options& optio
   }
   if (is_nearly_full(catalog, options) && last_commit && last_commit->headers.back().height > header.height) {
     recovered.pruning_snapshot_height = last_commit->headers.back().height;
+    if (!is_snapshot_damaged) return remove_results_for_snapshot(catalog, options, {header.height, *recovered.pruning_snapshot_height});
   }
   return {};
 }

@@ -11,7 +11,7 @@ namespace furrow::storage {
 [[nodiscard]] Result<bool> prune_history(Catalog& catalog, const Options& options, const PruneHistory& request);
 
 // At a start on a nearly full disk, prunes up to the stored snapshot before anything is written. If that frees too
-// little, it sets `recovered.pruning_snapshot_height`.
+// little, it sets `recovered.pruning_snapshot_height`, and removes the results that are recomputed or beyond the limit.
 [[nodiscard]] Result<void> prune_full_disk(RecoveredDirectory& recovered, const Options& options);
 
 // The highest range up to `request.last_height` that lacks blocks or results, unless pruning would remove it again.

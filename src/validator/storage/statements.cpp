@@ -11,16 +11,21 @@ struct StatementSource {
   std::optional<RecordLocation> archived_record;
 };
 
-// The result is indexed by the number of the log segment.
-Result<std::map<SegmentNumber, StatementSource>> list_sources(Catalog& catalog) {
+// The result is indexed by the number of the log segment. `completeness` receives the first damaged statement.
+Result<std::map<SegmentNumber, StatementSource>> list_sources(Catalog& catalog, Result<void>& completeness) {
   std::map<SegmentNumber, StatementSource> sources;
   for (const SegmentDescription& segment : catalog.get_view()->list_segments()) {
     const SegmentNumber number = segment.id.number;
     if (segment.id.stream == Stream::log) sources[number] = {number};
-    if (segment.id.stream != Stream::archive) continue;
+    if (segment.id.stream != Stream::log && segment.id.stream != Stream::archive) continue;
     const auto reader = catalog.open_segment(number);
     const auto scan = reader ? reader->scan_records() : reader.error();
     if (!scan) return scan.error();
+    const std::uint64_t synced_size = segment.id.stream == Stream::archive && segment.is_sealed() ? segment.summary.size_bytes : scan->torn_offset;
+    for (const ByteRange& range : scan->damaged_ranges) {
+      if (completeness && range.begin < synced_size) completeness = check_damaged_record(*reader, range.begin);
+    }
+    if (completeness && scan->intact_size < synced_size) completeness = check_damaged_record(*reader, scan->intact_size);
     for (const auto& [type, location] : scan->records) {
       if (type != kRecordType<ArchivedStatements>) continue;
       const auto archived = reader->read_record<ArchivedStatements>(location);
@@ -45,6 +50,11 @@ Result<std::vector<SignedStatement>> read_statements(Catalog& catalog, const Sta
 
 }  // namespace
 
+Result<void> check_damaged_record(const RecordReader& reader, std::uint64_t offset) {
+  if (!reader.has_record<SafetyRecord>(offset) && !reader.has_record<Equivocation>(offset) && !reader.has_record<ArchivedStatements>(offset)) return {};
+  return make_error("the signed statement at offset {} of {} is damaged", offset, reader.get_name());
+}
+
 Result<std::vector<SignedStatement>> read_logged_statements(const RecordReader& reader, const FileScan& scan) {
   std::vector<SignedStatement> statements;
   for (const auto& [type, location] : scan.records) {
@@ -57,7 +67,8 @@ Result<std::vector<SignedStatement>> read_logged_statements(const RecordReader& 
 }
 
 Result<void> for_each_statement(Catalog& catalog, const std::function<void(const SignedStatement&)>& visit) {
-  const auto sources = list_sources(catalog);
+  Result<void> completeness;
+  const auto sources = list_sources(catalog, completeness);
   if (!sources) return sources.error();
   std::optional<SignedStatement> previous_statement;  // A checkpoint repeats the last safety record.
   for (const auto& [log_segment, source] : *sources) {
@@ -68,7 +79,7 @@ Result<void> for_each_statement(Catalog& catalog, const std::function<void(const
       previous_statement = statement;
     }
   }
-  return {};
+  return completeness;
 }
 
 }  // namespace furrow::storage

@@ -7,11 +7,14 @@
 // Reads the votes and proposals that this validator signed, which are kept for audits.
 namespace furrow::storage {
 
+// Fails if the damaged record at `offset` held votes, proposals or evidence, which no download repairs.
+[[nodiscard]] Result<void> check_damaged_record(const RecordReader& reader, std::uint64_t offset);
+
 // The statements in the safety records that `scan` found in the log segment `reader`, in signing order.
 [[nodiscard]] Result<std::vector<SignedStatement>> read_logged_statements(const RecordReader& reader,
                                                                           const FileScan& scan);
 
-// Visits each statement of the log and archive segments once, in signing order.
+// Visits each statement of the log and archive segments once, in signing order. Fails afterwards if one is damaged.
 [[nodiscard]] Result<void> for_each_statement(Catalog& catalog,
                                               const std::function<void(const SignedStatement&)>& visit);
 

@@ -85,6 +85,8 @@ TEST_F(InspectTest, DamagedVoteIsInvalid) {
   flip_bit_within(image, encode(Vote{{block->height, block.get_digest()}}));
   EXPECT_THAT(inspect::verify_directory(chain.network.chain, open_image()).errors,
               ElementsAre(::testing::HasSubstr("signed statement")));
+  EXPECT_FALSE(inspect::export_statements(open_image(), inspect::kAllHeights, collect_line));
+  EXPECT_THAT(lines, SizeIs(chain.list_blocks().size() - 1));
 }
 
 TEST_F(InspectTest, IndexFileIsInvalidIfDamagedButNotIfIncomplete) {

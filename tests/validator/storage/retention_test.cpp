@@ -1,4 +1,4 @@
-#include "storage/file_names.h"
+#include "storage/catalog.h"
 #include "storage_fixture.h"
 
 namespace furrow::storage {
@@ -198,6 +198,31 @@ TEST_F(RetentionTest, DiskThatFilledBeforeItsFirstSnapshotRecoversOnlyWithALowEn
     node->run_for(10s);
     EXPECT_EQ(node->stop_error.has_value(), !is_limit_low);
   }
+}
+
+TEST_F(RetentionTest, DiskWithoutAFreeByteOrASnapshotRecoversWithALimit) {
+  options.storage.min_free_bytes = 10'000;
+  options.storage.segment_bytes = 100'000;
+  options.storage.snapshot_interval_blocks = 10'000;
+  options.storage.snapshot_interval_bytes = UINT32_MAX;
+  restart_node();
+  store_commits(chain.commits);
+  ASSERT_FALSE(disk.copy_image().contains("snapshot"));
+  // As on a real chain, the results are larger than the state.
+  const DataDirectory directory{disk.open_file_system(), chain.network.chain.get_id()};
+  RecordWriter writer = *directory.create_writer(format_segment_name({Stream::results, 1000}));
+  writer.append_record(ResultsRecord{{{{0}, {1}}}, {Bytes(kMebibyte)}});
+  ASSERT_TRUE(writer.sync());
+  disk.set_capacity(disk.get_used_bytes());
+  options.storage.retention_bytes = 40'000;
+  restart_node();
+  for (const StoreCommit& commit : chain.commits) node->process_message<StorageInput>(commit);
+  ASSERT_FALSE(node->stop_error) << node->stop_error->message;
+  EXPECT_EQ(find_difference(list_last_blocks(15)), "");
+  EXPECT_FALSE(node->get_history()->read_results({20}));
+  node->run_for(10s);
+  EXPECT_FALSE(node->stop_error);
+  EXPECT_FALSE(node->get_history()->read_block({20}));
 }
 
 TEST_F(RetentionTest, FullDiskWithADamagedSnapshotIsNotPruned) {
