@@ -58,13 +58,7 @@ LogCompactor::LogCompactor(const History& history, const Options& options, Metri
     : history_{history},
       options_{options},
       saved_bytes_{metrics.get_counter("storage_compacted_bytes_total", "Disk space that log compaction has freed.")},
-      log_growth_{make_pacer((options.compaction_bytes_per_s + 1) / 2, kLogGrowthWindow)} {
-  const std::vector<SegmentDescription> segments = catalog_.get_view()->list_segments();
-  std::size_t count = 0;
-  for (const SegmentDescription& segment : boost::adaptors::reverse(segments)) {
-    if (segment.id.stream == Stream::log && ++count <= kReexaminedSegmentCount) next_segment_ = segment.id.number;
-  }
-}
+      log_growth_{make_pacer((options.compaction_bytes_per_s + 1) / 2, kLogGrowthWindow)} {}
 
 void LogCompactor::allow_segments_below(SegmentNumber first_live_segment, MonotonicTime now) {
   const std::uint64_t growth_bytes = catalog_.get_view()->logged_bytes - logged_bytes_;

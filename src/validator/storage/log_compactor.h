@@ -19,8 +19,6 @@ class LogCompactor {
   // better, but a proof carries the header of every later block in its run, and a read decodes all of it.
   static constexpr std::size_t kRunTargetBlocks = 64;
   static constexpr std::size_t kRunTargetBytes = 5 * kMebibyte / 4;
-  // A start examines this many of the newest log segments again.
-  static constexpr std::size_t kReexaminedSegmentCount = 16;
 
   LogCompactor(const History& history, const Options& options, MetricRegistry& metrics);
 

@@ -10,6 +10,13 @@ bool is_too_old(const Options& options, UnixTimeMs time_ms, UnixTimeMs committed
          (committed_time_ms - time_ms) / 1000 >= options.retention_age_s;
 }
 
+// The time of the last block that has a record or a batch in `segment`.
+UnixTimeMs find_needed_time_ms(const History& history, const SegmentDescription& segment) {
+  if (segment.needed_height == segment.summary.last_height) return segment.summary.last_time_ms;
+  const auto located = history.load_entry(EntryKind::commit, segment.needed_height);
+  return located ? located->entry.time_ms : segment.summary.last_time_ms;
+}
+
 bool has_retention_limit(const Options& options) {
   return options.retention_age_s != 0 || options.retention_bytes != 0;
 }
@@ -69,8 +76,9 @@ Result<void> remove_results_for_snapshot(Catalog& catalog, const Options& option
 
 }  // namespace
 
-Result<bool> prune_history(Catalog& catalog, const Options& options, const PruneHistory& request) {
+Result<bool> prune_history(const History& history, const Options& options, const PruneHistory& request) {
   if (!has_retention_limit(options)) return false;
+  Catalog& catalog = history.get_catalog();
   const auto is_candidate = [&](const SegmentDescription& segment) {
     if (segment.has_unscanned_bytes) return false;  // Its heights are unknown.
     if (!segment.is_sealed()) return segment.id.stream == Stream::archive && segment.needed_height != Height{};
@@ -82,7 +90,7 @@ Result<bool> prune_history(Catalog& catalog, const Options& options, const Prune
     const bool is_too_large =
         options.retention_bytes != 0 && count_retained_bytes(*view, index_files) > options.retention_bytes;
     if (segment->needed_height > request.max_height) break;
-    if (!is_too_large && !is_too_old(options, segment->summary.last_time_ms, request.committed_time_ms)) break;
+    if (!is_too_large && !is_too_old(options, find_needed_time_ms(history, *segment), request.committed_time_ms)) break;
     if (!segment->is_sealed()) return true;
     FURROW_RETURN_IF_ERROR(catalog.remove_segment(segment->id, segment->needed_height));
   }
@@ -100,7 +108,7 @@ Result<void> prune_full_disk(RecoveredDirectory& recovered, const Options& optio
     const SegmentNumber first_live_segment =
         recovered.checkpoint.find_first_segment().value_or(std::numeric_limits<SegmentNumber>::max());
     const UnixTimeMs time_ms = (last_commit ? last_commit->headers.back() : header).time_ms;
-    FURROW_RETURN_IF_ERROR(prune_history(catalog, options, {header.height, time_ms, first_live_segment}));
+    FURROW_RETURN_IF_ERROR(prune_history(*recovered.history, options, {header.height, time_ms, first_live_segment}));
   }
   if (is_nearly_full(catalog, options) && last_commit && last_commit->headers.back().height > header.height) {
     recovered.pruning_snapshot_height = last_commit->headers.back().height;

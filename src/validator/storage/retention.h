@@ -8,7 +8,7 @@
 namespace furrow::storage {
 
 // Removes whole sealed segments, oldest first. Returns true if it must wait for the open archive to be sealed.
-[[nodiscard]] Result<bool> prune_history(Catalog& catalog, const Options& options, const PruneHistory& request);
+[[nodiscard]] Result<bool> prune_history(const History& history, const Options& options, const PruneHistory& request);
 
 // At a start on a nearly full disk, prunes up to the stored snapshot before anything is written. If that frees too
 // little, it sets `recovered.pruning_snapshot_height`, and removes the results that are recomputed or beyond the limit.

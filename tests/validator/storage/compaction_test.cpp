@@ -94,6 +94,19 @@ TEST_F(CompactionTest, TransientReadErrorInAnySegmentDeletesNothing) {
   }
 }
 
+TEST_F(CompactionTest, RestartResumesALongBacklog) {
+  chain.append_commits(200, {});
+  options.storage.min_compaction_gain_percent = 100;
+  restart_node();
+  store_commits(chain.commits);
+  ASSERT_GT(list_file_names(disk.copy_image(), ".log").size(), 20U);
+  options.storage.min_compaction_gain_percent = 10;
+  restart_node();
+  node->process_message<StorageInput>(chain.commits.back());
+  node->run_for(3s);
+  EXPECT_THAT(list_file_names(disk.copy_image(), ".log"), SizeIs(1));
+}
+
 TEST_F(CompactionTest, ResultsReportTheSizeOfARunUnlessItIsCached) {
   chain.append_varied_commits(40);
   restart_node();

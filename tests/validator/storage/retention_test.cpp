@@ -39,6 +39,15 @@ TEST_F(RetentionTest, AgeLimitRemovesOlderHistoryWhichIsNotBackfilled) {
   }
 }
 
+TEST_F(RetentionTest, SegmentWithOnlyTheBatchesOfARecentBlockIsKept) {
+  options.storage.retention_age_s = 1000;
+  restart_node();
+  vote_for_block(chain.commits.front().blocks[0].committed.full_block);
+  restart_node();
+  store_commits(chain.commits);
+  EXPECT_EQ(find_difference(chain.list_blocks()), "");
+}
+
 TEST_F(RetentionTest, ByteLimitBoundsTheHistory) {
   options.storage.retention_bytes = 40'000;
   restart_node();
