@@ -6,47 +6,23 @@ using asio::ip::tcp;
 
 Handshake::Handshake(Socket socket, const TlsContext& tls_context, const Hello& hello, Callback on_finished)
     : socket_{std::move(socket)},
-      resolver_{socket_.get_executor()},
       timer_{socket_.get_executor()},
       tls_context_{tls_context},
       hello_{hello},
       on_finished_{std::move(on_finished)} {}
 
-void Handshake::start_dialing(const Address& address, const SocketTuner& tuner, Duration connect_timeout) {
-  const auto connect_endpoints = [self = shared_from_this(), tuner,
-                                  connect_timeout](std::vector<tcp::endpoint> endpoints) {
-    self->set_timeout(connect_timeout);
-    self->connect_socket(std::move(endpoints), tuner);
-  };
-  // Asio resolves names one at a time, so IP addresses bypass it and never wait for another peer's slow DNS answer.
-  SystemError parse_error;
-  const asio::ip::address ip_address = asio::ip::make_address(address.host, parse_error);
-  if (!parse_error) return connect_endpoints({tcp::endpoint{ip_address, address.port}});
-  resolver_.async_resolve(
-      address.host, std::to_string(address.port), tcp::resolver::numeric_service,
-      [self = shared_from_this(), connect_endpoints](const SystemError& error, tcp::resolver::results_type results) {
-        if (error) return self->fail({error.message()});
-        connect_endpoints({results.begin(), results.end()});
-      });
-}
-
-void Handshake::connect_socket(std::vector<tcp::endpoint> endpoints, const SocketTuner& tuner) {
-  const tcp::endpoint endpoint = endpoints.front();
-  endpoints.erase(endpoints.begin());
+void Handshake::start_dialing(const tcp::endpoint& endpoint, const SocketTuner& tuner, Duration connect_timeout) {
+  set_timeout(connect_timeout);
+  tls_timeout_ = std::max(tls_timeout_, 2 * connect_timeout);  // The dialer needs two more round trips.
   SystemError open_error;  // async_connect() tries again to open a closed socket, and reports the error.
-  std::ignore = socket_.close(open_error);
   if (!socket_.open(endpoint.protocol(), open_error)) tuner.tune_socket(socket_.native_handle());
-  socket_.async_connect(endpoint,
-                        [self = shared_from_this(), endpoints = std::move(endpoints), tuner](const SystemError& error) {
-                          if (error && !endpoints.empty() && self->on_finished_)
-                            return self->connect_socket(endpoints, tuner);
-                          if (error) return self->fail({error.message()});
-                          // An abandoned attempt is reset, so that a peer that resumes from a pause spends no handshake
-                          // on it.
-                          SystemError ignored;
-                          std::ignore = self->socket_.set_option(Socket::linger{true, 0}, ignored);
-                          self->start_tls(TlsRole::client);
-                        });
+  socket_.async_connect(endpoint, [self = shared_from_this()](const SystemError& error) {
+    if (error) return self->fail({error.message()});
+    // An abandoned attempt is reset, so that a peer that resumes from a pause spends no handshake on it.
+    SystemError ignored;
+    std::ignore = self->socket_.set_option(Socket::linger{true, 0}, ignored);
+    self->start_tls(TlsRole::client);
+  });
 }
 
 void Handshake::start_tls(TlsRole role) {
@@ -57,7 +33,7 @@ void Handshake::start_tls(TlsRole role) {
   if (error) return fail({error.message()});
   role_ = role;
   tls_ = std::make_unique<TlsSession>(tls_context_, role, socket_.native_handle());
-  set_timeout(kTimeout);
+  set_timeout(tls_timeout_);
   run_steps();
 }
 

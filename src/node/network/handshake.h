@@ -35,7 +35,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   Handshake(Socket socket, const TlsContext& tls_context, const Hello& hello, Callback on_finished);
 
   // For a closed socket.
-  void start_dialing(const Address& address, const SocketTuner& tuner, Duration connect_timeout);
+  void start_dialing(const asio::ip::tcp::endpoint& endpoint, const SocketTuner& tuner, Duration connect_timeout);
   // For a connected socket.
   void start_tls(TlsRole role);
   void fail(HandshakeFailure failure);
@@ -43,8 +43,6 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
  private:
   enum class Step : std::uint8_t { tls, write_hello, read_hello, check_hello };
 
-  // Tries `endpoints`, which is not empty, in order.
-  void connect_socket(std::vector<asio::ip::tcp::endpoint> endpoints, const SocketTuner& tuner);
   void set_timeout(Duration timeout);
   void run_steps();
   TlsStatus run_step();
@@ -53,7 +51,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
 
   Socket socket_;
   asio::ip::tcp protocol_ = asio::ip::tcp::v4();
-  asio::ip::tcp::resolver resolver_;
+  Duration tls_timeout_ = kTimeout;
   asio::steady_timer timer_;
   const TlsContext& tls_context_;
   Hello hello_;

@@ -102,7 +102,8 @@ Result<void> prune_full_disk(RecoveredDirectory& recovered, const Options& optio
   if (!has_retention_limit(options) || !is_nearly_full(catalog, options)) return {};
   const auto last_commit = recovered.history->read_last_commit();
   ExecutionHeader header;
-  const bool is_snapshot_damaged = recovered.snapshot ? !is_readable(*recovered.snapshot) : recovered.snapshot_error.has_value();
+  const bool is_snapshot_damaged =
+      recovered.snapshot ? !is_readable(*recovered.snapshot) : recovered.snapshot_error.has_value();
   if (recovered.snapshot && !is_snapshot_damaged) {
     header = *recovered.snapshot->get_header().certificate.data.committed_header;
     const SegmentNumber first_live_segment =
@@ -112,7 +113,8 @@ Result<void> prune_full_disk(RecoveredDirectory& recovered, const Options& optio
   }
   if (is_nearly_full(catalog, options) && last_commit && last_commit->headers.back().height > header.height) {
     recovered.pruning_snapshot_height = last_commit->headers.back().height;
-    if (!is_snapshot_damaged) return remove_results_for_snapshot(catalog, options, {header.height, *recovered.pruning_snapshot_height});
+    if (!is_snapshot_damaged)
+      return remove_results_for_snapshot(catalog, options, {header.height, *recovered.pruning_snapshot_height});
   }
   return {};
 }

@@ -21,11 +21,13 @@ Result<std::map<SegmentNumber, StatementSource>> list_sources(Catalog& catalog, 
     const auto reader = catalog.open_segment(number);
     const auto scan = reader ? reader->scan_records() : reader.error();
     if (!scan) return scan.error();
-    const std::uint64_t synced_size = segment.id.stream == Stream::archive && segment.is_sealed() ? segment.summary.size_bytes : scan->torn_offset;
+    const std::uint64_t synced_size =
+        segment.id.stream == Stream::archive && segment.is_sealed() ? segment.summary.size_bytes : scan->torn_offset;
     for (const ByteRange& range : scan->damaged_ranges) {
       if (completeness && range.begin < synced_size) completeness = check_damaged_record(*reader, range.begin);
     }
-    if (completeness && scan->intact_size < synced_size) completeness = check_damaged_record(*reader, scan->intact_size);
+    if (completeness && scan->intact_size < synced_size)
+      completeness = check_damaged_record(*reader, scan->intact_size);
     for (const auto& [type, location] : scan->records) {
       if (type != kRecordType<ArchivedStatements>) continue;
       const auto archived = reader->read_record<ArchivedStatements>(location);
@@ -51,7 +53,9 @@ Result<std::vector<SignedStatement>> read_statements(Catalog& catalog, const Sta
 }  // namespace
 
 Result<void> check_damaged_record(const RecordReader& reader, std::uint64_t offset) {
-  if (!reader.has_record<SafetyRecord>(offset) && !reader.has_record<Equivocation>(offset) && !reader.has_record<ArchivedStatements>(offset)) return {};
+  if (!reader.has_record<SafetyRecord>(offset) && !reader.has_record<Equivocation>(offset) &&
+      !reader.has_record<ArchivedStatements>(offset))
+    return {};
   return make_error("the signed statement at offset {} of {} is damaged", offset, reader.get_name());
 }
 

@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 
 #include <boost/asio/write.hpp>
+#include <latch>
 #include <list>
 
+#include "network/connector.h"
 #include "test_peers.h"
 
 namespace furrow::network {
@@ -26,6 +28,46 @@ TEST(LinkTest, RejectsADialerWithAnUnknownKey) {
 TEST(LinkTest, RejectsAListenerWithAnUnknownKey) {
   TestNode node{{.key_index = 9}};
   expect_mutual_rejection(node, {.self = 1});
+}
+
+TEST(LinkTest, NameWithoutAnAnswerDelaysNeitherAnotherPeerNorARedial) {
+  std::optional<TestNode> node{std::in_place, TestNodeOptions{.self = 1}};
+  const Address address = node->get_address();
+  const auto other_lookup_start = std::make_shared<std::latch>(1);
+  const auto test_end = std::make_shared<std::latch>(1);
+  const auto answer_once = [=, has_answered = std::make_shared<std::atomic<bool>>()](const Address& name) {
+    if (name.host == "unanswered.invalid" && !other_lookup_start->try_wait()) other_lookup_start->count_down();
+    other_lookup_start->wait();
+    if (name.host != "answered.invalid" || has_answered->exchange(true)) test_end->wait();
+    return std::vector{address};
+  };
+  const TestNode dialer{
+      {.self = 2,
+       .network = {.validator_addresses = {Address{"unanswered.invalid"}, Address{"answered.invalid"}},
+                   .name_resolver = answer_once}}};
+  EXPECT_TRUE(dialer.wait_for_link_changes(1, 1));
+  node.emplace(TestNodeOptions{.self = 1, .network = {.listen_address = address}});
+  EXPECT_TRUE(dialer.wait_for_link_changes(1, 3));
+  test_end->count_down();
+}
+
+TEST(LinkTest, DialsTheSecondAddressOfANameIfTheFirstIsSilent) {
+  asio::io_context context;
+  const asio::ip::tcp::acceptor silent{context, {asio::ip::make_address("127.0.0.1"), 0}};
+  const TestNode node{{.network = {.listen_address = {"127.0.0.2", 0}}}};
+  const std::vector<Address> addresses{{"127.0.0.1", silent.local_endpoint().port()},
+                                       {"127.0.0.2", node.get_address().port}};
+  const TestNode dialer{{.self = 1,
+                         .network = {.validator_addresses = {Address{"peer.invalid"}},
+                                     .name_resolver = [=](const Address&) { return std::vector{addresses}; }}}};
+  EXPECT_TRUE(dialer.wait_for_link_changes(0, 1));
+}
+
+TEST(LinkTest, EveryConnectTimeoutExceedsTheRoundTripOfTheGenesis) {
+  for (const std::uint32_t round_trip_ms : {250, 500, 2'000}) {
+    EXPECT_GT(Connector::compute_connect_timeout({.max_round_trip_ms = round_trip_ms}),
+              std::chrono::milliseconds{round_trip_ms});
+  }
 }
 
 TEST(LinkTest, RejectsAnotherChain) {

@@ -1,0 +1,62 @@
+#include "network/peer_locator.h"
+
+namespace furrow::network {
+namespace {
+
+using asio::ip::tcp;
+
+std::optional<tcp::endpoint> parse_endpoint(const Address& address) {
+  SystemError error;
+  const asio::ip::address ip_address = asio::ip::make_address(address.host, error);
+  return error ? std::nullopt : std::optional{tcp::endpoint{ip_address, address.port}};
+}
+
+std::vector<Address> resolve_with_system(const Address& address) {
+  std::vector<Address> addresses;
+  try {
+    asio::io_context context;
+    for (const auto& entry :
+         tcp::resolver{context}.resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service)) {
+      addresses.push_back({entry.endpoint().address().to_string(), address.port});
+    }
+  } catch (const boost::system::system_error&) {
+    return {};
+  }
+  return addresses;
+}
+
+}  // namespace
+
+PeerLocator::PeerLocator(Address address, const NameResolver& resolver)
+    : lookup_{std::make_shared<Lookup>(std::move(address), resolver ? resolver : resolve_with_system)} {}
+
+std::optional<tcp::endpoint> PeerLocator::select_endpoint() {
+  if (const auto endpoint = parse_endpoint(get_address())) return endpoint;
+  const std::lock_guard lock{lookup_->mutex};
+  if (!std::exchange(lookup_->is_running, true)) std::thread{&Lookup::update_endpoints, lookup_}.detach();
+  const std::vector<tcp::endpoint>& endpoints = lookup_->endpoints;
+  if (endpoints.empty()) return std::nullopt;
+  const bool repeats_working =
+      attempt_count_++ % 2 == 0 && working_endpoint_ && std::ranges::count(endpoints, *working_endpoint_) > 0;
+  selected_endpoint_ = repeats_working ? *working_endpoint_ : endpoints[next_index_++ % endpoints.size()];
+  return selected_endpoint_;
+}
+
+void PeerLocator::record_success() {
+  working_endpoint_ = selected_endpoint_;
+  attempt_count_ = 0;
+}
+
+void PeerLocator::Lookup::update_endpoints() {
+  std::vector<tcp::endpoint> resolved_endpoints;
+  for (const Address& resolved : resolver(address)) {
+    if (const auto endpoint = parse_endpoint(resolved)) resolved_endpoints.push_back(*endpoint);
+  }
+  // A name server that rotates its answer could otherwise make every attempt select the same address.
+  std::ranges::sort(resolved_endpoints);
+  const std::lock_guard lock{mutex};
+  if (!resolved_endpoints.empty()) endpoints = std::move(resolved_endpoints);
+  is_running = false;
+}
+
+}  // namespace furrow::network

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <mutex>
+
+#include "network/event_loop.h"
+#include "network/network.h"
+
+namespace furrow::network {
+
+// Chooses the IP address for each attempt to dial one peer. A name is resolved on a thread of its own, so no attempt
+// waits for a name server. Only the connector's thread uses it.
+class PeerLocator {
+ public:
+  PeerLocator(Address address, const NameResolver& resolver);
+
+  // Returns nothing until a lookup has succeeded, and from then on one of the last answer's addresses. Starts another
+  // lookup unless one is running.
+  [[nodiscard]] std::optional<asio::ip::tcp::endpoint> select_endpoint();
+  // Every second attempt then uses the last selected address, and the others use each address in turn.
+  void record_success();
+
+  [[nodiscard]] const Address& get_address() const { return lookup_->address; }
+
+ private:
+  // Shared with the lookup's thread, which cannot be cancelled and may therefore outlive the locator.
+  struct Lookup {
+    Address address;
+    NameResolver resolver;
+    std::mutex mutex;
+    std::vector<asio::ip::tcp::endpoint> endpoints;
+    bool is_running = false;
+
+    void update_endpoints();
+  };
+
+  std::shared_ptr<Lookup> lookup_;
+  std::optional<asio::ip::tcp::endpoint> selected_endpoint_;
+  std::optional<asio::ip::tcp::endpoint> working_endpoint_;
+  std::size_t attempt_count_ = 0;
+  std::size_t next_index_ = 0;
+};
+
+}  // namespace furrow::network
