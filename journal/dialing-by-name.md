@@ -16,6 +16,7 @@ Asio resolves all names of an `io_context` on one thread. One timeout covered a 
 
 Each peer has at most one lookup running, on its own thread. An attempt uses the last answer, so a name server that fails during a partition delays no heal.
 Attempts rotate through the addresses, which also passes one that accepts and then says nothing. The connect timeout follows `max_round_trip_ms`.
+That alone left links at up to 2.3 s, and one heal at 5.02 s, because a heal waited for the running attempt to time out. Attempts now overlap until one connects.
 
 ## Tests
 

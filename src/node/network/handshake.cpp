@@ -11,18 +11,22 @@ Handshake::Handshake(Socket socket, const TlsContext& tls_context, const Hello& 
       hello_{hello},
       on_finished_{std::move(on_finished)} {}
 
-void Handshake::start_dialing(const tcp::endpoint& endpoint, const SocketTuner& tuner, Duration connect_timeout) {
+void Handshake::start_dialing(const tcp::endpoint& endpoint, const SocketTuner& tuner, Duration connect_timeout,
+                              std::function<void()> on_connected) {
   set_timeout(connect_timeout);
   tls_timeout_ = std::max(tls_timeout_, 2 * connect_timeout);  // The dialer needs two more round trips.
   SystemError open_error;  // async_connect() tries again to open a closed socket, and reports the error.
   if (!socket_.open(endpoint.protocol(), open_error)) tuner.tune_socket(socket_.native_handle());
-  socket_.async_connect(endpoint, [self = shared_from_this()](const SystemError& error) {
-    if (error) return self->fail({error.message()});
-    // An abandoned attempt is reset, so that a peer that resumes from a pause spends no handshake on it.
-    SystemError ignored;
-    std::ignore = self->socket_.set_option(Socket::linger{true, 0}, ignored);
-    self->start_tls(TlsRole::client);
-  });
+  socket_.async_connect(endpoint,
+                        [self = shared_from_this(), on_connected = std::move(on_connected)](const SystemError& error) {
+                          if (error || !self->on_finished_) return self->fail({error.message()});
+                          on_connected();
+                          // An abandoned attempt is reset, so that a peer that resumes from a pause spends no handshake
+                          // on it.
+                          SystemError ignored;
+                          std::ignore = self->socket_.set_option(Socket::linger{true, 0}, ignored);
+                          self->start_tls(TlsRole::client);
+                        });
 }
 
 void Handshake::start_tls(TlsRole role) {

@@ -35,7 +35,8 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   Handshake(Socket socket, const TlsContext& tls_context, const Hello& hello, Callback on_finished);
 
   // For a closed socket.
-  void start_dialing(const asio::ip::tcp::endpoint& endpoint, const SocketTuner& tuner, Duration connect_timeout);
+  void start_dialing(const asio::ip::tcp::endpoint& endpoint, const SocketTuner& tuner, Duration connect_timeout,
+                     std::function<void()> on_connected);
   // For a connected socket.
   void start_tls(TlsRole role);
   void fail(HandshakeFailure failure);

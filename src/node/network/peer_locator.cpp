@@ -38,12 +38,11 @@ std::optional<tcp::endpoint> PeerLocator::select_endpoint() {
   if (endpoints.empty()) return std::nullopt;
   const bool repeats_working =
       attempt_count_++ % 2 == 0 && working_endpoint_ && std::ranges::count(endpoints, *working_endpoint_) > 0;
-  selected_endpoint_ = repeats_working ? *working_endpoint_ : endpoints[next_index_++ % endpoints.size()];
-  return selected_endpoint_;
+  return repeats_working ? *working_endpoint_ : endpoints[next_index_++ % endpoints.size()];
 }
 
-void PeerLocator::record_success() {
-  working_endpoint_ = selected_endpoint_;
+void PeerLocator::record_success(const tcp::endpoint& endpoint) {
+  working_endpoint_ = endpoint;
   attempt_count_ = 0;
 }
 

@@ -16,8 +16,8 @@ class PeerLocator {
   // Returns nothing until a lookup has succeeded, and from then on one of the last answer's addresses. Starts another
   // lookup unless one is running.
   [[nodiscard]] std::optional<asio::ip::tcp::endpoint> select_endpoint();
-  // Every second attempt then uses the last selected address, and the others use each address in turn.
-  void record_success();
+  // Every second attempt then uses `endpoint`, and the others use each address in turn.
+  void record_success(const asio::ip::tcp::endpoint& endpoint);
 
   [[nodiscard]] const Address& get_address() const { return lookup_->address; }
 
@@ -34,7 +34,6 @@ class PeerLocator {
   };
 
   std::shared_ptr<Lookup> lookup_;
-  std::optional<asio::ip::tcp::endpoint> selected_endpoint_;
   std::optional<asio::ip::tcp::endpoint> working_endpoint_;
   std::size_t attempt_count_ = 0;
   std::size_t next_index_ = 0;
