@@ -4,7 +4,7 @@ Status: fixed. Found by the independent, model-run node test and the test of oth
 
 ## How it showed
 
-When the reader of standard error stalled, the node stopped committing at its next log line. It stayed ready and live, accepted orders, and ignored SIGTERM.
+When the reader of standard error stalled, the node stopped committing at its next log line. It stayed ready and live, accepted orders, and ignored SIGTERM. The independent, model-run operator test saw the same behind a stalled disk: `syncing` and live for 50 s.
 
 ## Cause
 
@@ -16,7 +16,7 @@ One thread writes the log from a queue of 2,048 lines, which drops the oldest an
 
 ## Tests
 
-`test_full_log_pipe_stops_neither_commits_nor_the_exit` in `tests/process/test_node_process.py`, `ComponentRunnerTest.BlockedThreadCountsAsStuckAndAnIdleOneDoesNot`.
+`test_full_log_pipe_stops_neither_commits_nor_the_exit` in `tests/process/test_node_process.py`, `ComponentRunnerTest.BlockedThreadCountsAsStuckAndAnIdleOneDoesNot`, `LivenessTest.NamesABlockedThread`.
 
 ## Cost
 

@@ -17,4 +17,5 @@ Several bugs deleted results on the belief that they existed elsewhere. This is 
 | Full snapshot | The previous snapshot file | The results up to the new height are fsynced before the rename. For a downloaded state, sync decides. |
 | Abandoned snapshot | The unfinished file or delta | No reader counts it. |
 | Pruning | Whole segments at or below the snapshot | The operator's limit is exceeded. The measurement was [wrong](repeated-pruning.md). |
+| Start on a full disk | The results segments | Each result is [beyond the limit or recomputed](full-disk-without-snapshot.md). |
 | History index | Merged, damaged or pruned runs | The index is derived from the results. |

@@ -2,6 +2,7 @@
 # The thresholds assume the default settings and a block interval of 250 ms.
 groups:
   - name: furrow-availability
+    interval: 15s
     rules:
       - alert: FurrowDown
         expr: up{job="furrow"} == 0
@@ -10,11 +11,11 @@ groups:
         annotations:
           summary: "Prometheus cannot scrape the node."
       - alert: FurrowNotReady
-        expr: furrow_not_ready{reason!="syncing"} == 1
+        expr: max without (reason) (furrow_not_ready{reason!="syncing"}) == 1
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "The node is not ready: {{ $labels.reason }}."
+          summary: "The node is not ready. Its /readyz gives the reason."
       - alert: FurrowSyncSlow
         expr: furrow_not_ready{reason="syncing"} == 1
         for: 10m
@@ -34,6 +35,7 @@ groups:
         annotations:
           summary: "The validator does not vote."
   - name: furrow-consensus
+    interval: 15s
     rules:
       - alert: FurrowViewChangesFrequent
         expr: increase(furrow_consensus_view_changes_total[10m]) > 10
@@ -48,11 +50,12 @@ groups:
         annotations:
           summary: "More than 20 executed blocks were discarded in 10 minutes."
       - alert: FurrowEquivocation
-        expr: increase(furrow_consensus_equivocations_total[1h]) > 0
+        expr: furrow_consensus_equivocations_total > 0
         labels: {severity: critical}
         annotations:
           summary: "A validator signed two blocks at one height."
   - name: furrow-requests
+    interval: 15s
     rules:
       - alert: FurrowCommitLatencyHigh
         expr: histogram_quantile(0.99, rate(furrow_request_latency_seconds_bucket{stage="committed"}[5m])) > 1
@@ -84,6 +87,7 @@ groups:
         annotations:
           summary: "A queue holds about half of its default limit or more."
   - name: furrow-peers
+    interval: 15s
     rules:
       - alert: FurrowQuorumAtRisk
         expr: >-
@@ -107,6 +111,7 @@ groups:
         annotations:
           summary: "The follower has no second upstream to fail over to."
   - name: furrow-storage
+    interval: 15s
     rules:
       - alert: FurrowFsyncSlow
         expr: histogram_quantile(0.99, rate(furrow_storage_fsync_seconds_bucket[5m])) > 0.1

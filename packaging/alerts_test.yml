@@ -101,3 +101,15 @@ tests:
         eval_time: 55m
         exp_samples:
           - {labels: '{alertname="FurrowDiskFilling"}', value: 1}
+  - name: an equivocation before the first scrape, and an outage whose reason changes
+    interval: 15s
+    input_series:
+      - {series: 'furrow_consensus_equivocations_total', values: 1x4}
+      - {series: 'furrow_not_ready{reason="no_quorum"}', values: 1 1 0 0 0}
+      - {series: 'furrow_not_ready{reason="consensus_stalled"}', values: 0 0 1 1 1}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="FurrowEquivocation"}', value: 1}
+          - {labels: '{alertname="FurrowNotReady"}', value: 1}

@@ -36,6 +36,10 @@ def test_rules_are_valid_and_fire_only_for_a_failing_node() -> None:
     run_promtool("test", "rules", RULES_FILE.with_name("alerts_test.yml"))
 
 
+def test_every_rule_group_is_evaluated_at_each_scrape() -> None:
+    assert set(re.findall(r"- name: .*\n +(.*)", RULES_FILE.read_text())) == {"interval: 15s"}
+
+
 def test_guide_covers_every_alert() -> None:
     guide = (REPOSITORY_DIRECTORY / "docs/operations.md").read_text()
     assert set(re.findall(r"`(Furrow\w+)`", guide)) == set(re.findall(r"alert: (\w+)", RULES_FILE.read_text()))

@@ -1,4 +1,5 @@
 #include "common/clock.h"
+#include "common/thread_watch.h"
 #include "gateway/monitoring/pipeline_monitor.h"
 #include "gateway/requests/request_submitter.h"
 #include "gateway/routes.h"
@@ -79,7 +80,7 @@ NodeStatus describe_status(const Environment& environment, const PipelineMonitor
           .state_hash = header.state_hash,
           .accepting_orders = !refusal,
           .refusal = refusal,
-          .syncing = environment.sync.is_syncing,
+          .syncing = environment.sync.is_syncing || environment.get_state_refusal() == ErrorCode::syncing,
           .sync_target_height = environment.sync.target_height,
           .sync_progress = environment.sync.progress,
           .recovering = consensus.is_recovering,
@@ -99,6 +100,10 @@ NodeStatus describe_status(const Environment& environment, const PipelineMonitor
 
 HealthReport check_liveness(const Environment& environment, const RequestSubmitter& submitter) {
   const MonotonicTime now = read_monotonic_time();
+  if (const auto name = ThreadWatch::find_thread_stuck_since(now - kMaxSilence)) {
+    return {false, "unresponsive",
+            fmt::format("the {} thread has been blocked for over {} s", *name, kMaxSilence.count())};
+  }
   if (now - submitter.get_oldest_unanswered_time().value_or(now) > kMaxSilence) {
     return {false, "unresponsive", fmt::format("the mempool has not answered for over {} s", kMaxSilence.count())};
   }
@@ -108,12 +113,20 @@ HealthReport check_liveness(const Environment& environment, const RequestSubmitt
   return {true, std::nullopt, "the validator is responsive"};
 }
 
+// Consensus cannot report a stall that has stopped its own thread.
+bool is_commit_overdue(const Environment& environment, MonotonicTime now) {
+  const std::chrono::milliseconds max_age{Environment::kStaleAgeMs +
+                                          4 * UnixTimeMs{environment.get_genesis().block_interval_ms}};
+  return environment.commit_clock.get_commit_age(now).value_or(Duration{}) > max_age;
+}
+
 HealthReport check_readiness(const Environment& environment, const RequestSubmitter& submitter) {
   if (HealthReport liveness = check_liveness(environment, submitter); !liveness.ok) return liveness;
   const Instant now = read_clocks();
   std::optional<ErrorCode> code = environment.get_order_refusal(now);
   if (!code) code = environment.get_state_refusal();
-  if (!code && environment.consensus.health == ChainHealth::stalled) code = ErrorCode::consensus_stalled;
+  if (!code && (environment.consensus.health == ChainHealth::stalled || is_commit_overdue(environment, now.monotonic)))
+    code = ErrorCode::consensus_stalled;
   if (!code && environment.sync.is_backfilling) {
     const std::uint64_t height_count = environment.sync.missing_height_count;
     return {false, "backfilling",
