@@ -53,15 +53,17 @@ TEST_F(SplitInputTest, ClosesASlowReaderThatIsPausedWithinAMessage) {
   TestWebSocket slow_client{port};
   slow_client.send_frame(SubscribeFrame{AccountStream{trader_key}});
   std::ignore = slow_client.receive_frame<SubscribedFrame>();
-  // A binary frame with a zero mask and 16 MiB of payload, for which the connection earns read pauses.
-  slow_client.send_bytes("\x82\xff\0\0\0\0\x01\0\0\0\0\0\0\0"s);
-  const std::string part(64 * kKibibyte, 'x');
-  std::size_t sent_bytes = 0;
-  for (; sent_bytes < 15 * kMebibyte && read_metric("read_pauses_total") == 0; sent_bytes += part.size()) {
-    slow_client.send_bytes(part);
+  // Once the address has exceeded its rate of invalid input, an oversized message pauses its connection for seconds.
+  for (int index = 0; index < 5; ++index) {
+    TestWebSocket other_client{port};
+    other_client.send_message(std::string(kMaxClientFrameBytes, 'x'));
+    std::ignore = other_client.receive_frame<RefusedFrame>();
   }
+  // A binary frame with a zero mask, without the last byte of its payload.
+  slow_client.send_bytes("\x82\xff\0\0\0\0\0\x10\0\x02\0\0\0\0"s + std::string(kMaxClientFrameBytes + 1, 'x'));
+  EXPECT_EQ(slow_client.receive_frame<RefusedFrame>().code, ErrorCode::too_large);
   while (read_metric("dropped_connections_total") == 0) validator.commit_block({{{}, {1'000, make_fill(1)}}});
-  slow_client.send_bytes(std::string(16 * kMebibyte - sent_bytes, 'x'));
+  slow_client.send_bytes("x");
   while (slow_client.receive_message()) {
   }
   client.expect_no_frame();

@@ -93,6 +93,7 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
       return serve_websocket(get_server(), get_share(), stream_.release_socket(), request);
     }
     version_ = request.version();
+    is_awaiting_response_ = true;
     auto respond = [self = shared_from_this(), keep_alive = request.keep_alive()](HttpResponse response) {
       self->write_response(std::move(response), keep_alive);
     };
@@ -113,6 +114,7 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
   }
 
   void write_response(HttpResponse response, bool keep_alive) {
+    is_awaiting_response_ = false;
     parser_.emplace();
     buffer_.shrink_to_fit();
     set_input_bytes(buffer_.size());
@@ -180,6 +182,8 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
 
   void close_socket() override {
     stream_.close();
+    // The responder keeps this object alive, and its input no longer counts.
+    if (is_awaiting_response_) buffer_ = beast::flat_buffer{kReadBufferBytes};
     release_resources();
   }
 
@@ -188,6 +192,7 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
   std::optional<RequestParser> parser_;
   unsigned version_ = 11;
   bool is_head_request_ = false;
+  bool is_awaiting_response_ = false;
   bool keep_alive_ = false;
   std::string written_piece_;
 };
