@@ -8,6 +8,9 @@
 **Fix.** A follower's state is current only if its certified block time is recent by the follower's clock. A flag with which an upstream says that it is syncing
 was rejected: an isolated or faulty upstream would not set it.
 
-**Test.** `LaggingFollowerTest.PresentsOnlyARecentStateAsCurrent`.
+The independent, model-run review then found the same wrong `not_found` on a partitioned validator. No node now denies an order or an account while it lacks a quorum,
+sees no commits, or is 250 ms behind. A validator still gives what its state has, with the height, because traders need their balances during a halt.
+
+**Tests.** `LaggingFollowerTest.PresentsOnlyARecentStateAsCurrent` and `LaggingNodeTest.DeniesNoOrderOrAccountWhileItIsCutOff`.
 
 **Cost.** A follower cannot tell a halted chain from stale upstreams, so 6 s into a halt it refuses queries of the current state. It still serves history and streams with a cursor.

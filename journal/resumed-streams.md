@@ -9,6 +9,9 @@ Scans also counted towards `max_queued_queries` without being limited by it.
 within 4 MiB of results, so a stalled reader retains nothing. Scans have their own count, of one per connection. A connection that has not read its output gets no scan,
 which had made a resuming connection with many subscriptions a slow reader.
 
+A first version limited a whole scan to 16 KiB of frames while output was scarce. The independent, model-run review showed that four stalled readers then kept 2,000
+resumed streams from catching up. That limit now applies to each connection of a scan (`ScarceOutputTest`).
+
 **Tests.** `StreamTest.BecomesLiveAlthoughBlocksCommitDuringItsLastScan`, `QueryQueueTest.AnswersQueriesWhileManyStreamsWaitForTheHistory` and
 `LargeResultTest.ReadsOneReceiptForManySubscriptionsOfAConnection`.
 

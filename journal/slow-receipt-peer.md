@@ -5,8 +5,10 @@ Reading the same code showed that a response over 2 MiB was dropped whole, with 
 
 **Cause.** Only an overdue receipt was asked of another peer.
 
-**Fix.** After a second and 8 responses, one message also goes to another peer. If that peer proves a receipt and the primary has not proven that height 20 ms later, it becomes
+**Fix.** After a second and 8 responses, one message also goes to another peer. If that peer proves a receipt and the primary has not proven that page 20 ms later, it becomes
 the primary. Switching to any winner was rejected, because equal peers would alternate, and each switch resends every id. Responses are split to fit a peer message.
+
+The first version accepted any page of that height or above, so the independent, model-run review noted that a faulty primary could end each race with an irrelevant page.
 
 **Tests.** `ReceiptFetcherTest.ReplacesAPrimaryOnlyIfItClearlyLosesARace` and `ReceiptServerTest.SplitsLargeReceiptsIntoSeveralResponses`.
 

@@ -97,6 +97,14 @@ struct Environment {
     return is_behind ? std::optional{ErrorCode::syncing} : std::nullopt;
   }
 
+  // Why the absence of an account or an order from `state`, which is not null, does not show that it never existed.
+  [[nodiscard]] std::optional<ErrorCode> get_absence_refusal() const {
+    if (admission_refusal == ErrorCode::no_quorum || admission_refusal == ErrorCode::consensus_stalled) {
+      return admission_refusal;
+    }
+    return read_monotonic_time() >= lag.get_deadline(kStaleLag) ? std::optional{ErrorCode::syncing} : std::nullopt;
+  }
+
   [[nodiscard]] bool must_delay_queries() const {
     return !get_state_refusal() && query_barrier.get_reported_height() > get_committed_height();
   }

@@ -35,6 +35,7 @@ struct QuerySource {
   const Chain& chain;
   SharedState state;
   std::shared_ptr<ResultsReader> results;
+  std::optional<ErrorCode> absence_refusal;
 
   [[nodiscard]] Height get_height() const { return state->get_header().height; }
   [[nodiscard]] const exchange::ExchangeReader& get_exchange() const { return state->get_exchange(); }
@@ -47,6 +48,11 @@ struct QuerySource {
 
   [[nodiscard]] HttpResponse report_missing(std::string_view subject) const {
     return make_error_response(ErrorCode::not_found, fmt::format("no {} at height {}", subject, get_height()));
+  }
+
+  // For a subject that a block which this node lacks may have created.
+  [[nodiscard]] HttpResponse report_never_created(std::string_view subject) const {
+    return absence_refusal ? make_error_response(*absence_refusal) : report_missing(subject);
   }
 };
 
@@ -76,7 +82,7 @@ struct QueryRoutes {
 template <typename Parameters, HttpResponse (*AnswerQuery)(const QuerySource&, exchange::AccountId, const Parameters&)>
 HttpResponse resolve_account(const QuerySource& source, const Parameters& parameters) {
   const auto account = source.get_exchange().find_account_id(parameters.key);
-  if (!account) return source.report_missing(fmt::format("account with key {}", parameters.key));
+  if (!account) return source.report_never_created(fmt::format("account with key {}", parameters.key));
   return AnswerQuery(source, *account, parameters);
 }
 

@@ -136,6 +136,14 @@ TEST_F(LaggingNodeTest, KeepsTheOrderOfAConnectionAcrossAccounts) {
   EXPECT_THAT(validator.list_submitted_ids(), ElementsAre(requests[0].id, requests[1].id));
 }
 
+TEST_F(LaggingNodeTest, DeniesNoOrderOrAccountWhileItIsCutOff) {
+  validator.deliver_message(AdmissionChanged{ErrorCode::no_quorum});
+  EXPECT_EQ(send_get(port, "/v1/orders/5").get_field("/code"), "no_quorum");
+  EXPECT_EQ(send_get(port, fmt::format("/v1/accounts/{}/orders/5", trader_key)).get_field("/code"), "no_quorum");
+  EXPECT_EQ(send_get(port, fmt::format("/v1/accounts/{}", PublicKey{})).get_field("/code"), "no_quorum");
+  EXPECT_EQ(send_get(port, "/v1/orders/1").status, 200);
+}
+
 TEST_F(LaggingNodeTest, AdmitsMoreOfAnUnknownAccountAsItsRequestsExecute) {
   start_syncing();
   const std::size_t size_bytes = make_large_request(0).bytes.size();

@@ -152,6 +152,9 @@ TEST_F(ReceiptFetcherTest, ReplacesAPrimaryOnlyIfItClearlyLosesARace) {
     ASSERT_EQ(requests.size(), 2);
     const PeerIndex challenger = requests[0].peers.at(0);
     EXPECT_TRUE(prove_request(challenger, raced_id));
+    ReceiptResponse irrelevant = make_response(raced_id);
+    irrelevant.pages = {make_page_proof(BlockResults{make_pages({{}, {raced_id}})}, 0)};
+    EXPECT_FALSE(deliver_response(primary, irrelevant, raced_id));
     driver.advance_time(lead);
     EXPECT_FALSE(prove_request(primary, raced_id));
     EXPECT_EQ(expect_request(add_request()), lead == 5ms ? primary : challenger);

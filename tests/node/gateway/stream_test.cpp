@@ -305,6 +305,32 @@ TEST_F(StreamTest, ConflatesBookChangesAndSendsTheLastOnesWithoutAFurtherBlock) 
   EXPECT_LT(frame_count, kBlockCount);
 }
 
+class ScarceOutputTest : public StreamTest {
+ protected:
+  static constexpr std::size_t kMaxOutputBytes = 8 * kMebibyte;
+  ScarceOutputTest() : StreamTest{{.max_total_output_bytes = kMaxOutputBytes}} {}
+};
+
+TEST_F(ScarceOutputTest, SharesAScanAmongAllConnectionsDespiteAStalledReader) {
+  constexpr std::size_t kClientCount = 40;
+  subscribe_client({TradeStream{}});
+  while (read_metric("output_bytes") < kMaxOutputBytes / 2) validator.commit_block({{{}, {1'000, make_fill(1)}}});
+  validator.update_index();
+  // A read that starts at a skipped height is not cached, so each scan reads the history.
+  const Height cursor = validator.append_block({{{}, {500, make_placed(kTrader, 1)}}}, 1).height - 1;
+  validator.announce_restored_state();
+  const std::size_t read_count = validator.get_history_read_count();
+  auto read_lock = validator.block_result_reads();
+  std::list<TestWebSocket> clients;
+  while (clients.size() < kClientCount) {
+    clients.emplace_back(port).send_frame(SubscribeFrame{account_stream, cursor});
+    std::ignore = clients.back().receive_frame<SubscribedFrame>();
+  }
+  read_lock.unlock();
+  for (TestWebSocket& resumed : clients) EXPECT_EQ(resumed.receive_frame<StreamFrame>().events.size(), 500);
+  EXPECT_LT(validator.get_history_read_count() - read_count, kClientCount / 4);
+}
+
 class SlowReaderTest : public StreamTest {
  protected:
   SlowReaderTest() : StreamTest{{.max_connection_output_bytes = kMebibyte}} {}

@@ -55,7 +55,7 @@ HttpResponse get_order(const QuerySource& source, const OrderParameters& paramet
     return describe_open_order(source, *order);
   }
   if (order_id.value == 0 || order_id > source.get_exchange().get_totals().last_order_id) {
-    return source.report_missing(fmt::format("order with order_id {}", order_id));
+    return source.report_never_created(fmt::format("order with order_id {}", order_id));
   }
   Result<ClosedOrder> order = read_closed_order(*source.results, order_id, source.get_height());
   if (!order) return report_unavailable(order.error());
@@ -71,7 +71,7 @@ HttpResponse get_client_order(const QuerySource& source, exchange::AccountId acc
   const auto order_id = find_closed_order_id(*source.results, account, parameters.client_order_id, source.get_height());
   if (!order_id) return report_unavailable(order_id.error());
   if (!*order_id)
-    return source.report_missing(fmt::format("order with client_order_id {}", parameters.client_order_id));
+    return source.report_never_created(fmt::format("order with client_order_id {}", parameters.client_order_id));
   return get_order(source, {**order_id, parameters.proofs});
 }
 

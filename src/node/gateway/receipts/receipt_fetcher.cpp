@@ -53,9 +53,10 @@ std::optional<ExecutionHeader> ReceiptFetcher::verify_response(PeerIndex peer, c
   const bool is_challenger = race_ && race_->challenger == peer;
   if ((peer != primary_ && !sender.is_backup && !is_challenger) || sender.useless_bytes.is_in_debt(now))
     return std::nullopt;
-  if (!has_awaited_receipt(response)) {
+  if (peer == primary_) check_race_response(response);
+  const PageProof* const awaited_page = find_awaited_page(response);
+  if (awaited_page == nullptr) {
     sender.useless_bytes.charge_tokens(response.estimate_size_bytes(), now);
-    if (peer == primary_) check_late_response(response);
     return std::nullopt;
   }
   const Result<ExecutionHeader> header = verify_proofs(response);
@@ -68,19 +69,19 @@ std::optional<ExecutionHeader> ReceiptFetcher::verify_response(PeerIndex peer, c
   }
   if (peer == primary_) {
     ++primary_response_count_;
-    if (race_ && race_->height != Height{} && race_->height <= header->height) race_.reset();
   } else if (sender.is_backup) {
     set_primary(peer);
   } else if (race_ && race_->height == Height{}) {
-    race_ = {peer, header->height, now + kMinRaceLead};
+    race_ = {peer, header->height, awaited_page->page_index, now + kMinRaceLead};
   }
   return *header;
 }
 
-void ReceiptFetcher::check_late_response(const ReceiptResponse& response) {
-  if (!race_ || race_->height == Height{} || response.pages.empty()) return;
+void ReceiptFetcher::check_race_response(const ReceiptResponse& response) {
+  if (!race_ || race_->height == Height{}) return;
+  if (std::ranges::count(response.pages, race_->page_index, &PageProof::page_index) == 0) return;
   const Result<ExecutionHeader> header = verify_proofs(response);
-  if (header && header->height >= race_->height) race_.reset();
+  if (header && header->height == race_->height) race_.reset();
 }
 
 void ReceiptFetcher::start_due_race(const ReceiptRequest& request, NextDeadline& deadline) {
@@ -93,14 +94,15 @@ void ReceiptFetcher::start_due_race(const ReceiptRequest& request, NextDeadline&
   context_.outbox.send_to_peer(*challenger, request);
 }
 
-bool ReceiptFetcher::has_awaited_receipt(const ReceiptResponse& response) const {
-  return std::ranges::any_of(response.pages, [this](const PageProof& proof) {
+const PageProof* ReceiptFetcher::find_awaited_page(const ReceiptResponse& response) const {
+  const auto page = std::ranges::find_if(response.pages, [this](const PageProof& proof) {
     bool is_found = false;
     for_each_encoded<Receipt>(proof.page, [&](const Receipt& receipt) {
       is_found = is_found || (receipt.request_id && is_awaited_(*receipt.request_id));
     });
     return is_found;
   });
+  return page == response.pages.end() ? nullptr : &*page;
 }
 
 Result<ExecutionHeader> ReceiptFetcher::verify_proofs(const ReceiptResponse& response) {

@@ -48,15 +48,16 @@ class ReceiptFetcher {
   // One message that was sent to `challenger` as well as to the primary.
   struct Race {
     PeerIndex challenger = 0;
-    // Set once the challenger has proven a receipt first: the primary must prove that height by the deadline.
+    // Set once the challenger has proven a receipt first: the primary must prove that page by the deadline.
     Height height;
+    std::uint32_t page_index = 0;
     MonotonicTime deadline = MonotonicTime::max();
   };
 
-  // `response` is from the primary, and has no awaited receipt.
-  void check_late_response(const ReceiptResponse& response);
+  // Ends the race if `response`, which is from the primary, proves the same page as the challenger.
+  void check_race_response(const ReceiptResponse& response);
   void start_due_race(const ReceiptRequest& request, NextDeadline& deadline);
-  [[nodiscard]] bool has_awaited_receipt(const ReceiptResponse& response) const;
+  [[nodiscard]] const PageProof* find_awaited_page(const ReceiptResponse& response) const;
   [[nodiscard]] Result<ExecutionHeader> verify_proofs(const ReceiptResponse& response);
   // Returns a connected peer that is neither suspended nor the primary.
   [[nodiscard]] std::optional<PeerIndex> choose_peer(NextDeadline& deadline);

@@ -7,15 +7,16 @@ namespace {
 constexpr std::size_t kMaxCachedCopyCount = 4;
 
 // A subscription without content in `block` gets a frame only if `is_last`, to report its new cursor.
-void advance_catch_up(StreamBlock& block, bool is_last, CatchUp& catch_up, ReadBudget& budget) {
+// Returns the frame's size, or 0.
+std::size_t advance_catch_up(StreamBlock& block, bool is_last, CatchUp& catch_up) {
   StreamPosition& position = catch_up.position;
   const Height height = block.get_header().height;
-  if (position.cursor > height || !(is_last || block.get_contents().contains(position.key))) return;
+  if (position.cursor > height || !(is_last || block.get_contents().contains(position.key))) return 0;
   const SharedFrame& frame = catch_up.frames.emplace_back(block.get_committed_frame(position));
-  budget.charge_bytes(frame->get_encoding(catch_up.format)->get_size());
   catch_up.last_finality = block.get_finality_frame();
   if (!catch_up.first_finality) catch_up.first_finality = catch_up.last_finality;
   position.cursor = height + 1;
+  return frame->get_encoding(catch_up.format)->get_size();
 }
 
 }  // namespace
@@ -71,22 +72,27 @@ void read_history_slice(ResultsReader& reader, Height last_height, std::size_t m
   for (const CatchUp& catch_up : catch_ups) keys.insert(catch_up.position.key);
   CatchUp& owner = catch_ups.front();
   ReadBudget budget;
-  ReadBudget owner_budget{max_frame_bytes};
-  ReadBudget shared_budget{max_frame_bytes};
-  for (Height height = owner.position.cursor;
-       height <= last_height && !budget.is_exhausted() && !owner_budget.is_exhausted();) {
+  ReadBudget shared_budget;
+  boost::unordered_flat_map<const void*, std::size_t> connection_bytes;
+  bool has_receiver = true;
+  for (Height height = owner.position.cursor; height <= last_height && !budget.is_exhausted() && has_receiver;) {
     const Result<ProvenResults> results = reader.read_results(height);
     if (!results) {
-      owner.error = results.error();
+      if (connection_bytes[owner.connection_id] < max_frame_bytes) owner.error = results.error();
       return;
     }
     budget.charge_block(*results);
     height = results->header.height + 1;
     const bool is_last = height > last_height || budget.is_exhausted();
     StreamBlock block{*results, filter_events(results->results->pages, keys)};
-    advance_catch_up(block, is_last, owner, owner_budget);
-    for (CatchUp& other : catch_ups.subspan(1)) {
-      if (!shared_budget.is_exhausted()) advance_catch_up(block, is_last, other, shared_budget);
+    has_receiver = false;
+    for (CatchUp& catch_up : catch_ups) {
+      std::size_t& frame_bytes = connection_bytes[catch_up.connection_id];
+      if (frame_bytes >= max_frame_bytes || (&catch_up != &owner && shared_budget.is_exhausted())) continue;
+      const std::size_t size_bytes = advance_catch_up(block, is_last, catch_up);
+      frame_bytes += size_bytes;
+      if (&catch_up != &owner) shared_budget.charge_bytes(size_bytes);
+      has_receiver = has_receiver || frame_bytes < max_frame_bytes;
     }
   }
 }

@@ -54,6 +54,7 @@ class StreamBlock {
 struct CatchUp {
   StreamPosition position;
   FrameFormat format{};
+  const void* connection_id = nullptr;
   std::vector<SharedFrame> frames;  // Encoded in `format`.
   std::optional<Error> error;       // The block at position.cursor cannot be read.
   // The finality frames of the blocks of the first and the last of `frames`.
@@ -62,8 +63,8 @@ struct CatchUp {
 };
 
 // Reads for one ReadBudget from the cursor of the first of `catch_ups` towards `last_height`, which has a block. The
-// others, whose cursors are not lower, advance too. The frames of the first, and those of the others together, each
-// end with the frame that reaches `max_frame_bytes`. Blocks on the disk.
+// others, whose cursors are not lower, advance too. Each connection's frames end with the one that reaches
+// `max_frame_bytes`, and those of the others together are limited too. Blocks on the disk.
 void read_history_slice(ResultsReader& reader, Height last_height, std::size_t max_frame_bytes,
                         std::span<CatchUp> catch_ups);
 

@@ -59,7 +59,8 @@ void StreamScanner::queue_scan(const std::shared_ptr<Subscriber>& subscriber) {
     }
     std::vector<CatchUp> catch_ups;
     for (const SharedSubscription& subscription : *subscriptions) {
-      catch_ups.push_back({subscription->position, subscription->subscriber->get_client()->get_format()});
+      catch_ups.push_back({subscription->position, subscription->subscriber->get_client()->get_format(),
+                           subscription->subscriber.get()});
     }
     return [reader = environment_.results, last_height = environment_.get_committed_height(),
             max_frame_bytes = get_max_frame_bytes(environment_), catch_ups = std::move(catch_ups)]() mutable {
