@@ -144,6 +144,20 @@ TEST_F(LaggingNodeTest, DeniesNoOrderOrAccountWhileItIsCutOff) {
   EXPECT_EQ(send_get(port, "/v1/orders/1").status, 200);
 }
 
+TEST_F(LaggingNodeTest, FetchesAWatchedReceiptWhileAnotherClientWatchesInventedIds) {
+  start_syncing();
+  const RequestId request_id = validator.make_request().id;
+  WatchFrame invented;
+  for (std::size_t index = 0; index < 2'100; ++index) {
+    invented.request_ids.push_back(make_request_id(hash_values(Domain::request, index), get_expiry_ms(request_id)));
+  }
+  TestWebSocket flooding_client{port};
+  flooding_client.send_frame(invented);
+  flooding_client.expect_no_frame();
+  client.send_frame(WatchFrame{{request_id}});
+  answer_as_peer(request_id, validator.append_block({{request_id}}).height);
+}
+
 TEST_F(LaggingNodeTest, AdmitsMoreOfAnUnknownAccountAsItsRequestsExecute) {
   start_syncing();
   const std::size_t size_bytes = make_large_request(0).bytes.size();

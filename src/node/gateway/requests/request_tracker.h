@@ -54,6 +54,7 @@ class RequestTracker {
   struct Waiter {
     SharedClient client;
     Reservation reservation{client->get_share(), Resource::tracked_requests, 1};
+    Reservation fetch_reservation{client->get_share(), Resource::fetched_watches};
     bool is_watcher = false;
     bool awaits_admission = false;
     bool send_pending_results = false;

@@ -24,6 +24,7 @@ enum class Resource : std::uint8_t {
   unverified_bytes,
   optimistic_bytes,
   tracked_requests,
+  fetched_watches,
   lookup_requests,
   queued_jobs,
   queued_scans,
