@@ -1,7 +1,7 @@
 """A market's proven trades, mark prices and funding, from the latest block backwards."""
 
 import asyncio
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Iterator
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -14,7 +14,7 @@ from furrow.subscription import StreamContext
 # Each block costs a certificate's signature checks, and most callers want only the latest few.
 EVENTS_PER_PAGE = 20
 
-E = TypeVar("E", Fill, MarkPriceUpdated, FundingApplied)
+E = TypeVar("E", bound=Fill | MarkPriceUpdated | FundingApplied)
 
 _ROUTES = {Fill: "trades", MarkPriceUpdated: "mark-prices", FundingApplied: "funding"}
 
@@ -53,7 +53,8 @@ async def iterate_market_history(
         page, blocks, next_height = HISTORY_PAGE_CODEC.parse_json(body), [], max_height
         for block in page.blocks:
             header, proven_events = verifier.verify_events(block.proof)
-            events = [event for event in proven_events if isinstance(event, event_type) and event.market == market]
+            candidates: Iterator[E] = (event for event in proven_events if isinstance(event, event_type))
+            events = [event for event in candidates if event.market == market]
             if not events or (next_height is not None and header.height > next_height):
                 raise ProofError(f"expected events up to height {next_height}, got {len(events)} at {header.height}")
             blocks.append(BlockEvents(header.height, header.time_ms, events))

@@ -175,6 +175,11 @@ class LoopThread:
 class ThreadFuture(Future[T]):
     """A future that cannot be cancelled, and that the event loop completes without waiting for a lock."""
 
+    # Future has no public way to try its lock.
+    _condition: threading.Condition
+    _waiters: list[Any]
+    _done_callbacks: list[Callable[[Future[T]], object]]
+
     def __init__(self, thread: LoopThread) -> None:
         super().__init__()
         self._thread = thread
