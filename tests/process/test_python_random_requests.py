@@ -36,6 +36,8 @@ class FaultInjector:
         self.attempt_counts[request.request_id] += 1
         generator = random.Random(f"{self.seed} {requests.index(request)} {self.attempt_counts[request.request_id]}")
         (fault,) = generator.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()))
+        # Each fault occurs in every run.
+        fault = next((name for name in FAULT_WEIGHTS if not self.fault_counts[name]), fault)
         self.fault_counts[fault] += 1
         return fault, 2 * generator.random()
 
@@ -175,4 +177,4 @@ def test_reports_agree_with_the_chain(shared_localnet, client, key, unused_keys,
 
     settings = {"request_lifetime_s": LIFETIME_S, "order_lifetime_s": LIFETIME_S}
     check_reports(shared_localnet, key, run_with_proxies(shared_localnet, key, proxies, send_requests, **settings))
-    assert injector.fault_counts["refuse"] and injector.fault_counts["hold"]
+    assert injector.fault_counts.keys() == FAULT_WEIGHTS.keys()
