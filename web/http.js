@@ -2,7 +2,7 @@ export const REQUEST_TIMEOUT_MS = 3000;
 
 export async function fetchJson(path) {
   const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw new Error(`HTTP ${response.status} for ${path}`);
+  if (!response.ok) throw Object.assign(new Error(`HTTP ${response.status} for ${path}`), { status: response.status });
   return response.json();
 }
 

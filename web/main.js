@@ -54,9 +54,15 @@ function describeCondition(outage, isMarketCurrent) {
   if (describePause(selected)) return ["degraded", `${selected.symbol} is paused: ${describePause(selected)}`];
   if (!isMarketCurrent || !marketList.isLive) return ["degraded", "market data is not live"];
   if (feed.isPolling) return ["degraded", "WebSocket failed; polling market data each second"];
+  if (!feed.hasAllTrades() || feed.history.isTruncated) return ["degraded", "accepting orders; recent trades are incomplete"];
   const states = listMarketStates();
   const pausedCount = states.filter(describePause).length;
   return pausedCount ? ["degraded", `accepting orders; ${pausedCount} of ${states.length} markets paused`] : ["healthy", "accepting orders"];
+}
+
+function describeMissingTrades() {
+  if (!feed.hasAllTrades()) return "Incomplete: earlier trades are being loaded.";
+  return feed.history.isTruncated ? `Incomplete: this node lacks the trades up to height ${feed.history.missingHeight}.` : "";
 }
 
 function showMarketOptions() {
@@ -77,6 +83,7 @@ function renderPage() {
   const marketCause = outage || (isMarketCurrent ? "" : "waiting for market data");
   setNotice("pipeline-notice", outage && `Not live: ${outage}`);
   for (const id of ["book-notice", "trades-notice"]) setNotice(id, marketCause && `Not live: ${marketCause}`);
+  setNotice("history-notice", marketCause ? "" : describeMissingTrades());
   if (node.response) showNode(node, genesis?.chain_name ?? "", outage !== "");
   if (genesis) showMarketOptions();
   showMarketState(outage ? null : getSelectedState());
@@ -97,6 +104,8 @@ function followMarketInUrl() {
   unknownSymbol = markets[index].symbol === symbol ? null : symbol;
   document.getElementById("market").selectedIndex = index;
   document.title = `${markets[index].symbol} · Furrow`;
+  // Selected content is not redrawn, and would stay under the new market's name.
+  getSelection().removeAllRanges();
   feed?.close();
   feed = new MarketFeed(index);
   selectedMarket.path = `v1/markets/${index}`;

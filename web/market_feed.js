@@ -1,6 +1,6 @@
 import { fetchJson, waitWhileVisible } from "./http.js";
+import { listTrades, TradeHistory } from "./trade_history.js";
 
-const MAX_TRADE_COUNT = 50;
 const MAX_PENDING_FRAME_COUNT = 256;
 const MAX_BOOK_DEPTH = 10_000;
 const RETRY_INTERVAL_MS = 1000;
@@ -23,10 +23,6 @@ function indexBook(book) {
   return { buy: indexLevels(book.bids), sell: indexLevels(book.asks) };
 }
 
-function listTrades(block, status) {
-  return block.events.map((fill) => ({ ...fill, height: block.height, time_ms: block.time_ms, status })).reverse();
-}
-
 // Follows one market's book and trades over a WebSocket, or by polling while that fails. It keeps pending content apart
 // from committed content.
 export class MarketFeed {
@@ -35,25 +31,32 @@ export class MarketFeed {
   #bookTimeMs = 0; // The block time of the last streamed change, or 0 after a snapshot.
   #snapshotTime = -Infinity;
   #connectTime = 0;
-  #committedTrades = [];
-  #needsTradeHistory = true;
+  #tradeStreamStartHeight = null;
   #pendingFrames = [];
   #socket = null;
   #isClosed = false;
 
   constructor(market) {
     this.market = market;
+    this.history = new TradeHistory(market);
     this.#maintainFeed();
   }
 
   close() {
     this.#isClosed = true;
+    this.history.close();
     this.#dropSocket();
   }
 
   // `chainTimeMs` is the time of the node's latest committed block.
   isCurrent(chainTimeMs) {
     return (this.#bookTimeMs ? chainTimeMs - this.#bookTimeMs : Date.now() - this.#snapshotTime) < MAX_LAG_MS;
+  }
+
+  // Whether no trade is missing between the oldest listed one and the present.
+  hasAllTrades() {
+    if (this.#tradeStreamStartHeight === null) return Date.now() - this.history.searchTime < MAX_LAG_MS;
+    return this.history.completeHeight + 1 >= this.#tradeStreamStartHeight;
   }
 
   // A proxy can stall a WebSocket without closing it.
@@ -72,14 +75,14 @@ export class MarketFeed {
   // The latest first.
   listTrades(maxPendingCount) {
     const pendingTrades = [...this.#pendingFrames].reverse().flatMap((frame) => listTrades(frame, "pending"));
-    return pendingTrades.slice(0, maxPendingCount).concat(this.#committedTrades);
+    return pendingTrades.slice(0, maxPendingCount).concat(this.history.trades);
   }
 
   async #maintainFeed() {
     while (!this.#isClosed) {
       if (!this.#socket) this.#connectSocket();
-      if (this.isPolling) await Promise.allSettled([this.#pollBook(), this.#loadTradeHistory()]);
-      else if (this.book && this.#needsTradeHistory) await this.#loadTradeHistory();
+      if (this.isPolling) await Promise.allSettled([this.#pollBook(), this.history.loadTrades()]);
+      else if (this.book && (!this.hasAllTrades() || this.history.isRetryDue)) this.history.loadTrades();
       await waitWhileVisible(RETRY_INTERVAL_MS);
     }
   }
@@ -89,22 +92,10 @@ export class MarketFeed {
     if (this.isPolling) this.#setSnapshot(book);
   }
 
-  async #loadTradeHistory() {
-    const page = await fetchJson(`v1/markets/${this.market}/trades?limit=${MAX_TRADE_COUNT}`).catch(() => null);
-    this.#needsTradeHistory = !page;
-    if (page) this.#addTrades(page.blocks.flatMap((block) => listTrades(block, "committed")));
-  }
-
   #setSnapshot(book) {
     this.book = indexBook(book);
     this.#bookTimeMs = 0;
     this.#snapshotTime = Date.now();
-  }
-
-  #addTrades(trades) {
-    const tradesById = new Map([...this.#committedTrades, ...trades].map((trade) => [BigInt(trade.trade_id), trade]));
-    const latestIds = [...tradesById.keys()].sort((left, right) => Number(right - left)).slice(0, MAX_TRADE_COUNT);
-    this.#committedTrades = latestIds.map((id) => tradesById.get(id));
   }
 
   #connectSocket() {
@@ -126,6 +117,7 @@ export class MarketFeed {
     this.#socket.close();
     this.#socket = null;
     this.#pendingFrames = [];
+    this.#tradeStreamStartHeight = null;
     this.isPolling = true;
   }
 
@@ -134,7 +126,8 @@ export class MarketFeed {
       this.isPolling = false;
       this.#setSnapshot(frame.book);
     } else if (frame.type === "subscribed") {
-      this.#loadTradeHistory();
+      this.#tradeStreamStartHeight = frame.from_height;
+      this.history.loadTrades();
     } else if (frame.type === "pending_stream") {
       this.#pendingFrames = [...this.#pendingFrames, frame].slice(-MAX_PENDING_FRAME_COUNT);
     } else if (frame.type === "retracted") {
@@ -149,7 +142,7 @@ export class MarketFeed {
   #applyCommittedFrame(frame) {
     this.#pendingFrames = this.#pendingFrames.filter((pending) => pending.stream.type !== frame.stream.type || pending.height > frame.height);
     if (frame.stream.type === "trades") {
-      this.#addTrades(listTrades(frame, "committed"));
+      this.history.addFrame(frame);
     } else {
       addChanges(this.book, frame.book_changes);
       this.#bookTimeMs = frame.time_ms;

@@ -1,4 +1,5 @@
 #include "gateway/commit_clock.h"
+#include "gateway/monitoring/pipeline_monitor.h"
 #include "gateway/requests/request_metrics.h"
 #include "gateway_test_fixture.h"
 
@@ -92,6 +93,23 @@ TEST_F(StatusTest, ProvesTheLatestCommit) {
   validator.commit_block({});
   EXPECT_EQ(send_get(port, "/v1/finality").body, send_get(port, "/v1/blocks/1/finality").body);
   EXPECT_NE(send_get(port, "/v1/status").get_field("/last_commit_age_ms"), "null");
+}
+
+TEST(PipelineMonitorTest, RatesExcludeABacklogThatIsOlderThanTheWindow) {
+  const Chain chain{Genesis{.validators = std::vector<GenesisValidator>(4)}};
+  PipelineMonitor monitor{chain, {}};
+  MonotonicTime now{100s};
+  StoreCommit commit{std::vector<ExecutedBlock>(1)};
+  exchange::ExchangeTotals totals;
+  // The chain has 1,000 orders per second, and this node commits them five times as fast.
+  for (int index = 0; index <= 500; ++index) {
+    commit.blocks[0].committed.header.time_ms += 10;
+    totals.last_order_id.value += 10;
+    monitor.record_totals(commit, totals, true, now += 2ms);
+  }
+  const ChainRates rates = monitor.sum_rates(now);
+  EXPECT_EQ(rates.window_ms, 1'000);
+  EXPECT_NEAR(static_cast<double>(rates.order_count), 1'000, 10);
 }
 
 TEST_F(StatusTest, RemembersViewChangesAndDiscardedBlocksAfterTheyLeaveThePipeline) {

@@ -60,11 +60,11 @@ void PipelineMonitor::record_commit(const Block& block, MonotonicTime now) {
 void PipelineMonitor::record_totals(const StoreCommit& commit, const exchange::ExchangeTotals& totals, bool is_live,
                                     MonotonicTime now) {
   if (is_live && totals_) {
-    recent_commits_.emplace_back(now,
-                                 ChainRates{.block_count = commit.blocks.size(),
-                                            .order_count = totals.last_order_id.value - totals_->last_order_id.value,
-                                            .trade_count = totals.last_trade_id.value - totals_->last_trade_id.value});
-    while (now - recent_commits_.front().first >= kRateWindow) recent_commits_.pop_front();
+    recent_commits_.push_back({now, commit.get_header().time_ms,
+                               ChainRates{.block_count = commit.blocks.size(),
+                                          .order_count = totals.last_order_id.value - totals_->last_order_id.value,
+                                          .trade_count = totals.last_trade_id.value - totals_->last_trade_id.value}});
+    while (now - recent_commits_.front().commit_time >= kRateWindow) recent_commits_.pop_front();
   } else {
     recent_commits_.clear();
     rate_start_time_ = now;
@@ -75,8 +75,10 @@ void PipelineMonitor::record_totals(const StoreCommit& commit, const exchange::E
 
 ChainRates PipelineMonitor::sum_rates(MonotonicTime now) const {
   ChainRates sum{std::min(kRateWindow.count(), (now - rate_start_time_) / std::chrono::milliseconds{1})};
-  for (const auto& [commit_time, counts] : recent_commits_) {
-    if (now - commit_time >= kRateWindow) continue;
+  for (const auto& [commit_time, block_time_ms, counts] : recent_commits_) {
+    // A node that works off a backlog commits the blocks of a longer time than the window.
+    const bool is_backlog = block_time_ms + sum.window_ms < recent_commits_.back().block_time_ms;
+    if (is_backlog || now - commit_time >= kRateWindow) continue;
     sum.block_count += counts.block_count;
     sum.order_count += counts.order_count;
     sum.trade_count += counts.trade_count;

@@ -100,6 +100,12 @@ class PipelineMonitor {
     std::optional<MonotonicTime> proposal_time;
   };
 
+  struct RecentCommit {
+    MonotonicTime commit_time;
+    UnixTimeMs block_time_ms = 0;
+    ChainRates counts;
+  };
+
   Entry& add_block(const Block& block);
   // Records the heights and the blocks that the commit of `block` passes over.
   void record_incidents(const Block& block);
@@ -109,7 +115,7 @@ class PipelineMonitor {
   std::map<Term, PeerIndex> leaders_;
   boost::circular_buffer<PipelineBlock> discarded_blocks_{kMaxIncidentCount};
   boost::circular_buffer<ViewChange> view_changes_{kMaxIncidentCount};
-  std::deque<std::pair<MonotonicTime, ChainRates>> recent_commits_;
+  std::deque<RecentCommit> recent_commits_;
   std::optional<exchange::ExchangeTotals> totals_;
   MonotonicTime rate_start_time_;  // Of the latest commit that was not counted.
   std::shared_ptr<const QuorumCertificate> certificate_;
