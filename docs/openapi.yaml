@@ -1193,7 +1193,7 @@ components:
       type: object
       additionalProperties: false
       required: [symbol, price_decimals, quantity_decimals, initial_price, initial_margin_ppm, maintenance_margin_ppm,
-        maker_fee_ppm, taker_fee_ppm, liquidation_fee_ppm, max_funding_rate_ppm, max_open_interest]
+        maker_fee_ppm, taker_fee_ppm, liquidation_fee_ppm, max_funding_rate_ppm]
       properties:
         symbol: {type: string}
         price_decimals: {$ref: '#/components/schemas/u8'}
@@ -1231,18 +1231,19 @@ components:
       type: object
       additionalProperties: false
       required: [entry_fee_micros, equity_per_order_micros, min_position_margin_micros,
-        collateral_per_action_rate_micros, min_notional_micros]
+        collateral_per_action_rate_micros]
       properties:
         entry_fee_micros: {$ref: '#/components/schemas/u64'}
         equity_per_order_micros: {$ref: '#/components/schemas/u64'}
         min_position_margin_micros: {$ref: '#/components/schemas/u64'}
         collateral_per_action_rate_micros: {$ref: '#/components/schemas/u64'}
+        dust_notional_micros: {$ref: '#/components/schemas/u64'}
         min_notional_micros: {$ref: '#/components/schemas/u64'}
     ExchangeConfig:
       type: object
       additionalProperties: false
       required: [collateral_decimals, markets, bridge_key, oracle_keys, max_oracle_age_ms, funding_interval_ms,
-        initial_insurance_fund, limits, max_stale_seconds, allows_deposit_without_id]
+        initial_insurance_fund, limits]
       properties:
         collateral_decimals: {$ref: '#/components/schemas/u8'}
         markets: {type: array, items: {$ref: '#/components/schemas/MarketConfig'}}

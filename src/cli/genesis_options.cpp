@@ -2,9 +2,48 @@
 
 #include <boost/describe/enum_from_string.hpp>
 
+#include "config/genesis_file.h"
 #include "config/json_file.h"
 
 namespace furrow::cli {
+namespace {
+
+// Objects of `whole` may have further members.
+bool is_json_subset(const json::Value& part, const json::Value& whole) {
+  if (part.is_array() && whole.is_array())
+    return std::ranges::equal(part.get_array(), whole.get_array(), is_json_subset);
+  if (!part.is_object() || !whole.is_object()) return part == whole;
+  return std::ranges::all_of(part.get_object(), [&](const auto& member) {
+    const json::Value* value = whole.get_object().if_contains(member.key());
+    return value != nullptr && is_json_subset(member.value(), *value);
+  });
+}
+
+// Returns the members of `whole` that `pattern` names. An object that lacks one of those is returned entirely.
+json::Value select_members(const json::Value& whole, const json::Value& pattern) {
+  if (!whole.is_object() || !pattern.is_object()) return whole;
+  json::Object selected;
+  for (const auto& member : pattern.get_object()) {
+    if (!whole.get_object().contains(member.key())) return whole;
+    selected[member.key()] = select_members(whole.at(member.key()), member.value());
+  }
+  return selected;
+}
+
+// Parameters of an earlier genesis format can have other names and units. If they are those of the chain in
+// `directory`, returns them in the current format.
+std::optional<Genesis> find_upgraded_parameters(const std::filesystem::path& directory, const json::Value& parameters) {
+  if (directory.empty()) return std::nullopt;
+  const auto chain = config::read_genesis_file(directory / "genesis.json");
+  if (!chain) return std::nullopt;
+  const json::Value document = json::parse_own_text(chain->get_document());
+  if (document.at("format_version") == kGenesisFormatVersion || !is_json_subset(parameters, document))
+    return std::nullopt;
+  return *json::from_json<Genesis>(select_members(json::to_json(chain->get_genesis()), parameters),
+                                   json::MissingFields::keep_default);
+}
+
+}  // namespace
 
 void add_genesis_options(CLI::App& command, localnet::TestNetworkOptions& options) {
   Genesis& genesis = options.genesis;
@@ -13,11 +52,13 @@ void add_genesis_options(CLI::App& command, localnet::TestNetworkOptions& option
       "--parameters",
       [&genesis, &options](const std::string& path) {
         const std::string default_name = genesis.chain_name;
-        genesis = unwrap_or_fail(config::read_json_file<Genesis>(path, json::MissingFields::keep_default),
-                                 ExitCode::configuration_error);
-        if (genesis.chain_name.empty()) genesis.chain_name = default_name;
         const auto parameters =
             unwrap_or_fail(config::read_json_file<json::Value>(path), ExitCode::configuration_error);
+        const std::optional<Genesis> upgraded = find_upgraded_parameters(options.directory, parameters);
+        genesis = upgraded ? *upgraded
+                           : unwrap_or_fail(config::read_json_file<Genesis>(path, json::MissingFields::keep_default),
+                                            ExitCode::configuration_error);
+        if (genesis.chain_name.empty()) genesis.chain_name = default_name;
         std::error_code error;
         if (parameters.find_pointer("/exchange/is_initial_price_tradable", error) != nullptr)
           options.is_initial_price_tradable = genesis.exchange.is_initial_price_tradable;

@@ -81,6 +81,21 @@ Result<Chain> parse_released_document(const json::Object& document) {
   return chain;
 }
 
+// Whether each scalar of `value` equals its counterpart in `first` or `second`, which have the same structure.
+bool matches_either(const json::Value& value, const json::Value& first, const json::Value& second) {
+  if (value.is_object()) {
+    return std::ranges::all_of(value.get_object(), [&](const auto& member) {
+      return matches_either(member.value(), first.at(member.key()), second.at(member.key()));
+    });
+  }
+  if (!value.is_array()) return value == first || value == second;
+  if (value.get_array().size() != first.get_array().size()) return false;
+  for (std::size_t index = 0; index < value.get_array().size(); ++index) {
+    if (!matches_either(value.at(index), first.at(index), second.at(index))) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Chain upgrade_chain(const v1::Genesis& genesis) {
@@ -111,7 +126,7 @@ v2::Genesis get_version2_genesis(const Chain& chain) { return read_as_version2(c
 
 bool has_same_options(const Chain& existing, const Chain& requested) {
   if (existing.get_initial_rules_version() == kStateLayoutRulesVersion) return existing.get_id() == requested.get_id();
-  return std::ranges::any_of(std::array{Defaults::use_current, Defaults::keep_old}, [&](Defaults defaults) {
+  const auto convert_existing = [&](Defaults defaults) {
     v2::Genesis genesis = read_as_version2(existing, defaults);
     // The command implies the parameters that the old version lacks.
     const exchange::ExchangeConfig& implied = requested.get_genesis().exchange;
@@ -120,8 +135,11 @@ bool has_same_options(const Chain& existing, const Chain& requested) {
     Genesis converted = convert_to_current(genesis, defaults);
     if (defaults == Defaults::keep_old) converted.min_block_interval_ms = genesis.min_block_interval_ms;
     converted.exchange.resource_prices.min_notional_micros = implied.resource_prices.min_notional_micros;
-    return Chain{std::move(converted)}.get_id() == requested.get_id();
-  });
+    return json::to_json(Chain{std::move(converted)}.get_genesis());
+  };
+  // A parameter with its former default was either omitted or given.
+  return matches_either(json::to_json(requested.get_genesis()), convert_existing(Defaults::use_current),
+                        convert_existing(Defaults::keep_old));
 }
 
 }  // namespace furrow::migration

@@ -184,7 +184,7 @@ Result<toml::table> parse_toml(std::string_view text) {
 
 }  // namespace
 
-Result<NodeConfig> read_node_config(const std::filesystem::path& path) {
+Result<NodeConfig> read_unresolved_node_config(const std::filesystem::path& path) {
   const auto text = config::read_text_file(path);
   if (!text) return text.error();
   NodeConfig config;
@@ -192,7 +192,13 @@ Result<NodeConfig> read_node_config(const std::filesystem::path& path) {
   const auto table = parse_toml(*text);
   const Result<void> result = table ? read_table(settings, *table, "") : table.error();
   if (!result) return config::locate_error(path, result.error());
-  for (const Setting& setting : settings) {
+  return config;
+}
+
+Result<NodeConfig> read_node_config(const std::filesystem::path& path) {
+  auto config = read_unresolved_node_config(path);
+  if (!config) return config;
+  for (const Setting& setting : list_settings(*config)) {
     if (auto* const member = std::get_if<std::filesystem::path*>(&setting.target))
       **member = path.parent_path() / **member;
     auto* const optional_member = std::get_if<std::optional<std::filesystem::path>*>(&setting.target);
@@ -209,6 +215,18 @@ Result<void> apply_setting(NodeConfig& config, std::string_view assignment) {
   const auto table = parse_toml("value = " + text);
   const toml::value<std::string> unquoted_string{text};
   return read_setting(list_settings(config), key, table ? *table->get("value") : unquoted_string);
+}
+
+std::vector<std::string> list_changed_settings(NodeConfig base, NodeConfig config) {
+  const std::vector<Setting> base_settings = list_settings(base);
+  const std::vector<Setting> settings = list_settings(config);
+  std::vector<std::string> assignments;
+  for (std::size_t index = 0; index < settings.size(); ++index) {
+    const std::string value = format_target(settings[index]);
+    if (value != format_target(base_settings[index]))
+      assignments.push_back(fmt::format("{}={}", settings[index].key, value));
+  }
+  return assignments;
 }
 
 std::string format_node_config(const NodeConfig& config) {

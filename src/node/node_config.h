@@ -34,9 +34,14 @@ struct NodeConfig {
 
 // Relative paths in the file are resolved against its directory. An error names the file, the line and the key.
 [[nodiscard]] Result<NodeConfig> read_node_config(const std::filesystem::path& path);
+// The same, but leaves relative paths as they are written.
+[[nodiscard]] Result<NodeConfig> read_unresolved_node_config(const std::filesystem::path& path);
 
 // Applies "key=value", such as "storage.retention_age_s=3600". The value is TOML, but a string needs no quotes.
 [[nodiscard]] Result<void> apply_setting(NodeConfig& config, std::string_view assignment);
+
+// Returns the "key=value" assignments that turn `base` into `config`.
+[[nodiscard]] std::vector<std::string> list_changed_settings(NodeConfig base, NodeConfig config);
 
 // Returns TOML that explains every setting. Settings that have their default value are commented out.
 [[nodiscard]] std::string format_node_config(const NodeConfig& config);

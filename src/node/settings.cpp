@@ -4,6 +4,10 @@ namespace furrow::node {
 namespace {
 
 constexpr std::int64_t kMaxThreadCount = 256;
+// With less, the gateway could not take the largest request or answer a status query.
+constexpr std::int64_t kMinGatewayBufferBytes = 4 * kMaxRequestBytes;
+// The cache's index is allocated at the start.
+constexpr std::int64_t kMaxKeyCacheBytes = std::int64_t{4'096} * kMebibyte;
 
 template <typename Integer>
 IntegerReference refer_to_integer(Integer& value, std::int64_t min = 1) {
@@ -87,11 +91,11 @@ std::vector<Setting> list_gateway_settings(NodeConfig& config) {
       {"gateway.max_connections", refer_to_integer(gateway.max_connections), "Open client connections."},
       {"gateway.max_connection_output_bytes", refer_to_integer(gateway.max_connection_output_bytes),
        "Unsent output for one client. Beyond it the connection is closed."},
-      {"gateway.max_total_output_bytes", refer_to_integer(gateway.max_total_output_bytes),
+      {"gateway.max_total_output_bytes", refer_to_integer(gateway.max_total_output_bytes, kMinGatewayBufferBytes),
        "Unsent output for all clients. Beyond it the connection that holds the most is closed."},
-      {"gateway.max_total_input_bytes", refer_to_integer(gateway.max_total_input_bytes),
+      {"gateway.max_total_input_bytes", refer_to_integer(gateway.max_total_input_bytes, kMinGatewayBufferBytes),
        "The same for partly received messages."},
-      {"gateway.max_unverified_bytes", refer_to_integer(gateway.max_unverified_bytes),
+      {"gateway.max_unverified_bytes", refer_to_integer(gateway.max_unverified_bytes, kMinGatewayBufferBytes),
        "Submissions that await their signature check. Further ones are refused."},
       {"gateway.max_tracked_requests", refer_to_integer(gateway.max_tracked_requests),
        "Submissions that await a final status. Further ones are refused."},
@@ -147,7 +151,8 @@ std::vector<Setting> list_execution_settings(NodeConfig& config) {
        "Blocks that wait for execution, in addition to the genesis max_uncommitted_bytes."},
       {"signatures.use_vector_kernel", &config.verifier.use_vector_kernel,
        "false verifies with libsodium, and disables both the AVX-512 IFMA and the AVX2 kernel."},
-      {"signatures.key_cache_capacity_bytes", refer_to_integer(config.verifier.key_cache_capacity_bytes, 0),
+      {"signatures.key_cache_capacity_bytes",
+       IntegerReference{&config.verifier.key_cache_capacity_bytes, 0, kMaxKeyCacheBytes},
        "Precomputed tables for the public keys that sign most often."},
   };
 }

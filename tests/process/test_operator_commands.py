@@ -4,6 +4,7 @@ import json
 import signal
 import stat
 import subprocess
+import tomllib
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -160,6 +161,34 @@ def test_test_network_keeps_is_initial_price_tradable_of_parameters_file(tmp_pat
 )
 def test_bad_arguments_are_named(tmp_path: Path, arguments: list[object], exit_code: int, expected: str) -> None:
     assert expected in run_furrow(*arguments, "--directory", tmp_path, expected_exit_code=exit_code).stderr
+
+
+def test_resumed_localnet_keeps_edited_settings(tmp_path: Path, capfd) -> None:
+    config_file = tmp_path / "validator-0/node.toml"
+    with Localnet(tmp_path, "--set", "gateway.max_subscriptions=7", "--set", "gateway.max_connections=70"):
+        text = config_file.read_text().replace("# retention_age_s = 0", "retention_age_s = 5000")
+        text = text.replace("clock_step_timeout_s = 20", "clock_step_timeout_s = 25")
+        config_file.write_text(text.replace("max_connections = 70", "max_connections = 71"))
+    for _ in range(2):
+        (tmp_path / "localnet.json").unlink()
+        with Localnet(tmp_path, "--set", "gateway.max_connections=70"):
+            config = tomllib.loads(config_file.read_text())
+        assert (config["storage"].get("retention_age_s"), config["consensus"]["clock_step_timeout_s"]) == (5000, 25)
+        assert (config["gateway"].get("max_subscriptions"), config["gateway"]["max_connections"]) == (None, 70)
+    assert capfd.readouterr().err.count("is replaced") == 1
+
+
+@pytest.mark.parametrize(
+    "assignment",
+    [
+        *(f"gateway.max_{name}_bytes=1" for name in ("total_output", "total_input", "unverified")),
+        f"signatures.key_cache_capacity_bytes={2**50}",
+    ],
+)
+def test_setting_with_which_no_node_works_is_refused(tmp_path: Path, assignment: str) -> None:
+    arguments = ("genesis", "--directory", tmp_path, "--hosts", "127.0.0.1", "--set", assignment)
+    result = run_furrow(*arguments, expected_exit_code=ExitCode.CONFIGURATION_ERROR)
+    assert assignment.replace("=", " is ") + "; expected an integer from" in result.stderr
 
 
 def test_localnet_stops_its_validators_and_resumes_the_chain(tmp_path: Path, stack: ExitStack) -> None:

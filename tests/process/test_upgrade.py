@@ -19,6 +19,7 @@ import furrow
 from furrow.codec import Codec
 from furrow.proofs import EventProof, ProofVerifier
 from localnet import REPOSITORY_DIRECTORY, Localnet, Validator, make_command, reserve_address, run_furrow, wait_until
+from test_api import validate_value
 from tools.checker.cluster import Cluster
 from tools.checker.proofs import Chain
 from tools.checker.replay import summarize_chain
@@ -136,6 +137,23 @@ def verify_frame(verifier: ProofVerifier, frame: Any) -> dict[str, int]:
 def network(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[OldNetwork]:
     with ExitStack() as stack:
         yield OldNetwork(tmp_path, stack, request.param)
+
+
+def test_old_genesis_matches_the_api_schema(network: OldNetwork) -> None:
+    validate_value(json.loads(network.genesis_file.read_text()), {"$ref": "#/components/schemas/Genesis"})
+
+
+def test_parameters_in_the_old_format_describe_the_same_chain(network: OldNetwork) -> None:
+    parameters = {"chain_name": "furrow-test", "exchange": json.loads(network.genesis_file.read_text())["exchange"]}
+    parameters_file = network.directory / "parameters.json"
+    parameters = json.loads(parameters_file.read_text()) | parameters
+    command = ("genesis", "--directory", network.directory, "--hosts", "127.0.0.1", "--parameters", parameters_file)
+    parameters_file.write_text(json.dumps(parameters))
+    run_furrow(*command, "--block-interval-ms", 100)
+    assert "another chain" in run_furrow(*command, "--block-interval-ms", 101, expected_exit_code=3).stderr
+    parameters["exchange"]["limits"]["max_actions_per_second"] += 1
+    parameters_file.write_text(json.dumps(parameters))
+    run_furrow(*command, "--block-interval-ms", 100, expected_exit_code=3)
 
 
 def test_inspect_reads_the_old_history(network: OldNetwork) -> None:

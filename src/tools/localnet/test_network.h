@@ -5,7 +5,8 @@
 #include "protocol/genesis.h"
 
 // A test network's keys are all generated on one machine. Its directory holds:
-//   genesis.json, peers.json, keys/bridge.key, keys/oracle-<i>.key, validator-<i>/{node.toml, validator.key, data/}
+//   genesis.json, peers.json, keys/bridge.key, keys/oracle-<i>.key, validator-<i>/{node.toml, node.generated.toml,
+//   validator.key, data/}
 namespace furrow::localnet {
 
 struct TestNetworkOptions {
@@ -21,6 +22,8 @@ struct TestNetworkOptions {
   exchange::Micros min_notional_micros = 0;
   // Entries such as "log_level=debug" or "storage.segment_bytes=65536", applied to every node.toml.
   std::vector<std::string> node_settings;
+  // The same, but node_settings and the edits of an existing node.toml override them.
+  std::vector<std::string> default_node_settings;
 };
 
 struct ValidatorAddress {
@@ -57,8 +60,9 @@ struct TestNetwork {
 // Does nothing if `genesis` has markets.
 [[nodiscard]] Genesis add_default_markets(Genesis genesis, std::size_t market_count);
 
-// Writes the files, with one validator per entry of `addresses`, each listening on `listen_host`. Existing keys and
-// data are kept, so equal options give the same chain again; options that give another chain are an error.
+// Writes the files, with one validator per entry of `addresses`, each listening on `listen_host`. Existing keys, data
+// and edited settings are kept, so equal options give the same chain again; options that give another chain are an
+// error.
 [[nodiscard]] Result<TestNetwork> write_test_network(const TestNetworkOptions& options,
                                                      const std::vector<ValidatorAddress>& addresses,
                                                      const std::string& listen_host);
