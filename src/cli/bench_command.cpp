@@ -184,6 +184,10 @@ bool needs_new_localnet(const CLI::App& command, const load::ClusterOptions& clu
   return false;
 }
 
+void fail_on_violations(const std::vector<std::string>& violations) {
+  if (!violations.empty()) fail_command(ExitCode::verification_failure, make_error("{}", fmt::join(violations, "; ")));
+}
+
 void run_bench(const CLI::App& command, BenchArguments& arguments) {
   complete_arguments(arguments);
   const std::atomic<bool>& is_cancelled = catch_stop_signals();
@@ -194,15 +198,18 @@ void run_bench(const CLI::App& command, BenchArguments& arguments) {
   for (const Error& error : localnet ? localnet->reap_exited_validators() : std::vector<Error>{}) {
     log_message(LogLevel::warning, "{}", error.message);
   }
+  if (!outcome || !*outcome) {
+    std::vector<std::string> violations = load::list_answer_violations(cluster, arguments.benchmark);
+    if (!violations.empty() && !outcome) violations.push_back(outcome.error().message);
+    fail_on_violations(violations);
+  }
   const auto result = unwrap_or_fail(outcome, ExitCode::failure);
   if (!result) return;
   print_summary(result->summary);
   if (!arguments.report_file.empty()) {
     unwrap_or_fail(load::write_report(arguments.report_file, result->summary, result->measurement), ExitCode::failure);
   }
-  if (!result->measurement.violations.empty()) {
-    fail_command(ExitCode::verification_failure, make_error("{}", fmt::join(result->measurement.violations, "; ")));
-  }
+  fail_on_violations(result->measurement.violations);
   if (result->summary.at("committed_count") == 0) fail_command(ExitCode::failure, make_error("no order was committed"));
 }
 

@@ -43,6 +43,14 @@ std::string normalize_integer(std::string& text) {
 // CLI11 treats an empty value, such as an unset shell variable, as an absent option.
 std::string reject_empty_value(const std::string& text) { return text.empty() ? "the value is empty" : ""; }
 
+// CLI11 reads "--flag=" as true, and gives "--option=" the next argument as its value.
+void reject_empty_assignments(std::span<char*> arguments) {
+  for (const std::string_view argument : arguments) {
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1)
+      throw CLI::ValidationError{std::string{argument.substr(0, argument.size() - 1)}, reject_empty_value({})};
+  }
+}
+
 void add_value_checks(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     if (option->get_expected_max() == 0) continue;  // A flag.
@@ -66,6 +74,7 @@ int run_command(CLI::App& app, int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
   add_value_checks(app);
   try {
+    reject_empty_assignments({argv, argv + argc});
     app.parse(argc, argv);
     if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
       fail_command(ExitCode::failure, make_error("standard output is closed or full"));
@@ -81,8 +90,10 @@ int run_command(CLI::App& app, int argc, char** argv) {
   return static_cast<int>(ExitCode::success);
 }
 
+void print_diagnostic(std::string_view message) { std::fputs(fmt::format("furrow: {}\n", message).c_str(), stderr); }
+
 void fail_command(ExitCode exit_code, const Error& error) {
-  fmt::print(stderr, "furrow: {}\n", error.message);
+  print_diagnostic(error.message);
   throw CLI::RuntimeError{static_cast<int>(exit_code)};
 }
 

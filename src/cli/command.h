@@ -23,6 +23,9 @@ enum class ExitCode : std::uint8_t {
 // Prepares the process, parses the arguments, runs the chosen subcommand and returns the exit code.
 [[nodiscard]] int run_command(CLI::App& app, int argc, char** argv);
 
+// Writes one line to standard error. A failure to write it does not affect the command.
+void print_diagnostic(std::string_view message);
+
 // Prints the error and ends the command with `exit_code`, by throwing an exception that run_command catches.
 [[noreturn]] void fail_command(ExitCode exit_code, const Error& error);
 

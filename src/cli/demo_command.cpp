@@ -18,8 +18,7 @@ constexpr load::LoadOptions kBackgroundLoad{.rate = 200, .orders_per_request = 2
 
 struct DemoArguments {
   localnet::LocalnetOptions localnet{.network = {.market_count = kMarketCount}};
-  bool exit_after_trade = false;
-  bool keep_running = false;
+  std::optional<bool> keep_running;
 };
 
 void show_trade(load::Cluster& cluster) {
@@ -59,7 +58,7 @@ void run_demo(const DemoArguments& arguments) {
   load::Cluster cluster = localnet.read_cluster();
   show_trade(cluster);
   const bool is_interactive = isatty(STDIN_FILENO) == 1 && isatty(STDOUT_FILENO) == 1;
-  if (arguments.exit_after_trade || !(is_interactive || arguments.keep_running)) {
+  if (!arguments.keep_running.value_or(is_interactive)) {
     fmt::print("Run `furrow demo --keep-running` to leave the cluster and its web page up.\n");
     return;
   }
@@ -80,9 +79,13 @@ void add_demo_command(CLI::App& app) {
   command->add_option("--directory", arguments->localnet.network.directory,
                       "Where to keep the validators' files; temporary by default");
   command->add_option("--base-port", arguments->localnet.base_port, "The first port; 0 picks free ports");
-  auto* exit_flag = command->add_flag("--exit-after-trade", arguments->exit_after_trade,
-                                      "Exit after the trade; the default without a terminal");
-  command->add_flag("--keep-running", arguments->keep_running, "Run until SIGINT or SIGTERM; the default on a terminal")
+  auto* exit_flag = command->add_flag_function(
+      "--exit-after-trade", [arguments](std::int64_t count) { arguments->keep_running = count <= 0; },
+      "Exit after the trade; the default without a terminal");
+  command
+      ->add_flag_function(
+          "--keep-running", [arguments](std::int64_t count) { arguments->keep_running = count > 0; },
+          "Run until SIGINT or SIGTERM; the default on a terminal")
       ->excludes(exit_flag);
   command->callback([arguments] { run_demo(*arguments); });
 }

@@ -1,5 +1,6 @@
 #include "cli/account_options.h"
 #include "cli/request_display.h"
+#include "client/blocking_client.h"
 #include "client/decimal.h"
 #include "client/market_lookup.h"
 #include "common/clock.h"
@@ -9,7 +10,7 @@ namespace {
 
 struct OrderArguments {
   load::ClusterOptions cluster;
-  RequestOptions request;
+  RequestOptions request{.announces_request_id = true};
   AccountOptions account;
   std::string market = "0";
   std::string side;
@@ -18,6 +19,7 @@ struct OrderArguments {
   std::string time_in_force = "good_till_cancel";
   bool is_reduce_only = false;
   std::optional<std::uint64_t> client_order_id;
+  bool cancels_all = false;
   std::string cancel_market;
   std::optional<std::uint64_t> deposit_id;
   std::string amount;
@@ -75,12 +77,28 @@ void cancel_market_orders(load::Cluster& cluster, const OrderArguments& argument
   }
 }
 
-void cancel_order(const OrderArguments& arguments) {
-  load::Cluster cluster = read_running_cluster(arguments.cluster);
+void cancel_all_orders(load::Cluster& cluster, const OrderArguments& arguments) {
   if (!arguments.cancel_market.empty()) return cancel_market_orders(cluster, arguments);
-  exchange::Action action = exchange::CancelAll{};
-  if (arguments.client_order_id) action = exchange::CancelOrder{{*arguments.client_order_id}};
-  submit_for_account(cluster, arguments, action);
+  submit_for_account(cluster, arguments, exchange::CancelAll{});
+}
+
+void cancel_order(const OrderArguments& arguments) {
+  if (!arguments.client_order_id && !arguments.cancels_all) {
+    fail_command(ExitCode::usage_error, make_error("--all is false; expected --id or --all"));
+  }
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
+  if (arguments.client_order_id) {
+    submit_for_account(cluster, arguments, exchange::CancelOrder{{*arguments.client_order_id}});
+    return;
+  }
+  // A cancel-all covers the orders in flight of its own session only.
+  const std::chrono::milliseconds max_lifetime{cluster.get_chain().get_genesis().max_request_lifetime_ms};
+  if (const auto nonce = client::find_previous_machine_nonce(max_lifetime)) {
+    OrderArguments previous_session_arguments = arguments;
+    previous_session_arguments.request.nonce = nonce;
+    cancel_all_orders(cluster, previous_session_arguments);
+  }
+  cancel_all_orders(cluster, arguments);
 }
 
 template <typename Action>
@@ -151,7 +169,7 @@ void add_trading_actions(CLI::App& order, const std::shared_ptr<OrderArguments>&
   add_account_options(cancel, arguments->account, true);
   CLI::App& target = *cancel.add_option_group("Orders")->require_option(1);
   target.add_option("--id", arguments->client_order_id, "The client order id");
-  CLI::Option* all_flag = target.add_flag("--all")->description("Every open order");
+  CLI::Option* all_flag = target.add_flag("--all", arguments->cancels_all, "Every open order");
   cancel.add_option("--market", arguments->cancel_market, "Limits --all to the market with this symbol or index")
       ->needs(all_flag);
 }

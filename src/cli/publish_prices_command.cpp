@@ -60,7 +60,12 @@ class PriceReader {
     const bool has_backlog = has_input();
     if (std::cin.peek() == EOF) return std::nullopt;
     // A line that arrived during the previous request can be as old as that request, and must not look newer.
-    publish_time_ms_ = std::max(publish_time_ms_ + 1, has_backlog ? read_time_ms_ : read_unix_time_ms());
+    const Duration age = has_backlog ? read_time_since_boot() - read_time_ : Duration{};
+    const UnixTimeMs time_ms = read_unix_time_ms() - age / std::chrono::milliseconds{1};
+    // The chain ignores a time that does not exceed the oracle's previous one. But it has rejected a time that is this
+    // far ahead, from a clock that has since been corrected.
+    const bool is_previous_time_invalid = publish_time_ms_ > read_unix_time_ms() + config_.max_oracle_age_ms;
+    publish_time_ms_ = is_previous_time_invalid ? time_ms : std::max(publish_time_ms_ + 1, time_ms);
     Prices prices;
     const MonotonicTime deadline = read_monotonic_time() + kMaxMergeDuration;
     while (has_input() && read_monotonic_time() < deadline) {
@@ -68,11 +73,11 @@ class PriceReader {
         newer_prices->merge(prices);
         prices = *std::move(newer_prices);
       } else {
-        fmt::print(stderr, "furrow: line {}: {}\n", line_number_, newer_prices.error().message);
+        print_diagnostic(fmt::format("line {}: {}", line_number_, newer_prices.error().message));
         has_invalid_line_ = true;
       }
     }
-    read_time_ms_ = read_unix_time_ms();
+    read_time_ = read_time_since_boot();
     return std::pair{publish_time_ms_, prices};
   }
 
@@ -103,7 +108,7 @@ class PriceReader {
   const exchange::ExchangeConfig& config_;
   std::string buffer_ = std::string(kMaxLineBytes, '\0');
   std::uint64_t line_number_ = 0;
-  UnixTimeMs read_time_ms_ = read_unix_time_ms();
+  Duration read_time_ = read_time_since_boot();
   UnixTimeMs publish_time_ms_ = 0;
   bool has_invalid_line_ = false;
 };

@@ -1,6 +1,7 @@
 #include "cli/request_display.h"
 
 #include "cli/exchange_format.h"
+#include "cli/interruption_notice.h"
 #include "client/blocking_client.h"
 #include "client/state_query.h"
 #include "common/clock.h"
@@ -11,6 +12,16 @@ namespace {
 
 using boost::describe::enum_to_string;
 using namespace std::chrono_literals;
+
+// A pending result has no proof, and a decoded event can take 100 times its encoded size.
+constexpr std::size_t kMaxPendingEventBytes = 256 * kKibibyte;
+
+// The exit code must give the request's outcome, so a failed write leaves no error on the stream.
+void write_status_text(const std::string& text) {
+  if (std::fputs(text.c_str(), stdout) != EOF && std::fflush(stdout) == 0) return;
+  std::clearerr(stdout);
+  print_diagnostic("standard output is closed or full: " + text.substr(0, text.size() - 1));
+}
 
 class RequestDisplay {
  public:
@@ -34,20 +45,21 @@ class RequestDisplay {
   void print_status(std::string_view status, std::string_view detail, std::optional<Height> height,
                     const std::vector<exchange::Event>& events) const {
     const std::int64_t elapsed_ms = (read_monotonic_time() - start_time_) / 1ms;
+    std::string text;
     if (print_json_) {
-      fmt::print("{}\n", json::format_compact(json::Object{{"status", status},
-                                                           {"request_id", json::to_json(request_id_)},
-                                                           {"elapsed_ms", elapsed_ms},
-                                                           {"height", json::to_json(height)},
-                                                           {"events", json::to_json(events)}}));
+      text = fmt::format("{}\n", json::format_compact(json::Object{{"status", status},
+                                                                   {"request_id", json::to_json(request_id_)},
+                                                                   {"elapsed_ms", elapsed_ms},
+                                                                   {"height", json::to_json(height)},
+                                                                   {"events", json::to_json(events)}}));
     } else {
-      fmt::print("{:>5} ms  {:<9}  {}\n", elapsed_ms, status, detail);
+      text = fmt::format("{:>5} ms  {:<9}  {}\n", elapsed_ms, status, detail);
       for (const exchange::Event& event : events) {
-        fmt::print("{:23}{}\n", "",
-                   std::visit([&](const auto& alternative) { return describe_event(alternative); }, event));
+        text += fmt::format("{:23}{}\n", "",
+                            std::visit([&](const auto& alternative) { return describe_event(alternative); }, event));
       }
     }
-    std::fflush(stdout);
+    write_status_text(text);
   }
 
   [[nodiscard]] std::string describe_event(const exchange::OrderPlaced& event) const {
@@ -128,18 +140,16 @@ class RequestDisplay {
   MonotonicTime start_time_ = read_monotonic_time();
 };
 
-// Appends the user's likely mistake to an error that names a refusal.
-Error explain_failure(const load::Cluster& cluster, Error error) {
-  const auto mentions_code = [&](ErrorCode code) {
-    return error.message.find(enum_to_string(code, "")) != std::string::npos;
-  };
-  if (mentions_code(ErrorCode::unknown_account)) {
+using RefusingEndpoints = std::map<ErrorCode, client::Endpoint>;  // The latest one for each code.
+
+// Appends the user's likely mistake to `error`, which gives the request's id and outcome.
+Error explain_failure(const Chain& chain, const RefusingEndpoints& refusals, Error error) {
+  if (refusals.contains(ErrorCode::unknown_account)) {
     error.message += "; deposit collateral first, or for a trade key run `order add-trade-key` and pass --owner";
-  } else if (mentions_code(ErrorCode::invalid_signature)) {
-    for (const client::Endpoint& endpoint : cluster.endpoints) {
-      const auto mismatch = client::find_chain_mismatch(cluster.get_chain(), endpoint);
-      if (mismatch && *mismatch) return make_error("the request was refused: {}", **mismatch);
-    }
+  }
+  if (const auto refusal = refusals.find(ErrorCode::invalid_signature); refusal != refusals.end()) {
+    const auto mismatch = client::find_chain_mismatch(chain, refusal->second);
+    if (mismatch && *mismatch) error.message += "; " + **mismatch;
   }
   return error;
 }
@@ -171,6 +181,7 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
                                                 std::vector<exchange::Action> actions, const RequestOptions& options,
                                                 const std::optional<PublicKey>& owner) {
   std::optional<RequestDisplay> display;
+  std::optional<InterruptionNotice> interruption_notice;
   std::vector<exchange::Event> events;
   client::RequestSequence sequence{.request_count = 1};
   sequence.make_submission = [&](std::size_t) {
@@ -179,21 +190,28 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
     // A cancel thus also covers the order of an earlier command that was interrupted.
     const bool is_order_or_cancel =
         client::contains_order(actions) || std::ranges::any_of(actions, exchange::is_cancel);
-    const std::uint64_t nonce =
-        is_order_or_cancel ? client::allocate_machine_nonce() : client::allocate_process_nonce();
+    const std::uint64_t nonce = options.nonce.value_or(is_order_or_cancel ? client::allocate_machine_nonce()
+                                                                          : client::allocate_process_nonce());
     EncodedRequest request = client::sign_actions(cluster.get_chain(), signer, actions, lifetime, owner, nonce);
     display.emplace(cluster.get_chain(), options.print_json, request.id);
+    interruption_notice.emplace(fmt::format("furrow: request {} was interrupted: it may have executed\n", request.id));
+    if (options.announces_request_id) print_diagnostic(fmt::format("sending request {}", request.id));
     return client::Submission{.request = std::move(request), .send_pending_results = true};
   };
-  sequence.on_committed = [&](std::size_t, const ExecutionHeader& header, ByteView encoded_events) {
-    events = client::decode_events(encoded_events);
-    display->print_committed(header.height, events);
+  sequence.on_committed = [&](std::size_t, const client::Outcome& outcome) {
+    events = client::decode_events(outcome.encoded_events);
+    display->print_committed(outcome.header->height, events);
     return Result<void>{};
   };
   client::ClientHandlers handlers;
   handlers.on_accepted = [&](const client::Submission&) { display->print_accepted(); };
   handlers.on_pending_result = [&](const client::Submission&, Height height, ByteView encoded_events) {
-    display->print_pending(height, client::decode_events(encoded_events));
+    if (encoded_events.size() <= kMaxPendingEventBytes)
+      display->print_pending(height, client::decode_events(encoded_events));
+  };
+  RefusingEndpoints refusals;
+  handlers.on_refusal = [&](const client::Endpoint& endpoint, const RefusedFrame& frame) {
+    refusals[frame.code] = endpoint;
   };
   bool has_wrong_answer = false;
   handlers.on_wrong_answer = [&](const Error& error) {
@@ -206,7 +224,7 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
     fail_command(has_wrong_answer ? ExitCode::verification_failure
                  : display        ? ExitCode::request_rejected
                                   : ExitCode::resource_unavailable,
-                 explain_failure(cluster, result.error()));
+                 explain_failure(cluster.get_chain(), refusals, result.error()));
   }
   fail_on_rejection(events);
   return events;

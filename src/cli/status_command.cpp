@@ -19,10 +19,12 @@ std::string describe_status(const Result<json::Value>& status) {
   if (!status) return fmt::format("unreachable: {}", status.error().message);
   if (!height || !state_hash || !peer_count || !refusal) return "the response is not a validator's status";
   const auto is_follower = client::read_field<bool>(status, "/is_follower");
-  return fmt::format("height {}  state {:.16}  {} {}  {}", *height, *state_hash,
+  const auto is_syncing = client::read_field<bool>(status, "/syncing");
+  return fmt::format("height {}  state {:.16}  {} {}  {}{}", *height, *state_hash,
                      is_follower && *is_follower ? "upstreams" : "peers", *peer_count,
                      *refusal ? fmt::format("refusing orders: {}", boost::describe::enum_to_string(**refusal, ""))
-                              : "accepting orders");
+                              : "accepting orders",
+                     is_syncing && *is_syncing ? "; syncing" : "");
 }
 
 void run_status(const StatusArguments& arguments) {

@@ -241,6 +241,8 @@ def test_follower_behind_nginx_claims_only_what_it_knows(start_localnet, browser
         wait_for_element(browser, "#bids td", "987.65")
         assert "No bids" not in browser.find_element("id", "book").text
         assert (client.fetch_status().is_follower, client.fetch_status().leader) == (True, None)
+        localnet.run_client("order", "deposit", "--recipient", key.public_key.hex(), "--amount", 1, "--endpoints", url)
+        assert "M0-PERP" in localnet.run_client("markets", "--endpoints", url).stdout
         assert browser.get_log("browser") == []
         localnet.validators[1].kill_process()
         wait_for_element(browser, "#validators .down", "validator-1")
@@ -269,6 +271,67 @@ def test_selection_outlasts_redraws(browser, proxy):
     wait_until(lambda: not set(blocks) & set(read_texts(browser, "#pipeline strong")), "the blocks are replaced")
     assert browser.execute_script(read_selection) == height != ""
     wait_for_element(browser, "#condition.degraded", "selected content is not updated")
+
+
+def test_selection_does_not_keep_the_book_of_the_previous_market(browser, proxy, client):
+    client.execute_actions(client.get_market(5).make_order("buy", "987.65", "1"))
+    open_page(browser, f"{proxy.url}/#market=M5-PERP")
+    wait_for_element(browser, "#bids td", "987.65")
+    browser.execute_script(
+        "getSelection().selectAllChildren(document.getElementById('bids')); location.hash = 'market=M0-PERP'"
+    )
+    wait_until(lambda: read_texts(browser, "#level-count") == ["0 levels"], "the other market is shown")
+    assert read_texts(browser, "#bids td") == []
+
+
+# Makes the first page of trades end after one block, as on a busy chain. Later pages get `olderPageStatus`, if set.
+SHORTEN_TRADE_PAGES = """
+    const fetchFromNode = fetch;
+    window.olderPageStatus = arguments[0];
+    window.fetch = async (path, options) => {
+      const response = await fetchFromNode(path, options);
+      if (!path.includes("/trades")) return response;
+      if (path.includes("cursor")) return olderPageStatus ? new Response("", { status: olderPageStatus }) : response;
+      const page = await response.json();
+      const blocks = page.blocks.filter((block) => block.height === page.height);
+      return Response.json({ ...page, blocks, next_cursor: page.height - 1 });
+    };
+"""
+
+
+def make_trade(client, taker_key, market_index, price):
+    market = client.get_market(market_index)
+    client.execute_actions(market.make_order("sell", price, "1"))
+    return client.execute_actions(market.make_order("buy", price, "1"), key=taker_key).height
+
+
+def test_trade_during_an_outage_is_found_on_a_later_page(browser, proxy, client, unused_keys, shared_localnet):
+    open_page(browser, f"{proxy.url}/#market=M6-PERP")
+    wait_for_element(browser, "#condition.healthy")
+    browser.execute_script(SHORTEN_TRADE_PAGES, None)
+    with contextlib.ExitStack() as stack:
+        node_url, proxy.upstream_url = proxy.upstream_url, f"http://{reserve_address(stack)}"
+        wait_for_element(browser, "#condition", "unreachable")
+        shared_localnet.wait_until_ready(make_trade(client, unused_keys.pop(), 6, "999.25") + 2)
+        proxy.upstream_url = node_url
+    wait_for_element(browser, "#condition.healthy")
+    assert read_texts(browser, "#trades td:first-child") == ["999.25"]
+
+
+@pytest.mark.parametrize(("status", "expected_notice"), [(503, "being loaded"), (410, "this node lacks the trades")])
+def test_trades_are_marked_as_incomplete_until_the_history_is_served(
+    browser, proxy, client, unused_keys, shared_localnet, status, expected_notice
+):
+    shared_localnet.wait_until_ready(make_trade(client, unused_keys.pop(), 7, "999.25") + 2)
+    open_page(browser, proxy.url)
+    wait_for_element(browser, "#condition.healthy")
+    browser.execute_script(SHORTEN_TRADE_PAGES + "location.hash = 'market=M7-PERP'", status)
+    wait_for_element(browser, "#history-notice", expected_notice)
+    wait_for_element(browser, "#condition.degraded", "recent trades are incomplete")
+    assert "No recent trades" not in browser.find_element("id", "trade-pane").text
+    browser.execute_script("olderPageStatus = null")
+    wait_for_element(browser, "#condition.healthy")
+    assert "999.25" in read_texts(browser, "#trades td")
 
 
 def test_slow_responses_do_not_make_the_node_unreachable(browser, proxy):

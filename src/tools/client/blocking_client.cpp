@@ -18,6 +18,15 @@ constexpr Duration kOrderLifetime = std::chrono::seconds{3};
 constexpr Duration kRequestLifetime = std::chrono::seconds{20};
 constexpr int kMinLifetimeIntervalCount = 4;
 
+constexpr Duration kTickDuration = std::chrono::microseconds{16};
+
+// The low 32 bits are the request number, which carries into the session id.
+std::optional<std::uint64_t> read_machine_counter() {
+  std::string boot_id;
+  if (!std::getline(std::ifstream{"/proc/sys/kernel/random/boot_id"}, boot_id)) return std::nullopt;
+  return (std::hash<std::string>{}(boot_id) << 32U) + (read_time_since_boot() / kTickDuration);
+}
+
 std::string describe_outcome(const RequestId& id, const Outcome& outcome) {
   using boost::describe::enum_to_string;
   if (outcome.status == FinalStatus::refused) {
@@ -56,12 +65,17 @@ std::uint64_t allocate_process_nonce() {
 }
 
 std::uint64_t allocate_machine_nonce() {
-  // The request number carries into the session id every 19 hours.
-  constexpr std::chrono::microseconds kTickDuration{16};
-  std::string boot_id;
-  if (!std::getline(std::ifstream{"/proc/sys/kernel/random/boot_id"}, boot_id)) return allocate_process_nonce();
-  return exchange::make_session_nonce((std::hash<std::string>{}(boot_id) << 32U) +
-                                      (read_time_since_boot() / kTickDuration));
+  const auto counter = read_machine_counter();
+  return counter ? exchange::make_session_nonce(*counter) : allocate_process_nonce();
+}
+
+std::optional<std::uint64_t> find_previous_machine_nonce(Duration max_age) {
+  const auto counter = read_machine_counter();
+  if (!counter) return std::nullopt;
+  const auto request_number = static_cast<std::uint32_t>(*counter);
+  const bool is_first_session = read_time_since_boot() / kTickDuration <= std::numeric_limits<std::uint32_t>::max();
+  if (is_first_session || request_number * kTickDuration > max_age) return std::nullopt;
+  return exchange::make_session_nonce(*counter - request_number - 1);
 }
 
 EncodedRequest sign_actions(const Chain& chain, const crypto::Signer& signer, std::vector<exchange::Action> actions,
@@ -86,7 +100,8 @@ Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options, con
                              ClientHandlers handlers) {
   Result<void> result;
   std::string last_refusal;
-  handlers.on_refusal = [&](const Endpoint& endpoint, const RefusedFrame& frame) {
+  handlers.on_refusal = [&, on_refusal = handlers.on_refusal](const Endpoint& endpoint, const RefusedFrame& frame) {
+    if (on_refusal) on_refusal(endpoint, frame);
     constexpr std::size_t kMaxMessageLength = 300;
     if (!last_refusal.empty() && frame.code == ErrorCode::expiry_too_soon) return;
     last_refusal =
@@ -96,7 +111,7 @@ Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options, con
   handlers.on_outcome = [&](const Submission& submission, const Outcome& outcome) {
     if (!result) return;
     result = outcome.status == FinalStatus::committed
-                 ? sequence.on_committed(submission.tag, *outcome.header, outcome.encoded_events)
+                 ? sequence.on_committed(submission.tag, outcome)
                  : make_error("request {} {}{}", submission.request.id,
                               describe_outcome(submission.request.id, outcome), last_refusal);
   };

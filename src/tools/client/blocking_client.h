@@ -11,6 +11,9 @@ namespace furrow::client {
 // session is this process's. The second is that of all processes on this machine that each sign a few requests.
 [[nodiscard]] std::uint64_t allocate_process_nonce();
 [[nodiscard]] std::uint64_t allocate_machine_nonce();
+// The machine's session changes every 19 hours. Returns the last nonce of the previous one, if that ended within
+// `max_age`.
+[[nodiscard]] std::optional<std::uint64_t> find_previous_machine_nonce(Duration max_age);
 
 // The request expires `lifetime` from now. `owner` is the account of a trade key.
 [[nodiscard]] EncodedRequest sign_actions(const Chain& chain, const crypto::Signer& signer,
@@ -28,11 +31,11 @@ struct RequestSequence {
   // Called with the indexes in order, just before each request is sent. Sets every member but `tag`.
   std::function<Submission(std::size_t index)> make_submission;
   // Called for each committed request. An error ends the sequence.
-  std::function<Result<void>(std::size_t index, const ExecutionHeader&, ByteView encoded_events)> on_committed;
+  std::function<Result<void>(std::size_t index, const Outcome&)> on_committed;
 };
 
 // Connects, sends the requests and blocks until all have committed. Any other outcome is an error.
-// `handlers.on_outcome` and `handlers.on_refusal` are replaced.
+// `handlers.on_outcome` is replaced.
 [[nodiscard]] Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options,
                                            const RequestSequence& sequence, ClientHandlers handlers = {});
 

@@ -29,7 +29,11 @@ Client::Client(ProofVerifier& verifier, ClientOptions options, ClientHandlers ha
       handlers_{std::move(handlers)},
       confirmation_count_{1 + options_.max_faulty_endpoints.value_or(verifier.get_chain().get_max_faulty_count())},
       agreement_count_{std::min(confirmation_count_, options_.endpoints.size())},
-      pool_{io_context_, options_.endpoints, options_.response_timeout, options_.history,
+      pool_{io_context_,
+            options_.endpoints,
+            options_.response_timeout,
+            std::min<std::size_t>(1 + verifier.get_chain().get_max_faulty_count(), options_.endpoints.size()),
+            options_.history,
             PoolHandlers{std::bind_front(&Client::handle_message, this),
                          std::bind_front(&Client::handle_disconnect, this)}} {
   run_maintenance(true);
@@ -86,15 +90,18 @@ void Client::move_route(std::uint32_t route_key, MonotonicTime now) {
   const std::vector<OpenRequest*> overtaken_requests =
       route.list_overtaken_requests(options_.retry_policy != RetryPolicy::none);
   for (OpenRequest& request : route.requests) route.set_answer(request, Answer::unsent);
+  if (route.endpoint) route.failed_endpoints.push_back(*route.endpoint);
+  ++route.failure_count;
   Duration delay{};
   if (route.has_declined_request) {
     increment_backoff(route.decline_count);
     delay = std::clamp((route.decline_count - kMaxImmediateRetryCount) * kRetryDelay, Duration{}, kMaxRetryDelay);
+    // The endpoints so far may all be faulty. Only bulk traffic waits in spite of that, to spare an overloaded chain.
+    if (route.failure_count < agreement_count_ && (route.has_refused_cancel || requests_.size() == 1)) delay = {};
     if (!route.requests.front().confirming_endpoints.empty()) delay = kMaxRetryDelay;
     if (route.is_cancel_due()) delay = {};
   }
   route.has_declined_request = false;
-  route.previous_endpoint = route.endpoint;
   route.endpoint.reset();
   route.attempt_time = now + delay;
   for (OpenRequest* request : overtaken_requests) {
@@ -132,9 +139,14 @@ void Client::start_attempt(std::uint32_t route_key, MonotonicTime now) {
   if (entry == routes_.end()) return;
   Route& route = entry->second;
   OpenRequest& oldest = route.requests.front();
-  std::vector<EndpointIndex> excluded = oldest.list_reporting_endpoints();
-  if (route.previous_endpoint) excluded.push_back(*route.previous_endpoint);
-  route.endpoint = pool_.choose_endpoint(route_key, now, excluded);
+  const auto list_excluded = [&] {
+    std::vector<EndpointIndex> excluded = oldest.list_reporting_endpoints();
+    excluded.insert(excluded.end(), route.failed_endpoints.begin(), route.failed_endpoints.end());
+    return excluded;
+  };
+  if (!route.failed_endpoints.empty() && pool_.choose_endpoints(route_key, now, list_excluded(), 1).empty())
+    route.failed_endpoints = {route.failed_endpoints.back()};
+  route.endpoint = pool_.choose_endpoint(route_key, now, list_excluded());
   if (!route.endpoint) return;
   route.attempt_time = now;
   route.has_unsent_cancel = route.has_refused_cancel = false;
@@ -142,7 +154,29 @@ void Client::start_attempt(std::uint32_t route_key, MonotonicTime now) {
     route.set_answer(request, Answer::awaited);
     send_request(request, *route.endpoint, now);
   }
-  collect_confirmations(oldest, *route.endpoint, now);
+  if (!needs_concurrent_attempt(oldest, now)) return collect_confirmations(oldest, *route.endpoint, now);
+  std::vector<EndpointIndex> excluded = list_excluded();
+  excluded.push_back(*route.endpoint);
+  std::ranges::copy(send_copies(oldest, std::move(excluded), agreement_count_ - 1, now),
+                    std::back_inserter(route.failed_endpoints));
+}
+
+// One timeout for each faulty endpoint would exceed any lifetime, so an overdue request goes to enough endpoints at
+// once to include a correct one. As the only open request it has no order to keep, and its copies add little load.
+bool Client::needs_concurrent_attempt(const OpenRequest& request, MonotonicTime now) const {
+  const bool awaits_confirmations = request.refusal && is_about_request(*request.refusal) && !request.may_execute();
+  return requests_.size() == 1 && !awaits_confirmations &&
+         now >= request.start_time + std::min(get_result_timeout(), options_.resend_timeout);
+}
+
+std::vector<EndpointIndex> Client::send_copies(OpenRequest& request, std::vector<EndpointIndex> excluded,
+                                               std::size_t count, MonotonicTime now) {
+  auto endpoints = pool_.choose_endpoints(request.submission.route_key, now, std::move(excluded), count);
+  for (const EndpointIndex endpoint : endpoints) {
+    request.confirming_endpoints.push_back(endpoint);
+    send_request(request, endpoint, now);
+  }
+  return endpoints;
 }
 
 // The oldest request of a route has no predecessor, so it can be sent to several endpoints at once.
@@ -151,12 +185,7 @@ void Client::collect_confirmations(OpenRequest& request, EndpointIndex current_e
   // After a temporary refusal, one validator could accept it while another accepts only its successors.
   if (asked.size() <= 1 || (request.refusal && !is_about_request(*request.refusal))) return;
   asked.push_back(current_endpoint);
-  if (asked.size() >= agreement_count_) return;
-  for (const EndpointIndex endpoint :
-       pool_.choose_endpoints(request.submission.route_key, now, asked, agreement_count_ - asked.size())) {
-    request.confirming_endpoints.push_back(endpoint);
-    send_request(request, endpoint, now);
-  }
+  if (asked.size() < agreement_count_) send_copies(request, asked, agreement_count_ - asked.size(), now);
 }
 
 // Asks for the missing `expired` reports, and asks twice as many endpoints in each further round.

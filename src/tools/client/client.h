@@ -81,6 +81,10 @@ class Client {
   [[nodiscard]] std::vector<OpenRequest*> select_requests(std::uint32_t route_key,
                                                           const std::function<bool(const OpenRequest&)>& predicate);
   void collect_confirmations(OpenRequest& request, EndpointIndex current_endpoint, MonotonicTime now);
+  // Sends `request` to up to `count` endpoints beside the route's, none of them in `excluded`.
+  std::vector<EndpointIndex> send_copies(OpenRequest& request, std::vector<EndpointIndex> excluded, std::size_t count,
+                                         MonotonicTime now);
+  [[nodiscard]] bool needs_concurrent_attempt(const OpenRequest& request, MonotonicTime now) const;
   void run_maintenance(bool was_delayed);
   void check_routes(MonotonicTime now);
   void check_watched_requests(MonotonicTime now);
@@ -100,6 +104,8 @@ class Client {
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const ExpiredFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const UnknownFrame& frame);
   void handle_refusal(OpenRequest& request, EndpointIndex endpoint, const RefusedFrame& frame, MonotonicTime now);
+  // Offsets a send of `request` that awaits the answer of `endpoint`. Returns whether it was the route's attempt.
+  bool offset_send(OpenRequest& request, EndpointIndex endpoint);
   void handle_other_chain(EndpointIndex endpoint);
   void record_answer(OpenRequest& request, EndpointIndex endpoint, Answer answer);
   [[nodiscard]] bool is_retried(const OpenRequest& request) const;

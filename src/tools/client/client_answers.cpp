@@ -47,6 +47,7 @@ void Client::handle_message(EndpointIndex endpoint, ByteView message) {
   };
   const Result<void> result = dispatch_message();
   if (result) return;
+  verifier_.record_wrong_answer();
   pool_.avoid_endpoint(endpoint, read_monotonic_time() + kWrongAnswerAvoidance);
   pool_.get_connection(endpoint).close_connection(result.error());
   if (handlers_.on_wrong_answer) {
@@ -94,13 +95,23 @@ void Client::handle_other_chain(EndpointIndex endpoint) {
   pool_.avoid_endpoint(endpoint, read_monotonic_time() + kWrongAnswerAvoidance);
   pool_.get_connection(endpoint).close_connection({"the endpoint serves another chain"});
   insert_endpoint(other_chain_endpoints_, endpoint);
-  if (other_chain_endpoints_.size() < agreement_count_ || verifier_.find_highest_proven_header()) return;
+  if (verifier_.find_highest_proven_header()) return;
   std::vector<OpenRequest*> requests;
-  for (const auto& [id, request] : requests_) requests.push_back(request.get());
+  for (const auto& [id, request] : requests_) {
+    offset_send(*request, endpoint);
+    requests.push_back(request.get());
+  }
+  if (other_chain_endpoints_.size() < agreement_count_) return;
   for (OpenRequest* request : requests) {
     request->record_refusal(ErrorCode::invalid_signature, 0);
-    finish_request(*request, {.status = request->is_accepted ? FinalStatus::unknown : FinalStatus::refused});
+    finish_request(*request, {.status = request->may_execute() ? FinalStatus::unknown : FinalStatus::refused});
   }
+}
+
+bool Client::offset_send(OpenRequest& request, EndpointIndex endpoint) {
+  const bool is_awaited = request.answer == Answer::awaited && find_route(request, endpoint) != nullptr;
+  if (is_awaited || std::erase(request.confirming_endpoints, endpoint) > 0) ++request.refusal_count;
+  return is_awaited;
 }
 
 bool Client::is_retried(const OpenRequest& request) const {
@@ -123,11 +134,9 @@ void Client::handle_refusal(OpenRequest& request, EndpointIndex endpoint, const 
   const ErrorCode code = frame.code;
   const std::uint32_t route_key = request.submission.route_key;
   Route* route = find_route(request, endpoint);
-  const bool is_awaited = request.answer == Answer::awaited && route != nullptr;
+  const bool is_awaited = offset_send(request, endpoint);
   const bool is_decisive = frame.retry_after_ms == exchange::kInfiniteWaitMs || is_decisive_refusal(request, code, now);
   const bool is_new_report = is_decisive && insert_endpoint(request.refusing_endpoints, endpoint);
-  // A refusal offsets a send only if that send went to its endpoint.
-  if (is_awaited || std::erase(request.confirming_endpoints, endpoint) > 0) ++request.refusal_count;
   request.record_refusal(code, frame.retry_after_ms);
   const bool is_confirmed = request.refusing_endpoints.size() >= agreement_count_;
   const bool can_fail_over =
@@ -163,6 +172,7 @@ Result<void> Client::handle_frame(EndpointIndex endpoint, const CommittedFrame& 
   if (!header) return header.error();
   const MonotonicTime now = read_monotonic_time();
   MonotonicTime earliest_start_time = now;
+  Outcome outcome{FinalStatus::committed, &*header};
   const auto handle_receipt = [&](const Receipt& receipt) {
     OpenRequest* request = receipt.request_id ? find_request(*receipt.request_id) : nullptr;
     if (request == nullptr) return;
@@ -170,13 +180,20 @@ Result<void> Client::handle_frame(EndpointIndex endpoint, const CommittedFrame& 
     if (request->is_accepted) earliest_start_time = std::min(earliest_start_time, request->start_time);
     latest_committed_start_time_ = std::max(latest_committed_start_time_, request->start_time);
     if (Route* route = request->send_count > 1 ? find_route(*request, endpoint) : nullptr) {
-      route->timeout_count = route->decline_count = 0;
+      route->failure_count = route->timeout_count = route->decline_count = 0;
+      route->failed_endpoints.clear();
     }
-    finish_request(*request, {FinalStatus::committed, &*header, receipt.encoded_events});
+    outcome.encoded_events = receipt.encoded_events;
+    finish_request(*request, outcome);
   };
   for (const PageProof& page : frame.pages) {
     FURROW_RETURN_IF_ERROR(verify_page(*header, page));
-    if (!for_each_encoded<Receipt>(page.page, handle_receipt)) {
+    outcome.receipt_position = {page.page_index, 0};
+    const bool is_well_formed = for_each_encoded<Receipt>(page.page, [&](const Receipt& receipt) {
+      handle_receipt(receipt);
+      ++outcome.receipt_position.second;
+    });
+    if (!is_well_formed) {
       return make_error("malformed result page {} of height {}", page.page_index, header->height);
     }
   }

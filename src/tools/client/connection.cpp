@@ -1,10 +1,14 @@
 #include "client/connection.h"
 
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/websocket/stream.hpp>
 #include <deque>
+#include <future>
+#include <thread>
+
+#include "client/upgrade_stream.h"
 
 namespace furrow::client {
 namespace {
@@ -17,6 +21,8 @@ using asio::ip::tcp;
 constexpr std::size_t kTargetFrameBytes = kMaxClientFrameBytes / 4;
 static_assert(kTargetFrameBytes + kMaxRequestBytes < kMaxClientFrameBytes / 2);
 constexpr std::size_t kMaskingBufferBytes = 32 * kKibibyte;
+constexpr std::size_t kMaxReadBytes = 256 * kKibibyte;
+constexpr std::chrono::milliseconds kResolverPollInterval{2};
 
 class WebSocketConnection final : public Connection, public std::enable_shared_from_this<WebSocketConnection> {
  public:
@@ -24,11 +30,24 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
       : endpoint_{std::move(endpoint)},
         timeout_{timeout},
         handlers_{std::move(handlers)},
-        resolver_{io_context},
+        resolver_timer_{io_context},
         stream_{io_context} {}
 
+  // Asio resolves all names on one thread, where an unanswered one would delay every endpoint and the process's exit.
   void resolve_host() {
-    resolver_.async_resolve(endpoint_.host, endpoint_.port, bind_step(&WebSocketConnection::connect_socket));
+    std::packaged_task<tcp::resolver::results_type()> task{[endpoint = endpoint_] {
+      asio::io_context io_context;
+      return tcp::resolver{io_context}.resolve(endpoint.host, endpoint.port);
+    }};
+    addresses_ = task.get_future();
+    beast::error_code address_error;
+    std::ignore = asio::ip::make_address(endpoint_.host, address_error);
+    if (address_error) {
+      std::thread{std::move(task)}.detach();
+    } else {
+      task();
+    }
+    poll_resolver();
   }
 
   void send_request(const Bytes& request, bool send_pending_results) override {
@@ -48,6 +67,8 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     is_pinging_ = true;
     stream_.async_ping({}, [self = shared_from_this()](beast::error_code) { self->is_pinging_ = false; });
   }
+
+  void set_message_limit(std::size_t limit_bytes) override { message_limit_bytes_ = limit_bytes; }
 
   void close_connection(Error cause) override {
     if (is_closed_) return;
@@ -93,6 +114,18 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     };
   }
 
+  void poll_resolver() {
+    if (addresses_.wait_for(Duration{}) != std::future_status::ready) {
+      resolver_timer_.expires_after(kResolverPollInterval);
+      return resolver_timer_.async_wait(bind_step(&WebSocketConnection::poll_resolver));
+    }
+    try {
+      connect_socket(addresses_.get());
+    } catch (const boost::system::system_error& error) {
+      close_connection({error.code().message()});
+    }
+  }
+
   void connect_socket(const tcp::resolver::results_type& addresses) {
     stream_.next_layer().expires_after(timeout_);
     stream_.next_layer().async_connect(addresses, bind_step(&WebSocketConnection::send_handshake));
@@ -110,11 +143,13 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     stream_.auto_fragment(false);
     stream_.secure_prng(false);
     stream_.write_buffer_bytes(kMaskingBufferBytes);
-    stream_.read_message_max(kMaxReceivedMessageBytes);
-    stream_.async_handshake(endpoint_.get_authority(), "/v1/ws", bind_step(&WebSocketConnection::handle_open));
+    stream_.read_message_max(0);  // Beast would report its limit only after a successful closing handshake.
+    stream_.async_handshake(endpoint_.get_authority(), endpoint_.path_prefix + "/v1/ws",
+                            bind_step(&WebSocketConnection::handle_open));
   }
 
   void handle_open() {
+    stream_.next_layer().finish_handshake();
     stream_.control_callback([this](websocket::frame_type type, beast::string_view /*payload*/) {
       if (type == websocket::frame_type::pong && !is_closed_) handlers_.on_pong();
     });
@@ -122,12 +157,23 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     read_next_message();
   }
 
-  void read_next_message() { stream_.async_read(input_, bind_step(&WebSocketConnection::handle_message)); }
+  void read_next_message() {
+    stream_.async_read_some(input_, kMaxReadBytes, bind_step(&WebSocketConnection::handle_message_part));
+  }
+
+  void handle_message_part(std::size_t /*size*/) {
+    if (input_.size() > message_limit_bytes_) {
+      if (handlers_.on_oversized_message) handlers_.on_oversized_message();
+      return close_connection(make_error("a message exceeds {} bytes", message_limit_bytes_));
+    }
+    if (stream_.is_message_done()) handle_message(input_.size());
+    read_next_message();
+  }
 
   void handle_message(std::size_t size) {
     handlers_.on_message_received({static_cast<const std::uint8_t*>(input_.data().data()), size});
     input_.clear();
-    read_next_message();
+    if (size > kMaxReceivedMessageBytes) input_.shrink_to_fit();
   }
 
   void write_next_frame(std::size_t /*written_size*/) {
@@ -145,9 +191,11 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
   Endpoint endpoint_;
   Duration timeout_;
   ConnectionHandlers handlers_;
-  tcp::resolver resolver_;
-  websocket::stream<beast::tcp_stream, false> stream_;
+  asio::steady_timer resolver_timer_;
+  std::future<tcp::resolver::results_type> addresses_;
+  websocket::stream<UpgradeStream, false> stream_;
   beast::flat_buffer input_;
+  std::size_t message_limit_bytes_ = kMaxReceivedMessageBytes;
   Writer output_;
   std::deque<QueuedFrame> queue_;
   std::size_t queued_bytes_ = 0;

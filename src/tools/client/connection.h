@@ -13,6 +13,8 @@ struct ConnectionHandlers {
   std::function<void(ByteView message)> on_message_sent;
   std::function<void(ByteView message)> on_message_received;
   std::function<void()> on_pong;
+  // Optional. A message has exceeded the size limit, and on_close follows.
+  std::function<void()> on_oversized_message;
   // Called once, whether or not the connection opened. No handler is called after it.
   std::function<void(const Error& cause)> on_close;
 };
@@ -22,6 +24,7 @@ class Connection {
  public:
   // A connection whose unsent requests exceed this is closed.
   static constexpr std::size_t kMaxQueuedBytes = 32 * kMebibyte;
+  // The limit until set_message_limit is called.
   static constexpr std::size_t kMaxReceivedMessageBytes = 16 * kMebibyte;
 
   virtual ~Connection() = default;
@@ -33,6 +36,7 @@ class Connection {
   virtual void subscribe_to_stream(const Stream& stream) = 0;
   // Requires an open connection. Does nothing while an earlier ping is unwritten.
   virtual void send_ping() = 0;
+  virtual void set_message_limit(std::size_t limit_bytes) = 0;
   // Calls on_close later, never from within this call.
   virtual void close_connection(Error cause) = 0;
 };

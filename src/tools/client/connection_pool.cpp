@@ -5,8 +5,13 @@
 namespace furrow::client {
 
 ConnectionPool::ConnectionPool(boost::asio::io_context& io_context, const std::vector<Endpoint>& endpoints,
-                               Duration response_timeout, HistoryWriter* history, PoolHandlers handlers)
-    : io_context_{io_context}, response_timeout_{response_timeout}, history_{history}, handlers_{std::move(handlers)} {
+                               Duration response_timeout, std::size_t agreement_count, HistoryWriter* history,
+                               PoolHandlers handlers)
+    : io_context_{io_context},
+      response_timeout_{response_timeout},
+      agreement_count_{agreement_count},
+      history_{history},
+      handlers_{std::move(handlers)} {
   for (const Endpoint& endpoint : endpoints) links_.push_back({.endpoint = endpoint});
 }
 
@@ -15,6 +20,7 @@ void ConnectionPool::connect_endpoints(MonotonicTime now) {
     Link& link = links_[index];
     if (link.connection || now < link.reconnect_time) continue;
     link.connection = open_connection(io_context_, link.endpoint, response_timeout_, make_handlers(index));
+    link.connection->set_message_limit(message_limit_bytes_);
   }
 }
 
@@ -42,6 +48,7 @@ ConnectionHandlers ConnectionPool::make_handlers(EndpointIndex index) {
     link.ping_time.reset();
     link.end_silence();
   };
+  handlers.on_oversized_message = [this, index] { record_oversized_message(index); };
   handlers.on_close = [this, index](const Error& cause) {
     Link& link = links_[index];
     link.connection.reset();
@@ -52,6 +59,16 @@ ConnectionHandlers ConnectionPool::make_handlers(EndpointIndex index) {
     handlers_.on_disconnect(index);
   };
   return handlers;
+}
+
+void ConnectionPool::record_oversized_message(EndpointIndex index) {
+  links_[index].has_exceeded_message_limit = true;
+  if (std::cmp_less(std::ranges::count_if(links_, &Link::has_exceeded_message_limit), agreement_count_)) return;
+  message_limit_bytes_ = std::min(kMessageLimitGrowthFactor * message_limit_bytes_, kMaxMessageLimitBytes);
+  for (Link& link : links_) {
+    link.has_exceeded_message_limit = false;
+    if (link.connection) link.connection->set_message_limit(message_limit_bytes_);
+  }
 }
 
 void ConnectionPool::record_history(HistoryRecordKind kind, EndpointIndex index, ByteView payload) {

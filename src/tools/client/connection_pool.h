@@ -17,10 +17,14 @@ class ConnectionPool {
   static constexpr std::chrono::milliseconds kReconnectDelay{250};
   static constexpr Duration kMinDemotionDuration = std::chrono::seconds{1};
   static constexpr Duration kMaxDemotionDuration = std::chrono::seconds{32};
+  static constexpr std::size_t kMessageLimitGrowthFactor = 16;
+  // The offsets of a block's result pages have 32 bits.
+  static constexpr std::size_t kMaxMessageLimitBytes = 4096 * std::size_t{kMebibyte};
 
-  // `history` may be null.
+  // A result can have any size, but a faulty endpoint must not exhaust the memory. So the limit on a message rises once
+  // `agreement_count` endpoints have exceeded it. `history` may be null.
   ConnectionPool(boost::asio::io_context& io_context, const std::vector<Endpoint>& endpoints, Duration response_timeout,
-                 HistoryWriter* history, PoolHandlers handlers);
+                 std::size_t agreement_count, HistoryWriter* history, PoolHandlers handlers);
 
   // Starts the connection attempts that are due.
   void connect_endpoints(MonotonicTime now);
@@ -62,6 +66,7 @@ class ConnectionPool {
     std::optional<MonotonicTime> ping_time;           // Of the unanswered ping.
     std::optional<MonotonicTime> silence_start_time;  // The first probe since the last message or pong.
     bool is_silent = false;
+    bool has_exceeded_message_limit = false;
 
     [[nodiscard]] bool is_usable(MonotonicTime now) const { return is_open && !is_silent && avoidance_end_time <= now; }
     void end_silence() {
@@ -71,10 +76,13 @@ class ConnectionPool {
   };
 
   [[nodiscard]] ConnectionHandlers make_handlers(EndpointIndex index);
+  void record_oversized_message(EndpointIndex index);
   void record_history(HistoryRecordKind kind, EndpointIndex index, ByteView payload);
 
   boost::asio::io_context& io_context_;
   Duration response_timeout_;
+  std::size_t agreement_count_;
+  std::size_t message_limit_bytes_ = Connection::kMaxReceivedMessageBytes;
   HistoryWriter* history_;
   PoolHandlers handlers_;
   std::vector<Link> links_;

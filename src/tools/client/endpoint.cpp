@@ -12,13 +12,17 @@ std::string Endpoint::get_authority() const {
 Result<Endpoint> parse_endpoint(const std::string& url) {
   // std::regex recurses once per character.
   constexpr std::size_t kMaxUrlLength = 300;
-  static const std::regex pattern{R"((?:http://|ws://)?(?:\[([0-9a-fA-F:.]+)\]|([\w.-]+)):([1-9]\d{0,4})/?)"};
+  static const std::regex pattern{
+      R"((http://|ws://)?(?:\[([0-9a-fA-F:.]+)\]|([\w.-]+))(?::([1-9]\d{0,4}))?((?:/[\w.~%+-]+)*)/?)"};
   std::smatch match;
   if (url.size() > kMaxUrlLength || !std::regex_match(url, match, pattern) ||
-      std::stoi(match[3]) > std::numeric_limits<std::uint16_t>::max()) {
-    return make_error("invalid endpoint \"{:.{}}\": expected http://HOST:PORT", url, kMaxUrlLength);
+      (match[4].matched ? std::stoi(match[4]) > std::numeric_limits<std::uint16_t>::max() : !match[1].matched) ||
+      match.str(5) == "/v1") {
+    return make_error(
+        "invalid endpoint \"{:.{}}\": expected http://HOST:PORT, optionally with the path that precedes /v1", url,
+        kMaxUrlLength);
   }
-  return Endpoint{match[match[1].matched ? 1 : 2], match[3]};
+  return Endpoint{match[match[2].matched ? 2 : 3], match[4].matched ? match.str(4) : "80", match[5]};
 }
 
 }  // namespace furrow::client

@@ -2,6 +2,7 @@
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/use_future.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -15,6 +16,38 @@ namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using Response = http::response<http::string_body>;
 
+// "0\r\n\r\n". Beast 1.81 asserts if it is given an incomplete last chunk twice.
+constexpr std::size_t kMinLastChunkBytes = 5;
+constexpr std::size_t kReadBytes = 16 * kKibibyte;
+// Received bytes extend the timeout, as far as a link of 160 kbit/s needs and up to a limit.
+constexpr Duration kExtensionPerByte = std::chrono::microseconds{50};
+constexpr int kMaxExtensionFactor = 5;
+
+// Beast's own async_read limits neither the header nor its buffer.
+asio::awaitable<Response> read_response(boost::beast::tcp_stream& stream, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  http::response_parser<http::string_body> parser;
+  boost::beast::flat_buffer input;
+  for (std::size_t received_bytes = 0; !parser.is_done();) {
+    boost::beast::error_code error = http::error::need_more;
+    if (input.size() >= (parser.is_header_done() && parser.chunked() ? kMinLastChunkBytes : 1))
+      input.consume(parser.put(input.data(), error = {}));
+    if (error == http::error::need_more) {
+      if ((parser.is_header_done() ? input.size() : received_bytes) > kMaxResponseHeaderBytes)
+        throw boost::system::system_error{http::error::header_limit};
+      const std::size_t size =
+          co_await stream.async_read_some(input.prepare(kReadBytes), asio::redirect_error(asio::use_awaitable, error));
+      input.commit(size);
+      received_bytes += size;
+      const Duration extension = kExtensionPerByte * static_cast<Duration::rep>(received_bytes);
+      stream.expires_at(deadline + std::min(extension, kMaxExtensionFactor * timeout));
+      if (error == asio::error::eof && parser.got_some()) parser.put_eof(error);
+    }
+    if (error) throw boost::system::system_error{error};
+  }
+  co_return parser.release();
+}
+
 asio::awaitable<Response> exchange_messages(const Endpoint& endpoint, const std::string& path, Duration timeout) {
   const auto executor = co_await asio::this_coro::executor;
   const auto addresses = asio::ip::tcp::resolver{executor}.resolve(endpoint.host, endpoint.port);
@@ -22,14 +55,11 @@ asio::awaitable<Response> exchange_messages(const Endpoint& endpoint, const std:
   stream.expires_after(timeout);
   co_await stream.async_connect(addresses, asio::use_awaitable);
   constexpr unsigned kHttpVersion = 11;
-  http::request<http::empty_body> request{http::verb::get, path, kHttpVersion};
+  http::request<http::empty_body> request{http::verb::get, endpoint.path_prefix + path, kHttpVersion};
   request.set(http::field::host, endpoint.get_authority());
   request.keep_alive(false);
   co_await http::async_write(stream, request, asio::use_awaitable);
-  boost::beast::flat_buffer buffer;
-  Response response;
-  co_await http::async_read(stream, buffer, response, asio::use_awaitable);
-  co_return response;
+  co_return co_await read_response(stream, timeout);
 }
 
 }  // namespace

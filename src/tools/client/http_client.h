@@ -7,8 +7,9 @@ namespace furrow::client {
 
 inline constexpr std::chrono::seconds kDefaultHttpTimeout{5};
 
-// Sends one GET and blocks until the response or the timeout. Any status but 200 is an error that quotes the body.
-// The result is the validator's word: it carries no proof. No redirect is followed, and a body has at most 8 MiB.
+// Sends one GET and blocks until the response or the timeout, which a response that is still arriving extends. Any
+// status but 200 is an error that quotes the body. The result is the validator's word: it carries no proof. No redirect
+// is followed, and a body has at most 8 MiB.
 [[nodiscard]] Result<json::Value> fetch_json(const Endpoint& endpoint, const std::string& path,
                                              Duration timeout = kDefaultHttpTimeout);
 
@@ -24,6 +25,19 @@ template <typename T>
   const json::Value* field = document->find_pointer(pointer, error);
   if (field == nullptr) return make_error("the JSON document has no field {}", pointer);
   return json::from_json<T>(*field);
+}
+
+// Decodes the members of T from a document that has further fields.
+template <Record T>
+[[nodiscard]] Result<T> read_record(const Result<json::Value>& document) {
+  Result<T> record;
+  T value;
+  for_each_member(value, [&]<typename Member>(const char* name, Member& member) {
+    const auto field = read_field<Member>(document, fmt::format("/{}", name));
+    if (field.has_value()) member = *field;
+    if (field.has_error()) record = field.error();
+  });
+  return record ? value : record;
 }
 
 }  // namespace furrow::client

@@ -93,13 +93,16 @@ std::vector<OpenRequest*> Route::list_overtaken_requests(bool only_dependent) {
   std::vector<OpenRequest*> overtaken;
   if (!has_declined_request) return overtaken;
   std::optional<Footprint> accepted;
+  std::optional<Footprint> accepted_without_cancels;
   for (auto request = requests.rbegin(); request != requests.rend(); ++request) {
+    const EncodedRequest& encoded = request->submission.request;
     if (request->answer == Answer::accepted) {
-      if (!accepted) accepted.emplace();
-      accepted->add_request(request->submission.request);
-    } else if (request->answer == Answer::declined && request->refusal && accepted &&
-               (!only_dependent || accepted->overlaps_request(request->submission.request))) {
-      overtaken.push_back(&*request);
+      (accepted ? *accepted : accepted.emplace()).add_request(encoded);
+      if (!only_dependent || is_cancel_only(encoded)) continue;
+      (accepted_without_cancels ? *accepted_without_cancels : accepted_without_cancels.emplace()).add_request(encoded);
+    } else if (request->answer == Answer::declined && request->refusal && accepted) {
+      const auto& successors = only_dependent && is_cancel_only(encoded) ? accepted_without_cancels : accepted;
+      if (!only_dependent || (successors && successors->overlaps_request(encoded))) overtaken.push_back(&*request);
     }
   }
   return overtaken;

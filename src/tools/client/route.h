@@ -39,7 +39,7 @@ struct OpenRequest : boost::intrusive::list_base_hook<> {
 
   [[nodiscard]] const RequestId& get_id() const { return submission.request.id; }
   // Whether a correct validator may have taken a copy.
-  [[nodiscard]] bool may_execute() const { return refusal_count < send_count; }
+  [[nodiscard]] bool may_execute() const { return refusal_count < send_count || is_accepted || has_pending_result; }
   void record_refusal(ErrorCode code, std::uint32_t delay_ms);
   // Returns the endpoints whose refusal or `expired` is already counted.
   [[nodiscard]] std::vector<EndpointIndex> list_reporting_endpoints() const;
@@ -58,8 +58,10 @@ struct Route {
   MonotonicTime attempt_time;  // When the oldest request was sent or, without an endpoint, when to send it.
   std::uint32_t awaited_count = 0;
   std::optional<EndpointIndex> endpoint;
-  std::optional<EndpointIndex> previous_endpoint;
-  std::uint8_t timeout_count = 0;  // Consecutive, as is the next.
+  // The endpoints of the failed attempts, the latest last. They are avoided until all others have failed too.
+  std::vector<EndpointIndex> failed_endpoints;
+  std::uint32_t failure_count = 0;
+  std::uint8_t timeout_count = 0;  // Consecutive, as are the counts before and after it.
   std::uint8_t decline_count = 0;
   bool has_declined_request = false;
   bool has_unsent_cancel = false;  // Since the start of the latest attempt, as is the next.
@@ -71,8 +73,8 @@ struct Route {
   [[nodiscard]] bool is_declined() const { return has_declined_request && awaited_count == 0; }
   // Whether the delay before the next attempt would hold back a cancel only because of other requests.
   [[nodiscard]] bool is_cancel_due() const { return has_unsent_cancel && !has_refused_cancel; }
-  // Returns the refused requests that precede an accepted one. With `only_dependent`, it leaves out those that share no
-  // order with the accepted ones, and so have the same effect later.
+  // Returns the refused requests that precede an accepted one. With `only_dependent`, it leaves out those that have the
+  // same effect later: they share no order with the accepted ones, or both are cancels.
   [[nodiscard]] std::vector<OpenRequest*> list_overtaken_requests(bool only_dependent);
 };
 

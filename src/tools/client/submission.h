@@ -27,6 +27,8 @@ struct Outcome {
   std::uint32_t retry_after_ms = 0;
   // With any status: set if a validator refused any attempt, even if a resend then committed.
   std::optional<ErrorCode> first_refusal_code;
+  // If committed: the index of the receipt's page and its index in that page, which give the order of execution.
+  std::pair<std::uint32_t, std::uint32_t> receipt_position;
 };
 
 }  // namespace furrow::client

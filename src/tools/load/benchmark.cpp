@@ -6,7 +6,6 @@
 
 #include "client/http_client.h"
 #include "common/clock.h"
-#include "common/log.h"
 #include "load/final_check.h"
 #include "load/liquidation_scenario.h"
 #include "load/load_runner.h"
@@ -132,14 +131,10 @@ class Benchmark {
 
  private:
   std::optional<StateHashCheck> check_final_state(Measurement& measurement) {
-    if (const auto height = cluster_.verifier->get_conflicting_height()) {
-      measurement.violations.push_back(fmt::format("two different headers are certified for height {}", *height));
-    }
+    measurement.counters["wrong_answer_count"] = cluster_.verifier->get_wrong_answer_count();
+    std::ranges::copy(list_answer_violations(cluster_, options_), std::back_inserter(measurement.violations));
     if (const std::uint64_t count = measurement.counters["wrong_receipt_count"]; count > 0) {
       measurement.violations.push_back(fmt::format("{} certified receipts do not match their requests", count));
-    }
-    if (const std::uint64_t count = measurement.counters["wrong_answer_count"]; count > 0 && !options_.tolerate_lies) {
-      measurement.violations.push_back(fmt::format("{} answers failed verification", count));
     }
     const auto header = cluster_.verifier->find_highest_proven_header();
     if (!header) return std::nullopt;
@@ -159,7 +154,7 @@ class Benchmark {
     if (options_.workload.leveraged_account_count == 0 || options_.load.price_drop_share == 0) return std::nullopt;
     const auto check = check_liquidations(agreeing_endpoints_, population_, keys_);
     if (!check) {
-      log_message(LogLevel::warning, "the report omits liquidation_check: {}", check.error().message);
+      measurement.violations.push_back(fmt::format("liquidation_check failed: {}", check.error().message));
       return std::nullopt;
     }
     if (check->crossed_book_count > 0) {
@@ -180,6 +175,17 @@ class Benchmark {
 };
 
 }  // namespace
+
+std::vector<std::string> list_answer_violations(const Cluster& cluster, const BenchmarkOptions& options) {
+  std::vector<std::string> violations;
+  if (const auto height = cluster.verifier->get_conflicting_height()) {
+    violations.push_back(fmt::format("two different headers are certified for height {}", *height));
+  }
+  if (const std::uint64_t count = cluster.verifier->get_wrong_answer_count(); count > 0 && !options.tolerate_lies) {
+    violations.push_back(fmt::format("{} answers failed verification", count));
+  }
+  return violations;
+}
 
 Result<std::optional<BenchmarkResult>> run_benchmark(Cluster& cluster, const BenchmarkOptions& options,
                                                      const std::atomic<bool>& is_cancelled) {

@@ -25,6 +25,9 @@ struct BenchmarkResult {
   json::Object summary;
 };
 
+// Describes the conflicting certificates and wrong answers that the cluster has given so far, in any phase of a run.
+[[nodiscard]] std::vector<std::string> list_answer_violations(const Cluster& cluster, const BenchmarkOptions& options);
+
 // Preloads the cluster, offers the load and runs the final checks. Returns nothing with preload_only.
 [[nodiscard]] Result<std::optional<BenchmarkResult>> run_benchmark(Cluster& cluster, const BenchmarkOptions& options,
                                                                    const std::atomic<bool>& is_cancelled);

@@ -9,18 +9,9 @@ namespace {
 
 constexpr std::size_t kMaxQueriedAccountCount = 1'000;
 
-// Reads the members of T from a response, which has further fields.
 template <Record T>
 Result<T> fetch_record(const std::vector<client::Endpoint>& endpoints, const std::string& path) {
-  const auto document = fetch_from_any(endpoints, path);
-  Result<T> record;
-  T value;
-  for_each_member(value, [&]<typename Member>(const char* name, Member& member) {
-    const auto field = client::read_field<Member>(document, fmt::format("/{}", name));
-    if (field) member = *field;
-    if (!field) record = field.error();
-  });
-  return record ? value : record;
+  return client::read_record<T>(fetch_from_any(endpoints, path));
 }
 
 }  // namespace

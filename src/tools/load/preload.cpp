@@ -78,16 +78,21 @@ Result<void> commit_in_bulk(Cluster& cluster, const std::vector<SignerActions>& 
   };
   std::size_t committed_count = 0;
   MonotonicTime progress_time = read_monotonic_time() + kProgressInterval;
-  sequence.on_committed = [&](std::size_t index, const ExecutionHeader&, ByteView encoded_events) -> Result<void> {
+  sequence.on_committed = [&](std::size_t index, const client::Outcome& outcome) -> Result<void> {
     if (options.is_cancelled != nullptr && *options.is_cancelled) return make_error("interrupted");
     committed_count += requests[index].actions.size();
     if (committed_count == action_count || read_monotonic_time() >= progress_time) {
       log_message(LogLevel::info, "committed {} of {} {}", committed_count, action_count, label);
       progress_time = read_monotonic_time() + kProgressInterval;
     }
-    return check_rejects(encoded_events);
+    return check_rejects(outcome.encoded_events);
   };
-  const auto result = client::commit_requests(*cluster.verifier, client_options, sequence);
+  const auto log_first_wrong_answer = [&](const Error& error) {
+    if (cluster.verifier->get_wrong_answer_count() == 1)
+      log_message(LogLevel::error, "wrong answer from {}", error.message);
+  };
+  const auto result =
+      client::commit_requests(*cluster.verifier, client_options, sequence, {.on_wrong_answer = log_first_wrong_answer});
   if (!result) return make_error("cannot commit the {}: {}", label, result.error().message);
   return {};
 }

@@ -68,7 +68,7 @@ void record_events(RowSpan rows, Height height, ByteView encoded_events, ReplayR
   }
 }
 
-// Records the results in the order of the file. Those of different blocks can arrive in any order.
+// Records the results in the order of the file. They can arrive in any order, also within one block.
 class ResultRecorder {
  public:
   ResultRecorder(const std::vector<RowSpan>& groups, std::ostream& fills_output)
@@ -76,8 +76,9 @@ class ResultRecorder {
 
   [[nodiscard]] const ReplayResult& get_result() const { return result_; }
 
-  Result<void> add_result(std::size_t index, const ExecutionHeader& header, ByteView encoded_events) {
-    waiting_results_[index] = {{header.height, ++arrival_count_}, {encoded_events.begin(), encoded_events.end()}};
+  Result<void> add_result(std::size_t index, const client::Outcome& outcome) {
+    waiting_results_[index] = {{outcome.header->height, outcome.receipt_position},
+                               {outcome.encoded_events.begin(), outcome.encoded_events.end()}};
     while (const auto entry = waiting_results_.extract(recorded_count_)) {
       const auto& [position, events] = entry.mapped();
       if (position < last_position_) {
@@ -93,14 +94,13 @@ class ResultRecorder {
   }
 
  private:
-  using ChainPosition = std::pair<Height, std::size_t>;  // One block's results arrive in their order of execution.
+  using ChainPosition = std::pair<Height, decltype(client::Outcome::receipt_position)>;
 
   const std::vector<RowSpan>& groups_;
   std::ostream& fills_output_;
   ReplayResult result_;
   std::map<std::size_t, std::pair<ChainPosition, Bytes>> waiting_results_;  // By index in groups_.
   ChainPosition last_position_;
-  std::size_t arrival_count_ = 0;
   std::size_t recorded_count_ = 0;
 };
 

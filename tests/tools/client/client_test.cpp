@@ -36,8 +36,8 @@ Reply make_reply(Frame frame) {
 class ClientTest : public testing::Test {
  protected:
   // A block at `height` that holds the request's receipt, certified by validators 0 to 2.
-  [[nodiscard]] CommittedFrame make_commit(Height height = {5}, UnixTimeMs time_ms = 1) const {
-    const Bytes page = encode(Receipt{request_.id, {}});
+  [[nodiscard]] CommittedFrame make_commit(Height height = {5}, UnixTimeMs time_ms = 1, ByteView events = {}) const {
+    const Bytes page = encode(Receipt{request_.id, events});
     const BlockResults results{{page, {static_cast<std::uint32_t>(page.size())}}};
     QuorumCertificate certificate{{.height = height + 2}};
     certificate.data.committed_header = {
@@ -241,6 +241,46 @@ TEST_F(ClientTest, ReportsConfirmedRefusalBeforeExpiry) {
     for (int index = 0; index < 6; ++index) add_server({refusal});
     EXPECT_EQ(run_request(), FinalStatus::refused);
   }
+}
+
+TEST_F(ClientTest, EndpointsOfAnotherChainDoNotRefuseACopyThatWentElsewhere) {
+  add_server({{.closes_connection = true}});
+  for (int index = 0; index < 2; ++index)
+    add_server({make_reply(RefusedFrame{{RequestId{}}, ErrorCode::invalid_signature})});
+  EXPECT_EQ(run_request(), FinalStatus::unknown);
+}
+
+TEST_F(ClientTest, CancelPassesEveryEndpointWithoutAQuorum) {
+  options_.max_faulty_endpoints = 33;
+  request_ = make_request(20s, exchange::CancelAll{});
+  for (int index = 0; index < 33; ++index) add_server({make_refusal(ErrorCode::no_quorum)});
+  add_server({make_reply(make_commit())});
+  EXPECT_EQ(run_request(), FinalStatus::committed);
+  EXPECT_THAT(servers_.back().get_received_requests(), ElementsAre(request_.bytes));
+}
+
+TEST_F(ClientTest, CancelPassesEveryEndpointThatDropsIt) {
+  options_.max_faulty_endpoints = 33;
+  options_.min_resend_timeout = options_.resend_timeout = 1s;
+  for (int index = 0; index < 33; ++index) add_server({{}});
+  request_ = make_request(20s, exchange::CancelAll{});
+  add_server({make_reply(make_commit())});
+  EXPECT_EQ(run_request(), FinalStatus::committed);
+  EXPECT_THAT(servers_.back().get_received_requests(), testing::Contains(request_.bytes));
+}
+
+TEST_F(ClientTest, ResendsRefusedCancelBehindAcceptedCancel) {
+  request_ = make_request(1h, exchange::CancelOrder{{1}});
+  const EncodedRequest other = make_request(1h, exchange::CancelAllInMarket{});
+  add_server({make_refusal(ErrorCode::rate_limited), make_reply(AcceptedFrame{{other.id}})});
+  add_server({make_reply(make_commit())});
+  EXPECT_EQ(run_requests({request_, other}), FinalStatus::committed);
+}
+
+TEST_F(ClientTest, ReceivesLargeResultOnceACorrectEndpointHasSentIt) {
+  const Reply reply = make_reply(make_commit({5}, 1, Bytes(Connection::kMaxReceivedMessageBytes)));
+  for (int index = 0; index < 2; ++index) add_server({reply, reply, reply, make_reply(ExpiredFrame{{request_.id}})});
+  EXPECT_EQ(run_request(), FinalStatus::committed);
 }
 
 TEST_F(ClientTest, RejectsStreamFrameWithoutDecodingIt) {

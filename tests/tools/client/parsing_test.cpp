@@ -24,10 +24,12 @@ TEST(EndpointTest, AcceptsUrlsAndAuthorities) {
   EXPECT_EQ(parse_endpoint("http://node-1:8100/")->get_url(), "http://node-1:8100");
   EXPECT_EQ(parse_endpoint("127.0.0.1:1")->get_url(), "http://127.0.0.1:1");
   EXPECT_EQ(parse_endpoint("ws://[::1]:65535")->host, "::1");
+  EXPECT_EQ(parse_endpoint("http://proxy/a/furrow/")->get_url(), "http://proxy:80/a/furrow");
 }
 
 TEST(EndpointTest, RejectsOtherForms) {
-  for (const char* url : {"", "node", "https://node:1", "node:0", "node:65536", "http://node:1/v1"}) {
+  for (const char* url : {"", "node", "https://node:1", "node:0", "node:65536", "http://node:1/v1", "http://node:1/a?b",
+                          "http://node/a\r\nb"}) {
     EXPECT_FALSE(parse_endpoint(url)) << url;
   }
   EXPECT_FALSE(parse_endpoint(std::string(1'000'000, 'a') + ":1"));

@@ -1,0 +1,296 @@
+"""The client commands with faulty endpoints, signals, unwritable output and clock steps."""
+
+import asyncio
+import contextlib
+import json
+import os
+import re
+import signal
+import socket
+import socketserver
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import pytest
+from aiohttp import web
+
+import furrow
+from furrow import frames
+from furrow.requests import REQUEST_BODY_CODEC
+from localnet import TIMEOUT_S, ExitCode, make_command, run_command, wait_until
+from python_client_support import Proxy, list_endpoints
+
+ORDER = ("order", "place", "--side", "buy", "--price", 990, "--quantity", 1)
+
+
+@pytest.fixture
+def key_file(shared_localnet, tmp_path):
+    key_file = shared_localnet.create_funded_key(tmp_path.name, "10000")
+    shared_localnet.wait_until_ready(max(node.get_committed_height() for node in shared_localnet.validators))
+    return key_file
+
+
+@pytest.fixture
+def start_proxy(shared_localnet):
+    """Returns a function that serves a Proxy of validator `index` on another thread, and returns its URL."""
+    loop, stack = asyncio.new_event_loop(), contextlib.AsyncExitStack()
+    thread = threading.Thread(target=loop.run_forever, daemon=True)
+    thread.start()
+
+    def start(proxy, index=0):
+        context = proxy.serve_upstream(shared_localnet.validators[index].api_url)
+        asyncio.run_coroutine_threadsafe(stack.enter_async_context(context), loop).result(TIMEOUT_S)
+        return proxy.url
+
+    yield start
+    asyncio.run_coroutine_threadsafe(stack.aclose(), loop).result(TIMEOUT_S)
+    loop.call_soon_threadsafe(loop.stop)
+    thread.join()
+    loop.close()
+
+
+@pytest.fixture
+def offset_files(shared_localnet, tmp_path, monkeypatch):
+    """Preloads data/system_faults.c into later commands, not the validators. Returns its files by clock name."""
+    library_file = tmp_path / "system_faults.so"
+    run_command("cc", "-shared", "-fPIC", Path(__file__).parent / "data/system_faults.c", "-o", library_file)
+    monkeypatch.setenv("LD_PRELOAD", str(library_file))
+    monkeypatch.setenv("ASAN_OPTIONS", os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0")
+    files = {clock: tmp_path / clock for clock in ("REALTIME", "BOOTTIME")}
+    for clock, path in files.items():
+        monkeypatch.setenv(f"{clock}_OFFSET_FILE", str(path))
+    return files
+
+
+class WithholdingProxy(Proxy):
+    def __init__(self):
+        super().__init__()
+        self.requests = []
+
+    async def forward_client_frame(self, frame, upstream, socket):
+        self.requests += getattr(frame, "requests", [])
+
+
+class EditingProxy(Proxy):
+    """Replaces members of the status and of every other response."""
+
+    def __init__(self, status_members, answer_members):
+        super().__init__()
+        self.status_members, self.answer_members = status_members, answer_members
+
+    async def handle_query(self, request):
+        response = await super().handle_query(request)
+        members = self.status_members if request.path == "/v1/status" else self.answer_members
+        return web.json_response(json.loads(response.text) | members, status=response.status)
+
+
+def interrupt_command(localnet, start_proxy, key_file, arguments, signal_number):
+    """Returns the command's standard error, and its request, which no validator has received."""
+    proxy = WithholdingProxy()
+    options = ("--key", key_file, "--localnet", localnet.directory, "--endpoints", start_proxy(proxy))
+    command = make_command(*arguments, *options, "--lifetime-ms", 55_000)
+    # A test runner in the background ignores some signals, and the command would inherit that.
+    with subprocess.Popen(["env", "--default-signal", *command], stderr=subprocess.PIPE, text=True) as process:
+        try:
+            wait_until(lambda: proxy.requests, "the request is sent")
+        finally:
+            process.send_signal(signal_number)
+        errors = process.communicate(timeout=TIMEOUT_S)[1]
+    assert process.returncode == -signal_number
+    body = REQUEST_BODY_CODEC.decode_value(proxy.requests[0][:-64])
+    chain_id = bytes.fromhex(json.loads(localnet.genesis_file.read_text())["chain_id"])
+    return errors, furrow.sign_request(furrow.load_key(key_file), chain_id, body.actions, body.expiry_ms, body.nonce)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGKILL])
+def test_interrupted_command_has_given_the_request_id(shared_localnet, start_proxy, key_file, signal_number):
+    arguments = ("order", "withdraw", "--amount", 1)
+    errors, request = interrupt_command(shared_localnet, start_proxy, key_file, arguments, signal_number)
+    assert request.request_id.hex() in errors
+    assert signal_number == signal.SIGKILL or "it may have executed" in errors
+
+
+def test_cancel_all_covers_an_order_from_before_the_session_changed(
+    shared_localnet, start_proxy, key_file, client, offset_files
+):
+    _, order = interrupt_command(shared_localnet, start_proxy, key_file, ORDER, signal.SIGKILL)
+    session_duration_s = 2**32 * 16e-6
+    remaining_s = session_duration_s - time.clock_gettime(time.CLOCK_BOOTTIME) % session_duration_s
+    offset_files["BOOTTIME"].write_bytes(bytes(int(remaining_s) + 1))
+    shared_localnet.run_client("order", "cancel", "--all", "--key", key_file)
+    with pytest.raises(furrow.ActionRejectedError, match="already_cancelled"):
+        client.submit_request(order).result().raise_for_rejection()
+
+
+def test_committed_withdrawal_succeeds_with_a_full_standard_output(shared_localnet, key_file):
+    command = make_command(
+        "order", "withdraw", "--amount", 1, "--key", key_file, "--localnet", shared_localnet.directory
+    )
+    with open("/dev/full", "w") as full_device:
+        result = subprocess.run(command, stdout=full_device, stderr=subprocess.PIPE, text=True, timeout=TIMEOUT_S)
+    assert result.returncode == 0
+    assert re.search(r"request [0-9a-f]{48}.*committed", result.stderr, re.DOTALL)
+
+
+def test_endpoint_of_another_chain_does_not_make_a_sent_request_refused(
+    shared_localnet, localnet, start_proxy, key_file
+):
+    proxy = WithholdingProxy()
+    endpoints = f"{localnet.validators[0].api_url},{start_proxy(proxy)}"
+    arguments = (
+        "order",
+        "withdraw",
+        "--amount",
+        1,
+        "--key",
+        key_file,
+        "--endpoints",
+        endpoints,
+        "--lifetime-ms",
+        5_000,
+    )
+    errors = shared_localnet.run_client(*arguments, expected_exit_code=ExitCode.REQUEST_REJECTED).stderr
+    assert proxy.requests
+    assert re.search(r"request [0-9a-f]{48} .*may have executed.*reports chain_id", errors)
+
+
+@pytest.mark.parametrize("flag", ["--all=false", "--all=0", "--all=no", "--all=", "--all=maybe"])
+def test_all_flag_that_is_not_true_cancels_nothing(shared_localnet, key_file, flag):
+    result = shared_localnet.run_client(
+        "order", "cancel", flag, "--key", key_file, expected_exit_code=ExitCode.USAGE_ERROR
+    )
+    assert "--all" in result.stderr and "request" not in result.stderr
+
+
+def test_unanswered_host_name_does_not_block_a_cancel(shared_localnet, key_file, offset_files):
+    endpoints = ",".join(["http://unanswered.invalid:1", *list_endpoints(shared_localnet)])
+    result = shared_localnet.run_client("order", "cancel", "--all", "--key", key_file, "--endpoints", endpoints)
+    assert "committed" in result.stdout
+
+
+@pytest.mark.parametrize(
+    "status_members", [{"refusal": "no_quorum"}, {"committed_time_ms": 1}, {"chain_id": "00" * 32}]
+)
+def test_query_ignores_old_and_foreign_state(shared_localnet, start_proxy, key_file, status_members):
+    url = start_proxy(EditingProxy(status_members, {"collateral": 7}))
+    query = ("account", "--json", "--key", key_file, "--endpoints")
+    account = shared_localnet.run_client(*query, ",".join([url, *list_endpoints(shared_localnet)[1:]])).stdout
+    assert json.loads(account)["collateral"] == 10_000_000_000
+    assert shared_localnet.run_client(*query, url, expected_exit_code=ExitCode.RESOURCE_UNAVAILABLE).stdout == ""
+
+
+def test_query_of_a_halted_chain_gives_the_highest_state_with_a_warning(shared_localnet, start_proxy, key_file):
+    proxies = [
+        EditingProxy({"committed_time_ms": 1, "committed_height": height}, {"collateral": height}) for height in (5, 9)
+    ]
+    endpoints = ",".join(start_proxy(proxy, index) for index, proxy in enumerate(proxies))
+    result = shared_localnet.run_client("account", "--json", "--key", key_file, "--endpoints", endpoints)
+    assert json.loads(result.stdout)["collateral"] == 9
+    assert "the chain has halted" in result.stderr
+
+
+@contextlib.contextmanager
+def serve_response(pieces):
+    """Answers each connection with `pieces`, one packet at a time, and yields the URL."""
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with contextlib.suppress(OSError):
+                self.request.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                self.request.recv(1 << 16)
+                for piece in pieces:
+                    self.request.sendall(piece)
+                    time.sleep(0.02)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.05,)).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()
+
+
+CHUNKED_HEADER = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+
+
+@pytest.mark.parametrize("command", [("account",), ("order", "cancel", "--all")], ids=["http", "websocket"])
+@pytest.mark.parametrize(
+    ("pieces", "expected_pattern"),
+    [
+        ([CHUNKED_HEADER, b"0\r\n", b"\r", b"\n"], "GET|declined"),
+        ([b"HTTP/1.1 101 OK\r\nName: value\r\na", b":\r\na" * 5_000], "header limit"),
+        ([CHUNKED_HEADER + b"1;", *[b"a" * 5_000] * 5], "header limit|declined"),
+    ],
+    ids=["split_last_chunk", "long_header", "long_chunk_header"],
+)
+def test_malformed_response_is_an_error_of_its_endpoint(shared_localnet, key_file, command, pieces, expected_pattern):
+    with serve_response(pieces) as url:
+        options = ("--key", key_file, "--endpoints", url)
+        result = shared_localnet.run_client(*command, *options, expected_exit_code=ExitCode.RESOURCE_UNAVAILABLE)
+    assert re.search(expected_pattern, result.stderr)
+
+
+def test_publisher_recovers_from_a_corrected_clock_step(shared_localnet, offset_files):
+    options = (
+        "--json",
+        "--key",
+        shared_localnet.description["oracle_key_files"][0],
+        "--localnet",
+        shared_localnet.directory,
+    )
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+    offset_files["REALTIME"].write_bytes(bytes(3_600))
+    with subprocess.Popen(make_command("order", "publish-prices", *options), **pipes, text=True) as publisher:
+        print('{"M7-PERP": 1000}', file=publisher.stdin, flush=True)
+        assert "expiry_too_late" in publisher.stderr.readline()
+        offset_files["REALTIME"].unlink()
+        output = publisher.communicate('{"M7-PERP": 1001}\n', TIMEOUT_S)[0]
+    assert json.loads(output.splitlines()[-1])["events"][0]["type"] == "oracle_prices_accepted"
+
+
+class PageReversingProxy(Proxy):
+    def __init__(self):
+        super().__init__(self.reverse_pages)
+        self.reversal_count = 0
+
+    def reverse_pages(self, frame):
+        if isinstance(frame, frames.CommittedFrame) and len(frame.pages) > 1:
+            frame.pages.reverse()
+            self.reversal_count += 1
+        return frame
+
+
+def test_replay_accepts_the_results_of_a_block_in_any_order(shared_localnet, start_proxy, tmp_path):
+    rows = [f"a{line % 2},place,{line},1,{('buy', 'sell')[line % 2]},100000,10" for line in range(2, 1_002)]
+    (tmp_path / "actions.csv").write_text(
+        "\n".join(["account,action,order_id,market,side,price_ticks,quantity_lots", *rows])
+    )
+    proxy = PageReversingProxy()
+    fills = shared_localnet.run_client("replay", tmp_path / "actions.csv", "--endpoints", start_proxy(proxy)).stdout
+    assert proxy.reversal_count > 0
+    assert [int(fill.split(",")[0]) for fill in fills.splitlines()[1:]] == list(range(3, 1_002, 2))
+
+
+def test_bench_fails_after_an_invalid_proof_in_its_preload(shared_localnet, start_proxy):
+    edited_frames = []
+
+    def edit_first_proof(frame):
+        if isinstance(frame, frames.CommittedFrame) and not edited_frames:
+            frame.pages[0].path.append(bytes(32))
+            edited_frames.append(frame)
+        return frame
+
+    bench = ("bench", "--resting-orders", 0, "--static-workload", "--endpoints", start_proxy(Proxy(edit_first_proof)))
+    for phases in (("--preload-only",), ("--duration-s", 0.1)):
+        edited_frames.clear()
+        result = shared_localnet.run_client(*bench, *phases, expected_exit_code=ExitCode.VERIFICATION_FAILURE)
+        assert "1 answers failed verification" in result.stderr
+
+
+def test_bench_reports_and_fails_if_the_liquidation_check_cannot_run(shared_localnet, start_proxy):
+    bench = ("bench", "--resting-orders", 0, "--leveraged-accounts", 5, "--duration-s", 0.1, "--price-drop", 0.001)
+    url = start_proxy(EditingProxy({}, {"positions": None}))
+    result = shared_localnet.run_client(*bench, "--endpoints", url, expected_exit_code=ExitCode.VERIFICATION_FAILURE)
+    assert "liquidation_check failed" in json.loads(result.stdout)["violations"][0]
