@@ -36,11 +36,12 @@ OpenLoopLoad::Report OpenLoopLoad::make_report(Interval interval, const Host* ho
   const Clients& clients = cluster_.get_clients();
   Report report;
   std::vector<std::int64_t> latencies_ms;
+  std::map<MonotonicTime, std::size_t> commit_order_counts;
   for (const Order& order : orders_) {
     if (host != nullptr && order.host != host) continue;
     const auto height = clients.find_height(order.request_id);
     const auto commit = height ? commit_times_.lower_bound(*height) : commit_times_.end();
-    if (commit != commit_times_.end() && is_within(commit->second)) ++report.committed_per_s;
+    if (commit != commit_times_.end() && is_within(commit->second)) ++commit_order_counts[commit->second];
     if (!is_within(order.submit_time)) continue;
     ++report.submitted_count;
     if (commit != commit_times_.end()) {
@@ -49,7 +50,13 @@ OpenLoopLoad::Report OpenLoopLoad::make_report(Interval interval, const Host* ho
       ++(clients.is_refused(order.request_id) ? report.refused_count : report.uncommitted_count);
     }
   }
-  report.committed_per_s /= std::chrono::duration<double>{interval.end_time - interval.start_time}.count();
+  // The first commit's orders were executed before it, so neither they nor the time until it count.
+  if (commit_order_counts.size() > 1) {
+    const MonotonicTime first_time = commit_order_counts.extract(commit_order_counts.begin()).key();
+    for (const auto& [time, order_count] : commit_order_counts)
+      report.committed_per_s += static_cast<double>(order_count);
+    report.committed_per_s /= std::chrono::duration<double>{commit_order_counts.rbegin()->first - first_time}.count();
+  }
   std::ranges::sort(latencies_ms);
   if (!latencies_ms.empty()) {
     report.p50_ms = latencies_ms[latencies_ms.size() / 2];
