@@ -44,6 +44,14 @@ BOOST_DEFINE_ENUM_CLASS(RequestDefect, too_many_bytes, invalid_encoding, no_acti
 // `encoded_request` is a whole encoded SignedRequest.
 [[nodiscard]] Hash compute_request_digest(const Hash& chain_id, ByteView encoded_request);
 
+// Returns the zero key if `encoded_request` is too short.
+[[nodiscard]] inline PublicKey read_signer(ByteView encoded_request) {
+  PublicKey signer;
+  if (encoded_request.size() >= PublicKey::size())
+    std::memcpy(signer.data(), encoded_request.data(), PublicKey::size());
+  return signer;
+}
+
 struct EncodedRequest {
   RequestId id;
   Bytes bytes;

@@ -80,8 +80,9 @@ void ResourceChecker::check_disk(Host& host) {
   // A budget is charged at the commit, so one quota can be in flight when it runs out.
   const auto faulty_author_bytes =
       environment_.options.mempool.author_quota_bytes +
-      static_cast<std::size_t>(Budgets::kUnexecutedBurstBytes + Budgets::kEarlyWorkBurstBytes +
-                               (Budgets::kUnexecutedBytesPerS + Budgets::kEarlyWorkBytesPerS) * elapsed.count());
+      static_cast<std::size_t>(
+          Budgets::kUnexecutedLimits.initial_bytes - Budgets::kWarningBalanceBytes + Budgets::kEarlyWorkBurstBytes +
+          (Budgets::kUnexecutedLimits.bytes_per_s + Budgets::kEarlyWorkBytesPerS) * elapsed.count());
   const std::size_t faulty_count = std::ranges::count_if(hosts_, &Host::is_byzantine);
   const std::size_t limit_bytes =
       kFixedDiskBytes + kMaxCopyCount * storable_bytes_ + faulty_count * faulty_author_bytes +

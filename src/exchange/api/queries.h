@@ -116,6 +116,7 @@ struct RequestAdmission {
   // The account whose allowance pays. Absent if the signer may not act for it, and for the bridge and the oracles.
   std::optional<AccountId> account;
   std::uint32_t retry_after_ms = 0;  // For rate_limited.
+  bool is_free = false;              // It releases resources, and so takes nothing from the allowance.
 };
 
 // Reads the state at one height. Thread-safe. The work of a call is proportional to the size of its result.
@@ -124,7 +125,8 @@ class ExchangeReader {
   virtual ~ExchangeReader() = default;
 
   // Applies the rules of authorization and allowance as of `time_ms`. `pending_cost` is the sum of get_request_cost()
-  // over the account's requests that the caller has accepted and that this state does not include yet.
+  // over the account's requests that the caller has accepted and that this state does not include yet: over the free
+  // ones if `request` is free, and otherwise over the others.
   [[nodiscard]] virtual RequestAdmission check_request(const RequestBody& request, UnixTimeMs time_ms,
                                                        std::uint32_t pending_cost) const = 0;
   // Looks `key` up as an owner key. A trade key identifies no account, because any account can register it.

@@ -17,7 +17,9 @@ ErrorDescription describe_error(ErrorCode code) {
     case ErrorCode::overloaded:
       return {503, 250, "this validator's queues are full"};
     case ErrorCode::rate_limited:
-      return {429, 1'000, "the account has exceeded max_account_requests_per_second at this validator"};
+      return {429, 1'000,
+              "the account has exceeded max_account_requests_per_second at this validator, or too many of the signer's "
+              "requests have not executed"};
     case ErrorCode::malformed:
       return {400, 0, "the input is malformed"};
     case ErrorCode::too_large:

@@ -81,8 +81,8 @@ class BlockOrder {
   std::vector<Lookup> lookups_;
 };
 
-// Describes the batches of `input` in which some entry did not execute.
+// Describes the batches of `input` in which some entry did not execute. `filter` has recorded the block's requests.
 [[nodiscard]] std::vector<RequestsSkipped::BatchOutcomes> list_skipped_requests(
-    const BlockInput& input, std::span<const OrderedRequest> requests);
+    const BlockInput& input, std::span<const OrderedRequest> requests, const ReplayFilter& filter);
 
 }  // namespace furrow::execution

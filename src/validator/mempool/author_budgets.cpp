@@ -1,87 +1,116 @@
 #include "mempool/author_budgets.h"
 
-#include <bit>
-
 #include "common/log.h"
 
 namespace furrow::mempool {
-namespace {
 
-void apply_usage(TokenBucket& budget, RequestUsage usage, double max_balance_bytes, MonotonicTime now) {
-  budget.charge_tokens(usage.unexecuted_bytes, now);
-  budget.credit_tokens(AuthorBudgets::kCreditPerExecutedByte * usage.executed_bytes, max_balance_bytes, now);
-}
-
-}  // namespace
-
-using Outcome = RequestsSkipped::Outcome;
-
-void RequestUsage::add_bytes(Outcome outcome, std::size_t size_bytes) {
-  if (outcome == Outcome::executed) {
-    executed_bytes += size_bytes;
-  } else {
-    unexecuted_bytes += size_bytes * (outcome == Outcome::invalid ? kInvalidByteWeight : 1);
-  }
-}
-
-RequestUsage measure_usage(const BatchContent& batch, std::span<const Outcome> outcomes) {
-  RequestUsage usage;
-  const std::size_t entry_bytes = for_each_outcome(
-      batch, outcomes,
-      [&](std::size_t /*index*/, Outcome outcome, std::size_t size_bytes) { usage.add_bytes(outcome, size_bytes); });
-  usage.add_bytes(Outcome::invalid, batch.requests.size() - entry_bytes);
-  // One wrong signature makes every validator check the whole batch, where they could have shared the checks.
-  if (std::ranges::count(outcomes, Outcome::invalid) > 0) usage = {0, usage.executed_bytes + usage.unexecuted_bytes};
-  if (usage.executed_bytes == 0) usage.unexecuted_bytes += RequestUsage::kUselessBatchBytes;
-  return usage;
-}
-
-AuthorBudgets::Author AuthorBudgets::make_author(const Chain& chain) {
-  const auto faulty_count = static_cast<double>(chain.get_max_faulty_count());
-  const auto validator_count = static_cast<double>(chain.get_validator_count());
-  return {
-      .inline_requests = {kUnexecutedBytesPerS / validator_count, kInlineBurstBytes},
-      .vote_delay_us = {kVoteDelayShare * Duration::period::den / validator_count, kVoteDelayBurst.count()},
-      .leader = {kUnexecutedBytesPerS * (faulty_count + 1), kLeaderBurstBytes + kUnexecutedBurstBytes * faulty_count},
-      .repeated_batches = {kUnexecutedBytesPerS,
-                           static_cast<double>(kMaxBatchBytes * chain.get_genesis().term_length)}};
+UsageBudget::Limits AuthorBudgets::get_leader_limits(const Chain& chain) {
+  const std::size_t sender_count = chain.get_validator_count();
+  // A larger network has longer rounds, and so more uncommitted bytes.
+  const std::size_t initial_sender_bytes = std::min(8 * kKibibyte * sender_count, kMaxBatchBytes);
+  return {.bytes_per_s = kKibibyte,
+          .initial_bytes = sender_count * initial_sender_bytes,
+          .max_bytes = sender_count * 2 * kMebibyte,
+          // A term can hold as many bytes as this time repays.
+          .max_debt_time = std::chrono::hours{24}};
 }
 
 AuthorBudgets::AuthorBudgets(const ComponentContext& context)
     : chain_{context.chain},
-      authors_(context.chain.get_validator_count(), make_author(context.chain)),
-      exhaustion_count_{
-          context.metrics.get_counter("mempool_exhausted_budgets_total",
-                                      "Times that a validator used up its budget for requests that do not execute.")},
+      exhaustion_count_{context.metrics.get_counter(
+          "mempool_exhausted_budgets_total",
+          "Times that an author was warned, or a leader went into debt, for requests that do not execute.")},
       withheld_batch_count_{context.metrics.get_counter(
           "mempool_withheld_batches_total", "Committed batches that were fetched and never came from their author.")} {}
 
-void AuthorBudgets::record_usage(PeerIndex author, RequestUsage usage, MonotonicTime now) {
-  const bool was_exhausted = is_exhausted(author, now);
-  apply_usage(authors_[author].early_work, {usage.executed_bytes}, kMaxBalanceFactor * kUnexecutedBurstBytes, now);
-  apply_usage(authors_[author].unexecuted, usage, kMaxBalanceFactor * kUnexecutedBurstBytes, now);
-  if (was_exhausted || !is_exhausted(author, now)) return;
+void AuthorBudgets::start_budgets(MonotonicTime now) {
+  const std::size_t count = chain_.get_validator_count();
+  const auto term_bytes = static_cast<double>(kMaxBatchBytes * chain_.get_genesis().term_length);
+  const double vote_delay_us_per_s = kVoteDelayShare * Duration::period::den / static_cast<double>(count);
+  authors_.assign(count, {.unexecuted = {kUnexecutedLimits, now},
+                          .vote_delay_us = {vote_delay_us_per_s, kVoteDelayBurst.count()},
+                          .leader = {get_leader_limits(chain_), now},
+                          .repeated_batches = {kRepeatedBytesPerS, term_bytes},
+                          .reported_leader_debts = std::vector<bool>(count)});
+}
 
+void AuthorBudgets::record_usage(PeerIndex author, RequestUsage usage, MonotonicTime arrival_time, MonotonicTime now) {
+  Author& entry = authors_[author];
+  usage = usage.weight_invalid_bytes();
+  entry.early_work.credit_tokens(kEarlyWorkCreditPerExecutedByte * usage.executed_bytes, 2 * kEarlyWorkBurstBytes, now);
+  if (!is_warned(author, now)) entry.warning_time.reset();
+  if (entry.warning_time && !entry.has_reduced_balance &&
+      (usage.invalid_bytes > 0 || arrival_time > *entry.warning_time + kWarningGracePeriod)) {
+    entry.unexecuted.apply_usage({0, entry.unexecuted.get_balance_bytes(now) - get_unexecuted_balance(author, now)},
+                                 now);
+    entry.has_reduced_balance = true;
+  }
+  entry.unexecuted.apply_usage(usage, now);
+  if (entry.warning_time || entry.unexecuted.get_balance_bytes(now) >= kWarningBalanceBytes) return;
+
+  entry.warning_time = now;
+  entry.has_reduced_balance = false;
   exhaustion_count_.add();
-  // Each message is logged after twice as many exhaustions as the previous one.
-  if (!std::has_single_bit(++authors_[author].exhaustion_count)) return;
-  log_message(LogLevel::warning, "{} sent too many requests that did not execute; its batches are ignored for {:.2f} s",
-              chain_.get_genesis().validators[author].name,
-              -get_unexecuted_balance(author, now) / kUnexecutedBytesPerS);
+  log_message(LogLevel::warning,
+              "many requests through {} did not execute; its batches are limited to a balance of {} bytes",
+              chain_.get_genesis().validators[author].name, get_unexecuted_balance(author, now));
 }
 
-void AuthorBudgets::record_inline_usage(PeerIndex sender, RequestUsage usage, MonotonicTime now) {
-  apply_usage(authors_[sender].inline_requests, usage, kMaxBalanceFactor * kInlineBurstBytes, now);
+std::size_t AuthorBudgets::get_unexecuted_balance(PeerIndex author, MonotonicTime now) const {
+  const std::size_t balance_bytes = authors_[author].unexecuted.get_balance_bytes(now);
+  const bool awaits_reduction = is_warned(author, now) && !authors_[author].has_reduced_balance;
+  return awaits_reduction ? std::min(balance_bytes, kWarnedBalanceBytes) : balance_bytes;
 }
 
-void AuthorBudgets::record_leader_usage(PeerIndex leader, std::size_t unexecuted_bytes, MonotonicTime now) {
-  const bool was_exhausted = is_leader_exhausted(leader, now);
-  authors_[leader].leader.charge_tokens(unexecuted_bytes, now);
-  if (!was_exhausted && is_leader_exhausted(leader, now)) exhaustion_count_.add();
+bool AuthorBudgets::is_warned(PeerIndex author, MonotonicTime now) const {
+  const Author& entry = authors_[author];
+  return entry.warning_time && entry.unexecuted.get_balance_bytes(now) < kUnexecutedLimits.initial_bytes;
+}
+
+void AuthorBudgets::record_leader_usage(PeerIndex leader, RequestUsage usage, MonotonicTime now) {
+  UsageBudget& budget = authors_[leader].leader;
+  const bool was_in_debt = budget.is_in_debt(now);
+  budget.apply_usage(usage, now);
+  if (was_in_debt || !budget.is_in_debt(now)) return;
+  // The debt must last long enough for the reports of a quorum to overlap.
+  constexpr std::size_t kMinDebtBytes = 128 * kKibibyte;
+  budget.apply_usage({0, kMinDebtBytes}, now);
+  exhaustion_count_.add();
+  log_message(LogLevel::warning,
+              "the blocks of {} held too many requests that did not execute and have no proven author",
+              chain_.get_genesis().validators[leader].name);
+}
+
+std::vector<PeerIndex> AuthorBudgets::list_indebted_leaders(MonotonicTime now) const {
+  std::vector<PeerIndex> leaders;
+  for (PeerIndex leader = 0; chain_.is_validator(leader); ++leader) {
+    if (authors_[leader].leader.is_in_debt(now)) leaders.push_back(leader);
+  }
+  return leaders;
+}
+
+void AuthorBudgets::record_indebted_leaders(PeerIndex reporter, std::span<const PeerIndex> leaders) {
+  std::vector<bool>& is_reported = authors_[reporter].reported_leader_debts;
+  for (PeerIndex leader = 0; chain_.is_validator(leader); ++leader) {
+    if (is_reported[leader]) --authors_[leader].leader_debt_report_count;
+    is_reported[leader] = false;
+  }
+  for (const PeerIndex leader : leaders) {
+    if (!chain_.is_validator(leader) || is_reported[leader]) continue;
+    is_reported[leader] = true;
+    ++authors_[leader].leader_debt_report_count;
+  }
+}
+
+bool AuthorBudgets::is_leader_exhausted(PeerIndex leader) const {
+  const auto has_quorum = [&](const Author& entry) {
+    return entry.leader_debt_report_count >= chain_.get_quorum_size();
+  };
+  return has_quorum(authors_.at(leader)) &&
+         std::cmp_less_equal(std::ranges::count_if(authors_, has_quorum), chain_.get_max_faulty_count());
 }
 
 void AuthorBudgets::record_vote_delay(PeerIndex author, Duration delay, MonotonicTime now) {
-  if (!chain_.is_validator(author)) return;
   // A longer delay may be a pause of this process.
   const Duration max_delay = chain_.get_block_interval();
   TokenBucket& budget = authors_[author].vote_delay_us;

@@ -2,73 +2,49 @@
 
 #include <map>
 
-#include "common/token_bucket.h"
+#include "mempool/usage_budget.h"
 #include "messages/component.h"
 
 namespace furrow::mempool {
 
-// What committed requests earn and cost the validator that sent them.
-struct RequestUsage {
-  // An honest validator sends no invalid request, whereas its clients and its peers can cause duplicates.
-  static constexpr std::size_t kInvalidByteWeight = 16;
-  // The cost of a batch's reference, log record and check, if none of its requests executed.
-  static constexpr std::size_t kUselessBatchBytes = 512;
-
-  void add_bytes(RequestsSkipped::Outcome outcome, std::size_t size_bytes);
-
-  std::size_t executed_bytes = 0;
-  std::size_t unexecuted_bytes = 0;  // Weighted.
-};
-
-// Calls visit(index, outcome, size_bytes) for each entry of `batch`, and returns their total size. `outcomes` is empty
-// if every entry executed.
-template <typename Visitor>
-std::size_t for_each_outcome(const BatchContent& batch, std::span<const RequestsSkipped::Outcome> outcomes,
-                             Visitor visit) {
-  std::size_t index = 0;
-  std::size_t offset = 0;
-  for_each_request(batch, [&](ByteView request) {
-    const auto end_offset = static_cast<std::size_t>(request.data() - batch.requests.data()) + request.size();
-    visit(index, index < outcomes.size() ? outcomes[index] : RequestsSkipped::Outcome::executed, end_offset - offset);
-    offset = end_offset;
-    ++index;
-  });
-  return offset;
-}
-
-// Bytes after the last entry count as invalid.
-[[nodiscard]] RequestUsage measure_usage(const BatchContent& batch, std::span<const RequestsSkipped::Outcome> outcomes);
-
 // Bounds the disk space, the processor time and the delay that each validator can cause without any account paying for
-// it. The budgets refill with time, and the first three also with the bytes of its requests that execute.
+// it.
 class AuthorBudgets {
  public:
-  // For committed requests that do not execute. While it is in debt, the author's batches are not kept or listed.
-  static constexpr double kUnexecutedBytesPerS = 32 * kKibibyte;
-  static constexpr double kUnexecutedBurstBytes = 4 * kMebibyte;
+  // For an author's committed requests that do not execute. A batch is kept only if the balance covers it together with
+  // the author's other uncommitted ones.
+  static constexpr UsageBudget::Limits kUnexecutedLimits{.bytes_per_s = 2 * kKibibyte,
+                                                         .initial_bytes = 40 * kMebibyte,
+                                                         .max_bytes = 64 * kMebibyte,
+                                                         .max_debt_time = std::chrono::seconds{10}};
+  // Below this balance an author is *warned*, until it has the initial balance again. It must then limit its clients.
+  static constexpr std::size_t kWarningBalanceBytes = 38 * kMebibyte;
+  // The rest of the balance is for what the author admitted before it knew. Only kWarnedBalanceBytes of it is for the
+  // batches that arrive later than kWarningGracePeriod after the warning.
+  static constexpr std::size_t kWarnedBalanceBytes = 8 * kMebibyte;
+  static constexpr Duration kWarningGracePeriod = std::chrono::seconds{1};
   // For writing, checking and relaying batches before a block lists them.
   static constexpr double kEarlyWorkBytesPerS = 4 * kKibibyte;
   static constexpr double kEarlyWorkBurstBytes = 16 * kMebibyte;
-  // For inline requests that do not execute. Only their leader knows the sender, so each of the n allows an nth of the
-  // rate.
-  static constexpr double kInlineBurstBytes = 128 * kKibibyte;
-  static constexpr std::size_t kCreditPerExecutedByte = 2;
-  // Credits can raise a balance to this multiple of the burst of requests that do not execute.
-  static constexpr double kMaxBalanceFactor = 8;
-  static_assert(kMaxBalanceFactor * kUnexecutedBurstBytes >= kEarlyWorkBurstBytes);
+  static constexpr std::size_t kEarlyWorkCreditPerExecutedByte = 2;
   // For the time that votes wait for an author's batches. All authors together get this share of the time.
   static constexpr double kVoteDelayShare = 0.05;
   static constexpr Duration kVoteDelayBurst = std::chrono::milliseconds{15};
-  // A leader answers for the batches in its blocks that did not come from their authors. Faulty authors can put such
-  // batches into an honest leader's blocks, so this budget refills as fast as those of f + 1 authors.
-  static constexpr double kLeaderBurstBytes = 128 * kMebibyte;
+  static constexpr double kRepeatedBytesPerS = 32 * kKibibyte;
+
+  // A leader answers for the bytes in its blocks that do not execute and whose author is not proven. It divides this
+  // budget among the validators that send it such bytes; see SenderAllowances.
+  [[nodiscard]] static UsageBudget::Limits get_leader_limits(const Chain& chain);
 
   explicit AuthorBudgets(const ComponentContext& context);
+  // Call it before any other function.
+  void start_budgets(MonotonicTime now);
 
-  void record_usage(PeerIndex author, RequestUsage usage, MonotonicTime now);
-  [[nodiscard]] double get_unexecuted_balance(PeerIndex author, MonotonicTime now) const {
-    return authors_[author].unexecuted.get_balance(now);
-  }
+  // `arrival_time` is that of the batch.
+  void record_usage(PeerIndex author, RequestUsage usage, MonotonicTime arrival_time, MonotonicTime now);
+  [[nodiscard]] std::size_t get_unexecuted_balance(PeerIndex author, MonotonicTime now) const;
+  [[nodiscard]] bool is_warned(PeerIndex author, MonotonicTime now) const;
+  // While it is, the author's batches are not listed.
   [[nodiscard]] bool is_exhausted(PeerIndex author, MonotonicTime now) const {
     return authors_[author].unexecuted.is_in_debt(now);
   }
@@ -77,12 +53,7 @@ class AuthorBudgets {
     return authors_[author].early_work.take_tokens(size_bytes, now);
   }
 
-  void record_inline_usage(PeerIndex sender, RequestUsage usage, MonotonicTime now);
-  [[nodiscard]] bool is_inline_exhausted(PeerIndex sender, MonotonicTime now) const {
-    return authors_[sender].inline_requests.is_in_debt(now);
-  }
-
-  // A batch that names `author`, who may be no validator, completed a proposal `delay` after its arrival.
+  // A batch from `author` completed a proposal `delay` after its arrival.
   void record_vote_delay(PeerIndex author, Duration delay, MonotonicTime now);
   [[nodiscard]] bool has_delayed_votes(PeerIndex author, MonotonicTime now) const {
     return authors_[author].vote_delay_us.is_in_debt(now);
@@ -93,10 +64,16 @@ class AuthorBudgets {
   void record_withholding(PeerIndex author, PeerIndex proposer, MonotonicTime now);
   [[nodiscard]] bool is_deferred(PeerIndex author, MonotonicTime now) const;
 
-  void record_leader_usage(PeerIndex leader, std::size_t unexecuted_bytes, MonotonicTime now);
-  [[nodiscard]] bool is_leader_exhausted(PeerIndex leader, MonotonicTime now) const {
-    return authors_.at(leader).leader.is_in_debt(now);
+  void record_leader_usage(PeerIndex leader, RequestUsage usage, MonotonicTime now);
+  [[nodiscard]] std::vector<PeerIndex> list_indebted_leaders(MonotonicTime now) const;
+  // Replaces the list_indebted_leaders() of `reporter`, which may be this validator. `leaders` is untrusted.
+  void record_indebted_leaders(PeerIndex reporter, std::span<const PeerIndex> leaders);
+  [[nodiscard]] std::size_t count_leader_debt_reports(PeerIndex leader) const {
+    return authors_.at(leader).leader_debt_report_count;
   }
+  // Whether a quorum reports the debt. One validator's balance can be wrong, because it has restarted or missed
+  // batches. More than f such leaders include an honest one, so that none of them counts as exhausted.
+  [[nodiscard]] bool is_leader_exhausted(PeerIndex leader) const;
   // For committed batches that a proposal lists again. An honest leader that has restarted does not know which have
   // committed, and a faulty author can make it list a few.
   [[nodiscard]] bool take_repeated_bytes(PeerIndex leader, std::size_t size_bytes, MonotonicTime now) {
@@ -105,17 +82,17 @@ class AuthorBudgets {
 
  private:
   struct Author {
-    TokenBucket unexecuted{kUnexecutedBytesPerS, kUnexecutedBurstBytes};
+    UsageBudget unexecuted;
+    std::optional<MonotonicTime> warning_time;
+    bool has_reduced_balance = false;  // To kWarnedBalanceBytes, since warning_time.
     TokenBucket early_work{kEarlyWorkBytesPerS, kEarlyWorkBurstBytes};
-    TokenBucket inline_requests;
     TokenBucket vote_delay_us;
-    TokenBucket leader;
+    UsageBudget leader;
     TokenBucket repeated_batches;
     std::map<PeerIndex, MonotonicTime> withholding_expiry_times;  // By proposer.
-    std::uint64_t exhaustion_count = 0;
+    std::vector<bool> reported_leader_debts;                      // By leader.
+    std::size_t leader_debt_report_count = 0;
   };
-
-  [[nodiscard]] static Author make_author(const Chain& chain);
 
   const Chain& chain_;
   std::vector<Author> authors_;

@@ -40,6 +40,11 @@ struct NetworkView {
     return rounds.get_overdue_age() + (options.prefer_inline_route ? slow_round_slack : Duration{});
   }
 
+  // What the author's uncommitted batches would cost its unexecuted budget if none of their requests executed.
+  [[nodiscard]] std::size_t get_uncommitted_cost_bytes(PeerIndex author) const {
+    return pool.get_candidate_bytes(author) + RequestUsage::kUselessBatchBytes * pool.get_candidates(author).size();
+  }
+
   // When this validator sealed its oldest batch that is neither listed nor expired.
   [[nodiscard]] std::optional<MonotonicTime> find_own_unlisted_time(UnixTimeMs unix_ms) const {
     return pool.find_oldest_unlisted_time(context.self, rounds.get_listed_digests(), unix_ms);

@@ -44,6 +44,12 @@ struct CommitWithheld {
   std::vector<ExecutionHeader> headers;
 };
 
+// From execution: a committed block lists these requests, and no copy of them has executed. Mempools have dropped them,
+// but a later block can still execute another copy.
+struct RequestsIgnored {
+  std::vector<RequestId> request_ids;
+};
+
 // From storage, once at start.
 struct HistoryOpened {
   std::shared_ptr<const CommittedHistory> history;
@@ -67,6 +73,6 @@ struct FromGatewayPeer {
 using GatewayInput =
     std::variant<RequestsAdmitted, AdmissionChanged, ShadowExecuted, ShadowDiscarded, StateCommitted, StoreCommit,
                  StoreRestoredState, HistoryOpened, BlockProposed, StoreEquivocation, ConsensusStatus, SyncStatus,
-                 LinkChanged, RoundTripsMeasured, FromGatewayPeer, CommitWithheld>;
+                 LinkChanged, RoundTripsMeasured, FromGatewayPeer, CommitWithheld, RequestsIgnored>;
 
 }  // namespace furrow

@@ -145,6 +145,10 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
     if (is_system_key(config_, request.signer)) return {};
     const std::optional<exchange::AccountId> account = find_account_id(exchange::get_account_key(request));
     if (!account) return {exchange::RejectReason::unknown_account};
+    if (std::holds_alternative<exchange::CancelAllInMarket>(request.actions.at(0))) {
+      const bool is_exempt = pending_cost <= exchange::kMaxActionsPerRequest;
+      return {is_exempt ? std::nullopt : std::optional{exchange::RejectReason::rate_limited}, account, 0, true};
+    }
     if (pending_cost + exchange::get_request_cost(request) > allowance_)
       return {exchange::RejectReason::rate_limited, account, kAllowanceRetryMs};
     return {.account = account};
@@ -271,6 +275,7 @@ void FakeValidator::send_envelope(Envelope envelope) {
   const std::lock_guard lock{mutex_};
   for (const SubmitRequests::Entry& entry : submission.entries) submitted_ids_.push_back(entry.request.id);
   last_priority_ = submission.entries.back().priority;
+  was_last_client_small_ = submission.entries.back().is_from_small_client;
   post_admission({submission.submission_id, {submission.entries.size(), mempool_refusal_}},
                  admission_delay_turn_count_);
 }

@@ -64,6 +64,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   void set_mempool_refusal(std::optional<ErrorCode> refusal);
   [[nodiscard]] std::vector<RequestId> list_submitted_ids();
   [[nodiscard]] RequestPriority get_last_priority() const { return last_priority_; }
+  [[nodiscard]] bool was_last_client_small() const { return was_last_client_small_; }
 
   // Waits for the gateway's next message to a peer, and throws unless it is a `Message`.
   template <typename Message>
@@ -132,6 +133,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   std::condition_variable peer_message_sent_;
   std::atomic<int> admission_delay_turn_count_ = 0;
   std::atomic<RequestPriority> last_priority_{};
+  std::atomic<bool> was_last_client_small_ = false;
   std::unique_ptr<Gateway> gateway_;
 };
 

@@ -92,7 +92,10 @@ TEST_F(RequestTest, TellsTheMempoolWhichEntriesDidNotExecute) {
   EXPECT_EQ(reports[0].height, tip_->height);
   ASSERT_EQ(reports[0].batches.size(), 1);
   EXPECT_EQ(reports[0].batches[0].batch_index, 1);
-  EXPECT_THAT(reports[0].batches[0].outcomes, ElementsAre(ignored, invalid, executed, invalid, ignored, ignored));
+  EXPECT_THAT(reports[0].batches[0].outcomes, ElementsAre(duplicate, invalid, executed, invalid, ignored, ignored));
+  EXPECT_THAT(reports[0].batches[0].request_ids, ElementsAre(request.id, entries[4].id, entries[5].id));
+  EXPECT_THAT((validator_.list_messages<GatewayInput, RequestsIgnored>().at(0).request_ids),
+              ElementsAre(entries[4].id, entries[5].id));
 }
 
 class EventLimitTest : public ExecutionFixture {

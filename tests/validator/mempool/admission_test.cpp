@@ -224,6 +224,18 @@ TEST_F(AdmissionWindowTest, CheckerBacklogOverridesAnEarlierPeakAndTheUsualLoad)
   EXPECT_GT(run_load(2, 0, 500ms).refused_count, 40U);
 }
 
+TEST_F(AdmissionWindowTest, FloodThatFillsItGetsNoOrderOfASmallClientRefused) {
+  std::size_t refused_count = 0;
+  for (int count = 0; count < 40; ++count) {
+    refused_count += run_load(100, 10, 100ms).refused_count;
+    while (refused_count > 0 && !submit_request(kRequestBytes)) {
+    }
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000);
+    EXPECT_EQ(submit_entry({.request = {id, Bytes(200)}, .is_from_small_client = true}), std::nullopt);
+  }
+  EXPECT_GT(refused_count, 0U);
+}
+
 TEST_F(AdmissionWindowTest, StallDoesNotEndAnOverload) {
   run_load(10, 1, 4s);
   report_health(ChainHealth::stalled);

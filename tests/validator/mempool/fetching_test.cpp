@@ -138,11 +138,15 @@ TEST_F(FetchingTest, LeaderThatFillsItsBlocksWithUselessBatchesNeedsACertificate
       skipped.batches.push_back({index, {RequestsSkipped::Outcome::invalid}});
     driver.deliver_message(skipped);
     commit_block(Block{content});
+    // The peers reach the same verdict.
+    driver.advance_time(4s);
+    for (const auto& sent : take_sent<BudgetReport>())
+      report_indebted_leaders(sent.peers, sent.message.status.indebted_leaders);
     return true;
   };
   std::size_t block_count = 0;
   while (block_count < 20 && is_payload_ready(1, false)) ++block_count;
-  EXPECT_EQ(block_count, 14U) << "the burst is 260 MiB";
+  EXPECT_EQ(block_count, 2U) << "the initial balance is 25 MiB";
   EXPECT_TRUE(is_payload_ready(1, true));
   EXPECT_TRUE(is_payload_ready(3, false));
 }

@@ -51,8 +51,15 @@ class MempoolFixture : public testing::Test {
   std::optional<ErrorCode> submit_request(std::size_t size_bytes = 100,
                                           RequestPriority priority = RequestPriority::normal) {
     const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000 + ++counter);
-    driver.deliver_message(SubmitRequests{1, {{.request = {id, Bytes(size_bytes)}, .priority = priority}}});
-    return driver.take_messages<GatewayInput, RequestsAdmitted>().at(0).refusals.at(0);
+    return submit_entry({.request = {id, Bytes(size_bytes)}, .priority = priority});
+  }
+  std::optional<ErrorCode> submit_entry(SubmitRequests::Entry entry) {
+    driver.deliver_message(SubmitRequests{1, {std::move(entry)}});
+    const auto answers = driver.take_messages<GatewayInput, RequestsAdmitted>();
+    return answers.at(answers.size() - 1).refusals.at(0);
+  }
+  void report_indebted_leaders(const std::vector<PeerIndex>& peers, const std::vector<PeerIndex>& leaders) {
+    for (const PeerIndex peer : peers) receive_message(peer, BudgetReport{{.indebted_leaders = leaders}});
   }
   bool is_held(const Batch& batch) {
     receive_message(6, BatchRequest{{batch.get_digest()}, received_response_count});

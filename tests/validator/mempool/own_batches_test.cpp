@@ -42,6 +42,46 @@ TEST_F(OwnBatchesTest, HeavyIngressGoesThroughRelaysThatCoverEveryPeerOnce) {
   EXPECT_EQ(reached_peers, (std::multiset<PeerIndex>{1, 2, 3, 4, 5, 6}));
 }
 
+class RequestOrderTest : public MempoolFixture {
+ protected:
+  RequestOrderTest() : MempoolFixture{7, kDefaultMinBlockIntervalMs, kBroadcastOptions} {}
+
+  // Returns the request.
+  Bytes submit_for_account(std::uint8_t account, UnixTimeMs lifetime_ms) {
+    const exchange::RequestBody body{.signer = {{account}}, .expiry_ms = driver.now.unix_ms + lifetime_ms};
+    EXPECT_EQ(submit_entry({{make_request_id({}, body.expiry_ms), encode(body)}}), std::nullopt);
+    driver.advance_time(10ms);
+    return encode(body);
+  }
+};
+
+TEST_F(RequestOrderTest, BatchBetweenTwoLiveOnesDoesNotExpire) {
+  for (const UnixTimeMs lifetime_ms : {20'000, 3'000, 20'000}) submit_for_account(1, lifetime_ms);
+  std::vector<Batch> batches;
+  for (const auto& sent : take_sent<BatchMessage>()) batches.push_back(sent.message.batch);
+  ASSERT_EQ(batches.size(), 3U);
+  driver.advance_time(4s);
+  // The last batch is attested before the first.
+  for (const PeerIndex peer : {1, 2, 3, 4, 5}) receive_message(peer, OverdueReport{list_references({batches[2]})});
+  driver.advance_time(100ms);
+  EXPECT_EQ(select_batches(), list_references(batches));
+}
+
+TEST_F(RequestOrderTest, RequestThatABlockCouldSkipAsTooEarlyDelaysOnlyItsAccount) {
+  const auto certify_block = [&](UnixTimeMs time_ms) {
+    driver.deliver_message(ProposalScheduled{
+        .uncommitted_blocks = {Block{BlockContent{.height = {1}, .time_ms = time_ms}}, make_block(2, {})}});
+    driver.advance_time(100ms);
+  };
+  certify_block(driver.now.unix_ms);
+  const Bytes early_request = submit_for_account(1, network.chain.get_genesis().max_request_lifetime_ms);
+  const Bytes later_request = submit_for_account(1, 3'000);
+  const Bytes other_request = submit_for_account(2, 3'000);
+  EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests, encode(other_request));
+  certify_block(driver.now.unix_ms);
+  EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests, encode(early_request, later_request));
+}
+
 class RelayTest : public MempoolFixture {
  protected:
   RelayTest()

@@ -162,9 +162,14 @@ TEST_F(PeerBatchesTest, BacklogDoesNotLengthenTheProposal) {
 
 TEST_F(PeerBatchesTest, RequestsThatDoNotExecuteAreLimitedToASustainedRate) {
   using enum RequestsSkipped::Outcome;
-  constexpr double kBudgetBytes = AuthorBudgets::kUnexecutedBurstBytes + 100 * AuthorBudgets::kUnexecutedBytesPerS;
-  EXPECT_NEAR(count_listed_bytes(1, ignored, 100s), kBudgetBytes, 150'000);
-  EXPECT_NEAR(count_listed_bytes(2, invalid, 100s), kBudgetBytes / RequestUsage::kInvalidByteWeight, 150'000);
+  constexpr UsageBudget::Limits kLimits = AuthorBudgets::kUnexecutedLimits;
+  constexpr double kBudgetBytes = kLimits.initial_bytes - AuthorBudgets::kWarningBalanceBytes +
+                                  AuthorBudgets::kWarnedBalanceBytes + 100 * kLimits.bytes_per_s;
+  constexpr double kGracePeriodBytes = 400'000;
+  EXPECT_NEAR(count_listed_bytes(1, ignored, 100s), kBudgetBytes + kGracePeriodBytes, 150'000);
+  EXPECT_NEAR(count_listed_bytes(1, ignored, 400s), 400 * kLimits.bytes_per_s, 150'000);
+  EXPECT_NEAR(count_listed_bytes(2, invalid, 100s),
+              kBudgetBytes / RequestUsage::kInvalidByteWeight + 100 * kLimits.bytes_per_s, 150'000);
   EXPECT_GT(count_listed_bytes(3, executed, 100s), 400U * 100'000);
 }
 

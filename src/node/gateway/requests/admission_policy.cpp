@@ -23,6 +23,15 @@ bool has_open_target(const exchange::ExchangeReader& exchange, exchange::Account
   return !exchange.list_open_orders(account, {}, 1).orders.empty();
 }
 
+// Whether the connection and its address each have only a few of the tracked requests, or a small share of them.
+bool is_small_client(const Share& share, std::size_t tracked_count) {
+  constexpr std::size_t kMinUnitCount = 4;
+  constexpr std::size_t kUnitDivisor = 512;
+  // With this much free, can_acquire() allows a connection 2 units, and an address 14.
+  const std::size_t unit_count = std::max(kMinUnitCount, tracked_count / kUnitDivisor);
+  return share.can_acquire(Resource::tracked_requests, 1, tracked_count + unit_count);
+}
+
 RefusedFrame describe_refusal(const exchange::RequestAdmission& verdict) {
   if (verdict.refusal == exchange::RejectReason::unauthorized) {
     return make_refusal(ErrorCode::unknown_account,
@@ -63,7 +72,8 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::admit_requ
     share.set_account(verdict.account ? verdict.account->value : std::numeric_limits<std::uint64_t>::max());
   // A state that is behind also approves requests that have already executed, so the limit applies to every request.
   if ((is_stale || now.monotonic >= environment_.get_lag_deadline()) &&
-      !share.can_acquire(Resource::optimistic_bytes, submission.request.bytes.size(), get_optimistic_limit())) {
+      !share.can_acquire(Resource::optimistic_bytes, scale_optimistic_bytes(submission.request.bytes.size()),
+                         kMinOptimisticBytes)) {
     return make_refusal(ErrorCode::syncing,
                         "this validator is behind the chain, and too many of this client's requests have not executed");
   }
@@ -85,10 +95,24 @@ std::optional<ErrorCode> AdmissionPolicy::check_node_and_expiry(const Submission
 }
 
 exchange::RequestAdmission AdmissionPolicy::check_account(const exchange::RequestBody& body, UnixTimeMs now_ms) const {
+  const auto check_request = [&](std::size_t pending_cost) {
+    return environment_.state->get_exchange().check_request(
+        body, now_ms, std::min<std::size_t>(pending_cost, std::numeric_limits<std::uint32_t>::max()));
+  };
   const auto load = loads_.find(exchange::get_account_key(body));
-  const std::size_t pending_cost = load == loads_.end() ? 0 : load->second.pending_cost;
-  return environment_.state->get_exchange().check_request(
-      body, now_ms, std::min<std::size_t>(pending_cost, std::numeric_limits<std::uint32_t>::max()));
+  if (load == loads_.end()) return check_request(0);
+  // Most cancels are free, and few other requests.
+  const auto get_pending_cost = [&](bool is_free) {
+    return is_free ? load->second.pending_free_cost : load->second.pending_cost;
+  };
+  const bool is_probably_free = exchange::is_cancel_only(body);
+  const exchange::RequestAdmission verdict = check_request(get_pending_cost(is_probably_free));
+  return verdict.is_free == is_probably_free ? verdict : check_request(get_pending_cost(verdict.is_free));
+}
+
+std::size_t AdmissionPolicy::scale_optimistic_bytes(std::size_t size_bytes) const {
+  const std::size_t budget_bytes = kMinOptimisticBytes + 2 * std::max(executed_bytes_, previous_executed_bytes_);
+  return (size_bytes * kMinOptimisticBytes + budget_bytes - 1) / budget_bytes;
 }
 
 RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::charge_sender(
@@ -111,13 +135,18 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::charge_sen
     return make_refusal(ErrorCode::disk_full);
 
   const auto cost = static_cast<std::uint32_t>(exchange::get_request_cost(body));
-  load.pending_cost += cost;
+  (verdict.is_free ? load.pending_free_cost : load.pending_cost) += cost;
   if (!is_cancel_only) ++load.pending_order_request_count;
-  Charge charge{{&load, {cost, !is_cancel_only}},
-                {submission.client->get_share(), Resource::optimistic_bytes, verdict.refusal ? size_bytes : 0},
+  const std::size_t scaled_bytes = scale_optimistic_bytes(size_bytes);
+  Charge charge{{&load, {cost, !is_cancel_only, verdict.is_free}},
+                {submission.client->get_share(), Resource::optimistic_bytes, verdict.refusal ? scaled_bytes : 0},
                 size_bytes,
+                scaled_bytes,
                 submission.chain_height};
-  return std::optional{Admission{has_priority ? max_priority : RequestPriority::normal, std::move(charge)}};
+  return std::optional{Admission{has_priority ? max_priority : RequestPriority::normal, std::move(charge),
+                                 verdict.refusal.has_value(),
+                                 is_small_client(*submission.client->get_share(),
+                                                 environment_.listener_share->get_usage(Resource::tracked_requests))}};
 }
 
 bool AdmissionPolicy::try_prioritize_cancel(const Submission& submission, exchange::AccountId account, SenderLoad& load,
@@ -144,8 +173,8 @@ void AdmissionPolicy::settle_charge(Charge charge, std::optional<Height> height,
   if (!was_useless) return;
   // A penalty beyond the client's share would take that of the others.
   const bool is_within_share =
-      charge.optimistic_bytes.get_share().can_acquire(Resource::optimistic_bytes, 1, get_optimistic_limit());
-  if (is_within_share) charge.optimistic_bytes.set_amount(charge.size_bytes);
+      charge.optimistic_bytes.get_share().can_acquire(Resource::optimistic_bytes, 1, kMinOptimisticBytes);
+  if (is_within_share) charge.optimistic_bytes.set_amount(charge.scaled_bytes);
   if (charge.optimistic_bytes.get_amount() != 0)
     penalties_.emplace_back(now + kWastePenalty, std::move(charge.optimistic_bytes));
 }
@@ -156,7 +185,7 @@ void AdmissionPolicy::remove_expired_entries(MonotonicTime now) {
   previous_executed_bytes_ = std::exchange(executed_bytes_, 0);
   std::erase_if(loads_, [&](const auto& entry) {
     const SenderLoad& load = entry.second;
-    return load.pending_cost == 0 && load.last_request_time + kCleanupInterval <= now &&
+    return load.pending_cost + load.pending_free_cost == 0 && load.last_request_time + kCleanupInterval <= now &&
            load.last_order_height <= environment_.get_committed_height();
   });
   while (!penalties_.empty() && penalties_.front().first <= now) penalties_.pop_front();

@@ -23,16 +23,18 @@ class AdmissionPolicy {
     TokenBucket extra_cancel_all_bytes{2 * kKibibyte, 2 * kKibibyte};
     MonotonicTime last_request_time;
     Height last_order_height;
-    // Of the undecided requests.
+    // Of the requests that no committed block lists yet. Free ones take no allowance, and count separately.
     std::size_t pending_cost = 0;
+    std::size_t pending_free_cost = 0;
     std::size_t pending_order_request_count = 0;
   };
 
   struct ReleaseLoad {
     std::uint32_t cost;
     bool is_order_request;
+    bool is_free;
     void operator()(SenderLoad* load) const {
-      load->pending_cost -= cost;
+      (is_free ? load->pending_free_cost : load->pending_cost) -= cost;
       if (is_order_request) --load->pending_order_request_count;
     }
   };
@@ -48,12 +50,16 @@ class AdmissionPolicy {
     std::unique_ptr<SenderLoad, ReleaseLoad> load;
     Reservation optimistic_bytes;
     std::size_t size_bytes = 0;
+    std::size_t scaled_bytes = 0;  // Its share of the optimistic budget at its admission.
     Height chain_height;
   };
 
   struct Admission {
     RequestPriority priority{};
     Charge charge;
+    // As in SubmitRequests::Entry.
+    bool is_optimistic = false;
+    bool is_from_small_client = false;
   };
 
   explicit AdmissionPolicy(const Environment& environment) : environment_{environment} {}
@@ -66,9 +72,9 @@ class AdmissionPolicy {
 
  private:
   void remove_expired_entries(MonotonicTime now);
-  [[nodiscard]] std::size_t get_optimistic_limit() const {
-    return kMinOptimisticBytes + 2 * std::max(executed_bytes_, previous_executed_bytes_);
-  }
+  // Returns the amount that has the same share of kMinOptimisticBytes as `size_bytes` has of the present budget. A
+  // budget that shrinks then leaves each reservation's share as it was.
+  [[nodiscard]] std::size_t scale_optimistic_bytes(std::size_t size_bytes) const;
   [[nodiscard]] std::optional<ErrorCode> check_node_and_expiry(const Submission& submission, Instant now) const;
   [[nodiscard]] exchange::RequestAdmission check_account(const exchange::RequestBody& body, UnixTimeMs now_ms) const;
   [[nodiscard]] RefusalOr<std::optional<Admission>> charge_sender(const Submission& submission,

@@ -62,10 +62,10 @@ void RequestSubmitter::admit_submissions(std::span<Submission> submissions, Inst
   message.entries.reserve(submissions.size());
   unanswered.request_ids.reserve(submissions.size());
   for (Submission& submission : submissions) {
-    const std::optional<RequestPriority> priority = admit_submission(submission, now, replies[submission.client]);
-    if (!priority) continue;
-    unanswered.request_ids.push_back(submission.request.id);
-    message.entries.push_back({.request = std::move(submission.request), .priority = *priority});
+    std::optional<SubmitRequests::Entry> entry = admit_submission(submission, now, replies[submission.client]);
+    if (!entry) continue;
+    unanswered.request_ids.push_back(entry->request.id);
+    message.entries.push_back(*std::move(entry));
   }
   if (!message.entries.empty()) {
     message.submission_id = ++last_submission_id_;
@@ -75,8 +75,8 @@ void RequestSubmitter::admit_submissions(std::span<Submission> submissions, Inst
   send_replies(std::move(replies), lookups_, metrics_);
 }
 
-std::optional<RequestPriority> RequestSubmitter::admit_submission(Submission& submission, Instant now,
-                                                                  ClientReplies& replies) {
+std::optional<SubmitRequests::Entry> RequestSubmitter::admit_submission(Submission& submission, Instant now,
+                                                                        ClientReplies& replies) {
   const RequestId& request_id = submission.request.id;
   const auto refuse_request = [&](RefusedFrame refusal) {
     if (refusal.code == ErrorCode::invalid_signature || refusal.code == ErrorCode::unknown_account) {
@@ -92,8 +92,8 @@ std::optional<RequestPriority> RequestSubmitter::admit_submission(Submission& su
   // A wrong clock cannot judge the expiry.
   if (environment_.commit_clock.is_skewed(now)) return refuse_request(make_refusal(ErrorCode::clock_skew));
   if (get_expiry_ms(request_id) >= now.unix_ms) {
-    const RefusalOr<std::optional<RequestPriority>> priority = admit_new_request(submission, now);
-    return priority ? *priority : refuse_request(priority.error());
+    RefusalOr<std::optional<SubmitRequests::Entry>> entry = admit_new_request(submission, now);
+    return entry ? *std::move(entry) : refuse_request(entry.error());
   }
 
   // A request that has just expired may be in an uncommitted block, so the next commits decide it.
@@ -105,17 +105,21 @@ std::optional<RequestPriority> RequestSubmitter::admit_submission(Submission& su
   return std::nullopt;
 }
 
-RefusalOr<std::optional<RequestPriority>> RequestSubmitter::admit_new_request(Submission& submission, Instant now) {
+RefusalOr<std::optional<SubmitRequests::Entry>> RequestSubmitter::admit_new_request(Submission& submission,
+                                                                                    Instant now) {
   RefusalOr<std::optional<AdmissionPolicy::Admission>> verdict = std::optional<AdmissionPolicy::Admission>{};
   if (!deferred_queues_.contains(submission.client->get_share().get()))
     verdict = policy_.admit_request(submission, now);
   if (!verdict) return verdict.error();
   if (std::optional<AdmissionPolicy::Admission>& admission = *verdict) {
     tracker_.add_submission(submission, std::move(admission->charge));
-    return std::optional{admission->priority};
+    return std::optional{SubmitRequests::Entry{.request = std::move(submission.request),
+                                               .priority = admission->priority,
+                                               .is_optimistic = admission->is_optimistic,
+                                               .is_from_small_client = admission->is_from_small_client}};
   }
   if (!try_defer_submission(submission)) return make_refusal(ErrorCode::overloaded);
-  return std::optional<RequestPriority>{};
+  return std::optional<SubmitRequests::Entry>{};
 }
 
 bool RequestSubmitter::try_defer_submission(Submission& submission) {

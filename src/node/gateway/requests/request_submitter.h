@@ -61,9 +61,9 @@ class RequestSubmitter {
   };
   using DeferredQueues = std::map<const Share*, DeferredQueue>;
 
-  // Returns a priority if the request must be sent to the mempool.
-  std::optional<RequestPriority> admit_submission(Submission& submission, Instant now, ClientReplies& replies);
-  [[nodiscard]] RefusalOr<std::optional<RequestPriority>> admit_new_request(Submission& submission, Instant now);
+  // Returns an entry, which takes the submission's request, if that must be sent to the mempool.
+  std::optional<SubmitRequests::Entry> admit_submission(Submission& submission, Instant now, ClientReplies& replies);
+  [[nodiscard]] RefusalOr<std::optional<SubmitRequests::Entry>> admit_new_request(Submission& submission, Instant now);
   // Returns false if the client has used up its share of the memory.
   [[nodiscard]] bool try_defer_submission(Submission& submission);
 

@@ -29,7 +29,7 @@ class RequestTracker {
   // Reports the present status.
   void report_status(const SharedClient& client, const RequestId& request_id, UnixTimeMs now_ms);
 
-  // If the request is decided or has been submitted here, arranges its answer and returns true.
+  // If the request is decided or this node's mempool may hold it, arranges its answer and returns true.
   [[nodiscard]] bool try_answer_resend(const Submission& submission, UnixTimeMs now_ms, ClientReplies& replies);
   // The request goes to the mempool, whose answer handle_admission() brings.
   void add_submission(const Submission& submission, AdmissionPolicy::Charge charge);
@@ -37,6 +37,8 @@ class RequestTracker {
 
   void handle_shadow_block(const ShadowExecuted& block, MonotonicTime now);
   void handle_committed_block(const ProvenResults& block, MonotonicTime now);
+  // The requests stop counting against their senders, and a resend of one is submitted again. They stay undecided.
+  void handle_ignored_requests(const RequestsIgnored& ignored, MonotonicTime now);
   // `response` has been verified, and is of the block at `height`.
   void handle_fetched_receipts(const ReceiptResponse& response, Height height, MonotonicTime now);
   // The committed state has advanced by blocks that were not searched.
@@ -67,7 +69,7 @@ class RequestTracker {
   struct TrackedRequest {
     boost::container::small_vector<Waiter, 1> waiters;
     Expiries::iterator expiry;
-    std::optional<AdmissionPolicy::Charge> charge;  // Absent at Stage::watched.
+    std::optional<AdmissionPolicy::Charge> charge;  // Present while this node's mempool may hold the request.
     MonotonicTime arrival_time;
     Stage stage = Stage::watched;
     Fetch fetch = Fetch::disabled;

@@ -7,6 +7,14 @@ namespace {
 constexpr double kPriorityWindowScale = 1.1;
 // For each RequestPriority, the share of this validator's quotas and budget at its peers that it may fill.
 constexpr std::array kQuotaShares{0.85, 0.92, 0.98};
+// The same two for the orders of small clients.
+constexpr double kSmallClientWindowScale = 1.05;
+constexpr double kSmallClientQuotaShare = 0.89;
+
+double get_quota_share(const SubmitRequests::Entry& entry) {
+  return std::max(kQuotaShares.at(static_cast<std::size_t>(entry.priority)),
+                  entry.is_from_small_client ? kSmallClientQuotaShare : 0);
+}
 
 // Overload starts and ends many times a second, so a follower learns of it only from each request's refusal.
 AdmissionReport make_report(std::optional<ErrorCode> refusal) {
@@ -15,49 +23,60 @@ AdmissionReport make_report(std::optional<ErrorCode> refusal) {
 
 }  // namespace
 
-bool Admission::is_within_peer_quotas(RequestPriority priority, MonotonicTime now) const {
-  const double share = kQuotaShares.at(static_cast<std::size_t>(priority));
+bool Admission::is_within_peer_quotas(double share, MonotonicTime now) const {
   const auto fits = [&](std::size_t used, std::size_t quota) {
     return static_cast<double>(used) < share * static_cast<double>(quota);
   };
   const PeerIndex self = view_.context.self;
   return fits(view_.pool.get_candidates(self).size(), BatchPool::kMaxCandidatesPerAuthor) &&
          fits(requests_.get_size_bytes() + view_.pool.get_unlisted_bytes(self), view_.options.author_quota_bytes) &&
-         view_.budgets.get_unexecuted_balance(self, now) > (1 - share) * AuthorBudgets::kUnexecutedBurstBytes;
+         fits(requests_.get_size_bytes() + view_.get_uncommitted_cost_bytes(self),
+              reporter_.find_warned_balance(now).value_or(view_.budgets.get_unexecuted_balance(self, now)));
 }
 
-std::optional<ErrorCode> Admission::find_refusal(RequestPriority priority, MonotonicTime now) const {
+std::optional<ErrorCode> Admission::find_refusal(const SubmitRequests::Entry& entry, MonotonicTime now) const {
   const ChainHealth health = is_health_uncertain(now) ? ChainHealth::uncertain : health_;
   if (health == ChainHealth::no_quorum) return ErrorCode::no_quorum;
   if (health == ChainHealth::recovering) return ErrorCode::recovering;
-  if (disk_.is_reserve_exhausted || (disk_.is_nearly_full && priority == RequestPriority::normal))
+  if (disk_.is_reserve_exhausted || (disk_.is_nearly_full && entry.priority == RequestPriority::normal))
     return ErrorCode::disk_full;
   if (health == ChainHealth::stalled) return ErrorCode::consensus_stalled;
-  if (!is_within_peer_quotas(priority, now)) return ErrorCode::overloaded;
+  if (!is_within_peer_quotas(get_quota_share(entry), now)) return ErrorCode::overloaded;
   return std::nullopt;
 }
 
-std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& entry, MonotonicTime now) {
-  if (const auto refusal = find_refusal(entry.priority, now)) return refusal;
+std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
+                                                  MonotonicTime now) {
+  if (const auto refusal = find_refusal(entry, now)) return refusal;
+  if (!signer_limiter_.is_within_limit(entry, follower, now)) return ErrorCode::rate_limited;
   const bool is_admitted = take_window_space(entry, now);
   window_.record_submission(entry.request.bytes.size(), is_admitted, now);
-  return is_admitted ? std::nullopt : std::optional{ErrorCode::overloaded};
+  if (!is_admitted) return ErrorCode::overloaded;
+  signer_limiter_.record_admission(entry, follower, now);
+  return std::nullopt;
 }
 
 bool Admission::take_window_space(const SubmitRequests::Entry& entry, MonotonicTime now) {
-  if (entry.priority == RequestPriority::normal) return window_.has_capacity(1);
+  if (entry.priority == RequestPriority::normal) {
+    if (!entry.is_from_small_client) return window_.has_capacity(1);
+    return window_.has_capacity(kSmallClientWindowScale) || take_reserve(small_client_reserve_us_, entry, now);
+  }
   if (window_.has_capacity(kPriorityWindowScale)) return true;
   if (entry.priority == RequestPriority::oracle) return oracle_reserve_.take_tokens(entry.request.bytes.size(), now);
-  if (cancel_reserve_us_.is_in_debt(now)) return false;
+  return take_reserve(cancel_reserve_us_, entry, now);
+}
+
+bool Admission::take_reserve(TokenBucket& reserve_us, const SubmitRequests::Entry& entry, MonotonicTime now) const {
+  if (reserve_us.is_in_debt(now)) return false;
   // All validators' reserves together must stay well below the capacity, however low that is.
   const std::size_t network_bytes = entry.request.bytes.size() * view_.context.chain.get_validator_count();
-  cancel_reserve_us_.charge_tokens((kCancelReservePeriod * network_bytes / window_.get_size_bytes()).count(), now);
+  reserve_us.charge_tokens((kCancelReservePeriod * network_bytes / window_.get_size_bytes()).count(), now);
   return true;
 }
 
 void Admission::report_change(NextDeadline& deadline) {
   deadline.schedule_wakeup(resume_end_time_);
-  std::optional<ErrorCode> refusal = find_refusal(RequestPriority::normal, deadline.get_now());
+  std::optional<ErrorCode> refusal = find_refusal({}, deadline.get_now());
   if (!refusal && !window_.has_capacity(1)) refusal = ErrorCode::overloaded;
   const std::optional<ErrorCode> previous_refusal = std::exchange(reported_refusal_, refusal);
   if (previous_refusal == refusal) return;

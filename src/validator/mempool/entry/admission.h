@@ -2,22 +2,26 @@
 
 #include "common/token_bucket.h"
 #include "mempool/entry/admission_window.h"
+#include "mempool/entry/signer_limiter.h"
 
 namespace furrow::mempool {
 
-// Decides whether this validator accepts a client's request, from the chain's health, the disk and the window. How far
-// this validator's own execution lags does not matter.
+// Decides whether this validator accepts a client's request, from the chain's health, the disk, its signer's debt and
+// the window. How far this validator's own execution lags does not matter.
 class Admission {
  public:
-  // To a full window, the cancels of all validators may add its size in this time.
+  // To a full window, the cancels of all validators may add its size in this time. So may their small clients.
   static constexpr Duration kCancelReservePeriod = std::chrono::seconds{4};
   // What oracle prices may add at each validator, per second and in one burst.
   static constexpr std::size_t kOracleReserveBytes = 128 * kKibibyte;
   // After a pause of this process, its links and the chain's health have this long to become current.
   static constexpr Duration kResumeTimeout = std::chrono::seconds{1};
 
-  Admission(const NetworkView& view, const OpenRequests& requests, AdmissionWindow& window)
-      : view_{view}, requests_{requests}, window_{window} {}
+  Admission(const NetworkView& view, const OpenRequests& requests, AdmissionWindow& window,
+            const BudgetReporter& reporter)
+      : view_{view}, requests_{requests}, window_{window}, reporter_{reporter} {}
+
+  [[nodiscard]] SignerLimiter& get_signer_limiter() { return signer_limiter_; }
 
   void set_health(ChainHealth health) { health_ = health; }
   [[nodiscard]] ChainHealth get_health() const { return health_; }
@@ -30,23 +34,28 @@ class Admission {
     return health_ == ChainHealth::uncertain || (health_ != ChainHealth::healthy && now < resume_end_time_);
   }
   // Returns the refusal, if any.
-  [[nodiscard]] std::optional<ErrorCode> admit_request(const SubmitRequests::Entry& entry, MonotonicTime now);
+  [[nodiscard]] std::optional<ErrorCode> admit_request(const SubmitRequests::Entry& entry,
+                                                       std::optional<PeerIndex> follower, MonotonicTime now);
   // Tells the gateway and the followers if the answer for a new order has changed.
   void report_change(NextDeadline& deadline);
 
  private:
   // The refusals that no reserve overrides.
-  [[nodiscard]] std::optional<ErrorCode> find_refusal(RequestPriority priority, MonotonicTime now) const;
-  [[nodiscard]] bool is_within_peer_quotas(RequestPriority priority, MonotonicTime now) const;
+  [[nodiscard]] std::optional<ErrorCode> find_refusal(const SubmitRequests::Entry& entry, MonotonicTime now) const;
+  [[nodiscard]] bool is_within_peer_quotas(double share, MonotonicTime now) const;
   [[nodiscard]] bool take_window_space(const SubmitRequests::Entry& entry, MonotonicTime now);
+  [[nodiscard]] bool take_reserve(TokenBucket& reserve_us, const SubmitRequests::Entry& entry, MonotonicTime now) const;
 
   const NetworkView& view_;
   const OpenRequests& requests_;
   AdmissionWindow& window_;
+  const BudgetReporter& reporter_;
+  SignerLimiter signer_limiter_{view_, reporter_, requests_};
   ChainHealth health_ = ChainHealth::no_quorum;
   DiskStatus disk_;
   MonotonicTime resume_end_time_ = MonotonicTime::min();
   TokenBucket cancel_reserve_us_ = make_pacer(Duration::period::den, std::chrono::seconds{1});
+  TokenBucket small_client_reserve_us_ = cancel_reserve_us_;
   TokenBucket oracle_reserve_{kOracleReserveBytes, kOracleReserveBytes};
   std::optional<ErrorCode> reported_refusal_ = ErrorCode::recovering;
   std::vector<PeerIndex> followers_;  // Those with a live link.

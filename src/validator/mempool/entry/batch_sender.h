@@ -12,7 +12,7 @@ class BatchSender {
   BatchSender(const NetworkView& view, const RouteChooser& route);
 
   // A claim of `sharer` travels with the batch, if that goes directly.
-  void send_batch(const Batch& batch, CheckSharer& sharer, MonotonicTime now);
+  void send_batch(const Batch& batch, CheckSharer& sharer, bool allows_relays, MonotonicTime now);
   // Both send digests only, and a peer requests what it lacks: a backlog must not multiply the upload.
   void offer_to_peer(PeerIndex peer, Instant now);
   void offer_overdue_batches(UnixTimeMs unix_ms, NextDeadline& deadline);

@@ -20,6 +20,8 @@ void EntryValidator::handle_submission(SubmitRequests submission, MonotonicTime 
 void EntryValidator::update_admission(MonotonicTime now) {
   if (admission_.get_health() == ChainHealth::stalled) window_.record_stall(now);
   window_.update_size(now);
+  while (std::optional<EncodedRequest> request = early_requests_.take_due_request())
+    add_request(*std::move(request), now);
   if (admission_.is_health_uncertain(now)) return;
   for (SubmitRequests& submission : waiting_submissions_.take_submissions()) answer_submission(submission, now);
 }
@@ -28,11 +30,9 @@ void EntryValidator::answer_submission(SubmitRequests& submission, MonotonicTime
   std::vector<std::optional<ErrorCode>> refusals;
   refusals.reserve(submission.entries.size());
   for (SubmitRequests::Entry& entry : submission.entries) {
-    refusals.push_back(entry.refusal ? entry.refusal : admission_.admit_request(entry, now));
-    if (refusals.back()) continue;
-    if (!requests_.has_capacity_for(entry.request)) seal_batch(now);
-    route_.count_own_bytes(entry.request.bytes.size(), now);
-    requests_.add_request(std::move(entry.request), now);
+    refusals.push_back(entry.refusal ? entry.refusal : admission_.admit_request(entry, submission.follower, now));
+    if (!refusals.back() && !early_requests_.try_hold_request(entry.request))
+      add_request(std::move(entry.request), now);
   }
   Outbox& outbox = view_.context.outbox;
   if (submission.follower) {
@@ -42,7 +42,14 @@ void EntryValidator::answer_submission(SubmitRequests& submission, MonotonicTime
   }
 }
 
+void EntryValidator::add_request(EncodedRequest request, MonotonicTime now) {
+  if (!requests_.has_capacity_for(request)) seal_batch(now);
+  route_.count_own_bytes(request.bytes.size(), now);
+  requests_.add_request(std::move(request), now);
+}
+
 void EntryValidator::handle_commit(const Block& block, MonotonicTime now) {
+  record_certified_time(block->time_ms);
   const std::size_t open_bytes = requests_.get_size_bytes();
   inline_sender_.remove_committed_requests(block);
   std::size_t own_bytes = open_bytes - requests_.get_size_bytes();
@@ -50,6 +57,7 @@ void EntryValidator::handle_commit(const Block& block, MonotonicTime now) {
     if (view_.pool.is_candidate(digest) && (*view_.pool.find_batch(digest))->author == view_.context.self)
       own_bytes += size_bytes;
   }
+  if (own_bytes > 0) admission_.get_signer_limiter().mark_outdated();
   window_.record_commit(block->get_payload_bytes(), own_bytes, now);
 }
 

@@ -2,6 +2,7 @@
 
 #include "mempool/entry/admission.h"
 #include "mempool/entry/batch_sealer.h"
+#include "mempool/entry/early_requests.h"
 #include "mempool/entry/inline_sender.h"
 #include "mempool/entry/route_chooser.h"
 #include "mempool/entry/submission_queue.h"
@@ -16,11 +17,12 @@ class EntryValidator {
 
   // `on_sealed_batch` must add the batch to the pool and broadcast it.
   EntryValidator(const NetworkView& view, InlineIndex& index, RouteChooser& route, const CheckLoadMonitor& check_load,
-                 BatchHandler on_sealed_batch)
+                 const BudgetReporter& reporter, BatchHandler on_sealed_batch)
       : view_{view},
         route_{route},
         on_sealed_batch_{std::move(on_sealed_batch)},
         window_{view, requests_, check_load},
+        admission_{view, requests_, window_, reporter},
         inline_sender_{view, index, requests_} {}
 
   [[nodiscard]] Admission& get_admission() { return admission_; }
@@ -30,16 +32,19 @@ class EntryValidator {
   [[nodiscard]] std::size_t get_block_budget_bytes() const;
 
   void handle_submission(SubmitRequests submission, MonotonicTime now);
-  // Resizes the window, and answers the submissions that have waited for the chain's health.
+  // Resizes the window, releases early requests, and answers the submissions that have waited for the chain's health.
   void update_admission(MonotonicTime now);
   // A certificate commits `block`, which is above all earlier ones. Call it before the pool learns of that.
   void handle_commit(const Block& block, MonotonicTime now);
+  // Every later block has a time above `time_ms`.
+  void record_certified_time(UnixTimeMs time_ms) { early_requests_.record_certified_time(time_ms); }
   void seal_due_batch(NextDeadline& deadline);
   // Tells the gateway whether orders are refused, and consensus whether the leader is late with any.
   void report_changes(UnixTimeMs unix_ms, NextDeadline& deadline);
 
  private:
   void answer_submission(SubmitRequests& submission, MonotonicTime now);
+  void add_request(EncodedRequest request, MonotonicTime now);
   void seal_batch(MonotonicTime now);
 
   const NetworkView& view_;
@@ -47,8 +52,9 @@ class EntryValidator {
   BatchHandler on_sealed_batch_;
   OpenRequests requests_;
   AdmissionWindow window_;
-  Admission admission_{view_, requests_, window_};
+  Admission admission_;
   SubmissionQueue waiting_submissions_;
+  EarlyRequests early_requests_{view_.context.chain.get_genesis().max_request_lifetime_ms};
   BatchSealer sealer_{view_, requests_};
   InlineSender inline_sender_;
   bool is_leader_late_ = false;

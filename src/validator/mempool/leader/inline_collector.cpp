@@ -5,11 +5,11 @@
 namespace furrow::mempool {
 
 InlineCollector::InlineCollector(const ComponentContext& context, const BatchPool& pool, InlineIndex& index,
-                                 AuthorBudgets& budgets)
+                                 SenderAllowances& allowances)
     : context_{context},
       pool_{pool},
       index_{index},
-      budgets_{budgets},
+      allowances_{allowances},
       dropped_queue_count_{
           context.metrics.get_counter("mempool_dropped_inline_queues_total",
                                       "Times that a sender's inline requests were malformed or over a limit.")} {
@@ -22,7 +22,7 @@ void InlineCollector::add_requests(PeerIndex sender, const InlineRequests& messa
   auto& [received_bytes, queue] = senders_[sender];
   if (message.previous_digest) queue = Queue{message.term, *message.previous_digest};
   if (!queue || queue->term != message.term) return;
-  if (budgets_.is_inline_exhausted(sender, now) || queue->size_bytes + message.requests.size() > kMaxInlineBytes ||
+  if (allowances_.is_exhausted(sender, now) || queue->size_bytes + message.requests.size() > kMaxInlineBytes ||
       !received_bytes.take_tokens(message.requests.size(), now) || !append_requests(*queue, message.requests)) {
     dropped_queue_count_.add();
     queue.reset();
@@ -46,7 +46,7 @@ bool InlineCollector::append_requests(Queue& queue, ByteView requests) const {
 }
 
 Batch InlineCollector::merge_requests(const SelectPayload& request, const DigestSet& listed_digests, BlockSpace limit,
-                                      std::mt19937_64& generator) {
+                                      std::mt19937_64& generator, MonotonicTime now) {
   struct Item {
     const QueuedRequest* request = nullptr;
     PeerIndex sender = 0;
@@ -65,11 +65,12 @@ Batch InlineCollector::merge_requests(const SelectPayload& request, const Digest
       return index_.is_committed(queued.fingerprint) || find_request(ancestor_batches, queued.fingerprint) != nullptr;
     });
     queue->size_bytes = 0;
+    for (const QueuedRequest& queued : queue->requests) queue->size_bytes += queued.bytes.size();
     std::vector<Item>& items = queues.emplace_back();
     for (const QueuedRequest& queued : queue->requests) {
-      queue->size_bytes += queued.bytes.size();
-      items.push_back({&queued, sender, queued.bytes.size() + OpenRequests::kLengthPrefixBytes,
-                       count_request_actions(queued.bytes)});
+      const std::size_t size_bytes = queued.bytes.size() + OpenRequests::kLengthPrefixBytes;
+      if (!allowances_.try_reserve_bytes(sender, size_bytes, now)) break;
+      items.push_back({&queued, sender, size_bytes, count_request_actions(queued.bytes)});
     }
   }
   limit.size_bytes =
@@ -108,15 +109,16 @@ std::vector<PeerIndex> InlineCollector::list_major_senders(Height height, const 
   return major_senders;
 }
 
-void InlineCollector::charge_senders(Height height, const Batch& batch,
-                                     std::span<const RequestsSkipped::Outcome> outcomes, MonotonicTime now) {
+void InlineCollector::charge_senders(Height height, const Batch& batch, const RequestsSkipped::BatchOutcomes& skipped,
+                                     MonotonicTime now) {
   const auto senders = merged_senders_.find({height, batch.get_digest()});
   if (senders == merged_senders_.end()) return;
-  for_each_outcome(*batch, outcomes, [&](std::size_t index, RequestsSkipped::Outcome outcome, std::size_t size_bytes) {
-    RequestUsage usage;
-    usage.add_bytes(outcome, size_bytes);
-    budgets_.record_inline_usage(senders->second.at(index), usage, now);
+  std::map<PeerIndex, RequestUsage> usages;
+  std::size_t index = 0;
+  for_each_committed_entry(*batch, skipped, [&](const CommittedEntry& entry) {
+    usages[senders->second.at(index++)].add_bytes(entry.outcome, entry.size_bytes);
   });
+  for (const auto& [sender, usage] : usages) allowances_.record_usage(height, sender, usage, now);
 }
 
 void InlineCollector::forget_blocks_up_to(Height height) {

@@ -3,9 +3,9 @@
 #include <random>
 
 #include "common/token_bucket.h"
-#include "mempool/author_budgets.h"
 #include "mempool/fair_share.h"
 #include "mempool/inline_index.h"
+#include "mempool/leader/sender_allowances.h"
 
 namespace furrow::mempool {
 
@@ -15,7 +15,8 @@ class InlineCollector {
   // What f senders together may send per second. Each has a burst of one term of full blocks.
   static constexpr std::size_t kBytesOfFaultySendersPerS = 16 * kMebibyte;
 
-  InlineCollector(const ComponentContext& context, const BatchPool& pool, InlineIndex& index, AuthorBudgets& budgets);
+  InlineCollector(const ComponentContext& context, const BatchPool& pool, InlineIndex& index,
+                  SenderAllowances& allowances);
 
   // A message that is malformed or exceeds a limit drops the sender's queue until its next first message, so that no
   // request overtakes an earlier one.
@@ -23,13 +24,13 @@ class InlineCollector {
   // `batch` holds every request that `sender` sent inline before it. Later ones can overtake it on the other lane.
   void drop_sealed_requests(PeerIndex sender, const Batch& batch);
   // `listed_digests` are the batches of the request's ancestors and of its own block. The result is empty if no
-  // request is eligible.
+  // request is eligible. It reserves the senders' allowances.
   [[nodiscard]] Batch merge_requests(const SelectPayload& request, const DigestSet& listed_digests, BlockSpace limit,
-                                     std::mt19937_64& generator);
+                                     std::mt19937_64& generator, MonotonicTime now);
   // PayloadSelected::major_senders for a result of merge_requests().
   [[nodiscard]] std::vector<PeerIndex> list_major_senders(Height height, const Batch& batch) const;
   // Charges the senders, if this validator merged `batch` for the block at `height`.
-  void charge_senders(Height height, const Batch& batch, std::span<const RequestsSkipped::Outcome> outcomes,
+  void charge_senders(Height height, const Batch& batch, const RequestsSkipped::BatchOutcomes& skipped,
                       MonotonicTime now);
   void forget_blocks_up_to(Height height);
 
@@ -57,7 +58,7 @@ class InlineCollector {
   const ComponentContext& context_;
   const BatchPool& pool_;
   InlineIndex& index_;
-  AuthorBudgets& budgets_;
+  SenderAllowances& allowances_;
   std::vector<Sender> senders_;
   // The sender of each request of the uncommitted batches that this validator merged.
   std::map<std::pair<Height, Hash>, std::vector<PeerIndex>> merged_senders_;

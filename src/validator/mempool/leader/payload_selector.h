@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mempool/fair_share.h"
+#include "mempool/leader/sender_allowances.h"
 #include "mempool/network_view.h"
 
 namespace furrow::mempool {
@@ -12,11 +13,13 @@ namespace furrow::mempool {
 // delay. A few bytes per block are therefore listed optimistically, unless their author has made voters wait.
 class PayloadSelector {
  public:
-  explicit PayloadSelector(const NetworkView& view) : view_{view}, hints_(view.context.chain.get_validator_count()) {}
+  PayloadSelector(const NetworkView& view, SenderAllowances& allowances)
+      : view_{view}, allowances_{allowances}, hints_(view.context.chain.get_validator_count()) {}
 
   void record_hint(PeerIndex peer, AvailabilityHint hint);
 
-  // `listed_digests` are the batches of the uncommitted ancestors, and those that the block lists anyway.
+  // `listed_digests` are the batches of the uncommitted ancestors, and those that the block lists anyway. A batch that
+  // no quorum holds reserves its author's allowance.
   [[nodiscard]] std::vector<BatchReference> select_batches(DigestSet listed_digests, const BlockSpace& limit,
                                                            Instant now) const;
   // Among the first unlisted batches of the authors.
@@ -42,6 +45,7 @@ class PayloadSelector {
                                                                  Instant now) const;
 
   const NetworkView& view_;
+  SenderAllowances& allowances_;
   std::vector<std::vector<std::uint64_t>> hints_;
 };
 

@@ -12,7 +12,7 @@ bool take_leader_budgets(const BatchPool& pool, AuthorBudgets& budgets, const Bl
     const BatchPool::CommitRecord* const record = pool.find_commit_record(reference.digest);
     if (record != nullptr && record->height < block.height) repeated_bytes += size_bytes;
   }
-  if (budgets.is_leader_exhausted(block.proposer, now) && missing_bytes > kMaxBatchBytes) return false;
+  if (budgets.is_leader_exhausted(block.proposer) && missing_bytes + repeated_bytes > 0) return false;
   return budgets.take_repeated_bytes(block.proposer, repeated_bytes, now);
 }
 

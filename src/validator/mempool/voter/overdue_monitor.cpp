@@ -214,7 +214,8 @@ void OverdueMonitor::send_required_batches(MonotonicTime now) {
   if (had_required_batches || has_required_batches_) view_.context.outbox.send<ConsensusInput>(std::move(required));
 }
 
-std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(MonotonicTime now) const {
+std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(const std::function<bool(const Batch&)>& try_reserve,
+                                                                   MonotonicTime now) const {
   const Chain& chain = view_.context.chain;
   std::vector<AttestedBatch> batches;
   for (const auto& [digest, attested] : attested_batches_) {
@@ -235,7 +236,7 @@ std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(MonotonicTime
     const Batch* const batch = pool_.find_batch(attested.reference.digest);
     return attested.max_holder_count < chain.get_quorum_size() &&
            (batch == nullptr || !chain.is_validator((*batch)->author) ||
-            view_.budgets.is_exhausted((*batch)->author, now));
+            view_.budgets.is_exhausted((*batch)->author, now) || !try_reserve(*batch));
   });
   // Only the batches of one review are certain to fit a block, and the latest review has the required ones.
   std::ranges::stable_sort(

@@ -32,8 +32,10 @@ class OverdueMonitor {
   // `is_reportable(author)` says whether honest leaders list that author's batches promptly.
   void advance(const std::function<bool(PeerIndex)>& is_reportable, Instant now, NextDeadline& deadline);
 
-  // What this validator must list as leader, unless an ancestor does. The most recently attested come first.
-  [[nodiscard]] std::vector<BatchReference> list_mandatory_batches(MonotonicTime now) const;
+  // What this validator must list as leader, unless an ancestor does. The most recently attested come first. A batch
+  // that no quorum holds is included only if `try_reserve(batch)`.
+  [[nodiscard]] std::vector<BatchReference> list_mandatory_batches(const std::function<bool(const Batch&)>& try_reserve,
+                                                                   MonotonicTime now) const;
   // Whether the reports prove that the batch came from its author, as one honest reporter or holder does.
   [[nodiscard]] bool is_authentic(const Hash& digest) const;
 

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "protocol/request.h"
+
+namespace furrow::mempool {
+
+// Holds accepted requests that the next block could skip as too early, with the later requests of their accounts.
+//
+// The gateway compares an expiry with its own clock, and execution with the block's time, which the leader chooses.
+// Only a certified ancestor's time is a lower bound of that.
+class EarlyRequests {
+ public:
+  // Beyond this, the requests that are nearest to their time are released.
+  static constexpr std::size_t kCapacityBytes = 4 * kMebibyte;
+
+  explicit EarlyRequests(std::uint32_t max_lifetime_ms) : max_lifetime_ms_{max_lifetime_ms} {}
+
+  void record_certified_time(UnixTimeMs time_ms) {
+    if (time_ms != 0) max_expiry_ms_ = std::max(max_expiry_ms_.value_or(0), time_ms + max_lifetime_ms_);
+  }
+  // Returns false, and leaves `request` as it is, if it need not wait.
+  [[nodiscard]] bool try_hold_request(EncodedRequest& request);
+  // Returns a request that need not wait any longer. Each account's come in their order.
+  [[nodiscard]] std::optional<EncodedRequest> take_due_request();
+
+ private:
+  using Queues = std::map<PublicKey, std::deque<EncodedRequest>>;
+
+  std::uint32_t max_lifetime_ms_;
+  std::optional<UnixTimeMs> max_expiry_ms_;  // Absent until a block is known.
+  Queues queues_;                            // By account key. None is empty.
+  std::multimap<UnixTimeMs, Queues::iterator> first_expiries_;
+  std::size_t size_bytes_ = 0;
+};
+
+}  // namespace furrow::mempool

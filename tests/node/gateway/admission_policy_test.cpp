@@ -1,0 +1,98 @@
+// What a client's undecided requests cost it and the node's other clients.
+#include "gateway/requests/admission_policy.h"
+
+#include "gateway_test_fixture.h"
+
+namespace furrow::gateway {
+namespace {
+
+class AdmissionPolicyTest : public GatewayTest {
+ protected:
+  void set_allowance(std::uint32_t action_count) {
+    validator.set_allowance(action_count);
+    validator.set_block_time_to_now();
+    validator.commit_block({});
+  }
+
+  static std::optional<ErrorCode> submit_request(TestWebSocket& sender, const EncodedRequest& request) {
+    sender.send_frame(SubmitFrame{{request.bytes}});
+    const ServerFrame frame = sender.receive_any_frame();
+    if (std::holds_alternative<AcceptedFrame>(frame)) return std::nullopt;
+    return std::get<RefusedFrame>(frame).code;
+  }
+
+  // Returns once the gateway has handled it.
+  void ignore_request(const EncodedRequest& request) {
+    validator.deliver_message(RequestsIgnored{{request.id}});
+    client.expect_no_frame();
+  }
+};
+
+TEST_F(AdmissionPolicyTest, SkippedRequestStopsCountingAgainstTheAllowance) {
+  set_allowance(1);
+  const EncodedRequest request = submit_accepted_request();
+  EXPECT_EQ(submit_request(client, validator.make_request()), ErrorCode::rate_limited);
+  ignore_request(request);
+  EXPECT_EQ(submit_request(client, validator.make_request()), std::nullopt);
+}
+
+TEST_F(AdmissionPolicyTest, UndecidedOrdersAndFreeCancelsDoNotCountAgainstEachOther) {
+  const auto submit_actions = [&](std::size_t count, const exchange::Action& action) {
+    return submit_request(client, validator.make_request(30'000, FakeValidator::kTraderIndex, {count, action}));
+  };
+  set_allowance(400);
+  EXPECT_EQ(submit_actions(200, exchange::CancelAllInMarket{}), std::nullopt);
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(submit_actions(200, exchange::PlaceOrder{}), std::nullopt);
+  EXPECT_EQ(submit_actions(1, exchange::PlaceOrder{}), ErrorCode::rate_limited);
+  EXPECT_EQ(submit_actions(200, exchange::CancelAllInMarket{}), std::nullopt);
+  EXPECT_EQ(submit_actions(1, exchange::CancelAllInMarket{}), ErrorCode::rate_limited);
+}
+
+TEST_F(AdmissionPolicyTest, OnlyAClientWithFewUndecidedRequestsIsSmall) {
+  TestWebSocket flooding_client{port};
+  for (int count = 0; count < 12; ++count) {
+    EXPECT_EQ(submit_request(flooding_client, validator.make_request()), std::nullopt);
+  }
+  EXPECT_FALSE(validator.was_last_client_small());
+  submit_accepted_request();
+  EXPECT_TRUE(validator.was_last_client_small());
+}
+
+TEST_F(AdmissionPolicyTest, ResendOfASkippedRequestIsSubmittedAgainAndKeepsItsFirstWaiter) {
+  const EncodedRequest request = submit_accepted_request();
+  ignore_request(request);
+  validator.set_mempool_refusal(ErrorCode::overloaded);
+  TestWebSocket resender{port};
+  EXPECT_EQ(submit_request(resender, request), ErrorCode::overloaded);
+  validator.set_mempool_refusal({});
+  EXPECT_EQ(submit_request(resender, request), std::nullopt);
+  validator.commit_block({{request.id}});
+  EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(request.id));
+}
+
+TEST_F(AdmissionPolicyTest, OptimisticBudgetThatShrinksStillLeavesOtherClientsTheirShare) {
+  validator.set_block_time_to_now();
+  validator.deliver_message(SyncStatus{.is_syncing = true});
+  const auto make_large_request = [&](std::uint8_t signer_index) {
+    return validator.make_request(30'000, signer_index, {exchange::kMaxActionsPerRequest, exchange::AddTradeKey{}});
+  };
+  TestWebSocket flooding_client{port};
+  std::vector<TestReceipt> receipts;
+  while (receipts.size() < 150) {
+    const EncodedRequest request = make_large_request(FakeValidator::kTraderIndex);
+    ASSERT_EQ(submit_request(client, request), std::nullopt);
+    receipts.push_back({request.id});
+  }
+  validator.commit_block(receipts);
+  std::ignore = client.receive_frame<CommittedFrame>();
+  while (!submit_request(flooding_client, make_large_request(FakeValidator::kStrangerIndex))) {
+  }
+  // The budget forgets the executed bytes at its second cleanup.
+  for (int count = 0; count < 2; ++count) {
+    std::this_thread::sleep_for(std::chrono::milliseconds{1'050});
+    EXPECT_EQ(submit_request(client, validator.make_request()), std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace furrow::gateway

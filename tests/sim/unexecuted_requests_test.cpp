@@ -1,0 +1,131 @@
+// Clients and faulty validators that make requests commit without executing, beside a trader's orders.
+#include "sim/open_loop_load.h"
+#include "sim/running_cluster.h"
+
+namespace furrow::sim {
+namespace {
+
+ClusterOptions make_options(std::size_t validator_count, Duration round_trip) {
+  return {.validator_count = validator_count,
+          .validator = {.storage = {.max_prezeroed_bytes_per_s = 0}},
+          .links = {.site_round_trips = {{round_trip}}, .bandwidth_bytes_per_s = kDefaultUplinkBytesPerS},
+          .max_block_bytes = Genesis{}.max_block_bytes};
+}
+
+// Adds up the batches that validator 3 commits.
+class PayloadCounter final : public HostObserver {
+ public:
+  void observe_envelope(Host& host, const Envelope& envelope) override {
+    const auto* commit = find_message<MempoolInput, BlockCommitted>(envelope);
+    if (commit != nullptr && commit->block && host.get_index() == 3) size_bytes += commit->block->get_payload_bytes();
+  }
+
+  std::size_t size_bytes = 0;
+};
+
+// Each faulty validator broadcasts a copy of each batch of `author`.
+class BatchCopier final : public HostObserver {
+ public:
+  explicit BatchCopier(PeerIndex author) : author_{author} {}
+
+  void observe_envelope(Host& host, const Envelope& envelope) override {
+    const auto* prepared = find_message<ExecutionInput, PrepareBatch>(envelope);
+    if (prepared == nullptr || !host.is_byzantine() || prepared->batch->author != author_) return;
+    const Batch copy{BatchContent{host.get_validator(), {}, prepared->batch->expiry_ms, prepared->batch->requests}};
+    host.start_timer(0ms, [&host, copy] {
+      std::vector<PeerIndex> peers{0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
+      std::erase(peers, host.get_validator());
+      host.get_outbox().send_to_peers(peers, BatchMessage{copy});
+    });
+  }
+
+ private:
+  PeerIndex author_;
+};
+
+// A cluster with a trader, and a second client whose requests have 11 kB each.
+struct ClientRun {
+  explicit ClientRun(const ClusterOptions& options, std::vector<PeerIndex> faulty_validators = {})
+      : run{options, 1, 100ms, std::move(faulty_validators)} {
+    run.cluster.add_observer(payloads);
+  }
+
+  RequestId submit_request(const crypto::Signer& signer, std::vector<exchange::Action> actions,
+                           const std::vector<Host*>& hosts) {
+    const exchange::RequestBody body{.signer = signer.get_public_key(),
+                                     .nonce = ++nonce,
+                                     .expiry_ms = hosts.front()->read_clock().unix_ms + 5'000,
+                                     .actions = std::move(actions)};
+    const EncodedRequest request = sign_request(run.cluster.get_chain().get_id(), body, signer);
+    for (Host* host : hosts) run.cluster.get_clients().submit_entries(*host, {{request}});
+    return request.id;
+  }
+
+  void fund_client() {
+    submit_request(FakeSigner{"bridge", 0}, {exchange::Deposit{client.get_public_key(), 1'000'000}},
+                   run.cluster.list_honest_hosts());
+    run.simulator.run_for(2s);
+  }
+
+  // Sends each request to all of `hosts`, 10 ms apart. Returns how many no validator accepted.
+  std::size_t send_large_requests(std::size_t request_count, const std::vector<Host*>& hosts) {
+    const MonotonicTime start_time = run.simulator.get_time();
+    std::vector<RequestId> request_ids;
+    while (request_ids.size() < request_count) {
+      request_ids.push_back(
+          submit_request(client, {exchange::kMaxActionsPerRequest, exchange::Transfer{{}, INT64_MAX}}, hosts));
+      load.run_phase(100, 10ms, hosts);
+    }
+    run.simulator.run_for(3s);
+    const OpenLoopLoad::Report report = load.make_report({start_time, run.simulator.get_time()});
+    EXPECT_EQ(report.refused_count + report.uncommitted_count, 0U) << "the trader's orders";
+    return std::ranges::count_if(request_ids, std::bind_front(&Clients::is_refused, &run.cluster.get_clients()));
+  }
+
+  PayloadCounter payloads;
+  RunningCluster run;
+  OpenLoopLoad load{run.cluster};
+  FakeSigner client{"client", 0};
+  std::uint64_t nonce = 0;
+};
+
+TEST(UnexecutedRequestsTest, SkippedRequestsGetOnlyTheirSignerRefused) {
+  ClientRun clients{make_options(4, 2ms)};
+  EXPECT_GT(clients.send_large_requests(1'000, {&clients.run.cluster.get_host(0)}), 0U);
+  EXPECT_LT(clients.payloads.size_bytes, 9 * kMebibyte);
+}
+
+// With this round trip, each validator seals its copy before any other arrives.
+TEST(UnexecutedRequestsTest, RequestsThatGoToEveryValidatorGetOnlyTheirSignerRefused) {
+  ClusterOptions options = make_options(7, 60ms);
+  options.validator.mempool.use_inline_route = false;
+  ClientRun clients{options};
+  clients.fund_client();
+  clients.send_large_requests(900, clients.run.cluster.list_honest_hosts());
+  EXPECT_LT(clients.payloads.size_bytes, 60'000'000U) << "of 70 MB";
+}
+
+TEST(UnexecutedRequestsTest, CopiersGetNoRequestOfTheCopiedValidatorRefused) {
+  ClusterOptions options = make_options(10, 2ms);
+  options.validator.mempool.use_inline_route = false;
+  options.min_block_interval_ms = options.block_interval_ms;
+  BatchCopier copier{3};
+  ClientRun clients{options, {0, 1, 2}};
+  clients.fund_client();
+  clients.run.cluster.add_observer(copier);
+  EXPECT_EQ(clients.send_large_requests(1'500, {&clients.run.cluster.get_host(3)}), 0U);
+}
+
+TEST(UnexecutedRequestsTest, FaultyLeaderStopsAddingUselessBatchesToTheChain) {
+  PayloadCounter payloads;
+  RunningCluster run{make_options(10, 2ms), 1, 100ms, {0}, {.flood_batch_bytes = 40'000, .invented_batch_count = 2}};
+  run.adversary.set_strategy({liar::Behavior::expensive_blocks});
+  run.cluster.add_observer(payloads);
+  run.cluster.expect_stable_service(10s);
+  EXPECT_GT(std::exchange(payloads.size_bytes, 0), 500'000U);
+  run.cluster.expect_stable_service(20s);
+  EXPECT_LT(payloads.size_bytes, 200'000U);
+}
+
+}  // namespace
+}  // namespace furrow::sim

@@ -1,0 +1,263 @@
+// Who pays for requests that commit without executing. Of the seven validators, 5 and 6 may be faulty.
+#include <gmock/gmock.h>
+
+#include "mempool/commit_usage_recorder.h"
+#include "mempool_fixture.h"
+
+namespace furrow::mempool {
+namespace {
+
+using namespace std::chrono_literals;
+using enum RequestsSkipped::Outcome;
+using Outcome = RequestsSkipped::Outcome;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::size_t kLargeBatchBytes = 250'000;
+// More than any balance.
+constexpr std::size_t kLargeBatchCount = AuthorBudgets::kUnexecutedLimits.max_bytes / kLargeBatchBytes;
+
+class BudgetsTest : public MempoolFixture {
+ protected:
+  explicit BudgetsTest(const Options& options = kOptions) : MempoolFixture{7, kDefaultMinBlockIntervalMs, options} {}
+
+  // Each entry has `outcome`. The batches that are not held come from `source`, as the answer to a fetch.
+  void commit_batches(const std::vector<Batch>& batches, Outcome outcome, PeerIndex proposer = 1,
+                      PeerIndex source = 1) {
+    BlockContent content = *make_block(++height, batches);
+    content.proposer = proposer;
+    driver.deliver_message(FetchPayload{Block{content}, true});
+    receive_message(source, BatchResponse{batches});
+    RequestsSkipped skipped{content.height};
+    for (std::uint32_t index = 0; index < batches.size(); ++index) {
+      RequestsSkipped::BatchOutcomes& outcomes = skipped.batches.emplace_back(RequestsSkipped::BatchOutcomes{index});
+      for_each_request(*batches[index], [&](ByteView request) {
+        outcomes.outcomes.push_back(outcome);
+        outcomes.request_ids.push_back(make_request_id(crypto::compute_sha256(request), 1));
+      });
+    }
+    driver.deliver_message(skipped);
+    commit_block(Block{content});
+    count_ready_payloads();
+  }
+
+  std::map<PeerIndex, BudgetReport> take_reports(Duration duration = 250ms) {
+    driver.advance_time(duration);
+    std::map<PeerIndex, BudgetReport> reports;
+    for (const auto& sent : take_sent<BudgetReport>()) reports[sent.peers.at(0)] = sent.message;
+    return reports;
+  }
+
+  bool is_unknown_batch_fetched(PeerIndex proposer) {
+    const Batch batch = make_batch(2);
+    BlockContent content = *make_block(++height, {batch});
+    content.proposer = proposer;
+    driver.deliver_message(FetchPayload{Block{content}});
+    receive_message(proposer, BatchResponse{{batch}});
+    return count_ready_payloads() == 1;
+  }
+
+  std::uint64_t height = 0;
+};
+
+TEST_F(BudgetsTest, SendsNoReportWhileRequestsExecute) {
+  commit_batches({receive_batch(make_batch(2))}, executed);
+  EXPECT_THAT(take_reports(5s), IsEmpty());
+}
+
+TEST_F(BudgetsTest, ValidatorThatServesABatchInventedInItsNameIsNotCharged) {
+  for (int count = 0; count < 20; ++count) commit_batches({make_batch(2, kLargeBatchBytes)}, invalid, 6, 2);
+  EXPECT_TRUE(is_held(receive_batch(make_batch(2, kLargeBatchBytes))));
+  const BudgetReport::Status status = take_reports(CommitUsageRecorder::kConfirmationTimeout + 1s)[2].status;
+  EXPECT_FALSE(status.warned_balance_bytes);
+  EXPECT_THAT(status.indebted_leaders, ElementsAre(6));
+}
+
+TEST_F(BudgetsTest, LateBatchThatALeaderInventedIsNoVoteDelayOfItsNamedAuthor) {
+  const Batch invented_batch = make_batch(2);
+  const Block block = make_block(++height, {invented_batch});
+  driver.deliver_message(FetchPayload{block});
+  driver.advance_time(250ms);
+  receive_message(2, BatchResponse{{invented_batch}});
+  commit_block(block);
+  const Batch batch = receive_batch(make_batch(2));
+  EXPECT_EQ(select_batches(), list_references({batch}));
+}
+
+TEST_F(BudgetsTest, AuthorAndNotTheLeaderPaysForAWithheldBatchThatPeersConfirm) {
+  for (int count = 0; count < 20; ++count) {
+    const Batch batch = make_batch(6, kLargeBatchBytes);
+    commit_batches({batch}, ignored);
+    for (const PeerIndex peer : {1, 2, 3})
+      receive_message(peer, BudgetReport{.confirmed_digests = {batch.get_digest()}});
+  }
+  const BudgetReport::Status status = take_reports(CommitUsageRecorder::kConfirmationTimeout + 1s)[6].status;
+  EXPECT_TRUE(status.warned_balance_bytes);
+  EXPECT_THAT(status.indebted_leaders, IsEmpty());
+}
+
+TEST_F(BudgetsTest, ConfirmsOnlyTheUnexecutedBatchesThatCameFromTheirAuthors) {
+  const Batch batch = receive_batch(make_batch(6));
+  commit_batches({batch, make_batch(2)}, ignored);
+  EXPECT_THAT(take_reports()[3].confirmed_digests, ElementsAre(batch.get_digest()));
+}
+
+// Another copy has executed, and the leaders list the original last.
+TEST_F(BudgetsTest, CopiersPayForDuplicatesAndTheFirstAuthorDoesNot) {
+  for (std::size_t index = 0; index < 20; ++index) {
+    const Batch original = receive_batch(make_batch(2, kLargeBatchBytes + index));
+    driver.advance_time(1ms);
+    for (const PeerIndex copier : {5, 6})
+      commit_batches({receive_batch(make_batch(copier, kLargeBatchBytes + index))}, duplicate);
+    commit_batches({original}, duplicate);
+  }
+  auto reports = take_reports();
+  EXPECT_FALSE(reports[2].status.warned_balance_bytes);
+  for (const PeerIndex copier : {5, 6}) {
+    EXPECT_TRUE(reports[copier].status.warned_balance_bytes);
+    EXPECT_THAT(reports[copier].duplicate_signers, ElementsAre(PublicKey{}));
+  }
+}
+
+TEST_F(BudgetsTest, AuthorsDebtIsBounded) {
+  for (int count = 0; count < 10; ++count) commit_batches({receive_batch(make_batch(6, kLargeBatchBytes))}, invalid);
+  EXPECT_FALSE(is_held(receive_batch(make_batch(6))));
+  driver.advance_time(AuthorBudgets::kUnexecutedLimits.max_debt_time + 1s);
+  EXPECT_TRUE(is_held(receive_batch(make_batch(6))));
+  EXPECT_FALSE(is_held(receive_batch(make_batch(6, kLargeBatchBytes))));
+}
+
+TEST_F(BudgetsTest, LeaderIsExhaustedOnlyByAQuorumOfReportsAboutAtMostFLeaders) {
+  for (int count = 0; count < 3; ++count) commit_batches({make_batch(6, kLargeBatchBytes)}, invalid, 6);
+  driver.advance_time(CommitUsageRecorder::kConfirmationTimeout + 1s);
+  report_indebted_leaders({1, 2, 3}, {6, 6, 99});
+  EXPECT_TRUE(is_unknown_batch_fetched(6));
+  report_indebted_leaders({4}, {6});
+  EXPECT_FALSE(is_unknown_batch_fetched(6));
+  EXPECT_TRUE(is_unknown_batch_fetched(5));
+  report_indebted_leaders({1, 2, 3, 4, 5}, {4, 5, 6});
+  EXPECT_TRUE(is_unknown_batch_fetched(6));
+}
+
+TEST_F(BudgetsTest, SendersCannotPutAnHonestLeaderInDebt) {
+  std::size_t listed_bytes = 0;
+  for (int round = 0; round < 20; ++round) {
+    const Height next_height{height + 1};
+    for (const PeerIndex sender : {3, 4, 5, 6}) {
+      ++counter;
+      receive_message(sender, InlineRequests{network.chain.get_term(next_height), Hash{},
+                                             encode(Bytes(15'000 + counter), Bytes(14'000 + counter))});
+    }
+    const Batch withheld_batch = receive_batch(make_batch(2, 30'000));
+    driver.deliver_message(SelectPayload{next_height, {}, {}, kMebibyte});
+    PayloadSelected payload = driver.take_messages<ConsensusInput, PayloadSelected>().at(0);
+    std::vector<Batch>& batches = payload.inline_batches;
+    if (payload.batches.size() > batches.size()) batches.insert(batches.begin(), withheld_batch);
+    listed_bytes += make_block(0, batches)->get_payload_bytes();
+    commit_batches(batches, ignored, 0);
+  }
+  EXPECT_GT(listed_bytes, 0U);
+  EXPECT_LE(listed_bytes, AuthorBudgets::get_leader_limits(network.chain).initial_bytes);
+  auto reports = take_reports();
+  EXPECT_TRUE(reports[6].status.is_inline_refused);
+  EXPECT_EQ(reports[1].status, BudgetReport::Status{});
+}
+
+TEST_F(BudgetsTest, BroadcastsAtOnceIfTheNextLeaderRefusesInlineRequests) {
+  receive_message(1, BudgetReport{{.is_inline_refused = true}});
+  driver.deliver_message(ProposalScheduled{.leader = 1});
+  EXPECT_EQ(submit_request(), std::nullopt);
+  EXPECT_EQ(count_batches_after(10ms), 1U);
+  EXPECT_THAT(take_sent<InlineRequests>(), IsEmpty());
+}
+
+class SignerLimitTest : public BudgetsTest {
+ protected:
+  static constexpr std::uint64_t kTrader = 1'000'000;
+
+  SignerLimitTest() : BudgetsTest{{.use_inline_route = false, .relay_threshold_bytes_per_s = 0}} {}
+
+  SubmitRequests::Entry make_entry(std::uint64_t signer, std::size_t size_bytes) {
+    Bytes bytes = encode(crypto::compute_sha256(encode(signer)), ++counter);
+    bytes.resize(size_bytes);
+    return {{make_request_id({}, driver.now.unix_ms + 10'000), std::move(bytes)}};
+  }
+
+  // Returns the committed bytes.
+  std::size_t commit_own_batches(Outcome outcome) {
+    driver.advance_time(10ms);
+    std::vector<Batch> batches;
+    for (const auto& sent : take_sent<BatchMessage>()) batches.push_back(sent.message.batch);
+    commit_batches(batches, outcome);
+    return make_block(0, batches)->get_payload_bytes();
+  }
+
+  // Offers more than any balance, and checks that the trader is served all the time. Returns the unexecuted bytes.
+  std::size_t flood_validator(
+      std::uint64_t signer_count, Outcome outcome,
+      const std::function<void(SubmitRequests&)>& modify = [](SubmitRequests&) {}) {
+    std::size_t committed_bytes = 0;
+    for (std::size_t round = 0; round < kLargeBatchCount; ++round) {
+      SubmitRequests submission;
+      while (submission.entries.size() < 25) submission.entries.push_back(make_entry(counter % signer_count, 10'000));
+      modify(submission);
+      driver.deliver_message(submission);
+      committed_bytes += commit_own_batches(outcome);
+      EXPECT_EQ(submit_entry(make_entry(kTrader, 200)), std::nullopt);
+      commit_own_batches(executed);
+    }
+    return committed_bytes;
+  }
+};
+
+TEST_F(SignerLimitTest, OnlyTheSignersOfSkippedRequestsAreRefused) {
+  EXPECT_LT(flood_validator(1, ignored), AuthorBudgets::kUnexecutedLimits.initial_bytes);
+  EXPECT_EQ(submit_entry(make_entry(0, 10'000)), ErrorCode::rate_limited);
+  EXPECT_EQ(submit_entry(make_entry(kTrader, kMaxRequestBytes)), std::nullopt);
+  SubmitRequests::Entry cancel = make_entry(0, 200);
+  cancel.priority = RequestPriority::cancel;
+  EXPECT_EQ(submit_entry(cancel), std::nullopt);
+}
+
+TEST_F(SignerLimitTest, ThousandsOfSignersDoNotUseUpTheBalance) {
+  EXPECT_LT(flood_validator(5'000, ignored), AuthorBudgets::kUnexecutedLimits.initial_bytes);
+}
+
+TEST_F(SignerLimitTest, SignersWithUncheckedAccountsLeaveOthersTheirLargeRequests) {
+  flood_validator(5'000, ignored, [](SubmitRequests& submission) { submission.follower = 7; });
+  flood_validator(5'000, ignored, [](SubmitRequests& submission) {
+    for (SubmitRequests::Entry& entry : submission.entries) {
+      entry.is_optimistic = true;
+      ++entry.request.bytes[0];
+    }
+  });
+  EXPECT_EQ(submit_entry(make_entry(kTrader, kMaxRequestBytes)), std::nullopt);
+}
+
+TEST_F(SignerLimitTest, CopiedRequestsCostTheirSignerOnlyIfHonestPeersChargeForThem) {
+  const auto report_signer = [&](const std::vector<PeerIndex>& peers) {
+    const PublicKey signer = read_signer(make_entry(0, 100).request.bytes);
+    for (const PeerIndex peer : peers) receive_message(peer, BudgetReport{{5 * kMebibyte}, {}, {signer}});
+  };
+  const auto count_admitted_duplicates = [&] {
+    int count = 0;
+    for (; count < 100 && !submit_entry(make_entry(0, 10'000)); ++count) commit_own_batches(duplicate);
+    return count;
+  };
+  receive_message(1, BudgetReport{{5 * kMebibyte}});
+  report_signer({5, 6});
+  EXPECT_EQ(count_admitted_duplicates(), 100);
+  report_signer({1});
+  EXPECT_LT(count_admitted_duplicates(), 20);
+  EXPECT_EQ(submit_entry(make_entry(kTrader, 10'000)), std::nullopt);
+}
+
+TEST_F(SignerLimitTest, FaultyPeersCannotReportTheBalanceAway) {
+  for (const PeerIndex peer : {5, 6}) receive_message(peer, BudgetReport{{.warned_balance_bytes = 0}});
+  EXPECT_EQ(submit_request(), std::nullopt);
+  receive_message(1, BudgetReport{{.warned_balance_bytes = 0}});
+  EXPECT_EQ(submit_request(), ErrorCode::overloaded);
+}
+
+}  // namespace
+}  // namespace furrow::mempool
