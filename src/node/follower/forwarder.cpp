@@ -111,12 +111,12 @@ class Forwarder final : public Component<MempoolInput> {
     for (const Entry& entry : submission.entries) size_bytes += entry.request.bytes.size();
     if (!open_.entries.empty() && !fits_open_forwarding(submission.entries.size(), size_bytes))
       send_open_forwarding(now);
-    const bool has_capacity = reclaim_capacity();
+    reclaim_capacity();
     const std::size_t earlier_count = open_.entries.size();
     DeferredAnswer answer{submission.submission_id};
     for (Entry& entry : submission.entries) {
       std::optional<ErrorCode>& refusal = answer.refusals.emplace_back(find_refusal(entry.priority));
-      if (!refusal && !(has_capacity && fits_open_forwarding(1, entry.request.bytes.size())))
+      if (!refusal && !(has_capacity_for(entry) && fits_open_forwarding(1, entry.request.bytes.size())))
         refusal = ErrorCode::overloaded;
       if (refusal) continue;
       open_bytes_ += entry.request.bytes.size();
@@ -133,13 +133,19 @@ class Forwarder final : public Component<MempoolInput> {
            open_bytes_ + size_bytes <= ForwardedRequests::kMaxBytes;
   }
 
-  // Returns whether a full open forwarding could be retained.
-  bool reclaim_capacity() {
-    constexpr std::size_t kThresholdBytes = kMaxRetainedBytes - ForwardedRequests::kMaxBytes - sizeof(Forwarding) -
-                                            ForwardedRequests::kMaxCount * sizeof(Entry);
-    while (retained_bytes_ > kThresholdBytes && !awaits_answer(forwardings_.begin()))
-      forget_forwarding(forwardings_.begin());
-    return retained_bytes_ <= kThresholdBytes;
+  // Whether a full open forwarding could be retained. Each rank leaves some capacity for the higher ones.
+  [[nodiscard]] bool has_capacity_for(const Entry& entry) const {
+    constexpr std::size_t kFullForwardingBytes =
+        ForwardedRequests::kMaxBytes + sizeof(Forwarding) + ForwardedRequests::kMaxCount * sizeof(Entry);
+    constexpr std::size_t kReserveBytes = 512 * kKibibyte;
+    std::size_t higher_rank_count =
+        static_cast<std::size_t>(RequestPriority::oracle) - static_cast<std::size_t>(entry.priority);
+    if (entry.priority == RequestPriority::normal && !entry.is_from_small_client) ++higher_rank_count;
+    return retained_bytes_ + kFullForwardingBytes + higher_rank_count * kReserveBytes <= kMaxRetainedBytes;
+  }
+
+  void reclaim_capacity() {
+    while (!has_capacity_for({}) && !awaits_answer(forwardings_.begin())) forget_forwarding(forwardings_.begin());
   }
 
   Forwardings::value_type& retain_open_forwarding() {
@@ -177,6 +183,7 @@ class Forwarder final : public Component<MempoolInput> {
     ForwardedRequests message{forwarding_id};
     for (const Entry& entry : forwarding.entries) {
       if (entry.priority != RequestPriority::normal) message.priority_indexes.push_back(message.requests.size());
+      if (entry.is_from_small_client) message.small_client_indexes.push_back(message.requests.size());
       message.requests.push_back(entry.request.bytes);
     }
     context_.outbox.send_to_peer(*upstreams_.get_active_peer(), std::move(message));

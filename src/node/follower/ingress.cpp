@@ -5,17 +5,25 @@
 namespace furrow::follower {
 namespace {
 
+// In seconds of a follower's rate: the burst of orders, and what each RequestPriority must leave for the higher ones.
 constexpr double kBurstSeconds = 2;
+constexpr std::array kReservedSeconds{1.0, 0.25, 0.0};
+constexpr double kSmallClientReservedSeconds = 0.75;
 
-// Only the follower's gateway has checked that a cancel has a target and that its sender is within its limit.
-void limit_priorities(std::span<const std::uint32_t> priority_indexes, std::span<SubmitRequests::Entry> entries) {
-  for (std::size_t index = 0; index < entries.size(); ++index) {
-    if (!priority_indexes.empty() && priority_indexes.front() == index) {
-      priority_indexes = priority_indexes.subspan(1);
-    } else {
-      entries[index].priority = RequestPriority::normal;
-    }
+// Only the follower's gateway has checked that a cancel has a target and that its sender is within its limit. Parsing a
+// request can lower its claimed priority.
+std::vector<SubmitRequests::Entry> make_claimed_entries(const exchange::ExchangeConfig& config,
+                                                        const ForwardedRequests& message) {
+  std::vector<SubmitRequests::Entry> entries(message.requests.size());
+  for (const std::uint32_t index : message.priority_indexes) {
+    if (index >= entries.size()) continue;
+    const bool is_oracle = std::ranges::count(config.oracle_keys, read_signer(message.requests[index])) > 0;
+    entries[index].priority = is_oracle ? RequestPriority::oracle : RequestPriority::cancel;
   }
+  for (const std::uint32_t index : message.small_client_indexes) {
+    if (index < entries.size()) entries[index].is_from_small_client = true;
+  }
+  return entries;
 }
 
 class Ingress final : public Component<IngressInput> {
@@ -26,12 +34,14 @@ class Ingress final : public Component<IngressInput> {
   void handle_message(IngressInput input, Instant now) override {
     std::vector<Bytes>& requests = input.message.requests;
     if (context_.chain.is_validator(input.peer) || requests.size() > ForwardedRequests::kMaxCount) return;
-    TokenBucket& limit = limits_.try_emplace(input.peer, bytes_per_s_, kBurstSeconds * bytes_per_s_).first->second;
-    SubmitRequests submission{input.message.forwarding_id, {}, input.peer};
-    submission.entries.resize(requests.size());
+    TokenBucket& limit =
+        limits_.try_emplace(input.peer, bytes_per_s_, (kBurstSeconds + kReservedSeconds.front()) * bytes_per_s_)
+            .first->second;
+    SubmitRequests submission{input.message.forwarding_id,
+                              make_claimed_entries(context_.chain.get_genesis().exchange, input.message), input.peer};
     std::vector<gateway::Submission> parsed_requests;
     for (std::size_t index = 0; index < requests.size(); ++index) {
-      auto parsed = parse_request(std::move(requests[index]), limit, now);
+      auto parsed = parse_request(std::move(requests[index]), submission.entries[index], limit, now);
       if (parsed) {
         parsed_requests.push_back(*std::move(parsed));
       } else {
@@ -39,20 +49,25 @@ class Ingress final : public Component<IngressInput> {
       }
     }
     verify_requests(parsed_requests, submission.entries);
-    limit_priorities(input.message.priority_indexes, submission.entries);
     for (const SubmitRequests::Entry& entry : submission.entries) (entry.refusal ? refused_ : submitted_).add();
     context_.outbox.send<MempoolInput>(std::move(submission));
   }
 
  private:
-  [[nodiscard]] Result<gateway::Submission, ErrorCode> parse_request(Bytes request, TokenBucket& limit,
-                                                                     Instant now) const {
-    if (!limit.take_tokens(request.size(), now.monotonic)) return ErrorCode::overloaded;
+  [[nodiscard]] Result<gateway::Submission, ErrorCode> parse_request(Bytes request, const SubmitRequests::Entry& entry,
+                                                                     TokenBucket& limit, Instant now) const {
+    double reserved_seconds = kReservedSeconds.at(static_cast<std::size_t>(entry.priority));
+    if (entry.is_from_small_client) reserved_seconds = std::min(reserved_seconds, kSmallClientReservedSeconds);
+    if (limit.get_balance(now.monotonic) < static_cast<double>(request.size()) + reserved_seconds * bytes_per_s_)
+      return ErrorCode::overloaded;
+    limit.charge_tokens(request.size(), now.monotonic);
     auto parsed = gateway::parse_submission(context_.chain.get_id(), std::move(request));
     if (!parsed) return parsed.error().code;
     if (gateway::is_expiry_too_late_everywhere(context_.chain.get_genesis(), parsed->body.expiry_ms, now.unix_ms)) {
       return ErrorCode::expiry_too_late;
     }
+    // It has waited too long, usually for a failover. A follower would blame any permanent code on this validator.
+    if (parsed->body.expiry_ms < now.unix_ms) return ErrorCode::overloaded;
     return *std::move(parsed);
   }
 
@@ -63,7 +78,8 @@ class Ingress final : public Component<IngressInput> {
     for (SubmitRequests::Entry& entry : entries) {
       if (entry.refusal) continue;
       entry.request = std::move(parsed->request);
-      entry.priority = gateway::get_max_priority(context_.chain.get_genesis().exchange, parsed->body);
+      entry.priority =
+          std::min(entry.priority, gateway::get_max_priority(context_.chain.get_genesis().exchange, parsed->body));
       if (parsed->is_signature_valid == false) entry.refusal = ErrorCode::invalid_signature;
       ++parsed;
     }

@@ -259,5 +259,13 @@ TEST_F(ForwarderTest, RefusesWhileUnacknowledgedRequestsFillItsCapacity) {
   EXPECT_THAT(take_forwarded_requests(2), ElementsAre(Bytes{1}));
 }
 
+TEST_F(ForwarderTest, OrdersLeavePartOfItsCapacityForCancelsAndThoseForOraclePrices) {
+  for (const RequestPriority priority : {RequestPriority::normal, RequestPriority::cancel, RequestPriority::oracle}) {
+    for (int count = 0; count < 70; ++count) submit_requests({Bytes(kMaxRetainedBytes / 64)}, 10ms, priority);
+    EXPECT_THAT(take_forwardings(2), testing::Not(IsEmpty()));
+    EXPECT_THAT(take_refusals(), testing::Contains(ErrorCode::overloaded));
+  }
+}
+
 }  // namespace
 }  // namespace furrow::follower

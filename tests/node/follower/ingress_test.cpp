@@ -53,6 +53,30 @@ TEST_F(IngressTest, LimitsEachFollowersRateSeparately) {
   EXPECT_THAT(forward_requests(kFollower, {make_request()}), ElementsAre(std::nullopt));
 }
 
+TEST_F(IngressTest, OrdersLeavePartOfTheRateForSmallClientsAndThoseForCancels) {
+  const auto count_submitted_requests = [&](bool is_small_client, bool has_priority) {
+    ForwardedRequests message;
+    for (std::uint32_t index = 0; index < 100; ++index) {
+      message.requests.push_back(make_request());
+      if (is_small_client) message.small_client_indexes.push_back(index);
+      if (has_priority) message.priority_indexes.push_back(index);
+    }
+    driver.deliver_message({kFollower, message});
+    const auto entries = driver.take_messages<MempoolInput, SubmitRequests>().at(0).entries;
+    return std::ranges::count_if(entries, [](const SubmitRequests::Entry& entry) { return !entry.refusal; });
+  };
+  EXPECT_GT(count_submitted_requests(false, false), 0);
+  EXPECT_EQ(count_submitted_requests(false, false), 0);
+  EXPECT_GT(count_submitted_requests(true, false), 0);
+  EXPECT_GT(count_submitted_requests(false, true), 0);
+}
+
+TEST_F(IngressTest, ExpiredRequestDoesNotEnterTheMempool) {
+  const Bytes request = make_request();
+  driver.advance_time(std::chrono::seconds{2});
+  EXPECT_THAT(forward_requests(kFollower, {request, make_request()}), ElementsAre(ErrorCode::overloaded, std::nullopt));
+}
+
 TEST_F(IngressTest, GivesPriorityOnlyToTheCancelsThatTheFollowerSelected) {
   driver.deliver_message({kFollower, {.requests = {make_request(1), make_request(2)}, .priority_indexes = {1, 900}}});
   const auto entries = driver.take_messages<MempoolInput, SubmitRequests>().at(0).entries;
