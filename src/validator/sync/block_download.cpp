@@ -67,9 +67,10 @@ bool BlockDownload::request_batches(BatchTask& task, NextDeadline& deadline) {
          ensure_request(task.request_id, request, deadline);
 }
 
-// A full response then holds about kMaxProofsPerResponse proofs, and a slow link gets smaller ones.
+// Each response costs a round trip, so a fast link gets about kMaxProofsPerResponse proofs, and a slow one far fewer.
 HeightRange BlockDownload::limit_heights(HeightRange heights) const {
-  const std::uint64_t max_count = context_.pool.scale_response_bytes(kMebibyte) / kKibibyte;
+  const std::uint64_t link_scale = context_.pool.scale_response_bytes(kMebibyte) / (16 * kKibibyte);
+  const std::uint64_t max_count = link_scale * link_scale;
   return {heights.after, std::min(heights.last, heights.after + max_count)};
 }
 

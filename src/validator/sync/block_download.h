@@ -13,10 +13,10 @@ namespace furrow::sync {
 class BlockDownload {
  public:
   // No further headers or summaries are requested while those that wait for the next stage take this much memory.
-  static constexpr std::size_t kMaxQueuedHeaderBytes = kMebibyte;
-  static constexpr std::size_t kMaxQueuedSummaryBytes = 2 * kMebibyte;
+  static constexpr std::size_t kMaxQueuedHeaderBytes = 2 * kMebibyte;
+  static constexpr std::size_t kMaxQueuedSummaryBytes = 4 * kMebibyte;
   // Further proofs in a response are ignored, which bounds its signature checks.
-  static constexpr std::size_t kMaxProofsPerResponse = 64;
+  static constexpr std::size_t kMaxProofsPerResponse = 256;
   // A proof of more blocks is accepted only if other peers have no shorter one. The node stores it as one commit, and
   // gives each of its blocks a proof with the headers of all later ones.
   static constexpr std::size_t kExpectedProofBlocks = 64;

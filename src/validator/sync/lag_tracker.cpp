@@ -26,7 +26,7 @@ void LagTracker::add_startup_report(PeerIndex source) {
   startup_height_ = target_.height;
 }
 
-void LagTracker::update_state(const ExecutionHeader& committed_header, NextDeadline& deadline) {
+void LagTracker::update_state(const ExecutionHeader& committed_header, Duration round_trip, NextDeadline& deadline) {
   while (!unreached_targets_.empty() && unreached_targets_.front().height <= committed_header.height) {
     unreached_targets_.pop_front();
   }
@@ -46,13 +46,17 @@ void LagTracker::update_state(const ExecutionHeader& committed_header, NextDeadl
       deadline.poll_timer(lag_start + kSubmittedGraceFactor * grace_period_) ||
       (unsubmitted != unreached_targets_.end() && deadline.poll_timer(unsubmitted->arrival_time + grace_period_));
   if (is_syncing_) {
-    const bool is_close = block_time_lag <= 2 * grace_period_ && deadline.get_now() < lag_start + 2 * grace_period_;
+    const Duration download_lag =
+        is_follower_ ? std::min(kFollowerRoundTripCount * round_trip, syncing_lag_ - grace_period_) : Duration{};
+    const Duration close_lag = std::max(2 * grace_period_, download_lag);
+    const bool is_close = block_time_lag <= close_lag && deadline.get_now() < lag_start + close_lag;
     is_syncing_ = !has_started || !is_close;
   } else {
     // The first commit after an outage is far ahead in height and in time, and yet arrives within the grace period.
     const bool is_far =
         block_time_lag > syncing_lag_ && target_.height > committed_header.height + syncing_height_count_;
-    is_syncing_ = deadline.poll_timer(lag_start + (is_far ? grace_period_ : syncing_lag_));
+    is_syncing_ = (is_far && target_.height > committed_header.height + kMaxGraceHeightCount) ||
+                  deadline.poll_timer(lag_start + (is_far ? grace_period_ : syncing_lag_));
     needs_blocks_ = needs_blocks_ || is_syncing_;
   }
 }

@@ -20,7 +20,7 @@ class LagTracker {
   // counts as syncing until it has reached what its disk and a quorum reported.
   void add_startup_report(PeerIndex source);
   void note_submitted_height(Height height) { submitted_height_ = std::max(submitted_height_, height); }
-  void update_state(const ExecutionHeader& committed_header, NextDeadline& deadline);
+  void update_state(const ExecutionHeader& committed_header, Duration round_trip, NextDeadline& deadline);
 
   [[nodiscard]] Height get_target_height() const { return target_.height; }
   [[nodiscard]] bool is_syncing() const { return is_syncing_; }
@@ -38,6 +38,11 @@ class LagTracker {
   // Execution may have refused blocks that consensus submitted, so they too are downloaded after this many grace
   // periods.
   static constexpr int kSubmittedGraceFactor = 4;
+
+  // A follower needs three round trips for a block, and each may wait for an earlier request.
+  static constexpr int kFollowerRoundTripCount = 6;
+  // Consensus cannot close a lag of this many blocks within the grace period.
+  static constexpr std::uint64_t kMaxGraceHeightCount = 2048;
 
   // A lag of this duration starts a download.
   Duration grace_period_;

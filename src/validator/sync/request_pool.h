@@ -63,6 +63,8 @@ class RequestPool {
 
   // The size of response to ask for: `max_bytes` on a fast link, and a fraction of it on a slow one.
   [[nodiscard]] std::uint32_t scale_response_bytes(std::uint32_t max_bytes) const;
+  // The median response time of recent requests for headers.
+  [[nodiscard]] Duration estimate_round_trip() { return get_timer(HeadersRequest{}).get_median(); }
   // Polls a timer that expires `timeout` after `progress_time`, or later while data may be on its way over a slow link.
   [[nodiscard]] bool poll_stall_timer(MonotonicTime progress_time, Duration timeout, NextDeadline& deadline) const;
 

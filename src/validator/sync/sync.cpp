@@ -31,7 +31,7 @@ class Sync final : public Component<SyncInput> {
   std::optional<MonotonicTime> advance(Instant now) override {
     if (!stored_header_) return std::nullopt;
     NextDeadline deadline{now.monotonic};
-    lag_.update_state(*stored_header_, deadline);
+    lag_.update_state(*stored_header_, catch_up_pool_.estimate_round_trip(), deadline);
     catch_up_pool_.expire_requests(deadline);
     backfill_pool_.expire_requests(deadline);
     catch_up_.advance(deadline);

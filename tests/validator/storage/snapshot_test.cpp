@@ -99,34 +99,42 @@ TEST(SnapshotScheduleTest, ByteLimitIsCheckedOncePerPeriodAtThePhase) {
     schedule.count_block({.batches = {{.size_bytes = time_s < 50 ? 6'000U : 1'000'000U}}});
     if (!schedule.try_start_snapshot({time_s}, now)) continue;
     start_times_s.push_back(time_s);
-    schedule.finish_snapshot({Height{time_s}}, now);
+    schedule.finish_snapshot({Height{time_s}});
   }
   EXPECT_THAT(start_times_s, ::testing::ElementsAre(45, 65, 85));
 }
 
-// The start time of each snapshot and whether it is a delta, under a load that is heavy from 20 s to 130 s.
+// The start time of each snapshot and whether it is a delta, under a load that is heavy from 10 s to 20 s.
 std::vector<std::pair<int, bool>> list_snapshot_starts(int full_duration_s) {
   SnapshotSchedule schedule{{}, 0, {}};
   std::vector<std::pair<int, bool>> starts;
-  for (int time_s = 1, end_time_s = 0; time_s < 140; ++time_s) {
+  for (int time_s = 1, end_time_s = 0; time_s <= 30; ++time_s) {
     const MonotonicTime now{std::chrono::seconds{time_s} + 1ms};
     const Height height{static_cast<std::uint64_t>(time_s)};
-    const std::uint32_t action_count = time_s > 20 && time_s <= 130 ? 200'000 : 20'000;
+    const std::uint32_t action_count = time_s > 10 && time_s <= 20 ? 200'000 : 20'000;
     schedule.count_block({.batches = {{.size_bytes = 120 * action_count, .action_count = action_count}}});
     if (schedule.try_start_snapshot(height, now)) {
       starts.emplace_back(time_s, schedule.needs_base());
       end_time_s = time_s + (schedule.needs_base() ? 0 : full_duration_s);
     }
-    if (time_s == end_time_s) schedule.finish_snapshot({height, true}, now);
+    if (time_s == end_time_s) schedule.finish_snapshot({height, true});
   }
   return starts;
 }
 
-TEST(SnapshotScheduleTest, HeavyLoadPostponesSnapshotsAndEndsDeltasUntilItEnds) {
+TEST(SnapshotScheduleTest, HeavyLoadStartsSnapshotsBeforeTheEndOfThePeriod) {
   using Starts = std::vector<std::pair<int, bool>>;
-  EXPECT_EQ(list_snapshot_starts(1),
-            (Starts{{5, false}, {10, true}, {15, true}, {20, true}, {65, false}, {110, false}, {135, false}}));
-  EXPECT_EQ(list_snapshot_starts(14), (Starts{{5, false}, {20, true}, {65, false}, {135, false}}));
+  EXPECT_EQ(list_snapshot_starts(1), (Starts{{5, false},
+                                             {10, true},
+                                             {12, true},
+                                             {14, true},
+                                             {15, true},
+                                             {17, true},
+                                             {19, true},
+                                             {20, true},
+                                             {25, true},
+                                             {30, true}}));
+  EXPECT_EQ(list_snapshot_starts(12), (Starts{{5, false}, {18, true}, {20, true}, {25, true}, {30, true}}));
 }
 
 TEST(SnapshotScheduleTest, PhaseStaggersOnlyTheFirstSnapshot) {
@@ -140,15 +148,15 @@ TEST(SnapshotScheduleTest, PhaseStaggersOnlyTheFirstSnapshot) {
   SnapshotSchedule late{options, 0.75, {}};
   EXPECT_EQ(count_blocks_until_start(early, {1}, {}), 50U);
   EXPECT_EQ(count_blocks_until_start(late, {1}, {}), 125U);
-  early.finish_snapshot({Height{1}}, MonotonicTime{10s});
-  late.finish_snapshot({Height{1}}, MonotonicTime{10s});
+  early.finish_snapshot({Height{1}});
+  late.finish_snapshot({Height{1}});
   EXPECT_EQ(count_blocks_until_start(early, {2}, MonotonicTime{49s}), 100U);
   EXPECT_EQ(count_blocks_until_start(late, {2}, MonotonicTime{50s}), 100U);
 }
 
 TEST(SnapshotScheduleTest, RestoredStateHasNoBase) {
   SnapshotSchedule schedule{{}, 0, {}};
-  schedule.finish_snapshot({Height{1}, true}, {});
+  schedule.finish_snapshot({Height{1}, true});
   EXPECT_TRUE(schedule.needs_base());
   schedule.note_restored_state({3});
   EXPECT_TRUE(schedule.try_start_snapshot({3}, {}));

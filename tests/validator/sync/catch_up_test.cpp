@@ -241,6 +241,13 @@ TEST_F(CatchUpTest, LastingLagIsReportedUntilItIsClosed) {
   EXPECT_GE(get_client_height(), Height{36});
 }
 
+TEST_F(CatchUpTest, LongLagStartsTheDownloadWithoutAGracePeriod) {
+  connect_and_catch_up();
+  commit_block({.skipped_height_count = 3000});
+  run_for(100ms);
+  EXPECT_EQ(get_client_height(), chain.get_height());
+}
+
 TEST_F(CatchUpTest, FollowerReceivesEachCommitBySubscription) {
   client_index = 4;
   chain.append_varied_commits(5);
@@ -250,6 +257,30 @@ TEST_F(CatchUpTest, FollowerReceivesEachCommitBySubscription) {
     run_for(50ms);
     EXPECT_EQ(get_client_height(), chain.get_height());
     EXPECT_FALSE(is_syncing());
+  }
+}
+
+TEST_F(CatchUpTest, DistantFollowerStopsSyncingAtTheLagOfItsDownloads) {
+  client_index = 4;
+  chain.append_commits(20, {});
+  behaviors[1] = behaviors[2] = behaviors[3] = [](SyncPeerMessage& /*message*/) { return 450ms; };
+  start_server();
+  restart_client();
+  set_links(true);
+  on_block_interval = [this] { commit_block(); };
+  wait_until([this] { return !is_syncing(); });
+}
+
+TEST_F(CatchUpTest, ManySmallBlocksTakeFewRoundTripsOrAreSkippedByASmallerSnapshot) {
+  constexpr Duration kRoundTrip = 240ms;
+  behaviors[1] = behaviors[2] = behaviors[3] = [&](SyncPeerMessage& /*message*/) { return kRoundTrip; };
+  start_server();
+  for (const std::size_t snapshot_count : {0, 1}) {
+    for (int index = 0; index < 5000; ++index) apply_commit(*server, chain.append_commit({.batch_count = 1}));
+    chain.states.clear();
+    disk.restore_image({});
+    EXPECT_LT(connect_and_catch_up(), 12 * kRoundTrip);
+    EXPECT_EQ(count_restored_snapshots(), snapshot_count);
   }
 }
 

@@ -98,6 +98,21 @@ TEST_F(HistoryTest, ReplayIsSkippedOnceTheLostResultsAreDownloaded) {
   EXPECT_THAT((client->list_messages<SyncInput, StorageOpened>().at(0).missing_results), IsEmpty());
 }
 
+TEST_F(HistoryTest, StartWithoutTheSnapshotRecomputesResultsThatNoPeerHas) {
+  options.storage.snapshot_interval_blocks = 2;
+  commit_and_lose_results(20);
+  options.sync = {.window_bytes = 1, .snapshot_sync_gap_bytes = 1};
+  behaviors[1] = behaviors[2] = behaviors[3] = deny_history;
+  connect_and_catch_up();
+  wait_until_complete();
+  ASSERT_GT(count_lost_heights(), 0);
+  auto image = disk.copy_image();
+  image.erase("snapshot");
+  disk.restore_image(image);
+  connect_and_catch_up();
+  EXPECT_EQ(find_difference({{0}, chain.get_height()}), "");
+}
+
 TEST_F(HistoryTest, AnnouncedCertificateIsPassedToConsensus) {
   chain.append_commit({});
   connect_and_catch_up();
@@ -190,6 +205,8 @@ TEST_F(HistoryTest, GapAtAllPeersDoesNotBlockOlderHeights) {
   server_disk.restore_image(image);
   server.emplace(chain.network, 0, server_disk.open_file_system(), server_options,
                  TestNode::Parts::storage_sync_execution, now);
+  // The peers find the other damage only when they try to serve it.
+  ASSERT_FALSE(server->get_history()->read_block({11}) || server->get_history()->read_block({51}));
   run_for(1s);
   catch_up_by_snapshot();
   run_for(30s);

@@ -1,0 +1,16 @@
+# Catch-up assumed short round trips
+
+**Found by** the independent, model-run cluster test. At a round trip of 240 ms, a validator that the quorum needed took 10 s for 14,000 small blocks. At 320 ms, a restarted
+follower never stopped `syncing`.
+
+**Cause.** A request covered at most 64 blocks' batches, and only the gap's bytes decided for a snapshot. `syncing` ended at a constant 900 ms, less than a
+follower's three to six round trips.
+
+**Fix.** A request covers 1,024 blocks' batches, or on a fast link 4,096 headers or summaries. A gap of about 8,000 heights counts as large if the snapshot is cheaper than
+its replay, so the time no longer grows with the outage. A lag of 2,048 heights skips the grace period. A follower's threshold follows its measured response time, and stays below the one that starts `syncing`.
+
+Larger requests alone were rejected, because the time would still be proportional to the outage. A snapshot regardless of its size would be slower than the blocks for a large state.
+
+**Tests.** `CatchUpTest.ManySmallBlocksTakeFewRoundTripsOrAreSkippedByASmallerSnapshot`, `LongLagStartsTheDownloadWithoutAGracePeriod` and `DistantFollowerStopsSyncingAtTheLagOfItsDownloads`.
+
+**Cost.** More outages end in a snapshot and a backfill. Beyond 150 ms, a follower may answer state queries at a lag of up to 2.55 s after a start, as it already did without one.

@@ -1,0 +1,12 @@
+# A restart under heavy load replayed for tens of seconds
+
+**Found by** the independent, model-run operator test. After all validators restarted at 300,000 orders/s, nothing committed for 21 s.
+
+**Cause.** From 50,000 actions a second, snapshots were postponed for at least 45 s, to leave the capacity to the load. The replay grew with the load.
+
+**Fix.** Heavy load now brings snapshots forward: one starts after 400,000 actions, and stays a delta. The same test commits after about 3 s, with two validators
+on one core. A snapshot every 5 s was rejected, because its replay still grows with the rate. The restore of the state remains, and takes over 5 s with 20 million resting orders.
+
+**Test.** `SnapshotScheduleTest.HeavyLoadStartsSnapshotsBeforeTheEndOfThePeriod`, which replaces the test of the postponement.
+
+**Cost.** None up to 50,000 actions a second. Above that, the snapshot writer can run continuously, at `snapshot_write_bytes_per_s` (32 MiB/s) and part of a core.
