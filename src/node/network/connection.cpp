@@ -6,6 +6,7 @@
 #include <boost/describe/enum_to_string.hpp>
 
 #include "network/frame_compression.h"
+#include "network/socket_tuner.h"
 
 namespace furrow::network {
 namespace {
@@ -218,7 +219,11 @@ Result<void> Connection::write_socket() {
     FURROW_RETURN_IF_ERROR(encrypt_queue(resources_.write_buffer));
     ciphertext = resources_.write_buffer;
   }
-  const bool is_prompt = resources_.lane == Lane::control || !has_unacknowledged_data();
+  const std::optional<std::size_t> unacknowledged_bytes =
+      resources_.lane == Lane::bulk ? read_unacknowledged_bytes() : 0;
+  const bool is_prompt = unacknowledged_bytes == 0;
+  if (!has_adapted_to_loss_)
+    has_adapted_to_loss_ = adapt_to_loss(socket_.native_handle(), unacknowledged_bytes.value_or(0));
   SystemError error;
   const std::size_t size = socket_.write_some(asio::buffer(ciphertext.data(), ciphertext.size()), error);
   if (error && error != asio::error::would_block) return Error{error.message()};
@@ -264,9 +269,10 @@ void Connection::replace_front_keys() {
   queued_bytes_ += frame->size();
 }
 
-bool Connection::has_unacknowledged_data() {
+std::optional<std::size_t> Connection::read_unacknowledged_bytes() {
   int size = 0;
-  return ioctl(socket_.native_handle(), SIOCOUTQ, &size) != 0 || size > 0;
+  if (ioctl(socket_.native_handle(), SIOCOUTQ, &size) != 0) return std::nullopt;
+  return size;
 }
 
 }  // namespace furrow::network

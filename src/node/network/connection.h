@@ -68,7 +68,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Result<void> write_socket();
   Result<void> encrypt_queue(Bytes& ciphertext);
   void replace_front_keys();
-  bool has_unacknowledged_data();
+  // Absent if the kernel does not tell.
+  std::optional<std::size_t> read_unacknowledged_bytes();
   void fail_link(const Error& error);
 
   Socket socket_;
@@ -88,6 +89,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   KeyDictionary received_keys_;
 
   bool is_waiting_for_space_ = false;
+  bool has_adapted_to_loss_ = false;
   boost::container::deque<SharedFrame> queue_;
   std::size_t front_offset_ = 0;  // The encrypted part of queue_.front().
   std::size_t queued_bytes_ = 0;

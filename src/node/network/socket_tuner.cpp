@@ -1,7 +1,6 @@
 #include "network/socket_tuner.h"
 
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -22,9 +21,8 @@ bool set_buffer_sizes(int descriptor, int size_bytes) {
   return set_buffer_size(descriptor, SO_RCVBUF, size_bytes) && set_buffer_size(descriptor, SO_SNDBUF, size_bytes);
 }
 
-bool select_cubic(int descriptor) {
-  constexpr std::string_view kName = "cubic";
-  return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kName.data(), kName.size()) == 0;
+bool select_congestion_control(int descriptor, std::string_view name) {
+  return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), static_cast<socklen_t>(name.size())) == 0;
 }
 
 }  // namespace
@@ -35,7 +33,8 @@ SocketTuner::SocketTuner(const Options& options) {
   if (probe < 0) return;
   const auto buffer_bytes = static_cast<int>(options.socket_buffer_bytes);
   if (buffer_bytes > 0 && set_buffer_sizes(probe, buffer_bytes)) buffer_bytes_ = buffer_bytes;
-  use_cubic_ = options.use_cubic && select_cubic(probe);
+  use_cubic_ = options.use_cubic && select_congestion_control(probe, "cubic");
+  const bool has_bbr = select_congestion_control(probe, "bbr");
   close(probe);
   if (buffer_bytes > 0 && !buffer_bytes_) {
     log_message(
@@ -48,11 +47,36 @@ SocketTuner::SocketTuner(const Options& options) {
         LogLevel::info,
         "peer sockets use the default congestion control, because net.ipv4.tcp_allowed_congestion_control lacks cubic");
   }
+  if (!has_bbr) {
+    log_message(
+        LogLevel::info,
+        "peer links recover slowly from packet loss, because net.ipv4.tcp_allowed_congestion_control lacks bbr");
+  }
 }
 
 void SocketTuner::tune_socket(int descriptor) const {
   if (buffer_bytes_) set_buffer_sizes(descriptor, *buffer_bytes_);
-  if (use_cubic_) select_cubic(descriptor);
+  if (use_cubic_) select_congestion_control(descriptor, "cubic");
+}
+
+bool is_limited_by_loss(const tcp_info& state, std::size_t queued_bytes) {
+  constexpr Duration kMaxQueueDelay = std::chrono::milliseconds{100};
+  const std::size_t window_bytes = std::size_t{state.tcpi_snd_cwnd} * state.tcpi_snd_mss;
+  if (state.tcpi_total_retrans == 0 || window_bytes == 0 || queued_bytes <= window_bytes) return false;
+  return Duration{(queued_bytes - window_bytes) * state.tcpi_rtt / window_bytes} > kMaxQueueDelay;
+}
+
+bool adapt_to_loss(int descriptor, std::size_t queued_bytes) {
+  // Saves the system call on most writes.
+  constexpr std::size_t kMinQueuedBytes = 64 * kKibibyte;
+  tcp_info state{};
+  socklen_t length = sizeof state;
+  if (queued_bytes < kMinQueuedBytes || getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &state, &length) != 0 ||
+      !is_limited_by_loss(state, queued_bytes)) {
+    return false;
+  }
+  select_congestion_control(descriptor, "bbr");
+  return true;
 }
 
 }  // namespace furrow::network

@@ -21,5 +21,15 @@ TEST(SocketTunerTest, SetsABufferSizeOnlyIfTheKernelGrantsAllOfIt) {
   EXPECT_EQ(get_tuned_buffer_bytes(INT32_MAX), get_tuned_buffer_bytes(0));
 }
 
+TEST(SocketTunerTest, AConnectionIsLimitedByLossOnlyWithRetransmissionsAndAStandingQueue) {
+  tcp_info state{.tcpi_snd_mss = 1'000, .tcpi_rtt = 100'000, .tcpi_snd_cwnd = 100};
+  EXPECT_FALSE(is_limited_by_loss(state, 1'000'000)) << "slow start";
+  state.tcpi_total_retrans = 1;
+  EXPECT_TRUE(is_limited_by_loss(state, 250'000));
+  EXPECT_FALSE(is_limited_by_loss(state, 150'000));
+  state.tcpi_rtt = 1'000;
+  EXPECT_FALSE(is_limited_by_loss(state, 1'000'000)) << "a burst on a LAN";
+}
+
 }  // namespace
 }  // namespace furrow::network
