@@ -1,7 +1,10 @@
 #pragma once
 
+#include <map>
+
+#include "common/deadline.h"
 #include "consensus/options.h"
-#include "protocol/genesis.h"
+#include "messages/link_table.h"
 
 namespace furrow::consensus {
 
@@ -9,25 +12,48 @@ namespace furrow::consensus {
 // clocks would make every request expire for as long as the step, even once it is undone. Such a step is therefore
 // ignored until a quorum certifies a block that agrees with it, or it has lasted for
 // Options::clock_step_timeout_s. A suspension of the machine is no step.
+//
+// A validator that starts after the step cannot see it. So that the validators still agree on one time, all use the
+// earlier one while more than f ignore the step, and otherwise all vote for blocks with the later one.
 class BlockClock {
  public:
   // In units of max_clock_skew_ms. A smaller step can be the correction of a clock that a QC has confirmed.
   static constexpr UnixTimeMs kMinStepSkewCount = 4;
+  static constexpr Duration kReportPeriod = std::chrono::milliseconds{500};
+  static constexpr Duration kReportLifetime = 3 * kReportPeriod;
 
-  BlockClock(const Chain& chain, const Options& options)
-      : max_skew_ms_{chain.get_genesis().max_clock_skew_ms}, step_timeout_{options.clock_step_timeout_s} {}
+  BlockClock(const Chain& chain, const Options& options, const LinkTable& links)
+      : chain_{chain}, links_{links}, step_timeout_{options.clock_step_timeout_s} {}
 
-  // Returns `now` without the step that is being ignored, if any.
+  // Returns `now` without the step that this validator or more than f peers ignore, if any.
   [[nodiscard]] Instant filter_reading(Instant now);
+  // The time that decides whether a block is too far in the future for a vote. `now` is the latest filtered reading.
+  [[nodiscard]] UnixTimeMs get_voting_time_ms(Instant now) const;
   // A quorum has just certified a block with `time_ms`.
   void record_certified_time(UnixTimeMs time_ms);
 
+  void record_report(PeerIndex peer, BlockClockReport report, MonotonicTime now);
+  // Returns the report that is due for a broadcast. `now` is the latest filtered reading.
+  [[nodiscard]] std::optional<BlockClockReport> poll_report(Instant now, NextDeadline& deadline);
+
  private:
-  UnixTimeMs max_skew_ms_;
+  // The time without the step of the system clock, while that is ignored.
+  [[nodiscard]] std::optional<UnixTimeMs> find_time_without_step(Instant now);
+  // The time of the reports, if there are more than f. It is no earlier than an honest validator's.
+  [[nodiscard]] std::optional<UnixTimeMs> find_reported_time(MonotonicTime now) const;
+
+  const Chain& chain_;
+  const LinkTable& links_;
+  UnixTimeMs max_skew_ms_ = chain_.get_genesis().max_clock_skew_ms;
   std::chrono::seconds step_timeout_;
   Instant latest_reading_;
   std::optional<Instant> confirmed_reading_;  // The latest that agreed with a certified block.
   std::optional<MonotonicTime> step_time_;
+  bool is_ignoring_step_ = false;
+  // By then it has ignored the step with a quorum of links for kReportLifetime, so the peers' reports have arrived.
+  MonotonicTime report_deadline_;
+  MonotonicTime next_report_time_;
+  std::map<PeerIndex, Instant> reports_;  // With their arrival times.
 };
 
 }  // namespace furrow::consensus

@@ -72,6 +72,7 @@ class SafetyRules {
   [[nodiscard]] VerifiedProposal sign_proposal(BlockContent content, std::vector<Batch> inline_batches);
 
   // The three checks below make up the voting rule. They are public so that no work is spent on a block that fails.
+  // `now_ms` is the earliest reading of this validator's clock at which a timely proposal can have been sent.
   [[nodiscard]] Result<VerifiedProposal, VoteRefusal> verify_proposal(Proposal proposal, UnixTimeMs now_ms) const;
   [[nodiscard]] Result<void, VoteRefusal> check_extension(const VerifiedProposal& proposal,
                                                           const Ancestry& ancestry) const;

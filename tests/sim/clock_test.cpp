@@ -1,0 +1,61 @@
+// Clocks that differ within max_clock_skew_ms, and steps of all clocks during which validators restart.
+#include "sim/running_cluster.h"
+
+namespace furrow::sim {
+namespace {
+
+void set_clock_offsets(RunningCluster& run, Duration offset) {
+  for (const auto& host : run.cluster.get_hosts()) host->set_clock_offset(offset);
+}
+
+void restart_hosts(RunningCluster& run, HostIndex count) {
+  for (HostIndex index = 0; index < count; ++index) {
+    run.cluster.get_host(index).crash_process();
+    run.cluster.get_host(index).start_process();
+    run.simulator.run_for(3s);
+  }
+}
+
+TEST(ClockTest, BlocksCommitAfterACorrectionOfAllClocksAndAnyNumberOfRestarts) {
+  for (HostIndex restart_count = 1; restart_count <= 5; ++restart_count) {
+    SCOPED_TRACE(restart_count);
+    RunningCluster run{{.validator_count = 7}};
+    for (const HostIndex index : {5, 6}) run.cluster.get_host(index).crash_process();
+    set_clock_offsets(run, 1h);
+    run.simulator.run_for(3s);
+    restart_hosts(run, restart_count);
+    const Height height = run.cluster.get_committed_height();
+    EXPECT_TRUE(
+        run.simulator.run_until([&] { return run.cluster.get_committed_height() > height + 4; }, kResumeTimeout));
+  }
+}
+
+TEST(ClockTest, AStepThatIsUndoneLeavesBlockTimeIntactWhileHalfOfTheValidatorsRestart) {
+  RunningCluster run;
+  set_clock_offsets(run, 1h);
+  restart_hosts(run, 2);
+  run.simulator.run_for(10s);
+  set_clock_offsets(run, 0h);
+  run.expect_recovery();
+}
+
+TEST(ClockTest, TheTransitTimeOfAProposalDoesNotCountAsSkew) {
+  RunningCluster run{{.validator_count = 7, .links = {.site_round_trips = {{240ms}}}}};
+  for (HostIndex index = 1; index < 7; ++index) run.cluster.get_host(index).set_clock_offset(-1'990ms);
+  run.cluster.expect_stable_service(10s);
+  MetricRegistry& metrics = run.cluster.get_host(0).get_metrics();
+  EXPECT_EQ(metrics.get_counter("consensus_vote_refusals_total", "", "reason=\"invalid_time\"").get(), 0);
+}
+
+TEST(ClockTest, AValidatorWhoseClockPreventsItsVotesDoesNotReportVoting) {
+  RunningCluster run;
+  Host& host = run.cluster.get_host(3);
+  for (const Duration offset : {5s, 0s, -5s, 0s}) {
+    host.set_clock_offset(offset);
+    run.simulator.run_for(5s);
+    EXPECT_EQ(host.get_view().consensus.is_voting, offset == 0s) << offset.count();
+  }
+}
+
+}  // namespace
+}  // namespace furrow::sim
