@@ -6,6 +6,11 @@ namespace furrow::liar {
 
 bool FixedStrategy::intercept_envelope(Envelope& envelope) {
   if (!options.is_triggered()) return true;
+  // The accomplices would add their votes to one for a sibling.
+  const auto* received = std::get_if<FromPeer<ConsensusPeerMessage>>(std::get_if<ConsensusInput>(&envelope));
+  if (const Vote* vote = received == nullptr ? nullptr : std::get_if<Vote>(&received->message);
+      vote != nullptr && proposed_block_)
+    return vote->data.height != proposed_block_->height || vote->data.block_id == proposed_block_.get_digest();
   observe_envelope(envelope);
   if (auto* payload = std::get_if<PayloadSelected>(std::get_if<ConsensusInput>(&envelope))) replace_payload(*payload);
   const auto* fetch = std::get_if<FetchPayload>(std::get_if<MempoolInput>(&envelope));
@@ -22,7 +27,9 @@ bool FixedStrategy::intercept_peer_message(Peers& peers, PeerMessage& message) {
   auto* const proposal = std::get_if<Proposal>(std::get_if<ConsensusPeerMessage>(&message));
   if (proposal == nullptr || proposal->block->proposer != context.self) return true;
   proposal->senders.clear();
-  if (std::exchange(proposed_height_, proposal->block->height) != proposal->block->height) send_proposal(*proposal);
+  if (proposed_block_ && proposed_block_->height == proposal->block->height) return false;
+  proposed_block_ = proposal->block;
+  send_proposal(*proposal);
   return false;
 }
 

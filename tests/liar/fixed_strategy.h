@@ -49,7 +49,7 @@ class FixedStrategy {
 
  private:
   std::vector<Batch> invented_batches_;
-  Height proposed_height_;
+  Block proposed_block_;
   bool is_silent_ = false;
 };
 

@@ -23,6 +23,7 @@ class Adversary {
   [[nodiscard]] Strategy draw_strategy();
   // Starts liar::Options::strategy, in addition to the behaviors.
   void start_fixed_strategy();
+  [[nodiscard]] std::optional<liar::Strategy> get_fixed_strategy() const { return fixed_strategy_; }
 
  private:
   Simulator& simulator_;

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "common/assert.h"
-#include "consensus/view_timer.h"
 
 namespace furrow::sim {
 namespace {
@@ -103,19 +102,6 @@ void Cluster::install_liars(const std::map<PeerIndex, liar::Options>& liars) {
   }
 }
 
-Duration Cluster::compute_max_faulty_term_duration() const {
-  if (!options_.counts_misses) return {};
-  LinkTable links{chain_};
-  std::vector<Duration> round_trips(chain_.get_validator_count() - 1, options_.max_round_trip);
-  round_trips.back() += options_.liar_heartbeat_delay;
-  links.apply_measurement({round_trips});
-  const consensus::RoundEstimator rounds{links};
-  consensus::ViewTimer timer{chain_, rounds};
-  for (std::uint32_t index = 1; index < options_.term_length; ++index) timer.start_next_height(timer.get_expiry_time());
-  // The view change takes a round trip.
-  return timer.get_expiry_time().time_since_epoch() + options_.max_round_trip;
-}
-
 std::vector<Host*> Cluster::list_honest_hosts() const {
   std::vector<Host*> honest_hosts;
   for (const auto& host : hosts_) {
@@ -148,7 +134,6 @@ void Cluster::expect_new_commit(const std::vector<Host*>& hosts) {
   const Duration elapsed = simulator_.get_time() - start_time;
   raise_maximum(has_byzantine_hosts ? statistics_.max_byzantine_resume_ms : statistics_.max_resume_ms, elapsed / 1ms);
   ++(has_byzantine_hosts ? statistics_.byzantine_heals : statistics_.heals);
-  if (has_byzantine_hosts && elapsed > kResumeTimeout) ++statistics_.byzantine_heals_over_5_s;
 }
 
 void Cluster::expect_convergence() {

@@ -27,8 +27,6 @@ struct ClusterOptions {
   LinkOptions links;
   CostModel costs;
   std::uint32_t max_block_bytes = kMaxBatchBytes;
-  // Whether Byzantine leaders in a row that exceed kResumeTimeout count as a miss instead of a violation.
-  bool counts_misses = false;
 };
 
 // Lowers the limits of all caches and windows to some KiB.
@@ -72,7 +70,6 @@ class Cluster {
   void expect_stable_service(Duration duration);
 
  private:
-  [[nodiscard]] Duration compute_max_faulty_term_duration() const;
   void expect_progress(std::string_view description, Duration timeout, const std::function<bool()>& condition);
 
   Simulator& simulator_;
@@ -90,7 +87,7 @@ class Cluster {
   ChainChecker chain_checker_;
   ResourceChecker resource_checker_{environment_, hosts_, statistics_};
   DemotionChecker demotion_checker_{environment_, hosts_, statistics_};
-  LivenessChecker liveness_checker_{environment_, clients_, statistics_, hosts_, compute_max_faulty_term_duration()};
+  LivenessChecker liveness_checker_{environment_, clients_, statistics_};
 };
 
 }  // namespace furrow::sim

@@ -7,42 +7,15 @@ namespace {
 
 constexpr Duration kProbeInterval = 150ms;
 constexpr Duration kPollInterval = 5ms;
-constexpr Duration kCommitSpreadTime = 500ms;
-constexpr std::ptrdiff_t kMaxExcusedTermCount = 10;
 
 }  // namespace
 
-void LivenessChecker::record_current_term(const std::vector<Host*>& hosts) {
-  ConsensusStatus highest;
-  for (const Host* host : hosts) {
-    if (host->is_running() && host->get_view().consensus.current_height > highest.current_height)
-      highest = host->get_view().consensus;
-  }
-  if (highest.current_height > Height{} && hosts_[highest.leader]->is_byzantine())
-    byzantine_term_times_[chain_.get_term(highest.current_height)] = simulator_.get_time();
-}
-
-void LivenessChecker::check_wait(std::string_view description, MonotonicTime start_time) {
-  const Duration elapsed = simulator_.get_time() - start_time;
-  if (elapsed < kResumeTimeout) return;
-  const auto term_count =
-      std::ranges::count_if(byzantine_term_times_, [&](const auto& entry) { return entry.second >= start_time; });
-  if (elapsed >= kResumeTimeout / 2 + std::min(term_count, kMaxExcusedTermCount) * max_term_duration_) {
-    simulator_.report_violation("liveness: {} took over {} ms, with {} terms of Byzantine leaders", description,
-                                elapsed / 1ms, term_count);
-  } else if (simulator_.get_time() >= miss_end_time_) {
-    simulator_.write_trace("MISS: {}, with {} terms of Byzantine leaders", description, term_count);
-    ++statistics_.late_orders;
-  }
-  miss_end_time_ = simulator_.get_time() + kCommitSpreadTime;
-}
-
-Duration LivenessChecker::wait_for_order(std::string_view description, const std::vector<Host*>& hosts,
+Duration LivenessChecker::wait_for_order(std::string_view description,
                                          const std::function<bool()>& has_order_committed) {
   const MonotonicTime start_time = simulator_.get_time();
   while (!simulator_.get_violation() && !has_order_committed()) {
-    record_current_term(hosts);
-    check_wait(description, start_time);
+    if (simulator_.get_time() >= start_time + kResumeTimeout)
+      simulator_.report_violation("liveness: {} took over {} ms", description, kResumeTimeout / 1ms);
     simulator_.run_for(kPollInterval);
   }
   return simulator_.get_time() - start_time;
@@ -51,7 +24,7 @@ Duration LivenessChecker::wait_for_order(std::string_view description, const std
 void LivenessChecker::expect_new_order(const std::vector<Host*>& hosts) {
   simulator_.write_trace("waiting for the commit of a new order");
   probes_.clear();
-  wait_for_order("the commit of a new order", hosts, [&] {
+  wait_for_order("the commit of a new order", [&] {
     // A client that is refused fails over to another validator.
     std::vector<Host*> ready_hosts = hosts;
     std::erase_if(ready_hosts, [](const Host* host) { return !host->is_running() || host->get_view().refusal; });
@@ -71,20 +44,14 @@ void LivenessChecker::expect_continuous_commits(const std::vector<Host*>& hosts,
     return latency || (probes_.empty() && simulator_.get_time() >= end_time);
   };
   while (!simulator_.get_violation() && (simulator_.get_time() < end_time || !probes_.empty())) {
-    const Duration gap = wait_for_order("the next order commit on a stable network", hosts, has_order_committed);
+    const Duration gap = wait_for_order("the next order commit on a stable network", has_order_committed);
     raise_maximum(statistics_.max_order_gap_ms, gap / 1ms);
-    if (gap > kResumeTimeout) ++statistics_.order_gaps_over_5_s;
   }
 }
 
 bool LivenessChecker::check_failed_probe(const Probe& probe) {
   const auto& [host, request_id, submit_time] = probe;
   if (clients_.is_refused(request_id)) {
-    ++statistics_.refused_probes;
-    // A validator must refuse orders once it has seen no commit for kResumeTimeout.
-    if (simulator_.get_time() >= miss_end_time_)
-      check_wait("a refusing host's next commit", host->get_view().commit_time);
-    if (simulator_.get_time() < miss_end_time_) return true;
     const std::optional<ErrorCode> refusal = host->get_view().refusal;
     simulator_.report_violation("liveness: host {} refused an order ({}) on a stable network", host->get_index(),
                                 refusal ? boost::describe::enum_to_string(*refusal, "") : "transient");

@@ -29,26 +29,22 @@ struct Statistics {
   std::uint64_t heals = 0;
   std::uint64_t max_resume_ms = 0;
   std::uint64_t byzantine_heals = 0;
-  std::uint64_t byzantine_heals_over_5_s = 0;
   std::uint64_t max_byzantine_resume_ms = 0;
   // Periods without faults other than the Byzantine validators.
   std::uint64_t stable_phases = 0;
-  std::uint64_t order_gaps_over_5_s = 0;
-  std::uint64_t refused_probes = 0;
   std::uint64_t max_order_gap_ms = 0;
   std::uint64_t max_order_latency_ms = 0;
   std::uint64_t byzantine_demotions = 0;
   std::uint64_t hand_overs = 0;
   std::uint64_t hand_over_suspensions = 0;
-  std::uint64_t late_orders = 0;  // Waits of any kind in which Byzantine leaders exceeded the 5 s limit.
   std::uint64_t max_block_kib = 0;
   std::uint64_t max_heap_mib = 0;
   FURROW_RECORD(Statistics, events, simulated_ms, committed_blocks, discarded_shadow_states, process_starts,
                 disk_losses, snapshot_restores, equivocation_reports, hidden_certificates, executed_requests,
                 refused_requests, invalid_signatures, rejected_false_replies, fills, liquidations, funding_events,
-                heals, max_resume_ms, byzantine_heals, byzantine_heals_over_5_s, max_byzantine_resume_ms, stable_phases,
-                order_gaps_over_5_s, refused_probes, max_order_gap_ms, max_order_latency_ms, byzantine_demotions,
-                hand_overs, hand_over_suspensions, late_orders, max_block_kib, max_heap_mib)
+                heals, max_resume_ms, byzantine_heals, max_byzantine_resume_ms, stable_phases, max_order_gap_ms,
+                max_order_latency_ms, byzantine_demotions, hand_overs, hand_over_suspensions, max_block_kib,
+                max_heap_mib)
 };
 
 inline void raise_maximum(std::uint64_t& maximum, std::uint64_t value) { maximum = std::max(maximum, value); }
