@@ -67,8 +67,8 @@ void FixedStrategy::send_block(const Peers& peers, const Proposal& proposal, std
   });
 }
 
-void FixedStrategy::send_late_block(const Peers& peers, const Proposal& proposal) {
-  context.schedule_task(std::chrono::milliseconds{context.options.proposal_delay_ms},
+void FixedStrategy::send_late_block(const Peers& peers, const Proposal& proposal, Duration max_delay) {
+  context.schedule_task(std::min<Duration>(std::chrono::milliseconds{context.options.proposal_delay_ms}, max_delay),
                         [this, peers, proposal, batches = list_invented_batches(*proposal.block)] {
                           send_block(peers, proposal, batches);
                         });

@@ -31,8 +31,8 @@ class FixedStrategy {
   [[nodiscard]] std::vector<Batch> make_malformed_batches(std::size_t total_bytes, std::size_t batch_bytes);
   // Sends the batches shortly after the proposal.
   void send_block(const Peers& peers, const Proposal& proposal, std::vector<Batch> batches);
-  // Sends the proposal and its invented batches after Options::proposal_delay_ms.
-  void send_late_block(const Peers& peers, const Proposal& proposal);
+  // Sends the proposal and its invented batches after Options::proposal_delay_ms, or `max_delay` if less.
+  void send_late_block(const Peers& peers, const Proposal& proposal, Duration max_delay = Duration::max());
   // Broadcasts the certificates of `proposal` instead of it, and drops every later message.
   void end_with_certificates(const Proposal& proposal);
 

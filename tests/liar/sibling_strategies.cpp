@@ -177,7 +177,10 @@ class PinnedBlocks final : public RunStrategy {
     send_block(options.targets, context.sign_sibling(std::move(block), proposal),
                list_invented_batches(*proposal.block));
     context.outbox.send_to_peers(list_non_targets(), proposal.certificates);
-    if (get_term_offset(height) < (term_index == 0 ? 2 : 1)) return send_late_block(list_non_targets(), proposal);
+    // Long enough for the targets to complete the sibling, and within every view timer.
+    constexpr Duration kMaxDelay = std::chrono::milliseconds{50};
+    if (get_term_offset(height) < (term_index == 0 ? 2 : 1))
+      return send_late_block(list_non_targets(), proposal, kMaxDelay);
     if (*term_index + 1 == options.run_length) broadcast_small_batches();
   }
 

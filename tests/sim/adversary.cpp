@@ -48,12 +48,13 @@ liar::StrategyOptions draw_fixed_strategy(const Chain& chain) {
     payload_bytes = kMaxBulkMessageBytes - kKibibyte;
   payload_bytes = std::min<std::size_t>(payload_bytes, chain.get_genesis().max_block_bytes);
   if (strategy == repeated_inline_batches) payload_bytes = payload_bytes * kMaxInlineBytes / kMaxBatchBytes;
+  const std::size_t run_length = random.draw_between(1, std::min(kMaxChosenLeaderCount, chain.get_max_faulty_count()));
   // Three such blocks fit one branch, and seven exceed two branches.
-  if (strategy == pinned_blocks)
+  if (strategy == pinned_blocks && run_length > 1)
     payload_bytes = std::min<std::size_t>(payload_bytes, chain.get_genesis().max_uncommitted_bytes / 16 * 5);
   return {.strategy = strategy,
           .payload_bytes = payload_bytes,
-          .run_length = random.draw_between(1, std::min(kMaxChosenLeaderCount, chain.get_max_faulty_count())),
+          .run_length = run_length,
           .repetition_count = random.draw_between(2, 12)};
 }
 
