@@ -21,6 +21,9 @@ constexpr Duration kDisagreementSuspension = 30s;
 constexpr Duration kMaxSendInterval = 10ms;
 // Twice the time within which commits resume after a fault.
 constexpr Duration kStallTimeout = 10s;
+// The blocks of a catch-up do not show how fast the chain commits, so a request is then late after this time and four
+// block intervals. Its receipt comes from an upstream.
+constexpr Duration kSyncingDeliveryTimeout = 2s;
 // Ids start at the start time shifted by this much, so that an answer to an earlier process matches nothing.
 constexpr int kForwardingIdShift = 20;
 
@@ -73,6 +76,7 @@ class Forwarder final : public Component<MempoolInput> {
     if (!unanswered_ids_.empty() && deadline.poll_timer(get_answer_deadline())) {
       upstreams_.suspend_active(kSilenceSuspension, ErrorCode::no_quorum, "it does not answer", now.monotonic);
     }
+    if (is_syncing_ && upstreams_.get_active_peer()) review_deliveries_while_syncing(now.monotonic);
     select_upstream(deadline);
     if (!open_.entries.empty() && deadline.poll_timer(next_send_time_)) send_open_forwarding(now.monotonic);
     if (!unanswered_ids_.empty()) deadline.schedule_wakeup(get_answer_deadline());
@@ -271,6 +275,11 @@ class Forwarder final : public Component<MempoolInput> {
       position = forget_decided_requests(position);
     }
     upstreams_.review_deliveries(now);
+  }
+
+  void review_deliveries_while_syncing(MonotonicTime now) {
+    const std::chrono::milliseconds block_interval{context_.chain.get_genesis().block_interval_ms};
+    review_deliveries(now - kSyncingDeliveryTimeout - 4 * block_interval, now);
   }
 
   void handle_commit(const ExecutionHeader& header, Instant now) {

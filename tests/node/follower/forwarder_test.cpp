@@ -102,6 +102,14 @@ TEST_F(ForwarderTest, ReportsTheUpstreamsVerdicts) {
   EXPECT_THAT(take_refusals(), ElementsAre(std::nullopt, ErrorCode::overloaded));
 }
 
+TEST_F(ForwarderTest, LeavesOnlyADroppingUpstreamWhileItSyncs) {
+  constexpr UnixTimeMs kBlockAgeMs = 600'000;
+  driver.deliver_message(SyncStatus{.is_syncing = true});
+  EXPECT_EQ(trade_for(5s, {2, 1}, kBlockAgeMs), 2);
+  EXPECT_EQ(trade_for(6s, {1}, kBlockAgeMs), 1);
+  EXPECT_EQ(delivered_count, request_count);
+}
+
 TEST_F(ForwarderTest, CombinesTheSubmissionsOfOneSendInterval) {
   submit_requests({{1}});
   take_forwardings(2);
