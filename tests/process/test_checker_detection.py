@@ -73,9 +73,11 @@ class RecordedRun:
     def summarize_records(self, records: list[HistoryRecord]) -> Summary:
         return history.summarize_history(self.cluster, self.write_history(records), WORKER_COUNT)
 
-    def list_violations_with_streams(self, frames: list[Record], subscription: Record | None = None) -> set[str]:
+    def list_violations_with_streams(
+        self, frames: list[Record], subscription: Record | None = None, time_ms: int = 0
+    ) -> set[str]:
         records = [(history.SENT, 0, 0, encode("ClientFrame", subscription))] if subscription else []
-        records += [(history.RECEIVED, 0, 0, encode("ServerFrame", frame)) for frame in frames]
+        records += [(history.RECEIVED, 0, time_ms, encode("ServerFrame", frame)) for frame in frames]
         return self.list_violations(streams=summarize_streams(self.cluster, self.write_history(records), WORKER_COUNT))
 
     def list_stream_frames(self, stream_type: str, frame_type: str = "StreamFrame") -> list[Record]:
@@ -177,7 +179,7 @@ def test_detects_stream_that_differs_from_the_chain(run: RecordedRun, stream_typ
     assert run.list_violations_with_streams(frames) == {"complete_streams"}
 
 
-@pytest.mark.parametrize("defect", [None, "no_backlog", "proofs_requested", "wrong_sum"])
+@pytest.mark.parametrize("defect", [None, "no_backlog", "earlier_backlog", "proofs_requested", "wrong_sum"])
 def test_book_frame_may_sum_blocks_only_behind_a_backlog(run: RecordedRun, defect: str | None) -> None:
     frames = run.list_stream_frames("BookStream")
     totals = Counter()
@@ -191,7 +193,10 @@ def test_book_frame_may_sum_blocks_only_behind_a_backlog(run: RecordedRun, defec
     backlog_bytes = 0 if defect == "no_backlog" else MIN_CONFLATION_BACKLOG_BYTES
     backlog = {"type": "UnknownFrame", "request_ids": [bytes(24)] * (backlog_bytes // 24 + 1)}
     flags = {"send_pending_results": False, "send_proofs": defect == "proofs_requested"}
-    violations = run.list_violations_with_streams([backlog, summed], summed | flags | {"type": "SubscribeFrame"})
+    time_ms = frames[0]["time_ms"] - 60_000 if defect == "earlier_backlog" else summed["time_ms"]
+    violations = run.list_violations_with_streams(
+        [backlog, summed], summed | flags | {"type": "SubscribeFrame"}, time_ms
+    )
     assert violations - {"valid_proofs"} == ({"complete_streams"} if defect else set())
 
 
