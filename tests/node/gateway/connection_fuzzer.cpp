@@ -3,9 +3,10 @@
 
 #include "common/assert.h"
 #include "gateway/transport/connection.h"
+#include "gateway/transport/request_parser.h"
 
 // Sends HTTP or WebSocket input, split at arbitrary bytes, to a real connection. No input may abort the process or leak
-// a resource, and the splitting must not change which HTTP requests succeed.
+// a resource, and the splitting must not change which HTTP requests succeed or are refused.
 namespace furrow::gateway {
 namespace {
 
@@ -88,9 +89,27 @@ std::string serve_input(bool is_websocket, std::string_view input, const Bytes& 
   return output;
 }
 
-// Whether a syntax error is noticed before the end of the header depends on the splitting.
-std::string remove_error_response(const std::string& output) {
-  return output.substr(0, std::min(output.find("HTTP/1.0 4"), output.find("HTTP/1.1 4")));
+// Returns the output before the final error response, and that response's status. An error ends the connection.
+std::pair<std::string_view, std::string_view> split_error_response(std::string_view output) {
+  const std::size_t offset = output.rfind("HTTP/1.");
+  FURROW_ASSERT(offset != std::string_view::npos, "the output has no response: {}", output);
+  const std::string_view status = output.substr(offset + "HTTP/1.1 "sv.size(), 3);
+  FURROW_ASSERT(status == "400" || status == "413", "the last status is {}; expected 400 or 413", status);
+  return {output.substr(0, offset), status};
+}
+
+void check_http_outputs(std::string_view input, std::string_view split_output, std::string_view whole_output) {
+  if (input.substr(0, kMaxHttpHeaderBytes).find("\r\n\r\n") == std::string_view::npos) {
+    FURROW_ASSERT(split_error_response(split_output).first.empty(), "a header of over {} bytes was accepted",
+                  kMaxHttpHeaderBytes);
+  }
+  if (split_output == whole_output) return;
+  const auto [split_prefix, split_status] = split_error_response(split_output);
+  const auto [whole_prefix, whole_status] = split_error_response(whole_output);
+  // Both runs refuse the same request. If it is malformed and too large, the splitting decides between 400 and 413.
+  FURROW_ASSERT(split_prefix == whole_prefix,
+                "the split input gets {} after \"{}\", and the whole input {} after \"{}\"", split_status, split_prefix,
+                whole_status, whole_prefix);
 }
 
 }  // namespace
@@ -109,10 +128,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (choice == tokens.size()) input += provider.ConsumeRandomLengthString(16);
     if (choice > tokens.size()) input.append(provider.ConsumeIntegralInRange<std::size_t>(0, 24 * kKibibyte), 'a');
   }
+  // Ends every header, so that no run can omit a refusal because it awaits more input.
+  if (!is_websocket) input += "\r\n\r\n\r\n\r\n\r\n\r\n";
   const std::string output = serve_input(is_websocket, input, piece_sizes, max_output_bytes);
-  FURROW_ASSERT(is_websocket || remove_error_response(output) ==
-                                    remove_error_response(serve_input(false, input, {}, max_output_bytes)),
-                "the responses depend on how the input is split: {}", output);
+  if (!is_websocket) check_http_outputs(input, output, serve_input(false, input, {}, max_output_bytes));
   return 0;
 }
 
