@@ -8,6 +8,6 @@
 Closing a connection when its input ends was rejected, because a client may shut down its sending side and still expect the response.
 A new connection now takes at most 4 ms during a flood of 3,800 a second.
 
-**Test.** `ShareTest.EvictsTheLeastRecentlyUsedConnectionOfTheLargestClient` covers the order. The fix changes only the time taken, which no test asserts.
+**Test.** `ShareTest.EvictsTheLeastRecentlyUsedConnectionOfTheLargestClient` covers the order. `ShareTest.SearchesNoClosedConnectionForAnEviction` shows that the search omits closed connections.
 
 **Cost.** Four set updates for each opened or closed connection.

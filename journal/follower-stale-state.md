@@ -9,7 +9,7 @@
 was rejected: an isolated or faulty upstream would not set it.
 
 The independent, model-run review then found the same wrong `not_found` on a partitioned validator. No node now denies an order or an account while it lacks a quorum,
-sees no commits, or is 250 ms behind. A validator still gives what its state has, with the height, because traders need their balances during a halt.
+sees no commits, or is 250 ms behind. Its other answers are covered in [isolated-validator-state.md](isolated-validator-state.md).
 
 **Tests.** `LaggingFollowerTest.PresentsOnlyARecentStateAsCurrent` and `LaggingNodeTest.DeniesNoOrderOrAccountWhileItIsCutOff`.
 

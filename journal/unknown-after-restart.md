@@ -7,6 +7,10 @@
 **Fix.** A `watch` frame waits until the disk is open, and a resend of an expired request waits for the replay. `GET /v1/requests/{request_id}` answers `recovering`
 until it can be answered, as other queries do.
 
-**Test.** `StartingNodeTest.NeverCallsAStoredRequestUnknown`.
+At first the connection was not read while its `watch` waited, so a later order got no refusal until the disk was open. The independent, model-run review raised this.
+The ids now wait apart from the connection, and count towards `max_tracked_requests`.
+
+**Tests.** `StartingNodeTest.NeverCallsAStoredRequestUnknown`, `StartingNodeTest.AnswersTheFramesThatFollowAHeldWatch` and
+`GatewayTest.CallsNoStoredRequestUnknownDuringTheReplay`.
 
 **Cost.** None.

@@ -1,9 +1,12 @@
 """Checks a running cluster's client API against docs/openapi.yaml, and its streams across faults."""
 
 import asyncio
+import contextlib
 import hashlib
+import http.client
 import json
 import re
+import subprocess
 import time
 import urllib.error
 import urllib.request
@@ -18,7 +21,7 @@ import nacl.signing
 import pytest
 import yaml
 
-from localnet import REPOSITORY_DIRECTORY, TIMEOUT_S, Localnet, Validator, wait_until
+from localnet import REPOSITORY_DIRECTORY, TIMEOUT_S, Localnet, Validator, reserve_address, wait_until
 
 SPECIFICATION = yaml.safe_load((REPOSITORY_DIRECTORY / "docs/openapi.yaml").read_text())
 BUY_ORDER = {"type": "place_order", "market": 0, "side": "buy", "price": 100_000, "quantity": 5}
@@ -163,6 +166,58 @@ def test_websocket_frames_match_the_specification(shared_localnet, maker):
 def index_book(book: dict[str, Any]) -> Counter[tuple[str, int]]:
     sides = (("buy", book["bids"]), ("sell", book["asks"]))
     return Counter({(side, level["price"]): level["quantity"] for side, levels in sides for level in levels})
+
+
+def wait_for_later_height(validator):
+    """Returns a height that commits after the call, once the chain is 3 s beyond it."""
+    height = validator.get_committed_height() + 10
+    validator.wait_until_ready(height)
+    end_time_ms = validator.fetch_json("/v1/status")["committed_time_ms"] + 3_000
+    wait_until(lambda: validator.fetch_json("/v1/status")["committed_time_ms"] > end_time_ms, "the chain advances")
+    return height
+
+
+def test_resumed_validator_presents_no_old_state(localnet):
+    paused, running = localnet.validators[:2]
+    host, port = paused.api_url.removeprefix("http://").split(":")
+    paused.pause_process()
+    wait_until(paused.is_paused, "the validator is paused")
+    height = wait_for_later_height(running)
+    with contextlib.closing(http.client.HTTPConnection(host, int(port), timeout=TIMEOUT_S)) as connection:
+        connection.request("GET", "/v1/markets/0/book")
+        paused.resume_process()
+        response = json.load(connection.getresponse())
+    assert response.get("code") in ("syncing", "no_quorum") or response["height"] >= height
+    wait_until(lambda: paused.try_fetch_json("/v1/markets/0/book"), "the validator answers again")
+
+
+class OldStateError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=OldStateError, reason="the validator cannot tell this partition from a halt")
+def test_validator_whose_only_peer_hides_commits_presents_no_old_state(localnet):
+    isolated, liar, honest, _ = localnet.validators
+    # A second process with the liar's key keeps a link to the isolated validator, and knows of no later commit.
+    addresses = ("network.listen_address", "gateway.listen_address", "gateway.admin_address")
+    settings = [f"{name}={reserve_address(localnet.resources)}" for name in addresses]
+    settings.append(f"data_directory={localnet.directory / 'twin'}")
+    twin_command = liar.command + [argument for setting in settings for argument in ("--set", setting)]
+    peers = json.loads((localnet.directory / "peers.json").read_text())
+    peers["validators"][0]["address"] = reserve_address(localnet.resources)
+    peers_file = localnet.directory / "partition.json"
+    peers_file.write_text(json.dumps(peers))
+    for validator in localnet.validators[1:]:
+        validator.command += ["--set", f"peers_file={peers_file}"]
+        validator.restart_process()
+    twin = localnet.resources.enter_context(subprocess.Popen(twin_command))
+    localnet.resources.callback(twin.kill)
+    honest.wait_until_ready()
+    wait_until(lambda: isolated.fetch_json("/v1/status")["connected_peer_count"] == 1, "the twin has connected")
+    height = wait_for_later_height(honest)
+    book = isolated.try_fetch_json("/v1/markets/0/book")
+    if book and book["height"] < height:
+        raise OldStateError(f"the book has height {book['height']}; expected at least {height}")
 
 
 def test_book_from_a_stream_equals_the_validators_across_a_leader_kill(localnet):

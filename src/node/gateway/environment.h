@@ -21,6 +21,8 @@ struct Environment {
   static constexpr Duration kStaleLag = std::chrono::milliseconds{250};
   // A node that has just been resumed knows of no later commit, so the age of the state's block must show the lag.
   static constexpr UnixTimeMs kStaleAgeMs = 5'000;
+  // With four block intervals, the lag at which a node that knows of it reports `syncing`.
+  static constexpr UnixTimeMs kMaxUnknownLagMs = 2'000;
   // A node normally has its links and has finished the start-up query by then.
   static constexpr Duration kStartupTimeout = std::chrono::seconds{1};
 
@@ -46,9 +48,11 @@ struct Environment {
   QueryBarrier query_barrier;
   ConsensusStatus consensus;
   SyncStatus sync;
+  std::set<PeerIndex> linked_validators;
   std::optional<ErrorCode> admission_refusal = ErrorCode::recovering;
   MonotonicTime startup_end_time;
-  MonotonicTime last_message_time;  // From any part of the validator.
+  MonotonicTime resumption_end_time;  // After a pause, sync has learned the height of the chain by then.
+  MonotonicTime last_message_time;    // From any part of the validator.
 
   [[nodiscard]] const Genesis& get_genesis() const { return context.chain.get_genesis(); }
   [[nodiscard]] bool is_follower() const { return !context.chain.is_validator(context.self); }
@@ -57,8 +61,8 @@ struct Environment {
   [[nodiscard]] bool can_queue_job(const Share& share) const {
     return share.can_acquire(Resource::queued_jobs, 1, options.max_queued_queries);
   }
-  [[nodiscard]] bool is_output_scarce() const {
-    return gateway::is_output_scarce(*listener_share, options.max_total_output_bytes);
+  [[nodiscard]] bool is_output_scarce(const Share& share) const {
+    return gateway::is_output_scarce(*listener_share, share, options.max_total_output_bytes);
   }
 
   // When `state` is abnormally far behind the chain, unless it advances.
@@ -89,12 +93,40 @@ struct Environment {
     return !is_open() || (sync.is_syncing && get_committed_height() < initial_stored_height);
   }
 
+  [[nodiscard]] std::chrono::milliseconds get_max_unknown_lag() const {
+    return std::chrono::milliseconds{kMaxUnknownLagMs + 4 * UnixTimeMs{get_genesis().block_interval_ms}};
+  }
+
+  // Whether this node has not run since `last_message_time`, at which the chain was committing. The network alone
+  // reports once a second.
+  [[nodiscard]] bool has_been_paused(MonotonicTime now) const {
+    return consensus.health == ChainHealth::healthy && now > last_message_time + get_max_unknown_lag();
+  }
+
+  // Whether the validators to which this one has no link are a quorum. Otherwise every commit needs the vote of this
+  // validator or of a linked peer.
+  [[nodiscard]] bool is_isolated() const {
+    return !is_follower() && !consensus.has_quorum_links &&
+           context.chain.get_validator_count() - 1 - linked_validators.size() >= context.chain.get_quorum_size();
+  }
+
+  // Whether a live chain would be too far ahead of `state`, which is not null.
+  [[nodiscard]] bool may_exceed_max_lag(Instant now) const {
+    return now.unix_ms > state->get_header().time_ms + static_cast<UnixTimeMs>(get_max_unknown_lag().count()) ||
+           commit_clock.get_commit_age(now.monotonic) > get_max_unknown_lag();
+  }
+
   // Why `state` cannot be presented as the current state, if it cannot.
   [[nodiscard]] std::optional<ErrorCode> get_state_refusal() const {
     if (!is_open() || consensus.is_recovering) return ErrorCode::recovering;
     // A follower's upstreams can all be behind or faulty, so only a recent certified time shows that it is current.
     const bool is_behind = sync.is_syncing || (is_follower() && is_state_old(read_unix_time_ms()));
-    return is_behind ? std::optional{ErrorCode::syncing} : std::nullopt;
+    if (is_behind) return ErrorCode::syncing;
+    const Instant now = read_clocks();
+    if (!may_exceed_max_lag(now)) return std::nullopt;
+    if (is_isolated()) return ErrorCode::no_quorum;
+    if (has_been_paused(now.monotonic) || now.monotonic < resumption_end_time) return ErrorCode::syncing;
+    return std::nullopt;
   }
 
   // Why the absence of an account or an order from `state`, which is not null, does not show that it never existed.

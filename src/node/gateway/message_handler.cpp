@@ -26,9 +26,9 @@ void MessageHandler::handle_message(const ClientMessage& message, std::function<
 
 void MessageHandler::release_held_messages() {
   if (!environment_.is_open()) return;
-  for (const auto& [message, finish] : std::exchange(held_messages_, {})) {
-    message.client->is_open() ? handle_message(message, finish) : finish();
-  }
+  auto watches = std::exchange(held_watches_, {});
+  for (auto& [client, held] : watches) held.reservation.set_amount(0);
+  for (auto& [client, held] : watches) dispatch_frame(client, std::move(held.frame), [] {});
 }
 
 void MessageHandler::handle_frame(const ClientMessage& message, RefusalOr<ClientFrame> frame,
@@ -39,19 +39,30 @@ void MessageHandler::handle_frame(const ClientMessage& message, RefusalOr<Client
     client->send_frame(frame.error());
     return finish();
   }
-  if (!environment_.is_open() && std::holds_alternative<WatchFrame>(*frame)) {
-    std::erase_if(held_messages_, [](const auto& held) {
-      const bool is_closed = !held.first.client->is_open();
-      if (is_closed) held.second();
-      return is_closed;
-    });
-    held_messages_.emplace_back(message, std::move(finish));
-    return;
+  if (const auto* watch = std::get_if<WatchFrame>(&*frame); watch != nullptr && try_hold_watch(client, *watch)) {
+    return finish();
   }
+  dispatch_frame(client, *std::move(frame), std::move(finish));
+}
+
+bool MessageHandler::try_hold_watch(const SharedClient& client, const WatchFrame& frame) {
+  if (environment_.is_open()) return false;
+  const SharePointer& share = client->get_share();
+  if (!share->can_acquire(Resource::tracked_requests, frame.request_ids.size(),
+                          environment_.options.max_tracked_requests)) {
+    return false;
+  }
+  HeldWatch& held = held_watches_.try_emplace(client, HeldWatch{{share, Resource::tracked_requests}}).first->second;
+  held.frame.request_ids.insert(held.frame.request_ids.end(), frame.request_ids.begin(), frame.request_ids.end());
+  held.reservation.set_amount(held.frame.request_ids.size());
+  return true;
+}
+
+void MessageHandler::dispatch_frame(const SharedClient& client, ClientFrame frame, std::function<void()> finish) {
   FrameProgress progress;
-  if (handle_next_part(client, *frame, progress)) return finish();
+  if (handle_next_part(client, frame, progress)) return finish();
   environment_.scheduler.run_steps(
-      client->get_share(), [this, client, progress, frame = std::move(*frame), finish = std::move(finish)]() mutable {
+      client->get_share(), [this, client, progress, frame = std::move(frame), finish = std::move(finish)]() mutable {
         const bool is_finished = handle_next_part(client, frame, progress);
         if (is_finished) finish();
         return is_finished;

@@ -17,8 +17,17 @@ class MessageHandler {
   void handle_message(const ClientMessage& message, std::function<void()> finish);
   // A `watch` frame that arrives before storage has opened the disk waits for this call.
   void release_held_messages();
+  void remove_client(const SharedClient& client) { held_watches_.erase(client); }
 
  private:
+  struct HeldWatch {
+    Reservation reservation;
+    WatchFrame frame;
+  };
+
+  // Returns false if the disk is open, or if the ids exceed the client's share of max_tracked_requests.
+  [[nodiscard]] bool try_hold_watch(const SharedClient& client, const WatchFrame& frame);
+  void dispatch_frame(const SharedClient& client, ClientFrame frame, std::function<void()> finish);
   void handle_frame(const ClientMessage& message, RefusalOr<ClientFrame> frame, std::function<void()> finish);
   // Returns whether the frame has been handled to its end.
   bool handle_next_part(const SharedClient& client, ClientFrame& frame, FrameProgress& progress);
@@ -27,8 +36,7 @@ class MessageHandler {
   RequestSubmitter& submitter_;
   RequestTracker& tracker_;
   StreamHub& streams_;
-  // At most one for each connection, with its `finish`.
-  std::vector<std::pair<ClientMessage, std::function<void()>>> held_messages_;
+  std::map<SharedClient, HeldWatch> held_watches_;
 };
 
 }  // namespace furrow::gateway

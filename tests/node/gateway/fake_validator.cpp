@@ -205,8 +205,10 @@ FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms, s
   if (initial_refusal != ErrorCode::recovering) finish_startup(initial_refusal);
 }
 
+void FakeValidator::announce_history() { deliver_message(HistoryOpened{history_}); }
+
 void FakeValidator::finish_startup(std::optional<ErrorCode> refusal) {
-  deliver_message(HistoryOpened{history_});
+  announce_history();
   announce_restored_state();
   deliver_message(ConsensusStatus{.is_recovering = false, .is_voting = true, .has_quorum_links = true});
   deliver_message(SyncStatus{.is_syncing = false});

@@ -40,6 +40,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   ~FakeValidator() override;
   // Opens the history. The constructor does so unless `initial_refusal` is `recovering`.
   void finish_startup(std::optional<ErrorCode> refusal = {});
+  // Reports the appended blocks as the content of the disk at the start.
+  void announce_history();
 
   [[nodiscard]] const Chain& get_chain() const { return chain_; }
   [[nodiscard]] const Gateway& get_gateway() const { return *gateway_; }

@@ -144,6 +144,40 @@ TEST_F(LaggingNodeTest, DeniesNoOrderOrAccountWhileItIsCutOff) {
   EXPECT_EQ(send_get(port, "/v1/orders/1").status, 200);
 }
 
+// Its block is 10 s old.
+class OldStateTest : public GatewayTest {
+ protected:
+  OldStateTest() {
+    validator.commit_block({});
+    validator.deliver_message(LinkChanged{kPeer, true});
+    validator.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = false});
+    validator.deliver_message(AdmissionChanged{ErrorCode::no_quorum});
+  }
+
+  std::vector<std::string> targets{fmt::format("/v1/accounts/{}", trader_key),
+                                   fmt::format("/v1/accounts/{}/orders", trader_key), "/v1/markets/0/book"};
+};
+
+TEST_F(OldStateTest, AnswersWhileNoQuorumCanFormWithoutItsPeers) {
+  for (const std::string& target : targets) EXPECT_EQ(send_get(port, target).status, 200) << target;
+}
+
+TEST_F(OldStateTest, RefusesWhileAQuorumIsUnreachable) {
+  const auto follower = static_cast<PeerIndex>(validator.get_chain().get_validator_count());
+  validator.deliver_message(LinkChanged{follower, true});
+  validator.deliver_message(LinkChanged{kPeer, false});
+  for (const std::string& target : targets) {
+    const TestResponse response = send_get(port, target);
+    ASSERT_EQ(response.status, 503) << target;
+    EXPECT_EQ(response.get_field("/code"), "no_quorum");
+  }
+  client.send_frame(SubscribeFrame{BookStream{}});
+  EXPECT_EQ(client.receive_frame<UnsubscribedFrame>().code, ErrorCode::no_quorum);
+  EXPECT_EQ(send_get(port, "/v1/blocks/1/results").status, 200);
+  client.send_frame(SubscribeFrame{BookStream{}, Height{1}});
+  EXPECT_EQ(client.receive_frame<SubscribedFrame>().from_height, Height{1});
+}
+
 TEST_F(LaggingNodeTest, FetchesAWatchedReceiptWhileAnotherClientWatchesInventedIds) {
   start_syncing();
   const RequestId request_id = validator.make_request().id;
@@ -238,6 +272,28 @@ TEST(StartingNodeTest, NeverCallsAStoredRequestUnknown) {
   EXPECT_EQ(send_get(port, fmt::format("/v1/requests/{}", request_id)).get_field("/code"), "recovering");
   validator.finish_startup();
   EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(request_id));
+}
+
+TEST(StartingNodeTest, AnswersTheFramesThatFollowAHeldWatch) {
+  FakeValidator validator{{}, 250, kDefaultUplinkBytesPerS, ErrorCode::recovering};
+  TestWebSocket client{validator.get_gateway().get_listen_port()};
+  client.send_frame(WatchFrame{{validator.make_request().id}});
+  client.send_frame(SubmitFrame{{validator.make_request().bytes}});
+  EXPECT_EQ(client.receive_frame<RefusedFrame>().code, ErrorCode::recovering);
+}
+
+TEST_F(GatewayTest, CallsNoStoredRequestUnknownDuringTheReplay) {
+  const EncodedRequest expired = validator.make_request(-1'000);
+  validator.append_block({{expired.id}});
+  validator.announce_history();
+  validator.deliver_message(SyncStatus{.is_syncing = true});
+  validator.deliver_message(AdmissionChanged{ErrorCode::recovering});
+  EXPECT_EQ(send_get(port, fmt::format("/v1/requests/{}", expired.id)).status, 503);
+  // A connection's requests are handled in order, so the refusal shows that the resend has been handled.
+  client.send_frame(SubmitFrame{{expired.bytes, validator.make_request(3'600'000).bytes}});
+  std::ignore = client.receive_frame<RefusedFrame>();
+  validator.announce_commit();
+  EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(expired.id));
 }
 
 TEST(LaggingFollowerTest, PresentsOnlyARecentStateAsCurrent) {

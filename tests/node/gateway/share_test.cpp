@@ -102,6 +102,18 @@ TEST_F(ShareTest, CountsNeitherUncontendedServiceNorIdleTime) {
   EXPECT_NEAR(measure_service(busy), 0.5, 0.01);
 }
 
+TEST_F(ShareTest, SearchesNoClosedConnectionForAnEviction) {
+  const SharePointer open = open_connection("a");
+  const Reservation open_input{open, Resource::input_bytes, 1};
+  // A search that visits this node selects it.
+  const SharePointer closed = root->add_connection("a");
+  const Reservation closed_input{closed, Resource::input_bytes, 2};
+  Reservation connection{closed, Resource::connections, 1};
+  EXPECT_EQ(&root->find_largest_user(Resource::input_bytes), closed.get());
+  connection.set_amount(0);
+  EXPECT_EQ(&root->find_largest_user(Resource::input_bytes), open.get());
+}
+
 TEST_F(ShareTest, EvictsTheLeastRecentlyUsedConnectionOfTheLargestClient) {
   const SharePointer single = open_connection("single");
   const SharePointer new_connection = root->add_connection("new");

@@ -69,5 +69,21 @@ TEST_F(SplitInputTest, ClosesASlowReaderThatIsPausedWithinAMessage) {
   client.expect_no_frame();
 }
 
+TEST_F(SplitInputTest, LimitsEmptyWebSocketFragments) {
+  using namespace std::string_view_literals;
+  const auto send_fragments = [&](std::string_view fragment, std::size_t fragment_count) {
+    std::string input{"\x01\x80\0\0\0\0"sv};
+    for (std::size_t index = 0; index < fragment_count; ++index) input += fragment;
+    client.send_bytes(input.append("\x80\x80\0\0\0\0"sv));
+  };
+  constexpr std::string_view kEmptyFragment = "\0\x80\0\0\0\0"sv;
+  send_fragments("\0\x81\0\0\0\0x"sv, 5'000);
+  EXPECT_EQ(client.receive_frame<RefusedFrame>().code, ErrorCode::malformed);
+  send_fragments(kEmptyFragment, 1'000);
+  EXPECT_EQ(client.receive_frame<RefusedFrame>().code, ErrorCode::malformed);
+  send_fragments(kEmptyFragment, 5'000);
+  EXPECT_EQ(client.receive_message(), std::nullopt);
+}
+
 }  // namespace
 }  // namespace furrow::gateway

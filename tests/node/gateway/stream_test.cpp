@@ -112,6 +112,37 @@ TEST_F(StreamTest, ShowsTheAgeOfResumedContentInItsFinalityFrames) {
   }
 }
 
+TEST_F(StreamTest, RepeatsTheAgeOfAResumedStreamAfterAnotherStreamsProof) {
+  // More than one scan and the socket buffers hold, so the resumed stream stays behind until the client reads.
+  constexpr std::uint64_t kOldBlockCount = 120;
+  for (std::uint64_t index = 0; index < kOldBlockCount; ++index)
+    validator.commit_block({{{}, {4'000, make_fill(index + 1)}}});
+  validator.advance_block_time(2'000);
+  validator.commit_block({});
+  client.send_frame(ConfigureFrame{.finality_interval_ms = 250});
+  std::ignore = client.receive_frame<FinalityFrame>();
+  subscribe_client({PriceStream{}});
+  subscribe_client({account_stream, Height{1}});
+  const auto get_height = [](const FinalityFrame& frame) { return verify_header_chain(frame.finality)->height; };
+  Height proven_height = get_height(client.receive_frame<FinalityFrame>());
+  validator.advance_block_time(2'000);
+  validator.commit_block({});
+  std::size_t heartbeat_count = 0;
+  for (Height height; height < Height{kOldBlockCount};) {
+    const ServerFrame frame = client.receive_any_frame();
+    if (const auto* finality = std::get_if<FinalityFrame>(&frame)) {
+      proven_height = get_height(*finality);
+    } else if (const auto& content = std::get<StreamFrame>(frame); content.events.empty()) {
+      ++heartbeat_count;
+      EXPECT_LE(content.height, proven_height);
+      EXPECT_EQ(get_height(client.receive_frame<FinalityFrame>()), height);
+    } else {
+      height = content.height;
+    }
+  }
+  EXPECT_EQ(heartbeat_count, 1);
+}
+
 TEST_F(StreamTest, WaitsForACursorAboveTheCommittedHeight) {
   subscribe_client({account_stream, Height{2}});
   validator.commit_block({{{}, {make_placed(kTrader, 1)}}});
@@ -308,8 +339,32 @@ TEST_F(StreamTest, ConflatesBookChangesAndSendsTheLastOnesWithoutAFurtherBlock) 
 class ScarceOutputTest : public StreamTest {
  protected:
   static constexpr std::size_t kMaxOutputBytes = 8 * kMebibyte;
-  ScarceOutputTest() : StreamTest{{.max_total_output_bytes = kMaxOutputBytes}} {}
+  ScarceOutputTest() : StreamTest{make_options()} {}
+
+  static Options make_options() {
+    Options options{.max_total_output_bytes = kMaxOutputBytes};
+    options.trusted_proxies = {*AddressRange::parse_text("127.0.0.1")};
+    return options;
+  }
 };
+
+TEST_F(ScarceOutputTest, KeepsTheScanSizeOfOtherClientsDespiteAStalledReader) {
+  constexpr std::uint64_t kBlockCount = 8;
+  for (std::uint64_t index = 0; index < kBlockCount; ++index)
+    validator.commit_block({{{}, {1'000, make_placed(kTrader, index + 1)}}});
+  validator.advance_block_time(5'000);
+  subscribe_client({TradeStream{}});
+  while (read_metric("output_bytes") < kMaxOutputBytes / 2) validator.commit_block({{{}, {1'000, make_fill(1)}}});
+  TestWebSocket resumed{port, true, "192.0.2.1"};
+  resumed.send_frame(ConfigureFrame{.finality_interval_ms = 250});
+  std::ignore = resumed.receive_frame<FinalityFrame>();
+  resumed.send_frame(SubscribeFrame{account_stream, Height{1}});
+  std::ignore = resumed.receive_frame<SubscribedFrame>();
+  // Each scan of old blocks starts with a finality frame.
+  std::ignore = resumed.receive_frame<FinalityFrame>();
+  for (std::uint64_t height = 1; height <= kBlockCount; ++height)
+    EXPECT_EQ(resumed.receive_frame<StreamFrame>().height, Height{height});
+}
 
 TEST_F(ScarceOutputTest, SharesAScanAmongAllConnectionsDespiteAStalledReader) {
   constexpr std::size_t kClientCount = 40;

@@ -65,8 +65,7 @@ const SharedFrame& StreamBlock::get_finality_frame() {
   return finality_frame_;
 }
 
-void read_history_slice(ResultsReader& reader, Height last_height, std::size_t max_frame_bytes,
-                        std::span<CatchUp> catch_ups) {
+void read_history_slice(ResultsReader& reader, Height last_height, std::span<CatchUp> catch_ups) {
   if (catch_ups.empty()) return;
   StreamKeySet keys;
   for (const CatchUp& catch_up : catch_ups) keys.insert(catch_up.position.key);
@@ -78,7 +77,7 @@ void read_history_slice(ResultsReader& reader, Height last_height, std::size_t m
   for (Height height = owner.position.cursor; height <= last_height && !budget.is_exhausted() && has_receiver;) {
     const Result<ProvenResults> results = reader.read_results(height);
     if (!results) {
-      if (connection_bytes[owner.connection_id] < max_frame_bytes) owner.error = results.error();
+      if (connection_bytes[owner.connection_id] < owner.max_frame_bytes) owner.error = results.error();
       return;
     }
     budget.charge_block(*results);
@@ -88,11 +87,11 @@ void read_history_slice(ResultsReader& reader, Height last_height, std::size_t m
     has_receiver = false;
     for (CatchUp& catch_up : catch_ups) {
       std::size_t& frame_bytes = connection_bytes[catch_up.connection_id];
-      if (frame_bytes >= max_frame_bytes || (&catch_up != &owner && shared_budget.is_exhausted())) continue;
+      if (frame_bytes >= catch_up.max_frame_bytes || (&catch_up != &owner && shared_budget.is_exhausted())) continue;
       const std::size_t size_bytes = advance_catch_up(block, is_last, catch_up);
       frame_bytes += size_bytes;
       if (&catch_up != &owner) shared_budget.charge_bytes(size_bytes);
-      has_receiver = has_receiver || frame_bytes < max_frame_bytes;
+      has_receiver = has_receiver || frame_bytes < catch_up.max_frame_bytes;
     }
   }
 }

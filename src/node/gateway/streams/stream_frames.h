@@ -55,6 +55,7 @@ struct CatchUp {
   StreamPosition position;
   FrameFormat format{};
   const void* connection_id = nullptr;
+  std::size_t max_frame_bytes = 0;  // For all subscriptions of the connection together.
   std::vector<SharedFrame> frames;  // Encoded in `format`.
   std::optional<Error> error;       // The block at position.cursor cannot be read.
   // The finality frames of the blocks of the first and the last of `frames`.
@@ -65,7 +66,6 @@ struct CatchUp {
 // Reads for one ReadBudget from the cursor of the first of `catch_ups` towards `last_height`, which has a block. The
 // others, whose cursors are not lower, advance too. Each connection's frames end with the one that reaches
 // `max_frame_bytes`, and those of the others together are limited too. Blocks on the disk.
-void read_history_slice(ResultsReader& reader, Height last_height, std::size_t max_frame_bytes,
-                        std::span<CatchUp> catch_ups);
+void read_history_slice(ResultsReader& reader, Height last_height, std::span<CatchUp> catch_ups);
 
 }  // namespace furrow::gateway

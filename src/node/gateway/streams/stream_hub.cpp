@@ -70,7 +70,10 @@ const std::shared_ptr<Subscriber>& StreamHub::get_subscriber(const SharedClient&
 
 void StreamHub::configure_client(const SharedClient& client, const ConfigureFrame& settings) {
   client->set_settings(settings);
-  if (settings.finality_interval_ms != 0) get_subscriber(client)->prove_height(environment_.get_committed_height());
+  if (settings.finality_interval_ms == 0) return;
+  Subscriber& subscriber = *get_subscriber(client);
+  subscriber.prove_height(environment_.get_committed_height());
+  subscriber.restore_oldest_finality();
 }
 
 void StreamHub::add_subscription(const SharedClient& client, const SubscribeFrame& frame) {
@@ -92,6 +95,7 @@ void StreamHub::add_subscription(const SharedClient& client, const SubscribeFram
   if (!frame.from_height) subscriber->prove_height(committed_height);
   subscription->position.cursor = std::max(Height{1}, frame.from_height.value_or(committed_height + 1));
   client->send_frame(SubscribedFrame{frame.stream, subscription->position.cursor});
+  subscriber->restore_oldest_finality();
   continue_subscription(subscription);
 }
 
@@ -131,6 +135,7 @@ void StreamHub::send_book_snapshot(const SharedSubscription& subscription) {
         subscription->position.cursor = std::get<SubscribedFrame>(frame.get_frame()).from_height;
         subscription->subscriber->prove_height(subscription->position.cursor - 1);
         subscription->subscriber->get_client()->send_shared_frame(frame);
+        subscription->subscriber->restore_oldest_finality();
         continue_subscription(subscription);
       });
 }
@@ -283,7 +288,9 @@ void StreamHub::handle_committed_blocks(std::span<const ProvenResults> blocks, H
 void StreamHub::handle_skipped_blocks() {
   for (const auto& [client, subscriber] : subscribers_) {
     for (const SharedSubscription& subscription : subscriber->get_subscriptions()) {
-      if (subscription->deferred) subscription->deferred = DeferredBlocks{environment_.get_committed_height() + 1};
+      if (std::optional<DeferredBlocks>& deferred = subscription->deferred) {
+        deferred = DeferredBlocks{environment_.get_committed_height() + 1, {}, deferred->scan_finality};
+      }
       if (subscription->is_live()) continue_subscription(subscription);
     }
   }

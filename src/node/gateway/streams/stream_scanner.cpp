@@ -8,8 +8,8 @@ constexpr std::size_t kMaxSubscriptionsPerScan = 1'024;
 constexpr std::uint64_t kMaxScanHeightCount = 256;
 
 // One scan's frames must leave a connection far below its output limit.
-std::size_t get_max_frame_bytes(const Environment& environment) {
-  if (environment.is_output_scarce()) return 16 * kKibibyte;
+std::size_t get_max_frame_bytes(const Environment& environment, const Share& share) {
+  if (environment.is_output_scarce(share)) return 16 * kKibibyte;
   return std::clamp<std::size_t>(environment.options.max_connection_output_bytes / 16, 1, ReadBudget::kSliceBytes);
 }
 
@@ -59,12 +59,13 @@ void StreamScanner::queue_scan(const std::shared_ptr<Subscriber>& subscriber) {
     }
     std::vector<CatchUp> catch_ups;
     for (const SharedSubscription& subscription : *subscriptions) {
-      catch_ups.push_back({subscription->position, subscription->subscriber->get_client()->get_format(),
-                           subscription->subscriber.get()});
+      const Client& client = *subscription->subscriber->get_client();
+      catch_ups.push_back({subscription->position, client.get_format(), subscription->subscriber.get(),
+                           get_max_frame_bytes(environment_, *client.get_share())});
     }
     return [reader = environment_.results, last_height = environment_.get_committed_height(),
-            max_frame_bytes = get_max_frame_bytes(environment_), catch_ups = std::move(catch_ups)]() mutable {
-      read_history_slice(*reader, last_height, max_frame_bytes, catch_ups);
+            catch_ups = std::move(catch_ups)]() mutable {
+      read_history_slice(*reader, last_height, catch_ups);
       return std::move(catch_ups);
     };
   };

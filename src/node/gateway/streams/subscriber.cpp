@@ -29,7 +29,7 @@ Subscriber::Subscriber(SharedClient client, Environment& environment, PendingBlo
 void Subscriber::queue_block(std::shared_ptr<StreamBlock> block, SharedSubscription subscription) {
   if (subscription && subscription->deferred) {
     if (!block->is_committed()) return;
-    auto& [first_height, blocks] = *subscription->deferred;
+    auto& [first_height, blocks, scan_finality] = *subscription->deferred;
     blocks.emplace_back(block->get_header().height, block);
     if (blocks.size() <= kMaxDeliveriesPerSubscription / 2) return;
     first_height = std::max(first_height, blocks.front().first + 1);
@@ -87,7 +87,7 @@ bool Subscriber::must_wait_for_output() const {
   if (backlog_.empty() || !backlog_.front().subscription) return false;
   if (backlog_.front().block->get_header().block_id != burst_block_id_) return false;
   const std::size_t unsent_bytes = client_->get_share()->get_usage(Resource::unsent_bytes);
-  if (environment_.is_output_scarce()) return unsent_bytes > 0;
+  if (environment_.is_output_scarce(*client_->get_share())) return unsent_bytes > 0;
   return unsent_bytes > burst_start_bytes_ + get_max_burst_bytes(environment_.options.max_connection_output_bytes);
 }
 
@@ -128,6 +128,7 @@ void Subscriber::send_heartbeats(StreamBlock& block) {
       send_stream_frame(*subscription, *block.get_committed_frame(position));
     }
   }
+  restore_oldest_finality();
 }
 
 void Subscriber::send_catch_up(Subscription& subscription, const CatchUp& catch_up) {
@@ -144,6 +145,24 @@ void Subscriber::send_catch_up(Subscription& subscription, const CatchUp& catch_
     }
     send_stream_frame(subscription, *frame);
   }
+  if (!needs_finality || catch_up.frames.empty()) return;
+  subscription.deferred.value().scan_finality = catch_up.last_finality;
+  restore_oldest_finality();
+}
+
+void Subscriber::restore_oldest_finality() {
+  if (client_->get_settings().finality_interval_ms == 0) return;
+  const Subscription* oldest = nullptr;
+  OutgoingFrame* finality = nullptr;
+  for (const SharedSubscription& subscription : subscriptions_) {
+    const std::optional<DeferredBlocks>& deferred = subscription->deferred;
+    if (!deferred || !deferred->scan_finality) continue;
+    if (oldest != nullptr && oldest->last_frame_time_ms <= subscription->last_frame_time_ms) continue;
+    oldest = subscription.get();
+    finality = deferred->scan_finality.get();
+  }
+  if (oldest == nullptr || oldest->last_frame_time_ms + kMaxUnreportedLagMs >= proven_time_ms_) return;
+  send_finality(oldest->position.cursor - 1, oldest->last_frame_time_ms, *finality);
 }
 
 void Subscriber::send_finality(Height height, UnixTimeMs time_ms, OutgoingFrame& frame) {
@@ -228,6 +247,7 @@ void Subscriber::send_conflated_frames() {
     OutgoingFrame frame{std::move(*conflated)};
     send_stream_frame(*subscription, frame);
   }
+  restore_oldest_finality();
 }
 
 }  // namespace furrow::gateway

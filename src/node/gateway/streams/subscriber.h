@@ -16,6 +16,8 @@ struct DeferredBlocks {
   // `blocks` lists every committed block from this height on that has content for the subscription.
   Height first_height;
   std::vector<std::pair<Height, std::weak_ptr<StreamBlock>>> blocks;
+  // Proves the block of the last frame that a scan has sent, if there is one.
+  SharedFrame scan_finality;
 };
 
 struct Subscription {
@@ -64,6 +66,9 @@ class Subscriber : public std::enable_shared_from_this<Subscriber> {
   void send_catch_up(Subscription& subscription, const CatchUp& catch_up);
   // Sends the latest finality frame, if the client wants them and has none at or above `height`.
   void prove_height(Height height);
+  // Repeats the finality frame of the stream that is furthest behind, if the last one hides its age. Call it after the
+  // frames that needed a later proof.
+  void restore_oldest_finality();
 
  private:
   struct Delivery {

@@ -16,16 +16,20 @@ class BufferedSocket {
  public:
   using executor_type = Socket::executor_type;  // NOLINT(readability-identifier-naming)
 
-  // `handle_output` is called after each write.
-  BufferedSocket(Socket socket, std::function<void()> handle_output)
-      : socket_{std::move(socket)}, handle_output_{std::move(handle_output)} {}
+  // `handle_input` is called with the size of each read, and `handle_output` after each write.
+  BufferedSocket(Socket socket, std::function<void(std::size_t)> handle_input, std::function<void()> handle_output)
+      : socket_{std::move(socket)}, handle_input_{std::move(handle_input)}, handle_output_{std::move(handle_output)} {}
 
   [[nodiscard]] executor_type get_executor() { return socket_.get_executor(); }
   [[nodiscard]] Socket& next_layer() { return socket_; }
 
   template <typename Buffers, typename Handler>
   void async_read_some(const Buffers& buffers, Handler&& handler) {
-    socket_.async_read_some(buffers, std::forward<Handler>(handler));
+    socket_.async_read_some(buffers, [this, handler = std::forward<Handler>(handler)](boost::system::error_code error,
+                                                                                      std::size_t size_bytes) mutable {
+      if (!error) handle_input_(size_bytes);
+      std::move(handler)(error, size_bytes);
+    });
   }
 
   // Beast requires these declarations of a stream that is written synchronously, and never calls them.
@@ -88,6 +92,7 @@ class BufferedSocket {
   }
 
   Socket socket_;
+  std::function<void(std::size_t)> handle_input_;
   std::function<void()> handle_output_;
   std::list<std::string> chunks_;
   std::size_t queued_bytes_ = 0;

@@ -44,7 +44,7 @@ class Connection {
   [[nodiscard]] OutputQueue& get_output() { return output_; }
   [[nodiscard]] std::size_t get_unsent_bytes() const { return unsent_bytes_.get_amount(); }
   [[nodiscard]] bool is_output_scarce() const {
-    return gateway::is_output_scarce(*server_->share, server_->options.max_total_output_bytes);
+    return gateway::is_output_scarce(*server_->share, *share_, server_->options.max_total_output_bytes);
   }
   // How much of the output queue to render for one write.
   [[nodiscard]] std::size_t get_piece_bytes() const { return (is_output_scarce() ? 8 : 60) * kKibibyte; }

@@ -10,9 +10,17 @@
 // The messages that connections have not finished sending. For the I/O thread only.
 namespace furrow::gateway {
 
-// Whether output that can wait should be produced only as fast as each socket accepts it.
-[[nodiscard]] inline bool is_output_scarce(const Share& listener_share, std::size_t max_total_output_bytes) {
-  return listener_share.get_usage(Resource::output_bytes) > max_total_output_bytes / 4;
+// The most that one client's unsent output counts towards the scarcity of another's. At max_total_output_bytes the
+// largest user loses a connection, so the remainder does not endanger smaller ones.
+[[nodiscard]] constexpr std::size_t get_max_competing_bytes(std::size_t max_total_output_bytes) {
+  return max_total_output_bytes / 128;
+}
+
+// Whether the connection's output that can wait should be produced only as fast as its socket accepts it.
+[[nodiscard]] inline bool is_output_scarce(const Share& listener_share, const Share& connection_share,
+                                           std::size_t max_total_output_bytes) {
+  return listener_share.get_usage(Resource::output_bytes) > max_total_output_bytes / 4 &&
+         connection_share.get_competing_unsent_bytes() > max_total_output_bytes / 8;
 }
 
 // The most that one message counts towards its connection's limit, so that no message makes a reader a slow one.

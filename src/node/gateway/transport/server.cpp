@@ -96,6 +96,7 @@ Result<std::uint16_t> start_server(IoScheduler& scheduler, const SharePointer& l
   publish_usage(Resource::input_bytes, "gateway_input_bytes", "Messages that are partly received or not yet handled.");
   publish_usage(Resource::output_bytes, "gateway_output_bytes",
                 "The memory of unsent output. What connections share counts once.");
+  listener_share->set_max_competing_bytes(get_max_competing_bytes(options.max_total_output_bytes));
   const auto server = std::make_shared<ServerState>(ServerState{
       options, std::move(handlers), listener_share, scheduler,
       metrics.get_counter("gateway_dropped_connections_total", "Connections closed for exceeding a limit.", labels),

@@ -82,10 +82,26 @@ void Share::update_rank() {
 void Share::add_usage(Resource resource, std::int64_t amount) {
   const auto index = static_cast<std::size_t>(resource);
   for (Share* node = this; node != nullptr; node = node->parent_.get()) {
+    const bool updates_excess = resource == Resource::unsent_bytes && node->parent_;
+    if (updates_excess) node->parent_->child_excess_bytes_ -= node->get_excess_bytes();
     node->usage_[index] += static_cast<std::size_t>(amount);
+    if (updates_excess) node->parent_->child_excess_bytes_ += node->get_excess_bytes();
     if (resource == Resource::connections && node->parent_) node->update_rank();
   }
   if (Metric* const gauge = root_->gauges_[index]) gauge->set(static_cast<std::int64_t>(root_->usage_[index]));
+}
+
+std::size_t Share::get_excess_bytes() const {
+  const std::size_t unsent_bytes = get_usage(Resource::unsent_bytes);
+  return unsent_bytes - std::min(unsent_bytes, root_->max_competing_bytes_);
+}
+
+std::size_t Share::get_competing_unsent_bytes() const {
+  std::size_t size_bytes = root_->get_usage(Resource::unsent_bytes);
+  for (const Share* node = parent_.get(); node != root_; node = node->parent_.get()) {
+    size_bytes -= node->parent_->child_excess_bytes_ - node->get_excess_bytes();
+  }
+  return size_bytes;
 }
 
 bool Share::can_acquire(Resource resource, std::size_t amount, std::size_t limit) const {

@@ -56,6 +56,8 @@ class Share : public std::enable_shared_from_this<Share> {
 
   [[nodiscard]] SharePointer add_connection(const std::string& peer_address);
   void publish_usage(Resource resource, Metric& gauge) { gauges_[static_cast<std::size_t>(resource)] = &gauge; }
+  // See get_competing_unsent_bytes(). No output may be unsent yet.
+  void set_max_competing_bytes(std::size_t size_bytes) { max_competing_bytes_ = size_bytes; }
   // Descends to the child that uses the most of `resource` and, among equal ones, has been inactive for the longest.
   // Some connection must use `resource`.
   [[nodiscard]] Share& find_largest_user(Resource resource);
@@ -73,6 +75,9 @@ class Share : public std::enable_shared_from_this<Share> {
   // Whether the connection may take `amount` of a resource of which all together may use `limit`. Each node may use a
   // multiple of what is still free, so that one client alone gets most of `limit` and never all of it.
   [[nodiscard]] bool can_acquire(Resource resource, std::size_t amount, std::size_t limit) const;
+  // The listener's Resource::unsent_bytes, in which each other address or account counts for at most the listener's
+  // max_competing_bytes.
+  [[nodiscard]] std::size_t get_competing_unsent_bytes() const;
   // Whether closing this connection in favor of `new_connection`, which is not counted yet, is at least as fair as not
   // to.
   [[nodiscard]] bool should_evict_for(const Share& new_connection) const;
@@ -106,6 +111,8 @@ class Share : public std::enable_shared_from_this<Share> {
   [[nodiscard]] Schedule& get_schedule(QueueId queue) { return schedules_[static_cast<std::size_t>(queue)]; }
   [[nodiscard]] SharePointer get_child(const std::string& key);
   [[nodiscard]] Share& get_peer_node() const { return *parent_->parent_->parent_; }
+  // The unsent bytes above max_competing_bytes.
+  [[nodiscard]] std::size_t get_excess_bytes() const;
   // Updates this node's entry in its parent's connected_children_.
   void update_rank();
   void move_to(SharePointer parent);
@@ -118,6 +125,8 @@ class Share : public std::enable_shared_from_this<Share> {
   std::set<Rank> connected_children_;
   Rank rank_;
   std::array<std::size_t, kResourceCount> usage_{};
+  std::size_t max_competing_bytes_ = SIZE_MAX;
+  std::size_t child_excess_bytes_ = 0;  // The sum of the children's get_excess_bytes(). Unused on an account's node.
   std::array<Metric*, kResourceCount> gauges_{};
   std::array<Schedule, kQueueCount> schedules_;
   std::uint64_t activity_sequence_ = 0;

@@ -22,6 +22,9 @@ constexpr std::size_t kMaxIdleInputBytes = 4 * kKibibyte;
 // The library answers control frames itself, outside the scheduler.
 constexpr double kMaxControlFramesPerSecond = 100;
 constexpr double kMaxControlFrameBurst = 1'000;
+// It also skips empty fragments itself. Each frame that it reports offsets this much framing.
+constexpr std::size_t kFramingBytesPerFrame = 32;
+constexpr std::size_t kMaxSkippedInputBytes = 16 * kKibibyte;
 // A connection is drained with at most this fraction of max_connection_output_bytes unsent.
 constexpr std::size_t kDrainedOutputDivisor = 128;
 // A larger message is shared with its other receivers, and sent in fragments.
@@ -50,7 +53,8 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
  public:
   WebSocketConnection(std::shared_ptr<ServerState> server, SharePointer share, Socket socket)
       : Connection{std::move(server), std::move(share)},
-        stream_{std::move(socket), [this] { write_output(); }},
+        stream_{std::move(socket), [this](std::size_t size_bytes) { record_socket_input(size_bytes); },
+                [this] { write_output(); }},
         drain_timer_{stream_.get_executor()} {}
   WebSocketConnection(const WebSocketConnection&) = delete;
   WebSocketConnection& operator=(const WebSocketConnection&) = delete;
@@ -66,7 +70,8 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     stream_.binary(is_binary);
     stream_.auto_fragment(false);
     stream_.read_message_max(0);  // handle_input enforces the limit, and names it to the client.
-    stream_.control_callback([this](websocket::frame_type, beast::string_view) {
+    stream_.control_callback([this](websocket::frame_type, beast::string_view payload) {
+      record_payload(payload.size());
       if (!control_frame_limit_.take_tokens(1, read_monotonic_time())) get_share()->close_connection();
     });
     stream_.async_accept(upgrade, [self = shared_from_this()](beast::error_code error) {
@@ -104,12 +109,24 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
   }
 
  private:
+  // The library reads only after it has reported the payload of its earlier reads.
+  void record_socket_input(std::size_t size_bytes) {
+    if (unreported_input_bytes_ > kMaxSkippedInputBytes) get_share()->close_connection();
+    unreported_input_bytes_ += size_bytes;
+  }
+
+  void record_payload(std::size_t size_bytes) {
+    unreported_input_bytes_ -= std::min(unreported_input_bytes_, size_bytes + kFramingBytesPerFrame);
+  }
+
   void read_input() {
-    stream_.async_read_some(input_, kReadChunkBytes, [self = shared_from_this()](beast::error_code error, std::size_t) {
-      if (error) return self->finish_reading();
-      self->set_input_bytes(self->input_.size());
-      self->get_server()->scheduler.run_function(self->get_share(), [self] { self->handle_input(); });
-    });
+    stream_.async_read_some(
+        input_, kReadChunkBytes, [self = shared_from_this()](beast::error_code error, std::size_t size_bytes) {
+          if (error) return self->finish_reading();
+          self->record_payload(size_bytes);
+          self->set_input_bytes(self->input_.size());
+          self->get_server()->scheduler.run_function(self->get_share(), [self] { self->handle_input(); });
+        });
   }
 
   void handle_input() {
@@ -237,6 +254,7 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
   boost::asio::steady_timer drain_timer_;
   std::shared_ptr<WebSocketClient> client_ = std::make_shared<WebSocketClient>(get_share());
   beast::flat_buffer input_;
+  std::size_t unreported_input_bytes_ = 0;
   std::string written_chunk_;  // Not empty while a write is in progress.
   std::optional<VoteData> last_vote_data_;
   TokenBucket control_frame_limit_{kMaxControlFramesPerSecond, kMaxControlFrameBurst};

@@ -1,0 +1,16 @@
+# An isolated validator presented an old state as current
+
+**Found by** the independent, model-run client test and gateway review. A validator that had lost its peers gave an old balance and an open order for as long as the partition lasted.
+
+**Cause.** A validator refused queries only once it knew of later commits. Neither an isolated validator nor one that has just been resumed knows of any.
+
+**Fix.** With a block older than 2 s and four block intervals, a validator refuses queries of the current state and subscriptions without a cursor in two cases: the validators
+to which it has no link are a quorum, or its process was paused for that long within that time. Otherwise every commit needs a linked peer's vote, so the chain has halted and the state is current.
+
+Refusing without a quorum of links was rejected: no trader could then read a balance while 34 of 100 validators are down. The price is one remaining case. A validator with 33 to 65
+links, some to liars that vote with the other side of a partition, sees exactly what it sees in a halt. It answers with its height, and its status says `no_quorum`, on which both clients prefer another endpoint.
+
+**Tests.** `OldStateTest`, and `test_resumed_validator_presents_no_old_state` in `tests/process/test_api.py`. The remaining case is the expected failure
+`test_validator_whose_only_peer_hides_commits_presents_no_old_state`.
+
+**Cost.** While a quorum is down, the other validators answer no query of the current state.
