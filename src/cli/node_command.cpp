@@ -1,5 +1,7 @@
 #include "cli/node_command.h"
 
+#include "common/standard_error.h"
+
 namespace furrow::cli {
 namespace {
 
@@ -17,11 +19,14 @@ void run_node_command(const NodeArguments& arguments, const node::OutboxDecorato
   }
   if (!arguments.data_directory.empty()) config.data_directory = arguments.data_directory;
   const node::NodeIdentity identity = unwrap_or_fail(node::read_node_identity(config), kBadInput);
-  const auto failure =
-      unwrap_or_fail(node::run_node(config, identity, decorate_outbox), ExitCode::resource_unavailable);
-  if (!failure) return;
-  fail_command(failure->reason == StopReason::storage_failure ? ExitCode::storage_failure : ExitCode::state_divergence,
-               failure->error);
+  const auto failure = node::run_node(config, identity, decorate_outbox);
+  if (failure && !*failure) return;
+  ExitCode exit_code = ExitCode::resource_unavailable;
+  if (failure)
+    exit_code =
+        (*failure)->reason == StopReason::storage_failure ? ExitCode::storage_failure : ExitCode::state_divergence;
+  if (!wait_for_standard_error()) throw CLI::RuntimeError{static_cast<int>(exit_code)};
+  fail_command(exit_code, failure ? (*failure)->error : failure.error());
 }
 
 }  // namespace

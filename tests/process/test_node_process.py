@@ -12,6 +12,17 @@ import pytest
 from localnet import TIMEOUT_S, ExitCode, make_command, run_command, run_furrow, wait_until
 
 
+def open_full_pipe(localnet):
+    read_end, write_end = os.pipe2(os.O_NONBLOCK)
+    for descriptor in (read_end, write_end):
+        localnet.resources.callback(os.close, descriptor)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(write_end, bytes(4096))
+    os.set_blocking(write_end, True)
+    return write_end
+
+
 def test_closed_standard_streams_leave_the_data_intact(localnet):
     validator = localnet.validators[0]
     height = validator.get_committed_height()
@@ -33,14 +44,7 @@ def test_full_log_pipe_stops_neither_commits_nor_the_exit(localnet):
     validator = localnet.validators[0]
     height = validator.get_committed_height()
     validator.kill_process(signal.SIGTERM)
-    read_end, write_end = os.pipe2(os.O_NONBLOCK)
-    for descriptor in (read_end, write_end):
-        localnet.resources.callback(os.close, descriptor)
-    with contextlib.suppress(BlockingIOError):
-        while True:
-            os.write(write_end, bytes(4096))
-    os.set_blocking(write_end, True)
-    process = localnet.resources.enter_context(subprocess.Popen(validator.command, stderr=write_end))
+    process = localnet.resources.enter_context(subprocess.Popen(validator.command, stderr=open_full_pipe(localnet)))
     localnet.resources.callback(process.kill)
     wait_until(
         lambda: (validator.try_fetch_json("/v1/status") or {}).get("committed_height", 0) > height + 20,
@@ -62,6 +66,10 @@ def test_write_failure_during_the_start_is_a_storage_failure(localnet):
         validator.command, preexec_fn=forbid_file_growth, capture_output=True, text=True, timeout=TIMEOUT_S
     )
     assert "File too large" in result.stderr
+    assert result.returncode == ExitCode.STORAGE_FAILURE
+    result = subprocess.run(
+        validator.command, preexec_fn=forbid_file_growth, stderr=open_full_pipe(localnet), timeout=TIMEOUT_S
+    )
     assert result.returncode == ExitCode.STORAGE_FAILURE
 
 

@@ -3,10 +3,13 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "common/standard_error.h"
+
 namespace furrow {
 
 void abort_on_failed_assertion(const char* condition, const char* file, int line, const std::string& message) {
-  fmt::print(stderr, "{}:{}: assertion failed: {}: {}\n", file, line, condition, message);
+  if (wait_for_standard_error())
+    fmt::print(stderr, "{}:{}: assertion failed: {}: {}\n", file, line, condition, message);
   std::abort();
 }
 
