@@ -15,6 +15,8 @@ Pruning stops at the stored snapshot, and a new snapshot needs free space.
 If the limit ends above the stored snapshot and the log is complete from there, every stored result is either beyond the limit or recomputed by the replay.
 The start therefore removes the results segments, and the replay writes only the results within the limit. Removing blocks instead would rely on peers, whose disks may be full too.
 
+The first version compared the limit with the blocks' size alone. The independent, model-run test of this fix showed that a limit of 60% of the history then freed nothing.
+
 ## Test
 
 `RetentionTest.DiskWithoutAFreeByteOrASnapshotRecoversWithALimit`.

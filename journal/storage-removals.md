@@ -7,7 +7,7 @@ Several bugs deleted results on the belief that they existed elsewhere. This is 
 | Place | What goes | Why it is safe |
 |---|---|---|
 | Recovery, torn tail | The bytes after the last valid record | They hold no record. After a read error nothing is cut. It was [unsafe](damage-taken-for-torn-tail.md). |
-| Recovery, damaged file header | An unsealed segment with both copies invalid | Without the salt no record can be verified. A header that only fails to be read keeps its file. |
+| Recovery, damaged file header | An unsealed segment that ends with its header | It has no record. A longer one was removed too, and is now renamed. |
 | Recovery, leftovers | `snapshot.tmp`, spares, recycled segments, index files without a segment | None is ever read. A segment is recycled only after its archive and index are durable. |
 | Recovery, failed starts | An empty segment, or a log segment that the next repeats | The later segment is fsynced and compared record by record. |
 | Recovery, index file | That of a segment that is scanned | The scan rebuilds it. |

@@ -14,6 +14,8 @@ Segments are pruned by their last height, and one can hold heights from both sid
 
 Pruning first records the height in the name of an empty file, which needs no data block on a full disk. Verification requires the heights above it. Inferring that height from the remaining segments would have passed a copy that lacks such a segment although nothing was pruned.
 
+The first version never lowered the marker. The independent, model-run test of this fix showed that damage then passed in heights that were downloaded again, so backfill now lowers it.
+
 ## Tests
 
 `InspectTest.GapThatPruningLeavesIsValidUnlessItsHeightsAreRequired`.

@@ -105,10 +105,21 @@ Result<void> Catalog::remove_segment(SegmentId id, Height needed_height) {
 }
 
 Result<void> Catalog::raise_pruning_marker(Height height) {
+  return set_pruning_marker(std::max(height, get_view()->marked_height));
+}
+
+Result<void> Catalog::lower_pruning_marker() {
+  const View view = get_view();
+  const auto commits = find_height_range(view->get_ranges(EntryKind::commit), view->marked_height);
+  const auto results = find_height_range(view->get_ranges(EntryKind::results), view->marked_height);
+  return commits && results ? set_pruning_marker(std::max(commits->after, results->after)) : Result<void>{};
+}
+
+Result<void> Catalog::set_pruning_marker(Height height) {
   const Height marked_height = get_view()->marked_height;
-  if (height <= marked_height) return {};
+  if (height == marked_height) return {};
   FileSystem& file_system = *directory_.file_system;
-  FURROW_RETURN_IF_ERROR(file_system.create_file(format_pruning_marker_name(height)));
+  if (height != Height{}) FURROW_RETURN_IF_ERROR(file_system.create_file(format_pruning_marker_name(height)));
   FURROW_RETURN_IF_ERROR(file_system.sync_directory());
   update_view([&](CatalogView& view) { view.marked_height = height; });
   // Only the highest marker counts.

@@ -16,7 +16,7 @@ struct LocatedEntry {
 
 // What a data directory held at one moment. A segment's file may have been removed since.
 struct CatalogView : SegmentTable {
-  Height marked_height;            // The highest height that was ever pruned, as the pruning marker records it.
+  Height marked_height;            // Of the pruning marker. No higher height is missing because of pruning.
   Height pruned_height;            // The highest height that was pruned since the start.
   std::uint64_t logged_bytes = 0;  // Added to log segments since the start.
   // The headers that have no commit record: that of height 0, and that of the last restored snapshot.
@@ -48,6 +48,8 @@ class Catalog {
   [[nodiscard]] Result<void> sync_results_segments() const;
   // `needed_height` is the highest commit that becomes unreadable.
   [[nodiscard]] Result<void> remove_segment(SegmentId id, Height needed_height);
+  // Moves the marker below the pruned heights that have been downloaded again.
+  [[nodiscard]] Result<void> lower_pruning_marker();
   // Removes a segment whose commits all have another copy, and keeps its file under one of kRecycledSegmentFileNames.
   [[nodiscard]] Result<void> recycle_segment(SegmentId id);
   // Forgets the commits of `segment` up to the last one with a batch in a segment that `remaining` lacks.
@@ -71,6 +73,7 @@ class Catalog {
   void update_segment(SegmentNumber segment, const std::function<void(SegmentDescription&)>& change);
   void forget_segment(SegmentNumber segment, Height needed_height);
   [[nodiscard]] Result<void> raise_pruning_marker(Height height);
+  [[nodiscard]] Result<void> set_pruning_marker(Height height);
 
   DataDirectory directory_;
   std::atomic<SegmentNumber> next_segment_number_ = 1;

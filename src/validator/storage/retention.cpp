@@ -62,8 +62,16 @@ bool is_readable(const SnapshotFileReader& snapshot) {
 Result<void> remove_results_for_snapshot(Catalog& catalog, const Options& options, HeightRange replayed_heights) {
   const Catalog::View view = catalog.get_view();
   if (options.retention_bytes == 0 || !view->contains_range(EntryKind::commit, replayed_heights)) return {};
+  std::uint64_t block_bytes = 0;
+  for (const SegmentDescription& segment : view->list_segments()) {
+    if (segment.id.stream != Stream::results) block_bytes += segment.summary.size_bytes;
+  }
+  // The results and the index take the same share of the limit as of the whole history.
+  const double retained_share = static_cast<double>(options.retention_bytes) /
+                                static_cast<double>(count_retained_bytes(*view, list_index_files(catalog, options)));
   const auto exceeds_limit = [&](std::uint64_t after) {
-    return view->estimate_log_bytes({{after}, replayed_heights.last}) > options.retention_bytes;
+    return static_cast<double>(view->estimate_log_bytes({{after}, replayed_heights.last})) >
+           retained_share * static_cast<double>(block_bytes);
   };
   if (!exceeds_limit(replayed_heights.after.value)) return {};
   const auto heights = std::views::iota(replayed_heights.after.value, replayed_heights.last.value + 1);

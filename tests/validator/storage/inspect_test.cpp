@@ -138,6 +138,15 @@ TEST_F(InspectTest, GapThatPruningLeavesIsValidUnlessItsHeightsAreRequired) {
   ASSERT_THAT(report.block_ranges, SizeIs(2));
   EXPECT_THAT(report.errors, IsEmpty());
   EXPECT_FALSE(inspect::verify_directory(chain.network.chain, open_image(), Height{1}).is_valid);
+
+  // Heights that were downloaded again no longer count as pruned.
+  options.storage.retention_age_s = 0;
+  restart_node();
+  node->process_message<SnapshotWriterInput>(StoreBackfill{chain.commits[3].blocks, chain.commits[3].certificate});
+  image = disk.copy_image();
+  EXPECT_TRUE(inspect::verify_directory(chain.network.chain, open_image()).is_valid);
+  image.erase(list_file_names(image, ".backfill").back());
+  EXPECT_FALSE(inspect::verify_directory(chain.network.chain, open_image()).is_valid);
 }
 
 TEST_F(InspectTest, StateAtEveryHeightHasTheCommittedHeader) {

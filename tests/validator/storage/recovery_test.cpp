@@ -268,6 +268,18 @@ TEST_F(RecoveryTest, ReadErrorInAnyFileAllowsAStartAndDeletesNothing) {
   }
 }
 
+TEST_F(RecoveryTest, SegmentWithoutAFileHeaderIsKeptUnderAnotherName) {
+  chain.append_commits(3, {});
+  restart_node();
+  store_commits(chain.commits);
+  auto image = disk.copy_image();
+  const std::string name = list_file_names(image, ".log").back();
+  std::fill_n(image.at(name).begin(), kFirstRecordOffset, 0);
+  restart_from_image(image);
+  ASSERT_FALSE(node->stop_error);
+  EXPECT_THAT(disk.copy_image(), Contains(::testing::Pair(name + ".damaged", image.at(name))));
+}
+
 TEST_F(RecoveryTest, HeightsReturnWhenAReadErrorEnds) {
   options.storage.segment_bytes = 2500;
   chain.append_commits(10, {});
