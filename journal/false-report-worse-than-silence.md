@@ -5,7 +5,9 @@ Status: current.
 The independent, model-run exchange test found two cases.
 
 With honest reports 2 to 4% apart, an outlier moved the median to one of them. No majority agreed with that, and the market stayed stale.
-Rules version 4 then takes the mean of the closest two reports on which a majority agrees, which is what silence gives. The validity is the latest of any
+Rules version 4 accepts the median if a majority agrees on the mean of any two reports. A first version took that mean, and the independent, model-run
+retest showed that it could lie outside the honest reports.
+The validity is the latest of any
 such agreement, so an old publish time cannot shorten it either.
 
 With one oracle silent, the median was the mean of two reports, so either could move the price by 2%. The price now moves only as far as

@@ -21,6 +21,10 @@ units of budget: 256 for two events, and the rest to visit the account's 399 pos
 An account's positions are read once for all its liquidations in a row, so rules version 4 charges a 16th of a visit for each. The cost of an event
 was measured for fills on the book. A deleverage fill now takes 48 units and `account_liquidated` 16.
 
-The case now takes 1.9 s. The delay is still proportional to the backlog, at about 0.5 s for each 100,000 positions that fail, which need $200,000.
+The independent, model-run retest gave each position two reduce-only orders, and the delay returned to 14.6 s. A liquidated account's orders now
+take the cancel budget instead.
+
+The case now takes 1.9 to 2.3 s, but this kind of bug stays open. The delay is proportional to the backlog: 0.5 s for each 100,000 deleveraged positions,
+and 0.8 s for each 100,000 fills on the book, which need $100,000 of small bids. `tests/process/test_exchange_limits.py` has the expected failure.
 
 `LiquidationTest.SmallPositionsInOtherMarketsDelayLiquidationByLessThanThreeSeconds` fails under version 3. A block can deleverage four times as many accounts as before.

@@ -22,8 +22,11 @@ client's own capacity. The order of an account's requests rested on every client
 ## Fix
 
 [Cancel barriers](../docs/exchange-rules.md#cancel-barriers) are part of rules version 4. A tag byte keeps arbitrary nonces working: a random one
-meets a given session with a probability of 2^-32. When memory is short, a barrier is widened and never dropped. Widening within a
-session rejects only orders that arrive after 14 later cancels.
+meets a given session with a probability of 2^-32. When memory is short, a barrier is widened and never dropped.
+
+A first version kept 13 barriers for each session, and blocked a whole account that had more sessions than dollars of collateral. The independent, model-run
+retest showed that 14 unrelated cancels then rejected an order, and that 17 short-lived clients blocked an account with $20,000 of equity. Each barrier
+now has its own record, backed by $1 of equity.
 
 The Python client numbers its requests, and stops resending an order once its cancel has committed. `execute_actions` numbers a cancel
 just above the last submitted request, so orders that were signed in advance still work. The C++ client has a session for each process.
@@ -37,4 +40,4 @@ client's rule against resending. A session also ends when its request number wra
 ## Tests and cost
 
 `CancelBarrierTest` tries every arrival order, and `tests/process/test_cancel_finality.py` sends both clients through a reordering proxy. A
-session takes about 170 bytes for 64 s after its last cancel. Each of its orders and cancels takes one more index lookup.
+barrier takes about 80 bytes for 64 s. An order of a session takes up to three more index lookups, and a cancel two insertions.

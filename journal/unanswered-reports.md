@@ -9,6 +9,7 @@ The independent, model-run exchange test found three ways. In one a seller took 
 | A faulty oracle confirmed the gap and then retracted. A dispute opened only when its own report was stored | A dispute also opens when the price moves away from a report, unless a majority has reported since. A slow oracle's older report thus pauses nothing |
 | Reports with a publish time over 2 s ahead answered a later dispute | An answer must also have been stored 2 s after the claim, by block time |
 | A spike of 30 ms cost its oracle at least 200 s of cooldown | The cooldown is a token bucket: 3.5 s of credit, refilled at 1/300 of the time, and charged by each dispute's duration |
+| Found by the retest: a faulty oracle moved the median by 1.9% towards the report and back, which ended the dispute and used up the honest oracle's credit | Such a move ends a dispute only after a majority of the others has reported |
 
 The minimum charge had kept one-block disputes from suppressing funding samples. A disputed market is now sampled instead. With a refill
 of 1/100, the credit would have taken a faulty oracle over 1% in 15 minutes. A confirmation refunds only the last dispute, because a full

@@ -27,10 +27,14 @@ AccountHandle credit_account(BlockContext& block, const PublicKey& key, std::opt
   return account;
 }
 
-bool can_debit(BlockContext& block, const Account& account, Int128 amount) {
+bool can_debit(BlockContext& block, AccountHandle handle, Int128 amount) {
   Portfolios& portfolios = block.state.portfolios;
-  const std::int64_t free_count = block.get_free_record_count(block.state.orders.get_recorded_cancel_count());
-  const Int128 entry_count = std::max<std::int64_t>(account.order_count, account.recorded_cancel_count - free_count);
+  const Account& account = *handle.record;
+  const CancelBarriers::Usage barriers = block.state.cancel_barriers.get_usage(handle.id, kAllOrdersScope);
+  const Int128 entry_count = std::max<std::int64_t>(
+      {account.order_count,
+       account.recorded_cancel_count - block.get_free_record_count(block.state.orders.get_recorded_cancel_count()),
+       barriers.own_count - block.get_free_record_count(barriers.shared_count)});
   return amount <= account.collateral &&
          portfolios.has_free_equity(account, MarginLevel::initial, amount + account.order_margin) &&
          portfolios.has_free_equity(account, MarginLevel::none,
@@ -39,7 +43,7 @@ bool can_debit(BlockContext& block, const Account& account, Int128 amount) {
 
 Rejection check_debit(BlockContext& block, AccountHandle account, Amount amount, Amount fee = 0) {
   if (amount <= 0) return RejectReason::invalid_amount;
-  if (!can_debit(block, *account.record, Int128{amount} + fee)) return RejectReason::insufficient_margin;
+  if (!can_debit(block, account, Int128{amount} + fee)) return RejectReason::insufficient_margin;
   return std::nullopt;
 }
 
@@ -115,7 +119,7 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
     return RejectReason::trade_key_limit;
   }
   const Amount fee = get_table_entry_fee(block, accounts.get_trade_key_count());
-  if (fee != 0 && !can_debit(block, *account.record, fee)) return RejectReason::insufficient_margin;
+  if (fee != 0 && !can_debit(block, account, fee)) return RejectReason::insufficient_margin;
   pay_entry_fee(block, account, fee);
   accounts.add_trade_key(account, action.trade_key);
   block.events.emplace_back(TradeKeyChanged{context.index, account.allocate_stamp(), action.trade_key, true});

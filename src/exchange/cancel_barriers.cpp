@@ -3,89 +3,102 @@
 namespace furrow::exchange {
 namespace {
 
-std::uint32_t get_session_capacity(const ExchangeLimits& limits) {
-  return (CancelBarriers::kReservedSessionCount * limits.max_accounts) + limits.max_orders;
+// Each account can have this many records of kAllOrdersScope, whatever other accounts use.
+constexpr std::uint32_t kReservedRecordCount = 2;
+
+std::uint32_t get_barrier_capacity(const ExchangeLimits& limits) {
+  return (kReservedRecordCount * limits.max_accounts) + (2 * limits.max_orders);
 }
+
+std::size_t get_count_index(CancelScope scope) { return scope == kAllOrdersScope ? 0 : 1; }
+
+std::uint64_t get_session_mask(std::uint32_t session_id) { return 1ULL << (session_id % 64); }
 
 }  // namespace
 
 CancelBarriers::CancelBarriers(state::Store& store, const ExchangeLimits& limits)
-    : sessions_{store, get_session_capacity(limits)},
+    : barriers_{store, get_barrier_capacity(limits)},
       accounts_{store, limits.max_accounts},
-      shared_count_{store, 1},
-      index_{store, count_account_trees(limits.max_accounts), get_session_capacity(limits)},
-      expiry_queue_{store, 1, get_session_capacity(limits)} {}
+      totals_{store, 1},
+      index_{store, count_account_trees(limits.max_accounts), get_barrier_capacity(limits)},
+      expiry_queue_{store, 1, get_barrier_capacity(limits)} {}
 
-// The key is 40 bits of seconds, the account and the session id.
-TreeEntry CancelBarriers::Session::make_queue_entry(Slot slot) const {
-  const std::uint64_t expiry_s = expiry_ms / kSecondMs;
-  return {static_cast<std::uint32_t>(expiry_s >> 8U),
-          (expiry_s << 56U) | ((std::uint64_t{account.value} * kSessionIdCount) + session_id), slot};
-}
-
-Slot CancelBarriers::find_session(AccountId account, std::uint32_t session_id) const {
-  return index_.find_slot(kNewestLayer, get_account_tree(account), {account.value, session_id});
+Slot CancelBarriers::find_slot(AccountId account, std::uint32_t session_id, CancelScope scope) const {
+  return index_.find_slot(kNewestLayer, get_account_tree(account),
+                          Barrier{session_id, account, scope}.make_index_entry(kNoSlot));
 }
 
 bool CancelBarriers::is_cancelled(AccountId account, SessionNonce nonce, MarketId market, ClientOrderId id,
                                   UnixTimeMs time_ms) const {
-  if (time_ms < accounts_.get(account.value).blocked_until_ms) return true;
-  const Session& session = sessions_.get(find_session(account, nonce.session_id));
-  return nonce.request_number < session.min_request_number ||
-         std::ranges::any_of(
-             session.barriers,
-             [&](const Barrier& barrier) {
-               return nonce.request_number < barrier.request_number &&
-                      (barrier.scope == get_cancel_scope(market) || barrier.scope == get_cancel_scope(id));
-             });
+  const AccountBarriers& own = accounts_.get(account.value);
+  if (time_ms < own.blocked_until_ms && (own.blocked_session_mask & get_session_mask(nonce.session_id)) != 0)
+    return true;
+  return std::ranges::any_of(
+      std::array{kAllOrdersScope, get_cancel_scope(market), get_cancel_scope(id)}, [&](CancelScope scope) {
+        return own.counts[get_count_index(scope)] != 0 &&
+               nonce.request_number < barriers_.get(find_slot(account, nonce.session_id, scope)).request_number;
+      });
 }
 
-Slot CancelBarriers::add_session(AccountId account, std::uint32_t session_id, UnixTimeMs expiry_ms) {
-  const Session session{session_id, account, expiry_ms};
-  const Slot slot = sessions_.add_record(session);
-  index_.insert_entry(get_account_tree(account), session.make_index_entry(slot));
-  expiry_queue_.insert_entry(0, session.make_queue_entry(slot));
-  if (++accounts_.mutate(account.value).session_count > kReservedSessionCount) ++shared_count_.mutate(0);
-  return slot;
+CancelBarriers::Usage CancelBarriers::get_usage(AccountId account, CancelScope scope) const {
+  const std::uint32_t own_count = accounts_.get(account.value).counts[get_count_index(scope)];
+  return {own_count, totals_.get(0).shared_counts[get_count_index(scope)],
+          scope == kAllOrdersScope && own_count < kReservedRecordCount};
 }
 
-void CancelBarriers::add_barrier(Slot slot, CancelScope scope, std::uint32_t request_number, UnixTimeMs expiry_ms) {
-  Session& session = sessions_.mutate(slot);
-  if (session.expiry_ms < expiry_ms) {
-    expiry_queue_.erase_entry(0, session.make_queue_entry(slot));
-    session.expiry_ms = expiry_ms;
-    expiry_queue_.insert_entry(0, session.make_queue_entry(slot));
-  }
-  Barrier widened_barrier{scope, request_number};
-  if (scope != kAllOrdersScope) {
-    if (auto* const barrier = std::ranges::find(session.barriers, scope, &Barrier::scope);
-        barrier != session.barriers.end()) {
-      barrier->request_number = std::max(barrier->request_number, request_number);
-      return;
-    }
-    Barrier& oldest_barrier = *std::ranges::min_element(session.barriers, {}, &Barrier::request_number);
-    if (oldest_barrier.request_number < request_number) std::swap(oldest_barrier, widened_barrier);
-  }
-  session.min_request_number = std::max<std::uint64_t>(session.min_request_number, widened_barrier.request_number);
+void CancelBarriers::set_expiry(Slot slot, UnixTimeMs expiry_ms) {
+  Barrier& barrier = barriers_.mutate(slot);
+  if (barrier.expiry_ms == expiry_ms) return;
+  if (barrier.is_used()) expiry_queue_.erase_entry(0, barrier.make_queue_entry(slot));
+  barrier.expiry_ms = expiry_ms;
+  barrier.queue_number = ++totals_.mutate(0).last_queue_number;
+  expiry_queue_.insert_entry(0, barrier.make_queue_entry(slot));
 }
 
-void CancelBarriers::remove_expired_sessions(UnixTimeMs time_ms, std::uint32_t max_count) {
+bool CancelBarriers::try_raise_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms) {
+  const Slot slot = find_slot(account, nonce.session_id, scope);
+  if (slot == kNoSlot) return false;
+  std::uint32_t& request_number = barriers_.mutate(slot).request_number;
+  request_number = std::max(request_number, nonce.request_number);
+  set_expiry(slot, expiry_ms);
+  return true;
+}
+
+void CancelBarriers::add_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms) {
+  if (!get_usage(account, scope).has_reserved_record) ++totals_.mutate(0).shared_counts[get_count_index(scope)];
+  ++accounts_.mutate(account.value).counts[get_count_index(scope)];
+  const Barrier barrier{nonce.session_id, account, scope, nonce.request_number};
+  const Slot slot = barriers_.add_record(barrier);
+  index_.insert_entry(get_account_tree(account), barrier.make_index_entry(slot));
+  set_expiry(slot, expiry_ms);
+}
+
+void CancelBarriers::block_session(AccountId account, std::uint32_t session_id, UnixTimeMs time_ms,
+                                   UnixTimeMs expiry_ms) {
+  AccountBarriers& own = accounts_.mutate(account.value);
+  if (time_ms >= std::exchange(own.blocked_until_ms, expiry_ms)) own.blocked_session_mask = 0;
+  own.blocked_session_mask |= get_session_mask(session_id);
+}
+
+void CancelBarriers::remove_expired_barriers(UnixTimeMs time_ms, std::uint32_t max_count) {
   for (; max_count != 0; --max_count) {
     const std::optional<TreeEntry> entry = expiry_queue_.find_first_entry(0);
     if (!entry) return;
-    const Session& session = sessions_.get(entry->get_slot());
-    if (session.expiry_ms >= time_ms) return;
+    const Barrier barrier = barriers_.get(entry->get_slot());
+    if (barrier.expiry_ms >= time_ms) return;
     expiry_queue_.erase_entry(0, *entry);
-    index_.erase_entry(get_account_tree(session.account), session.make_index_entry(kNoSlot));
-    if (accounts_.mutate(session.account.value).session_count-- > kReservedSessionCount) --shared_count_.mutate(0);
-    sessions_.release_slot(entry->get_slot());
+    index_.erase_entry(get_account_tree(barrier.account), barrier.make_index_entry(kNoSlot));
+    barriers_.release_slot(entry->get_slot());
+    --accounts_.mutate(barrier.account.value).counts[get_count_index(barrier.scope)];
+    if (!get_usage(barrier.account, barrier.scope).has_reserved_record)
+      --totals_.mutate(0).shared_counts[get_count_index(barrier.scope)];
   }
 }
 
 void CancelBarriers::rebuild_indexes() {
-  index_.load_account_entries(sessions_, std::mem_fn(&Session::make_index_entry));
+  index_.load_account_entries(barriers_, std::mem_fn(&Barrier::make_index_entry));
   expiry_queue_.load_entries([&](const auto& add) {
-    sessions_.visit_records([&](Slot slot, const Session& session) { add(0, session.make_queue_entry(slot)); });
+    barriers_.visit_records([&](Slot slot, const Barrier& barrier) { add(0, barrier.make_queue_entry(slot)); });
   });
 }
 

@@ -16,63 +16,67 @@ inline constexpr CancelScope kAllOrdersScope = 0;
 
 // The recent cancels of each session. Each rejects the orders in its scope that have a lower request number.
 //
-// Memory is bounded by widening barriers, never by dropping one: first to all orders of the session, and if a session
-// gets no record, to all sessions of the account.
+// Memory is bounded by widening barriers, never by dropping one: first to all orders of the session, and if that gets
+// no record either, to all request numbers of one in 64 of the account's sessions.
 class CancelBarriers {
  public:
-  // Each account can have this many sessions, whatever other accounts use.
-  static constexpr std::uint32_t kReservedSessionCount = 2;
+  // The records of kAllOrdersScope, or those of the other scopes. Each kind has its own limits.
+  struct Usage {
+    std::uint32_t own_count = 0;
+    std::uint32_t shared_count = 0;  // Of all accounts, without their reserved records. At most max_orders.
+    bool has_reserved_record = false;
+  };
 
   CancelBarriers(state::Store& store, const ExchangeLimits& limits);
 
   [[nodiscard]] bool is_cancelled(AccountId account, SessionNonce nonce, MarketId market, ClientOrderId id,
                                   UnixTimeMs time_ms) const;
+  [[nodiscard]] Usage get_usage(AccountId account, CancelScope scope) const;
 
-  // Returns kNoSlot if the session has no record.
-  [[nodiscard]] Slot find_session(AccountId account, std::uint32_t session_id) const;
-  // The account has a reserved session left, or get_shared_count() is below max_orders.
-  [[nodiscard]] Slot add_session(AccountId account, std::uint32_t session_id, UnixTimeMs expiry_ms);
-  void add_barrier(Slot slot, CancelScope scope, std::uint32_t request_number, UnixTimeMs expiry_ms);
-  void block_account(AccountId account, UnixTimeMs expiry_ms) {
-    accounts_.mutate(account.value).blocked_until_ms = expiry_ms;
-  }
-  // Removes up to `max_count` sessions whose expiry is before `time_ms`, by expiry, account and session id.
-  void remove_expired_sessions(UnixTimeMs time_ms, std::uint32_t max_count);
-
-  [[nodiscard]] std::uint64_t get_session_count(AccountId account) const {
-    return accounts_.get(account.value).session_count;
-  }
-  // The sessions of all accounts beyond their reserved ones.
-  [[nodiscard]] std::uint32_t get_shared_count() const { return shared_count_.get(0); }
+  // Returns false if the session has no barrier for `scope`.
+  [[nodiscard]] bool try_raise_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms);
+  // It has none, and get_usage() allows one.
+  void add_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms);
+  void block_session(AccountId account, std::uint32_t session_id, UnixTimeMs time_ms, UnixTimeMs expiry_ms);
+  // Removes up to `max_count` barriers whose expiry is before `time_ms`, in the order in which that was set.
+  void remove_expired_barriers(UnixTimeMs time_ms, std::uint32_t max_count);
 
   void rebuild_indexes();
 
  private:
-  static constexpr std::size_t kBarriersPerSession = 13;
-
   struct Barrier {
-    CancelScope scope;
-    std::uint32_t request_number;
-  };
-  struct Session {
     std::uint32_t session_id;
     AccountId account;
-    UnixTimeMs expiry_ms;              // A whole number of seconds; 0 in a released slot.
-    std::uint64_t min_request_number;  // The barrier of kAllOrdersScope.
-    std::array<Barrier, kBarriersPerSession> barriers;
+    CancelScope scope;
+    std::uint32_t request_number;
+    UnixTimeMs expiry_ms;  // 0 in a released slot.
+    std::uint64_t queue_number;
 
     [[nodiscard]] bool is_used() const { return expiry_ms != 0; }
-    [[nodiscard]] TreeEntry make_index_entry(Slot slot) const { return {account.value, session_id, slot}; }
-    [[nodiscard]] TreeEntry make_queue_entry(Slot slot) const;
+    [[nodiscard]] TreeEntry make_index_entry(Slot slot) const {
+      return {account.value, (std::uint64_t{session_id} << 32U) | scope, slot};
+    }
+    [[nodiscard]] TreeEntry make_queue_entry(Slot slot) const {
+      return make_expiry_entry(expiry_ms, queue_number, slot);
+    }
   };
-  struct AccountSessions {
+  // Both arrays of counts start with that of kAllOrdersScope.
+  struct AccountBarriers {
     UnixTimeMs blocked_until_ms;
-    std::uint64_t session_count;
+    std::uint64_t blocked_session_mask;
+    std::array<std::uint32_t, 2> counts;
+  };
+  struct Totals {
+    std::uint64_t last_queue_number;
+    std::array<std::uint32_t, 2> shared_counts;
   };
 
-  HashedPool<Session> sessions_;
-  state::HashedTable<AccountSessions> accounts_;
-  state::HashedTable<std::uint32_t> shared_count_;
+  [[nodiscard]] Slot find_slot(AccountId account, std::uint32_t session_id, CancelScope scope) const;
+  void set_expiry(Slot slot, UnixTimeMs expiry_ms);
+
+  HashedPool<Barrier> barriers_;
+  state::HashedTable<AccountBarriers> accounts_;
+  state::HashedTable<Totals> totals_;
   Forest index_;
   Forest expiry_queue_;
 };

@@ -178,11 +178,24 @@ class Liquidator {
             .kind = FillKind::liquidation};
   }
 
+  void cancel_first_orders(AccountHandle account) {
+    if (block_.is_version3()) {
+      cancel_all_orders(block_, account, CancelReason::liquidation, kMaxCancelCount);
+      return;
+    }
+    // The cancel budget pays for them, so that orders do not lengthen a backlog.
+    std::uint32_t& budget = block_.globals.bulk_cancel_budget;
+    const std::uint32_t count =
+        cancel_all_orders(block_, account, CancelReason::liquidation, std::min(kMaxCancelCount, budget));
+    budget -= count;
+    scan_.budget += kEventCost * count;
+  }
+
   // `position` is a copy from before the liquidation.
   void liquidate_position(const Position& position) {
     const AccountHandle account = state_.accounts.mutate_account(position.account);
     const AccountRisk risk = state_.portfolios.compute_risk(*account.record);
-    cancel_all_orders(block_, account, CancelReason::liquidation, kMaxCancelCount);
+    cancel_first_orders(account);
     const std::int32_t fee_ppm = state_.config.markets[position.market_index].liquidation_fee_ppm;
     const Int128 fee = apply_rate(close_lots(position), fee_ppm);
     const Int128 insurance_payment = -std::min(state_.portfolios.compute_risk(*account.record).equity, fee);

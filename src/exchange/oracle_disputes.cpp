@@ -61,6 +61,16 @@ bool OracleReports::is_answered(MarketId market, const ReportHistory& history, P
   return answer_count >= majority_count_;
 }
 
+// One oracle can move the median by 2%, so that the report of an open dispute is no longer far. That is no answer.
+bool OracleReports::is_evaded(MarketId market, std::size_t report_index, Price price) const {
+  const Report& report = reports_.get(report_index);
+  if (!is_far(market, report, report.disputed_price) || report.agrees_with(price.value)) return false;
+  std::size_t later_count = 0;
+  for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index)
+    later_count += index != report_index && histories_->get(index).receive_time_ms > report.dispute_time_ms ? 1 : 0;
+  return later_count < majority_count_;
+}
+
 bool OracleReports::update_disputes(MarketId market, Price old_price, Price price, UnixTimeMs time_ms) {
   bool has_open_dispute = false;
   for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
@@ -71,7 +81,7 @@ bool OracleReports::update_disputes(MarketId market, Price old_price, Price pric
     if (is_unanswered && has_become_far && is_current(report, time_ms) && report.can_open_dispute(time_ms)) {
       history.previous_cooldown_end_ms = report.dispute_time_ms;
       report = {report.publish_time_ms, report.price, price, 1, time_ms};
-    } else if (!is_unanswered && report.is_dispute_open != 0) {
+    } else if (!is_unanswered && report.is_dispute_open != 0 && !is_evaded(market, index, price)) {
       const UnixTimeMs duration_ms = std::min(time_ms - report.dispute_time_ms, kMaxChargedDurationMs);
       report.is_dispute_open = 0;
       report.dispute_time_ms = std::max(history.previous_cooldown_end_ms, time_ms) + (kCooldownFactor * duration_ms);

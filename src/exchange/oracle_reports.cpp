@@ -30,27 +30,21 @@ bool OracleReports::Report::agrees_with(std::int64_t reference_price) const {
   return std::abs(price - reference_price) <= apply_rate(reference_price, kTolerancePpm);
 }
 
-OracleReports::Agreement OracleReports::find_agreement(std::span<const Report> reports, std::int64_t price) const {
+UnixTimeMs OracleReports::compute_validity(std::span<const Report> reports, std::int64_t price) const {
   std::size_t agreeing_count = 0;
   for (const Report& report : reports) {
-    if (report.agrees_with(price) && ++agreeing_count == majority_count_)
-      return {clamp_price(price), report.publish_time_ms + max_age_ms_};
+    if (report.agrees_with(price) && ++agreeing_count == majority_count_) return report.publish_time_ms + max_age_ms_;
   }
-  return {};
+  return 0;
 }
 
-OracleReports::Agreement OracleReports::find_midpoint_agreement(std::span<const Report> reports) const {
-  std::pair<std::int64_t, Price> closest{INT64_MAX, {}};
+UnixTimeMs OracleReports::compute_best_validity(std::span<const Report> reports) const {
   UnixTimeMs valid_until_ms = 0;
   for (std::size_t index = 0; index < reports.size(); ++index) {
-    for (const Report& other : reports.first(index)) {
-      const Agreement agreement = find_agreement(reports, (reports[index].price + other.price) / 2);
-      if (agreement.valid_until_ms == 0) continue;
-      closest = std::min(closest, {std::abs(reports[index].price - other.price), agreement.price});
-      valid_until_ms = std::max(valid_until_ms, agreement.valid_until_ms);
-    }
+    for (const Report& other : reports.first(index))
+      valid_until_ms = std::max(valid_until_ms, compute_validity(reports, (reports[index].price + other.price) / 2));
   }
-  return {closest.second, valid_until_ms};
+  return valid_until_ms;
 }
 
 OracleReports::Agreement OracleReports::update_agreement(MarketId market, Agreement agreement,
@@ -70,18 +64,17 @@ OracleReports::Agreement OracleReports::update_agreement(MarketId market, Agreem
                                   ? std::clamp<std::int64_t>(agreement.price.value, low_median, high_median)
                                   : (low_median + high_median) / 2;
   std::ranges::sort(reports, std::greater{}, &Report::publish_time_ms);
-  const Agreement on_median = find_agreement(reports, median);
-  if (on_median.valid_until_ms == reports[majority_count_ - 1].publish_time_ms + max_age_ms_) return on_median;
-
+  const UnixTimeMs median_end_ms = compute_validity(reports, median);
+  const bool is_latest = median_end_ms == reports[majority_count_ - 1].publish_time_ms + max_age_ms_;
   // A false report can move the median, but must not end an agreement of the others or shorten its validity.
-  const Agreement on_midpoint = options_->is_version3 ? Agreement{} : find_midpoint_agreement(reports);
-  if (on_median.valid_until_ms != 0)
-    return {on_median.price, std::max(on_median.valid_until_ms, on_midpoint.valid_until_ms)};
+  const UnixTimeMs best_end_ms = is_latest || options_->is_version3 ? 0 : compute_best_validity(reports);
+  if (median_end_ms != 0) return {clamp_price(median), std::max(median_end_ms, best_end_ms)};
   const auto contradicts_price = [&](const Report& report) { return !report.agrees_with(agreement.price.value); };
   if (std::cmp_greater_equal(std::ranges::count_if(reports, contradicts_price), majority_count_))
     agreement.valid_until_ms = std::min<UnixTimeMs>(agreement.valid_until_ms, 1);
-  const bool keeps_price = on_midpoint.valid_until_ms == 0 || (is_bare_majority && time_ms <= agreement.valid_until_ms);
-  return keeps_price ? agreement : on_midpoint;
+  if (best_end_ms == 0 || (is_bare_majority && time_ms <= agreement.valid_until_ms)) return agreement;
+  // The mean on which the majority agrees could be outside the range of the honest reports.
+  return {clamp_price((low_median + high_median) / 2), best_end_ms};
 }
 
 }  // namespace furrow::exchange

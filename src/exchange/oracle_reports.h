@@ -61,11 +61,10 @@ class OracleReports {
   [[nodiscard]] bool is_current(const Report& report, UnixTimeMs time_ms) const {
     return report.price != 0 && report.publish_time_ms + max_age_ms_ >= time_ms;
   }
-  // For both, `reports` start with the newest, and valid_until_ms is 0 unless a majority agrees.
-  [[nodiscard]] Agreement find_agreement(std::span<const Report> reports, std::int64_t price) const;
-  // Of the midpoints of two reports on which a majority agrees, returns that of the closest two and the latest
-  // validity.
-  [[nodiscard]] Agreement find_midpoint_agreement(std::span<const Report> reports) const;
+  // Each returns until when a majority of `reports`, which start with the newest, agrees on `price` or on the mean of
+  // any two reports; 0 if none does.
+  [[nodiscard]] UnixTimeMs compute_validity(std::span<const Report> reports, std::int64_t price) const;
+  [[nodiscard]] UnixTimeMs compute_best_validity(std::span<const Report> reports) const;
   [[nodiscard]] bool exceeds_margin(MarketId market, std::int64_t distance, Price oracle_price) const;
   [[nodiscard]] bool is_far(MarketId market, const Report& report, Price price) const {
     return exceeds_margin(market, report.price - price.value, price);
@@ -73,6 +72,7 @@ class OracleReports {
   [[nodiscard]] bool is_confirmed(MarketId market, const Report& report, Price price) const {
     return exceeds_margin(market, 2 * (std::int64_t{report.disputed_price.value} - price.value), price);
   }
+  [[nodiscard]] bool is_evaded(MarketId market, std::size_t report_index, Price price) const;
   [[nodiscard]] bool is_answered(MarketId market, const ReportHistory& history, Price price) const;
 
   const ExchangeConfig* config_;

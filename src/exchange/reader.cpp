@@ -92,13 +92,8 @@ class ViewReader final : public OrderReader {
     PositionInfo info{position.get_market(), position.size, saturate_amount(position.get_signed_cost()),
                       saturate_amount(position.compute_unrealized_profit(values)),
                       saturate_amount(position.compute_unsettled_funding(values))};
-    const Int128 surplus_ppm_per_tick =
-        (Int128{position.size} * kPartsPerMillion) -
-        (Int128{get_magnitude(position.size)} * state_->config.markets[position.market_index].maintenance_margin_ppm);
-    if (surplus_ppm_per_tick == 0) return info;
-    const Int128 price =
-        values.mark_price - ((risk.equity - risk.maintenance_margin) * kPartsPerMillion / surplus_ppm_per_tick);
-    if (price == clamp_price(price).value) info.liquidation_price = clamp_price(price);
+    info.liquidation_price =
+        find_liquidation_price(state_->config.markets[position.market_index], risk, position.size, values);
     return info;
   }
 

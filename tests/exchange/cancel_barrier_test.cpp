@@ -83,8 +83,22 @@ TEST_F(CancelBarrierTest, CancelIsFinalWhenTheSessionTableIsFull) {
     EXPECT_THAT(execute_in_session(session_id, 2, {CancelAll{}}), IsEmpty());
     EXPECT_TRUE(is_rejected_as_cancelled(session_id, 1, make_bid(1)));
   }
+  EXPECT_FALSE(is_rejected_as_cancelled(0, 3, make_taker(Side::buy, kMarkPrice, 200)));
   block_.time_ms += block_.barrier_lifetime_ms + 1'000;
   EXPECT_FALSE(is_rejected_as_cancelled(4, 3, make_bid(1)));
+}
+
+TEST_F(CancelBarrierTest, ManyCancelsAndSessionsRejectNoOrderOutsideTheirScopes) {
+  start_with_dollars({1'000});
+  block_interval_ms_ = 1;
+  for (std::uint32_t number = 10; number < 110; ++number) {
+    execute_in_session(1, number, {CancelOrder{{number}}});
+    execute_in_session(number, 1, {CancelAll{}});
+  }
+  EXPECT_FALSE(is_rejected_as_cancelled(1, 1, make_bid(1)));
+  EXPECT_FALSE(is_rejected_as_cancelled(109, 2, make_bid(2)));
+  EXPECT_THAT(list_rejections(execute_request(0, {Withdraw{917 * kDollar}})),
+              ElementsAre(RejectReason::insufficient_margin));
 }
 
 TEST_F(CancelBarrierTest, AccountsWithoutCapitalFillOnlyAQuarterOfTheRecordedCancels) {

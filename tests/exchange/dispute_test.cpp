@@ -121,7 +121,21 @@ TEST_F(DisputeTest, OutlierDoesNotEndTheAgreementOfTwoReportsThatAreOverTwoPerce
   start_market();
   for (int count = 0; count < 10; ++count) publish_prices({1, kMarkPrice, 102'100});
   for (int count = 0; count < 500; ++count) ASSERT_EQ(publish_prices({1, kMarkPrice, 102'100}), MarketStatus::active);
-  EXPECT_EQ(get_market().oracle_price.value, 101'050);
+  EXPECT_EQ(get_market().oracle_price.value, kMarkPrice);
+}
+
+TEST_F(DisputeTest, FalseReportSetsNoPriceOutsideTheRangeOfTheHonestOnes) {
+  start_market();
+  publish_prices({107'900, kMarkPrice, 104'000});
+  EXPECT_LE(get_market().oracle_price.value, 104'000);
+}
+
+TEST_F(DisputeTest, OneOracleThatMovesTheMedianTowardsTheReportDoesNotEndItsDispute) {
+  start_market();
+  publish_prices({93'500});
+  block_.time_ms += 4'000;
+  for (const std::uint32_t price : {98'100U, 98'100U, kMarkPrice})
+    EXPECT_EQ(publish_prices({93'500, price}), MarketStatus::disputed);
 }
 
 TEST_F(DisputeTest, ReportWithinMaintenanceMarginPausesNothing) {

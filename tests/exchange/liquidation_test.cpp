@@ -84,6 +84,16 @@ TEST_F(LiquidationTest, QueriedLiquidationPriceIsLastMarkPriceWithoutLiquidation
   }
 }
 
+TEST_F(LiquidationTest, QueriedLiquidationPriceIsExactWithTheMinimumMarginAndWithout) {
+  for (const std::uint32_t scale : {1, 100}) {
+    start_with_dollars({Amount{5} * scale, 10'000});
+    execute_trade(0, 1, 100ULL * scale);
+    const std::uint32_t price = get_account(0).positions.at(0).liquidation_price.value().value;
+    EXPECT_THAT(select_events<AccountLiquidated>(set_oracle_price(price)), IsEmpty());
+    EXPECT_THAT(select_events<AccountLiquidated>(set_oracle_price(price - 1)), SizeIs(1));
+  }
+}
+
 // The second move adds almost no drift, because it ends no further from the epoch's origin than the first.
 TEST_F(LiquidationTest, PriceThatReversesWithinOneDriftEpochLiquidates) {
   start_with_dollars({10'100, 1'000'000});

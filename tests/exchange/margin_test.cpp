@@ -102,7 +102,7 @@ TEST_F(MarginTest, DeleveragesWhenInsuranceFundRunsOut) {
 TEST_F(MarginTest, PriceDropOf20PercentLiquidates10000AccountsIn250Ms) {
   constexpr std::uint32_t kLeveragedCount = 10'000;
   constexpr std::uint32_t kAccountCount = 10 * kLeveragedCount;
-  block_interval_ms_ = 50;
+  block_interval_ms_ = 10;
   std::vector<Amount> deposits(kAccountCount + 1, 100'000);
   deposits[0] = kLargeDeposit;
   for (std::uint32_t account = 10; account <= kAccountCount; account += 10) deposits[account] = 1'100;
@@ -114,9 +114,9 @@ TEST_F(MarginTest, PriceDropOf20PercentLiquidates10000AccountsIn250Ms) {
   ASSERT_THAT(list_rejections(execute_block()), IsEmpty());
 
   add_oracle_prices({800, 800});
-  std::vector<std::size_t> liquidation_counts(6);
+  std::vector<std::size_t> liquidation_counts(26);
   for (std::size_t& count : liquidation_counts) count = select_events<AccountLiquidated>(execute_block()).size();
-  EXPECT_THAT(liquidation_counts, testing::Each(testing::Le(6'554 * 128 / (48 + 16))));  // The budget of 50 ms.
+  EXPECT_THAT(liquidation_counts, testing::Each(testing::Le(2'622)));  // Twice a block's budget in events.
   EXPECT_EQ(std::reduce(liquidation_counts.begin(), liquidation_counts.end() - 1), kLeveragedCount);
 }
 

@@ -136,7 +136,9 @@ OrderInfo ReferenceModel::plan_liquidation(AccountId id) const {
 
 void ReferenceModel::liquidate_position(AccountId id) {
   AccountLiquidated event{{}, saturate_amount(get_equity(id)), saturate_amount(get_maintenance_margin(id))};
-  cancel_within_budget(id, CancelReason::liquidation, 16, 16);
+  const std::int64_t old_cancel_budget = cancel_budget_;
+  cancel_within_budget(id, CancelReason::liquidation, 0, 16);
+  liquidation_budget_ += 128 * (old_cancel_budget - cancel_budget_);
   OrderInfo taker = plan_liquidation(id);
   const MarketConfig& market = config_.markets[taker.market.value];
   Integer notional;

@@ -147,47 +147,55 @@ void ReferenceModel::charge_work(WorkPool& pool, AccountId id, std::size_t work)
   }
 }
 
+std::pair<std::int64_t, std::size_t> ReferenceModel::count_barriers(AccountId id, bool is_for_all_orders) const {
+  std::map<AccountId, std::int64_t> counts;
+  std::size_t shared_count = 0;
+  for (const ModelBarrier& barrier : barriers_) {
+    if ((barrier.scope == Scope{}) == is_for_all_orders && ++counts[barrier.account] > (is_for_all_orders ? 2 : 0))
+      ++shared_count;
+  }
+  return {counts[id], shared_count};
+}
+
 void ReferenceModel::add_barrier(AccountId id, Scope scope) {
   if (request_->nonce >> 56U != 0xC5) return;
-  const std::pair key{id, request_->nonce >> 32U};
-  const UnixTimeMs expiry_ms = ((now_ms_ + barrier_lifetime_ms_) / 1'000 * 1'000) + 1'000;
-  std::map<AccountId, std::int64_t> session_counts;
-  std::size_t shared_count = 0;
-  for (const auto& [other_key, session] : sessions_) shared_count += ++session_counts[other_key.first] > 2 ? 1 : 0;
-  const Integer required = (session_counts[id] + 1 - get_free_record_count(shared_count)) * get_equity_per_order();
-  if (!sessions_.contains(key) && session_counts[id] >= 2 &&
-      (shared_count == config_.limits.max_orders || required > std::max<Integer>(0, accounts_[id.value].collateral))) {
-    accounts_[id.value].blocked_until_ms = expiry_ms;
-    return;
-  }
-  sessions_[key].expiry_ms = expiry_ms;
-  auto& barriers = sessions_[key].barriers;
   if (auto* client_order_id = std::get_if<ClientOrderId>(&scope)) client_order_id->value %= INT32_MAX;
-  barriers[scope] = std::max(barriers[scope], static_cast<std::uint32_t>(request_->nonce));
-  if (barriers.size() <= 1 + 13) return;
-  const auto oldest = std::ranges::min_element(std::next(barriers.begin()), barriers.end(), {},
-                                               [](const auto& entry) { return entry.second; });
-  barriers[{}] = std::max(barriers[{}], oldest->second);
-  barriers.erase(oldest);
+  ModelBarrier barrier{id, scope, request_->nonce, ((now_ms_ + barrier_lifetime_ms_) / 1'000 * 1'000) + 1'000};
+  const auto old_barrier = std::ranges::find_if(barriers_, [&](const ModelBarrier& other) {
+    return other.account == id && other.scope == scope && other.nonce >> 32U == barrier.nonce >> 32U;
+  });
+  if (old_barrier != barriers_.end()) {
+    barrier.nonce = old_barrier->nonce = std::max(barrier.nonce, old_barrier->nonce);
+    if (old_barrier->expiry_ms == barrier.expiry_ms) return;
+    barriers_.erase(old_barrier);
+    return barriers_.push_back(barrier);
+  }
+  const auto [own_count, shared_count] = count_barriers(id, scope == Scope{});
+  const Integer required = (own_count + 1 - get_free_record_count(shared_count)) * get_equity_per_order();
+  if ((scope == Scope{} && own_count < 2) || (shared_count < config_.limits.max_orders && required <= get_equity(id)))
+    return barriers_.push_back(barrier);
+  if (scope != Scope{}) return add_barrier(id, {});
+  ModelAccount& account = accounts_[id.value];
+  if (account.blocked_until_ms <= now_ms_) account.blocked_sessions.clear();
+  account.blocked_until_ms = barrier.expiry_ms;
+  account.blocked_sessions.insert((barrier.nonce >> 32U) % 64);
 }
 
 bool ReferenceModel::is_overtaken(AccountId id, MarketId market, ClientOrderId client_order_id) const {
-  if (request_->nonce >> 56U != 0xC5) return false;
-  if (now_ms_ < accounts_[id.value].blocked_until_ms) return true;
-  const auto session = sessions_.find({id, request_->nonce >> 32U});
+  const std::uint64_t nonce = request_->nonce;
+  if (nonce >> 56U != 0xC5) return false;
+  const ModelAccount& account = accounts_[id.value];
+  if (now_ms_ < account.blocked_until_ms && account.blocked_sessions.contains((nonce >> 32U) % 64)) return true;
   const std::set<Scope> scopes{Scope{}, market, ClientOrderId{client_order_id.value % INT32_MAX}};
-  return session != sessions_.end() && std::ranges::any_of(session->second.barriers, [&](const auto& barrier) {
-           return scopes.contains(barrier.first) && static_cast<std::uint32_t>(request_->nonce) < barrier.second;
-         });
+  return std::ranges::any_of(barriers_, [&](const ModelBarrier& barrier) {
+    return barrier.account == id && scopes.contains(barrier.scope) && barrier.nonce >> 32U == nonce >> 32U &&
+           nonce < barrier.nonce;
+  });
 }
 
-void ReferenceModel::remove_expired_sessions() {
-  for (std::uint32_t count = get_budget(config_.limits.max_bulk_cancels_per_second); count > 0; --count) {
-    const auto earliest =
-        std::ranges::min_element(sessions_, {}, [](const auto& entry) { return entry.second.expiry_ms; });
-    if (earliest == sessions_.end() || earliest->second.expiry_ms >= now_ms_) return;
-    sessions_.erase(earliest);
-  }
+void ReferenceModel::remove_expired_barriers() {
+  std::uint32_t count = get_budget(config_.limits.max_bulk_cancels_per_second);
+  for (; count > 0 && !barriers_.empty() && barriers_.front().expiry_ms < now_ms_; --count) barriers_.pop_front();
 }
 
 }  // namespace furrow::exchange

@@ -72,6 +72,15 @@ TEST_F(WorkBudgetTest, RejectedFillOrKillOrderCostsOneActionForEachStep) {
   EXPECT_EQ(get_account(0).remaining_allowance, allowance - 16);
 }
 
+TEST_F(WorkBudgetTest, RejectedPostOnlyOrdersUseNoWorkForTheMakersReduceOnlyOrders) {
+  execute_trade(kMaker, 0, 10'000);
+  for (std::uint64_t id = 0; id < 32; ++id)
+    add_request(kMaker, {make_reduce_only(make_order(id, Side::sell, kMarkPrice, 100))});
+  std::vector<Action> actions(200, make_sweep(1, TimeInForce::post_only));
+  actions.emplace_back(make_sweep(32, TimeInForce::immediate_or_cancel));
+  EXPECT_EQ(select_events<Fill>(execute_request(1, actions)).size(), 32);
+}
+
 TEST_F(WorkBudgetTest, CancelAllsRemoveBoundedOrdersInOneBlockAndNoOtherOrderFills) {
   for (std::uint32_t account = 0; account < kTakerCount; ++account) place_asks(account, 1'500);
   for (std::uint32_t account = 0; account < kTakerCount; ++account) add_request(account, {CancelAll{}});

@@ -56,9 +56,11 @@ class WorkTest : public DefaultRulesTest {
         select_events<MarkPriceUpdated>(work.events).size() + select_events<MarketStatusChanged>(work.events).size();
     EXPECT_LE(market_event_count, 2 * kMarketCount);
     const std::size_t liquidation_count = select_events<AccountLiquidated>(work.events).size();
+    const std::size_t cancel_count = select_events<OrderCancelled>(work.events).size();
     EXPECT_LE(liquidation_count, kDeleveragingBudget + 1);
-    EXPECT_LE(work.events.size() - market_event_count - block_.system_requests.size() - (2 * liquidation_count),
-              kCancelBudget);
+    EXPECT_LE(cancel_count, kCancelBudget);
+    EXPECT_EQ(work.events.size(),
+              market_event_count + block_.system_requests.size() + (2 * liquidation_count) + cancel_count);
     EXPECT_LE(work.counts.market_count, kSampleCount + block_.system_requests.size() + market_event_count);
     EXPECT_LE(work.counts.level_count, 1'000 * kSampleCount);
     EXPECT_LE(work.counts.portfolio_count, kVisitBudget);

@@ -100,6 +100,14 @@ def test_account_waits_below_its_margin_only_for_a_gain(marks: tuple[int, int], 
     assert (list_violations((4, [hedge, *make_marks(97, 94), *step])) == []) == is_allowed
 
 
+@pytest.mark.parametrize(("last_mark", "is_allowed"), [(99, True), (100, False)])
+def test_mark_price_that_a_long_step_did_not_move_must_move_later(last_mark: int, is_allowed: bool) -> None:
+    hedge = make_fill(IDLE, LONG, 100, 10) | {"market": 1}
+    last_step = [event | {"market": market} for market, event in enumerate(make_marks(90, last_mark))]
+    events = [hedge, *make_marks(97, 94, 91), make_payment("Deposited", LONG, 1000), *last_step]
+    assert (list_violations((4, events)) == []) == is_allowed
+
+
 # The long's deficit is 1,000 and the fund has 510. Only version 2 has idle accounts, which do not share the rest.
 @pytest.mark.parametrize(
     ("rules_version", "account", "remaining_equity"),

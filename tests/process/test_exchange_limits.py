@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 import furrow
-from localnet import Localnet
+from localnet import Localnet, wait_until
 from python_client_support import list_endpoints
 
 DOLLAR = 10**6
@@ -17,6 +17,10 @@ MAX_ORACLE_AGE_MS = 10_000
 
 class WrongGainError(Exception):
     """Separates the expected failure from one of the set-up."""
+
+
+class LateLiquidationError(Exception):
+    """Likewise."""
 
 
 class Market:
@@ -33,11 +37,21 @@ class Market:
         self.execute_action(bridge_key, furrow.Deposit(key.public_key, dollars * DOLLAR))
         return key
 
-    def execute_trade(self, buyer, seller, price, lots):
-        self.execute_action(buyer, furrow.PlaceOrder(0, "buy", price, lots, 1))
+    def execute_trade(self, buyer, seller, price, lots, index=0):
+        self.execute_action(buyer, furrow.PlaceOrder(index, "buy", price, lots, 1))
         is_closing = bool(self.client.fetch_account(seller.owner or seller.public_key).positions)
-        result = self.execute_action(seller, furrow.PlaceOrder(0, "sell", price, lots, 1, "fill_or_kill", is_closing))
+        result = self.execute_action(
+            seller, furrow.PlaceOrder(index, "sell", price, lots, 1, "fill_or_kill", is_closing)
+        )
         return result.time_ms
+
+    def publish_price(self, index, price):
+        for key_file in self.localnet.description["oracle_key_files"]:
+            update = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [furrow.OraclePrice(index, price)])
+            self.execute_action(furrow.load_key(key_file), update)
+
+    def wait_for_liquidation(self, key):
+        wait_until(lambda: not self.client.fetch_account(key.public_key).positions, "the position is closed")
 
     def check_equity(self, keys, max_dollars):
         dollars = sum(self.client.fetch_account(key.public_key).equity for key in keys) / DOLLAR
@@ -48,6 +62,7 @@ class Market:
 @pytest.fixture
 def market(start_localnet: Callable[..., Localnet], tmp_path: Path) -> Iterator[Market]:
     parameters = {"exchange": {"initial_insurance_fund": 10**6 * DOLLAR, "max_oracle_age_ms": MAX_ORACLE_AGE_MS}}
+    parameters["exchange"]["limits"] = {"max_liquidation_steps_per_second": 32}  # A thousandth of the default.
     (tmp_path / "parameters.json").write_text(json.dumps(parameters))
     localnet = start_localnet("--parameters", tmp_path / "parameters.json")
     settings = furrow.Settings(order_lifetime_s=25, retry_refused_orders=True)
@@ -71,7 +86,25 @@ def test_pair_that_opens_before_the_first_report_of_a_gap_gains_nothing(market: 
     while market.execute_action(older_short, furrow.CancelAll()).time_ms <= insured_time_ms:
         time.sleep(0.5)
     market.execute_trade(*pair, 100_000, 10**6)
-    for key_file in market.localnet.description["oracle_key_files"]:
-        update = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [furrow.OraclePrice(0, 80_000)])
-        market.execute_action(furrow.load_key(key_file), update)
+    market.publish_price(0, 80_000)
+    market.wait_for_liquidation(pair[0])
     market.check_equity(pair, 20_200)
+
+
+@pytest.mark.xfail(strict=True, raises=LateLiquidationError, reason="no mark price moves before a pass has ended")
+def test_small_bids_in_another_market_delay_a_liquidation_by_at_most_three_seconds(market: Market) -> None:
+    long, short, other_long, other_short, bidder = map(market.create_account, (1_010, 10**5, 1_620, 10**5, 2_000))
+    market.execute_trade(other_long, other_short, 100_000, 160_000, 1)
+    market.execute_trade(long, short, 100_000, 100_000)
+    for first_id in range(0, 1_400, 200):
+        bids = [furrow.PlaceOrder(1, "buy", 92_000, 110, first_id + index) for index in range(200)]
+        market.client.execute_actions(*bids, key=bidder).raise_for_rejection()
+    prices = [furrow.OraclePrice(index, 91_000) for index in range(2)]
+    for key_file in market.localnet.description["oracle_key_files"][:2]:
+        result = market.execute_action(
+            furrow.load_key(key_file), furrow.UpdateOraclePrices(time.time_ns() // 10**6, prices)
+        )
+    wait_until(lambda: market.client.fetch_account(long.public_key).last_fill_height >= result.height, "a liquidation")
+    delay_ms = max(block.time_ms for block in market.client.iterate_fills(long.public_key)) - result.time_ms
+    if delay_ms > 3_000:
+        raise LateLiquidationError(f"the liquidation took {delay_ms} ms of block time")

@@ -32,6 +32,7 @@ PRESERVED_FIELDS = ("id", "positions", "trade_keys", "last_sequence", "last_fill
 def is_subset(old: Any, new: Any) -> bool:
     """Compares JSON values. Objects of the current release may have more members."""
     if isinstance(old, dict):
+        old = {name: value for name, value in old.items() if name != "liquidation_price"}  # 0.3.0 only estimated it.
         return all(name in new and is_subset(value, new[name]) for name, value in old.items())
     if isinstance(old, list):
         return len(old) == len(new) and all(map(is_subset, old, new))

@@ -41,6 +41,8 @@ class Ledger:
         self.height = self.rules_version = 0
         self.covered_height = 0  # Of the last block of IDLE_ACCOUNTS_RULES_VERSION whose fund covered all deficits.
         self.is_enforced = False
+        # The position sizes of the accounts that have waited in this block for a mark price that has not moved yet.
+        self.awaited_moves: dict[_Balance, dict[int, int]] = {}
 
     def make_lot_values(self, market: int, mark: int, funding_index: int) -> LotValues:
         return LotValues(mark, funding_index, apply_rate(mark, self.maintenance_rates_ppm[market]))
@@ -112,8 +114,8 @@ class Ledger:
         equities = ((balance, self.valuator.compute_equity(balance)) for balance in self.valuator.list_shortfalls())
         return [(balance, -equity) for balance, equity in equities if equity < 0]
 
-    def may_await_gain(self, balance: _Balance, changes: dict[int, LotValues]) -> bool:
-        """Returns whether an account may begin the step to `changes` below its maintenance margin."""
+    def may_await_gain(self, balance: _Balance, moves: dict[int, int], is_longest: bool) -> bool:
+        """Returns whether an account may begin a step below its maintenance margin."""
         old_values = self.valuator.lot_values
         if len(balance.positions) < 2:
             return False
@@ -122,11 +124,19 @@ class Ledger:
                 abs(item.size) * ((old_values[key].maintenance + 1) // 2) for key, item in balance.positions.items()
             )
             return self.valuator.compute_equity(balance) >= sum(losses)
-        moves = {market: values.mark - old_values[market].mark for market, values in changes.items()}
         best_gain = max(item.size * moves.get(market, 0) for market, item in balance.positions.items())
         # Only a step of the greatest length can move a lagging mark price by less than a tick.
-        is_longest = any(abs(move) == (old_values[market].maintenance + 1) // 2 for market, move in moves.items())
+        if best_gain == 0 and is_longest:
+            self.awaited_moves[balance] = {key: item.size for key, item in balance.positions.items()}
         return best_gain > 0 or (best_gain == 0 and is_longest)
+
+    def check_awaited_moves(self, moves: dict[int, int], is_longest: bool) -> None:
+        """A shorter step reaches the oracle prices, which are constant within a block."""
+        for balance, sizes in list(self.awaited_moves.items()):
+            if any(size * moves.get(market, 0) > 0 for market, size in sizes.items()):
+                del self.awaited_moves[balance]
+            elif any(moves.values()) and not is_longest:
+                self.check_solvency(False, "account {} waited below its maintenance margin for no gain", balance.id)
 
     def apply_step(self, events: list[Record]) -> None:
         """`events` change the mark prices, or the funding indexes, of distinct markets together."""
@@ -139,9 +149,13 @@ class Ledger:
                 changes[market] = self.make_lot_values(market, mark, funding_index)
             is_bounded = abs(mark - old.mark) <= (old.maintenance + 1) // 2 or not self.open_interests[market]
             self.check_solvency(is_bounded, "market {} moved from {} to {} in one step", market, old.mark, mark)
+        old_values = self.valuator.lot_values
+        moves = {market: values.mark - old_values[market].mark for market, values in changes.items()}
+        is_longest = any(abs(move) == (old_values[market].maintenance + 1) // 2 for market, move in moves.items())
+        self.check_awaited_moves(moves, is_longest)
         is_checked = self.is_enforced and any(self.open_interests[market] for market in changes)
         for balance in self.valuator.list_shortfalls() if is_checked else ():
-            may_await_gain = self.may_await_gain(balance, changes)
+            may_await_gain = self.may_await_gain(balance, moves, is_longest)
             self.check_solvency(may_await_gain, "a step began with account {} below its maintenance margin", balance.id)
         self.valuator.set_lot_values(changes)
         for balance, deficit in self.list_deficits() if is_checked else ():
@@ -183,6 +197,7 @@ class Ledger:
         if rules_version >= FIRST_SOLVENT_RULES_VERSION and not self.is_enforced:
             self.is_enforced = True
             self.write_down_debt()
+        self.awaited_moves.clear()
         step: list[Record] = []
         for event in events:
             if step and (event["type"] != step[-1]["type"] or event["market"] <= step[-1]["market"]):

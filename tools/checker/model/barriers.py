@@ -1,16 +1,13 @@
 """Cancel barriers: a session's cancels reject its earlier orders."""
 
-from collections import Counter
-from dataclasses import dataclass, field
-from heapq import heappop, heappush
+from collections import Counter, OrderedDict
 
 from ..codec import Record
 from .allowance import Allowances
 from .state import Account
 
 SESSION_TAG = 0xC5
-RESERVED_SESSION_COUNT = 2
-BARRIERS_PER_SESSION = 13
+RESERVED_BARRIER_COUNT = 2
 FREE_RECORD_COUNT = 16
 CLIENT_ORDER_ID_MODULUS = 2**31 - 1
 
@@ -22,23 +19,17 @@ def get_order_scope(client_order_id: int) -> int:
     return -1 - client_order_id % CLIENT_ORDER_ID_MODULUS
 
 
-@dataclass(slots=True)
-class _Session:
-    expiry_ms: int = 0
-    min_nonce: int = 0
-    barriers: dict[int, int] = field(default_factory=dict)  # The cancel's nonce, by scope.
-
-
 class Barriers(Allowances):
     def __init__(self, config: Record) -> None:
         super().__init__(config)
         self.request_nonce = 0
         self.barrier_lifetime_ms = 0
-        self.sessions: dict[tuple[int, int], _Session] = {}  # By account id and the nonce's high 32 bits.
-        self.session_expiries: list[tuple[int, tuple[int, int]]] = []  # A heap with obsolete entries.
-        self.session_counts: Counter[int] = Counter()
-        self.shared_session_count = 0
-        self.blocked_until_ms: dict[int, int] = {}
+        # The nonce and the expiry by account id, session and scope, in the order in which the expiries were set.
+        self.barriers: OrderedDict[tuple[int, int, Scope], tuple[int, int]] = OrderedDict()
+        # Both by whether the scope is all orders.
+        self.barrier_counts: Counter[tuple[int, bool]] = Counter()
+        self.shared_barrier_counts: Counter[bool] = Counter()
+        self.blocked_sessions: dict[int, tuple[int, set[int]]] = {}  # The end and the residues, by account id.
 
     def count_paid_records(self, own_count: int, total_count: int) -> int:
         return own_count - (FREE_RECORD_COUNT if 4 * total_count < self.limits["max_orders"] else 0)
@@ -46,45 +37,50 @@ class Barriers(Allowances):
     def can_back_record(self, account: Account, own_count: int, total_count: int) -> bool:
         return self.count_paid_records(own_count + 1, total_count) * self.equity_per_order <= max(0, account.collateral)
 
-    def add_barrier(self, account: Account, scope: Scope) -> None:
+    def get_barrier_counts(self, account: Account, is_for_all_orders: bool) -> tuple[int, int]:
+        return self.barrier_counts[account.id, is_for_all_orders], self.shared_barrier_counts[is_for_all_orders]
+
+    def has_reserved_barrier(self, account_id: int, scope: Scope) -> bool:
+        return scope is None and self.barrier_counts[account_id, True] < RESERVED_BARRIER_COUNT
+
+    def get_blocked_residues(self, account: Account) -> set[int]:
+        end_ms, residues = self.blocked_sessions.get(account.id, (0, set()))
+        return residues if self.now_ms < end_ms else set()
+
+    def allocate_barrier(self, account: Account, scope: Scope) -> bool:
+        if not self.has_reserved_barrier(account.id, scope):
+            own_count, shared_count = self.get_barrier_counts(account, scope is None)
+            capital = self.count_paid_records(own_count + 1, shared_count) * self.equity_per_order
+            if shared_count == self.limits["max_orders"] or not self.valuator.has_equity(account, capital):
+                return False
+            self.shared_barrier_counts[scope is None] += 1
+        self.barrier_counts[account.id, scope is None] += 1
+        return True
+
+    def add_barrier(self, account: Account, exact_scope: Scope) -> None:
         if (nonce := self.request_nonce) >> 56 != SESSION_TAG:
             return
-        key, expiry_ms = (account.id, nonce >> 32), (self.now_ms + self.barrier_lifetime_ms) // 1000 * 1000 + 1000
-        if key not in self.sessions:
-            own_count, shared_count = self.session_counts[account.id], self.shared_session_count
-            if own_count >= RESERVED_SESSION_COUNT:
-                if shared_count == self.limits["max_orders"] or not self.can_back_record(
-                    account, own_count, shared_count
-                ):
-                    self.blocked_until_ms[account.id] = expiry_ms
-                    return
-                self.shared_session_count += 1
-            self.session_counts[account.id] += 1
-            self.sessions[key] = _Session()
-        session = self.sessions[key]
-        if session.expiry_ms < expiry_ms:
-            session.expiry_ms = expiry_ms
-            heappush(self.session_expiries, (expiry_ms, key))
-        if scope is not None:
-            barriers = session.barriers
-            barriers[scope] = max(barriers.get(scope, 0), nonce)
-            if len(barriers) <= BARRIERS_PER_SESSION:
+        expiry_ms = (self.now_ms + self.barrier_lifetime_ms) // 1000 * 1000 + 1000
+        for scope in (exact_scope, None):
+            if (key := (account.id, nonce >> 32, scope)) in self.barriers or self.allocate_barrier(account, scope):
+                old_nonce, old_expiry_ms = self.barriers.get(key, (0, 0))
+                self.barriers[key] = max(nonce, old_nonce), expiry_ms
+                if expiry_ms != old_expiry_ms:
+                    self.barriers.move_to_end(key)
                 return
-            nonce = barriers.pop(min(barriers, key=barriers.__getitem__))
-        session.min_nonce = max(session.min_nonce, nonce)
+        self.blocked_sessions[account.id] = expiry_ms, {*self.get_blocked_residues(account), (nonce >> 32) % 64}
 
     def is_overtaken(self, account: Account, market_index: int, client_order_id: int) -> bool:
         if (nonce := self.request_nonce) >> 56 != SESSION_TAG:
             return False
-        session = self.sessions.get((account.id, nonce >> 32)) or _Session()
-        nonces = (session.barriers.get(scope, 0) for scope in (market_index, get_order_scope(client_order_id)))
-        return nonce < max(session.min_nonce, *nonces) or self.now_ms < self.blocked_until_ms.get(account.id, 0)
+        return (nonce >> 32) % 64 in self.get_blocked_residues(account) or any(
+            nonce < self.barriers.get((account.id, nonce >> 32, scope), (0, 0))[0]
+            for scope in (None, market_index, get_order_scope(client_order_id))
+        )
 
-    def remove_expired_sessions(self, max_count: int) -> None:
-        while max_count and self.session_expiries and self.session_expiries[0][0] < self.now_ms:
-            expiry_ms, key = heappop(self.session_expiries)
-            if self.sessions[key].expiry_ms == expiry_ms:
-                del self.sessions[key]
-                self.shared_session_count -= self.session_counts[key[0]] > RESERVED_SESSION_COUNT
-                self.session_counts[key[0]] -= 1
-                max_count -= 1
+    def remove_expired_barriers(self, max_count: int) -> None:
+        while max_count and self.barriers and next(iter(self.barriers.values()))[1] < self.now_ms:
+            (account_id, _, scope), _ = self.barriers.popitem(last=False)
+            self.barrier_counts[account_id, scope is None] -= 1
+            self.shared_barrier_counts[scope is None] -= not self.has_reserved_barrier(account_id, scope)
+            max_count -= 1

@@ -204,7 +204,7 @@ class Book(Barriers, Work):
             self.cancel_budget -= max(1, self.cancel_first_orders(account, "cancel_all", max_count))
 
     def run_timed_cancels(self) -> None:
-        self.remove_expired_sessions(self.cancel_budget)
+        self.remove_expired_barriers(self.cancel_budget)
         self.run_cancel_alls()
         while self.cancel_budget and self.covered_ids:
             _, turn = min((turn[0] < self.market_cancel_cursor, turn) for turn in self.covered_ids)

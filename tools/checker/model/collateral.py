@@ -35,7 +35,9 @@ class Collateral(Book):
         if amount <= 0:
             return "invalid_amount"
         paid_count = self.count_paid_records(account.recorded_cancel_count, len(self.recorded_cancels))
-        record_count = max(len(account.orders), paid_count)
+        record_count = max(
+            len(account.orders), paid_count, self.count_paid_records(*self.get_barrier_counts(account, True))
+        )
         equity = self.valuator.compute_equity(account)
         required = max(account.initial_margin + account.order_margin, record_count * self.equity_per_order)
         max_amount = min(account.collateral, equity - required)

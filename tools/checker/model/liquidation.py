@@ -195,7 +195,11 @@ class Liquidation(Prices):
 
     def liquidate_position(self, account: Account) -> None:
         equity, margin = self.valuator.compute_equity(account), account.maintenance_margin
-        self.cancel_first_orders(account, "liquidation", CANCELS_PER_LIQUIDATION)
+        cancelled_count = self.cancel_first_orders(
+            account, "liquidation", min(CANCELS_PER_LIQUIDATION, self.cancel_budget)
+        )
+        self.cancel_budget -= cancelled_count
+        self.unit_count += UNITS_PER_EVENT * cancelled_count
         taker = self.select_position(account, margin - equity)
         fee = apply_rate(self.close_position(taker), taker.market.config["liquidation_fee_ppm"])
         payment = -min(self.valuator.compute_equity(account), fee)

@@ -184,7 +184,8 @@ class Matching(Book):
         return match
 
     def review_parties(self, taker: Order, makers: list[Account]) -> None:
-        for account in [*makers, taker.account] if makers else []:
+        is_liquidated = taker.id == 0 and taker.account.has_unfinished_cancel_all
+        for account in [*makers, taker.account] if makers and not is_liquidated else makers:
             kept_lots = 0
             for order in self.list_reduce_only_orders(account, taker.market):
                 lots = min(order.open_quantity, max(0, account.get_reducible(order.market, order.side) - kept_lots))

@@ -80,7 +80,7 @@ class Reports:
             if not agreements or (is_bare and now_ms <= self.valid_until_ms):
                 return old_price
         self.valid_until_ms = max(time_ms for _, _, time_ms in agreements) + self.max_age_ms
-        return agreements[0][1]
+        return agreements[0][1] if agreements[0][0] < 0 else (low + high) // 2
 
     def is_answered(self, oracle: _Oracle, price: int) -> bool:
         return self.majority <= sum(
@@ -88,6 +88,14 @@ class Reports:
             and min(other.receive_ms, other.publish_ms) > oracle.claim_ms + ANSWER_DELAY_MS
             and not self.is_far(other.price - price, price)
             for other in self.oracles.values()
+        )
+
+    def is_evaded(self, oracle: _Oracle, price: int) -> bool:
+        others = [other for other in self.oracles.values() if other is not oracle]
+        return (
+            self.is_far(oracle.price - oracle.disputed_price, oracle.disputed_price)
+            and not _list_agreeing_times([oracle], price)
+            and sum(other.receive_ms > oracle.dispute_start_ms for other in others) < self.majority
         )
 
     def update_disputes(self, old_price: int, price: int, now_ms: int) -> bool:
@@ -99,7 +107,7 @@ class Reports:
                 if is_new and oracle.can_dispute(now_ms) and oracle.publish_ms + self.max_age_ms >= now_ms:
                     oracle.dispute_start_ms, oracle.disputed_price = now_ms, price
                     oracle.previous_cooldown_end_ms = oracle.cooldown_end_ms
-            elif oracle.dispute_start_ms:
+            elif oracle.dispute_start_ms and not self.is_evaded(oracle, price):
                 duration_ms, oracle.dispute_start_ms = min(now_ms - oracle.dispute_start_ms, MAX_CHARGED_DURATION_MS), 0
                 oracle.cooldown_end_ms = max(oracle.cooldown_end_ms, now_ms) + COOLDOWN_FACTOR * duration_ms
             is_ended = oracle.disputed_price and not oracle.dispute_start_ms
