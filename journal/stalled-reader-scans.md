@@ -5,7 +5,7 @@
 **Cause.** Output counted as scarce for everyone above a quarter of the listener's limit, which cut each scan from 2 MiB to 16 KiB per connection.
 
 **Fix.** Scarcity is decided for each connection, and another address or account counts towards it for at most 1/128 of the limit. Ignoring the rest is safe, because at the limit the largest user loses a connection.
-Counting only a client's own output was rejected: thousands of honest readers, each with one scan unsent, would together reach the limit. Sixteen stalled addresses therefore still shrink all scans, as sixteen slow honest readers do.
+Counting only a client's own output was rejected: thousands of honest readers, each with one scan unsent, would together reach the limit. Seventeen stalled addresses therefore still shrink all scans (the expected failure in `ShareTest.MakesOutputScarceOnlyForStalledReaders`).
 
 **Test.** `ScarceOutputTest.KeepsTheScanSizeOfOtherClientsDespiteAStalledReader`.
 

@@ -58,7 +58,10 @@ class Forwarder final : public Component<MempoolInput> {
   void handle_message(MempoolInput message, Instant now) override {
     std::visit(Overloaded{[&](SubmitRequests& submission) { forward_requests(std::move(submission), now.monotonic); },
                           [&](FromPeer<MempoolPeerMessage>& input) { handle_peer_message(input, now.monotonic); },
-                          [&](LinkChanged& change) { upstreams_.set_refusal(change.peer, ErrorCode::no_quorum); },
+                          [&](LinkChanged& change) {
+                            if (change.peer == refusing_peer_) refusing_peer_.reset();
+                            upstreams_.set_refusal(change.peer, ErrorCode::no_quorum);
+                          },
                           [&](BlockCommitted& commit) { handle_commit(commit.header, now); },
                           [&](RequestsCommitted& committed) {
                             for (const RequestId& request_id : committed.request_ids) undecided_ids_.erase(request_id);
@@ -74,7 +77,7 @@ class Forwarder final : public Component<MempoolInput> {
   std::optional<MonotonicTime> advance(Instant now) override {
     NextDeadline deadline{now.monotonic};
     if (!unanswered_ids_.empty() && deadline.poll_timer(get_answer_deadline())) {
-      upstreams_.suspend_active(kSilenceSuspension, ErrorCode::no_quorum, "it does not answer", now.monotonic);
+      suspend_upstream(kSilenceSuspension, ErrorCode::no_quorum, "it does not answer", now.monotonic);
     }
     if (is_syncing_ && upstreams_.get_active_peer()) review_deliveries_while_syncing(now.monotonic);
     select_upstream(deadline);
@@ -190,15 +193,30 @@ class Forwarder final : public Component<MempoolInput> {
       if (entry.is_from_small_client) message.small_client_indexes.push_back(message.requests.size());
       message.requests.push_back(entry.request.bytes);
     }
-    context_.outbox.send_to_peer(*upstreams_.get_active_peer(), std::move(message));
+    context_.outbox.send_to_peer(*get_answering_peer(), std::move(message));
+  }
+
+  [[nodiscard]] std::optional<PeerIndex> get_answering_peer() const {
+    return refusing_peer_ ? refusing_peer_ : upstreams_.get_active_peer();
+  }
+
+  void suspend_upstream(Duration duration, ErrorCode code, std::string_view reason, MonotonicTime now) {
+    refusing_peer_.reset();
+    if (upstreams_.get_active_peer()) upstreams_.suspend_active(duration, code, reason, now);
+  }
+
+  void handle_admission_report(PeerIndex peer, const AdmissionReport& report) {
+    const bool was_active = peer == upstreams_.get_active_peer();
+    upstreams_.set_refusal(peer, is_permanent(report.refusal) ? ErrorCode::no_quorum : report.refusal);
+    if (was_active && !upstreams_.get_active_peer()) refusing_peer_ = peer;
   }
 
   void handle_peer_message(const FromPeer<MempoolPeerMessage>& input, MonotonicTime now) {
     if (const auto* const report = std::get_if<AdmissionReport>(&input.message)) {
-      return upstreams_.set_refusal(input.peer, is_permanent(report->refusal) ? ErrorCode::no_quorum : report->refusal);
+      return handle_admission_report(input.peer, *report);
     }
     const auto* const result = std::get_if<ForwardingResult>(&input.message);
-    if (result == nullptr || input.peer != upstreams_.get_active_peer()) return;
+    if (result == nullptr || input.peer != get_answering_peer()) return;
     if (!unanswered_ids_.contains(result->forwarding_id)) return;
     Forwarding& forwarding = forwardings_.at(result->forwarding_id);
     if (result->refusals.size() != forwarding.entries.size()) return;
@@ -207,8 +225,8 @@ class Forwarder final : public Component<MempoolInput> {
       const std::string reason =
           fmt::format("it refused a valid request as {}{}", boost::describe::enum_to_string(**code, ""),
                       is_clock_wrong ? "; check its clock" : "");
-      return upstreams_.suspend_active(kDisagreementSuspension,
-                                       is_clock_wrong ? ErrorCode::clock_skew : ErrorCode::no_quorum, reason, now);
+      return suspend_upstream(kDisagreementSuspension, is_clock_wrong ? ErrorCode::clock_skew : ErrorCode::no_quorum,
+                              reason, now);
     }
     unanswered_ids_.erase(result->forwarding_id);
     report_result(forwarding, *result);
@@ -240,7 +258,8 @@ class Forwarder final : public Component<MempoolInput> {
 
   void select_upstream(NextDeadline& deadline) {
     const bool has_new_upstream = upstreams_.select_upstream(deadline);
-    if (!has_new_upstream && upstreams_.get_active_peer()) return;
+    if (!has_new_upstream && get_answering_peer()) return;
+    refusing_peer_.reset();
     // Unanswered requests may be in the former upstream's mempool, so they count as accepted.
     unanswered_ids_.clear();
     if (!open_.entries.empty()) retain_open_forwarding();
@@ -309,7 +328,10 @@ class Forwarder final : public Component<MempoolInput> {
   std::uint64_t next_forwarding_id_ = 0;
   std::uint64_t first_unreviewed_id_ = 0;
   std::size_t retained_bytes_ = 0;
-  // The forwardings that the active upstream has not answered. All are in forwardings_.
+  // The last active upstream, while it refuses orders, is reachable and has no successor. Its answers are awaited,
+  // because its unanswered requests would otherwise count as accepted after a quorum loss.
+  std::optional<PeerIndex> refusing_peer_;
+  // The forwardings that get_answering_peer() has not answered. All are in forwardings_.
   std::set<std::uint64_t> unanswered_ids_;
   bool is_syncing_ = true;
   ConsensusStatus status_;

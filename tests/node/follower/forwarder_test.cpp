@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -108,6 +109,47 @@ TEST_F(ForwarderTest, LeavesOnlyADroppingUpstreamWhileItSyncs) {
   EXPECT_EQ(trade_for(5s, {2, 1}, kBlockAgeMs), 2);
   EXPECT_EQ(trade_for(6s, {1}, kBlockAgeMs), 1);
   EXPECT_EQ(delivered_count, request_count);
+}
+
+// One request is unanswered, and one unsent, when both upstreams report a quorum loss.
+class QuorumLossTest : public ForwarderTest {
+ protected:
+  QuorumLossTest() {
+    submit_requests({{1}});
+    submit_requests({{2}}, 1ms);
+    receive_message(1, AdmissionReport{ErrorCode::no_quorum});
+    receive_message(2, AdmissionReport{ErrorCode::no_quorum});
+  }
+};
+
+TEST_F(QuorumLossTest, AwaitsTheVerdictsOfTheLastUpstream) {
+  ASSERT_THAT(take_refusals(), IsEmpty());
+  for (int index = 0; index < 2; ++index) {
+    answer_forwarding(2, {ErrorCode::no_quorum});
+    EXPECT_THAT(take_refusals(), ElementsAre(ErrorCode::no_quorum));
+    driver.advance_time(10ms);
+  }
+  receive_message(1, AdmissionReport{});
+  EXPECT_THAT(take_forwardings(1), IsEmpty());
+}
+
+TEST_F(QuorumLossTest, AcceptsUnansweredRequestsAfterTheTimeout) {
+  driver.advance_time(3s);
+  EXPECT_EQ(take_refusals(), Refusals(2));
+}
+
+TEST_F(QuorumLossTest, AcceptsUnansweredRequestsWhenTheLinkFails) {
+  driver.deliver_message(LinkChanged{2, false});
+  EXPECT_EQ(take_refusals(), Refusals(2));
+}
+
+// An expected failure: the follower fails over before the second report arrives, and a failover accepts what is
+// unanswered.
+TEST_F(ForwarderTest, AcceptsNoRequestBetweenTwoReportsOfAQuorumLoss) {
+  submit_requests({{1}});
+  receive_message(2, AdmissionReport{ErrorCode::no_quorum});
+  receive_message(1, AdmissionReport{ErrorCode::no_quorum});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(take_refusals(), Refusals(1)), "take_refusals()");
 }
 
 TEST_F(ForwarderTest, CombinesTheSubmissionsOfOneSendInterval) {

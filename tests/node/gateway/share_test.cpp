@@ -1,9 +1,11 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <boost/asio/post.hpp>
 #include <thread>
 
 #include "gateway/transport/io_scheduler.h"
+#include "gateway/transport/output_queue.h"
 
 namespace furrow::gateway {
 namespace {
@@ -100,6 +102,32 @@ TEST_F(ShareTest, CountsNeitherUncontendedServiceNorIdleTime) {
   queue.push_item(busy, 1);
   queue.push_item(idle, 1);
   EXPECT_NEAR(measure_service(busy), 0.5, 0.01);
+}
+
+TEST_F(ShareTest, MakesOutputScarceOnlyForStalledReaders) {
+  constexpr std::size_t kMaxOutputBytes = 256 * kMebibyte;
+  root->set_max_competing_bytes(get_max_competing_bytes(kMaxOutputBytes));
+  const SharePointer reader = open_connection("reader");
+  const auto add_stalled_reader = [&](std::size_t size_bytes) {
+    SharePointer share = open_connection(std::to_string(reservations.size()));
+    for (const Resource resource : {Resource::output_bytes, Resource::unsent_bytes})
+      reservations.emplace_back(share, resource, size_bytes);
+    return share;
+  };
+  EXPECT_TRUE(is_output_scarce(*root, *add_stalled_reader(70 * kMebibyte), kMaxOutputBytes));
+  for (int index = 1; index < 16; ++index) add_stalled_reader(4 * kMebibyte);
+  EXPECT_FALSE(is_output_scarce(*root, *reader, kMaxOutputBytes));
+  // An expected failure: 17 stalled addresses cannot be told from many slow readers.
+  add_stalled_reader(4 * kMebibyte);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_output_scarce(*root, *reader, kMaxOutputBytes)), "is_output_scarce");
+}
+
+// An expected failure: the largest message counts for at most half of the limit, or it could never be sent.
+TEST_F(ShareTest, CountsAllOfAMessageTowardsTheOutputLimit) {
+  MessageMemory memory{root, kMebibyte};
+  const Message message{std::string(kMebibyte, 'x')};
+  memory.update_references(message, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(root->get_usage(Resource::output_bytes), message.get_size()), "get_usage");
 }
 
 TEST_F(ShareTest, SearchesNoClosedConnectionForAnEviction) {
