@@ -123,10 +123,15 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       is_websocket ? std::span<const std::string_view>{kWebSocketTokens} : kHttpTokens;
   std::string input;
   while (provider.remaining_bytes() > 0 && input.size() < kMaxInputBytes) {
-    const auto choice = provider.ConsumeIntegralInRange<std::size_t>(0, tokens.size() + 1);
+    const auto choice = provider.ConsumeIntegralInRange<std::size_t>(0, tokens.size() + 2);
     if (choice < tokens.size()) input += tokens[choice];
     if (choice == tokens.size()) input += provider.ConsumeRandomLengthString(16);
-    if (choice > tokens.size()) input.append(provider.ConsumeIntegralInRange<std::size_t>(0, 24 * kKibibyte), 'a');
+    // Only a header of many short fields is consumed piece by piece, and so tests the limit on its total size.
+    if (choice == tokens.size() + 2) {
+      for (int field_count = provider.ConsumeIntegralInRange(0, 2'000); field_count > 0; --field_count)
+        input += "a: b\r\n";
+    }
+    if (choice == tokens.size() + 1) input.append(provider.ConsumeIntegralInRange<std::size_t>(0, 24 * kKibibyte), 'a');
   }
   // Ends every header, so that no run can omit a refusal because it awaits more input.
   if (!is_websocket) input += "\r\n\r\n\r\n\r\n\r\n\r\n";
