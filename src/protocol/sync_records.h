@@ -90,10 +90,11 @@ struct GapResponse {
   FURROW_RECORD(GapResponse, gap_bytes, retention)
 };
 
-// Asks which of the heights in `gaps` the peer can serve with their results.
+// Asks which of the heights in `gaps` the peer can serve.
 struct HistoryRequest {
   BoundedVector<HeightRange, kMaxHistoryRanges> gaps;
-  FURROW_RECORD(HistoryRequest, gaps)
+  bool needs_results = true;
+  FURROW_RECORD(HistoryRequest, gaps, needs_results)
 };
 
 struct HistoryResponse {

@@ -73,8 +73,9 @@ struct StoredSnapshotChunkRead {
 
 // From the history reader: the ranges that the retention settings cover and the history lacks.
 struct MissingHistoryFound {
-  std::vector<HeightRange> gaps;  // Ascending: the highest kMaxHistoryRanges.
-  bool is_disk_short = false;     // There is too little free space to download them.
+  std::vector<HeightRange> gaps;        // Ascending: the highest kMaxHistoryRanges.
+  std::vector<HeightRange> block_gaps;  // The part of `gaps` that lacks the blocks too.
+  bool is_disk_short = false;           // There is too little free space to download them.
 };
 
 // From the snapshot writer.

@@ -4,9 +4,10 @@
 
 namespace furrow::sync {
 
-Backfill::Backfill(const DownloadContext& context, SyncRequestId first_request_id)
+Backfill::Backfill(const DownloadContext& context, SyncRequestId first_request_id, SyncRequestId first_block_request_id)
     : context_{context},
-      sources_{context, first_request_id},
+      sources_{context, first_request_id, true},
+      block_sources_{context, first_block_request_id, false},
       stored_blocks_{context.component.metrics.get_counter("sync_backfilled_blocks_total",
                                                            "Blocks downloaded to fill gaps in the history.")},
       window_bytes_{std::min(context.options.window_bytes, kMaxWindowBytes)},
@@ -17,6 +18,7 @@ void Backfill::handle_missing_history(const MissingHistoryFound& found, Monotoni
   checked_ = *std::exchange(pending_check_, {});
   next_poll_time_ = now + kPollInterval;
   sources_.set_gaps(checked_.scope.empty() ? found.gaps : find_common_heights(found.gaps, checked_.scope), now);
+  if (checked_.scope.empty()) block_sources_.set_gaps(found.block_gaps, now);
   can_start_step_ = !found.is_disk_short && !sources_.get_gaps().empty();
   if (!can_start_step_) step_heights_ = kInitialStepHeights;
 }
@@ -34,7 +36,7 @@ ResponseQuality Backfill::handle_response(AnsweredRequest answered, MonotonicTim
 void Backfill::advance(const ExecutionHeader& stored_header, const std::vector<HeightRange>& scope,
                        NextDeadline& deadline) {
   if (download_) advance_download(deadline);
-  sources_.advance(deadline);
+  for (HistorySources* sources : list_sources()) sources->advance(deadline);
   if (download_ || pending_check_ || !unstored_commit_bytes_.empty()) return;
   if (deadline.poll_timer(next_poll_time_)) {
     pending_check_ = {stored_header.height, scope};
@@ -45,13 +47,23 @@ void Backfill::advance(const ExecutionHeader& stored_header, const std::vector<H
 }
 
 void Backfill::start_step(NextDeadline& deadline) {
-  const auto step = sources_.choose_step(step_heights_, deadline);
+  std::optional<HistorySources::Step> step;
+  const auto choose_step = [&](HistorySources& sources) {
+    if (step) return;
+    step = sources.choose_step(step_heights_, deadline);
+    step_sources_ = &sources;
+  };
+  if (!sources_.is_waiting() && block_sources_.is_waiting()) choose_step(block_sources_);
+  choose_step(sources_);
+  if (!sources_.is_waiting()) choose_step(block_sources_);
   if (!step) return;
   step_ = *step;
   outcome_ = {};
   can_start_step_ = false;
   is_paused_ = true;
-  download_.emplace(context_, step_.heights, BlockDownload::Content::blocks_and_results);
+  download_.emplace(
+      context_, step_.heights,
+      step_sources_ == &sources_ ? BlockDownload::Content::blocks_and_results : BlockDownload::Content::blocks);
   advance_download(deadline);
 }
 
@@ -65,7 +77,7 @@ void Backfill::advance_download(NextDeadline& deadline) {
     if (!commit) break;
     std::uint64_t size_bytes = 0;
     for (const auto& [committed, results] : commit->blocks) {
-      size_bytes += estimate_window_bytes(*committed.full_block.block) + results->pages.bytes.size();
+      size_bytes += estimate_window_bytes(*committed.full_block.block) + (results ? results->pages.bytes.size() : 0);
     }
     pacer_.charge_tokens(size_bytes, now);
     unstored_bytes_ += unstored_commit_bytes_.emplace_back(size_bytes);
@@ -78,7 +90,7 @@ void Backfill::advance_download(NextDeadline& deadline) {
   if (!was_paused) outcome_.duration += now - advance_time_;
   advance_time_ = now;
   if (was_paused || is_paused_) resume_time_ = now;
-  const std::vector<PeerIndex> peers = sources_.list_peers(step_.heights);
+  const std::vector<PeerIndex> peers = step_sources_->list_peers(step_.heights);
   if (download_->is_finished() || peers.empty() || has_step_timed_out(deadline)) return finish_step(now);
   download_->send_requests(peers, window_bytes_, deadline);
 }
@@ -86,7 +98,7 @@ void Backfill::advance_download(NextDeadline& deadline) {
 bool Backfill::has_step_timed_out(NextDeadline& deadline) const {
   if (step_.claimant) {
     const Duration timeout =
-        sources_.get_step_timeout(*step_.claimant, outcome_.stored_bytes + download_->get_verified_bytes());
+        step_sources_->get_step_timeout(*step_.claimant, outcome_.stored_bytes + download_->get_verified_bytes());
     if (deadline.poll_timer(deadline.get_now() + timeout - outcome_.duration)) return true;
   }
   return context_.pool.poll_stall_timer(std::max(resume_time_, download_->get_progress_time()), kStallTimeout,
@@ -96,7 +108,7 @@ bool Backfill::has_step_timed_out(NextDeadline& deadline) const {
 void Backfill::finish_step(MonotonicTime now) {
   outcome_.is_finished = download_->is_finished();
   download_.reset();
-  sources_.finish_step(step_, outcome_, now);
+  step_sources_->finish_step(step_, outcome_, now);
   step_heights_ =
       std::clamp<std::uint64_t>(outcome_.is_finished ? 2 * step_heights_ : step_heights_ / 4, 1, kMaxStepHeights);
   next_poll_time_ = now;

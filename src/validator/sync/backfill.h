@@ -18,9 +18,9 @@ class Backfill {
   static constexpr std::uint64_t kMaxStepHeights = 4096;
   static constexpr std::uint64_t kMaxWindowBytes = 16 * kMebibyte;
 
-  Backfill(const DownloadContext& context, SyncRequestId first_request_id);
+  Backfill(const DownloadContext& context, SyncRequestId first_request_id, SyncRequestId first_block_request_id);
 
-  [[nodiscard]] HistorySources& get_sources() { return sources_; }
+  [[nodiscard]] std::array<HistorySources*, 2> list_sources() { return {&sources_, &block_sources_}; }
   void handle_missing_history(const MissingHistoryFound& found, MonotonicTime now);
   void handle_stored_commit();
   [[nodiscard]] ResponseQuality handle_response(AnsweredRequest answered, MonotonicTime now);
@@ -35,7 +35,8 @@ class Backfill {
 
   // Whether the node has all retained heights that it can get, by a check of at least those up to `min_checked_height`.
   [[nodiscard]] bool is_complete(Height min_checked_height) const {
-    return checked_.scope.empty() && checked_.height >= min_checked_height && !sources_.is_waiting();
+    return checked_.scope.empty() && checked_.height >= min_checked_height && !sources_.is_waiting() &&
+           !block_sources_.is_waiting();
   }
   // Whether storage has reported that it lacks no retained height of `scope`.
   [[nodiscard]] bool has_stored(const std::vector<HeightRange>& scope) const {
@@ -57,6 +58,9 @@ class Backfill {
 
   DownloadContext context_;
   HistorySources sources_;
+  // Blocks whose results no peer has are downloaded too, because a replay can recompute the results.
+  HistorySources block_sources_;
+  HistorySources* step_sources_ = &sources_;
   Metric& stored_blocks_;
   std::uint64_t window_bytes_;
   TokenBucket pacer_;

@@ -90,7 +90,10 @@ void BlockDownload::schedule_blocks(std::uint64_t window_bytes) {
     queued_summary_bytes_ -= block.get_summary_bytes();
     if (block.certificate) ++scheduled_commit_count_;
     schedule_batches(block);
-    if (content_ == Content::blocks_and_results && block.executed.committed.header.result_page_count == 0) {
+    if (content_ == Content::blocks) continue;
+    if (block.executed.committed.header.result_page_count > 0) {
+      block.needs_results = block.get_block().parent_height < heights_.last;
+    } else {
       block.executed.results = std::make_shared<const BlockResults>(ResultPages{});
     }
   }
@@ -119,7 +122,7 @@ void BlockDownload::request_results(NextDeadline& deadline) {
   std::size_t partial_count = 0;
   for (std::size_t index = 0; index < scheduled_count_ && partial_count < kMaxContinuedResults; ++index) {
     PendingBlock& block = blocks_[index];
-    if (block.executed.results) continue;
+    if (!block.needs_results) continue;
     if (block.partial_results.get_received_bytes() > 0) {
       continue_results(block, deadline);
       ++partial_count;
@@ -136,7 +139,7 @@ bool BlockDownload::request_results_from(std::size_t first_index, NextDeadline& 
     const PendingBlock& block = blocks_[end_index];
     const std::size_t page_count = block.executed.committed.header.result_page_count;
     size_bytes += page_count * kEstimatedPageBytes;
-    const bool is_needed = !block.executed.results && block.partial_results.get_received_bytes() == 0 &&
+    const bool is_needed = block.needs_results && block.partial_results.get_received_bytes() == 0 &&
                            !context_.pool.is_awaited(block.results_request_id);
     if (end_index > first_index && (size_bytes > max_bytes || (page_count > 0 && !is_needed))) break;
   }
@@ -336,11 +339,11 @@ ResponseQuality BlockDownload::add_response(PeerIndex peer, const ResultsRequest
   if (response.bytes.size() > request.size) return ResponseQuality::invalid;
   for (auto& [height, pages] : response.following) {
     PendingBlock* const following = find_scheduled_block(height);
-    if (following == nullptr || following->executed.results) continue;
+    if (following == nullptr || !following->needs_results) continue;
     if (!following->add_results(std::move(pages))) return ResponseQuality::invalid;
   }
   PendingBlock* const block = find_scheduled_block(request.height);
-  if (block == nullptr || block->executed.results)
+  if (block == nullptr || !block->needs_results)
     return request.offset == 0 ? ResponseQuality::useful : ResponseQuality::continuation;
   const ExecutionHeader& header = block->executed.committed.header;
   PartialResults& partial = block->partial_results;
@@ -351,21 +354,22 @@ ResponseQuality BlockDownload::add_response(PeerIndex peer, const ResultsRequest
   verified_bytes_ += partial.get_verified_bytes() - verified_bytes;
   block->results_request_id.reset();
   record_progress(request.height);
-  if (partial.get_page_count() == header.result_page_count)
-    block->executed.results = std::make_shared<const BlockResults>(partial.take_pages());
+  block->needs_results = partial.get_page_count() < header.result_page_count;
+  if (!block->needs_results) block->executed.results = std::make_shared<const BlockResults>(partial.take_pages());
   return quality;
 }
 
 bool BlockDownload::PendingBlock::add_results(ResultPages pages) {
   const auto results = verify_results(executed.committed.header, std::move(pages));
   if (results) executed.results = *results;
+  needs_results = !results;
   return results.has_value();
 }
 
 std::optional<StoreBackfill> BlockDownload::take_commit() {
   for (std::size_t index = 0; index < scheduled_count_; ++index) {
     const PendingBlock& block = blocks_[index];
-    if (block.missing_batch_count > 0 || (content_ == Content::blocks_and_results && !block.executed.results)) break;
+    if (block.missing_batch_count > 0 || block.needs_results) break;
     if (!block.certificate) continue;
     StoreBackfill commit{.certificate = block.certificate};
     heights_.after = block.get_height();

@@ -38,7 +38,8 @@ class BlockDownload {
   // The next commit is always downloaded, and more while the total stays within `window_bytes`.
   void send_requests(std::span<const PeerIndex> peers, std::uint64_t window_bytes, NextDeadline& deadline);
   [[nodiscard]] ResponseQuality handle_response(AnsweredRequest answered, MonotonicTime now);
-  // Returns the next blocks up to a certificate, once they are complete. Content::blocks leaves their results null.
+  // Returns the next blocks up to a certificate, once they are complete. Content::blocks leaves their results null, and
+  // so are those of blocks between the end of the range and the certificate, which no peer may have.
   [[nodiscard]] std::optional<StoreBackfill> take_commit();
 
   [[nodiscard]] bool is_finished() const { return heights_.after >= heights_.last; }
@@ -53,6 +54,7 @@ class BlockDownload {
     std::shared_ptr<const QuorumCertificate> certificate;
     PeerIndex header_source = 0;
     std::size_t missing_batch_count = 0;
+    bool needs_results = false;  // Until they have arrived.
     std::optional<SyncRequestId> results_request_id;
     PartialResults partial_results;
 

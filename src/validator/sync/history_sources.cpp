@@ -14,9 +14,10 @@ Duration compute_transfer_time(std::uint64_t size_bytes) {
 
 }  // namespace
 
-HistorySources::HistorySources(const DownloadContext& context, SyncRequestId first_request_id)
+HistorySources::HistorySources(const DownloadContext& context, SyncRequestId first_request_id, bool needs_results)
     : context_{context},
       is_validator_{context.component.chain.is_validator(context.component.self)},
+      needs_results_{needs_results},
       lost_heights_{context.component.metrics.get_gauge(
           "sync_lost_heights", "Heights that this node should keep, lacks, and cannot download.")},
       peers_(context.component.chain.get_validator_count()),
@@ -65,7 +66,8 @@ void HistorySources::advance(NextDeadline& deadline) {
   // An unconfirmed claim alone does not end a node's readiness.
   if (!confirmed_ranges_.empty()) is_waiting_ = true;
   if (has_answers && unclaimed_ranges == gaps_ && !gaps_.empty()) is_waiting_ = false;
-  report_lost_ranges(has_answers ? unclaimed_ranges : find_common_heights(unclaimed_ranges, lost_ranges_));
+  if (needs_results_)
+    report_lost_ranges(has_answers ? unclaimed_ranges : find_common_heights(unclaimed_ranges, lost_ranges_));
 }
 
 void HistorySources::send_requests(NextDeadline& deadline) {
@@ -82,7 +84,8 @@ void HistorySources::send_requests(NextDeadline& deadline) {
     due_peers.push_back(index);
   }
   if (due_peers.empty()) return;
-  context_.component.outbox.send_to_peers(due_peers, SyncPeerMessage{SyncRequest{request_id_, HistoryRequest{gaps_}}});
+  context_.component.outbox.send_to_peers(
+      due_peers, SyncPeerMessage{SyncRequest{request_id_, HistoryRequest{gaps_, needs_results_}}});
 }
 
 std::size_t HistorySources::count_tolerated_peers() const {
@@ -133,8 +136,15 @@ std::optional<HistorySources::Step> HistorySources::choose_step(std::uint64_t ma
     if (!confirmed_ranges_.empty() || peer.claimed_ranges.empty() || !deadline.poll_timer(peer.retry_time)) continue;
     if (!step.claimant || peer.debt < peers_[*step.claimant].debt) step.claimant = index;
   }
-  const std::vector<HeightRange>& ranges = step.claimant ? peers_[*step.claimant].claimed_ranges : confirmed_ranges_;
-  if (ranges.empty()) return std::nullopt;
+  const std::vector<HeightRange>& claimed_ranges =
+      step.claimant ? peers_[*step.claimant].claimed_ranges : confirmed_ranges_;
+  if (claimed_ranges.empty()) return std::nullopt;
+  std::vector<HeightRange> ranges = subtract_height_ranges(claimed_ranges, failed_ranges_);
+  if (ranges.empty()) {
+    ranges = claimed_ranges;
+    failed_ranges_ = subtract_height_ranges(failed_ranges_, ranges);
+  }
+  if (failed_ranges_.size() > kMaxHistoryRanges) failed_ranges_.clear();
 
   // Clients ask for the newest heights first, but peers prune the oldest first.
   int pruning_majority = 0;
@@ -167,6 +177,7 @@ void HistorySources::finish_step(const Step& step, const StepOutcome& outcome, M
   is_step_running_ = false;
   needs_update_ = true;
   if (outcome.is_finished) known_gaps_ = subtract_height_ranges(known_gaps_, {step.heights});
+  if (!outcome.is_finished) add_height_range(failed_ranges_, step.heights);
   if (!step.claimant) return;
   Peer& peer = peers_[*step.claimant];
   peer.debt = std::clamp(peer.debt + outcome.duration - compute_transfer_time(outcome.stored_bytes), Duration{},

@@ -31,8 +31,9 @@ class HistorySources {
     std::uint64_t stored_bytes = 0;
   };
 
-  // Request ids count up from `first_request_id`.
-  HistorySources(const DownloadContext& context, SyncRequestId first_request_id);
+  // Request ids count up from `first_request_id`. Without `needs_results`, a peer claims the heights whose blocks it
+  // has.
+  HistorySources(const DownloadContext& context, SyncRequestId first_request_id, bool needs_results);
 
   void set_retention(RetentionLimits retention) { retention_ = retention; }
   void set_gaps(std::vector<HeightRange> gaps, MonotonicTime now);
@@ -71,6 +72,7 @@ class HistorySources {
 
   DownloadContext context_;
   bool is_validator_;
+  bool needs_results_;
   Metric& lost_heights_;
   RetentionLimits retention_;
   std::vector<Peer> peers_;
@@ -82,6 +84,8 @@ class HistorySources {
   std::vector<HeightRange> known_gaps_;
   std::vector<HeightRange> confirmed_ranges_;
   std::vector<HeightRange> lost_ranges_;
+  // The heights of failed steps, which are tried again after all others.
+  std::vector<HeightRange> failed_ranges_;
   bool is_waiting_ = false;
   bool is_step_running_ = false;
   bool needs_update_ = false;  // Of confirmed_ranges_, lost_ranges_ and is_waiting_.

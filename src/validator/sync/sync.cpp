@@ -94,7 +94,7 @@ class Sync final : public Component<SyncInput> {
     if (deliver_response(catch_up_pool_, catch_up_, peer, response)) return;
     if (deliver_response(backfill_pool_, backfill_, peer, response)) return;
     if (const auto* const history = std::get_if<HistoryResponse>(&response.body)) {
-      backfill_.get_sources().add_answer(peer, response.request_id, *history);
+      for (HistorySources* sources : backfill_.list_sources()) sources->add_answer(peer, response.request_id, *history);
     }
   }
 
@@ -111,7 +111,7 @@ class Sync final : public Component<SyncInput> {
     if (!change.is_up) {
       server_.remove_peer(change.peer);
       catch_up_.remove_peer(change.peer);
-      backfill_.get_sources().remove_peer(change.peer);
+      for (HistorySources* sources : backfill_.list_sources()) sources->remove_peer(change.peer);
       catch_up_pool_.cancel_requests(change.peer);
       backfill_pool_.cancel_requests(change.peer);
     } else if (context_.chain.is_validator(change.peer)) {
@@ -123,7 +123,7 @@ class Sync final : public Component<SyncInput> {
   void handle_input(StorageOpened opened) {
     if (opened.certificate) opened_header_ = *opened.certificate->data.committed_header;
     lag_.add_target(opened_header_, now_);
-    backfill_.get_sources().set_retention(opened.retention);
+    for (HistorySources* sources : backfill_.list_sources()) sources->set_retention(opened.retention);
     lag_.add_startup_report(context_.self);
     server_.open_storage(opened.certificate);
     catch_up_.open_storage(std::move(opened), now_);
@@ -210,7 +210,8 @@ class Sync final : public Component<SyncInput> {
   RequestPool backfill_pool_{context_, make_first_request_id(context_, "backfill requests")};
   CatchUp catch_up_{{context_, options_, links_, certificates_, catch_up_pool_}, lag_};
   Backfill backfill_{{context_, options_, links_, certificates_, backfill_pool_},
-                     make_first_request_id(context_, "history requests")};
+                     make_first_request_id(context_, "history requests"),
+                     make_first_request_id(context_, "block history requests")};
   SyncServer server_{context_, options_};
 
   MonotonicTime now_;

@@ -24,6 +24,12 @@ class HistoryTest : public SyncFixture {
   }
   [[nodiscard]] std::int64_t count_lost_heights() { return client->metrics.get_gauge("sync_lost_heights", "").get(); }
 
+  void restart_server(const sim::SimulatedDisk::Image& image) {
+    server_disk.restore_image(image);
+    server.emplace(chain.network, 0, server_disk.open_file_system(), server_options,
+                   TestNode::Parts::storage_sync_execution, now);
+  }
+
   void catch_up_by_snapshot() {
     options.sync.snapshot_sync_gap_bytes = 1;
     connect_and_catch_up();
@@ -110,6 +116,18 @@ TEST_F(HistoryTest, StartWithoutTheSnapshotRecomputesResultsThatNoPeerHas) {
   image.erase("snapshot");
   disk.restore_image(image);
   connect_and_catch_up();
+  EXPECT_EQ(find_difference({{0}, chain.get_height()}), "");
+}
+
+TEST_F(HistoryTest, ReplayRewritesDamagedResultsThatAnIndexStillLists) {
+  options.storage = {.segment_bytes = 1, .min_compaction_gain_percent = 100};
+  chain.append_commits(60, {});
+  connect_and_catch_up();
+  restart_client();
+  auto image = disk.copy_image();
+  flip_bit_within(image, encode(chain.commits[3].blocks[0].results->pages));
+  disk.restore_image(image);
+  restart_client();
   EXPECT_EQ(find_difference({{0}, chain.get_height()}), "");
 }
 
@@ -202,9 +220,7 @@ TEST_F(HistoryTest, GapAtAllPeersDoesNotBlockOlderHeights) {
   auto image = server_disk.copy_image();
   for (const std::size_t index : {10, 30, 31, 50})
     flip_bit_within(image, encode(chain.commits[index].blocks[0].committed.full_block.batches[0]));
-  server_disk.restore_image(image);
-  server.emplace(chain.network, 0, server_disk.open_file_system(), server_options,
-                 TestNode::Parts::storage_sync_execution, now);
+  restart_server(image);
   // The peers find the other damage only when they try to serve it.
   ASSERT_FALSE(server->get_history()->read_block({11}) || server->get_history()->read_block({51}));
   run_for(1s);
@@ -213,6 +229,39 @@ TEST_F(HistoryTest, GapAtAllPeersDoesNotBlockOlderHeights) {
   EXPECT_TRUE(is_complete());
   EXPECT_EQ(find_difference({{0}, {10}}) + find_difference({{11}, {30}}) + find_difference({{32}, {50}}), "");
   EXPECT_EQ(count_lost_heights(), 4);
+}
+
+TEST_F(HistoryTest, LostResultBlocksNeitherItsOwnBlockNorTheRestOfItsCommit) {
+  server_options.storage = {.segment_bytes = 1, .snapshot_interval_blocks = 2, .min_compaction_gain_percent = 100};
+  chain.append_varied_commits(40);
+  start_server();
+  restart_client();
+  run_for(1s);
+  const std::array damaged_blocks{chain.commits[6].blocks.at(0), chain.commits[20].blocks.at(2)};
+  auto image = server_disk.copy_image();
+  for (const ExecutedBlock& block : damaged_blocks) flip_bit_within(image, encode(block.results->pages));
+  restart_server(image);
+  run_for(1s);
+  catch_up_by_snapshot();
+  wait_until_complete();
+  for (const ExecutedBlock& block : chain.list_blocks())
+    EXPECT_TRUE(client->get_history()->read_block(block.committed.header.height));
+  run_for(1s);
+  EXPECT_EQ(get_status().missing_height_count, damaged_blocks.size());
+}
+
+TEST_F(HistoryTest, ClaimedHeightThatNoPeerServesDoesNotBlockOlderOnes) {
+  chain.append_commits(60, {});
+  const Batch withheld_batch = chain.commits.back().blocks[0].committed.full_block.batches.back();
+  behaviors[1] = behaviors[2] = behaviors[3] = [&](SyncPeerMessage& message) {
+    const auto* const response = find_response_body<BatchesResponse>(message);
+    if (response != nullptr && response->batches.back() == withheld_batch) std::get<SyncResponse>(message).body = {};
+    return 0s;
+  };
+  catch_up_by_snapshot();
+  run_for(50s);
+  EXPECT_EQ(find_difference({{0}, {59}}), "");
+  EXPECT_FALSE(is_complete());
 }
 
 class LargeClusterHistoryTest : public HistoryTest {
