@@ -5,7 +5,7 @@ Status: current.
 The independent, model-run client test raised the mark price in one endpoint's answers, and `market_maker.py` bought at 1089.50 with the mark at 1000.
 Balances, orders and omitted history passed in the same way. State has no proof, and a query took the first answer.
 
-A query now needs `f + 1` equal answers, apart from the height and the refilling allowance. History compares the heights of a page between `f + 1`
+A query now needs `f + 1` equal answers. History compares the heights of a page between `f + 1`
 endpoints, and takes the proofs from one. The example quotes only from confirmed values. A book's time is limited by the proven time.
 
 ## What remains

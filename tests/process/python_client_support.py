@@ -74,6 +74,14 @@ async def collect_events(stream: AsyncGenerator[furrow.StreamUpdate, None], coun
     return events
 
 
+async def collect_events_through(updates, height):
+    events = []
+    async for update in updates:
+        events += update.events
+        if update.height >= height:
+            return events
+
+
 async def wait_for_condition(is_met: Callable[[], object]) -> None:
     while not is_met():
         await asyncio.sleep(0.01)

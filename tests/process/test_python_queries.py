@@ -94,8 +94,7 @@ def test_state_that_changes_too_fast_is_marked_as_unconfirmed(shared_localnet, c
     assert not fetch_changing_account(shared_localnet, key).is_confirmed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="state has no proof, and no query selects its height")
-def test_false_endpoint_cannot_falsify_state_that_changes_in_every_block(shared_localnet, client, key):
+def test_false_endpoint_cannot_falsify_a_number_in_state_that_changes_in_every_block(shared_localnet, client, key):
     assert fetch_changing_account(shared_localnet, key).collateral == client.fetch_account().collateral
 
 

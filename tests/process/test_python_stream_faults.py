@@ -12,19 +12,12 @@ from python_client_support import (
     Proxy,
     QueryProxy,
     collect_events,
+    collect_events_through,
     make_trade,
     run_behind_proxy,
     run_with_proxies,
     wait_for_condition,
 )
-
-
-async def collect_events_through(updates, height):
-    events = []
-    async for update in updates:
-        events += update.events
-        if update.height >= height:
-            return events
 
 
 def test_stream_starts_at_its_creation_and_not_at_its_first_read(client, unused_keys):

@@ -64,7 +64,7 @@ class MarketMaker:
 
     async def replace_quotes(self) -> None:
         state = await self.client.fetch_market(self.market)
-        if not state.is_confirmed:
+        if not state.is_confirmed and "mark_price" not in state.confirmed_fields:
             raise furrow.UnavailableError(f"the endpoints do not confirm the mark_price {state.mark_price}")
         mark_ticks = state.mark_price
         deadline_ms = time.time_ns() // 1_000_000 + CANCEL_ALL_DELAY_MS

@@ -4,18 +4,24 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Any
 
 from furrow.errors import UnavailableError
 from furrow.monitor import ChainMonitor
 from furrow.proofs import HEADER_CODEC, ProofVerifier
-from furrow.queries import QueryRunner
+from furrow.queries import QueryRunner, StateRecord
 from furrow.transport import ENDPOINT_ERRORS, RETRY_DELAY_S, HistoryUnavailableError, Transport
 
 # A search at one endpoint gets this many times `failover_timeout_s`.
 SEARCH_TIMEOUT_FACTOR = 4
 # No block has this many pages, so the response is empty.
 _UNUSED_PAGE_INDEX = 1 << 30
+
+
+@dataclass(slots=True)
+class _TimeComparison(StateRecord):
+    is_later: bool
 
 
 async def _bisect_heights(low: int, high: int, is_match: Callable[[int], Awaitable[bool]]) -> int:
@@ -58,19 +64,21 @@ class StartTime:
             self._transport.check_configuration()
             await asyncio.sleep(RETRY_DELAY_S)
         elapsed_ms = 1000 * (time.monotonic() - self._monotonic_time)
-        # The second bound applies if this machine's clock is behind.
-        min_time_ms = max(self._time_ms, self._verifier.highest_time_ms - elapsed_ms)
+        # The nodes' clocks apply if this machine's is ahead, and the proven time applies if either is behind.
+        start_time_ms = min(self._time_ms, self._transport.estimate_node_time_ms(self._monotonic_time))
+        min_time_ms = max(start_time_ms, self._verifier.highest_time_ms - elapsed_ms)
         if self._verifier.highest_time_ms < min_time_ms:
             return self._verifier.highest_height + 1
 
-        def is_later_block(body: Any) -> bool:
-            return HEADER_CODEC.parse_json(body.get("header")).time_ms >= min_time_ms
+        def compare_time(body: Any) -> _TimeComparison:
+            return _TimeComparison(HEADER_CODEC.parse_json(body.get("header")).time_ms >= min_time_ms)
 
         async def is_later_height(height: int) -> bool:
             while True:
                 with suppress(UnavailableError):
                     path = f"/v1/blocks/{height}"
-                    return bool(await queries.find_value(path, is_later_block, needs_history=False, is_immutable=True))
+                    record = await queries.find_record(path, compare_time, needs_history=False, is_immutable=True)
+                    return record is not None and record.is_later
 
         high, step = self._verifier.highest_height + 1, 2
         while (low := max(self._proven_height, high - step)) > self._proven_height and await is_later_height(low):

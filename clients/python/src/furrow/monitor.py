@@ -7,9 +7,8 @@ import time
 from collections import deque
 from contextlib import suppress
 
-from furrow.codec import Codec
 from furrow.errors import ClientClosedError
-from furrow.proofs import FinalityProof, ProofVerifier
+from furrow.proofs import FINALITY_CODEC, ProofVerifier
 from furrow.queries import STATUS_CODEC
 from furrow.transport import ENDPOINT_ERRORS, Transport
 
@@ -26,8 +25,6 @@ MAX_LAG_S = 1.0
 MAX_HEAD_AGE_S = 3.5
 # A connection, the status and a proof.
 PROBE_ROUND_TRIP_COUNT = 3
-
-_FINALITY_CODEC: Codec[FinalityProof] = Codec(FinalityProof)
 
 
 class ChainMonitor:
@@ -121,7 +118,7 @@ class ChainMonitor:
                 if lead_ms > tolerance_ms:
                     body = await self._transport.fetch_json(endpoint, f"/v1/blocks/{status.committed_height}/finality")
                     if status.committed_height > self._verifier.highest_height:
-                        self._verifier.verify_finality(_FINALITY_CODEC.parse_json(body))
+                        self._verifier.verify_finality(FINALITY_CODEC.parse_json(body))
                 is_proven = status.committed_time_ms <= self._verifier.highest_time_ms + tolerance_ms
                 if status.accepting_orders and is_proven and lead_ms >= -HEAD_TOLERANCE_MS:
                     self._transport.ranking.promote_if_faster(endpoint)

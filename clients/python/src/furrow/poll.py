@@ -2,13 +2,14 @@
 
 import asyncio
 import time
-from collections import Counter, deque
-from collections.abc import Awaitable, Callable, Hashable
+from collections import deque
+from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
 import aiohttp
 
 from furrow.errors import ProtocolError, UnavailableError
+from furrow.tally import Tally
 from furrow.transport import ENDPOINT_ERRORS, RETRY_DELAY_S, HistoryUnavailableError, Transport
 
 # A connection, the check of the chain id, the query, and its repetition for `not_found`.
@@ -26,28 +27,24 @@ class StaleAnswerError(ProtocolError):
 
 
 class Poll(Generic[T]):
-    """A value needs `agreement_count` answers with an equal `get_key`, and None the transport's `agreement_count`.
+    """A value needs `agreement_count` equal answers, and None the transport's `agreement_count`.
 
     It concurrently asks as many endpoints as the missing answers plus the endpoints that have failed or are overdue. So
     the number of round trips grows only with the logarithm of the number of failed endpoints.
     """
 
     def __init__(
-        self,
-        transport: Transport,
-        fetch_answer: Callable[[str], Awaitable[T | None]],
-        agreement_count: int,
-        get_key: Callable[[T], Hashable] = repr,
+        self, transport: Transport, fetch_answer: Callable[[str], Awaitable[T | None]], agreement_count: int
     ) -> None:
         self.errors: dict[str, Exception] = {}
         self._round_count = 0
         self.is_confirmed = False
+        self.confirmed_fields: tuple[str, ...] = ()  # Of an unconfirmed value.
         self._transport = transport
         self._fetch_answer = fetch_answer
         self._agreement_count = min(agreement_count, len(transport.endpoints))
-        self._get_key = get_key if self._agreement_count > 1 else id
-        self._answers: dict[str, T | None] = {}
-        self._keys: dict[str, Hashable] = {}
+        self._tally: Tally[T] = Tally(self._agreement_count, transport.agreement_count)
+        self._answers = self._tally.latest_answers
         self._tasks: dict[asyncio.Task[None], str] = {}
         self._overdue_endpoints: set[str] = set()
         self._start_time = time.monotonic()
@@ -55,23 +52,22 @@ class Poll(Generic[T]):
     async def find_agreement(self, allows_unconfirmed: bool = False) -> T | None:
         """Retries until it is cancelled, unless a retry cannot help.
 
-        With `allows_unconfirmed`, it returns the best endpoint's value if the others differ or fail.
+        With `allows_unconfirmed`, it returns the value with the fewest outlier fields if the endpoints differ or fail.
         """
         delay_s = INITIAL_RETRY_DELAY_S
         try:
             while True:
                 await self._ask_endpoints()
-                if answers := self._list_agreed_answers():
+                if self._tally.is_agreed:
                     for endpoint in self._overdue_endpoints:
                         self._transport.ranking.demote_endpoint(endpoint)
                     self.is_confirmed = True
-                    # Heights are not compared. A cursor from a false low height loses no event.
-                    return min(answers, key=lambda answer: getattr(answer, "height", 0))
+                    return self._tally.agreed_answer
                 self._round_count += 1
-                values = [self._answers.get(endpoint) for endpoint in self._transport.ranking.endpoints]
-                values = [value for value in values if value is not None]
-                if values and allows_unconfirmed and self._is_agreement_unlikely():
-                    return values[0]
+                if allows_unconfirmed and (values := self.get_values()) and self._is_agreement_unlikely():
+                    endpoint = min(values, key=self._tally.count_outlier_fields)
+                    self.confirmed_fields = self._tally.list_confirmed_fields(endpoint)
+                    return values[endpoint]
                 self._check_remaining_endpoints()
                 await asyncio.sleep(delay_s)
                 delay_s = min(2 * delay_s, RETRY_DELAY_S)
@@ -84,17 +80,10 @@ class Poll(Generic[T]):
         """True once each endpoint has answered or failed."""
         return len(self._answers.keys() | self.errors.keys()) == len(self._transport.endpoints)
 
-    def _count_missing_answers(self) -> dict[Hashable, int]:
-        return {
-            key: (self._transport.agreement_count if key is None else self._agreement_count) - count
-            for key, count in Counter(self._keys.values()).items()
-        }
-
-    def _list_agreed_answers(self) -> list[T | None]:
-        for key, missing_count in self._count_missing_answers().items():
-            if missing_count <= 0:
-                return [answer for endpoint, answer in self._answers.items() if self._keys[endpoint] == key]
-        return []
+    def get_values(self) -> dict[str, T]:
+        """Returns each endpoint's latest answer other than None, in the order of the ranking."""
+        endpoints = self._transport.ranking.endpoints
+        return {endpoint: value for endpoint in endpoints if (value := self._answers.get(endpoint)) is not None}
 
     def _list_history_errors(self) -> list[Exception]:
         return [error for error in self.errors.values() if isinstance(error, HistoryUnavailableError)]
@@ -114,7 +103,14 @@ class Poll(Generic[T]):
             return True
         if time.monotonic() > self._start_time + self._transport.settings.failover_timeout_s:
             return answer_count >= required_count or self.has_all_outcomes()
-        has_enough_answers = answer_count >= 2 * required_count - 1 or not self._list_remaining_endpoints()
+        silent_endpoints = self._overdue_endpoints & self._transport.silent_endpoints
+        remaining_count = len(set(self._list_remaining_endpoints()) - silent_endpoints)
+        if answer_count < required_count:
+            return remaining_count == 0
+        if min(self._tally.list_missing_counts()) <= 0:
+            return False  # Only the heights differ.
+        is_changing = len(self._tally.changing_endpoints) >= required_count
+        has_enough_answers = is_changing or answer_count >= 2 * required_count - 1 or remaining_count == 0
         return has_enough_answers and self._round_count * len(self._transport.endpoints) >= MIN_QUESTION_COUNT
 
     def _check_remaining_endpoints(self) -> None:
@@ -132,16 +128,19 @@ class Poll(Generic[T]):
             endpoint for endpoint in self._transport.ranking.endpoints if endpoint not in overdue_endpoints
         )
         timeout_s = self._transport.get_response_timeout_s(self._transport.ranking.endpoints[0], QUERY_ROUND_TRIP_COUNT)
-        while endpoints or len(tasks) > len(overdue_endpoints):
-            missing_counts = self._count_missing_answers().values()
+        # Changing state is most likely to be equal on endpoints that are asked at the same time.
+        if self.get_values():
+            for endpoint in [entry for entry in endpoints if entry in self._answers or self._round_count > 1]:
+                endpoints.remove(endpoint)
+                self._start_task(endpoint)
+        while not self._tally.is_agreed and (endpoints or len(tasks) > len(overdue_endpoints)):
+            missing_counts = self._tally.list_missing_counts()
             missing_count = min(missing_counts, default=self._agreement_count)
-            if missing_count <= 0:
-                return
-            # Changing state is most likely to be equal on endpoints that are asked at the same time.
+            if missing_count <= 0 and len(tasks) == len(overdue_endpoints):
+                return  # Only the heights differ, so the same endpoints are asked again.
             extra_count = len(self.errors) + 2 * len(overdue_endpoints) + 2 * max(0, len(missing_counts) - 1)
-            while endpoints and len(tasks) < missing_count + extra_count:
-                endpoint = endpoints.popleft()
-                tasks[asyncio.create_task(self._ask_endpoint(endpoint))] = endpoint
+            while endpoints and missing_count > 0 and len(tasks) < missing_count + extra_count:
+                self._start_task(endpoints.popleft())
             finished_tasks, _ = await asyncio.wait(tasks, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
             if not finished_tasks:
                 # Further downloads would slow down one that is in progress.
@@ -151,6 +150,9 @@ class Poll(Generic[T]):
                 timeout_s *= 2
             self._remove_finished_tasks()
 
+    def _start_task(self, endpoint: str) -> None:
+        self._tasks[asyncio.create_task(self._ask_endpoint(endpoint))] = endpoint
+
     def _remove_finished_tasks(self) -> None:
         for task in [task for task in self._tasks if task.done()]:
             self._overdue_endpoints.discard(self._tasks.pop(task))
@@ -158,8 +160,7 @@ class Poll(Generic[T]):
 
     async def _ask_endpoint(self, endpoint: str) -> None:
         try:
-            answer = self._answers[endpoint] = await self._fetch_answer(endpoint)
-            self._keys[endpoint] = None if answer is None else self._get_key(answer)
+            self._tally.add_answer(endpoint, await self._fetch_answer(endpoint))
             self.errors.pop(endpoint, None)
         except (StaleAnswerError, HistoryUnavailableError) as error:
             self.errors[endpoint] = error

@@ -75,6 +75,7 @@ class EventProof:
 
 
 HEADER_CODEC: Codec[ExecutionHeader] = Codec(ExecutionHeader)
+FINALITY_CODEC: Codec[FinalityProof] = Codec(FinalityProof)
 VOTE_DATA_CODEC: Codec[VoteData] = Codec(VoteData)
 
 

@@ -25,9 +25,13 @@ TARGET_PAGE_TIME_S = 2.0
 
 @dataclass(slots=True)
 class StateRecord:
-    """`is_confirmed` is False for one endpoint's claim: the state changed too fast, or too few endpoints answered."""
+    """`is_confirmed` is False for one endpoint's claim: the state changed too fast, or too few endpoints answered.
+
+    `confirmed_fields` then names the fields whose values are nevertheless confirmed.
+    """
 
     is_confirmed: bool = field(default=True, init=False, compare=False)
+    confirmed_fields: tuple[str, ...] = field(default=(), init=False, compare=False, repr=False)
 
 
 R = TypeVar("R", bound=StateRecord)
@@ -166,7 +170,7 @@ class OrderPage(StateRecord):
 
 
 @dataclass(slots=True)
-class _FillHeight(StateRecord):
+class _FillHeight:
     last_fill_height: U64
 
 
@@ -209,7 +213,7 @@ class QueryRunner:
         query = Query(self._transport, self._verifier, path, parse, **options)
         record = await query.find_answer(allows_unconfirmed=True)
         if record is not None:
-            record.is_confirmed = query.poll.is_confirmed
+            record.is_confirmed, record.confirmed_fields = query.poll.is_confirmed, query.poll.confirmed_fields
             for entry in (*getattr(record, "markets", ()), *getattr(record, "orders", ())):
                 entry.is_confirmed = record.is_confirmed
         return record
@@ -260,8 +264,7 @@ class QueryRunner:
         account_id = await self.find_account_id(key)
         if account_id is None:
             return
-        latest = await self.fetch_record(f"/v1/accounts/{key.hex()}", _FILL_HEIGHT_CODEC.parse_json)
-        min_height, limit = latest.last_fill_height if latest.is_confirmed else 0, INITIAL_FILL_LIMIT
+        min_height, limit = await self._fetch_min_fill_height(key), INITIAL_FILL_LIMIT
         next_height: int | None = None
         while next_height != 0:
             cursor, start_time = "" if next_height is None else f"&cursor={next_height}", time.monotonic()
@@ -272,6 +275,14 @@ class QueryRunner:
             limit = min(2 * limit, PAGE_LIMIT) if is_fast else max(1, limit // 2)
             for block in blocks:
                 yield block
+
+    async def _fetch_min_fill_height(self, key: bytes) -> int:
+        """Returns a lower bound on `last_fill_height`, which only grows: f + 1 endpoints report at least this value."""
+        path = f"/v1/accounts/{key.hex()}"
+        query = Query(self._transport, self._verifier, path, _FILL_HEIGHT_CODEC.parse_json)
+        answer = _require_value(await query.find_answer(allows_unconfirmed=True), path)
+        answers = [answer] if query.poll.is_confirmed else query.poll.get_values().values()
+        return sorted(entry.last_fill_height for entry in answers)[-self._transport.agreement_count :][0]
 
     def _verify_fills(
         self, account_id: int, min_height: int, next_height: int | None, body: Any

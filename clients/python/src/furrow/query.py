@@ -3,20 +3,18 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import fields, is_dataclass
+from contextlib import suppress
 from typing import Any, Generic, TypeVar
 
 from furrow.codec import U64, Codec
 from furrow.errors import UnavailableError
 from furrow.genesis import get_max_faulty_count
 from furrow.poll import Poll, StaleAnswerError
-from furrow.proofs import ProofVerifier
-from furrow.transport import HistoryUnavailableError, Transport
+from furrow.proofs import FINALITY_CODEC, ProofVerifier
+from furrow.transport import COMMIT_INTERVAL_COUNT, ENDPOINT_ERRORS, HistoryUnavailableError, Transport
 
 T = TypeVar("T")
 
-# These differ between the heights of an otherwise unchanged state.
-_UNCONFIRMED_FIELDS = ("height", "remaining_allowance")
 _HEIGHT_CODEC: Codec[int] = Codec(U64)
 
 
@@ -39,8 +37,9 @@ class Query(Generic[T]):
         needs_agreement: bool = True,
     ) -> None:
         agreement_count = transport.agreement_count if needs_agreement else 1
-        self.poll = Poll(transport, self._fetch_answer, agreement_count, _format_confirmed_fields)
+        self.poll = Poll(transport, self._fetch_answer, agreement_count)
         self._transport = transport
+        self._verifier = verifier
         self._min_height = verifier.highest_height
         self._path = path
         self._parse = parse
@@ -48,6 +47,8 @@ class Query(Generic[T]):
         self._needs_recent_commit = needs_recent_commit
         self._is_immutable = is_immutable
         self._stalled_validators: set[str] = set()
+        self._unasked_provers = set(transport.endpoints)
+        self._proof_lock = asyncio.Lock()
         self._timeout_counts: Counter[str] = Counter()
 
     async def find_answer(self, allows_unconfirmed: bool = False) -> T | None:
@@ -67,7 +68,7 @@ class Query(Generic[T]):
         if body is not None and self._is_immutable:
             return self._parse(body)
         if self._needs_recent_commit:
-            self._check_progress(endpoint)
+            await self._check_progress(endpoint)
         if body is None:
             return None
         _check_height(body.get("height", body.get("committed_height")), self._min_height)
@@ -86,23 +87,40 @@ class Query(Generic[T]):
                 raise
             return None
 
-    def _check_progress(self, endpoint: str) -> None:
-        """A stalled node's state is current only if the chain has halted, which f + 1 stalled validators imply."""
+    async def _check_progress(self, endpoint: str) -> None:
+        """A stalled node's state is current only if the chain has halted at about its height."""
         if not self._transport.is_stalled(endpoint):
             self._stalled_validators.discard(endpoint)
             return
         if not self._transport.is_follower(endpoint):
             self._stalled_validators.add(endpoint)
+        if not self._is_halt_reported(endpoint):
+            raise StaleAnswerError("the node has no recent commit, and too few validators confirm a halt of the chain")
+        # The certificates of the last blocks before a halt may have reached only some validators.
+        max_height = self._transport.get_claimed_height(endpoint) + COMMIT_INTERVAL_COUNT
+        async with self._proof_lock:
+            provers = {
+                entry for entry in self._unasked_provers if self._transport.get_claimed_height(entry) > max_height
+            }
+            if self._verifier.highest_height <= max_height:
+                self._unasked_provers -= provers
+                await asyncio.gather(*map(self._prove_head, provers))
+        if self._verifier.highest_height > max_height:
+            raise StaleAnswerError(f"the node is stalled below the verified height {self._verifier.highest_height}")
+
+    def _is_halt_reported(self, endpoint: str) -> bool:
         stalled_count, max_faulty_count = len(self._stalled_validators), get_max_faulty_count(self._transport.genesis)
         # Faulty validators can claim to be stalled, so the others get the first chance to agree.
-        if stalled_count <= (1 if self.poll.has_all_outcomes() else 2) * max_faulty_count:
-            raise StaleAnswerError("the node has no recent commit, and too few validators confirm a halt of the chain")
+        if not self.poll.has_all_outcomes():
+            return stalled_count > 2 * max_faulty_count
+        # A validator without a quorum answers only if the validators that it has no link to are no quorum either.
+        is_reported_by_node = endpoint in self._stalled_validators and self._transport.lacks_quorum(endpoint)
+        return is_reported_by_node or stalled_count > max_faulty_count
 
-
-def _format_confirmed_fields(value: object) -> str:
-    if not is_dataclass(value):
-        return repr(value)
-    return repr([getattr(value, entry.name) for entry in fields(value) if entry.name not in _UNCONFIRMED_FIELDS])
+    async def _prove_head(self, endpoint: str) -> None:
+        with suppress(*ENDPOINT_ERRORS):
+            body = await self._transport.fetch_json(endpoint, "/v1/finality")
+            self._verifier.verify_finality(FINALITY_CODEC.parse_json(body))
 
 
 def _check_height(json_height: object, min_height: int) -> None:

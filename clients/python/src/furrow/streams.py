@@ -49,9 +49,16 @@ class Cursor:
             raise InvalidInputError(f"heights start at 1 and last_sequence at 0, got {self}")
 
 
+class _UnconfirmedCursor(Cursor):
+    """Rests on one endpoint's claim that all events up to `last_sequence` are below `next_height`."""
+
+    __slots__ = ()
+
+
 def make_account_cursor(account: Account) -> Cursor:
     """Returns the cursor of the events that follow the state `account`."""
-    return Cursor(account.height + 1, account.height + 1, account.last_sequence)
+    cursor_type = Cursor if account.is_confirmed else _UnconfirmedCursor
+    return cursor_type(account.height + 1, account.height + 1, account.last_sequence)
 
 
 @dataclass(slots=True)
@@ -219,6 +226,7 @@ class AccountSubscription(_EventSubscription):
         self._queries = context.queries
         self._skipping_sequence: int | None = None  # The `last_sequence` whose successor can be above pruned heights.
         self._start_sequence = cursor.last_sequence
+        self._is_start_unconfirmed = isinstance(cursor, _UnconfirmedCursor)
         self._key = key
         self._path = f"/v1/accounts/{key.hex()}"
         self._account_id: int | None = None
@@ -271,7 +279,12 @@ class AccountSubscription(_EventSubscription):
         if self._account_id is None:
             self._claiming_endpoint = self.endpoint
             raise ResubscribeError
-        return [(sequence, event) for event in events if (sequence := get_sequence(event, self._account_id))]
+        selected = [(sequence, event) for event in events if (sequence := get_sequence(event, self._account_id))]
+        if self._is_start_unconfirmed and selected and selected[0][0] <= self._start_sequence:
+            cause = f"its last_sequence is {self._start_sequence}, but event {selected[0][0]} is at height {height}"
+            self.end_subscription(StreamError(f"the cursor is from a false state of the account: {cause}"))
+            raise ResubscribeError
+        return selected
 
     def is_gap(self, last_sequence: int, sequence: int) -> bool:
         return sequence != last_sequence + 1

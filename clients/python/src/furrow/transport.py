@@ -4,6 +4,7 @@ import asyncio
 import json
 import logging
 import operator
+import statistics
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -60,6 +61,7 @@ class HistoryUnavailableError(ProtocolError):
 @dataclass(slots=True)
 class _NodeProgress:
     time_ms: U64
+    committed_height: U64
     committed_time_ms: U64
     last_commit_age_ms: U64 | None
     refusal: str | None
@@ -79,7 +81,7 @@ class _NodeProgress:
 class _CheckedStatus:
     check_time: float
     is_stalled: bool
-    is_follower: bool
+    progress: _NodeProgress
 
 
 _PROGRESS_CODEC: Codec[_NodeProgress] = Codec(_NodeProgress)
@@ -128,6 +130,7 @@ class Transport:
         self.agreement_count = min(self.confirmation_count, len(endpoints))
         self.size_scale = LimitScale(self.agreement_count)  # Of MAX_MESSAGE_BYTES and MAX_LIST_LENGTH.
         self.receiving_counts: Counter[str] = Counter()  # Of the response bodies that are arriving, by endpoint.
+        self.silent_endpoints: set[str] = set()  # Those without a status since their last timeout.
         self.is_closed = False
         self.execute_log_call: Callable[[Callable[[], None]], None] = operator.call
         self._session: aiohttp.ClientSession | None = None
@@ -148,6 +151,8 @@ class Transport:
         self.ranking.demote_endpoint(endpoint)
         self._checked_endpoints.pop(endpoint, None)
         self._configuration_errors.pop(endpoint, None)
+        if isinstance(error, TimeoutError):
+            self.silent_endpoints.add(endpoint)
         if isinstance(error, NotAnApiError | WrongChainError | aiohttp.ClientSSLError):
             self._configuration_errors[endpoint] = error
 
@@ -171,7 +176,8 @@ class Transport:
         self.ranking.record_round_trip(endpoint, time.monotonic() - start_time)
         progress = _PROGRESS_CODEC.parse_json(status)
         is_stalled = progress.is_stalled(self.genesis)
-        self._checked_endpoints[endpoint] = _CheckedStatus(time.monotonic(), is_stalled, progress.is_follower)
+        self._checked_endpoints[endpoint] = _CheckedStatus(time.monotonic(), is_stalled, progress)
+        self.silent_endpoints.discard(endpoint)
         self._configuration_errors.pop(endpoint, None)
         return status
 
@@ -180,7 +186,21 @@ class Transport:
         return endpoint in self._checked_endpoints and self._checked_endpoints[endpoint].is_stalled
 
     def is_follower(self, endpoint: str) -> bool:
-        return endpoint in self._checked_endpoints and self._checked_endpoints[endpoint].is_follower
+        return endpoint in self._checked_endpoints and self._checked_endpoints[endpoint].progress.is_follower
+
+    def lacks_quorum(self, endpoint: str) -> bool:
+        return endpoint in self._checked_endpoints and self._checked_endpoints[endpoint].progress.refusal == "no_quorum"
+
+    def get_claimed_height(self, endpoint: str) -> int:
+        """Returns the `committed_height` of its latest status, or 0."""
+        status = self._checked_endpoints.get(endpoint)
+        return status.progress.committed_height if status else 0
+
+    def estimate_node_time_ms(self, monotonic_time: float) -> float:
+        """Returns the median of the nodes' clocks at `monotonic_time`, less the one-way delay; infinity if unknown."""
+        statuses = self._checked_endpoints.values()
+        times_ms = [status.progress.time_ms + 1000 * (monotonic_time - status.check_time) for status in statuses]
+        return statistics.median_low(times_ms or [float("inf")])
 
     async def fetch_json(self, endpoint: str, path: str, silence_timeout_s: float | None = None) -> Any:
         """Returns None for `not_found`, and raises one of ENDPOINT_ERRORS for any other failure.

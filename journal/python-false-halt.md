@@ -1,0 +1,17 @@
+# The Python client inferred a halt wrongly, in both directions
+
+Status: current.
+
+The independent, model-run client test found two errors in the rule that `f + 1` stalled validators show a halt.
+
+- With `f` false endpoints and one isolated validator, `fetch_open_orders` confirmed an empty list 10 s after an order had committed, although
+  another endpoint had answered from a higher height.
+- A client that listed only its own validator could never count `f + 1`, so every query failed during a real halt. Release 0.3.0 answered them.
+
+Before it accepts a stalled node's answer, a query now asks each endpoint that claims a later height for its proof. A proof more than four heights
+above the node rejects the answer; the last certificates before a halt may have reached only some validators. A validator without a quorum also
+counts alone, because it refuses queries itself if the validators that it cannot reach are a quorum. Trusting every stalled node under
+`max_faulty_endpoints=0` was rejected: a node with live links can be stalled while the chain commits.
+
+`test_reported_halt_does_not_confirm_state_below_a_provable_height` and `test_single_endpoint_answers_during_a_halt` fail without the fix. The cost is
+one proof per endpoint that is ahead, only in a query that would otherwise accept a stalled node.

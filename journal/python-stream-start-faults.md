@@ -1,0 +1,13 @@
+# A stream without a cursor missed a fill, or never started
+
+Status: current.
+
+The independent, model-run client test found two errors in the search for the block at the time of the call.
+
+- With the client's clock 100 ms ahead, `stream_trades()` missed the fill of an order sent after the call. The search compared block times with the
+  local clock. It now uses the median of the nodes' clocks if that is earlier. The proven time still bounds the result from below, so false clocks
+  can move the start back only by the latest block's age. Skew between the validators themselves is not corrected.
+- With a primary endpoint and a stopped standby, the stream never started, because each step needed both to agree. A step now accepts the reachable
+  endpoint's answer, as a query does. A proof of each block's time would not suffice, because a skipped height has none.
+
+`test_stream_of_a_client_with_a_fast_clock_starts_at_the_call` and `test_stream_starts_without_the_standby_endpoint` fail without the fix, which adds no request.

@@ -1,0 +1,177 @@
+"""The Python client confirms changing state despite a false endpoint, and stays available without a confirmation."""
+
+import asyncio
+import itertools
+import json
+import time
+import types
+
+import pytest
+
+import furrow
+from furrow import height_search
+from localnet import TIMEOUT_S, wait_until
+from python_client_support import (
+    EXAMPLE_ENVIRONMENT,
+    Proxy,
+    QueryProxy,
+    collect_events,
+    collect_events_through,
+    create_funded_keys,
+    list_endpoints,
+    make_example_command,
+    make_trade,
+    run_with_proxies,
+)
+
+
+def make_editing_proxy(**members):
+    """Replaces the members that a response has. An iterator supplies a new value for each response."""
+
+    def replace_members(_path, body):
+        for name in members.keys() & body.keys():
+            body[name] = next(members[name]) if isinstance(members[name], itertools.count) else members[name]
+
+    return QueryProxy(replace_members)
+
+
+@pytest.mark.parametrize("false_height", [1, 2**40])
+def test_height_of_a_confirmed_answer_is_confirmed(shared_localnet, client, key, false_height):
+    min_height = client.execute_actions(furrow.PlaceOrder(0, "buy", 99_000, 100, 1)).height
+    shared_localnet.wait_until_ready(min_height)
+    proxies = [Proxy(), make_editing_proxy(height=false_height), Proxy(), Proxy()]
+    orders = run_with_proxies(shared_localnet, key, proxies, furrow.Client.fetch_open_orders)
+    assert orders.is_confirmed
+    assert min_height <= orders.height < 2**40
+
+
+@pytest.mark.parametrize("false_index", [0, 1])
+def test_allowance_of_a_confirmed_account_is_confirmed(shared_localnet, client, key, false_index):
+    proxies = [Proxy(), Proxy(), Proxy()]
+    proxies.insert(false_index, make_editing_proxy(remaining_allowance=1))
+    account = run_with_proxies(shared_localnet, key, proxies, furrow.Client.fetch_account)
+    assert account.remaining_allowance > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="state has no proof, and no query selects its height")
+def test_false_endpoint_cannot_falsify_a_list_that_changes_in_every_block(shared_localnet, key):
+    quantities = itertools.count(1)
+
+    def make_proxy(price):
+        return QueryProxy(
+            lambda _path, body: body.update(bids=[{"price": price, "quantity": next(quantities), "order_count": 1}])
+        )
+
+    proxies = [make_proxy(price) for price in (108_000, 99_000, 99_000, 99_000)]
+    assert run_with_proxies(shared_localnet, key, proxies, lambda client: client.fetch_book(0)).bids[0].price == 99_000
+
+
+def test_reported_halt_does_not_confirm_state_below_a_provable_height(shared_localnet, client, key):
+    height = client.execute_actions(furrow.PlaceOrder(0, "buy", 99_000, 100, 1)).height
+    shared_localnet.wait_until_ready(max(height, 10))
+    members = {"committed_height": 1, "height": 1, "last_commit_age_ms": 12_000, "refusal": "no_quorum", "orders": []}
+    proxies = [Proxy(), make_editing_proxy(**members), make_editing_proxy(**members)]
+    assert len(run_with_proxies(shared_localnet, key, proxies, furrow.Client.fetch_open_orders)) == 1
+
+
+def test_single_endpoint_answers_during_a_halt(localnet):
+    (key,) = create_funded_keys(localnet, 1)
+    for validator in localnet.validators[2:]:
+        validator.kill_process()
+    wait_until(lambda: localnet.validators[0].fetch_json("/v1/status")["last_commit_age_ms"] > 4000, "commits stop")
+    with furrow.BlockingClient(list_endpoints(localnet)[:1], localnet.genesis_file, key) as client:
+        assert client.fetch_account().collateral == client.collateral.to_units(1_000_000)
+
+
+def test_query_of_changing_state_does_not_wait_for_a_paused_endpoint(shared_localnet, key):
+    class PausedProxy(Proxy):
+        async def handle_query(self, request):
+            await asyncio.Future()
+
+    open_interests = itertools.count()
+    proxies = [
+        make_editing_proxy(open_interest=open_interests),
+        make_editing_proxy(open_interest=open_interests),
+        PausedProxy(),
+    ]
+    # A query that waits for `failover_timeout_s` ends with UnavailableError.
+    settings = {"failover_timeout_s": TIMEOUT_S, "query_timeout_s": TIMEOUT_S / 2}
+    state = run_with_proxies(shared_localnet, key, proxies, lambda client: client.fetch_market(0), **settings)
+    assert "mark_price" in state.confirmed_fields
+    assert "open_interest" not in state.confirmed_fields
+
+
+def test_market_maker_quotes_while_the_open_interest_changes(shared_localnet, key, tmp_path):
+    key.save_file(tmp_path / "maker.key")
+    open_interests = itertools.count()
+    proxies = [make_editing_proxy(open_interest=open_interests) for _ in range(4)]
+
+    async def read_first_line(_client):
+        command = make_example_command("market_maker.py", shared_localnet, tmp_path / "maker.key", "--market=M1-PERP")
+        command[2] = ",".join(proxy.url for proxy in proxies)
+        pipes = {"stdout": asyncio.subprocess.PIPE, "stderr": asyncio.subprocess.STDOUT}
+        maker = await asyncio.create_subprocess_exec(*command, env=EXAMPLE_ENVIRONMENT, **pipes)
+        try:
+            return await anext(line async for line in maker.stdout if b"mark_price" in line or line.startswith(b"{"))
+        finally:
+            maker.kill()
+            await maker.wait()
+
+    line = run_with_proxies(shared_localnet, key, proxies, read_first_line)
+    assert b"mark_price" not in line
+    assert json.loads(line)["type"] == "quote"
+
+
+def test_false_endpoint_cannot_empty_the_fills_of_an_account_that_trades(shared_localnet, client, key, unused_keys):
+    taker = unused_keys.pop()
+    heights = [make_trade(client, taker, 2).height for _ in range(3)]
+    shared_localnet.wait_until_ready(heights[-1])
+    proxies = [make_editing_proxy(last_fill_height=0, blocks=[], next_cursor=None)]
+    proxies += [make_editing_proxy(last_fill_height=height) for height in heights]
+
+    async def list_heights(other):
+        return [block.height async for block in other.iterate_fills()]
+
+    assert run_with_proxies(shared_localnet, key, proxies, list_heights) == heights[::-1]
+
+
+def test_proven_event_disproves_the_cursor_of_an_unconfirmed_account(client):
+    account = client.fetch_account()
+    account.is_confirmed = False
+    result = client.execute_actions(furrow.Withdraw(1), furrow.Withdraw(2))
+
+    def read_events():
+        return next(
+            update.events for update in client.stream_account(furrow.make_account_cursor(account)) if update.events
+        )
+
+    assert read_events() == result.events
+    account.last_sequence += 1
+    with pytest.raises(furrow.StreamError, match="false state"):
+        read_events()
+
+
+def test_stream_of_a_client_with_a_fast_clock_starts_at_the_call(
+    shared_localnet, client, key, unused_keys, monkeypatch
+):
+    clock = types.SimpleNamespace(time_ns=lambda: time.time_ns() + 60 * 10**9, monotonic=time.monotonic)
+    monkeypatch.setattr(height_search, "time", clock)
+
+    async def run_scenario(other):
+        updates = other.stream_trades(3)
+        result = await asyncio.to_thread(make_trade, client, unused_keys.pop(), 3)
+        await asyncio.to_thread(shared_localnet.wait_until_ready, result.height)
+        assert await collect_events_through(updates, result.height) == result.events[:1]
+
+    run_with_proxies(shared_localnet, key, [Proxy() for _ in range(4)], run_scenario)
+
+
+def test_stream_starts_without_the_standby_endpoint(localnet):
+    key, taker = create_funded_keys(localnet, 2)
+    localnet.validators[1].kill_process()
+    with furrow.BlockingClient(list_endpoints(localnet)[:2], localnet.genesis_file, key) as client:
+        updates = client.stream_trades(0)
+        expected = make_trade(client, taker, 0).events[:1]
+        while not (events := updates.read_update(TIMEOUT_S).events):
+            pass
+        assert events == expected
