@@ -121,3 +121,28 @@ def test_cancel_command_covers_the_order_of_an_interrupted_command(localnet: Loc
 
     with pytest.raises(furrow.ActionRejectedError, match="already_cancelled"):
         run_behind_proxy(localnet, key, proxy, interrupt_and_cancel).raise_for_rejection()
+
+
+class OpenOrderError(Exception):
+    """Separates the expected failure from one of the set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=OpenOrderError, reason="a request is numbered when it is signed")
+def test_cancel_that_was_signed_in_advance_covers_an_order_that_is_sent_before_it(localnet: Localnet) -> None:
+    (key,) = create_funded_keys(localnet, 1)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key, SETTINGS) as client:
+        cancel, order = client.sign_actions(furrow.CancelAll()), client.sign_actions(make_bid(1))
+
+        class WithholdingProxy(Proxy):
+            async def forward_client_frame(self, frame, upstream, socket):
+                if isinstance(frame, frames.SubmitFrame) and cancel.encoded in frame.requests:
+                    await super().forward_client_frame(frames.SubmitFrame([cancel.encoded], False), upstream, socket)
+
+        async def send_requests(sender):
+            (await sender.submit_request(order)).cancel()
+            await (await sender.submit_request(cancel))
+
+        run_behind_proxy(localnet, key, WithholdingProxy(), send_requests, honest_endpoint_count=0)
+        # This stands for the validator's release of its copy.
+        if isinstance(client.submit_request(order).result().events[-1], furrow.OrderPlaced):
+            raise OpenOrderError

@@ -108,3 +108,15 @@ def test_small_bids_in_another_market_delay_a_liquidation_by_at_most_three_secon
     delay_ms = max(block.time_ms for block in market.client.iterate_fills(long.public_key)) - result.time_ms
     if delay_ms > 3_000:
         raise LateLiquidationError(f"the liquidation took {delay_ms} ms of block time")
+
+
+@pytest.mark.xfail(strict=True, raises=WrongGainError, reason="only a debit must leave the capital of recorded cancels")
+def test_capital_behind_recorded_cancels_cannot_pass_to_another_account(market: Market) -> None:
+    key, accomplice = market.create_account(1_000), market.create_account(2_000)
+    for first_id in range(100, 1_000, 225):
+        cancels = map(furrow.CancelOrder, range(first_id, first_id + 225))
+        request = market.client.sign_actions(*cancels, key=key, expiry_ms=time.time_ns() // 10**6 + 50_000)
+        market.client.submit_request(request).result().raise_for_rejection()
+    market.execute_trade(key, accomplice, 110_000, 40_000)
+    market.execute_trade(accomplice, key, 90_100, 40_000)
+    market.check_equity([accomplice], 3_000 - 900 // 2)

@@ -247,4 +247,5 @@ def test_localnet_resumes_and_trades_on_the_converted_state(network: OldNetwork)
         summary = summarize_chain(Cluster(Chain(network.genesis_file), urls, set()), 2)
         assert dict(summary.examples) == {}
         assert summary.check_counts["solvency"] > 0
+        assert ("correct_execution" in summary.check_counts) == (network.rules_version == 3)
         assert summary.check_counts["gapless_sequences"] > 0

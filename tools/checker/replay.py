@@ -35,7 +35,6 @@ from .summary import Promise, Summary, shorten_digest
 MAX_REQUEST_BYTES = 16384
 MAX_ACTION_COUNT = 256
 MODEL_GENESIS_FORMAT_VERSION = 3
-MODEL_RULES_VERSION = 4
 FIRST_COFACTORED_RULES_VERSION = 3
 MAX_EVENTS_PER_BLOCK_ACTION = 4
 PAGE_BYTES = 512
@@ -212,13 +211,12 @@ def _replay_blocks(pool: Pool, event_pool: Pool, headers: list[Record], window: 
         event_checks.append(event_pool.apply_async(check_events, (reduced_receipts,)))
         if len(event_checks) > window:
             event_checks.popleft().get()
-        if any(rules_version != MODEL_RULES_VERSION for _, (rules_version, _) in blocks):
-            exchange = None
         if exchange is None:
             summary.counters["chain_blocks_without_model"] += len(blocks)
             continue
         results = []
-        for header, (_, candidates) in blocks:
+        for header, (rules_version, candidates) in blocks:
+            exchange.is_version3 = rules_version == 3
             requests = request_log.remove_duplicates(candidates, header["time_ms"])
             summary.counters["chain_duplicates"] += len(candidates) - len(requests)
             receipts = exchange.execute_block(header["height"], header["time_ms"], requests, request_log.is_congested())

@@ -32,7 +32,7 @@ class Barriers(Allowances):
         self.blocked_sessions: dict[int, tuple[int, set[int]]] = {}  # The end and the residues, by account id.
 
     def count_paid_records(self, own_count: int, total_count: int) -> int:
-        return own_count - (FREE_RECORD_COUNT if 4 * total_count < self.limits["max_orders"] else 0)
+        return own_count - (FREE_RECORD_COUNT if self.is_version3 or 4 * total_count < self.limits["max_orders"] else 0)
 
     def can_back_record(self, account: Account, own_count: int, total_count: int) -> bool:
         return self.count_paid_records(own_count + 1, total_count) * self.equity_per_order <= max(0, account.collateral)
@@ -58,7 +58,7 @@ class Barriers(Allowances):
         return True
 
     def add_barrier(self, account: Account, exact_scope: Scope) -> None:
-        if (nonce := self.request_nonce) >> 56 != SESSION_TAG:
+        if (nonce := self.request_nonce) >> 56 != SESSION_TAG or self.is_version3:
             return
         expiry_ms = (self.now_ms + self.barrier_lifetime_ms) // 1000 * 1000 + 1000
         for scope in (exact_scope, None):

@@ -10,6 +10,7 @@ from .work import Work
 
 MAX_TIME_MS = 2**47
 CANCELS_PER_TURN = 128
+ORDERS_PER_SCAN_ACTION = 16
 MAX_REDUCE_ONLY_ORDER_COUNT = 32
 
 
@@ -156,18 +157,29 @@ class Book(Barriers, Work):
             self.cancel_open_order(order, "cancel_all")
         return len(orders)
 
+    def cover_orders(self, account: Account, market_index: int, orders: list[Order]) -> int:
+        """Returns how many of them are cancelled at once."""
+        key = account.id, market_index
+        for order in orders:
+            order.is_covered = True
+            self.covered_ids.setdefault(key, set()).add(order.id)
+        count = self.cancel_covered_orders(key, min(self.max_steps, self.compute_work_limit(self.cancel_pool, account)))
+        self.charge_work(self.cancel_pool, account, count)
+        self.add_barrier(account, market_index)
+        return count
+
     def cancel_all_in_market(self, account: Account, action_index: int, market_index: int) -> str | None:
         if market_index >= len(self.markets):
             return "unknown_market"
         orders = [order for order in account.orders.values() if order.market.index == market_index]
-        for order in orders:
-            order.is_covered = True
-        key = account.id, market_index
-        if orders:
-            self.covered_ids[key] = {order.id for order in orders}
-        count = self.cancel_covered_orders(key, min(self.max_steps, self.compute_work_limit(self.cancel_pool, account)))
-        self.charge_work(self.cancel_pool, account, count)
-        self.add_barrier(account, market_index)
+        if self.is_version3:
+            if (cost := len(account.orders) // ORDERS_PER_SCAN_ACTION) and not self.charge_actions(account, cost):
+                return "rate_limited"
+            count = min(len(orders), self.max_steps)
+            for order in nsmallest(count, orders, key=lambda order: order.client_order_id):
+                self.cancel_open_order(order, "cancel_all")
+        else:
+            count = self.cover_orders(account, market_index, orders)
         fields = (*account.stamp_event(), market_index, len(orders) - count)
         self.events.append((EVENT["CancelAllInMarketAccepted"], action_index, *fields))
         return None

@@ -104,7 +104,7 @@ class Exchange(Collateral, Orders, Liquidation):
                 order = (account.orders if name == "CancelOrder" else self.orders).get(fields[0])
                 if order and order.account is account:
                     released.add(order)
-            elif name == "CancelAllInMarket":
+            elif name == "CancelAllInMarket" and not self.is_version3:
                 order_ids = [order.id for order in account.orders.values() if order.market.index == fields[0]]
                 released.update([self.orders[min(order_ids)]] if order_ids else [])
             elif (name == "CancelAll" and account.orders) or (

@@ -115,7 +115,7 @@ class Liquidation(Prices):
     def start_waiting(self, account: Account) -> bool:
         survives_any_step, is_solvent = self.compute_outlook(account)
         cost = self.visit_costs[account.pass_index]
-        if (survives_any_step or is_solvent) and self.waiting_cost + cost <= MAX_WAITING_COST:
+        if not self.is_version3 and (survives_any_step or is_solvent) and self.waiting_cost + cost <= MAX_WAITING_COST:
             self.waiting_accounts.append(account)
             self.waiting_cost += cost
             return True
@@ -167,8 +167,9 @@ class Liquidation(Prices):
         markets = [self.markets[index] for index in sorted(moves)]
         for market in markets:
             move = divide_truncated(moves[market.index], TICK_SCALE)
-            market.mark_remainder = moves[market.index] - move * TICK_SCALE
-            self.was_last_step_partial |= market.mark + move != market.oracle
+            if not self.is_version3:
+                market.mark_remainder = moves[market.index] - move * TICK_SCALE
+                self.was_last_step_partial |= market.mark + move != market.oracle
             if move:
                 market.mark += move
                 self.emit_mark_price(market)
@@ -195,19 +196,20 @@ class Liquidation(Prices):
 
     def liquidate_position(self, account: Account) -> None:
         equity, margin = self.valuator.compute_equity(account), account.maintenance_margin
-        cancelled_count = self.cancel_first_orders(
-            account, "liquidation", min(CANCELS_PER_LIQUIDATION, self.cancel_budget)
-        )
-        self.cancel_budget -= cancelled_count
-        self.unit_count += UNITS_PER_EVENT * cancelled_count
+        if self.is_version3:
+            self.cancel_first_orders(account, "liquidation", CANCELS_PER_LIQUIDATION)
+        else:
+            count = self.cancel_first_orders(account, "liquidation", min(CANCELS_PER_LIQUIDATION, self.cancel_budget))
+            self.cancel_budget -= count
+            self.unit_count += UNITS_PER_EVENT * count
         taker = self.select_position(account, margin - equity)
         fee = apply_rate(self.close_position(taker), taker.market.config["liquidation_fee_ppm"])
         payment = -min(self.valuator.compute_equity(account), fee)
         account.collateral += payment
         self.insurance_fund -= payment
         self.liquidation_count += 1
-        self.unit_count += UNITS_PER_EVENT - UNITS_PER_ACCOUNT_LIQUIDATED
-        self.unit_count += -self.visit_costs[account.pass_index] // REVISIT_COST_DIVISOR
+        self.unit_count += 0 if self.is_version3 else UNITS_PER_EVENT - UNITS_PER_ACCOUNT_LIQUIDATED
+        self.unit_count += -self.visit_costs[account.pass_index] // (1 if self.is_version3 else REVISIT_COST_DIVISOR)
         amounts = map(encode_amount, (equity, margin, payment))
         self.events.append((EVENT["AccountLiquidated"], *account.stamp_event(), *amounts))
 
@@ -252,5 +254,5 @@ class Liquidation(Prices):
             surplus += old_margin - new_margin
             price = market.mark + SIGNS[side] * clamp_value(surplus // lots, 0, lot_loss)
         self.emit_fill(DELEVERAGE, Order(account, 0, 0, market, side, price, lots), taker, lots, (0, 0))
-        self.unit_count += UNITS_PER_EVENT - UNITS_PER_DELEVERAGE_FILL
+        self.unit_count += 0 if self.is_version3 else UNITS_PER_EVENT - UNITS_PER_DELEVERAGE_FILL
         self.review_parties(taker, [account])

@@ -184,7 +184,7 @@ class Matching(Book):
         return match
 
     def review_parties(self, taker: Order, makers: list[Account]) -> None:
-        is_liquidated = taker.id == 0 and taker.account.has_unfinished_cancel_all
+        is_liquidated = taker.id == 0 and taker.account.has_unfinished_cancel_all and not self.is_version3
         for account in [*makers, taker.account] if makers and not is_liquidated else makers:
             kept_lots = 0
             for order in self.list_reduce_only_orders(account, taker.market):

@@ -8,6 +8,7 @@ from ..valuation import apply_rate
 TOLERANCE_PPM = 20_000
 ANSWER_DELAY_MS = 2000
 COOLDOWN_FACTOR = 300
+VERSION3_COOLDOWN_FACTOR = 100
 MAX_CHARGED_DURATION_MS = 20_000
 MAX_REMAINING_COOLDOWN_MS = 1_050_000
 
@@ -47,27 +48,35 @@ class Reports:
     def is_far(self, distance: int, price: int) -> bool:
         return abs(distance) > apply_rate(price, self.maintenance_margin_ppm)
 
-    def store_report(self, signer: bytes, price: int, publish_ms: int, oracle_price: int, now_ms: int) -> None:
+    def store_report(
+        self, signer: bytes, price: int, publish_ms: int, oracle_price: int, now_ms: int, is_version3: bool
+    ) -> None:
         oracle = self.oracles.get(signer) or _Oracle()
         if publish_ms <= oracle.publish_ms:
             return
         self.oracles[signer], self.has_new_report = oracle, True
-        oracle.price, oracle.publish_ms, oracle.receive_ms = price, publish_ms, now_ms
-        if not self.valid_until_ms or not self.is_far(price - oracle_price, oracle_price):
+        oracle.price, oracle.publish_ms = price, publish_ms
+        is_far = self.valid_until_ms and self.is_far(price - oracle_price, oracle_price)
+        if is_version3:
+            if is_far and not oracle.dispute_start_ms and now_ms >= oracle.cooldown_end_ms:
+                oracle.dispute_start_ms, oracle.disputed_price = now_ms, oracle_price
+            return
+        oracle.receive_ms = now_ms
+        if not is_far:
             oracle.near_ms, oracle.claimed_price = now_ms, 0
         elif oracle.can_dispute(now_ms) and (
             self.is_far(price - oracle.claimed_price, oracle.claimed_price) or now_ms >= oracle.cooldown_end_ms
         ):
             oracle.claim_ms, oracle.claimed_price, oracle.has_new_claim = now_ms, price, True
 
-    def update_price(self, old_price: int, now_ms: int) -> int:
+    def update_price(self, old_price: int, now_ms: int, is_version3: bool) -> int:
         reports = [oracle for oracle in self.oracles.values() if oracle.publish_ms + self.max_age_ms >= now_ms]
         if len(reports) < self.majority:
             return old_price
-        prices, is_bare = sorted(report.price for report in reports), len(reports) == self.majority
+        prices, is_bare = sorted(report.price for report in reports), len(reports) == self.majority and not is_version3
         low, high = prices[(len(prices) - 1) // 2], prices[len(prices) // 2]
         candidates = [(-1, min(max(old_price, low), high) if is_bare and self.valid_until_ms else (low + high) // 2)]
-        if len(_list_agreeing_times(reports, candidates[0][1])) < len(reports):
+        if not is_version3 and len(_list_agreeing_times(reports, candidates[0][1])) < len(reports):
             candidates += sorted((second - first, (first + second) // 2) for first, second in combinations(prices, 2))
         agreements = [
             (distance, price, times_ms[-self.majority])
@@ -81,6 +90,24 @@ class Reports:
                 return old_price
         self.valid_until_ms = max(time_ms for _, _, time_ms in agreements) + self.max_age_ms
         return agreements[0][1] if agreements[0][0] < 0 else (low + high) // 2
+
+    def end_version3_disputes(self, price: int, now_ms: int) -> bool:
+        """Returns whether a dispute is open."""
+        for oracle in self.oracles.values():
+            is_answered = self.valid_until_ms > oracle.dispute_start_ms + ANSWER_DELAY_MS + self.max_age_ms
+            if oracle.dispute_start_ms and (is_answered or not self.is_far(oracle.price - price, price)):
+                duration_ms = min(max(now_ms - oracle.dispute_start_ms, ANSWER_DELAY_MS), self.max_age_ms)
+                oracle.dispute_start_ms, oracle.cooldown_end_ms = 0, now_ms + VERSION3_COOLDOWN_FACTOR * duration_ms
+            self.refund_confirmed_dispute(oracle, price)
+        return any(oracle.dispute_start_ms for oracle in self.oracles.values())
+
+    def refund_confirmed_dispute(self, oracle: _Oracle, price: int) -> None:
+        if (
+            oracle.disputed_price
+            and not oracle.dispute_start_ms
+            and self.is_far(2 * (price - oracle.disputed_price), price)
+        ):
+            oracle.disputed_price, oracle.cooldown_end_ms = 0, oracle.previous_cooldown_end_ms
 
     def is_answered(self, oracle: _Oracle, price: int) -> bool:
         return self.majority <= sum(
@@ -110,7 +137,5 @@ class Reports:
             elif oracle.dispute_start_ms and not self.is_evaded(oracle, price):
                 duration_ms, oracle.dispute_start_ms = min(now_ms - oracle.dispute_start_ms, MAX_CHARGED_DURATION_MS), 0
                 oracle.cooldown_end_ms = max(oracle.cooldown_end_ms, now_ms) + COOLDOWN_FACTOR * duration_ms
-            is_ended = oracle.disputed_price and not oracle.dispute_start_ms
-            if is_ended and self.is_far(2 * (price - oracle.disputed_price), price):
-                oracle.disputed_price, oracle.cooldown_end_ms = 0, oracle.previous_cooldown_end_ms
+            self.refund_confirmed_dispute(oracle, price)
         return any(oracle.dispute_start_ms for oracle in self.oracles.values())

@@ -79,7 +79,7 @@ class Orders(Matching):
         cost, available = max(0, trial.step_count - FREE_STEP_COUNT), self.count_available_actions(order.account)
         if cost <= available and not trial.taker.open_quantity:
             return None
-        self.charge_actions(order.account, min(max(0, trial.step_count - 1), available))
+        self.charge_actions(order.account, min(cost if self.is_version3 else max(0, trial.step_count - 1), available))
         self.charge_work(self.matching_pool, order.account, min(trial.step_count, FREE_STEP_COUNT + available))
         return "rate_limited" if cost > available else "fill_or_kill_unfilled"
 

@@ -36,7 +36,9 @@ class Prices(Matching):
                 return "invalid_price"
         for entry in prices:
             market = self.markets[entry["market"]]
-            market.reports.store_report(signer, entry["price"], publish_time_ms, market.oracle, self.now_ms)
+            market.reports.store_report(
+                signer, entry["price"], publish_time_ms, market.oracle, self.now_ms, self.is_version3
+            )
         self.next_price_update_ms = 0
         self.events.append((EVENT["OraclePricesAccepted"], action_index))
         return None
@@ -59,8 +61,10 @@ class Prices(Matching):
         reports = market.reports
         if reports.has_new_report:
             reports.has_new_report = False
-            market.set_oracle_price(reports.update_price(old_oracle, self.now_ms))
-            if reports.valid_until_ms:
+            market.set_oracle_price(reports.update_price(old_oracle, self.now_ms, self.is_version3))
+            if self.is_version3:
+                market.is_disputed = reports.end_version3_disputes(market.oracle, self.now_ms)
+            elif reports.valid_until_ms:
                 market.is_disputed = reports.update_disputes(old_oracle, market.oracle, self.now_ms)
         if reports.valid_until_ms:
             market.is_stale = self.now_ms > reports.valid_until_ms
@@ -81,14 +85,15 @@ class Prices(Matching):
         missing_notional = self.convert_micros(market.config["impact_notional_micros"])
         counted: dict[int, tuple[int, int]] = {}  # The lots and their loss, by account id.
         prices = set()
-        for order in islice(orders, MAX_SAMPLED_ORDER_COUNT):
+        for order in islice(orders, None if self.is_version3 else MAX_SAMPLED_ORDER_COUNT):
             lots = order.open_quantity
             total_lots, loss = counted.get(order.account.id, (0, 0))
             total_lots += lots
             loss += compute_fill_loss(order, order.price, lots, market.config["maker_fee_ppm"])
-            if order.is_reduce_only and total_lots > order.account.get_reducible(market, side):
-                continue
-            if self.check_fillable(order) or not self.can_bear_loss(order, total_lots, loss):
+            exceeds_position = order.is_reduce_only and total_lots > order.account.get_reducible(market, side)
+            if not self.is_version3 and (
+                exceeds_position or self.check_fillable(order) or not self.can_bear_loss(order, total_lots, loss)
+            ):
                 continue
             counted[order.account.id] = total_lots, loss
             prices.add(order.price)
@@ -105,7 +110,9 @@ class Prices(Matching):
             if market.is_stale and market.open_interest and market.mark == market.oracle:
                 market.stale_seconds = min(market.stale_seconds + 1, self.config["max_stale_seconds"])
                 self.update_lot_values([market])
-            elif market.get_status() in (ACTIVE, MARKET_STATUS["disputed"]):
+            elif (status := market.get_status()) == ACTIVE or (
+                status == MARKET_STATUS["disputed"] and not self.is_version3
+            ):
                 max_ppm = min(market.config["max_funding_rate_ppm"], market.config["maintenance_margin_ppm"] // 2)
                 distance = self.find_impact_price(market, max_order_id) - market.oracle
                 market.premium_sum += clamp_value(divide_truncated(distance * PPM, market.oracle), -max_ppm, max_ppm)

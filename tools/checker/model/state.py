@@ -172,6 +172,7 @@ class State:
         self.accounts: dict[bytes, Account] = {}  # By owner key.
         self.visit_costs: list[int] = []  # By Account.pass_index: the units that a pass spends on the account.
         self.height = 0
+        self.is_version3 = False  # Of this block.
         self.now_ms = 0
         self.previous_ms = 0
         self.events: list[Event] = []

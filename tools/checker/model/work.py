@@ -31,6 +31,8 @@ class Work(Allowances):
         self.cancel_pool = WorkPool(REQUESTS_PER_POOL * self.max_request_work)
 
     def compute_work_limit(self, pool: WorkPool, account: Account) -> int:
+        if self.is_version3:
+            return 2**32
         if pool.remaining_work >= self.request_work:
             return FREE_WORK + self.request_work
         share = self.count_available_actions(account) // ACTIONS_PER_SHARE_UNIT - pool.used_shares[account.id]
