@@ -233,7 +233,9 @@ void Forest::erase_from_root(TreeIndex tree, TreeEntry key) {
 
     const auto [parent_slot, child_index] = path.steps[level + 1];
     index = child_index;
-    if (merge_children(parent_slot, index, level == 0) || merge_children(parent_slot, ++index, level == 0)) continue;
+    if (merge_children(parent_slot, index, level == 0)) continue;
+    ++index;
+    if (merge_children(parent_slot, index, level == 0)) continue;
     if (node.entries[kMinNodeSize - 1] == kUnusedEntry)
       balance_children(parent_slot, std::max<std::size_t>(child_index, 1), level == 0);
     return;

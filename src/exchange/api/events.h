@@ -223,7 +223,7 @@ struct AccountLiquidated {
   FURROW_RECORD(AccountLiquidated, account, equity, maintenance_margin, insurance_payment)
 };
 
-// The outcome of CancelAllInMarket. The remaining orders stay open: repeat the action to cancel them.
+// The outcome of CancelAllInMarket. As after CancelAll, the remaining orders can no longer fill.
 struct CancelAllInMarketAccepted {
   static constexpr std::string_view kName = "cancel_all_in_market_accepted";
   ActionIndex action_index = 0;
