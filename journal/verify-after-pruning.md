@@ -22,4 +22,4 @@ The first version never lowered the marker. The independent, model-run test of t
 
 ## Cost
 
-One fsync of the directory per pruned segment. A gap that release 0.3.0 left verifies once the node has pruned again.
+One fsync of the directory per pruning. A gap that release 0.3.0 left verifies once the node has pruned again.

@@ -93,16 +93,23 @@ Result<bool> prune_history(const History& history, const Options& options, const
     return segment.id.stream != Stream::log || segment.id.number < request.first_live_segment;
   };
   const FileSizes index_files = list_index_files(catalog, options);
-  for (auto view = catalog.get_view(); const auto* segment = view->find_oldest_segment(is_candidate);
-       view = catalog.get_view()) {
+  CatalogView remaining = *catalog.get_view();
+  std::vector<SegmentDescription> pruned_segments;
+  bool is_archive_due = false;
+  while (const auto* segment = remaining.find_oldest_segment(is_candidate)) {
     const bool is_too_large =
-        options.retention_bytes != 0 && count_retained_bytes(*view, index_files) > options.retention_bytes;
+        options.retention_bytes != 0 && count_retained_bytes(remaining, index_files) > options.retention_bytes;
     if (segment->needed_height > request.max_height) break;
     if (!is_too_large && !is_too_old(options, find_needed_time_ms(history, *segment), request.committed_time_ms)) break;
-    if (!segment->is_sealed()) return true;
-    FURROW_RETURN_IF_ERROR(catalog.remove_segment(segment->id, segment->needed_height));
+    is_archive_due = !segment->is_sealed();
+    if (is_archive_due) break;
+    remaining.remove_segment(pruned_segments.emplace_back(*segment).id.number);
   }
-  return false;
+  // The first removal raises the pruning marker for all, because an fsync for each would delay the log's.
+  for (const SegmentDescription& segment : pruned_segments) {
+    FURROW_RETURN_IF_ERROR(catalog.remove_segment(segment.id, pruned_segments.back().needed_height));
+  }
+  return is_archive_due;
 }
 
 Result<void> prune_full_disk(RecoveredDirectory& recovered, const Options& options) {
