@@ -14,9 +14,10 @@ Results were verified only as a whole, so they needed a limit of 256 MiB against
 | A block's results | 4 GiB, the range of a page offset | Any size. Each slice ends at a page and has a Merkle range path, so verified pages are kept across peers. |
 | One result page | One receipt, some tens of MB | 256 MiB, in slices from one peer |
 | The batches of many blocks in different archived runs | Any | The server answers with as many as its read limit allows. It used to refuse the whole request. |
+| A list of invalid signatures | 1.2 million indexes, with the largest genesis limits | Their differences, about one byte each |
 | A commit | As many blocks as pass without a commit | 16,384 blocks instead of 4,096 |
 
-Only data for the next commit counts as progress.
+A longer commit still cannot be served, as the expected failure `CommitOfMoreBlocksThanOneResponseHoldsIsServed` shows. Only data for the next commit counts as progress.
 
 **Tests.** `OversizedResponseTest.BatchLargerThanAMessageIsDownloadedAndBackfilled`, `CatchUpTest.LaterBlocksAreNotProgressWhileTheNextOneIsUnavailable` and `PartialResultsTest`.
 

@@ -4,6 +4,10 @@
 
 **Cause.** It charged each block with sync's memory estimate, which adds 16 KiB, and so read at most 128 blocks a second.
 
-**Fix.** It charges the bytes of the commit record, the batches and the results. Small blocks therefore take more CPU per second, for a shorter time.
+**Fix.** It charges the bytes of the batches, the results and the commit record, which counts as at least 512 bytes per block. Small blocks therefore take more CPU
+per second, for a shorter time.
 
-**Test.** `CatchUpTest.ScrubOfSmallBlocksKeepsItsConfiguredRate`.
+The first version kept the step of 256 KiB, which then held hundreds of blocks instead of 16, and each sync request waits for one step. In an independent, model-run
+soak, restarted validators served almost nothing for seconds, probably for that reason. A step is now 8 KiB.
+
+**Tests.** `CatchUpTest.ScrubOfSmallBlocksKeepsItsConfiguredRate` and `HistoryServerTest.RequestWaitsForTheScrubOfFewBlocks`.

@@ -130,7 +130,7 @@ struct SummariesRequest {
 };
 
 struct SummariesResponse {
-  std::vector<BlockSummary> summaries;
+  std::vector<BlockSummary> summaries;  // Each index is sent as its difference from the previous one, so any list fits.
   FURROW_RECORD(SummariesResponse, summaries)
 };
 

@@ -8,8 +8,12 @@
 namespace furrow::storage {
 namespace {
 
-// The scrub reads about this much between pauses.
-constexpr std::uint64_t kScrubStepBytes = 256 * kKibibyte;
+// The scrub reads about this much between pauses. Peers' requests wait for a step, so it has few blocks.
+constexpr std::uint64_t kScrubStepBytes = 8 * kKibibyte;
+// A late wake-up does not lower the rate, up to this much.
+constexpr Duration kScrubBurst = std::chrono::milliseconds{100};
+// About the least that a block takes on disk without its batches and results.
+constexpr std::uint64_t kBlockRecordBytes = 512;
 
 class HistoryReader final : public Component<HistoryReaderInput> {
  public:
@@ -19,7 +23,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
         history_{recovered.history->clone_without_caches()},
         snapshot_{recovered.snapshot},
         scrub_height_{history_->get_view()->get_last_height(EntryKind::commit)},
-        scrub_pacer_{make_pacer(options.scrub_bytes_per_s)} {}
+        scrub_pacer_{make_pacer(options.scrub_bytes_per_s, kScrubBurst)} {}
 
   void handle_message(HistoryReaderInput message, Instant /*now*/) override {
     std::visit(Overloaded{[this](ReadStoredSnapshotChunk input) { unread_chunks_.push_back({input.index}); },
@@ -35,7 +39,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
       while (scrub_height_ != Height{} && read_bytes < kScrubStepBytes) read_bytes += scrub_next_commit();
       scrub_pacer_.charge_tokens(read_bytes, now.monotonic);
     }
-    return scrub_pacer_.get_ready_time();
+    return std::max(scrub_pacer_.get_ready_time(), now.monotonic);
   }
 
  private:
@@ -99,6 +103,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
     scrub_height_ = located->entry.heights.after;
     std::uint64_t read_bytes = located->entry.location.size;
     if (const auto commit = history_->read_blocks_after(scrub_height_)) {
+      read_bytes = std::max(read_bytes, kBlockRecordBytes * commit->first.size());
       for (const CommittedBlock& block : commit->first) {
         read_bytes += block.full_block.block->get_payload_bytes();
         const auto proven = history_->read_results(block.header.height);

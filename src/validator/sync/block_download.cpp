@@ -1,5 +1,7 @@
 #include "sync/block_download.h"
 
+#include <numeric>
+
 #include "common/assert.h"
 
 namespace furrow::sync {
@@ -252,6 +254,8 @@ ResponseQuality BlockDownload::add_response(PeerIndex /*peer*/, const SummariesR
     PendingBlock& pending = blocks_[summarized_count_];
     if (block->height < pending.get_height()) continue;
     CommittedBlock& committed = pending.executed.committed;
+    std::partial_sum(invalid_signature_indexes.begin(), invalid_signature_indexes.end(),
+                     invalid_signature_indexes.begin());
     if (block.get_digest() != committed.header.block_id ||
         hash_invalid_signatures(invalid_signature_indexes) != committed.header.invalid_signatures_hash) {
       return ResponseQuality::invalid;

@@ -1,5 +1,9 @@
 #include "storage/history_server.h"
 
+#include <gtest/gtest-spi.h>
+
+#include <numeric>
+
 #include "storage_fixture.h"
 
 namespace furrow::storage {
@@ -12,6 +16,15 @@ class HistoryServerTest : public StorageFixture {
   SyncResponseBody serve_request(SyncRequestBody body, std::uint64_t max_bytes = kMebibyte) {
     node->process_message<HistoryReaderInput>(ServeHistory{std::move(body), max_bytes, chain.get_height()});
     return node->list_messages<SyncInput, HistoryServed>().back().response;
+  }
+
+  void restart_with_damaged_batch(std::size_t commit_count, std::size_t damaged_index) {
+    chain.append_commits(commit_count, {});
+    restart_node();
+    store_commits(chain.commits);
+    auto image = disk.copy_image();
+    flip_bit_within(image, encode(chain.commits[damaged_index].blocks[0].committed.full_block.batches[0]));
+    restart_from_image(image);
   }
 };
 
@@ -43,14 +56,64 @@ TEST_F(HistoryServerTest, RequestsOutOfRangeOrOverTheLimitAreUnavailable) {
   }
 }
 
-TEST_F(HistoryServerTest, DamagedBatchIsUnavailableAndMakesTheGapUnbounded) {
-  options.storage.segment_bytes = 1;
-  chain.append_commits(8, {});
+TEST_F(HistoryServerTest, SummaryOfTheLargestBlockOfForgedRequestsFitsAMessage) {
+  constexpr std::size_t kMaxRequestCount = 128 * kMebibyte / (PublicKey::size() + Signature::size());
+  chain.append_commit({});
+  std::vector<std::uint32_t>& indexes = chain.commits[0].blocks[0].committed.invalid_signature_indexes;
+  indexes.resize(kMaxRequestCount);
+  std::iota(indexes.begin(), indexes.end(), 1U << 21U);
   restart_node();
   store_commits(chain.commits);
-  auto image = disk.copy_image();
-  flip_bit_within(image, encode(chain.commits[1].blocks[0].committed.full_block.batches[0]));
-  restart_from_image(image);
+  const auto response = std::get<SummariesResponse>(serve_request(SummariesRequest{{{0}, {1}}}));
+  EXPECT_LE(encode(response).size(), kMaxSyncResponseBytes);
+}
+
+// Expected to fail: a chain of headers is verified from its certificate backward, within one response.
+TEST_F(HistoryServerTest, CommitOfMoreBlocksThanOneResponseHoldsIsServed) {
+  StoreCommit commit = chain.append_commit({.batch_count = 0});
+  while (commit.blocks.size() <= kMaxHeadersPerResponse) {
+    ExecutedBlock next = commit.blocks.back();
+    auto& [full_block, header, invalid_signature_indexes] = next.committed;
+    full_block.block =
+        Block{BlockContent{.height = header.height + 1, .parent_height = header.height, .parent_id = header.block_id}};
+    header = {.height = header.height + 1,
+              .block_id = full_block.block.get_digest(),
+              .previous_header_hash = hash_header(header)};
+    commit.blocks.push_back(std::move(next));
+  }
+  const Height height = commit.get_header().height;
+  commit.certificate = std::make_shared<const QuorumCertificate>(
+      chain.network.certify_vote({.height = height + 2, .committed_header = commit.get_header()}));
+  restart_node();
+  node->state_source = nullptr;
+  node->process_message<StorageInput>(std::move(commit));
+  ASSERT_TRUE(std::holds_alternative<HeadersResponse>(serve_request(HeadersRequest{{{1}, height}})));
+  const bool is_served = std::holds_alternative<HeadersResponse>(serve_request(HeadersRequest{{{0}, height}}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+}
+
+TEST_F(HistoryServerTest, RequestWaitsForTheScrubOfFewBlocks) {
+  options.storage = {.segment_bytes = 1, .min_compaction_gain_percent = 100, .scrub_bytes_per_s = 20'000};
+  restart_with_damaged_batch(40, 10);
+  node->process_message<HistoryReaderInput>(FindMissingHistory{chain.commits.back().get_header()});
+  const auto is_damage_found = [this] {
+    return std::get<GapResponse>(serve_request(GapRequest{})).gap_bytes == UINT64_MAX;
+  };
+  EXPECT_FALSE(is_damage_found());
+  node->run_for(std::chrono::seconds{5});
+  EXPECT_TRUE(is_damage_found());
+}
+
+TEST_F(HistoryServerTest, CommitThatIsExecutedAgainReplacesItsDamagedCopy) {
+  options.storage = {.segment_bytes = 1, .min_compaction_gain_percent = 100};
+  restart_with_damaged_batch(8, 1);
+  store_commits(chain.commits);
+  EXPECT_TRUE(std::holds_alternative<BatchesResponse>(serve_request(BatchesRequest{{{{2}, 0, 1}}})));
+}
+
+TEST_F(HistoryServerTest, DamagedBatchIsUnavailableAndMakesTheGapUnbounded) {
+  options.storage.segment_bytes = 1;
+  restart_with_damaged_batch(8, 1);
   EXPECT_LT(std::get<GapResponse>(serve_request(GapRequest{})).gap_bytes, disk.get_used_bytes());
   EXPECT_EQ(serve_request(BatchesRequest{{{{2}, 0, 1}}}), SyncResponseBody{UnavailableResponse{}});
   EXPECT_EQ(std::get<GapResponse>(serve_request(GapRequest{})).gap_bytes, std::numeric_limits<std::uint64_t>::max());
