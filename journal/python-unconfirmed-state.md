@@ -14,8 +14,7 @@ No query selects a height, so state that changes in every block may never be equ
 reads were unconfirmed on 4 validators, and 9 of 45 on 31. Raising an error would fail busy traders without any fault. A median of each field would
 mix heights, such as a position with another state's sequence number. So such a result is one endpoint's, with `is_confirmed` false.
 
-A streamed book's levels, and an omission in one market's trade stream, still rest on one endpoint. Checking them needs `f + 1` copies of each stream,
-which was not tried. Each of the three has a test that is expected to fail.
+A list in such a result has a test that is expected to fail. [python-stream-audits.md](python-stream-audits.md) covers streams.
 
 ## Tests and cost
 

@@ -150,28 +150,3 @@ def test_book_cannot_be_dated_in_the_future(shared_localnet, key):
     assert (
         run_with_proxies(shared_localnet, key, [Proxy(raise_time)], read_second_book).time_ms / 1000 < time.time() + 1
     )
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a book snapshot has no proof")
-def test_false_endpoint_cannot_add_a_level_to_a_streamed_book(shared_localnet, key):
-    def add_level(frame):
-        if isinstance(frame, frames.SubscribedFrame):
-            frame.book.bids.append(furrow.BookLevel(7, 1, 1))
-        return frame
-
-    assert run_behind_proxy(shared_localnet, key, add_level, lambda client: anext(client.stream_book(3))).bids == {}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one market's fills have no sequence numbers")
-def test_false_endpoint_cannot_omit_a_fill_of_one_market(shared_localnet, client, key, unused_keys):
-    height = make_trade(client, unused_keys.pop(), 4).height
-
-    def omit_events(frame):
-        if not isinstance(frame, frames.StreamFrame) or frame.proof is None:
-            return frame
-        return [frames.FinalityFrame(frame.proof.finality), dataclasses.replace(frame, events=[], proof=None)]
-
-    def read_events(other):
-        return collect_events_through(other.stream_trades(4, furrow.Cursor(height, height)), height)
-
-    assert run_behind_proxy(shared_localnet, key, omit_events, read_events)

@@ -1,16 +1,25 @@
 """A local order book that follows the book stream."""
 
+import asyncio
 import time
+from collections import Counter
 from dataclasses import dataclass, field
 
 from furrow import frames
+from furrow.actions import Side
+from furrow.audit import AuditedSubscription
 from furrow.errors import ProtocolError
 from furrow.monitor import MAX_LAG_S
+from furrow.queries import BOOK_CODEC, BookSnapshot
 from furrow.stream_connection import FINALITY_INTERVAL_MS
 from furrow.stream_reader import compute_age_s
-from furrow.subscription import StreamContext, Subscription
+from furrow.subscription import StreamContext
 
 MAX_BOOK_LEVELS = 1 << 18
+# An audit compares this many of the best levels of each side.
+AUDIT_DEPTH = 100
+# An audit that needs more frames than this ends without a result.
+MAX_AUDITED_BYTES = 4 << 20
 
 
 @dataclass(slots=True)
@@ -57,7 +66,26 @@ def _apply_changes(book: Book, frame: frames.StreamFrame, is_shared: bool) -> Bo
     return Book(frame.height, bids, asks, frame.time_ms, best_bid, best_ask)
 
 
-class BookSubscription(Subscription[Book]):
+def _is_side_consistent(side: Side, book: Book, later_frames: list[frames.StreamFrame], snapshot: BookSnapshot) -> bool:
+    """Advances `book` to the height of `snapshot`, and compares the prices that the snapshot covers."""
+    quantities, levels = (book.bids, snapshot.bids) if side == "buy" else (book.asks, snapshot.asks)
+    prices = range(1 << 32)
+    if len(levels) >= AUDIT_DEPTH:
+        prices = prices[levels[-1].price :] if side == "buy" else prices[: levels[-1].price + 1]
+    differences = Counter({price: quantities[price] for price in filter(prices.__contains__, quantities)})
+    differences.subtract({level.price: level.quantity for level in levels})
+    for frame in later_frames:
+        for change in frame.book_changes if frame.from_height <= snapshot.height else ():
+            if change.side != side or change.price not in prices:
+                continue
+            if frame.height <= snapshot.height:
+                differences[change.price] += change.quantity_change
+            else:  # A conflated frame does not show at which of its heights the level changed.
+                del differences[change.price]
+    return not any(differences.values())
+
+
+class BookSubscription(AuditedSubscription[Book]):
     """A book has no proof, so each validator supplies its own snapshot. Only the latest unread book is kept."""
 
     def __init__(self, context: StreamContext, market: int) -> None:
@@ -67,6 +95,12 @@ class BookSubscription(Subscription[Book]):
         # After a failover, a book must pass this height, unless no endpoint has proven it by `_catch_up_deadline`.
         self._published_height = -1
         self._catch_up_deadline = 0.0
+        self._is_waiting_for_audit = False  # Of the channel's snapshot.
+        # The book at the start of the current audit, and the frames since then.
+        self._audited_book: Book | None = None
+        self._audited_frames: list[frames.StreamFrame] = []
+        self._audited_bytes = 0
+        self._has_new_frame = asyncio.Event()
 
     async def make_subscribe_frame(self) -> frames.SubscribeFrame:
         return frames.SubscribeFrame(self._stream, None, send_pending_results=False, send_proofs=False)
@@ -77,9 +111,11 @@ class BookSubscription(Subscription[Book]):
     def handle_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
         if isinstance(frame, frames.StreamFrame) and self._book is not None:
             book = self._advance_book(self._book, frame)
+            self._record_audited_frame(frame, size_bytes)
         elif isinstance(frame, frames.SubscribedFrame) and frame.book is not None:
             book = self._convert_snapshot(frame.book, frame.from_height - 1)
             self._catch_up_deadline = time.monotonic() + MAX_LAG_S
+            self._is_waiting_for_audit = self.request_audit()
         else:
             raise ProtocolError(f"unexpected {type(frame).__name__} in a book stream")
         if book.best_bid is not None and book.best_ask is not None and book.best_bid >= book.best_ask:
@@ -87,6 +123,42 @@ class BookSubscription(Subscription[Book]):
         if len(book.bids) + len(book.asks) > MAX_BOOK_LEVELS:
             raise ProtocolError(f"the book has more than {MAX_BOOK_LEVELS} levels")
         self._book = book
+        if not self._is_waiting_for_audit:
+            self._publish_book(book)
+
+    def begin_audit(self) -> bool:
+        if self._book is not None:
+            self._audited_book = Book(self._book.height, self._book.bids.copy(), self._book.asks.copy())
+        return self._book is not None
+
+    async def compare_endpoint(self, endpoint: str) -> bool:
+        book, later_frames = self._audited_book, self._audited_frames
+        assert book is not None
+        path = f"/v1/markets/{self._stream.market}/book?depth={AUDIT_DEPTH}"
+        snapshot = BOOK_CODEC.parse_json(await self.fetch_state(endpoint, path, book.height))
+        while not all(_is_side_consistent(side, book, later_frames, snapshot) for side in ("buy", "sell")):
+            self._is_disputed = True
+            if (later_frames[-1] if later_frames else book).height >= snapshot.height:
+                return False
+            self._has_new_frame.clear()
+            await self._has_new_frame.wait()
+        return True
+
+    def release_update(self) -> None:
+        if self._is_waiting_for_audit and self._book is not None:
+            self._is_waiting_for_audit = False
+            self._publish_book(self._book)
+
+    def end_audit(self, is_consistent: bool | None) -> None:
+        self._audited_book, self._audited_frames, self._audited_bytes = None, [], 0
+
+    def _record_audited_frame(self, frame: frames.StreamFrame, size_bytes: int) -> None:
+        if self._audited_book is not None and self._audited_bytes <= MAX_AUDITED_BYTES:
+            self._audited_frames.append(frame)
+            self._audited_bytes += size_bytes
+            self._has_new_frame.set()
+
+    def _publish_book(self, book: Book) -> None:
         is_unproven = self._published_height > self._verifier.highest_height and not self._context.monitor.is_late(
             book.height
         )

@@ -15,6 +15,7 @@ from furrow.events import Fill, FundingApplied, MarkPriceUpdated
 from furrow.genesis import Genesis, load_genesis
 from furrow.keys import KEY_BYTES, Key
 from furrow.market_history import BlockEvents, iterate_market_history
+from furrow.market_trades import MarketTradeSubscription
 from furrow.monitor import ChainMonitor
 from furrow.proofs import ProofVerifier
 from furrow.queries import (
@@ -239,8 +240,10 @@ class Client:
         self, market: Market | str | int | None = None, cursor: Cursor | None = None, *, include_pending: bool = False
     ) -> Stream[StreamUpdate]:
         """Yields the fills of `market`, or of all markets, from `cursor` or else from the committed height."""
-        index = None if market is None else self._resolve_market_index(market)
-        return Stream(TradeSubscription(self._streams, index, cursor, include_pending))
+        if market is None:
+            return Stream(TradeSubscription(self._streams, None, cursor, include_pending))
+        index = self._resolve_market_index(market)
+        return Stream(MarketTradeSubscription(self._streams, index, cursor, include_pending))
 
     def stream_prices(
         self, market: Market | str | int | None = None, cursor: Cursor | None = None, *, include_pending: bool = False

@@ -49,7 +49,7 @@ class Poll(Generic[T]):
         self._overdue_endpoints: set[str] = set()
         self._start_time = time.monotonic()
 
-    async def find_agreement(self, allows_unconfirmed: bool = False) -> T | None:
+    async def find_agreement(self, allows_unconfirmed: bool = False, demotes_overdue: bool = True) -> T | None:
         """Retries until it is cancelled, unless a retry cannot help.
 
         With `allows_unconfirmed`, it returns the value with the fewest outlier fields if the endpoints differ or fail.
@@ -59,7 +59,7 @@ class Poll(Generic[T]):
             while True:
                 await self._ask_endpoints()
                 if self._tally.is_agreed:
-                    for endpoint in self._overdue_endpoints:
+                    for endpoint in self._overdue_endpoints if demotes_overdue else ():
                         self._transport.ranking.demote_endpoint(endpoint)
                     self.is_confirmed = True
                     return self._tally.agreed_answer

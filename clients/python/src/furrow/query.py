@@ -15,7 +15,7 @@ from furrow.transport import COMMIT_INTERVAL_COUNT, ENDPOINT_ERRORS, HistoryUnav
 
 T = TypeVar("T")
 
-_HEIGHT_CODEC: Codec[int] = Codec(U64)
+HEIGHT_CODEC: Codec[int] = Codec(U64)
 
 
 class Query(Generic[T]):
@@ -124,5 +124,5 @@ class Query(Generic[T]):
 
 
 def _check_height(json_height: object, min_height: int) -> None:
-    if _HEIGHT_CODEC.parse_json(json_height) < min_height:
+    if HEIGHT_CODEC.parse_json(json_height) < min_height:
         raise StaleAnswerError(f"the validator is at height {json_height}, below the verified height {min_height}")

@@ -24,7 +24,7 @@ from furrow.monitor import MAX_LAG_S
 from furrow.queries import ACCOUNT_CODEC, Account
 from furrow.requests import PendingEvents, Retraction
 from furrow.stream_reader import compute_age_s
-from furrow.subscription import CursorError, ResubscribeError, StreamContext, Subscription
+from furrow.subscription import CursorError, ResubscribeError, StreamContext, Subscription, run_until_first_exit
 from furrow.transport import ENDPOINT_ERRORS, RETRY_DELAY_S, HistoryUnavailableError
 
 MAX_PENDING_BLOCKS = 1024
@@ -234,14 +234,7 @@ class AccountSubscription(_EventSubscription):
         self._claiming_endpoint: str | None = None
 
     async def run_subscription(self) -> None:
-        tasks = [asyncio.create_task(super().run_subscription()), asyncio.create_task(self._run_audits())]
-        try:
-            finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            finished_tasks.pop().result()
-        finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
+        await run_until_first_exit(super().run_subscription(), self._run_audits())
 
     async def make_subscribe_frame(self) -> frames.SubscribeFrame:
         if self._account_id is None:

@@ -5,6 +5,7 @@ import errno
 import time
 from abc import ABC, abstractmethod
 from collections import deque
+from collections.abc import Coroutine
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
@@ -28,6 +29,8 @@ MAX_LATE_CHECK_COUNT = 32
 MAX_UNPROVEN_BOOK_HEIGHTS = 1 << 16
 # A stream unsubscribes while the frames of its unread updates exceed this, and resumes once they are read.
 MAX_UNREAD_BYTES = 4 << 20
+# A client with more audited streams than this delays no update for an audit.
+MAX_CONCURRENT_AUDITS = 16
 
 T = TypeVar("T")
 
@@ -54,6 +57,8 @@ class StreamContext:
     queries: QueryRunner
     pool: StreamConnectionPool
     subscriptions: dict["Subscription[Any]", asyncio.Task[None]] = field(default_factory=dict)
+    audited_stream_count: int = 0
+    audit_capacity: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_AUDITS))
 
     async def close(self) -> None:
         tasks = list(self.subscriptions.values())
@@ -61,6 +66,18 @@ class StreamContext:
             subscription.end_subscription(ClientClosedError())
         await asyncio.gather(*tasks, return_exceptions=True)
         await self.pool.close()
+
+
+async def run_until_first_exit(*coroutines: Coroutine[Any, Any, None]) -> None:
+    """Raises the exception of the first coroutine that ends, and cancels the others."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finished_tasks.pop().result()
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
 
 
 class Subscription(ABC, Generic[T]):

@@ -1,0 +1,153 @@
+"""The Python client compares streamed books and one market's trades with further endpoints."""
+
+import asyncio
+import dataclasses
+import time
+
+import pytest
+from aiohttp import web
+
+import furrow
+from furrow import audit, frames, stream_connection
+from localnet import TIMEOUT_S
+from python_client_support import (
+    Proxy,
+    QueryProxy,
+    collect_events_through,
+    make_trade,
+    run_behind_proxy,
+    run_with_proxies,
+)
+
+
+@pytest.fixture(autouse=True)
+def extend_audit_timeouts(monkeypatch):
+    monkeypatch.setattr(audit, "MAX_UPDATE_DELAY_S", TIMEOUT_S)
+
+
+def make_omitting_filter(height):
+    def omit_events(frame):
+        if not isinstance(frame, frames.StreamFrame) or frame.proof is None or frame.height != height:
+            return frame
+        return [frames.FinalityFrame(frame.proof.finality), dataclasses.replace(frame, events=[], proof=None)]
+
+    return omit_events
+
+
+def add_book_change(frame):
+    if isinstance(frame, frames.StreamFrame):
+        frame.book_changes.append(frames.BookChange("buy", 7, 1))
+    return frame
+
+
+def test_false_endpoint_cannot_add_a_level_to_a_streamed_book(shared_localnet, key):
+    def add_level(frame):
+        if isinstance(frame, frames.SubscribedFrame):
+            frame.book.bids.append(furrow.BookLevel(7, 1, 1))
+        return frame
+
+    assert run_behind_proxy(shared_localnet, key, add_level, lambda client: anext(client.stream_book(3))).bids == {}
+
+
+def test_book_stream_leaves_an_endpoint_that_adds_a_level_later(shared_localnet, key):
+    async def read_book_after_failover(client):
+        await anext(books := client.stream_book(3))
+        return await anext(book async for book in books if books.endpoint != proxy.url and not book.bids)
+
+    assert run_behind_proxy(shared_localnet, key, proxy := Proxy(add_book_change), read_book_after_failover).height
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="book changes are yielded before their audit")
+def test_false_book_change_is_never_yielded(shared_localnet, key):
+    async def read_second_book(client):
+        await anext(books := client.stream_book(3))
+        proxy.filter_frame = add_book_change
+        height = (await client.execute_actions(furrow.CancelAll())).height
+        return await anext(book async for book in books if book.height >= height)
+
+    assert not run_behind_proxy(shared_localnet, key, proxy := Proxy(), read_second_book, audit_interval_s=TIMEOUT_S).bids
+
+
+def test_false_endpoint_cannot_omit_a_fill_of_one_market(shared_localnet, client, key, unused_keys):
+    height = make_trade(client, unused_keys.pop(), 4).height
+
+    def read_events(other):
+        return collect_events_through(other.stream_trades(4, furrow.Cursor(height, height)), height)
+
+    assert run_behind_proxy(shared_localnet, key, make_omitting_filter(height), read_events)
+
+
+def test_trade_stream_continues_if_the_audited_history_is_pruned(shared_localnet, key):
+    def report_pruned(path, _body):
+        return web.Response(status=410) if "/trades" in path else None
+
+    proxies = [QueryProxy(report_pruned) for _ in range(4)]
+    assert run_with_proxies(shared_localnet, key, proxies, lambda client: anext(client.stream_trades(0))).events == []
+
+
+def read_trades_with_a_gap(localnet, key, heights, max_height):
+    """The first endpoint merges the frames through `heights[0]`, without their fills, into that of `heights[1]`."""
+
+    def merge_frames(frame):
+        if not isinstance(frame, frames.StreamFrame) or frame.height > heights[1]:
+            return frame
+        return dataclasses.replace(frame, from_height=heights[0]) if frame.height == heights[1] else None
+
+    def read_events(client):
+        return collect_events_through(client.stream_trades(5, furrow.Cursor(heights[0], heights[0])), max_height)
+
+    return run_behind_proxy(localnet, key, merge_frames, read_events)
+
+
+def test_omission_before_a_yielded_fill_is_an_error(shared_localnet, client, key, unused_keys):
+    heights = [make_trade(client, unused_keys.pop(), 5).height for _ in range(2)]
+    with pytest.raises(furrow.StreamError, match=f"omitted the fills of height {heights[0]} "):
+        read_trades_with_a_gap(shared_localnet, key, heights, 2**40)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fills are yielded before their audit")
+def test_fill_is_never_yielded_after_an_omission(shared_localnet, client, key, unused_keys):
+    heights = [make_trade(client, unused_keys.pop(), 5).height for _ in range(2)]
+    assert len(read_trades_with_a_gap(shared_localnet, key, heights, heights[1])) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="price streams have no sequence numbers and no audit")
+def test_false_endpoint_cannot_omit_a_price(shared_localnet, client, key):
+    prices = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [furrow.OraclePrice(7, 100_100)])
+    oracle_keys = map(furrow.load_key, shared_localnet.description["oracle_key_files"])
+    cursor = furrow.Cursor(min(client.execute_actions(prices, key=oracle_key).height for oracle_key in oracle_keys))
+    height = next(update.height for update in client.stream_prices(7, cursor) if update.events)
+
+    def read_events(other):
+        return collect_events_through(other.stream_prices(7, cursor), height)
+
+    assert run_behind_proxy(shared_localnet, key, make_omitting_filter(height), read_events)
+
+
+@pytest.mark.parametrize("book_interval_ms", [0, 200])
+def test_audits_accept_a_correct_endpoint_despite_a_false_one(
+    shared_localnet, key, unused_keys, monkeypatch, caplog, book_interval_ms
+):
+    monkeypatch.setattr(stream_connection, "BOOKS_PER_INTERVAL_STEP", 1)
+    monkeypatch.setattr(stream_connection, "BOOK_INTERVAL_STEP_MS", book_interval_ms)
+    taker, audit_paths = unused_keys.pop(), []
+
+    def contradict_streams(path, body):
+        if "/markets/" in path and "height" in body:
+            audit_paths.append(path)
+            body.update(bids=[{"price": 7, "quantity": 1, "order_count": 1}], blocks=[{"height": 2**40}])
+
+    async def run_scenario(client):
+        market, fills = client.get_market(6), []
+        books, trades = client.stream_book(market), client.stream_trades(market)
+        await asyncio.gather(anext(books), anext(trades))
+        audit_paths.clear()
+        while len(fills) < 10 or len(audit_paths) < 20:
+            await client.execute_actions(market.make_order("sell", "1000", "2"))
+            result = await client.execute_actions(market.make_order("buy", "1000", "1"), key=taker)
+            fills.append(result.events[0])
+        assert (await collect_events_through(trades, result.height))[-len(fills) :] == fills
+
+    proxies = [Proxy(), QueryProxy(contradict_streams), Proxy(), Proxy()]
+    run_with_proxies(shared_localnet, key, proxies, run_scenario, audit_interval_s=0.02)
+    assert "contradict" not in caplog.text
