@@ -131,6 +131,7 @@ paths:
       summary: An account, by its owner key or a trade key
       parameters:
         - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
+        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success
@@ -143,6 +144,7 @@ paths:
       summary: An account's positions
       parameters:
         - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
+        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success
@@ -157,6 +159,7 @@ paths:
         - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
         - {name: cursor, in: query, schema: {$ref: '#/components/schemas/u64'}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success
@@ -171,6 +174,7 @@ paths:
         - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
         - {name: client_order_id, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
+        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success
@@ -187,6 +191,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
         - {name: events, in: query, schema: {type: boolean, default: true}}
+        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success
@@ -200,6 +205,7 @@ paths:
       parameters:
         - {name: order_id, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
+        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success

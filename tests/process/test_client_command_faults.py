@@ -181,6 +181,36 @@ def test_query_ignores_old_and_foreign_state(shared_localnet, start_proxy, key_f
     assert shared_localnet.run_client(*query, url, expected_exit_code=ExitCode.RESOURCE_UNAVAILABLE).stdout == ""
 
 
+@pytest.mark.parametrize("false_members", [{"collateral": 7}, {"height": 1}, {"remaining_allowance": 1}])
+def test_false_endpoint_changes_no_value_of_a_query(shared_localnet, start_proxy, key_file, false_members):
+    endpoints = [start_proxy(EditingProxy({}, false_members)), *list_endpoints(shared_localnet)[1:]]
+    result = shared_localnet.run_client("account", "--json", "--key", key_file, "--endpoints", ",".join(endpoints))
+    account = json.loads(result.stdout)
+    assert account["collateral"] == 10_000_000_000
+    assert min(account["height"], account["remaining_allowance"]) > 1
+
+
+def test_query_names_the_values_that_are_unconfirmed(shared_localnet, start_proxy, key_file):
+    members = [{"collateral": 7, "equity": 0}, {"equity": 1}, {"equity": 2}]
+    endpoints = ",".join(start_proxy(EditingProxy({}, entry), index) for index, entry in enumerate(members))
+    result = shared_localnet.run_client("account", "--json", "--key", key_file, "--endpoints", endpoints)
+    assert json.loads(result.stdout)["collateral"] == 10_000_000_000
+    assert "equity" in result.stderr and "collateral" not in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the highest state of a halted chain is not confirmed")
+def test_false_endpoint_changes_no_value_of_a_halted_chain(shared_localnet, start_proxy, key_file):
+    status = {"committed_time_ms": 1, "committed_height": 5}
+    proxies = [
+        EditingProxy(status | {"committed_height": 6}, {"collateral": 7}),
+        EditingProxy(status, {}),
+        EditingProxy(status, {}),
+    ]
+    endpoints = ",".join(start_proxy(proxy, index) for index, proxy in enumerate(proxies))
+    result = shared_localnet.run_client("account", "--json", "--key", key_file, "--endpoints", endpoints)
+    assert json.loads(result.stdout)["collateral"] == 10_000_000_000
+
+
 def test_query_of_a_halted_chain_gives_the_highest_state_with_a_warning(shared_localnet, start_proxy, key_file):
     proxies = [
         EditingProxy({"committed_time_ms": 1, "committed_height": height}, {"collateral": height}) for height in (5, 9)

@@ -65,7 +65,9 @@ def test_false_book_change_is_never_yielded(shared_localnet, key):
         height = (await client.execute_actions(furrow.CancelAll())).height
         return await anext(book async for book in books if book.height >= height)
 
-    assert not run_behind_proxy(shared_localnet, key, proxy := Proxy(), read_second_book, audit_interval_s=TIMEOUT_S).bids
+    assert not run_behind_proxy(
+        shared_localnet, key, proxy := Proxy(), read_second_book, audit_interval_s=TIMEOUT_S
+    ).bids
 
 
 def test_false_endpoint_cannot_omit_a_fill_of_one_market(shared_localnet, client, key, unused_keys):

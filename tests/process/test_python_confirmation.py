@@ -10,7 +10,7 @@ import pytest
 
 import furrow
 from furrow import height_search
-from localnet import TIMEOUT_S, wait_until
+from localnet import TIMEOUT_S, ExitCode, wait_until
 from python_client_support import (
     EXAMPLE_ENVIRONMENT,
     Proxy,
@@ -74,13 +74,27 @@ def test_reported_halt_does_not_confirm_state_below_a_provable_height(shared_loc
     assert len(run_with_proxies(shared_localnet, key, proxies, furrow.Client.fetch_open_orders)) == 1
 
 
-def test_single_endpoint_answers_during_a_halt(localnet):
-    (key,) = create_funded_keys(localnet, 1)
+def halt_chain(localnet):
     for validator in localnet.validators[2:]:
         validator.kill_process()
     wait_until(lambda: localnet.validators[0].fetch_json("/v1/status")["last_commit_age_ms"] > 4000, "commits stop")
+
+
+def test_single_endpoint_answers_during_a_halt(localnet):
+    (key,) = create_funded_keys(localnet, 1)
+    halt_chain(localnet)
+    assert "has halted" in localnet.run_client("markets", "--endpoints", list_endpoints(localnet)[0]).stderr
     with furrow.BlockingClient(list_endpoints(localnet)[:1], localnet.genesis_file, key) as client:
         assert client.fetch_account().collateral == client.collateral.to_units(1_000_000)
+
+
+def test_halted_chain_reports_an_absent_order(localnet):
+    (key,) = create_funded_keys(localnet, 1)
+    halt_chain(localnet)
+    localnet.run_client("order", "status", "--order-id", 7, expected_exit_code=ExitCode.FAILURE)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key) as client:
+        assert client.fetch_order(7) is None
+        assert client.fetch_account(bytes(32)) is None
 
 
 def test_query_of_changing_state_does_not_wait_for_a_paused_endpoint(shared_localnet, key):

@@ -10,8 +10,8 @@ void QueryRoutes::queue_query(const HttpRequest& request, const Query& query, Re
   if (!environment.can_queue_job(*request.share)) return respond(make_error_response(ErrorCode::overloaded));
   // The state is taken when the job starts, so that a waiting job retains no old version of it.
   const auto make_work = [&current = environment, query] {
-    return std::bind_front(
-        query, QuerySource{current.context.chain, current.state, current.results, current.get_absence_refusal()});
+    return std::bind_front(query, QuerySource{current.context.chain, current.state, current.results,
+                                              current.get_absence_refusal(), current.is_isolated()});
   };
   auto start_job = [*this, share = request.share, make_work, respond = std::move(respond)](bool has_timed_out) {
     if (has_timed_out && kind == QueryKind::current_state) return respond(make_error_response(ErrorCode::syncing));

@@ -36,6 +36,7 @@ struct QuerySource {
   SharedState state;
   std::shared_ptr<ResultsReader> results;
   std::optional<ErrorCode> absence_refusal;
+  bool is_isolated = false;
 
   [[nodiscard]] Height get_height() const { return state->get_header().height; }
   [[nodiscard]] const exchange::ExchangeReader& get_exchange() const { return state->get_exchange(); }
@@ -50,8 +51,10 @@ struct QuerySource {
     return make_error_response(ErrorCode::not_found, fmt::format("no {} at height {}", subject, get_height()));
   }
 
-  // For a subject that a block which this node lacks may have created.
-  [[nodiscard]] HttpResponse report_never_created(std::string_view subject) const {
+  // For a subject that a block which this node lacks may have created. With `allow_stalled`, the client itself
+  // checks whether the chain has halted.
+  [[nodiscard]] HttpResponse report_never_created(std::string_view subject, bool allow_stalled) const {
+    if (allow_stalled && !is_isolated && absence_refusal != ErrorCode::syncing) return report_missing(subject);
     return absence_refusal ? make_error_response(*absence_refusal) : report_missing(subject);
   }
 };
@@ -82,7 +85,8 @@ struct QueryRoutes {
 template <typename Parameters, HttpResponse (*AnswerQuery)(const QuerySource&, exchange::AccountId, const Parameters&)>
 HttpResponse resolve_account(const QuerySource& source, const Parameters& parameters) {
   const auto account = source.get_exchange().find_account_id(parameters.key);
-  if (!account) return source.report_never_created(fmt::format("account with key {}", parameters.key));
+  if (!account)
+    return source.report_never_created(fmt::format("account with key {}", parameters.key), parameters.allow_stalled);
   return AnswerQuery(source, *account, parameters);
 }
 

@@ -3,6 +3,8 @@
 #include <future>
 #include <set>
 
+#include "client/answer_tally.h"
+#include "client/proof_verifier.h"
 #include "common/clock.h"
 #include "common/log.h"
 #include "protocol/client_frames.h"
@@ -18,7 +20,11 @@ constexpr UnixTimeMs kMaxLagMs = 3'000;
 constexpr UnixTimeMs kCommitIntervalCount = 4;
 // How long a query waits for an endpoint that is behind, if it needs that endpoint.
 constexpr Duration kCatchUpTimeout = 3s;
+// The delay between rounds doubles from the first value to the second.
+constexpr Duration kInitialRetryDelay = 5ms;
 constexpr Duration kRetryDelay = 250ms;
+// State counts as changing too fast for an agreement after this many rounds.
+constexpr int kMinRoundCount = 6;
 
 // The members of /v1/status that show whether a node is current.
 struct NodeStatus {
@@ -39,6 +45,9 @@ struct StateReport {
   Height height;
   UnixTimeMs age_ms = 0;  // By the node's clock, because this machine's may be wrong.
   bool is_current = false;
+  // A validator with old state and no quorum answers only if the validators that it has no link to are no quorum
+  // either.
+  bool reports_halt = false;
   std::optional<json::Value> document;  // Nothing for `not_found`.
 };
 
@@ -58,50 +67,111 @@ Result<StateReport> query_endpoint(const Chain& chain, const Endpoint& endpoint,
   if (*mismatch) return Error{**mismatch};
   const auto node = read_record<NodeStatus>(status);
   if (!node) return node.error();
-  auto document = find_json(endpoint, path);
-  if (!document) return document.error();
   const UnixTimeMs age_ms =
       std::max(node->time_ms - std::min(node->time_ms, node->committed_time_ms), node->last_commit_age_ms.value_or(0));
-  const bool is_current = node->refusal != ErrorCode::no_quorum &&
-                          age_ms <= kMaxLagMs + kCommitIntervalCount * chain.get_genesis().block_interval_ms;
+  const bool is_old = age_ms > kMaxLagMs + kCommitIntervalCount * chain.get_genesis().block_interval_ms;
+  const bool has_quorum = node->refusal != ErrorCode::no_quorum;
+  const bool is_current = has_quorum && !is_old;
+  std::string target = path;
+  if (!is_current && (path.starts_with("/v1/accounts/") || path.starts_with("/v1/orders/"))) {
+    target += path.find('?') == std::string::npos ? "?allow_stalled=true" : "&allow_stalled=true";
+  }
+  auto document = find_json(endpoint, target);
+  if (!document) return document.error();
+  if (*document && !(*document)->is_object()) return make_error("{} gave no JSON object", endpoint.get_url());
   return StateReport{endpoint,
                      node->is_follower ? std::nullopt : std::optional{node->validator},
                      node->committed_height,
                      age_ms,
                      is_current,
+                     is_old && !has_quorum && !node->is_follower,
                      *std::move(document)};
 }
 
-// One pass over the endpoints.
+std::size_t count_distinct_urls(std::span<const Endpoint> endpoints) {
+  std::set<std::string> urls;
+  for (const Endpoint& endpoint : endpoints) urls.insert(endpoint.get_url());
+  return urls.size();
+}
+
+// Asks the first f + 1 endpoints, and then all of them in each further round.
 class StateQuery {
  public:
-  StateQuery(const Chain& chain, std::span<const Endpoint> endpoints) : chain_{chain}, endpoints_{endpoints} {}
+  StateQuery(const Chain& chain, std::span<const Endpoint> endpoints, std::string path)
+      : chain_{chain},
+        endpoints_{endpoints},
+        path_{std::move(path)},
+        required_count_{std::min<std::size_t>(chain.get_max_faulty_count() + 1, count_distinct_urls(endpoints))},
+        tally_{required_count_} {}
 
-  [[nodiscard]] bool has_stale_endpoint() const { return !stale_reports_.empty(); }
-
-  Result<std::optional<QueryAnswer>> find_current_answer(const std::string& path) {
-    for (std::size_t start = 0; start < endpoints_.size(); start = 2 * start + 1) {
-      std::vector<std::future<Result<StateReport>>> responses;
-      for (const Endpoint& endpoint : endpoints_.subspan(start, std::min(start + 1, endpoints_.size() - start))) {
-        responses.push_back(std::async(std::launch::async, [&] { return query_endpoint(chain_, endpoint, path); }));
-      }
-      for (auto& response : responses) {
-        Result<StateReport> report = response.get();
-        if (!report) {
-          last_error_ = report.error();
-        } else if (!report->is_current) {
-          last_error_ = make_error("{} may be behind the chain: its state at height {} is {} ms old",
-                                   report->endpoint.get_url(), report->height, report->age_ms);
-          stale_reports_.push_back(*std::move(report));
-        } else if (report->document) {
-          return std::optional{QueryAnswer{report->endpoint, *std::move(report->document)}};
-        } else {
-          ++not_found_count_;
+  Result<std::optional<QueryAnswer>> find_answer() {
+    const MonotonicTime deadline = read_monotonic_time() + kCatchUpTimeout;
+    Duration delay = kInitialRetryDelay;
+    for (int round_count = 1;; ++round_count) {
+      ask_endpoints(round_count == 1 ? endpoints_.first(required_count_) : endpoints_);
+      for (const QueryAnswer& answer : answers_) {
+        if (auto document = tally_.confirm_answer(answer.document)) {
+          return std::optional{QueryAnswer{answer.endpoint, *std::move(document)}};
         }
       }
-      if (confirms_absence(not_found_count_)) return std::optional<QueryAnswer>{};
+      if (absence_urls_.size() >= required_count_) return std::optional<QueryAnswer>{};
+      if (round_count == 1 && !answers_.empty()) require_proven_height(answers_.front().endpoint);
+      const bool needs_stale_endpoint = !stale_reports_.empty() && answers_.size() < 2 * required_count_ - 1;
+      if (round_count >= kMinRoundCount && !needs_stale_endpoint) break;
+      if (round_count > 1 && read_monotonic_time() >= deadline) break;
+      std::this_thread::sleep_for(delay);
+      delay = std::min(2 * delay, kRetryDelay);
     }
-    return make_failure();
+    if (answers_.empty()) return find_answer_of_halted_chain();
+    return std::optional{select_unconfirmed_answer()};
+  }
+
+ private:
+  void ask_endpoints(std::span<const Endpoint> endpoints) {
+    std::vector<std::pair<std::string, std::future<std::pair<Result<StateReport>, Duration>>>> responses;
+    for (const Endpoint& endpoint : endpoints) {
+      if (silent_urls_.contains(endpoint.get_url())) continue;
+      const auto ask_endpoint = [this, &endpoint, start_time = read_monotonic_time()] {
+        return std::pair{query_endpoint(chain_, endpoint, path_), Duration{read_monotonic_time() - start_time}};
+      };
+      responses.emplace_back(endpoint.get_url(), std::async(std::launch::async, ask_endpoint));
+    }
+    answers_.clear();
+    stale_reports_.clear();
+    for (auto& [url, response] : responses) {
+      auto [report, duration] = response.get();
+      if (!report) {
+        last_error_ = report.error();
+        if (duration >= kStatusTimeout) silent_urls_.insert(url);
+      } else if (!report->is_current || report->height < min_height_) {
+        last_error_ = make_error("{} may be behind the chain: its state at height {} is {} ms old", url, report->height,
+                                 report->age_ms);
+        stale_reports_.push_back(*std::move(report));
+      } else if (report->document) {
+        tally_.add_answer(url, *report->document);
+        answers_.push_back({report->endpoint, *std::move(report->document)});
+      } else {
+        absence_urls_.insert(url);
+      }
+    }
+  }
+
+  // The first endpoint reported the previous command's result, so the others must not agree on an earlier state.
+  void require_proven_height(const Endpoint& endpoint) {
+    const auto proof = read_record<FinalityProof>(fetch_json(endpoint, "/v1/finality", kStatusTimeout));
+    if (!proof) return;
+    if (const auto header = ProofVerifier{chain_}.verify_finality(*proof)) min_height_ = header->height;
+  }
+
+  [[nodiscard]] QueryAnswer select_unconfirmed_answer() const {
+    const QueryAnswer& answer = *std::ranges::min_element(answers_, {}, [this](const QueryAnswer& candidate) {
+      return tally_.list_unconfirmed_members(candidate.document).size();
+    });
+    std::vector<std::string> names = tally_.list_unconfirmed_members(answer.document);
+    names.emplace_back("height");
+    log_message(LogLevel::warning, "fewer than {} endpoints confirm these values of {}: {:.300}", required_count_,
+                answer.endpoint.get_url(), json::format_compact(json::to_json(names)));
+    return answer;
   }
 
   // No quorum can commit without f + 1 validators, so that many stale ones show a halt and not their own isolation.
@@ -112,18 +182,15 @@ class StateQuery {
       if (report.validator) validators.insert(*report.validator);
       absence_count += report.document ? 0 : 1;
     }
-    if (not_found_count_ > 0 || validators.size() <= chain_.get_max_faulty_count()) return make_failure();
+    const bool has_halted = validators.size() > chain_.get_max_faulty_count() ||
+                            std::ranges::any_of(stale_reports_, &StateReport::reports_halt);
+    if (!absence_urls_.empty() || !has_halted) return make_failure();
     StateReport& highest = *std::ranges::max_element(stale_reports_, {}, &StateReport::height);
-    if (!highest.document && !confirms_absence(absence_count)) return make_failure();
+    if (!highest.document && absence_count < required_count_) return make_failure();
     log_message(LogLevel::warning, "the chain has halted: the answer is from height {}, which is {} ms old",
                 highest.height, highest.age_ms);
     if (!highest.document) return std::optional<QueryAnswer>{};
     return std::optional{QueryAnswer{highest.endpoint, *std::move(highest.document)}};
-  }
-
- private:
-  [[nodiscard]] bool confirms_absence(std::size_t report_count) const {
-    return report_count > chain_.get_max_faulty_count() || report_count == endpoints_.size();
   }
 
   [[nodiscard]] Error make_failure() const {
@@ -132,8 +199,15 @@ class StateQuery {
 
   const Chain& chain_;
   std::span<const Endpoint> endpoints_;
+  std::string path_;
+  std::size_t required_count_;
+  AnswerTally tally_;
+  Height min_height_;
+  std::set<std::string> absence_urls_;  // Of current endpoints.
+  std::set<std::string> silent_urls_;   // They have timed out, and are not asked again.
+  // Of the latest round.
+  std::vector<QueryAnswer> answers_;
   std::vector<StateReport> stale_reports_;
-  std::size_t not_found_count_ = 0;  // Of current endpoints.
   Error last_error_;
 };
 
@@ -145,14 +219,7 @@ Result<std::optional<std::string>> find_chain_mismatch(const Chain& chain, const
 
 Result<std::optional<QueryAnswer>> query_state(const Chain& chain, std::span<const Endpoint> endpoints,
                                                const std::string& path) {
-  const MonotonicTime deadline = read_monotonic_time() + kCatchUpTimeout;
-  while (true) {
-    StateQuery query{chain, endpoints};
-    auto answer = query.find_current_answer(path);
-    if (answer || !query.has_stale_endpoint()) return answer;
-    if (read_monotonic_time() >= deadline) return query.find_answer_of_halted_chain();
-    std::this_thread::sleep_for(kRetryDelay);
-  }
+  return StateQuery{chain, endpoints, path}.find_answer();
 }
 
 }  // namespace furrow::client

@@ -144,6 +144,16 @@ TEST_F(LaggingNodeTest, DeniesNoOrderOrAccountWhileItIsCutOff) {
   EXPECT_EQ(send_get(port, "/v1/orders/1").status, 200);
 }
 
+TEST_F(LaggingNodeTest, DeniesAnOrderWithAllowStalledUnlessItIsIsolated) {
+  validator.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = false});
+  validator.deliver_message(AdmissionChanged{ErrorCode::no_quorum});
+  for (const bool is_linked : {true, false}) {
+    validator.deliver_message(LinkChanged{kPeer, is_linked});
+    EXPECT_EQ(send_get(port, "/v1/orders/5?allow_stalled=true").get_field("/code"),
+              is_linked ? "not_found" : "no_quorum");
+  }
+}
+
 // Its block is 10 s old.
 class OldStateTest : public GatewayTest {
  protected:

@@ -8,7 +8,8 @@ constexpr std::size_t kMaxFillsPerPage = 1'000;
 
 struct AccountParameters {
   PublicKey key;
-  FURROW_RECORD(AccountParameters, key)
+  bool allow_stalled = false;
+  FURROW_RECORD(AccountParameters, key, allow_stalled)
 };
 
 struct FillListParameters {
@@ -17,7 +18,8 @@ struct FillListParameters {
   std::uint32_t limit = 100;
   bool proofs = false;
   bool events = true;
-  FURROW_RECORD(FillListParameters, key, cursor, limit, proofs, events)
+  bool allow_stalled = false;
+  FURROW_RECORD(FillListParameters, key, cursor, limit, proofs, events, allow_stalled)
 };
 
 struct PositionList {

@@ -11,20 +11,23 @@ struct OrderListParameters {
   PublicKey key;
   exchange::ClientOrderId cursor;
   std::uint32_t limit = 100;
-  FURROW_RECORD(OrderListParameters, key, cursor, limit)
+  bool allow_stalled = false;
+  FURROW_RECORD(OrderListParameters, key, cursor, limit, allow_stalled)
 };
 
 struct ClientOrderParameters {
   PublicKey key;
   exchange::ClientOrderId client_order_id;
   bool proofs = false;
-  FURROW_RECORD(ClientOrderParameters, key, client_order_id, proofs)
+  bool allow_stalled = false;
+  FURROW_RECORD(ClientOrderParameters, key, client_order_id, proofs, allow_stalled)
 };
 
 struct OrderParameters {
   exchange::OrderId order_id;
   bool proofs = false;
-  FURROW_RECORD(OrderParameters, order_id, proofs)
+  bool allow_stalled = false;
+  FURROW_RECORD(OrderParameters, order_id, proofs, allow_stalled)
 };
 
 struct StatusField {
@@ -55,7 +58,7 @@ HttpResponse get_order(const QuerySource& source, const OrderParameters& paramet
     return describe_open_order(source, *order);
   }
   if (order_id.value == 0 || order_id > source.get_exchange().get_totals().last_order_id) {
-    return source.report_never_created(fmt::format("order with order_id {}", order_id));
+    return source.report_never_created(fmt::format("order with order_id {}", order_id), parameters.allow_stalled);
   }
   Result<ClosedOrder> order = read_closed_order(*source.results, order_id, source.get_height());
   if (!order) return report_unavailable(order.error());
@@ -71,7 +74,8 @@ HttpResponse get_client_order(const QuerySource& source, exchange::AccountId acc
   const auto order_id = find_closed_order_id(*source.results, account, parameters.client_order_id, source.get_height());
   if (!order_id) return report_unavailable(order_id.error());
   if (!*order_id)
-    return source.report_never_created(fmt::format("order with client_order_id {}", parameters.client_order_id));
+    return source.report_never_created(fmt::format("order with client_order_id {}", parameters.client_order_id),
+                                       parameters.allow_stalled);
   return get_order(source, {**order_id, parameters.proofs});
 }
 
