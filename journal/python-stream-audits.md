@@ -1,0 +1,30 @@
+# One false endpoint falsified a streamed book, or hid one market's trades
+
+Status: current.
+
+The independent, model-run client test added a level to a book snapshot, and emptied the frames of one market's trade stream. The client yielded both
+without an error, for as long as the stream lasted. Neither a book nor the absence of a fill has a proof.
+
+## Options
+
+Prevention needs `f + 1` copies of each stream, and each update must wait for the slowest. Only the cost of the copies was measured, with one client
+per endpoint; no comparison of them was built. The table has the client's CPU in cores, as the range of three runs of 45 s. There were four validators
+on loopback, 400 markets and about 100 fills/s in one of them. All processes shared four cores of a loaded machine.
+
+| Streams | One endpoint | Audits | Four copies |
+|---|---|---|---|
+| The book and the trades of the busy market | 0.10 | 0.10 to 0.11 | 0.27 to 0.28 |
+| Those of 400 markets | 0.15 to 0.16 | 0.18 to 0.23 | 0.79 to 0.80 |
+
+By extrapolation, the 34 copies of a network of 100 validators exceed the one core of a Python process even for one market. So the client audits instead:
+it compares the stream with queries of `f + 1` endpoints every 2 s, within a fixed budget of requests. Updates whose latency matters little wait for their audit:
+the first book from an endpoint, which took 28 to 36 ms instead of 12 to 16, and trade updates without events.
+
+An endpoint is left only if `f + 1` contradict it, so false endpoints cannot move a stream. A book is compared at the height of each answer. Levels
+in a conflated frame that spans that height are skipped, or correct endpoints would contradict each other.
+
+## Tests, and what remains
+
+In `test_python_audits.py`, `test_false_endpoint_cannot_add_a_level_to_a_streamed_book` and `test_false_endpoint_cannot_omit_a_fill_of_one_market` fail
+without the fix. Audits detect most false content only after it was yielded, and only if it lasts. Three tests are expected to fail: a false book change is
+yielded, a fill is yielded before an earlier omission shows, and a price stream has no audit.
