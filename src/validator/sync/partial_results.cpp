@@ -42,6 +42,7 @@ bool PartialResults::verify_new_pages(const ExecutionHeader& header, const Resul
     return false;
   }
   std::vector<ByteView> pages;
+  pages.reserve(end_offsets.size());
   for (std::size_t offset = get_verified_bytes(); const std::uint32_t end_offset : end_offsets) {
     pages.push_back(ByteView{pages_.bytes}.first(end_offset).subspan(std::exchange(offset, end_offset)));
   }
