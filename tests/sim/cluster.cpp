@@ -114,6 +114,11 @@ void Cluster::start_processes() {
   for (const auto& host : hosts_) host->start_process();
 }
 
+void Cluster::delay_consensus_until_connected() {
+  for (const auto& host : hosts_)
+    host->stall_component(boost::mp11::mp_find<Envelope, ConsensusInput>::value, simulator_.get_time() + 1'500ms);
+}
+
 void Cluster::set_isolated(HostIndex host, bool is_isolated) {
   for (HostIndex other = 0; other < hosts_.size(); ++other) {
     network_.set_blocked(host, other, is_isolated);

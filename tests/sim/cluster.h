@@ -55,6 +55,8 @@ class Cluster {
   // Makes the validators accomplices. It takes effect when their processes start.
   void install_liars(const std::map<PeerIndex, liar::Options>& liars);
   void start_processes();
+  // A validator that connects late abstains in its own term and is demoted. A faulty one would then never lead.
+  void delay_consensus_until_connected();
   // Blocks or unblocks both directions between `host` and every other host.
   void set_isolated(HostIndex host, bool is_isolated);
 

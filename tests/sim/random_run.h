@@ -9,7 +9,7 @@
 namespace furrow::sim {
 
 // docs/simulator.md describes them.
-BOOST_DEFINE_ENUM_CLASS(Scenario, mixed, faults, adversary, behavior_pairs, wide_area)
+BOOST_DEFINE_ENUM_CLASS(Scenario, mixed, faults, adversary, behavior_pairs, wide_area, fixed_strategy)
 
 // With Scenario::behavior_pairs, this many consecutive seeds try each behavior alone and with each other one.
 inline constexpr std::size_t kBehaviorPairCount = liar::kBehaviorCount * (liar::kBehaviorCount + 1) / 2;

@@ -20,17 +20,12 @@ struct RunningCluster {
         adversary{cluster, std::move(faulty_validators), std::move(liar_options)} {
     set_log_level(simulator.is_verbose() ? LogLevel::debug : LogLevel::off);
     cluster.start_processes();
-    if (!adversary.get_validators().empty()) delay_consensus_until_connected();
+    if (!adversary.get_validators().empty()) cluster.delay_consensus_until_connected();
     cluster.get_clients().start_load(load_interval);
     cluster.expect_convergence();
   }
   ~RunningCluster() { EXPECT_EQ(simulator.get_violation(), std::nullopt); }
 
-  // A validator that connects late abstains in its own term and is demoted. A faulty one would then never lead.
-  void delay_consensus_until_connected() {
-    for (const auto& host : cluster.get_hosts())
-      host->stall_component(boost::mp11::mp_find<Envelope, ConsensusInput>::value, simulator.get_time() + 1'500ms);
-  }
   Host& get_leader() { return cluster.get_host(cluster.list_honest_hosts().back()->get_view().consensus.leader); }
   void expect_recovery() {
     cluster.start_processes();
