@@ -6,11 +6,14 @@ The independent, model-run cluster and operator tests found three faults.
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| After a 10 s correction of all clocks and two restarts among four validators, nothing committed for 295 s. | Restarted validators followed the [step](clock-steps.md), and the others ignored it. | Those that ignore a step report their time. All use it while more than f do; otherwise the remaining ones also vote by their system clocks. |
+| After a 10 s correction of all clocks and two restarts among four validators, nothing committed for 295 s. | Restarted validators followed the [step](clock-steps.md), and the others ignored it. | Those that ignore a step report their time. A restarted validator adopts it from more than f reports, and then reports it too. |
 | With a skew of 1.9 s and round trips of 240 ms, commits stalled for up to 23 s. | A proposal's transit time counted as skew. | A block may be older by one round. |
 | A validator whose clock was 5 s fast cast almost no vote, but reported `voting`. | The flag showed only the start-up rule. | It is false while most recently certified blocks got no vote because of their time. |
 
 Voting for any block that agrees with the system clock would have been simpler. But one restarted or faulty leader would then make a wrong step of all clocks permanent.
 
-`ClockTest` has a test for each. A faulty leader can now backdate a block by one more round. During an ignored step with restarts, faulty validators that report to only some
-peers can still keep the two groups apart, if at most f honest ones ignore it; that ends with `consensus.clock_step_timeout_s`.
+The first version did not pass adopted reports on, and let a validator vote by its system clock whenever it heard fewer than f reports. A second independent, model-run test then made a wrong
+step of an hour permanent with two restarts and one pause. That fallback now applies only to a step shorter than the timeout, where following a wrong step costs less than waiting.
+
+`ClockTest` covers each case. A faulty leader can now backdate a block by one more round. If at most f honest validators that have seen a longer step are running, and the quorum needs them,
+nothing commits until the step is undone, they restart, or the end of `consensus.clock_step_timeout_s`.

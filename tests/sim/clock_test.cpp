@@ -39,6 +39,38 @@ TEST(ClockTest, AStepThatIsUndoneLeavesBlockTimeIntactWhileHalfOfTheValidatorsRe
   run.expect_recovery();
 }
 
+TEST(ClockTest, AStepThatIsUndoneLeavesBlockTimeIntactIfAThirdValidatorIsPausedBeforeOrAfterTwoRestarts) {
+  for (const bool is_paused_before : {false, true}) {
+    RunningCluster run;
+    set_clock_offsets(run, 1h);
+    run.cluster.get_host(2).set_paused(is_paused_before);
+    run.cluster.get_host(1).crash_process();
+    restart_hosts(run, 2);
+    run.cluster.get_host(2).set_paused(true);
+    run.simulator.run_for(10s);
+    run.cluster.get_host(2).set_paused(false);
+    set_clock_offsets(run, 0h);
+    run.expect_recovery();
+  }
+}
+
+TEST(ClockTest, OrdersCommitAfterASmallCorrectionThatOnlyOneRunningValidatorHasSeen) {
+  RunningCluster run;
+  set_clock_offsets(run, 10s);
+  for (const HostIndex index : {0, 1, 2}) run.cluster.get_host(index).crash_process();
+  restart_hosts(run, 2);
+  run.cluster.expect_new_commit({&run.cluster.get_host(0)});
+}
+
+TEST(ClockTest, RestartedValidatorsFollowALastingStepTogetherWithTheOthers) {
+  RunningCluster run{{.validator = {.consensus = {.clock_step_timeout_s = 30}}}};
+  set_clock_offsets(run, 1h);
+  run.simulator.run_for(20s);
+  restart_hosts(run, 2);
+  run.simulator.run_for(4s);
+  run.expect_recovery();
+}
+
 TEST(ClockTest, TheTransitTimeOfAProposalDoesNotCountAsSkew) {
   RunningCluster run{{.validator_count = 7, .links = {.site_round_trips = {{240ms}}}}};
   for (HostIndex index = 1; index < 7; ++index) run.cluster.get_host(index).set_clock_offset(-1'990ms);

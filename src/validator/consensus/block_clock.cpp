@@ -3,61 +3,83 @@
 #include "common/log.h"
 
 namespace furrow::consensus {
+namespace {
+
+UnixTimeMs extrapolate_time_ms(Instant reading, Instant now) {
+  const Duration elapsed_time = (now.monotonic - reading.monotonic) + (now.suspended_time - reading.suspended_time);
+  return reading.unix_ms + elapsed_time / std::chrono::milliseconds{1};
+}
+
+}  // namespace
 
 Instant BlockClock::filter_reading(Instant now) {
   latest_reading_ = now;
   if (!is_ignoring_step_ || !links_.has_quorum()) report_deadline_ = now.monotonic + kReportLifetime;
-  std::erase_if(reports_, [&](const auto& entry) { return entry.second.monotonic + kReportLifetime < now.monotonic; });
+  std::erase_if(reports_,
+                [&](const auto& entry) { return entry.second.arrival_time + kReportLifetime < now.monotonic; });
+  if (!confirmed_reading_ && reports_.size() > chain_.get_max_faulty_count()) adopt_reported_step(now);
   const std::optional<UnixTimeMs> time_ms = find_time_without_step(now);
   is_ignoring_step_ = time_ms.has_value();
-  now.unix_ms = time_ms ? *time_ms : std::min(now.unix_ms, find_reported_time(now.monotonic).value_or(now.unix_ms));
+  now.unix_ms = time_ms.value_or(now.unix_ms);
   return now;
 }
 
 std::optional<UnixTimeMs> BlockClock::find_time_without_step(Instant now) {
-  if (!confirmed_reading_) return std::nullopt;
-  const Duration elapsed_time =
-      (now.monotonic - confirmed_reading_->monotonic) + (now.suspended_time - confirmed_reading_->suspended_time);
-  const UnixTimeMs expected_ms = confirmed_reading_->unix_ms + elapsed_time / std::chrono::milliseconds{1};
+  const std::optional<Instant>& reading = confirmed_reading_ ? confirmed_reading_ : reported_reading_;
+  if (!reading) return std::nullopt;
+  const UnixTimeMs expected_ms = extrapolate_time_ms(*reading, now);
   if (now.unix_ms <= expected_ms + kMinStepSkewCount * max_skew_ms_) {
-    step_time_.reset();
+    step_end_time_.reset();
     return std::nullopt;
   }
-  if (!step_time_) {
-    step_time_ = now.monotonic;
+  if (!step_end_time_) {
+    step_end_time_ = now.monotonic + step_timeout_;
     log_message(LogLevel::warning,
                 "the system clock stepped forward by {} ms; blocks follow it after {} s at the latest",
                 now.unix_ms - expected_ms, step_timeout_.count());
   }
-  if (now.monotonic < *step_time_ + step_timeout_) return expected_ms;
+  if (now.monotonic < *step_end_time_) return expected_ms;
   return std::nullopt;
 }
 
-std::optional<UnixTimeMs> BlockClock::find_reported_time(MonotonicTime now) const {
-  if (reports_.size() <= chain_.get_max_faulty_count()) return std::nullopt;
+// Without the f most extreme reports, the time is no earlier and the end no later than an honest validator's.
+void BlockClock::adopt_reported_step(Instant now) {
   std::vector<UnixTimeMs> times_ms;
-  times_ms.reserve(reports_.size());
-  for (const auto& [peer, report] : reports_)
-    times_ms.push_back(report.unix_ms + (now - report.monotonic) / std::chrono::milliseconds{1});
-  const auto position = times_ms.begin() + static_cast<std::ptrdiff_t>(chain_.get_max_faulty_count());
-  std::ranges::nth_element(times_ms, position);
-  return *position;
+  std::vector<MonotonicTime> end_times;
+  for (const auto& [peer, report] : reports_) {
+    times_ms.push_back(report.time_ms + (now.monotonic - report.arrival_time) / std::chrono::milliseconds{1});
+    end_times.push_back(report.step_end_time);
+  }
+  std::ranges::sort(times_ms);
+  std::ranges::sort(end_times, std::greater{});
+  const UnixTimeMs time_ms = times_ms[chain_.get_max_faulty_count()];
+  const MonotonicTime end_time = end_times[chain_.get_max_faulty_count()];
+  // Peers adopt this validator's reports too. Without the margins, transit times would add up without end.
+  if (!reported_reading_ || time_ms + max_skew_ms_ / 2 < extrapolate_time_ms(*reported_reading_, now)) {
+    reported_reading_ = now;
+    reported_reading_->unix_ms = time_ms;
+  }
+  if (!step_end_time_ || end_time > *step_end_time_ + kReportLifetime) step_end_time_ = end_time;
 }
 
 UnixTimeMs BlockClock::get_voting_time_ms(Instant now) const {
-  // Alone, at most f validators whose clocks are wrong and f faulty ones make no quorum.
+  // At most f validators cannot convince those that have restarted, and the quorum may need their votes.
   const bool is_in_minority =
       is_ignoring_step_ && now.monotonic >= report_deadline_ && reports_.size() < chain_.get_max_faulty_count();
-  return is_in_minority ? latest_reading_.unix_ms : now.unix_ms;
+  // If a larger step is wrong, following it stops orders for longer than waiting for the timeout does.
+  const bool is_step_small = std::chrono::milliseconds{latest_reading_.unix_ms - now.unix_ms} <= step_timeout_;
+  return is_in_minority && is_step_small ? latest_reading_.unix_ms : now.unix_ms;
 }
 
 void BlockClock::record_report(PeerIndex peer, BlockClockReport report, MonotonicTime now) {
-  reports_[peer] = {now, std::min(report.time_ms, latest_reading_.unix_ms)};
+  reports_[peer] = {now, std::min(report.time_ms, latest_reading_.unix_ms),
+                    now + std::chrono::milliseconds{report.remaining_ms}};
 }
 
 std::optional<BlockClockReport> BlockClock::poll_report(Instant now, NextDeadline& deadline) {
   if (!is_ignoring_step_ || !deadline.consume_period(next_report_time_, kReportPeriod)) return std::nullopt;
-  return BlockClockReport{now.unix_ms};
+  const std::int64_t remaining_ms = (*step_end_time_ - now.monotonic) / std::chrono::milliseconds{1};
+  return BlockClockReport{now.unix_ms, static_cast<std::uint32_t>(std::min<std::int64_t>(remaining_ms, UINT32_MAX))};
 }
 
 void BlockClock::record_certified_time(UnixTimeMs time_ms) {

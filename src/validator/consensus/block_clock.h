@@ -13,8 +13,8 @@ namespace furrow::consensus {
 // ignored until a quorum certifies a block that agrees with it, or it has lasted for
 // Options::clock_step_timeout_s. A suspension of the machine is no step.
 //
-// A validator that starts after the step cannot see it. So that the validators still agree on one time, all use the
-// earlier one while more than f ignore the step, and otherwise all vote for blocks with the later one.
+// A validator that starts after the step cannot see it. It ignores the step too once more than f peers report it, and
+// for as long as they do.
 class BlockClock {
  public:
   // In units of max_clock_skew_ms. A smaller step can be the correction of a clock that a QC has confirmed.
@@ -25,7 +25,7 @@ class BlockClock {
   BlockClock(const Chain& chain, const Options& options, const LinkTable& links)
       : chain_{chain}, links_{links}, step_timeout_{options.clock_step_timeout_s} {}
 
-  // Returns `now` without the step that this validator or more than f peers ignore, if any.
+  // Returns `now` without the step that is being ignored, if any.
   [[nodiscard]] Instant filter_reading(Instant now);
   // The time that decides whether a block is too far in the future for a vote. `now` is the latest filtered reading.
   [[nodiscard]] UnixTimeMs get_voting_time_ms(Instant now) const;
@@ -37,10 +37,15 @@ class BlockClock {
   [[nodiscard]] std::optional<BlockClockReport> poll_report(Instant now, NextDeadline& deadline);
 
  private:
+  struct Report {
+    MonotonicTime arrival_time;
+    UnixTimeMs time_ms = 0;
+    MonotonicTime step_end_time;
+  };
+
   // The time without the step of the system clock, while that is ignored.
   [[nodiscard]] std::optional<UnixTimeMs> find_time_without_step(Instant now);
-  // The time of the reports, if there are more than f. It is no earlier than an honest validator's.
-  [[nodiscard]] std::optional<UnixTimeMs> find_reported_time(MonotonicTime now) const;
+  void adopt_reported_step(Instant now);
 
   const Chain& chain_;
   const LinkTable& links_;
@@ -48,12 +53,13 @@ class BlockClock {
   std::chrono::seconds step_timeout_;
   Instant latest_reading_;
   std::optional<Instant> confirmed_reading_;  // The latest that agreed with a certified block.
-  std::optional<MonotonicTime> step_time_;
+  std::optional<Instant> reported_reading_;   // From the peers' reports, until there is a confirmed one.
+  std::optional<MonotonicTime> step_end_time_;
   bool is_ignoring_step_ = false;
   // By then it has ignored the step with a quorum of links for kReportLifetime, so the peers' reports have arrived.
   MonotonicTime report_deadline_;
   MonotonicTime next_report_time_;
-  std::map<PeerIndex, Instant> reports_;  // With their arrival times.
+  std::map<PeerIndex, Report> reports_;
 };
 
 }  // namespace furrow::consensus
