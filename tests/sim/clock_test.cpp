@@ -1,4 +1,6 @@
 // Clocks that differ within max_clock_skew_ms, and steps of all clocks during which validators restart.
+#include <gtest/gtest-spi.h>
+
 #include "sim/running_cluster.h"
 
 namespace furrow::sim {
@@ -14,6 +16,15 @@ void restart_hosts(RunningCluster& run, HostIndex count) {
     run.cluster.get_host(index).start_process();
     run.simulator.run_for(3s);
   }
+}
+
+// Of the three validators that then run, only one has seen the step.
+void expect_commit_after_step_and_crashes(Duration step) {
+  RunningCluster run;
+  set_clock_offsets(run, step);
+  for (const HostIndex index : {0, 1, 2}) run.cluster.get_host(index).crash_process();
+  restart_hosts(run, 2);
+  run.cluster.expect_new_commit({&run.cluster.get_host(0)});
 }
 
 TEST(ClockTest, BlocksCommitAfterACorrectionOfAllClocksAndAnyNumberOfRestarts) {
@@ -55,11 +66,7 @@ TEST(ClockTest, AStepThatIsUndoneLeavesBlockTimeIntactIfAThirdValidatorIsPausedB
 }
 
 TEST(ClockTest, OrdersCommitAfterASmallCorrectionThatOnlyOneRunningValidatorHasSeen) {
-  RunningCluster run;
-  set_clock_offsets(run, 10s);
-  for (const HostIndex index : {0, 1, 2}) run.cluster.get_host(index).crash_process();
-  restart_hosts(run, 2);
-  run.cluster.expect_new_commit({&run.cluster.get_host(0)});
+  expect_commit_after_step_and_crashes(10s);
 }
 
 TEST(ClockTest, RestartedValidatorsFollowALastingStepTogetherWithTheOthers) {
@@ -87,6 +94,11 @@ TEST(ClockTest, AValidatorWhoseClockPreventsItsVotesDoesNotReportVoting) {
     run.simulator.run_for(5s);
     EXPECT_EQ(host.get_view().consensus.is_voting, offset == 0s) << offset.count();
   }
+}
+
+// Expected to fail: a known issue. The step may be wrong, and the restarted validators cannot trust a single report.
+TEST(ClockTest, ALargeStepThatOnlyOneRunningValidatorHasSeenExceedsTheResumeTimeout) {
+  EXPECT_NONFATAL_FAILURE(expect_commit_after_step_and_crashes(1h), "the commit of a new order took over");
 }
 
 }  // namespace
