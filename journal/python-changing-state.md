@@ -15,3 +15,4 @@ callers mishandled the unconfirmed result. Each test below fails without its fix
 The last check cannot apply to every cursor: a program may build one with a low height, and rely on `last_sequence` to skip events.
 
 Answers of earlier rounds now count too, so endpoints with different delays agree more often. From its third round, a poll asks all endpoints at once.
+A needed endpoint that refuses each query delays it by five rounds instead of 3 s (`test_query_does_not_wait_for_a_standby_that_refuses_it`).

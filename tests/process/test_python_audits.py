@@ -87,6 +87,17 @@ def test_trade_stream_continues_if_the_audited_history_is_pruned(shared_localnet
     assert run_with_proxies(shared_localnet, key, proxies, lambda client: anext(client.stream_trades(0))).events == []
 
 
+def test_idle_stream_yields_while_its_audit_waits_for_an_endpoint(shared_localnet, key, monkeypatch):
+    monkeypatch.setattr(audit, "MAX_UPDATE_DELAY_S", 0.1)
+
+    async def read_heights(client):
+        updates = client.stream_trades(0)
+        return [(await asyncio.wait_for(anext(updates), TIMEOUT_S / 2)).height for _ in range(3)]
+
+    proxies = [Proxy(), QueryProxy(lambda path, body: body.update({"height": 0} if "/trades" in path else {}))]
+    assert len(set(run_with_proxies(shared_localnet, key, proxies, read_heights, failover_timeout_s=TIMEOUT_S))) == 3
+
+
 def read_trades_with_a_gap(localnet, key, heights, max_height):
     """The first endpoint merges the frames through `heights[0]`, without their fills, into that of `heights[1]`."""
 

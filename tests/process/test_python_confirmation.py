@@ -7,6 +7,7 @@ import time
 import types
 
 import pytest
+from aiohttp import web
 
 import furrow
 from furrow import height_search
@@ -113,6 +114,13 @@ def test_query_of_changing_state_does_not_wait_for_a_paused_endpoint(shared_loca
     state = run_with_proxies(shared_localnet, key, proxies, lambda client: client.fetch_market(0), **settings)
     assert "mark_price" in state.confirmed_fields
     assert "open_interest" not in state.confirmed_fields
+
+
+def test_query_does_not_wait_for_a_standby_that_refuses_it(shared_localnet, key):
+    proxies = [Proxy(), QueryProxy(lambda path, _body: None if path == "/v1/status" else web.Response(status=503))]
+    settings = {"failover_timeout_s": TIMEOUT_S, "query_timeout_s": TIMEOUT_S / 2}
+    state = run_with_proxies(shared_localnet, key, proxies, lambda client: client.fetch_market(0), **settings)
+    assert not state.is_confirmed
 
 
 def test_market_maker_quotes_while_the_open_interest_changes(shared_localnet, key, tmp_path):

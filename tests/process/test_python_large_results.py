@@ -8,7 +8,7 @@ import furrow
 from furrow import codec, connection, frames, transport
 from furrow.limit_scale import MAX_UNCONFIRMED_SCALE, SCALE_STEP, LimitScale
 from localnet import TIMEOUT_S
-from python_client_support import Proxy, collect_events, list_endpoints, make_trade, run_with_proxies
+from python_client_support import Proxy, QueryProxy, collect_events, list_endpoints, make_trade, run_with_proxies
 
 FILL_COUNT = 200
 
@@ -61,6 +61,14 @@ def test_frame_that_takes_longer_than_the_idle_timeout_everywhere_is_read(shared
         return collect_events(other.stream_trades(1, furrow.Cursor(result.height)), 1)
 
     assert run_with_proxies(shared_localnet, key, [SlowProxy()], read_events) == result.events[:1]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the only reachable endpoint can raise the limit")
+def test_response_above_the_limit_is_never_read(shared_localnet, key, monkeypatch):
+    monkeypatch.setattr(transport, "MAX_MESSAGE_BYTES", 2048)
+    proxy = QueryProxy(lambda _path, body: body.update(padding=" " * 4096))
+    with pytest.raises(furrow.UnavailableError):
+        run_with_proxies(shared_localnet, key, [proxy], lambda client: anext(client.iterate_fills(), None))
 
 
 def test_faulty_endpoints_cannot_raise_a_limit_that_correct_ones_meet():

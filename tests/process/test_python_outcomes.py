@@ -147,6 +147,43 @@ def test_refused_cancel_is_resent_behind_a_later_request(shared_localnet, client
     run_with_proxies(shared_localnet, key, proxies, run_scenario)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused cancel is resent behind an accepted order")
+def test_resent_cancel_does_not_cancel_a_later_order(shared_localnet, client, key):
+    async def run_scenario(other):
+        cancel = await other.submit_request(other.sign_actions(furrow.CancelAll()))
+        (await other.execute_actions(BID)).raise_for_rejection()
+        proxy.actions = []
+        await cancel
+        return await other.fetch_open_orders()
+
+    proxy = ScriptedProxy(client, [furrow.CancelAll()])
+    assert run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cancel barrier follows the order of signing")
+def test_cancel_covers_an_order_that_was_signed_later_but_submitted_earlier(shared_localnet, client, key):
+    async def run_scenario(other):
+        cancel, order = other.sign_actions(furrow.CancelAll()), other.sign_actions(BID)
+        (await other.submit_request(order)).cancel()
+        await (await other.submit_request(cancel))
+        await asyncio.wrap_future(client.submit_request(order))
+
+    proxy = ScriptedProxy(client, [BID], "accepted")
+    run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30)
+    assert client.fetch_open_orders() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only cancels invalidate a session's earlier requests")
+def test_held_request_does_not_execute_after_a_later_one(shared_localnet, client, key):
+    async def run_scenario(other):
+        (await other.submit_request(request := other.sign_actions(WITHDRAWAL))).cancel()
+        later_result = await other.execute_actions(furrow.Withdraw(8))
+        assert (await asyncio.wrap_future(client.submit_request(request))).height <= later_result.height
+
+    proxy = ScriptedProxy(client, [WITHDRAWAL], "accepted")
+    run_with_proxies(shared_localnet, key, [proxy], run_scenario, request_lifetime_s=30)
+
+
 class PausedProxy(Proxy):
     async def handle_query(self, request):
         await asyncio.Event().wait()

@@ -49,6 +49,19 @@ logging.warning("the client logs a warning for an unknown account while this han
 assert results[1] == []
 """
 
+WAIT_DURING_LOGGING = (
+    SIGNAL_DURING_LOGGING
+    + """
+def wait_for_cancel(*_arguments):
+    client.fetch_open_orders(bytes(32))
+    future = client.submit_request(client.sign_actions(furrow.CancelAll()))
+    assert concurrent.futures.wait([future], timeout=60).done
+
+signal.signal(signal.SIGUSR2, wait_for_cancel)
+logging.warning("the client's own warning waits for this handler")
+"""
+)
+
 FORK = """
 if os.fork() == 0:
     signal.alarm(60)
@@ -66,7 +79,11 @@ client.execute_actions(furrow.CancelAll())
 """
 
 
-@pytest.mark.parametrize("program", [SIGNAL_AT_EACH_LINE, SIGNAL_DURING_LOGGING, FORK], ids=["signal", "log", "fork"])
+@pytest.mark.parametrize(
+    "program",
+    [SIGNAL_AT_EACH_LINE, SIGNAL_DURING_LOGGING, WAIT_DURING_LOGGING, FORK],
+    ids=["signal", "log", "wait", "fork"],
+)
 def test_call_ends(shared_localnet, key, tmp_path, program):
     key.save_file(tmp_path / "trader.key")
     arguments = [",".join(list_endpoints(shared_localnet)), shared_localnet.genesis_file, tmp_path / "trader.key"]

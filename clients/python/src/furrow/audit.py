@@ -28,6 +28,7 @@ class AuditedSubscription(Subscription[T]):
     def __init__(self, context: StreamContext) -> None:
         super().__init__(context)
         self._is_audit_due = asyncio.Event()
+        self._is_audit_overdue = False
         self._is_disputed = False  # Set by `compare_endpoint` at the first difference.
 
     @abstractmethod
@@ -51,7 +52,7 @@ class AuditedSubscription(Subscription[T]):
         if self._transport.agreement_count == 1 or self._context.audited_stream_count > MAX_CONCURRENT_AUDITS:
             return False
         self._is_audit_due.set()
-        return True
+        return not self._is_audit_overdue
 
     async def fetch_state(self, endpoint: str, path: str, min_height: int) -> Any:
         """Waits until `endpoint` answers from `min_height` or above."""
@@ -91,6 +92,7 @@ class AuditedSubscription(Subscription[T]):
         try:
             await asyncio.wait(futures, timeout=MAX_UPDATE_DELAY_S, return_when=asyncio.FIRST_COMPLETED)
             if not self._is_disputed and not channel.end_cause.done():
+                self._is_audit_overdue = not poll.done()
                 self.release_update()
             timeout_s = AUDIT_TIMEOUT_FACTOR * self._transport.settings.failover_timeout_s
             await asyncio.wait(futures, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
@@ -102,6 +104,7 @@ class AuditedSubscription(Subscription[T]):
             else:
                 self.release_update()
         finally:
+            self._is_audit_overdue = False
             self.end_audit(is_consistent)
             poll.cancel()
             await asyncio.gather(poll, return_exceptions=True)

@@ -75,6 +75,8 @@ class MarketTradeSubscription(TradeSubscription, AuditedSubscription[StreamUpdat
         return is_consistent
 
     def release_update(self) -> None:
+        if self._is_audit_overdue and self._waiting_update is not None:
+            self._audited_update, self._waiting_update = self._waiting_update, None
         if self._audited_update is not None:
             self._yield_update(self._audited_update, self._update_size_bytes)
 

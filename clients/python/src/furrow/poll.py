@@ -18,6 +18,8 @@ QUERY_ROUND_TRIP_COUNT = 4
 INITIAL_RETRY_DELAY_S = 0.01
 # State counts as changing too fast for an agreement after the round that reaches this many questions.
 MIN_QUESTION_COUNT = 12
+# Too few endpoints count as available after this many rounds in which the others have failed.
+MIN_FAILED_ROUND_COUNT = 5
 
 T = TypeVar("T")
 
@@ -106,7 +108,10 @@ class Poll(Generic[T]):
         silent_endpoints = self._overdue_endpoints & self._transport.silent_endpoints
         remaining_count = len(set(self._list_remaining_endpoints()) - silent_endpoints)
         if answer_count < required_count:
-            return remaining_count == 0
+            # An endpoint that is behind is likely to catch up, and one that keeps failing is not.
+            is_any_behind = any(isinstance(error, StaleAnswerError) for error in self.errors.values())
+            keeps_failing = self._round_count >= MIN_FAILED_ROUND_COUNT and self.has_all_outcomes()
+            return remaining_count == 0 or (keeps_failing and not is_any_behind)
         if min(self._tally.list_missing_counts()) <= 0:
             return False  # Only the heights differ.
         is_changing = len(self._tally.changing_endpoints) >= required_count

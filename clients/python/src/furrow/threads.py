@@ -49,7 +49,7 @@ class _Wakeup:
 
 
 class LoopThread:
-    """An event loop on one thread, and a second thread for the calls that can wait for a caller's lock."""
+    """An event loop on one thread, and two threads for the calls that can wait for a caller's lock."""
 
     def __init__(self) -> None:
         self._process_id = os.getpid()
@@ -57,13 +57,17 @@ class LoopThread:
         self._calls: deque[Call] = deque()  # One for each blocked caller or undecided request.
         self._retried_calls: deque[Call] = deque()
         self._deferred_calls: SimpleQueue[Call | None] = SimpleQueue()
+        self._outcome_calls: SimpleQueue[Call | None] = SimpleQueue()  # They never wait for a log handler or callback.
         self._wakeup = _Wakeup(has_started=True)
         self._is_closed = False
         self._has_run_last_call = False
         self._loop_thread = threading.Thread(target=self._run_loop, name="furrow-client", daemon=True)
-        self._deferred_thread = threading.Thread(target=self._run_deferred_calls, name="furrow-deferred", daemon=True)
+        self._deferred_thread = threading.Thread(
+            target=self._run_queued_calls, args=[self._deferred_calls], name="furrow-deferred", daemon=True
+        )
         self._loop_thread.start()
         self._deferred_thread.start()
+        threading.Thread(target=self._run_outcome_calls, name="furrow-outcomes", daemon=True).start()
 
     def check_process(self) -> None:
         if os.getpid() != self._process_id:
@@ -110,6 +114,9 @@ class LoopThread:
     def defer_call(self, call: Call) -> None:
         self._deferred_calls.put(call)
 
+    def defer_outcome_call(self, call: Call) -> None:
+        self._outcome_calls.put(call)
+
     def defer_log_call(self, call: Call) -> None:
         if self._deferred_calls.qsize() < MAX_DEFERRED_LOG_CALLS:
             self.defer_call(call)
@@ -138,7 +145,7 @@ class LoopThread:
         self._loop.run_forever()
         self._loop.close()
         for call in (*self._retried_calls, None):
-            self._deferred_calls.put(call)
+            self._outcome_calls.put(call)
 
     def _run_call(self, call: Call) -> None:
         try:
@@ -152,8 +159,12 @@ class LoopThread:
             for _ in range(0 if self._has_run_last_call else len(self._calls)):
                 self._run_call(self._calls.popleft())
 
-    def _run_deferred_calls(self) -> None:
-        while (call := self._deferred_calls.get()) is not None:
+    def _run_outcome_calls(self) -> None:
+        self._run_queued_calls(self._outcome_calls)
+        self._deferred_calls.put(None)
+
+    def _run_queued_calls(self, calls: SimpleQueue[Call | None]) -> None:
+        while (call := calls.get()) is not None:
             self._run_call(call)
 
     async def _shut_down(self, close_client: Callable[[], Coroutine[Any, Any, None]]) -> None:
@@ -198,23 +209,23 @@ class ThreadFuture(Future[T]):
         if not self._condition.acquire(blocking=False):
             self._thread.retry_call(partial(self.deliver_outcome, outcome), partial(self._set_outcome, outcome))
             return
-        callbacks = []
         try:
             if self._waiters:  # `wait` and `as_completed` have further locks.
-                self._thread.defer_call(partial(self._set_outcome, outcome))
+                self._thread.defer_outcome_call(partial(self._set_outcome, outcome))
             else:
-                callbacks, self._done_callbacks = self._done_callbacks, []
                 self._set_outcome(outcome)
         finally:
             self._condition.release()
-        for callback in callbacks:
-            self._thread.defer_call(partial(callback, self))
 
     def _set_outcome(self, outcome: T | Exception) -> None:
-        if isinstance(outcome, Exception):
-            self.set_exception(outcome)
-        else:
-            self.set_result(outcome)
+        with self._condition:
+            callbacks, self._done_callbacks = self._done_callbacks, []
+            if isinstance(outcome, Exception):
+                self.set_exception(outcome)
+            else:
+                self.set_result(outcome)
+        for callback in callbacks:
+            self._thread.defer_call(partial(callback, self))
 
     def _check_process(self) -> None:
         if not self.done():
