@@ -5,8 +5,9 @@ Status: current.
 The independent, model-run exchange test found two cases.
 
 With honest reports 2 to 4% apart, an outlier moved the median to one of them. No majority agreed with that, and the market stayed stale.
-Rules version 4 accepts the median if a majority agrees on the mean of any two reports. A first version took that mean, and the independent, model-run
-retest showed that it could lie outside the honest reports.
+Rules version 4 keeps the old price valid if it is within 2% of the median and a majority agrees on the mean of any two reports. Two versions that changed
+the price failed independent, model-run retests: that mean could lie outside the honest reports, and the median could be the false report, which then hid a gap. So such a
+market still goes stale when it moves by over 2%, which `tests/process/test_exchange_limits.py` expects.
 The validity is the latest of any
 such agreement, so an old publish time cannot shorten it either.
 

@@ -11,10 +11,13 @@ The independent, model-run exchange test found three ways. In one a seller took 
 | A spike of 30 ms cost its oracle at least 200 s of cooldown | The cooldown is a token bucket: 3.5 s of credit, refilled at 1/300 of the time, and charged by each dispute's duration |
 | Found by the retest: a faulty oracle moved the median by 1.9% towards the report and back, which ended the dispute and used up the honest oracle's credit | Such a move ends a dispute only after a majority of the others has reported |
 
-The minimum charge had kept one-block disputes from suppressing funding samples. A disputed market is now sampled instead. With a refill
+The minimum charge had kept one-block disputes from suppressing funding samples. It now applies only to a dispute that covers one. Sampling disputed markets instead let a bid that nobody could take set the rate. With a refill
 of 1/100, the credit would have taken a faulty oracle over 1% in 15 minutes. A confirmation refunds only the last dispute, because a full
 refund would have allowed two for each move of the price. Charging at most `max_oracle_age_ms` for a dispute undercharged it on chains
 with a short age, which the search for profit showed as too few trades.
+
+A second retest found that an oracle could pause a market forever by alternating near and far reports, because each near one demanded newer answers.
+No report now postpones the answer to its own open dispute, and `FaultyOracleTest` searches for such patterns.
 
 No rule can both bound a faulty oracle's pauses and heed its every report, so an oracle that has used up its credit still pauses nothing.
 

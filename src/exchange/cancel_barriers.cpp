@@ -3,11 +3,8 @@
 namespace furrow::exchange {
 namespace {
 
-// Each account can have this many records of kAllOrdersScope, whatever other accounts use.
-constexpr std::uint32_t kReservedRecordCount = 2;
-
 std::uint32_t get_barrier_capacity(const ExchangeLimits& limits) {
-  return (kReservedRecordCount * limits.max_accounts) + (2 * limits.max_orders);
+  return (CancelBarriers::kReservedRecordCount * limits.max_accounts) + (2 * limits.max_orders);
 }
 
 std::size_t get_count_index(CancelScope scope) { return scope == kAllOrdersScope ? 0 : 1; }

@@ -20,6 +20,9 @@ inline constexpr CancelScope kAllOrdersScope = 0;
 // no record either, to all request numbers of one in 64 of the account's sessions.
 class CancelBarriers {
  public:
+  // Each account can have this many records of kAllOrdersScope, whatever other accounts use.
+  static constexpr std::uint32_t kReservedRecordCount = 2;
+
   // The records of kAllOrdersScope, or those of the other scopes. Each kind has its own limits.
   struct Usage {
     std::uint32_t own_count = 0;

@@ -10,6 +10,7 @@ constexpr UnixTimeMs kMaxFeedDelayMs = 2'000;  // A slower oracle may repeat the
 constexpr UnixTimeMs kCooldownFactor = 300;
 // The cooldown of one dispute that the others have answered leaves an oracle able to report a real gap.
 constexpr UnixTimeMs kDisputeCreditMs = 3'500;
+constexpr UnixTimeMs kHiddenSampleChargeMs = 2'500;
 constexpr UnixTimeMs kMaxChargedDurationMs = 20'000;  // A longer dispute is due to the silence of the others.
 
 }  // namespace
@@ -35,7 +36,8 @@ void OracleReports::record_claim(MarketId market, std::size_t oracle_index, cons
   ReportHistory& history = histories_->mutate(index);
   history.receive_time_ms = time_ms;
   if (!is_report_far) {
-    history.near_time_ms = time_ms;
+    // Nothing that its own oracle reports postpones the answer to an open dispute.
+    if (report.is_dispute_open == 0) history.near_time_ms = time_ms;
     history.claimed_price = {};
     return;
   }
@@ -62,13 +64,26 @@ bool OracleReports::is_answered(MarketId market, const ReportHistory& history, P
 }
 
 // One oracle can move the median by 2%, so that the report of an open dispute is no longer far. That is no answer.
-bool OracleReports::is_evaded(MarketId market, std::size_t report_index, Price price) const {
+bool OracleReports::is_evaded(MarketId market, std::size_t report_index, Price disputed_price, UnixTimeMs start_ms,
+                              Price price) const {
   const Report& report = reports_.get(report_index);
-  if (!is_far(market, report, report.disputed_price) || report.agrees_with(price.value)) return false;
-  std::size_t later_count = 0;
-  for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index)
-    later_count += index != report_index && histories_->get(index).receive_time_ms > report.dispute_time_ms ? 1 : 0;
-  return later_count < majority_count_;
+  if (!is_far(market, report, disputed_price) || report.agrees_with(price.value)) return false;
+  std::size_t answer_count = 0;
+  for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
+    const std::int64_t other_price = reports_.get(index).price;
+    if (index == report_index || other_price == 0) continue;
+    if (!is_far(market, report, clamp_price(other_price)) ||
+        histories_->get(index).receive_time_ms > start_ms + kMaxFeedDelayMs) {
+      ++answer_count;
+    }
+  }
+  return answer_count < majority_count_;
+}
+
+void OracleReports::record_hidden_sample(MarketId market) {
+  for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
+    if (reports_.get(index).is_dispute_open != 0) histories_->mutate(index).has_hidden_sample = 1;
+  }
 }
 
 bool OracleReports::update_disputes(MarketId market, Price old_price, Price price, UnixTimeMs time_ms) {
@@ -77,12 +92,20 @@ bool OracleReports::update_disputes(MarketId market, Price old_price, Price pric
     Report& report = reports_.mutate(index);
     ReportHistory& history = histories_->mutate(index);
     const bool is_unanswered = is_far(market, report, price) && !is_answered(market, history, price);
-    const bool has_become_far = std::exchange(history.is_claim_new, 0) != 0 || !is_far(market, report, old_price);
-    if (is_unanswered && has_become_far && is_current(report, time_ms) && report.can_open_dispute(time_ms)) {
+    const bool is_claim_new = std::exchange(history.is_claim_new, 0) != 0;
+    const bool needs_dispute = is_far(market, report, price)
+                                   ? is_unanswered && (is_claim_new || !is_far(market, report, old_price))
+                                   : is_claim_new && is_evaded(market, index, old_price, time_ms, price);
+    if (needs_dispute && is_current(report, time_ms) && report.can_open_dispute(time_ms)) {
       history.previous_cooldown_end_ms = report.dispute_time_ms;
-      report = {report.publish_time_ms, report.price, price, 1, time_ms};
-    } else if (!is_unanswered && report.is_dispute_open != 0 && !is_evaded(market, index, price)) {
-      const UnixTimeMs duration_ms = std::min(time_ms - report.dispute_time_ms, kMaxChargedDurationMs);
+      report = {report.publish_time_ms, report.price, is_unanswered ? price : old_price, 1, time_ms};
+    } else if (!is_unanswered && report.is_dispute_open != 0 &&
+               (is_far(market, report, price) ||
+                !is_evaded(market, index, report.disputed_price, report.dispute_time_ms, price))) {
+      // Without the minimum, disputes of one block each could cover every funding sample.
+      const UnixTimeMs min_duration_ms = std::exchange(history.has_hidden_sample, 0) != 0 ? kHiddenSampleChargeMs : 0;
+      const UnixTimeMs duration_ms =
+          std::clamp(time_ms - report.dispute_time_ms, min_duration_ms, kMaxChargedDurationMs);
       report.is_dispute_open = 0;
       report.dispute_time_ms = std::max(history.previous_cooldown_end_ms, time_ms) + (kCooldownFactor * duration_ms);
     }

@@ -69,12 +69,16 @@ OracleReports::Agreement OracleReports::update_agreement(MarketId market, Agreem
   // A false report can move the median, but must not end an agreement of the others or shorten its validity.
   const UnixTimeMs best_end_ms = is_latest || options_->is_version3 ? 0 : compute_best_validity(reports);
   if (median_end_ms != 0) return {clamp_price(median), std::max(median_end_ms, best_end_ms)};
+  if (best_end_ms != 0 && !is_bare_majority && agreement.valid_until_ms != 0 &&
+      Report{.price = median}.agrees_with(agreement.price.value)) {
+    return {agreement.price, best_end_ms};
+  }
   const auto contradicts_price = [&](const Report& report) { return !report.agrees_with(agreement.price.value); };
   if (std::cmp_greater_equal(std::ranges::count_if(reports, contradicts_price), majority_count_))
     agreement.valid_until_ms = std::min<UnixTimeMs>(agreement.valid_until_ms, 1);
-  if (best_end_ms == 0 || (is_bare_majority && time_ms <= agreement.valid_until_ms)) return agreement;
-  // The mean on which the majority agrees could be outside the range of the honest reports.
-  return {clamp_price((low_median + high_median) / 2), best_end_ms};
+  const std::int64_t mean = (low_median + high_median) / 2;
+  const UnixTimeMs mean_end_ms = time_ms > agreement.valid_until_ms ? compute_validity(reports, mean) : 0;
+  return mean_end_ms == 0 ? agreement : Agreement{clamp_price(mean), mean_end_ms};
 }
 
 }  // namespace furrow::exchange

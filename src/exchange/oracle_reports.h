@@ -13,7 +13,8 @@ struct ReportHistory {
   UnixTimeMs claim_time_ms;             // Of the last claim, which is a far report that asks for a new answer.
   UnixTimeMs previous_cooldown_end_ms;  // Before the last dispute.
   Price claimed_price;                  // 0 after a report that is not far.
-  std::uint32_t is_claim_new;
+  std::uint16_t is_claim_new;
+  std::uint16_t has_hidden_sample;  // Of the open dispute.
 };
 
 // Each oracle's latest price for each market, and what a majority of them say (oracle_reports.cpp).
@@ -45,6 +46,8 @@ class OracleReports {
   [[nodiscard]] bool update_disputes(MarketId market, Price old_price, Price price, UnixTimeMs time_ms);
   // The same for rules version 3, in any block.
   [[nodiscard]] bool settle_disputes(MarketId market, const Agreement& agreement, UnixTimeMs time_ms);
+  // The open disputes have kept a funding sample from counting.
+  void record_hidden_sample(MarketId market);
 
  private:
   struct Report {
@@ -72,7 +75,8 @@ class OracleReports {
   [[nodiscard]] bool is_confirmed(MarketId market, const Report& report, Price price) const {
     return exceeds_margin(market, 2 * (std::int64_t{report.disputed_price.value} - price.value), price);
   }
-  [[nodiscard]] bool is_evaded(MarketId market, std::size_t report_index, Price price) const;
+  [[nodiscard]] bool is_evaded(MarketId market, std::size_t report_index, Price disputed_price, UnixTimeMs start_ms,
+                               Price price) const;
   [[nodiscard]] bool is_answered(MarketId market, const ReportHistory& history, Price price) const;
 
   const ExchangeConfig* config_;

@@ -89,6 +89,7 @@ TEST_F(CancelBarrierTest, CancelIsFinalWhenTheSessionTableIsFull) {
 }
 
 TEST_F(CancelBarrierTest, ManyCancelsAndSessionsRejectNoOrderOutsideTheirScopes) {
+  config_.limits.max_orders = 200;
   start_with_dollars({1'000});
   block_interval_ms_ = 1;
   for (std::uint32_t number = 10; number < 110; ++number) {

@@ -111,7 +111,9 @@ TEST_F(DisputeTest, EarlierReportsOfOraclesWithFastClocksAreNoAnswer) {
 
 TEST_F(DisputeTest, OracleDisputesRealGapAfterSeveralShortSpikesAndOneThatWasAnswered) {
   start_market();
-  for (int count = 0; count < 3; ++count) measure_pauses({94'000, kMarkPrice}, 500);
+  block_interval_ms_ = 10;  // The spikes cover no funding sample.
+  execute_block();
+  measure_pauses({94'000, kMarkPrice}, 60);
   measure_pauses({94'000}, 5'000);
   ASSERT_EQ(get_market().status, MarketStatus::active);
   EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed);

@@ -142,7 +142,7 @@ class ProfitSearch {
     for (const MarketInfo& market : chain_.create_reader()->list_markets()) {
       const bool has_new_premium = old_markets[market.market.value].predicted_funding_rate_ppm == 0 &&
                                    !old_markets[market.market.value].is_stale && market.predicted_funding_rate_ppm != 0;
-      EXPECT_TRUE(!has_new_premium || market.status != MarketStatus::active || expected_markets.contains(market.market))
+      EXPECT_TRUE(!has_new_premium || expected_markets.contains(market.market))
           << "riskless profit: orders that cannot fill set a premium at height " << block.height.value;
     }
   }

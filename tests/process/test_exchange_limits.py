@@ -120,3 +120,17 @@ def test_capital_behind_recorded_cancels_cannot_pass_to_another_account(market: 
     market.execute_trade(key, accomplice, 110_000, 40_000)
     market.execute_trade(accomplice, key, 90_100, 40_000)
     market.check_equity([accomplice], 3_000 - 900 // 2)
+
+
+class PausedMarketError(Exception):
+    """Separates the expected failure from one of the set-up."""
+
+
+@pytest.mark.xfail(strict=True, raises=PausedMarketError, reason="no majority is within 2% of the median")
+def test_outlier_does_not_stop_two_reports_that_are_three_percent_apart_from_moving_the_price(market: Market) -> None:
+    market.publish_price(0, 100_000)
+    for key_file, price in zip(market.localnet.description["oracle_key_files"], (1, 103_000, 106_000), strict=True):
+        update = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [furrow.OraclePrice(0, price)])
+        market.execute_action(furrow.load_key(key_file), update)
+    if market.client.fetch_market(0).status == "stale":
+        raise PausedMarketError

@@ -4,6 +4,7 @@ from collections import OrderedDict
 
 from ..codec import Record
 from .allowance import NEW_ACCOUNT_POINTS, compute_savings
+from .barriers import RESERVED_BARRIER_COUNT
 from .book import Book
 from .state import EVENT, MAX_AMOUNT, Account, encode_amount
 
@@ -35,9 +36,9 @@ class Collateral(Book):
         if amount <= 0:
             return "invalid_amount"
         paid_count = self.count_paid_records(account.recorded_cancel_count, len(self.recorded_cancels))
-        record_count = max(
-            len(account.orders), paid_count, self.count_paid_records(*self.get_barrier_counts(account, True))
-        )
+        own_count, shared_count = self.get_barrier_counts(account, True)
+        barrier_count = own_count - RESERVED_BARRIER_COUNT if 4 * shared_count >= self.limits["max_orders"] else 0
+        record_count = max(len(account.orders), paid_count, barrier_count)
         equity = self.valuator.compute_equity(account)
         required = max(account.initial_margin + account.order_margin, record_count * self.equity_per_order)
         max_amount = min(account.collateral, equity - required)

@@ -9,6 +9,7 @@ TOLERANCE_PPM = 20_000
 ANSWER_DELAY_MS = 2000
 COOLDOWN_FACTOR = 300
 VERSION3_COOLDOWN_FACTOR = 100
+HIDDEN_SAMPLE_CHARGE_MS = 2500
 MAX_CHARGED_DURATION_MS = 20_000
 MAX_REMAINING_COOLDOWN_MS = 1_050_000
 
@@ -20,6 +21,7 @@ class _Oracle:
     receive_ms: int = 0
     near_ms: int = 0
     claim_ms: int = 0
+    min_duration_ms: int = 0
     claimed_price: int = 0
     has_new_claim: bool = False
     dispute_start_ms: int = 0  # 0 without an open dispute.
@@ -63,7 +65,7 @@ class Reports:
             return
         oracle.receive_ms = now_ms
         if not is_far:
-            oracle.near_ms, oracle.claimed_price = now_ms, 0
+            oracle.near_ms, oracle.claimed_price = oracle.near_ms if oracle.dispute_start_ms else now_ms, 0
         elif oracle.can_dispute(now_ms) and (
             self.is_far(price - oracle.claimed_price, oracle.claimed_price) or now_ms >= oracle.cooldown_end_ms
         ):
@@ -83,13 +85,17 @@ class Reports:
             for distance, price in candidates
             if len(times_ms := _list_agreeing_times(reports, price)) >= self.majority
         ]
-        if not agreements or agreements[0][0] >= 0:
-            if self.valid_until_ms and len(reports) - len(_list_agreeing_times(reports, old_price)) >= self.majority:
-                self.valid_until_ms = -1
-            if not agreements or (is_bare and now_ms <= self.valid_until_ms):
-                return old_price
-        self.valid_until_ms = max(time_ms for _, _, time_ms in agreements) + self.max_age_ms
-        return agreements[0][1] if agreements[0][0] < 0 else (low + high) // 2
+        mean = (low + high) // 2
+        is_near = abs(mean - old_price) <= apply_rate(old_price, TOLERANCE_PPM)
+        if agreements and (agreements[0][0] < 0 or (not is_bare and self.valid_until_ms and is_near)):
+            self.valid_until_ms = max(time_ms for _, _, time_ms in agreements) + self.max_age_ms
+            return agreements[0][1] if agreements[0][0] < 0 else old_price
+        if self.valid_until_ms and len(reports) - len(_list_agreeing_times(reports, old_price)) >= self.majority:
+            self.valid_until_ms = -1
+        if now_ms <= self.valid_until_ms or len(times_ms := _list_agreeing_times(reports, mean)) < self.majority:
+            return old_price
+        self.valid_until_ms = times_ms[-self.majority] + self.max_age_ms
+        return mean
 
     def end_version3_disputes(self, price: int, now_ms: int) -> bool:
         """Returns whether a dispute is open."""
@@ -117,25 +123,36 @@ class Reports:
             for other in self.oracles.values()
         )
 
-    def is_evaded(self, oracle: _Oracle, price: int) -> bool:
-        others = [other for other in self.oracles.values() if other is not oracle]
-        return (
-            self.is_far(oracle.price - oracle.disputed_price, oracle.disputed_price)
-            and not _list_agreeing_times([oracle], price)
-            and sum(other.receive_ms > oracle.dispute_start_ms for other in others) < self.majority
+    def is_evaded(self, oracle: _Oracle, old_price: int, price: int, now_ms: int) -> bool:
+        disputed_price = oracle.disputed_price if oracle.dispute_start_ms else old_price
+        if not self.is_far(oracle.price - disputed_price, disputed_price) or _list_agreeing_times([oracle], price):
+            return False
+        return self.majority > sum(
+            not self.is_far(oracle.price - other.price, other.price)
+            or other.receive_ms > (oracle.dispute_start_ms or now_ms) + ANSWER_DELAY_MS
+            for other in self.oracles.values()
+            if other is not oracle
         )
+
+    def record_hidden_sample(self) -> None:
+        for oracle in self.oracles.values():
+            oracle.min_duration_ms = HIDDEN_SAMPLE_CHARGE_MS
 
     def update_disputes(self, old_price: int, price: int, now_ms: int) -> bool:
         """Returns whether a dispute is open."""
         for oracle in self.oracles.values():
             has_new_claim, oracle.has_new_claim = oracle.has_new_claim, False
-            if self.is_far(oracle.price - price, price) and not self.is_answered(oracle, price):
+            is_far = self.is_far(oracle.price - price, price)
+            if not self.is_answered(oracle, price) if is_far else self.is_evaded(oracle, old_price, price, now_ms):
                 is_new = has_new_claim or not self.is_far(oracle.price - old_price, old_price)
                 if is_new and oracle.can_dispute(now_ms) and oracle.publish_ms + self.max_age_ms >= now_ms:
-                    oracle.dispute_start_ms, oracle.disputed_price = now_ms, price
-                    oracle.previous_cooldown_end_ms = oracle.cooldown_end_ms
-            elif oracle.dispute_start_ms and not self.is_evaded(oracle, price):
-                duration_ms, oracle.dispute_start_ms = min(now_ms - oracle.dispute_start_ms, MAX_CHARGED_DURATION_MS), 0
+                    oracle.dispute_start_ms, oracle.disputed_price = now_ms, price if is_far else old_price
+                    oracle.previous_cooldown_end_ms, oracle.min_duration_ms = oracle.cooldown_end_ms, 0
+            elif oracle.dispute_start_ms:
+                duration_ms = min(
+                    max(now_ms - oracle.dispute_start_ms, oracle.min_duration_ms), MAX_CHARGED_DURATION_MS
+                )
+                oracle.dispute_start_ms = 0
                 oracle.cooldown_end_ms = max(oracle.cooldown_end_ms, now_ms) + COOLDOWN_FACTOR * duration_ms
             self.refund_confirmed_dispute(oracle, price)
         return any(oracle.dispute_start_ms for oracle in self.oracles.values())

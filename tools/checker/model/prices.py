@@ -110,9 +110,9 @@ class Prices(Matching):
             if market.is_stale and market.open_interest and market.mark == market.oracle:
                 market.stale_seconds = min(market.stale_seconds + 1, self.config["max_stale_seconds"])
                 self.update_lot_values([market])
-            elif (status := market.get_status()) == ACTIVE or (
-                status == MARKET_STATUS["disputed"] and not self.is_version3
-            ):
+            elif market.get_status() == MARKET_STATUS["disputed"] and not self.is_version3:
+                market.reports.record_hidden_sample()
+            elif market.get_status() == ACTIVE:
                 max_ppm = min(market.config["max_funding_rate_ppm"], market.config["maintenance_margin_ppm"] // 2)
                 distance = self.find_impact_price(market, max_order_id) - market.oracle
                 market.premium_sum += clamp_value(divide_truncated(distance * PPM, market.oracle), -max_ppm, max_ppm)
