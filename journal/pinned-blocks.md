@@ -24,5 +24,5 @@ A chain of 0.3.0 that had halted this way committed 1.1 s after the upgrade.
 
 ## Tests and cost
 
-`StrategyTest.AbandonedBlocksHaltNothing`, `ConsensusTest.ReleasesTheOldestAbandonedPayloadsWithoutACommit`, and the planted bug `only_a_commit_frees_pinned_blocks`.
+`StrategyTest.AbandonedBlocksHaltNothing`, `ConsensusTest.ReleasesTheOldestAbandonedPayloadsWithoutACommit`, and the planted bug `only_a_commit_frees_pinned_blocks`, which the random adversary finds as an honest leader without votes.
 After two whole terms without a QC, waiting orders take one more round.
