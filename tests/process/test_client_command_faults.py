@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import json
 import os
 import re
@@ -20,7 +21,7 @@ import furrow
 from furrow import frames
 from furrow.requests import REQUEST_BODY_CODEC
 from localnet import TIMEOUT_S, ExitCode, make_command, run_command, wait_until
-from python_client_support import Proxy, list_endpoints
+from python_client_support import Proxy, decode_request, list_endpoints
 
 ORDER = ("order", "place", "--side", "buy", "--price", 990, "--quantity", 1)
 
@@ -134,6 +135,29 @@ def test_committed_withdrawal_succeeds_with_a_full_standard_output(shared_localn
     assert re.search(r"request [0-9a-f]{48}.*committed", result.stderr, re.DOTALL)
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the command writes its statuses on its only thread")
+def test_blocked_standard_output_does_not_delay_a_failover(shared_localnet, start_proxy, key_file, client):
+    class AcceptingProxy(Proxy):
+        async def forward_client_frame(self, frame, upstream, socket):
+            for encoded in getattr(frame, "requests", ()):
+                request_id = decode_request(client.chain_id, encoded).request_id
+                await self.forward_server_frame(frames.AcceptedFrame([request_id]), socket)
+
+    endpoints = ",".join([start_proxy(AcceptingProxy()), *list_endpoints(shared_localnet)[1:]])
+    options = ("--key", key_file, "--localnet", shared_localnet.directory, "--endpoints", endpoints)
+    updates = client.stream_account(account_key=furrow.load_key(key_file).public_key)
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor, "rb"), open(write_descriptor, "wb", buffering=0) as output:
+        output.write(bytes(fcntl.fcntl(output, fcntl.F_GETPIPE_SZ)))
+        with subprocess.Popen(make_command("order", "cancel", "--all", *options), stdout=output) as process:
+            try:
+                deadline, events = time.monotonic() + 20, []  # The request's lifetime.
+                while furrow.CancelAllAccepted not in map(type, events):
+                    events = updates.read_update(max(0, deadline - time.monotonic())).events
+            finally:
+                process.kill()
+
+
 def test_endpoint_of_another_chain_does_not_make_a_sent_request_refused(
     shared_localnet, localnet, start_proxy, key_file
 ):
@@ -188,6 +212,13 @@ def test_false_endpoint_changes_no_value_of_a_query(shared_localnet, start_proxy
     account = json.loads(result.stdout)
     assert account["collateral"] == 10_000_000_000
     assert min(account["height"], account["remaining_allowance"]) > 1
+
+
+def test_lagging_endpoints_do_not_outvote_the_first_one(shared_localnet, start_proxy, key_file):
+    urls = [start_proxy(EditingProxy({"committed_height": 1}, {"collateral": 7}), index) for index in (1, 2)]
+    endpoints = ",".join([list_endpoints(shared_localnet)[0], *urls])
+    result = shared_localnet.run_client("account", "--json", "--key", key_file, "--endpoints", endpoints)
+    assert json.loads(result.stdout)["collateral"] == 10_000_000_000
 
 
 def test_query_names_the_values_that_are_unconfirmed(shared_localnet, start_proxy, key_file):
