@@ -16,7 +16,6 @@ from python_client_support import (
     EXAMPLE_ENVIRONMENT,
     Proxy,
     QueryProxy,
-    collect_events,
     collect_events_through,
     create_funded_keys,
     list_endpoints,

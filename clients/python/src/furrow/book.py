@@ -20,6 +20,7 @@ MAX_BOOK_LEVELS = 1 << 18
 AUDIT_DEPTH = 100
 # An audit that needs more frames than this ends without a result.
 MAX_AUDITED_BYTES = 4 << 20
+_SIDES: tuple[Side, ...] = ("buy", "sell")
 
 
 @dataclass(slots=True)
@@ -136,9 +137,9 @@ class BookSubscription(AuditedSubscription[Book]):
         assert book is not None
         path = f"/v1/markets/{self._stream.market}/book?depth={AUDIT_DEPTH}"
         snapshot = BOOK_CODEC.parse_json(await self.fetch_state(endpoint, path, book.height))
-        while not all(_is_side_consistent(side, book, later_frames, snapshot) for side in ("buy", "sell")):
+        while not all(_is_side_consistent(side, book, later_frames, snapshot) for side in _SIDES):
             self._is_disputed = True
-            if (later_frames[-1] if later_frames else book).height >= snapshot.height:
+            if (later_frames[-1].height if later_frames else book.height) >= snapshot.height:
                 return False
             self._has_new_frame.clear()
             await self._has_new_frame.wait()
