@@ -41,7 +41,7 @@ OpenLoopLoad::Report OpenLoopLoad::make_report(Interval interval, const Host* ho
     if (host != nullptr && order.host != host) continue;
     const auto height = clients.find_height(order.request_id);
     const auto commit = height ? commit_times_.lower_bound(*height) : commit_times_.end();
-    if (commit != commit_times_.end() && is_within(commit->second)) ++commit_order_counts[commit->second];
+    if (commit != commit_times_.end()) ++commit_order_counts[commit->second];
     if (!is_within(order.submit_time)) continue;
     ++report.submitted_count;
     if (commit != commit_times_.end()) {
@@ -50,13 +50,14 @@ OpenLoopLoad::Report OpenLoopLoad::make_report(Interval interval, const Host* ho
       ++(clients.is_refused(order.request_id) ? report.refused_count : report.uncommitted_count);
     }
   }
-  // The first commit's orders were executed before it, so neither they nor the time until it count.
-  if (commit_order_counts.size() > 1) {
-    const MonotonicTime first_time = commit_order_counts.extract(commit_order_counts.begin()).key();
-    for (const auto& [time, order_count] : commit_order_counts)
-      report.committed_per_s += static_cast<double>(order_count);
-    report.committed_per_s /= std::chrono::duration<double>{commit_order_counts.rbegin()->first - first_time}.count();
-  }
+  // From the last commit before the interval to the first one after it, so that no block counts only in part.
+  const auto first = commit_order_counts.lower_bound(interval.start_time);
+  auto end = commit_order_counts.lower_bound(interval.end_time);
+  const MonotonicTime start_time = first == commit_order_counts.begin() ? interval.start_time : std::prev(first)->first;
+  const MonotonicTime end_time = end == commit_order_counts.end() ? interval.end_time : (end++)->first;
+  for (const auto& [time, order_count] : std::ranges::subrange{first, end})
+    report.committed_per_s += static_cast<double>(order_count);
+  report.committed_per_s /= std::chrono::duration<double>{end_time - start_time}.count();
   std::ranges::sort(latencies_ms);
   if (!latencies_ms.empty()) {
     report.p50_ms = latencies_ms[latencies_ms.size() / 2];

@@ -1,0 +1,25 @@
+# Two limits of the overload tests are not met
+
+Status: open.
+
+**Found by** a model-run review of checks that had been loosened after failing.
+
+## 95% of the execution capacity
+
+`SlowExecutionTest` passed or failed with its seed, because it counted whole blocks of about 2,000 orders in 3 s. Counting from the first commit in the interval to the last looked better, at 38,600/s, but an independent, model-run
+review showed that it ignores a stall at either end. The test now counts from the last commit before the interval to the first after it.
+
+| Block limit; target delay | Seeds | At 110% of 40,000/s | At 200% |
+|---|---|---|---|
+| A quarter of the window; 220 ms, as released | 12 | 36,770 to 38,776 | 37,395 to 38,713 |
+| A fifth; 220 ms | 12 | 36,955 to 38,978 | 37,714 to 38,372 |
+| A third; 220 ms | 6 | 36,656 to 38,611 | 36,362 to 37,620 |
+| A quarter; 260 ms | 6 | 37,228 to 38,740, with a p99 above 500 ms | 38,009 to 38,249 |
+
+No setting reaches 38,000 on every seed. An untested guess is that the simulated executor pays for every queued block before it handles a finished hash, and then idles for a round. The test requires 90%, like the other
+overload tests, and reports a share below 95% as an expected failure. The other overload and collusion tests passed on seeds 1 to 12.
+
+## A steady delay of 500 ms
+
+`RefusesNothingAtASteadyDelayAboveTheTarget` uses a stall of 320 ms. With 500 ms, at a load of exactly the capacity, the window refuses 162 of 10,000 requests, because the stall stays in the ratio of the offered and committed rates for a while.
+Holding the window while the recent commit rate matches the load refused as many, and raised the p99 at 110% from 410 ms to as much as 752. It was undone.
