@@ -1,4 +1,5 @@
 // Faulty leaders that repeat committed batches, and a faulty author that delivers its batches late.
+#include "sim/open_loop_load.h"
 #include "sim/running_cluster.h"
 
 namespace furrow::sim {
@@ -115,6 +116,27 @@ TEST(LateBatchTest, OneFaultyAuthorDoesNotLowerTheBlockRate) {
   run.cluster.add_observer(author);
   count_commits();
   EXPECT_GT(count_commits(), fault_free_count * 9 / 10);
+}
+
+TEST(FaultyRelayTest, RelaysThatForwardNothingDoNotGetTheAuthorDeferred) {
+  ClusterOptions options = make_options();
+  options.validator.mempool.use_inline_route = false;
+  options.validator.mempool.relay_threshold_bytes_per_s = kMebibyte;
+  RunningCluster run{options, 1, 100ms, {0, 1, 2}};
+  OpenLoopLoad load{run.cluster};
+  std::size_t dropped_count = 0;
+  run.cluster.get_network().set_filter([&](HostIndex sender, HostIndex, const PeerMessage& message) {
+    const bool is_dropped =
+        sender < 3 && std::get_if<RelayedBatch>(std::get_if<MempoolPeerMessage>(&message)) != nullptr;
+    dropped_count += is_dropped ? 1 : 0;
+    return !is_dropped;
+  });
+  const auto interval = load.run_phase(2'000, 15s, {&run.cluster.get_host(3)});
+  run.simulator.run_for(5s);
+  const OpenLoopLoad::Report report = load.make_report(interval);
+  EXPECT_GT(dropped_count, 0U);
+  EXPECT_EQ(report.refused_count + report.uncommitted_count, 0U);
+  EXPECT_LT(report.p99_ms, 1'000);
 }
 
 }  // namespace

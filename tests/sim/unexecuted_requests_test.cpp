@@ -57,7 +57,7 @@ struct ClientRun {
                                      .expiry_ms = hosts.front()->read_clock().unix_ms + 5'000,
                                      .actions = std::move(actions)};
     const EncodedRequest request = sign_request(run.cluster.get_chain().get_id(), body, signer);
-    for (Host* host : hosts) run.cluster.get_clients().submit_entries(*host, {{request}});
+    for (Host* host : hosts) run.cluster.get_clients().submit_entries(*host, {{.request = request, .address_hash = 1}});
     return request.id;
   }
 
@@ -105,15 +105,23 @@ TEST(UnexecutedRequestsTest, RequestsThatGoToEveryValidatorGetOnlyTheirSignerRef
   EXPECT_LT(clients.payloads.size_bytes, 60'000'000U) << "of 70 MB";
 }
 
-TEST(UnexecutedRequestsTest, CopiersGetNoRequestOfTheCopiedValidatorRefused) {
+TEST(UnexecutedRequestsTest, CopiersAreChargedAndTheCopiedValidatorIsNot) {
   ClusterOptions options = make_options(10, 2ms);
   options.validator.mempool.use_inline_route = false;
   options.min_block_interval_ms = options.block_interval_ms;
   BatchCopier copier{3};
+  std::set<HostIndex> warned_validators;
   ClientRun clients{options, {0, 1, 2}};
   clients.fund_client();
   clients.run.cluster.add_observer(copier);
-  EXPECT_EQ(clients.send_large_requests(1'500, {&clients.run.cluster.get_host(3)}), 0U);
+  clients.run.cluster.get_network().set_filter([&](HostIndex sender, HostIndex receiver, const PeerMessage& message) {
+    const auto* report = std::get_if<BudgetReport>(std::get_if<MempoolPeerMessage>(&message));
+    if (sender >= 3 && report != nullptr && report->status.warned_balance_bytes) warned_validators.insert(receiver);
+    return true;
+  });
+  EXPECT_EQ(clients.send_large_requests(600, {&clients.run.cluster.get_host(3)}), 0U);
+  EXPECT_FALSE(warned_validators.empty());
+  EXPECT_FALSE(warned_validators.contains(3));
 }
 
 TEST(UnexecutedRequestsTest, FaultyLeaderStopsAddingUselessBatchesToTheChain) {

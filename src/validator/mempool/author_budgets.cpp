@@ -117,11 +117,20 @@ void AuthorBudgets::record_vote_delay(PeerIndex author, Duration delay, Monotoni
   if (!budget.is_in_debt(now)) budget.charge_tokens(static_cast<std::size_t>(std::min(delay, max_delay).count()), now);
 }
 
-void AuthorBudgets::record_withholding(PeerIndex author, PeerIndex proposer, MonotonicTime now) {
-  withheld_batch_count_.add();
+Duration AuthorBudgets::get_withholding_retention() const {
   // Every validator leads about twice in this many blocks.
   const auto block_count = static_cast<int>(2 * chain_.get_validator_count() * chain_.get_genesis().term_length);
-  authors_[author].withholding_expiry_times[proposer] = now + block_count * chain_.get_block_interval();
+  return block_count * chain_.get_block_interval();
+}
+
+void AuthorBudgets::record_withholding(PeerIndex author, PeerIndex proposer, MonotonicTime now) {
+  withheld_batch_count_.add();
+  Author& entry = authors_[author];
+  if (now < entry.direct_request_time + kWarningGracePeriod) return;
+  entry.withholding_expiry_times[proposer] = now + get_withholding_retention();
+  if (!entry.uses_relays || needs_direct_batches(author, now) || !is_deferred(author, now)) return;
+  entry.direct_request_time = now;
+  entry.withholding_expiry_times.clear();
 }
 
 bool AuthorBudgets::is_deferred(PeerIndex author, MonotonicTime now) const {

@@ -63,6 +63,12 @@ class AuthorBudgets {
   // batches, so an author is deferred only once this has recently happened in the blocks of more than f proposers.
   void record_withholding(PeerIndex author, PeerIndex proposer, MonotonicTime now);
   [[nodiscard]] bool is_deferred(PeerIndex author, MonotonicTime now) const;
+  // Faulty relays can withhold an honest author's batches. So an author that uses relays is first asked to send them
+  // directly, and is deferred only if they are withheld again.
+  void record_relayed_batch(PeerIndex author) { authors_[author].uses_relays = true; }
+  [[nodiscard]] bool needs_direct_batches(PeerIndex author, MonotonicTime now) const {
+    return now < authors_[author].direct_request_time + get_withholding_retention();
+  }
 
   void record_leader_usage(PeerIndex leader, RequestUsage usage, MonotonicTime now);
   [[nodiscard]] std::vector<PeerIndex> list_indebted_leaders(MonotonicTime now) const;
@@ -90,9 +96,13 @@ class AuthorBudgets {
     UsageBudget leader;
     TokenBucket repeated_batches;
     std::map<PeerIndex, MonotonicTime> withholding_expiry_times;  // By proposer.
-    std::vector<bool> reported_leader_debts;                      // By leader.
+    bool uses_relays = false;
+    MonotonicTime direct_request_time = MonotonicTime::min();
+    std::vector<bool> reported_leader_debts;  // By leader.
     std::size_t leader_debt_report_count = 0;
   };
+
+  [[nodiscard]] Duration get_withholding_retention() const;
 
   const Chain& chain_;
   std::vector<Author> authors_;

@@ -52,6 +52,7 @@ void BudgetReporter::send_reports(MonotonicTime now) {
     if (budgets_.is_warned(index, now))
       report.status.warned_balance_bytes = round_balance_down(budgets_.get_unexecuted_balance(index, now));
     report.status.is_inline_refused = allowances_.is_exhausted(index, now);
+    report.status.needs_direct_batches = budgets_.needs_direct_batches(index, now);
     if (report.status == peer.sent_status && report.confirmed_digests.empty() && peer.duplicate_signers.empty())
       continue;
     report.duplicate_signers.assign(peer.duplicate_signers.begin(), peer.duplicate_signers.end());

@@ -40,6 +40,9 @@ class BudgetReporter {
   [[nodiscard]] bool needs_direct_broadcast(MonotonicTime now) const {
     return find_warned_balance(now).value_or(kMinIndirectBalanceBytes) < kMinIndirectBalanceBytes;
   }
+  [[nodiscard]] bool needs_direct_batches(PeerIndex peer) const {
+    return peers_[peer].received_status.needs_direct_batches;
+  }
   // Whether the next leader has reported that it would list no inline request of this validator.
   [[nodiscard]] bool is_inline_refused(MonotonicTime now) const;
 

@@ -69,6 +69,7 @@ void CommitUsageRecorder::charge_author(const Batch& batch, const BatchOutcomes&
                                         MonotonicTime arrival_time, MonotonicTime now) {
   const bool is_own = batch->author == view_.context.self;
   std::size_t free_bytes = 0;
+  std::size_t overhead_bytes = usage.executed_bytes == 0 ? RequestUsage::kUselessBatchBytes : 0;
   const auto charge_entry = [&](const CommittedEntry& entry) {
     bool is_free = false;
     if (entry.outcome == Outcome::duplicate && entry.request_id != nullptr) {
@@ -79,9 +80,9 @@ void CommitUsageRecorder::charge_author(const Batch& batch, const BatchOutcomes&
       if (payer) reporter_.report_duplicate(payer->author, read_signer(entry.request), now);
     }
     if (is_free) free_bytes += entry.size_bytes;
-    if (is_own) charge_signer(entry, is_free);
+    if (is_own) charge_signer(entry, is_free, overhead_bytes);
   };
-  if (!skipped.outcomes.empty() || (is_own && payers_.signers.has_debts()))
+  if (!skipped.outcomes.empty() || (is_own && payers_.signers.has_payers()))
     for_each_committed_entry(*batch, skipped, charge_entry);
   if (free_bytes > 0 && usage.executed_bytes == 0) free_bytes += RequestUsage::kUselessBatchBytes;
   usage.unexecuted_bytes -= free_bytes;
@@ -89,12 +90,12 @@ void CommitUsageRecorder::charge_author(const Batch& batch, const BatchOutcomes&
 }
 
 // This validator's own copy always arrives here early, so only its peers know whether it was the first.
-void CommitUsageRecorder::charge_signer(const CommittedEntry& entry, bool is_free_duplicate) {
-  const PublicKey signer = read_signer(entry.request);
+void CommitUsageRecorder::charge_signer(const CommittedEntry& entry, bool is_free_duplicate,
+                                        std::size_t& overhead_bytes) {
   if (entry.outcome == Outcome::executed) {
-    payers_.signers.credit_signer(signer, entry.size_bytes);
-  } else if (!is_free_duplicate || reporter_.is_charged_for_duplicates(signer)) {
-    payers_.signers.charge_signer(signer, entry.size_bytes);
+    payers_.signers.credit_payers(entry.request, entry.size_bytes);
+  } else if (!is_free_duplicate || reporter_.is_charged_for_duplicates(read_signer(entry.request))) {
+    payers_.signers.charge_payers(entry.request, entry.size_bytes + std::exchange(overhead_bytes, 0));
   }
 }
 

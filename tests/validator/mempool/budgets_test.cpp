@@ -178,9 +178,16 @@ class SignerLimitTest : public BudgetsTest {
   SignerLimitTest() : BudgetsTest{{.use_inline_route = false, .relay_threshold_bytes_per_s = 0}} {}
 
   SubmitRequests::Entry make_entry(std::uint64_t signer, std::size_t size_bytes) {
-    Bytes bytes = encode(crypto::compute_sha256(encode(signer)), ++counter);
-    bytes.resize(size_bytes);
-    return {{make_request_id({}, driver.now.unix_ms + 10'000), std::move(bytes)}};
+    Bytes bytes = encode(crypto::compute_sha256(encode(signer)));
+    bytes.resize(size_bytes - Hash::size());
+    std::ranges::copy(crypto::compute_sha256(encode(++counter)).bytes, std::back_inserter(bytes));
+    // Each signer has its own address.
+    return {.request = {make_request_id({}, driver.now.unix_ms + 10'000), std::move(bytes)},
+            .address_hash = signer + 100};
+  }
+
+  void report_balance(std::uint64_t balance_bytes) {
+    for (const PeerIndex peer : {1, 2, 3}) receive_message(peer, BudgetReport{{balance_bytes}});
   }
 
   // Returns the committed bytes.
@@ -223,15 +230,55 @@ TEST_F(SignerLimitTest, ThousandsOfSignersDoNotUseUpTheBalance) {
   EXPECT_LT(flood_validator(5'000, ignored), AuthorBudgets::kUnexecutedLimits.initial_bytes);
 }
 
-TEST_F(SignerLimitTest, SignersWithUncheckedAccountsLeaveOthersTheirLargeRequests) {
-  flood_validator(5'000, ignored, [](SubmitRequests& submission) { submission.follower = 7; });
+TEST_F(SignerLimitTest, ThousandsOfSignersAtOneAddressLeaveOthersTheirLargeRequests) {
   flood_validator(5'000, ignored, [](SubmitRequests& submission) {
-    for (SubmitRequests::Entry& entry : submission.entries) {
-      entry.is_optimistic = true;
-      ++entry.request.bytes[0];
-    }
+    for (SubmitRequests::Entry& entry : submission.entries) entry.address_hash = 1;
   });
   EXPECT_EQ(submit_entry(make_entry(kTrader, kMaxRequestBytes)), std::nullopt);
+}
+
+TEST_F(SignerLimitTest, FollowersDebtGetsNoOrderOfItsOtherClientsRefused) {
+  flood_validator(5'000, ignored, [](SubmitRequests& submission) { submission.follower = 7; });
+  EXPECT_EQ(submit_entry(make_entry(kTrader, kMaxRequestBytes)), std::nullopt);
+  report_balance(SignerLimiter::kReserveBytes * 3 / 4);
+  driver.deliver_message(SubmitRequests{1, {make_entry(kTrader + 1, 200)}, 7});
+  EXPECT_THAT(take_sent<ForwardingResult>().back().message.refusals, ElementsAre(std::nullopt));
+}
+
+TEST_F(SignerLimitTest, SignerWhoseOrdersAnotherClientSubmitsIsStillServed) {
+  report_balance(8 * kMebibyte);
+  for (int count = 0; count < 20; ++count) {
+    SubmitRequests::Entry copy = make_entry(kTrader, 10'000);
+    copy.address_hash = 1;
+    EXPECT_EQ(submit_entry(copy), std::nullopt);
+    commit_own_batches(ignored);
+  }
+  report_balance(SignerLimiter::kReserveBytes);
+  EXPECT_EQ(submit_entry(make_entry(kTrader, 200)), std::nullopt);
+  SubmitRequests::Entry entry = make_entry(kTrader, 200);
+  entry.address_hash = 1;
+  EXPECT_EQ(submit_entry(entry), ErrorCode::rate_limited);
+  entry.priority = RequestPriority::cancel;
+  EXPECT_EQ(submit_entry(entry), std::nullopt);
+}
+
+TEST_F(SignerLimitTest, OneExecutedRequestDoesNotRepayAUselessBatch) {
+  report_balance(SignerLimiter::kReserveBytes);
+  int count = 0;
+  for (; count < 100 && !submit_entry(make_entry(0, 100)); ++count) {
+    commit_own_batches(ignored);
+    std::ignore = submit_entry(make_entry(0, 300));
+    commit_own_batches(executed);
+  }
+  EXPECT_LT(count, 10);
+}
+
+TEST_F(SignerLimitTest, RequestsThatWaitForTheBlockTimeCountAsUncommitted) {
+  report_balance(SignerLimiter::kReserveBytes);
+  commit_block(Block{BlockContent{.height = {1}, .time_ms = 1}});
+  EXPECT_EQ(submit_entry(make_entry(0, 1'500)), std::nullopt);
+  EXPECT_EQ(count_batches_after(1s), 0U);
+  EXPECT_EQ(submit_entry(make_entry(0, 1'500)), ErrorCode::rate_limited);
 }
 
 TEST_F(SignerLimitTest, CopiedRequestsCostTheirSignerOnlyIfHonestPeersChargeForThem) {

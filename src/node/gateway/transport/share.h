@@ -68,6 +68,8 @@ class Share : public std::enable_shared_from_this<Share> {
 
   // A change of `address` forgets the account, because a proxy reuses a connection for different clients.
   void set_forwarded_address(const std::string& address);
+  // Of the peer's address together with the forwarded one.
+  [[nodiscard]] std::size_t get_address_hash() const { return parent_->parent_->path_hash_; }
   // Only the first account counts.
   void set_account(std::uint64_t account);
 
@@ -120,6 +122,8 @@ class Share : public std::enable_shared_from_this<Share> {
   SharePointer parent_;
   Share* root_;
   std::string key_;
+  // Of the keys from the root to this node, when it was created.
+  std::size_t path_hash_ = std::hash<std::string>{}(std::to_string(parent_ ? parent_->path_hash_ : 0) + '/' + key_);
   std::map<std::string, Share*> children_;
   // The children that have connections. An entry's activity sequence can be out of date.
   std::set<Rank> connected_children_;

@@ -52,7 +52,7 @@ std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& e
   const bool is_admitted = take_window_space(entry, now);
   window_.record_submission(entry.request.bytes.size(), is_admitted, now);
   if (!is_admitted) return ErrorCode::overloaded;
-  signer_limiter_.record_admission(entry, follower, now);
+  signer_limiter_.record_admission(entry, follower);
   return std::nullopt;
 }
 

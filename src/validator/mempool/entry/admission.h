@@ -18,8 +18,12 @@ class Admission {
   static constexpr Duration kResumeTimeout = std::chrono::seconds{1};
 
   Admission(const NetworkView& view, const OpenRequests& requests, AdmissionWindow& window,
-            const BudgetReporter& reporter)
-      : view_{view}, requests_{requests}, window_{window}, reporter_{reporter} {}
+            const BudgetReporter& reporter, const EarlyRequests& early_requests)
+      : view_{view},
+        requests_{requests},
+        window_{window},
+        reporter_{reporter},
+        signer_limiter_{view, reporter, requests, early_requests} {}
 
   [[nodiscard]] SignerLimiter& get_signer_limiter() { return signer_limiter_; }
 
@@ -50,7 +54,7 @@ class Admission {
   const OpenRequests& requests_;
   AdmissionWindow& window_;
   const BudgetReporter& reporter_;
-  SignerLimiter signer_limiter_{view_, reporter_, requests_};
+  SignerLimiter signer_limiter_;
   ChainHealth health_ = ChainHealth::no_quorum;
   DiskStatus disk_;
   MonotonicTime resume_end_time_ = MonotonicTime::min();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mempool/budget_reporter.h"
 #include "mempool/entry/route_chooser.h"
 #include "mempool/network_view.h"
 #include "mempool/voter/check_sharer.h"
@@ -9,10 +10,10 @@ namespace furrow::mempool {
 // Gets this validator's batches to its peers, directly or through relays, until a block lists them.
 class BatchSender {
  public:
-  BatchSender(const NetworkView& view, const RouteChooser& route);
+  BatchSender(const NetworkView& view, const RouteChooser& route, const BudgetReporter& reporter);
 
   // A claim of `sharer` travels with the batch, if that goes directly.
-  void send_batch(const Batch& batch, CheckSharer& sharer, bool allows_relays, MonotonicTime now);
+  void send_batch(const Batch& batch, CheckSharer& sharer, MonotonicTime now);
   // Both send digests only, and a peer requests what it lacks: a backlog must not multiply the upload.
   void offer_to_peer(PeerIndex peer, Instant now);
   void offer_overdue_batches(UnixTimeMs unix_ms, NextDeadline& deadline);
@@ -23,6 +24,7 @@ class BatchSender {
 
   const NetworkView& view_;
   const RouteChooser& route_;
+  const BudgetReporter& reporter_;
   std::mt19937_64 generator_;
   MonotonicTime next_offer_time_;
   MonotonicTime relay_allowed_time_;

@@ -26,6 +26,14 @@ class EarlyRequests {
   // Returns a request that need not wait any longer. Each account's come in their order.
   [[nodiscard]] std::optional<EncodedRequest> take_due_request();
 
+  [[nodiscard]] std::size_t get_size_bytes() const { return size_bytes_; }
+  template <typename Visitor>
+  void for_each_held_request(Visitor visit) const {
+    for (const auto& [account_key, queue] : queues_) {
+      for (const EncodedRequest& request : queue) visit(ByteView{request.bytes});
+    }
+  }
+
  private:
   using Queues = std::map<PublicKey, std::deque<EncodedRequest>>;
 

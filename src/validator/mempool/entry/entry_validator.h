@@ -22,7 +22,7 @@ class EntryValidator {
         route_{route},
         on_sealed_batch_{std::move(on_sealed_batch)},
         window_{view, requests_, check_load},
-        admission_{view, requests_, window_, reporter},
+        admission_{view, requests_, window_, reporter, early_requests_},
         inline_sender_{view, index, requests_} {}
 
   [[nodiscard]] Admission& get_admission() { return admission_; }
@@ -50,11 +50,11 @@ class EntryValidator {
   const NetworkView& view_;
   RouteChooser& route_;
   BatchHandler on_sealed_batch_;
+  EarlyRequests early_requests_{view_.context.chain.get_genesis().max_request_lifetime_ms};
   OpenRequests requests_;
   AdmissionWindow window_;
   Admission admission_;
   SubmissionQueue waiting_submissions_;
-  EarlyRequests early_requests_{view_.context.chain.get_genesis().max_request_lifetime_ms};
   BatchSealer sealer_{view_, requests_};
   InlineSender inline_sender_;
   bool is_leader_late_ = false;

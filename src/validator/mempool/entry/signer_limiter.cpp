@@ -3,23 +3,72 @@
 namespace furrow::mempool {
 namespace {
 
-// A signer's entry must outlast the time from its request's commit to the local execution.
-constexpr Duration kCleanupPeriod = std::chrono::seconds{5};
+// A generation ends at either limit.
+constexpr Duration kGenerationPeriod = std::chrono::seconds{5};
+constexpr std::size_t kGenerationCapacity = 800'000;
+static_assert(kGenerationCapacity * (PublicKey::size() + Signature::size()) >
+                  AuthorBudgets::kUnexecutedLimits.max_bytes,
+              "a generation starts with the uncommitted requests");
+
+// A cancel has no priority if the gateway's state lacks its order.
+bool is_cancel(const SubmitRequests::Entry& entry) {
+  if (entry.priority == RequestPriority::cancel) return true;
+  SignedRequest request;
+  return !check_request_form(entry.request.bytes, request) && exchange::is_cancel_only(request.body);
+}
 
 }  // namespace
 
-template <typename Change>
-void SignerLimiter::update_signer(Signer& signer, Change change) {
-  total_debt_bytes_ -= signer.debt_bytes;
-  if (signer.group) group_usage_bytes_[*signer.group] -= signer.debt_bytes + signer.uncommitted_bytes;
-  change();
-  total_debt_bytes_ += signer.debt_bytes;
-  if (signer.group) group_usage_bytes_[*signer.group] += signer.debt_bytes + signer.uncommitted_bytes;
+SignerLimiter::Payers SignerLimiter::identify_payers(const SubmitRequests::Entry& entry,
+                                                     std::optional<PeerIndex> follower) const {
+  Payers payers{hasher_(Hash{read_signer(entry.request.bytes).bytes}), hasher_(Hash{})};
+  boost::hash_combine(payers[1], follower ? *follower : entry.address_hash);
+  const bool is_cancel_request = is_cancel(entry);
+  for (std::size_t& payer : payers) boost::hash_combine(payer, is_cancel_request);
+  return payers;
 }
 
-SignerLimiter::Signer* SignerLimiter::find_or_add_signer(const PublicKey& key) {
-  const Hash table_key{key.bytes};
-  return signers_.size() < kSignerCapacity || signers_.contains(table_key) ? &signers_[table_key] : nullptr;
+// A request ends with its signature, which was checked before its admission.
+std::size_t SignerLimiter::hash_request(ByteView request) const {
+  Hash suffix;
+  std::ranges::copy(request.last(std::min(request.size(), Hash::size())), suffix.bytes.begin());
+  std::size_t hash = hasher_(suffix);
+  boost::hash_combine(hash, hasher_(Hash{read_signer(request).bytes}));
+  return hash;
+}
+
+std::optional<SignerLimiter::Payers> SignerLimiter::find_payers(ByteView request) const {
+  const std::size_t key = hash_request(request);
+  for (const auto& generation : request_payers_) {
+    if (const auto payers = generation.find(key); payers != generation.end()) return payers->second;
+  }
+  return std::nullopt;
+}
+
+std::size_t SignerLimiter::get_usage_bytes(std::size_t payer) const {
+  const auto usage = usages_.find(payer);
+  return usage == usages_.end() ? 0 : usage->second.debt_bytes + usage->second.uncommitted_bytes;
+}
+
+template <typename Change>
+void SignerLimiter::update_usages(ByteView request, Change change) {
+  const std::optional<Payers> payers = find_payers(request);
+  if (!payers) return;
+  for (const std::size_t payer : *payers) {
+    if (usages_.size() >= kPayerCapacity && !usages_.contains(payer)) continue;
+    Usage& usage = usages_[payer];
+    const bool was_idle = usage.uncommitted_bytes == 0;
+    change(usage);
+    if (was_idle && usage.uncommitted_bytes > 0) uncommitted_payers_.push_back(payer);
+  }
+}
+
+template <typename Visitor>
+void SignerLimiter::for_each_uncommitted_request(Visitor visit) const {
+  early_requests_.for_each_held_request(visit);
+  for (const OpenRequests::Entry& entry : requests_.get_entries()) visit(ByteView{entry.request.bytes});
+  for (const BatchPool::Candidate& candidate : view_.pool.get_candidates(view_.context.self))
+    for_each_request(*candidate.batch, visit);
 }
 
 bool SignerLimiter::is_within_limit(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
@@ -28,81 +77,65 @@ bool SignerLimiter::is_within_limit(const SubmitRequests::Entry& entry, std::opt
   if (!balance_bytes || entry.priority == RequestPriority::oracle) return true;
   if (!are_uncommitted_bytes_current_) recount_uncommitted_bytes();
 
-  std::size_t used_bytes = requests_.get_size_bytes() + view_.pool.get_candidate_bytes(view_.context.self);
-  if (const auto group = find_group(entry, follower)) used_bytes += kGroupUsageWeight * group_usage_bytes_[*group];
-  const std::size_t free_bytes = *balance_bytes - std::min(*balance_bytes, used_bytes);
-  const std::size_t reserve_share_bytes = free_bytes / kReserveDivisor;
-  const std::size_t limit_bytes =
-      std::max((free_bytes - std::min(free_bytes, kReserveBytes)) / kSurplusDivisor, reserve_share_bytes) +
-      (entry.priority == RequestPriority::cancel ? reserve_share_bytes : 0);
-
-  const auto signer = signers_.find(Hash{read_signer(entry.request.bytes).bytes});
-  const std::size_t usage_bytes =
-      signer == signers_.end() ? 0 : signer->second.debt_bytes + signer->second.uncommitted_bytes;
-  return usage_bytes + entry.request.bytes.size() <= limit_bytes;
+  const std::size_t uncommitted_bytes = early_requests_.get_size_bytes() + requests_.get_size_bytes() +
+                                        view_.pool.get_candidate_bytes(view_.context.self);
+  const auto fits = [&](std::size_t usage_bytes, std::size_t reserved_bytes, std::size_t divisor) {
+    return (usage_bytes + entry.request.bytes.size()) * divisor + reserved_bytes + uncommitted_bytes <= *balance_bytes;
+  };
+  const auto [signer, address] = identify_payers(entry, follower);
+  const std::size_t signer_bytes = get_usage_bytes(signer);
+  const std::size_t address_bytes = get_usage_bytes(address);
+  return fits(std::max(signer_bytes, address_bytes), kReserveBytes, kSurplusDivisor) ||
+         fits(entry.is_optimistic ? address_bytes : std::min(signer_bytes, address_bytes),
+              entry.is_optimistic || follower ? kCheckedReserveBytes : 0, kReserveDivisor);
 }
 
-void SignerLimiter::record_admission(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
-                                     MonotonicTime now) {
+void SignerLimiter::record_admission(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower) {
   // Only is_within_limit() of a warned validator makes the counts current.
   if (!are_uncommitted_bytes_current_) return;
-  Signer* const signer = add_uncommitted_request(entry.request.bytes);
-  if (signer == nullptr) return;
-  signer->admission_time = now;
-  // A debt stays with the group through which it arose.
-  if (signer->debt_bytes == 0 && !signer->group)
-    update_signer(*signer, [&] { signer->group = find_group(entry, follower); });
+  if (request_payers_[0].size() >= kGenerationCapacity) start_generation();
+  request_payers_[0][hash_request(entry.request.bytes)] = identify_payers(entry, follower);
+  add_uncommitted_request(entry.request.bytes);
 }
 
-SignerLimiter::Signer* SignerLimiter::add_uncommitted_request(ByteView request) {
-  const PublicKey key = read_signer(request);
-  Signer* const signer = find_or_add_signer(key);
-  if (signer == nullptr) return nullptr;
-  if (signer->uncommitted_bytes == 0) uncommitted_signers_.push_back({key.bytes});
-  update_signer(*signer, [&] { signer->uncommitted_bytes += request.size(); });
-  return signer;
+void SignerLimiter::add_uncommitted_request(ByteView request) {
+  update_usages(request, [&](Usage& usage) { usage.uncommitted_bytes += request.size(); });
 }
 
 void SignerLimiter::recount_uncommitted_bytes() {
   are_uncommitted_bytes_current_ = true;
-  for (const Hash& key : std::exchange(uncommitted_signers_, {})) {
-    if (const auto signer = signers_.find(key); signer != signers_.end())
-      update_signer(signer->second, [&] { signer->second.uncommitted_bytes = 0; });
-  }
-  for (const OpenRequests::Entry& entry : requests_.get_entries()) add_uncommitted_request(entry.request.bytes);
-  for (const BatchPool::Candidate& candidate : view_.pool.get_candidates(view_.context.self))
-    for_each_request(*candidate.batch, [&](ByteView request) { add_uncommitted_request(request); });
+  for (const std::size_t payer : std::exchange(uncommitted_payers_, {})) usages_.at(payer).uncommitted_bytes = 0;
+  for_each_uncommitted_request([&](ByteView request) { add_uncommitted_request(request); });
 }
 
-void SignerLimiter::charge_signer(const PublicKey& key, std::size_t size_bytes) {
-  if (Signer* const signer = find_or_add_signer(key))
-    update_signer(*signer, [&] { signer->debt_bytes = std::min(signer->debt_bytes + size_bytes, kMaxDebtBytes); });
+void SignerLimiter::charge_payers(ByteView request, std::size_t size_bytes) {
+  update_usages(request, [&](Usage& usage) { usage.debt_bytes += size_bytes; });
 }
 
-void SignerLimiter::credit_signer(const PublicKey& key, std::size_t size_bytes) {
-  const auto position = signers_.find(Hash{key.bytes});
-  if (position == signers_.end()) return;
-  Signer& signer = position->second;
-  update_signer(signer, [&] { signer.debt_bytes -= std::min(signer.debt_bytes, size_bytes); });
+// The two debts may stem from different requests, and the validator earns the bytes only once.
+void SignerLimiter::credit_payers(ByteView request, std::size_t size_bytes) {
+  update_usages(request, [&](Usage& usage) { usage.debt_bytes -= std::min(usage.debt_bytes, size_bytes / 2); });
+}
+
+void SignerLimiter::start_generation() {
+  request_payers_[1] = std::exchange(request_payers_[0], {});
+  if (request_payers_[1].empty()) return;
+  for_each_uncommitted_request([&](ByteView request) {
+    if (const std::optional<Payers> payers = find_payers(request)) request_payers_[0][hash_request(request)] = *payers;
+  });
 }
 
 void SignerLimiter::expire_usage(MonotonicTime now) {
   // Batches also leave the pool by expiring.
   mark_outdated();
-  if (now < next_cleanup_time_) return;
-  next_cleanup_time_ = now + kCleanupPeriod;
+  if (now < next_generation_time_) return;
+  next_generation_time_ = now + kGenerationPeriod;
+  start_generation();
   const bool halves_debts = now >= next_halving_time_;
   if (halves_debts) next_halving_time_ = now + kDebtHalfLife;
-  uncommitted_signers_.clear();
-  boost::unordered::erase_if(signers_, [&](auto& entry) {
-    Signer& signer = entry.second;
-    const bool is_active = signer.uncommitted_bytes > 0 || now < signer.admission_time + kCleanupPeriod;
-    update_signer(signer, [&] {
-      signer.uncommitted_bytes = 0;
-      if (halves_debts) signer.debt_bytes /= 2;
-    });
-    return signer.debt_bytes == 0 && !is_active;
-  });
+  uncommitted_payers_.clear();
+  for (auto& [payer, usage] : usages_) usage = {usage.debt_bytes / (halves_debts ? 2 : 1)};
+  boost::unordered::erase_if(usages_, [](const auto& entry) { return entry.second.debt_bytes == 0; });
 }
 
 }  // namespace furrow::mempool

@@ -1,0 +1,22 @@
+# Honest validators were charged for faulty ones' batches
+
+Status: current. [unexecuted-requests.md](../docs/unexecuted-requests.md) has the rules.
+
+**Found by** the independent, model-run consensus test on 0.3.0. After one block with 12 MiB of junk in honest validators' names, they ignored each other for many minutes and refused 97% of the orders.
+Eight validators that copied another's batches made it refuse 70%.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A fetched batch counted as its author's if the named author served it. | Only if it offered it. | `BudgetsTest.ValidatorThatServesABatchInventedInItsNameIsNotCharged` |
+| Debts had no limit. | An author's lasts 10 s. | `AuthorsDebtIsBounded` |
+| The copy that was later in the block paid. | The later arrivals pay, and one duplicate is free. | `CopiersPayForDuplicatesAndTheFirstAuthorDoesNot` |
+| By reading: a vote delay was charged to whichever author a batch named. | Only if it came from that author. | `LateBatchThatALeaderInventedIsNoVoteDelayOfItsNamedAuthor` |
+| By reading: inline senders, and authors that withheld a batch from some voters, spent an honest leader's budget. | Sender allowances, and confirmations of the author. | `SendersCannotPutAnHonestLeaderInDebt`, `AuthorAndNotTheLeaderPaysForAWithheldBatchThatPeersConfirm` |
+| In the simulator: relays that forwarded nothing got the author deferred, for a p99 of 1,102 ms. | Peers first ask it to send directly: 243 ms. | `FaultyRelayTest` |
+
+Rejected for duplicates: making them free lets 33 copiers multiply the chain's data by 34; splitting the cost evenly exhausts the honest author with the copiers; and dropping copies at the leader needs an index
+of every broadcast request, and authors that seal again. Comparing the arrival with that of the executed copy needs the same index, whereas one free duplicate needs entries only for duplicates.
+
+**Remaining.** A copier is stopped only after about 10 MiB, and two or three can go on for ever on what their executed copies earn. On four saturated cores that load got 1 of 409 orders refused in one run of the 25-validator case.
+
+**Cost.** One more peer message, which is sent only while requests fail to execute: at most four a second to each peer, and one for each 1,024 confirmed batches.

@@ -1,0 +1,29 @@
+# One client's skipped requests got every order refused
+
+Status: current. [unexecuted-requests.md](../docs/unexecuted-requests.md) has the rules.
+
+**Found by** the independent, model-run gateway and consensus tests on 0.3.0. With $2,000, a client sent 250 cancels for each order, or requests of a trade key behind its revocation. Every validator then
+refused over 95% of all orders as `overloaded`. A follower that resent expired requests after a partition did the same to its upstream.
+
+**Cause.** Peers charged skipped bytes to the entry validator, which had one budget and refused everyone when it was low. The sender paid nothing.
+
+**Fix.** A validator whose balance falls is warned early, and then limits each signer and address by its debt. The limiter is in the mempool, so it covers followers' requests too. The ingress refuses expired requests.
+
+| Option | Verdict |
+|---|---|
+| Close each way at the gateway | Impossible: another validator's request can revoke the key or spend the allowance first. |
+| Charge the account in the state | Anyone can name an account as the owner of a request, or repeat its requests. |
+| Forgive a validator's debt after a second | A faulty author could then commit its 16 MiB quota every second. Batches are covered in advance instead. |
+| Let a validator compute its own balance | Its own copy of a request always arrives first, so it would miss what its peers charge. They report it. |
+| Debts by signer alone | Built first. An independent, model-run test broke it in four ways, below. |
+
+| Failure of debts by signer | Change |
+|---|---|
+| A follower's debts were subtracted from a balance that others then lowered: all 144 orders of its other clients were refused. | A signer without debt keeps the small limit at any address. |
+| A faulty endpoint submitted a maker's orders to the honest gateways, which then refused 74 of its 90 cancels. | The address pays too, either payer suffices for the small limit, and cancels have their own debts. |
+| The 512 bytes for a useless batch were not passed on, so 60 accounts drained a validator without any debt. | The payers get them, and repay at half the rate. |
+| Fifty trade keys lowered everyone's limit to 2 KiB. | That now takes as many addresses. Clients at a debtor's address still have only the small limit. |
+
+**Tests.** `SignerLimitTest`, `UnexecutedRequestsTest` and `IngressTest.ExpiredRequestDoesNotEnterTheMempool`. `test_unexecuted_requests.py` has the remaining case, as an expected failure.
+
+**Cost.** None for a validator that is not warned. A warned one makes a few table lookups for each request, and limits each address to about 0.5 MiB in flight until its balance has grown again.
