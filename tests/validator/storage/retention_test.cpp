@@ -209,7 +209,11 @@ TEST_F(RetentionTest, DiskThatFilledBeforeItsFirstSnapshotRecoversOnlyWithALowEn
   }
 }
 
-TEST_F(RetentionTest, DiskWithoutAFreeByteOrASnapshotRecoversWithALimit) {
+// The parameter tells whether the limit exceeds the size of the blocks alone.
+class FullDiskTest : public RetentionTest, public ::testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Limits, FullDiskTest, ::testing::Bool());
+
+TEST_P(FullDiskTest, DiskWithoutAFreeByteOrASnapshotRecoversWithALimit) {
   options.storage.min_free_bytes = 10'000;
   options.storage.segment_bytes = 100'000;
   options.storage.snapshot_interval_blocks = 10'000;
@@ -223,7 +227,7 @@ TEST_F(RetentionTest, DiskWithoutAFreeByteOrASnapshotRecoversWithALimit) {
   writer.append_record(ResultsRecord{{{{0}, {1}}}, {Bytes(kMebibyte)}});
   ASSERT_TRUE(writer.sync());
   disk.set_capacity(disk.get_used_bytes());
-  options.storage.retention_bytes = disk.get_used_bytes() / 2;  // More than the blocks alone take.
+  options.storage.retention_bytes = GetParam() ? disk.get_used_bytes() / 2 : 40'000;
   restart_node();
   for (const StoreCommit& commit : chain.commits) node->process_message<StorageInput>(commit);
   ASSERT_FALSE(node->stop_error) << node->stop_error->message;
@@ -232,6 +236,7 @@ TEST_F(RetentionTest, DiskWithoutAFreeByteOrASnapshotRecoversWithALimit) {
   node->run_for(10s);
   EXPECT_FALSE(node->stop_error);
   EXPECT_TRUE(disk.copy_image().contains("snapshot"));
+  EXPECT_EQ(node->get_history()->read_block({20}).has_value(), GetParam());
 }
 
 TEST_F(RetentionTest, FullDiskWithADamagedSnapshotIsNotPruned) {

@@ -36,7 +36,7 @@ class PartialResultsTest : public ::testing::Test {
 
 TEST_F(PartialResultsTest, TotalMayExceedThePageLimitAndComeFromManyPeers) {
   make_results(kMaxSyncResponseBytes, PartialResults::kMaxPageBytes / kMaxSyncResponseBytes + 2);
-  for (PeerIndex peer = 0; peer < header.result_page_count; ++peer) {
+  for (PeerIndex peer = 0; std::cmp_less(peer, header.result_page_count); ++peer) {
     ASSERT_EQ(add_slice(peer, make_next_slice()), ResponseQuality::useful);
   }
   EXPECT_EQ(results.get_verified_bytes(), header.result_page_count * page.size());
