@@ -19,7 +19,7 @@ The first version compared the limit with the blocks' size alone. The independen
 
 ## Test
 
-`RetentionTest.DiskWithoutAFreeByteOrASnapshotRecoversWithALimit`.
+`FullDiskTest.DiskWithoutAFreeByteOrASnapshotRecoversWithALimit`.
 
 ## Cost
 
