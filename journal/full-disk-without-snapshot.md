@@ -16,6 +16,7 @@ If the limit ends above the stored snapshot and the log is complete from there, 
 The start therefore removes the results segments, and the replay writes only the results within the limit. Removing blocks instead would rely on peers, whose disks may be full too.
 
 The first version compared the limit with the blocks' size alone. The independent, model-run test of this fix showed that a limit of 60% of the history then freed nothing.
+Scaling by the whole history's share of results pruned too much when the old blocks had the large results. The estimate now adds each segment and index file.
 
 ## Test
 

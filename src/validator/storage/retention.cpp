@@ -26,16 +26,20 @@ FileSizes list_index_files(const Catalog& catalog, const Options& options) {
   return catalog.get_directory().file_system->measure_subdirectory(kHistoryIndexDirectoryName);
 }
 
-// What Options::retention_bytes limits. The index files of pruned heights do not count, because the index removes them
-// only at its next update.
-std::uint64_t count_retained_bytes(const CatalogView& view, const FileSizes& index_files) {
-  std::uint64_t byte_count = view.get_total_bytes();
-  const std::vector<HeightRange> ranges = view.get_ranges(EntryKind::commit);
+// Counts the index files that end in `ranges`.
+std::uint64_t count_index_bytes(const FileSizes& index_files, const std::vector<HeightRange>& ranges) {
+  std::uint64_t byte_count = 0;
   for (const auto& [name, size_bytes] : index_files) {
     const std::optional<Height> last_height = parse_last_run_height(name);
     if (last_height && find_height_range(ranges, *last_height)) byte_count += size_bytes;
   }
   return byte_count;
+}
+
+// What Options::retention_bytes limits. The index files of pruned heights do not count, because the index removes them
+// only at its next update.
+std::uint64_t count_retained_bytes(const CatalogView& view, const FileSizes& index_files) {
+  return view.get_total_bytes() + count_index_bytes(index_files, view.get_ranges(EntryKind::commit));
 }
 
 bool is_nearly_full(const Catalog& catalog, const Options& options) {
@@ -62,16 +66,12 @@ bool is_readable(const SnapshotFileReader& snapshot) {
 Result<void> remove_results_for_snapshot(Catalog& catalog, const Options& options, HeightRange replayed_heights) {
   const Catalog::View view = catalog.get_view();
   if (options.retention_bytes == 0 || !view->contains_range(EntryKind::commit, replayed_heights)) return {};
-  std::uint64_t block_bytes = 0;
-  for (const SegmentDescription& segment : view->list_segments()) {
-    if (segment.id.stream != Stream::results) block_bytes += segment.summary.size_bytes;
-  }
-  // The results and the index take the same share of the limit as of the whole history.
-  const double retained_share = static_cast<double>(options.retention_bytes) /
-                                static_cast<double>(count_retained_bytes(*view, list_index_files(catalog, options)));
+  const FileSizes index_files = list_index_files(catalog, options);
   const auto exceeds_limit = [&](std::uint64_t after) {
-    return static_cast<double>(view->estimate_log_bytes({{after}, replayed_heights.last})) >
-           retained_share * static_cast<double>(block_bytes);
+    const HeightRange heights{{after}, replayed_heights.last};
+    return view->estimate_log_bytes(heights) + view->estimate_log_bytes(heights, EntryKind::results) +
+               count_index_bytes(index_files, {heights}) >
+           options.retention_bytes;
   };
   if (!exceeds_limit(replayed_heights.after.value)) return {};
   const auto heights = std::views::iota(replayed_heights.after.value, replayed_heights.last.value + 1);

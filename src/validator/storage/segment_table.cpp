@@ -196,7 +196,7 @@ Height SegmentTable::get_last_height(EntryKind kind) const {
   return find_highest_height(get_heights(kind).get_ranges(), Height{UINT64_MAX});
 }
 
-std::uint64_t SegmentTable::estimate_log_bytes(HeightRange heights) const {
+std::uint64_t SegmentTable::estimate_log_bytes(HeightRange heights, EntryKind kind) const {
   // A longer range is extrapolated from its end.
   constexpr std::uint64_t kMaxSampledHeightCount = std::uint64_t{1} << 20U;
   if (heights.last <= heights.after) return 0;
@@ -206,8 +206,9 @@ std::uint64_t SegmentTable::estimate_log_bytes(HeightRange heights) const {
     return static_cast<double>(part) / static_cast<double>(whole);
   };
   double sample_bytes = 0;
-  for (const SegmentDescription& segment : list_segments_with(EntryKind::commit, sample)) {
-    const std::vector<HeightRange>& ranges = segment.summary.commit_ranges;
+  for (const SegmentDescription& segment : list_segments_with(kind, sample)) {
+    if (kind == EntryKind::results && segment.id.stream != Stream::results) continue;
+    const std::vector<HeightRange>& ranges = segment.summary.get_ranges(kind);
     sample_bytes += divide(count_heights(intersect_height_ranges(ranges, sample)), count_heights(ranges)) *
                     static_cast<double>(segment.summary.size_bytes);
   }

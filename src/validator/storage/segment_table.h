@@ -98,8 +98,8 @@ class SegmentTable {
   [[nodiscard]] bool contains_range(EntryKind kind, HeightRange heights) const;
   [[nodiscard]] Height get_last_height(EntryKind kind) const;
   [[nodiscard]] std::uint64_t get_total_bytes() const { return total_bytes_; }
-  // Interpolates the size of the segments that hold the commits of `heights`.
-  [[nodiscard]] std::uint64_t estimate_log_bytes(HeightRange heights) const;
+  // Interpolates the size of the segments that hold the commits of `heights`, or of the results segments.
+  [[nodiscard]] std::uint64_t estimate_log_bytes(HeightRange heights, EntryKind kind = EntryKind::commit) const;
 
  private:
   [[nodiscard]] const HeightMap& get_heights(EntryKind kind) const {

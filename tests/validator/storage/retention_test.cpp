@@ -232,7 +232,7 @@ TEST_P(FullDiskTest, DiskWithoutAFreeByteOrASnapshotRecoversWithALimit) {
   for (const StoreCommit& commit : chain.commits) node->process_message<StorageInput>(commit);
   ASSERT_FALSE(node->stop_error) << node->stop_error->message;
   EXPECT_EQ(find_difference(list_last_blocks(15)), "");
-  EXPECT_FALSE(node->get_history()->read_results({20}));
+  EXPECT_EQ(node->get_history()->read_results({20}).has_value(), GetParam());
   node->run_for(10s);
   EXPECT_FALSE(node->stop_error);
   EXPECT_TRUE(disk.copy_image().contains("snapshot"));
