@@ -120,3 +120,116 @@ the present product. A superseded entry says at its top what has changed since.
 | [api-baseline](api-baseline.md) | The first measurements of queries and streams. | Partly superseded by [responsive-rounds](responsive-rounds.md) and [gateway-cost](gateway-cost.md) |
 | [single-machine](single-machine.md) | An oversubscribed localnet ran its signature checkers at idle priority. | Superseded by [batch-scheduling](batch-scheduling.md) |
 | [batch-scheduling](batch-scheduling.md) | An oversubscribed localnet runs without thread priorities, and stays on the inline route. | Current |
+
+## Bugs
+
+Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Where it changes a decision above, it supersedes that entry.
+
+| Entry | Bug |
+|---|---|
+| [abandoned-block-costs](abandoned-block-costs.md) | Blocks that never commit cost their leader nothing |
+| [absence-during-halt](absence-during-halt.md) | No client could report an absent order during a halt |
+| [age-of-a-segment](age-of-a-segment.md) | Age retention pruned the batches of a recent block |
+| [archive-follower-lost-available-history](archive-follower-lost-available-history.md) | An archive follower lost heights that its upstreams still had |
+| [bench-ignored-failures](bench-ignored-failures.md) | `bench` exited with 0 after failed checks |
+| [blocked-log-pipe](blocked-log-pipe.md) | A full log pipe froze a node that stayed ready |
+| [catch-up-assumed-short-round-trips](catch-up-assumed-short-round-trips.md) | Catch-up assumed short round trips |
+| [charges-for-other-validators-acts](charges-for-other-validators-acts.md) | Honest validators were charged for faulty ones' batches |
+| [checker-summed-book-frames](checker-summed-book-frames.md) | The checker allowed summed book frames for a reader that kept up |
+| [clock-steps-and-restarts](clock-steps-and-restarts.md) | Validators that disagreed on block time |
+| [closed-standard-descriptors](closed-standard-descriptors.md) | The log overwrote a segment |
+| [command-failover](command-failover.md) | A cancel of `furrow order` never reached a working validator |
+| [command-outcomes](command-outcomes.md) | `furrow order` reported failures of requests that executed |
+| [command-stale-state](command-stale-state.md) | `account` and `order status` showed the state of an isolated validator |
+| [command-unconfirmed-state](command-unconfirmed-state.md) | The commands printed one endpoint's state |
+| [compaction-backlog](compaction-backlog.md) | A restart abandoned the compaction backlog |
+| [connection-eviction](connection-eviction.md) | Closed connections delayed new clients |
+| [cpp-client-response-limits](cpp-client-response-limits.md) | The C++ client could not receive a large result, and one endpoint could abort it |
+| [damage-taken-for-torn-tail](damage-taken-for-torn-tail.md) | One bad bit deleted every later record |
+| [deferred-request-order](deferred-request-order.md) | Deferred requests left a connection's order |
+| [dialing-by-name](dialing-by-name.md) | One peer's name or address delayed every link |
+| [downloaded-state-served-before-durable](downloaded-state-served-before-durable.md) | A downloaded state was served before it was durable |
+| [empty-websocket-fragments](empty-websocket-fragments.md) | Empty WebSocket fragments were read without a limit |
+| [expired-batch-reordered-requests](expired-batch-reordered-requests.md) | An expired batch reordered the requests around it |
+| [failed-starts](failed-starts.md) | Failed starts, or a lost index file, prevented every later start |
+| [false-flags](false-flags.md) | `order cancel --all=false` cancelled every order |
+| [false-report-worse-than-silence](false-report-worse-than-silence.md) | A false report did more harm than silence |
+| [finality-frame-age](finality-frame-age.md) | Finality frames hid the age of a resumed stream |
+| [floods-refused-other-clients](floods-refused-other-clients.md) | A flood got a node's other clients refused |
+| [follower-acceptance-without-quorum](follower-acceptance-without-quorum.md) | A follower accepted orders that its upstream refused |
+| [follower-stale-state](follower-stale-state.md) | A follower presented an old state as current |
+| [free-recorded-cancels](free-recorded-cancels.md) | Empty accounts filled the table of recorded cancels |
+| [full-disk-without-snapshot](full-disk-without-snapshot.md) | A retention limit did not recover a disk that filled before a snapshot |
+| [gap-blocked-older-backfill](gap-blocked-older-backfill.md) | One gap at the peers stopped the backfill of everything older |
+| [hidden-commit-stalled-catch-up](hidden-commit-stalled-catch-up.md) | One sync answer stalled catch-up for 30 s |
+| [http-header-limit](http-header-limit.md) | An endless HTTP header exhausted the memory |
+| [input-aborts-gateway](input-aborts-gateway.md) | Client input reached assertions in Beast |
+| [invented-watches](invented-watches.md) | Invented watches stopped the fetching of other clients' receipts |
+| [isolated-validator-state](isolated-validator-state.md) | An isolated validator presented an old state as current |
+| [large-messages](large-messages.md) | Large results exhausted the memory, or could not be sent |
+| [liquidation-backlog](liquidation-backlog.md) | Small positions delayed liquidations in another market |
+| [localnet-resume](localnet-resume.md) | A resumed localnet refused its own options, and discarded edits |
+| [losses-that-trading-permits](losses-that-trading-permits.md) | Two losses that no trading rule prevents |
+| [missed-alerts](missed-alerts.md) | Two alerts did not fire |
+| [operator-input-mismatches](operator-input-mismatches.md) | A proxy URL, an upgraded genesis and extreme settings |
+| [order-after-its-cancel](order-after-its-cancel.md) | An order rested after its sender's later cancel |
+| [order-commit-after-outage](order-commit-after-outage.md) | An order can commit long after its lifetime |
+| [order-lookup-budget](order-lookup-budget.md) | An order's status failed although the history was complete |
+| [overload-test-limits](overload-test-limits.md) | Two limits of the overload tests are not met |
+| [oversized-batch-blocked-sync](oversized-batch-blocked-sync.md) | Sync could not carry everything that a chain can hold |
+| [oversized-batch](oversized-batch.md) | A certified batch that nobody served |
+| [packet-loss-backlog](packet-loss-backlog.md) | Ten seconds without a commit after packet loss |
+| [pinned-blocks](pinned-blocks.md) | A pin limit that only a commit freed |
+| [publisher-clock-step](publisher-clock-step.md) | `publish-prices` kept a corrected clock step |
+| [python-account-stream-after-pruning](python-account-stream-after-pruning.md) | A new account's Python stream failed on a network that prunes |
+| [python-cancel-behind-paused-endpoints](python-cancel-behind-paused-endpoints.md) | A Python cancel expired behind paused endpoints |
+| [python-changing-state](python-changing-state.md) | Queries of changing state were slow, and unsafe for their callers |
+| [python-dropped-cancel](python-dropped-cancel.md) | The Python client dropped a cancel after one refusal |
+| [python-false-endpoint-hides-events](python-false-endpoint-hides-events.md) | One false endpoint hid fills, or hung a Python stream or query |
+| [python-false-halt](python-false-halt.md) | The Python client inferred a halt wrongly, in both directions |
+| [python-false-snapshot-height](python-false-snapshot-height.md) | A confirmed answer had one endpoint's height |
+| [python-fetch-order-after-pruning](python-fetch-order-after-pruning.md) | `fetch_order` failed on a network that prunes |
+| [python-history-reported-as-pruned](python-history-reported-as-pruned.md) | The Python client reported history as pruned that a validator had |
+| [python-large-results](python-large-results.md) | A large receipt stopped the Python client's streams and history |
+| [python-oracle-burst](python-oracle-burst.md) | The example oracle publisher left an older price on the chain |
+| [python-refused-request-executes](python-refused-request-executes.md) | The Python client reported requests as refused that then executed |
+| [python-signal-and-fork-hangs](python-signal-and-fork-hangs.md) | `BlockingClient` hung in a signal handler and after a fork |
+| [python-slow-link-history](python-slow-link-history.md) | The Python client could not read fill history over a slow link |
+| [python-stale-queries](python-stale-queries.md) | Python queries returned an isolated validator's state, or another chain's |
+| [python-stream-audits](python-stream-audits.md) | One false endpoint falsified a streamed book, or hid one market's trades |
+| [python-stream-behind-paused-endpoints](python-stream-behind-paused-endpoints.md) | A Python stream waited at each paused endpoint |
+| [python-stream-misses-first-trades](python-stream-misses-first-trades.md) | A Python stream from now missed the trades before its first read |
+| [python-stream-replays-old-trades](python-stream-replays-old-trades.md) | A Python stream from now replayed old trades |
+| [python-stream-start-faults](python-stream-start-faults.md) | A stream without a cursor missed a fill, or never started |
+| [python-unconfirmed-state](python-unconfirmed-state.md) | The Python client believed one endpoint's state |
+| [read-errors](read-errors.md) | A failed read prevented a start, or made compaction delete good records |
+| [ready-without-history](ready-without-history.md) | A node was ready while it lacked its peers' history |
+| [repeated-pruning](repeated-pruning.md) | Pruning twice removed more than pruning once |
+| [replay-result-order](replay-result-order.md) | `replay` reported a reordering that the chain did not have |
+| [reported-commit-had-damaged-copy](reported-commit-had-damaged-copy.md) | A node reported a commit whose only stored copy was damaged |
+| [results-damaged-everywhere](results-damaged-everywhere.md) | Results that are damaged everywhere were not recomputed |
+| [resumed-streams](resumed-streams.md) | Resumed streams never became live |
+| [runs-of-stalling-leaders](runs-of-stalling-leaders.md) | Three stalling leaders in a row |
+| [scrub-rate-below-setting](scrub-rate-below-setting.md) | The scan for damage ran far below its configured rate |
+| [skipped-requests-refused-all-clients](skipped-requests-refused-all-clients.md) | One client's skipped requests got every order refused |
+| [slow-receipt-peer](slow-receipt-peer.md) | A slow peer kept serving receipts, and large receipts were not served |
+| [snapshot-download-skipped-lost-results](snapshot-download-skipped-lost-results.md) | A snapshot download skipped the replay that lost results needed |
+| [solvent-hedges](solvent-hedges.md) | Solvent hedges were liquidated, and drew on the fund |
+| [sparse-index-abort](sparse-index-abort.md) | A sparse index could abort every validator |
+| [stalled-reader-scans](stalled-reader-scans.md) | One stalled reader slowed every resumed stream |
+| [start-up-exit-codes](start-up-exit-codes.md) | Failed starts had the wrong exit code |
+| [storage-removals](storage-removals.md) | Why each removal in storage is safe |
+| [syncing-follower-failover](syncing-follower-failover.md) | A syncing follower stayed with an upstream that dropped its requests |
+| [unanswered-reports](unanswered-reports.md) | A market traded at the old price after an honest report of a gap |
+| [unbounded-block-work](unbounded-block-work.md) | Ten requests stopped commits for 5 s |
+| [unbounded-replay-under-load](unbounded-replay-under-load.md) | A restart under heavy load replayed for tens of seconds |
+| [undecided-requests-blocked-cancels](undecided-requests-blocked-cancels.md) | Undecided requests blocked cancels, and cancels blocked orders |
+| [unfillable-premium](unfillable-premium.md) | An order that could not fill set the funding rate |
+| [unknown-after-restart](unknown-after-restart.md) | A stored request was unknown just after a restart |
+| [unserved-inline-batch](unserved-inline-batch.md) | A vote for batches that the mempool had refused |
+| [useless-batches-filled-disks](useless-batches-filled-disks.md) | A faulty leader's useless batches filled idle disks |
+| [verify-after-pruning](verify-after-pruning.md) | An intact backup of a pruning node did not verify |
+| [verify-missed-damage](verify-missed-damage.md) | A damaged backup verified |
+| [voting-reported-without-state](voting-reported-without-state.md) | `voting` was true on a validator without a state |
+| [web-page-missing-trades](web-page-missing-trades.md) | The web page was green while it was wrong |
+| [wrong-liquidation-price](wrong-liquidation-price.md) | A position was liquidated before its `liquidation_price` |
