@@ -27,3 +27,6 @@ refused over 95% of all orders as `overloaded`. A follower that resent expired r
 **Tests.** `SignerLimitTest`, `UnexecutedRequestsTest` and `IngressTest.ExpiredRequestDoesNotEnterTheMempool`. `test_unexecuted_requests.py` has the remaining case, as an expected failure.
 
 **Cost.** None for a validator that is not warned. A warned one makes a few table lookups for each request, and limits each address to about 0.5 MiB in flight until its balance has grown again.
+
+A later independent, model-run test found two more gaps. With 1,770 trade keys, one address spent the surplus through the small limit, and a maker at another address had its 3.5 kB requests refused; the small limit now shrinks
+with the surplus, and payers without usage get one request of any size. And peers report a duplicate's signer only after its commit, so bursts 11 s apart left no debt; the charge now waits 3 s for the reports.

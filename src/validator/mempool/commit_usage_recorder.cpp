@@ -80,7 +80,7 @@ void CommitUsageRecorder::charge_author(const Batch& batch, const BatchOutcomes&
       if (payer) reporter_.report_duplicate(payer->author, read_signer(entry.request), now);
     }
     if (is_free) free_bytes += entry.size_bytes;
-    if (is_own) charge_signer(entry, is_free, overhead_bytes);
+    if (is_own) charge_signer(entry, is_free, overhead_bytes, now);
   };
   if (!skipped.outcomes.empty() || (is_own && payers_.signers.has_payers()))
     for_each_committed_entry(*batch, skipped, charge_entry);
@@ -91,12 +91,12 @@ void CommitUsageRecorder::charge_author(const Batch& batch, const BatchOutcomes&
 
 // This validator's own copy always arrives here early, so only its peers know whether it was the first.
 void CommitUsageRecorder::charge_signer(const CommittedEntry& entry, bool is_free_duplicate,
-                                        std::size_t& overhead_bytes) {
-  if (entry.outcome == Outcome::executed) {
-    payers_.signers.credit_payers(entry.request, entry.size_bytes);
-  } else if (!is_free_duplicate || reporter_.is_charged_for_duplicates(read_signer(entry.request))) {
-    payers_.signers.charge_payers(entry.request, entry.size_bytes + std::exchange(overhead_bytes, 0));
-  }
+                                        std::size_t& overhead_bytes, MonotonicTime now) {
+  if (entry.outcome == Outcome::executed) return payers_.signers.credit_payers(entry.request, entry.size_bytes);
+  const std::size_t size_bytes = entry.size_bytes + std::exchange(overhead_bytes, 0);
+  if (is_free_duplicate && !reporter_.is_charged_for_duplicates(read_signer(entry.request)))
+    return payers_.signers.defer_charge(entry.request, size_bytes, now);
+  payers_.signers.charge_payers(entry.request, size_bytes);
 }
 
 bool CommitUsageRecorder::try_charge_confirmed_author(const BatchUsage& batch, MonotonicTime now) {

@@ -48,8 +48,9 @@ class CommitUsageRecorder {
                     bool is_syncing, MonotonicTime now);
   void charge_author(const Batch& batch, const RequestsSkipped::BatchOutcomes& skipped, RequestUsage usage,
                      MonotonicTime arrival_time, MonotonicTime now);
-  // The first entry that is charged takes `overhead_bytes` too.
-  void charge_signer(const CommittedEntry& entry, bool is_free_duplicate, std::size_t& overhead_bytes);
+  // The first unexecuted entry takes `overhead_bytes` too.
+  void charge_signer(const CommittedEntry& entry, bool is_free_duplicate, std::size_t& overhead_bytes,
+                     MonotonicTime now);
   // Returns false, and charges nothing, unless the peers' reports prove the author.
   bool try_charge_confirmed_author(const BatchUsage& batch, MonotonicTime now);
 

@@ -231,9 +231,16 @@ TEST_F(SignerLimitTest, ThousandsOfSignersDoNotUseUpTheBalance) {
 }
 
 TEST_F(SignerLimitTest, ThousandsOfSignersAtOneAddressLeaveOthersTheirLargeRequests) {
-  flood_validator(5'000, ignored, [](SubmitRequests& submission) {
-    for (SubmitRequests::Entry& entry : submission.entries) entry.address_hash = 1;
-  });
+  flood_validator(1, ignored);
+  // Each new key sends the most that is admitted.
+  std::uint64_t signer = 1;
+  for (std::size_t size_bytes = 4'000; signer < 5'000 && size_bytes > 100; commit_own_batches(ignored)) {
+    for (int count = 0; count < 25; ++count) {
+      SubmitRequests::Entry entry = make_entry(signer++, size_bytes);
+      entry.address_hash = 1;
+      if (submit_entry(entry)) size_bytes = std::max<std::size_t>(size_bytes * 9 / 10, 100);
+    }
+  }
   EXPECT_EQ(submit_entry(make_entry(kTrader, kMaxRequestBytes)), std::nullopt);
 }
 
@@ -297,6 +304,17 @@ TEST_F(SignerLimitTest, CopiedRequestsCostTheirSignerOnlyIfHonestPeersChargeForT
   report_signer({1});
   EXPECT_LT(count_admitted_duplicates(), 20);
   EXPECT_EQ(submit_entry(make_entry(kTrader, 10'000)), std::nullopt);
+}
+
+TEST_F(SignerLimitTest, DuplicatesAreChargedIfThePeersReportThemOnlyAfterTheirCommit) {
+  report_balance(5 * kMebibyte);
+  while (!submit_entry(make_entry(0, 10'000))) {
+  }
+  commit_own_batches(duplicate);
+  const PublicKey signer = read_signer(make_entry(0, 100).request.bytes);
+  for (const PeerIndex peer : {1, 2, 3}) receive_message(peer, BudgetReport{{5'000'000}, {}, {signer}});
+  driver.advance_time(2 * ReportCounter::kRetention);
+  EXPECT_EQ(submit_entry(make_entry(0, 10'000)), ErrorCode::rate_limited);
 }
 
 TEST_F(SignerLimitTest, FaultyPeersCannotReportTheBalanceAway) {

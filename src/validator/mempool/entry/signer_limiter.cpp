@@ -10,6 +10,25 @@ static_assert(kGenerationCapacity * (PublicKey::size() + Signature::size()) >
                   AuthorBudgets::kUnexecutedLimits.max_bytes,
               "a generation starts with the uncommitted requests");
 
+// A deferred charge is dropped at either limit.
+constexpr Duration kReportTimeout = std::chrono::seconds{3};
+constexpr std::size_t kDeferredChargeCapacity = 100'000;
+
+// The larger of a share of the balance above the reserve and a share of the whole balance.
+struct Limit {
+  [[nodiscard]] std::size_t compute_bytes(std::size_t balance_bytes) const {
+    const std::size_t surplus_bytes = balance_bytes - std::min(balance_bytes, SignerLimiter::kReserveBytes);
+    return std::max(surplus_bytes / surplus_divisor, balance_bytes / balance_divisor);
+  }
+
+  std::size_t surplus_divisor;
+  std::size_t balance_divisor;
+};
+constexpr Limit kLargeLimit{8, 2'048};
+constexpr Limit kSmallLimit{1'024, 8'192};
+// Above this balance, two payers without any usage get one request of any size.
+constexpr std::size_t kMinBalanceForAnySizeBytes = SignerLimiter::kReserveBytes / 2;
+
 // A cancel has no priority if the gateway's state lacks its order.
 bool is_cancel(const SubmitRequests::Entry& entry) {
   if (entry.priority == RequestPriority::cancel) return true;
@@ -51,8 +70,7 @@ std::size_t SignerLimiter::get_usage_bytes(std::size_t payer) const {
 }
 
 template <typename Change>
-void SignerLimiter::update_usages(ByteView request, Change change) {
-  const std::optional<Payers> payers = find_payers(request);
+void SignerLimiter::update_usages(const std::optional<Payers>& payers, Change change) {
   if (!payers) return;
   for (const std::size_t payer : *payers) {
     if (usages_.size() >= kPayerCapacity && !usages_.contains(payer)) continue;
@@ -79,15 +97,15 @@ bool SignerLimiter::is_within_limit(const SubmitRequests::Entry& entry, std::opt
 
   const std::size_t uncommitted_bytes = early_requests_.get_size_bytes() + requests_.get_size_bytes() +
                                         view_.pool.get_candidate_bytes(view_.context.self);
-  const auto fits = [&](std::size_t usage_bytes, std::size_t reserved_bytes, std::size_t divisor) {
-    return (usage_bytes + entry.request.bytes.size()) * divisor + reserved_bytes + uncommitted_bytes <= *balance_bytes;
-  };
+  const std::size_t free_bytes = *balance_bytes - std::min(*balance_bytes, uncommitted_bytes);
   const auto [signer, address] = identify_payers(entry, follower);
-  const std::size_t signer_bytes = get_usage_bytes(signer);
   const std::size_t address_bytes = get_usage_bytes(address);
-  return fits(std::max(signer_bytes, address_bytes), kReserveBytes, kSurplusDivisor) ||
-         fits(entry.is_optimistic ? address_bytes : std::min(signer_bytes, address_bytes),
-              entry.is_optimistic || follower ? kCheckedReserveBytes : 0, kReserveDivisor);
+  // A key without an account costs nothing.
+  const std::size_t signer_bytes = entry.is_optimistic ? address_bytes : get_usage_bytes(signer);
+  const std::size_t size_bytes = entry.request.bytes.size();
+  return std::max(signer_bytes, address_bytes) + size_bytes <= kLargeLimit.compute_bytes(free_bytes) ||
+         std::min(signer_bytes, address_bytes) + size_bytes <= kSmallLimit.compute_bytes(free_bytes) ||
+         (signer_bytes + address_bytes == 0 && !entry.is_optimistic && free_bytes > kMinBalanceForAnySizeBytes);
 }
 
 void SignerLimiter::record_admission(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower) {
@@ -99,7 +117,7 @@ void SignerLimiter::record_admission(const SubmitRequests::Entry& entry, std::op
 }
 
 void SignerLimiter::add_uncommitted_request(ByteView request) {
-  update_usages(request, [&](Usage& usage) { usage.uncommitted_bytes += request.size(); });
+  update_usages(find_payers(request), [&](Usage& usage) { usage.uncommitted_bytes += request.size(); });
 }
 
 void SignerLimiter::recount_uncommitted_bytes() {
@@ -109,12 +127,20 @@ void SignerLimiter::recount_uncommitted_bytes() {
 }
 
 void SignerLimiter::charge_payers(ByteView request, std::size_t size_bytes) {
-  update_usages(request, [&](Usage& usage) { usage.debt_bytes += size_bytes; });
+  update_usages(find_payers(request), [&](Usage& usage) { usage.debt_bytes += size_bytes; });
+}
+
+void SignerLimiter::defer_charge(ByteView request, std::size_t size_bytes, MonotonicTime now) {
+  const std::optional<Payers> payers = find_payers(request);
+  if (!payers) return;
+  deferred_charges_.push_back({read_signer(request), *payers, size_bytes, now});
+  if (deferred_charges_.size() > kDeferredChargeCapacity) deferred_charges_.pop_front();
 }
 
 // The two debts may stem from different requests, and the validator earns the bytes only once.
 void SignerLimiter::credit_payers(ByteView request, std::size_t size_bytes) {
-  update_usages(request, [&](Usage& usage) { usage.debt_bytes -= std::min(usage.debt_bytes, size_bytes / 2); });
+  update_usages(find_payers(request),
+                [&](Usage& usage) { usage.debt_bytes -= std::min(usage.debt_bytes, size_bytes / 2); });
 }
 
 void SignerLimiter::start_generation() {
@@ -128,6 +154,11 @@ void SignerLimiter::start_generation() {
 void SignerLimiter::expire_usage(MonotonicTime now) {
   // Batches also leave the pool by expiring.
   mark_outdated();
+  std::erase_if(deferred_charges_, [&](const DeferredCharge& charge) {
+    if (!reporter_.is_charged_for_duplicates(charge.signer)) return charge.commit_time + kReportTimeout < now;
+    update_usages(charge.payers, [&](Usage& usage) { usage.debt_bytes += charge.size_bytes; });
+    return true;
+  });
   if (now < next_generation_time_) return;
   next_generation_time_ = now + kGenerationPeriod;
   start_generation();

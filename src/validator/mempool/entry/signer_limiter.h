@@ -14,13 +14,8 @@ namespace furrow::mempool {
 // the validator's balance, so the largest debtors are refused first, and the balance is never used up.
 class SignerLimiter {
  public:
-  // The large limit is 1 / kSurplusDivisor of the balance above the reserve, and the small one 1 / kReserveDivisor of
-  // the balance.
+  // Only the smallest limits draw on this part of the balance.
   static constexpr std::size_t kReserveBytes = AuthorBudgets::kWarnedBalanceBytes / 2;
-  static constexpr std::size_t kSurplusDivisor = 8;
-  static constexpr std::size_t kReserveDivisor = 2'048;
-  // Keys without an account cost nothing, so this part is only for signers that this validator's gateway has checked.
-  static constexpr std::size_t kCheckedReserveBytes = kReserveBytes / 2;
   static constexpr Duration kDebtHalfLife = std::chrono::hours{1};
   // Beyond this many payers, a new one has no usage.
   static constexpr std::size_t kPayerCapacity = 100'000;
@@ -36,6 +31,8 @@ class SignerLimiter {
   void mark_outdated() { are_uncommitted_bytes_current_ = false; }
   // For a request in a committed batch of this validator. One that was admitted before the warning has no payers.
   void charge_payers(ByteView request, std::size_t size_bytes);
+  // The same for a duplicate that is free here, if the peers soon report that they charge for its signer's duplicates.
+  void defer_charge(ByteView request, std::size_t size_bytes, MonotonicTime now);
   void credit_payers(ByteView request, std::size_t size_bytes);
   [[nodiscard]] bool has_payers() const { return !usages_.empty(); }
   // Call it a few times a second.
@@ -50,13 +47,20 @@ class SignerLimiter {
     std::size_t uncommitted_bytes = 0;
   };
 
+  struct DeferredCharge {
+    PublicKey signer;
+    Payers payers{};
+    std::size_t size_bytes = 0;
+    MonotonicTime commit_time;
+  };
+
   [[nodiscard]] Payers identify_payers(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower) const;
   [[nodiscard]] std::size_t hash_request(ByteView request) const;
   [[nodiscard]] std::optional<Payers> find_payers(ByteView request) const;
   [[nodiscard]] std::size_t get_usage_bytes(std::size_t payer) const;
-  // Calls change(Usage&) for each payer of `request`.
+  // Calls change(Usage&) for each of `payers`.
   template <typename Change>
-  void update_usages(ByteView request, Change change);
+  void update_usages(const std::optional<Payers>& payers, Change change);
   template <typename Visitor>
   void for_each_uncommitted_request(Visitor visit) const;
   void add_uncommitted_request(ByteView request);
@@ -73,6 +77,7 @@ class SignerLimiter {
   // By hash_request(), for the present generation and the previous one. A request stays from its admission until one
   // generation after its commit, which lets the local execution catch up.
   std::array<boost::unordered_flat_map<std::size_t, Payers>, 2> request_payers_;
+  std::deque<DeferredCharge> deferred_charges_;
   bool are_uncommitted_bytes_current_ = false;
   MonotonicTime next_generation_time_;
   MonotonicTime next_halving_time_;
