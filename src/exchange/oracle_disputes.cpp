@@ -98,6 +98,9 @@ bool OracleReports::update_disputes(MarketId market, Price old_price, Price pric
                                    : is_claim_new && is_evaded(market, index, old_price, time_ms, price);
     if (needs_dispute && is_current(report, time_ms) && report.can_open_dispute(time_ms)) {
       history.previous_cooldown_end_ms = report.dispute_time_ms;
+      // Honest reports differ during a gap. This replaces the move's refund, so a move still pays for one dispute.
+      history.is_dispute_free =
+          exceeds_margin(market, 2 * (std::int64_t{old_price.value} - price.value), price) ? 1 : 0;
       report = {report.publish_time_ms, report.price, is_unanswered ? price : old_price, 1, time_ms};
     } else if (!is_unanswered && report.is_dispute_open != 0 &&
                (is_far(market, report, price) ||
@@ -107,7 +110,8 @@ bool OracleReports::update_disputes(MarketId market, Price old_price, Price pric
       const UnixTimeMs duration_ms =
           std::clamp(time_ms - report.dispute_time_ms, min_duration_ms, kMaxChargedDurationMs);
       report.is_dispute_open = 0;
-      report.dispute_time_ms = std::max(history.previous_cooldown_end_ms, time_ms) + (kCooldownFactor * duration_ms);
+      report.dispute_time_ms = std::max(history.previous_cooldown_end_ms, time_ms);
+      if (history.is_dispute_free == 0) report.dispute_time_ms += kCooldownFactor * duration_ms;
     }
     if (report.is_dispute_open != 0) {
       has_open_dispute = true;

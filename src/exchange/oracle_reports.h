@@ -14,7 +14,8 @@ struct ReportHistory {
   UnixTimeMs previous_cooldown_end_ms;  // Before the last dispute.
   Price claimed_price;                  // 0 after a report that is not far.
   std::uint16_t is_claim_new;
-  std::uint16_t has_hidden_sample;  // Of the open dispute.
+  std::uint8_t has_hidden_sample;  // Of the open dispute.
+  std::uint8_t is_dispute_free;    // The price moved by over half the maintenance margin in the dispute's first block.
 };
 
 // Each oracle's latest price for each market, and what a majority of them say (oracle_reports.cpp).

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "exchange_fixture.h"
 
 namespace furrow::exchange {
@@ -109,7 +111,57 @@ TEST_F(DisputeTest, EarlierReportsOfOraclesWithFastClocksAreNoAnswer) {
   EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed);
 }
 
+TEST_F(DisputeTest, DisputeThatOpensDuringAGapLeavesItsOracleAbleToDisputeTheNextGap) {
+  for (const bool is_claim : {false, true}) {
+    start_market();
+    if (!is_claim) {
+      publish_prices({kMarkPrice, 90'000});
+      publish_prices({kMarkPrice});
+    }
+    add_oracle_prices({kGapPrice, 90'000, 90'000});
+    if (!is_claim) block_.system_requests.erase(block_.system_requests.begin(), block_.system_requests.end() - 1);
+    execute_block();
+    ASSERT_EQ(get_market().oracle_price.value, 90'000);
+    ASSERT_EQ(get_market().status, MarketStatus::disputed);
+    block_.time_ms += 5'000;
+    ASSERT_EQ(publish_prices({90'000, 90'000, 90'000}), MarketStatus::active);
+    EXPECT_EQ(publish_prices({72'000}), MarketStatus::disputed) << "is_claim " << is_claim;
+  }
+}
+
+// Expected failure: each spike is charged 2,500 ms, and the credit is 3,500 ms.
+TEST_F(DisputeTest, OracleDisputesRealGapAfterTwoSpikesThatCoverFundingSamples) {
+  start_market();
+  for (int count = 0; count < 2; ++count) {
+    measure_pauses({94'000}, 1'200);
+    ASSERT_EQ(publish_prices({kMarkPrice}), MarketStatus::active);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed), "MarketStatus::disputed");
+}
+
+// Expected failure: the dispute is charged, because a faulty oracle could cause one with every small move.
+TEST_F(DisputeTest, OracleDisputesRealGapAfterASmallMoveMadeItsReportFar) {
+  start_market();
+  publish_prices({kMarkPrice, 94'500, 96'000});
+  ASSERT_EQ(publish_prices({kMarkPrice}), MarketStatus::active);
+  add_oracle_prices({kMarkPrice, 94'500, 94'500});
+  block_.system_requests.erase(block_.system_requests.begin(), block_.system_requests.end() - 1);
+  execute_block();
+  block_.time_ms += 5'000;
+  ASSERT_EQ(publish_prices({94'500, 94'500, 94'500}), MarketStatus::active);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed), "MarketStatus::disputed");
+}
+
+// Expected failure: the minimum charges for the covered funding samples exceed the credit.
 TEST_F(DisputeTest, OracleDisputesRealGapAfterSeveralShortSpikesAndOneThatWasAnswered) {
+  start_market();
+  for (int count = 0; count < 3; ++count) measure_pauses({94'000, kMarkPrice}, 500);
+  measure_pauses({94'000}, 5'000);
+  ASSERT_EQ(get_market().status, MarketStatus::active);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed), "MarketStatus::disputed");
+}
+
+TEST_F(DisputeTest, OracleDisputesRealGapAfterSpikesBetweenSamplesAndOneThatWasAnswered) {
   start_market();
   block_interval_ms_ = 10;  // The spikes cover no funding sample.
   execute_block();

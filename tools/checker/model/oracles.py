@@ -22,6 +22,7 @@ class _Oracle:
     near_ms: int = 0
     claim_ms: int = 0
     min_duration_ms: int = 0
+    cooldown_factor: int = 0
     claimed_price: int = 0
     has_new_claim: bool = False
     dispute_start_ms: int = 0  # 0 without an open dispute.
@@ -148,11 +149,12 @@ class Reports:
                 if is_new and oracle.can_dispute(now_ms) and oracle.publish_ms + self.max_age_ms >= now_ms:
                     oracle.dispute_start_ms, oracle.disputed_price = now_ms, price if is_far else old_price
                     oracle.previous_cooldown_end_ms, oracle.min_duration_ms = oracle.cooldown_end_ms, 0
+                    oracle.cooldown_factor = 0 if self.is_far(2 * (price - old_price), price) else COOLDOWN_FACTOR
             elif oracle.dispute_start_ms:
                 duration_ms = min(
                     max(now_ms - oracle.dispute_start_ms, oracle.min_duration_ms), MAX_CHARGED_DURATION_MS
                 )
                 oracle.dispute_start_ms = 0
-                oracle.cooldown_end_ms = max(oracle.cooldown_end_ms, now_ms) + COOLDOWN_FACTOR * duration_ms
+                oracle.cooldown_end_ms = max(oracle.cooldown_end_ms, now_ms) + oracle.cooldown_factor * duration_ms
             self.refund_confirmed_dispute(oracle, price)
         return any(oracle.dispute_start_ms for oracle in self.oracles.values())
