@@ -27,6 +27,12 @@ void expect_commit_after_step_and_crashes(Duration step) {
   run.cluster.expect_new_commit({&run.cluster.get_host(0)});
 }
 
+// The clocks then agree within max_clock_skew_ms, but only validators 2 and 3 ignore their steps.
+void step_clocks_around_threshold(RunningCluster& run) {
+  for (const HostIndex index : {0, 1}) run.cluster.get_host(index).set_clock_offset(7'500ms);
+  for (const HostIndex index : {2, 3}) run.cluster.get_host(index).set_clock_offset(8'500ms);
+}
+
 TEST(ClockTest, BlocksCommitAfterACorrectionOfAllClocksAndAnyNumberOfRestarts) {
   for (HostIndex restart_count = 1; restart_count <= 5; ++restart_count) {
     SCOPED_TRACE(restart_count);
@@ -78,6 +84,32 @@ TEST(ClockTest, RestartedValidatorsFollowALastingStepTogetherWithTheOthers) {
   run.expect_recovery();
 }
 
+TEST(ClockTest, OrdersCommitAfterStepsOnBothSidesOfTheThreshold) {
+  RunningCluster run;
+  step_clocks_around_threshold(run);
+  run.expect_recovery();
+}
+
+TEST(ClockTest, OrdersCommitOnceTheStepTimeoutOfMoreThanFValidatorsHasEnded) {
+  RunningCluster run{{.validator = {.consensus = {.clock_step_timeout_s = 30}}}};
+  for (const HostIndex index : {0, 1}) run.cluster.get_host(index).set_clock_offset(10s);
+  run.simulator.run_for(20s);
+  set_clock_offsets(run, 10s);
+  run.simulator.run_for(11s);
+  run.expect_recovery();
+}
+
+TEST(ClockTest, AStepThatIsAppliedAndUndoneOneClockAtATimeLeavesBlockTimeIntact) {
+  RunningCluster run;
+  for (const Duration offset : {240s, 0s}) {
+    for (const auto& host : run.cluster.get_hosts()) {
+      host->set_clock_offset(offset);
+      run.simulator.run_for(3s);
+    }
+  }
+  run.expect_recovery();
+}
+
 TEST(ClockTest, TheTransitTimeOfAProposalDoesNotCountAsSkew) {
   RunningCluster run{{.validator_count = 7, .links = {.site_round_trips = {{240ms}}}}};
   for (HostIndex index = 1; index < 7; ++index) run.cluster.get_host(index).set_clock_offset(-1'990ms);
@@ -99,6 +131,34 @@ TEST(ClockTest, AValidatorWhoseClockPreventsItsVotesDoesNotReportVoting) {
 // Expected to fail: a known issue. The step may be wrong, and the restarted validators cannot trust a single report.
 TEST(ClockTest, ALargeStepThatOnlyOneRunningValidatorHasSeenExceedsTheResumeTimeout) {
   EXPECT_NONFATAL_FAILURE(expect_commit_after_step_and_crashes(1h), "the commit of a new order took over");
+}
+
+// Expected to fail: a known issue. The quorum needs validator 1, whose report alone cannot end the others' timeouts.
+TEST(ClockTest, StepsOnBothSidesOfTheThresholdExceedTheResumeTimeoutIfAValidatorIsDown) {
+  const auto run_scenario = [] {
+    RunningCluster run;
+    run.cluster.get_host(0).crash_process();
+    run.simulator.run_for(5s);
+    step_clocks_around_threshold(run);
+    run.cluster.expect_new_commit({&run.cluster.get_host(3)});
+  };
+  EXPECT_NONFATAL_FAILURE(run_scenario(), "the commit of a new order took over");
+}
+
+// Expected to fail: a known issue. Validator 3 cannot distinguish this step from a correction, and votes for it.
+TEST(ClockTest, ASmallUndoneStepThatOnlyOneRunningValidatorHasSeenLeavesBlockTimeAhead) {
+  const auto run_scenario = [] {
+    RunningCluster run;
+    set_clock_offsets(run, 240s);
+    run.cluster.get_host(2).set_paused(true);
+    run.cluster.get_host(1).crash_process();
+    restart_hosts(run, 2);
+    run.simulator.run_for(10s);
+    run.cluster.get_host(2).set_paused(false);
+    set_clock_offsets(run, 0s);
+    run.cluster.expect_new_commit({&run.cluster.get_host(3)});
+  };
+  EXPECT_NONFATAL_FAILURE(run_scenario(), "the commit of a new order took over");
 }
 
 }  // namespace

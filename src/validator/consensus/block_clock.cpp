@@ -1,5 +1,7 @@
 #include "consensus/block_clock.h"
 
+#include <utility>
+
 #include "common/log.h"
 
 namespace furrow::consensus {
@@ -15,8 +17,11 @@ UnixTimeMs extrapolate_time_ms(Instant reading, Instant now) {
 Instant BlockClock::filter_reading(Instant now) {
   latest_reading_ = now;
   if (!is_ignoring_step_ || !links_.has_quorum()) report_deadline_ = now.monotonic + kReportLifetime;
-  std::erase_if(reports_,
-                [&](const auto& entry) { return entry.second.arrival_time + kReportLifetime < now.monotonic; });
+  const auto is_expired = [&](const auto& entry) {
+    return entry.second.arrival_time + kReportLifetime < now.monotonic;
+  };
+  std::erase_if(reports_, is_expired);
+  std::erase_if(acceptance_reports_, is_expired);
   if (!confirmed_reading_ && reports_.size() > chain_.get_max_faulty_count()) adopt_reported_step(now);
   const std::optional<UnixTimeMs> time_ms = find_time_without_step(now);
   is_ignoring_step_ = time_ms.has_value();
@@ -38,8 +43,18 @@ std::optional<UnixTimeMs> BlockClock::find_time_without_step(Instant now) {
                 "the system clock stepped forward by {} ms; blocks follow it after {} s at the latest",
                 now.unix_ms - expected_ms, step_timeout_.count());
   }
+  if (is_accepted_by_peers(now)) step_end_time_ = now.monotonic;
   if (now.monotonic < *step_end_time_) return expected_ms;
   return std::nullopt;
+}
+
+// One of more than f reporters is honest: its timeout has ended, or its time is too close to a certified one for a
+// step.
+bool BlockClock::is_accepted_by_peers(Instant now) const {
+  const auto peer_count = std::ranges::count_if(acceptance_reports_, [&](const auto& entry) {
+    return now.unix_ms <= entry.second.get_time_ms(now.monotonic) + max_skew_ms_;
+  });
+  return std::cmp_greater(peer_count, chain_.get_max_faulty_count());
 }
 
 // Without the f most extreme reports, the time is no earlier and the end no later than an honest validator's.
@@ -47,7 +62,7 @@ void BlockClock::adopt_reported_step(Instant now) {
   std::vector<UnixTimeMs> times_ms;
   std::vector<MonotonicTime> end_times;
   for (const auto& [peer, report] : reports_) {
-    times_ms.push_back(report.time_ms + (now.monotonic - report.arrival_time) / std::chrono::milliseconds{1});
+    times_ms.push_back(report.get_time_ms(now.monotonic));
     end_times.push_back(report.step_end_time);
   }
   std::ranges::sort(times_ms);
@@ -72,13 +87,18 @@ UnixTimeMs BlockClock::get_voting_time_ms(Instant now) const {
 }
 
 void BlockClock::record_report(PeerIndex peer, BlockClockReport report, MonotonicTime now) {
-  reports_[peer] = {now, std::min(report.time_ms, latest_reading_.unix_ms),
-                    now + std::chrono::milliseconds{report.remaining_ms}};
+  auto& reports = report.remaining_ms == 0 ? acceptance_reports_ : reports_;
+  reports[peer] = {now, std::min(report.time_ms, latest_reading_.unix_ms),
+                   now + std::chrono::milliseconds{report.remaining_ms}};
 }
 
 std::optional<BlockClockReport> BlockClock::poll_report(Instant now, NextDeadline& deadline) {
-  if (!is_ignoring_step_ || !deadline.consume_period(next_report_time_, kReportPeriod)) return std::nullopt;
-  const std::int64_t remaining_ms = (*step_end_time_ - now.monotonic) / std::chrono::milliseconds{1};
+  // Without a confirmed reading, a validator may have started after a wrong step, so its time is no evidence.
+  const bool has_report = is_ignoring_step_ || (confirmed_reading_ && !reports_.empty());
+  if (!has_report || !deadline.consume_period(next_report_time_, kReportPeriod)) return std::nullopt;
+  if (!is_ignoring_step_) return BlockClockReport{now.unix_ms, 0};
+  const std::int64_t remaining_ms =
+      std::chrono::ceil<std::chrono::milliseconds>(*step_end_time_ - now.monotonic).count();
   return BlockClockReport{now.unix_ms, static_cast<std::uint32_t>(std::min<std::int64_t>(remaining_ms, UINT32_MAX))};
 }
 

@@ -15,6 +15,9 @@ namespace furrow::consensus {
 //
 // A validator that starts after the step cannot see it. It ignores the step too once more than f peers report it, and
 // for as long as they do.
+//
+// Steps differ in size and start time. A validator that would have seen a step, and ignores none, answers reports with
+// an acceptance report, whose remaining_ms is 0. More than f of them that agree with a step end its timeout.
 class BlockClock {
  public:
   // In units of max_clock_skew_ms. A smaller step can be the correction of a clock that a QC has confirmed.
@@ -41,10 +44,15 @@ class BlockClock {
     MonotonicTime arrival_time;
     UnixTimeMs time_ms = 0;
     MonotonicTime step_end_time;
+
+    [[nodiscard]] UnixTimeMs get_time_ms(MonotonicTime now) const {
+      return time_ms + (now - arrival_time) / std::chrono::milliseconds{1};
+    }
   };
 
   // The time without the step of the system clock, while that is ignored.
   [[nodiscard]] std::optional<UnixTimeMs> find_time_without_step(Instant now);
+  [[nodiscard]] bool is_accepted_by_peers(Instant now) const;
   void adopt_reported_step(Instant now);
 
   const Chain& chain_;
@@ -59,7 +67,8 @@ class BlockClock {
   // By then it has ignored the step with a quorum of links for kReportLifetime, so the peers' reports have arrived.
   MonotonicTime report_deadline_;
   MonotonicTime next_report_time_;
-  std::map<PeerIndex, Report> reports_;
+  std::map<PeerIndex, Report> reports_;  // From peers that ignore a step.
+  std::map<PeerIndex, Report> acceptance_reports_;
 };
 
 }  // namespace furrow::consensus
