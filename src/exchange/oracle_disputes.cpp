@@ -10,7 +10,7 @@ constexpr UnixTimeMs kMaxFeedDelayMs = 2'000;  // A slower oracle may repeat the
 constexpr UnixTimeMs kCooldownFactor = 300;
 // The cooldown of one dispute that the others have answered leaves an oracle able to report a real gap.
 constexpr UnixTimeMs kDisputeCreditMs = 3'500;
-constexpr UnixTimeMs kHiddenSampleChargeMs = 2'500;
+constexpr UnixTimeMs kHiddenSampleChargeMs = 400;     // Beyond its credit, an oracle hides at most 1 in 120 samples.
 constexpr UnixTimeMs kMaxChargedDurationMs = 20'000;  // A longer dispute is due to the silence of the others.
 
 }  // namespace

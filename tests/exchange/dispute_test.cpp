@@ -129,14 +129,13 @@ TEST_F(DisputeTest, DisputeThatOpensDuringAGapLeavesItsOracleAbleToDisputeTheNex
   }
 }
 
-// Expected failure: each spike is charged 2,500 ms, and the credit is 3,500 ms.
 TEST_F(DisputeTest, OracleDisputesRealGapAfterTwoSpikesThatCoverFundingSamples) {
   start_market();
   for (int count = 0; count < 2; ++count) {
     measure_pauses({94'000}, 1'200);
     ASSERT_EQ(publish_prices({kMarkPrice}), MarketStatus::active);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed), "MarketStatus::disputed");
+  EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed);
 }
 
 // Expected failure: the dispute is charged, because a faulty oracle could cause one with every small move.
@@ -152,13 +151,12 @@ TEST_F(DisputeTest, OracleDisputesRealGapAfterASmallMoveMadeItsReportFar) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed), "MarketStatus::disputed");
 }
 
-// Expected failure: the minimum charges for the covered funding samples exceed the credit.
 TEST_F(DisputeTest, OracleDisputesRealGapAfterSeveralShortSpikesAndOneThatWasAnswered) {
   start_market();
   for (int count = 0; count < 3; ++count) measure_pauses({94'000, kMarkPrice}, 500);
   measure_pauses({94'000}, 5'000);
   ASSERT_EQ(get_market().status, MarketStatus::active);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed), "MarketStatus::disputed");
+  EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed);
 }
 
 TEST_F(DisputeTest, OracleDisputesRealGapAfterSpikesBetweenSamplesAndOneThatWasAnswered) {
@@ -220,11 +218,14 @@ TEST_F(DisputeTest, OneBlockDisputesAtSampleTimesSuppressAtMostOnePercentOfFundi
   add_request(kOldShort, {make_order(1, Side::buy, 100'400, kLots)});
   publish_prices({kMarkPrice, kMarkPrice, kMarkPrice});
   block_interval_ms_ = 5;
+  int dispute_count = 0;
   for (int second = 0; second < kSampleCount; ++second) {
     // The first of two markets is sampled 500 ms into each second.
     block_.time_ms = (2 * config_.funding_interval_ms) + (second * 1'000) + 500 - block_interval_ms_;
-    for (const std::uint32_t price : {kMarkPrice, 1U, kMarkPrice}) publish_prices({price, kMarkPrice, kMarkPrice});
+    for (const std::uint32_t price : {kMarkPrice, 1U, kMarkPrice})
+      dispute_count += publish_prices({price, kMarkPrice, kMarkPrice}) == MarketStatus::disputed ? 1 : 0;
   }
+  EXPECT_LE(dispute_count, 9 + (kSampleCount / 100));  // The initial credit pays for 9.
   EXPECT_GE(get_market().predicted_funding_rate_ppm, 4'000 * 99 / 100);
 }
 

@@ -112,6 +112,7 @@ class Prices(Matching):
                 self.update_lot_values([market])
             elif market.get_status() == MARKET_STATUS["disputed"] and not self.is_version3:
                 market.reports.record_hidden_sample()
+                market.sample_count -= 1
             elif market.get_status() == ACTIVE:
                 max_ppm = min(market.config["max_funding_rate_ppm"], market.config["maintenance_margin_ppm"] // 2)
                 distance = self.find_impact_price(market, max_order_id) - market.oracle
