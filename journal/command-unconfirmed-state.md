@@ -7,7 +7,7 @@ cause: they printed the first current answer.
 
 They now ask the first `f + 1` endpoints, and then all, until `f + 1` agree; `height` and `remaining_allowance` are confirmed
 [by their ranges](python-false-snapshot-height.md). After a first round without an agreement, the first endpoint's proven height is required of all, so that
-lagging nodes cannot outvote the result of the previous command. After six rounds the answer with the fewest unconfirmed members is printed, with a warning.
+lagging nodes cannot outvote the result of the previous command. After six rounds [the first current answer](unconfirmed-answer-selection.md) is printed, with a warning.
 An error would fail `markets` on every busy chain.
 
 `test_false_endpoint_changes_no_value_of_a_query` and `test_query_names_the_values_that_are_unconfirmed` fail without the fix. A query costs `f + 1`

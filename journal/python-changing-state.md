@@ -10,7 +10,7 @@ callers mishandled the unconfirmed result. Each test below fails without its fix
 | With one of three endpoints paused, most `fetch_book` calls took 3 s | Each poll waited for `2f + 1` answers | It stops once `f + 1` endpoints have changed their own answers, and does not wait again for an endpoint that has timed out | `test_query_of_changing_state_does_not_wait_for_a_paused_endpoint` |
 | `market_maker.py` did not quote in 4 to 8 of 12 rounds, without any fault | `open_interest` differed | Fields are also confirmed one by one, and the example needs only `mark_price` | `test_market_maker_quotes_while_the_open_interest_changes` |
 | One false endpoint emptied `iterate_fills` in 5 of 20 calls | Unequal `last_fill_height` values gave a bound of 0 | The value only grows, so the bound is the one that `f + 1` endpoints reach | `test_false_endpoint_cannot_empty_the_fills_of_an_account_that_trades` |
-| A false `last_sequence` hid 150 proven fills from a stream | The first endpoint's answer was returned, and its cursor believed | The poll returns the answer with the fewest outlier fields. A proven event that contradicts an unconfirmed account's cursor raises `StreamError` | `test_false_endpoint_cannot_falsify_a_number_in_state_that_changes_in_every_block`, `test_proven_event_disproves_the_cursor_of_an_unconfirmed_account` |
+| A false `last_sequence` hid 150 proven fills from a stream | The first endpoint's answer was returned, and its cursor believed | A selection by content was [reverted](unconfirmed-answer-selection.md). A proven event that contradicts an unconfirmed account's cursor raises `StreamError` | `test_proven_event_disproves_the_cursor_of_an_unconfirmed_account` |
 
 The last check cannot apply to every cursor: a program may build one with a low height, and rely on `last_sequence` to skip events.
 

@@ -15,3 +15,8 @@ counts alone, because it refuses queries itself if the validators that it cannot
 
 `test_reported_halt_does_not_confirm_state_below_a_provable_height` and `test_single_endpoint_answers_during_a_halt` fail without the fix. The cost is
 one proof per endpoint that is ahead, only in a query that would otherwise accept a stalled node.
+
+A later run of the client test found that one endless response blocked every query during a halt, because `f + 1` stalled validators sufficed only after
+each endpoint had answered or failed. They now also suffice once the remaining requests are older than `failover_timeout_s`. `fetch_account` also refreshed the
+head outside `query_timeout_s`; that step now gets at most half of it. `test_endless_response_does_not_block_a_query_during_a_halt` and
+`test_query_timeout_includes_the_refresh_of_the_head` fail without these fixes.

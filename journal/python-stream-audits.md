@@ -28,3 +28,7 @@ in a conflated frame that spans that height are skipped, or correct endpoints wo
 In `test_python_audits.py`, `test_false_endpoint_cannot_add_a_level_to_a_streamed_book` and `test_false_endpoint_cannot_omit_a_fill_of_one_market` fail
 without the fix. Audits detect most false content only after it was yielded, and only if it lasts. Three tests are expected to fail: a false book change is
 yielded, a fill is yielded before an earlier omission shows, and a price stream has no audit.
+
+The independent, model-run client test kept a false bid by changing it by one lot in every conflated frame, whose prices the audit ignored. A quantity that
+matches neither end of the frame is now a difference if two consecutive audits find it. One audit cannot decide, because correct frames hide such quantities too.
+`test_second_audit_detects_a_false_level_in_conflated_frames` fails without the fix.

@@ -21,7 +21,7 @@ import furrow
 from furrow import frames
 from furrow.requests import REQUEST_BODY_CODEC
 from localnet import TIMEOUT_S, ExitCode, make_command, run_command, wait_until
-from python_client_support import Proxy, decode_request, list_endpoints
+from python_client_support import Proxy, QueryProxy, decode_request, list_endpoints
 
 ORDER = ("order", "place", "--side", "buy", "--price", 990, "--quantity", 1)
 
@@ -221,12 +221,45 @@ def test_lagging_endpoints_do_not_outvote_the_first_one(shared_localnet, start_p
     assert json.loads(result.stdout)["collateral"] == 10_000_000_000
 
 
-def test_query_names_the_values_that_are_unconfirmed(shared_localnet, start_proxy, key_file):
-    members = [{"collateral": 7, "equity": 0}, {"equity": 1}, {"equity": 2}]
+@pytest.mark.parametrize(
+    "false_index",
+    [
+        pytest.param(0, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first answer is used")),
+        1,
+        2,
+    ],
+)
+def test_query_names_the_values_that_are_unconfirmed(shared_localnet, start_proxy, key_file, false_index):
+    members = [{"equity": 1}, {"equity": 2}]
+    members.insert(false_index, {"collateral": 7, "equity": 0})
     endpoints = ",".join(start_proxy(EditingProxy({}, entry), index) for index, entry in enumerate(members))
     result = shared_localnet.run_client("account", "--json", "--key", key_file, "--endpoints", endpoints)
     assert json.loads(result.stdout)["collateral"] == 10_000_000_000
     assert "equity" in result.stderr and "collateral" not in result.stderr
+
+
+@pytest.mark.parametrize("false_members", [{}, {"equity": 2, "last_sequence": 2, "collateral": 7}])
+def test_standby_endpoint_cannot_replace_an_unconfirmed_answer(shared_localnet, start_proxy, key_file, false_members):
+    def replace_members(_path, body):
+        if "equity" in body:
+            del body["equity"], body["last_sequence"], body["collateral"]
+            body.update(false_members)
+
+    proxies = [EditingProxy({}, {"equity": value, "last_sequence": value}) for value in (1, 2)]
+    proxies.append(QueryProxy(replace_members))
+    endpoints = ",".join(start_proxy(proxy, index) for index, proxy in enumerate(proxies))
+    result = shared_localnet.run_client("account", "--json", "--key", key_file, "--endpoints", endpoints)
+    account = json.loads(result.stdout)
+    assert (account["equity"], account["collateral"]) == (1, 10_000_000_000)
+
+
+def test_error_for_an_unknown_parameter_names_the_upgrade(shared_localnet, start_proxy, key_file):
+    def reject_parameter(path, _body):
+        return web.Response(text='unknown field "allow_stalled"', status=400) if "/accounts/" in path else None
+
+    query = ("account", "--key", key_file, "--endpoints", start_proxy(QueryProxy(reject_parameter)))
+    result = shared_localnet.run_client(*query, expected_exit_code=ExitCode.RESOURCE_UNAVAILABLE)
+    assert re.search(r"allow_stalled.*upgrade the node", result.stderr)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the highest state of a halted chain is not confirmed")

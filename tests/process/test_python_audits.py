@@ -3,12 +3,14 @@
 import asyncio
 import dataclasses
 import time
+from unittest import mock
 
 import pytest
 from aiohttp import web
 
 import furrow
 from furrow import audit, frames, stream_connection
+from furrow.book import BookSubscription
 from localnet import TIMEOUT_S
 from python_client_support import (
     Proxy,
@@ -68,6 +70,38 @@ def test_false_book_change_is_never_yielded(shared_localnet, key):
     assert not run_behind_proxy(
         shared_localnet, key, proxy := Proxy(), read_second_book, audit_interval_s=TIMEOUT_S
     ).bids
+
+
+async def audit_conflated_frames(streamed_quantities, state_quantities):
+    """Returns the verdict of one audit for each of `state_quantities`, whose height is within a conflated frame.
+
+    That frame changes one bid from the first to the second of `streamed_quantities`.
+    """
+    subscription, verdicts = BookSubscription(mock.MagicMock(), 0), []
+    subscription.fetch_state = mock.AsyncMock()
+    change = frames.BookChange("buy", 7, streamed_quantities[1] - streamed_quantities[0])
+    for quantity in state_quantities:
+        subscription._book = furrow.Book(1, {7: streamed_quantities[0]}, {})
+        subscription.begin_audit()
+        subscription._record_audited_frame(mock.Mock(from_height=2, height=4, book_changes=[change]), 1)
+        snapshot = mock.Mock(height=3, bids=[furrow.BookLevel(7, quantity, 1)] if quantity else [], asks=[])
+        with mock.patch("furrow.book.BOOK_CODEC", **{"parse_json.return_value": snapshot}):
+            verdicts.append(await subscription.compare_endpoint("endpoint"))
+        subscription.end_audit(verdicts[-1])
+    return verdicts
+
+
+@pytest.mark.parametrize(
+    ("state_quantities", "is_consistent"),
+    [((0, 0), False), ((5, 5), False), ((100, 100), True), ((101, 101), True), ((5, 6), True)],
+)
+def test_second_audit_detects_a_false_level_in_conflated_frames(state_quantities, is_consistent):
+    assert asyncio.run(audit_conflated_frames((100, 101), state_quantities)) == [True, is_consistent]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a conflated frame omits the intermediate quantities")
+def test_audit_detects_a_false_quantity_of_a_level_that_keeps_changing():
+    assert not all(asyncio.run(audit_conflated_frames((100, 101), range(1, 10))))
 
 
 def test_false_endpoint_cannot_omit_a_fill_of_one_market(shared_localnet, client, key, unused_keys):

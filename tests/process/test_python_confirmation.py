@@ -1,6 +1,7 @@
 """The Python client confirms changing state despite a false endpoint, and stays available without a confirmation."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 import time
@@ -10,7 +11,7 @@ import pytest
 from aiohttp import web
 
 import furrow
-from furrow import height_search
+from furrow import height_search, monitor, transport
 from localnet import TIMEOUT_S, ExitCode, wait_until
 from python_client_support import (
     EXAMPLE_ENVIRONMENT,
@@ -23,6 +24,24 @@ from python_client_support import (
     make_trade,
     run_with_proxies,
 )
+
+
+@pytest.fixture
+def disable_overdue_timeout(monkeypatch):
+    monkeypatch.setattr(transport, "MIN_RESPONSE_TIMEOUT_S", TIMEOUT_S)
+
+
+class EndlessResponseProxy(Proxy):
+    async def handle_query(self, request):
+        if not request.path.startswith("/v1/accounts/"):
+            return await super().handle_query(request)
+        response = web.StreamResponse()
+        await response.prepare(request)
+        with contextlib.suppress(ConnectionError):
+            while True:
+                await response.write(b" ")
+                await asyncio.sleep(0.1)
+        return response
 
 
 def make_editing_proxy(**members):
@@ -66,6 +85,15 @@ def test_false_endpoint_cannot_falsify_a_list_that_changes_in_every_block(shared
     assert run_with_proxies(shared_localnet, key, proxies, lambda client: client.fetch_book(0)).bids[0].price == 99_000
 
 
+@pytest.mark.usefixtures("disable_overdue_timeout")
+@pytest.mark.parametrize("false_index", [1, 2])
+def test_standby_endpoint_cannot_replace_an_unconfirmed_account(shared_localnet, client, key, false_index):
+    proxies = [make_editing_proxy(equity=value, last_sequence=value) for value in (1, 3)]
+    proxies.insert(false_index, make_editing_proxy(equity=3, last_sequence=2, collateral=7))
+    account = run_with_proxies(shared_localnet, key, proxies, furrow.Client.fetch_account)
+    assert (account.equity, account.collateral) == (1, client.fetch_account().collateral)
+
+
 def test_reported_halt_does_not_confirm_state_below_a_provable_height(shared_localnet, client, key):
     height = client.execute_actions(furrow.PlaceOrder(0, "buy", 99_000, 100, 1)).height
     shared_localnet.wait_until_ready(max(height, 10))
@@ -95,6 +123,38 @@ def test_halted_chain_reports_an_absent_order(localnet):
     with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key) as client:
         assert client.fetch_order(7) is None
         assert client.fetch_account(bytes(32)) is None
+
+
+def test_endless_response_does_not_block_a_query_during_a_halt(localnet):
+    (key,) = create_funded_keys(localnet, 1)
+    halt_chain(localnet)
+    proxies = [Proxy(), Proxy(), Proxy(), Proxy(), EndlessResponseProxy()]
+    assert run_with_proxies(localnet, key, proxies, furrow.Client.fetch_account).is_confirmed
+
+
+@pytest.mark.xfail(strict=True, raises=furrow.UnavailableError, reason="a response in progress is not a failure")
+def test_endless_response_of_the_only_standby_does_not_block_a_query(shared_localnet, key):
+    proxies = [Proxy(), EndlessResponseProxy()]
+    assert run_with_proxies(shared_localnet, key, proxies, furrow.Client.fetch_account, query_timeout_s=8)
+
+
+def test_query_timeout_includes_the_refresh_of_the_head(shared_localnet, key, monkeypatch):
+    monkeypatch.setattr(monitor.ChainMonitor, "refresh_head", lambda _monitor: asyncio.Future())
+
+    def fetch_account(client):
+        return asyncio.wait_for(client.fetch_account(), 10)
+
+    with pytest.raises(furrow.UnavailableError, match="query_timeout_s"):
+        run_with_proxies(shared_localnet, key, [EndlessResponseProxy()], fetch_account, query_timeout_s=0.2)
+
+
+def test_error_for_an_unknown_parameter_names_the_upgrade(shared_localnet, key):
+    def reject_parameter(path, _body):
+        return web.json_response({"message": 'unknown field "events"'}, status=400) if "events=" in path else None
+
+    proxies = [QueryProxy(reject_parameter)]
+    with pytest.raises(furrow.UnavailableError, match=r"events.*upgrade the node"):
+        run_with_proxies(shared_localnet, key, proxies, lambda client: anext(client.iterate_fills()), query_timeout_s=4)
 
 
 def test_query_of_changing_state_does_not_wait_for_a_paused_endpoint(shared_localnet, key):

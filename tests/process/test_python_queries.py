@@ -91,9 +91,12 @@ def fetch_changing_account(localnet, key):
 
 def test_state_that_changes_too_fast_is_marked_as_unconfirmed(shared_localnet, client, key):
     assert client.fetch_account().is_confirmed
-    assert not fetch_changing_account(shared_localnet, key).is_confirmed
+    account = fetch_changing_account(shared_localnet, key)
+    assert not account.is_confirmed
+    assert "collateral" not in account.confirmed_fields or account.collateral == client.fetch_account().collateral
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unconfirmed answer is that of the first endpoint")
 def test_false_endpoint_cannot_falsify_a_number_in_state_that_changes_in_every_block(shared_localnet, client, key):
     assert fetch_changing_account(shared_localnet, key).collateral == client.fetch_account().collateral
 

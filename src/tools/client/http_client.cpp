@@ -84,6 +84,10 @@ Result<std::optional<json::Value>> find_json(const Endpoint& endpoint, const std
     if (response.result() != http::status::ok) {
       // The error can reach a terminal.
       std::ranges::replace_if(response.body(), [](unsigned char byte) { return std::isprint(byte) == 0; }, ' ');
+      if (response.result() == http::status::bad_request &&
+          response.body().find("unknown field") != std::string::npos) {
+        response.body() += "; upgrade the node if its release is older than this client's";
+      }
       return locate_error(fmt::format("HTTP {} {}", response.result_int(), response.body()));
     }
     auto document = json::parse_text(response.body());

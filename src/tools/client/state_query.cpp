@@ -164,9 +164,8 @@ class StateQuery {
   }
 
   [[nodiscard]] QueryAnswer select_unconfirmed_answer() const {
-    const QueryAnswer& answer = *std::ranges::min_element(answers_, {}, [this](const QueryAnswer& candidate) {
-      return tally_.list_unconfirmed_members(candidate.document).size();
-    });
+    // Any false endpoint could win a selection by content, by omitting members or copying those of other answers.
+    const QueryAnswer& answer = answers_.front();
     std::vector<std::string> names = tally_.list_unconfirmed_members(answer.document);
     names.emplace_back("height");
     log_message(LogLevel::warning, "fewer than {} endpoints confirm these values of {}: {:.300}", required_count_,

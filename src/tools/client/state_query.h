@@ -15,7 +15,7 @@ struct QueryAnswer {
 
 // Returns the answer that f + 1 endpoints with the current state of `chain` give, or all endpoints if there are fewer.
 // Returns nothing if that answer is `not_found`. If the state changes too fast or too few endpoints answer, it logs a
-// warning and returns the answer with the fewest unconfirmed members. If no endpoint is current and the validators show
+// warning and returns the first current answer in `endpoints` order. If no endpoint is current and the validators show
 // that the chain has halted, it logs a warning and answers from the highest state.
 [[nodiscard]] Result<std::optional<QueryAnswer>> query_state(const Chain& chain, std::span<const Endpoint> endpoints,
                                                              const std::string& path);

@@ -20,6 +20,7 @@ MAX_BOOK_LEVELS = 1 << 18
 AUDIT_DEPTH = 100
 # An audit that needs more frames than this ends without a result.
 MAX_AUDITED_BYTES = 4 << 20
+_Level = tuple[Side, int, int]  # With the price and the quantity.
 _SIDES: tuple[Side, ...] = ("buy", "sell")
 
 
@@ -67,22 +68,37 @@ def _apply_changes(book: Book, frame: frames.StreamFrame, is_shared: bool) -> Bo
     return Book(frame.height, bids, asks, frame.time_ms, best_bid, best_ask)
 
 
-def _is_side_consistent(side: Side, book: Book, later_frames: list[frames.StreamFrame], snapshot: BookSnapshot) -> bool:
-    """Advances `book` to the height of `snapshot`, and compares the prices that the snapshot covers."""
+def _is_side_consistent(
+    side: Side,
+    book: Book,
+    later_frames: list[frames.StreamFrame],
+    snapshot: BookSnapshot,
+    previous_levels: set[_Level],
+    intermediate_levels: set[_Level],
+) -> bool:
+    """Advances `book` to the height of `snapshot`, and compares the prices that the snapshot covers.
+
+    A level of `snapshot` that can only have existed within a conflated frame is added to `intermediate_levels`. It is
+    a difference if it is also in `previous_levels`, those of the previous audit.
+    """
     quantities, levels = (book.bids, snapshot.bids) if side == "buy" else (book.asks, snapshot.asks)
     prices = range(1 << 32)
     if len(levels) >= AUDIT_DEPTH:
         prices = prices[levels[-1].price :] if side == "buy" else prices[: levels[-1].price + 1]
     differences = Counter({price: quantities[price] for price in filter(prices.__contains__, quantities)})
-    differences.subtract({level.price: level.quantity for level in levels})
+    snapshot_quantities = {level.price: level.quantity for level in levels}
+    differences.subtract(snapshot_quantities)
     for frame in later_frames:
         for change in frame.book_changes if frame.from_height <= snapshot.height else ():
             if change.side != side or change.price not in prices:
                 continue
             if frame.height <= snapshot.height:
                 differences[change.price] += change.quantity_change
-            else:  # A conflated frame does not show at which of its heights the level changed.
-                del differences[change.price]
+            elif differences.pop(change.price, 0) not in (0, -change.quantity_change):
+                level = side, change.price, snapshot_quantities.get(change.price, 0)
+                intermediate_levels.add(level)
+                if level in previous_levels:
+                    return False
     return not any(differences.values())
 
 
@@ -101,6 +117,7 @@ class BookSubscription(AuditedSubscription[Book]):
         self._audited_book: Book | None = None
         self._audited_frames: list[frames.StreamFrame] = []
         self._audited_bytes = 0
+        self._intermediate_levels: tuple[set[_Level], set[_Level]] = set(), set()  # Of the previous and this audit.
         self._has_new_frame = asyncio.Event()
 
     async def make_subscribe_frame(self) -> frames.SubscribeFrame:
@@ -137,7 +154,9 @@ class BookSubscription(AuditedSubscription[Book]):
         assert book is not None
         path = f"/v1/markets/{self._stream.market}/book?depth={AUDIT_DEPTH}"
         snapshot = BOOK_CODEC.parse_json(await self.fetch_state(endpoint, path, book.height))
-        while not all(_is_side_consistent(side, book, later_frames, snapshot) for side in _SIDES):
+        while not all(
+            _is_side_consistent(side, book, later_frames, snapshot, *self._intermediate_levels) for side in _SIDES
+        ):
             self._is_disputed = True
             if (later_frames[-1].height if later_frames else book.height) >= snapshot.height:
                 return False
@@ -152,6 +171,7 @@ class BookSubscription(AuditedSubscription[Book]):
 
     def end_audit(self, is_consistent: bool | None) -> None:
         self._audited_book, self._audited_frames, self._audited_bytes = None, [], 0
+        self._intermediate_levels = self._intermediate_levels[1], set()
 
     def _record_audited_frame(self, frame: frames.StreamFrame, size_bytes: int) -> None:
         if self._audited_book is not None and self._audited_bytes <= MAX_AUDITED_BYTES:

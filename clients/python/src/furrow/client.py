@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import AsyncGenerator, Callable, Sequence
+from contextlib import suppress
 from os import PathLike
 from typing import Self
 
@@ -189,9 +190,12 @@ class Client:
     async def fetch_account(self, account_key: bytes | None = None) -> Account | None:
         """Returns the balances and positions, or None if the account does not exist."""
         path = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}"
+        start_time = time.monotonic()
         if not self._monitor.is_head_recent():
-            await self._monitor.refresh_head()  # It bounds the account's `height`, from which a stream can start.
-        return await self._queries.find_record(path, queries.ACCOUNT_CODEC.parse_json)
+            # The head bounds the account's `height`, from which a stream can start.
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._monitor.refresh_head(), self._transport.settings.query_timeout_s / 2)
+        return await self._queries.find_record(path, queries.ACCOUNT_CODEC.parse_json, time.monotonic() - start_time)
 
     async def fetch_open_orders(self, account_key: bytes | None = None) -> OpenOrders:
         """Reads all pages. Pages of 1,000 orders can come from different heights."""

@@ -49,12 +49,13 @@ class Poll(Generic[T]):
         self._answers = self._tally.latest_answers
         self._tasks: dict[asyncio.Task[None], str] = {}
         self._overdue_endpoints: set[str] = set()
+        self._first_request_times: dict[str, float] = {}
         self._start_time = time.monotonic()
 
     async def find_agreement(self, allows_unconfirmed: bool = False, demotes_overdue: bool = True) -> T | None:
         """Retries until it is cancelled, unless a retry cannot help.
 
-        With `allows_unconfirmed`, it returns the value with the fewest outlier fields if the endpoints differ or fail.
+        With `allows_unconfirmed`, it returns the first value in the ranking if the endpoints differ or fail.
         """
         delay_s = INITIAL_RETRY_DELAY_S
         try:
@@ -67,7 +68,8 @@ class Poll(Generic[T]):
                     return self._tally.agreed_answer
                 self._round_count += 1
                 if allows_unconfirmed and (values := self.get_values()) and self._is_agreement_unlikely():
-                    endpoint = min(values, key=self._tally.count_outlier_fields)
+                    # Any false endpoint could win a selection by content, by copying fields of the other answers.
+                    endpoint = next(iter(values))
                     self.confirmed_fields = self._tally.list_confirmed_fields(endpoint)
                     return values[endpoint]
                 self._check_remaining_endpoints()
@@ -81,6 +83,12 @@ class Poll(Generic[T]):
     def has_all_outcomes(self) -> bool:
         """True once each endpoint has answered or failed."""
         return len(self._answers.keys() | self.errors.keys()) == len(self._transport.endpoints)
+
+    def has_only_overdue_requests(self) -> bool:
+        """True once each endpoint has answered, has failed, or was first asked `failover_timeout_s` ago."""
+        max_start_time = time.monotonic() - self._transport.settings.failover_timeout_s
+        endpoints = {entry for entry, start_time in self._first_request_times.items() if start_time < max_start_time}
+        return len(endpoints.union(self._answers, self.errors)) == len(self._transport.endpoints)
 
     def get_values(self) -> dict[str, T]:
         """Returns each endpoint's latest answer other than None, in the order of the ranking."""
@@ -156,6 +164,7 @@ class Poll(Generic[T]):
             self._remove_finished_tasks()
 
     def _start_task(self, endpoint: str) -> None:
+        self._first_request_times.setdefault(endpoint, time.monotonic())
         self._tasks[asyncio.create_task(self._ask_endpoint(endpoint))] = endpoint
 
     def _remove_finished_tasks(self) -> None:

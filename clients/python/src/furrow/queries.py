@@ -208,10 +208,12 @@ class QueryRunner:
         """Returns a value that f + 1 endpoints give, or None if they report `not_found`. `options` go to Query."""
         return await Query(self._transport, self._verifier, path, parse, **options).find_answer()
 
-    async def find_record(self, path: str, parse: Callable[[Any], R | None], **options: bool) -> R | None:
+    async def find_record(
+        self, path: str, parse: Callable[[Any], R | None], elapsed_s: float = 0, **options: bool
+    ) -> R | None:
         """Like `find_value`, but returns an unconfirmed record if the endpoints cannot agree."""
         query = Query(self._transport, self._verifier, path, parse, **options)
-        record = await query.find_answer(allows_unconfirmed=True)
+        record = await query.find_answer(allows_unconfirmed=True, elapsed_s=elapsed_s)
         if record is not None:
             record.is_confirmed, record.confirmed_fields = query.poll.is_confirmed, query.poll.confirmed_fields
             for entry in (*getattr(record, "markets", ()), *getattr(record, "orders", ())):

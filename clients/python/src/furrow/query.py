@@ -51,9 +51,10 @@ class Query(Generic[T]):
         self._proof_lock = asyncio.Lock()
         self._timeout_counts: Counter[str] = Counter()
 
-    async def find_answer(self, allows_unconfirmed: bool = False) -> T | None:
+    async def find_answer(self, allows_unconfirmed: bool = False, elapsed_s: float = 0) -> T | None:
+        """`elapsed_s` is the part of `query_timeout_s` that the caller has already used."""
         try:
-            async with asyncio.timeout(self._transport.settings.query_timeout_s):
+            async with asyncio.timeout(self._transport.settings.query_timeout_s - elapsed_s):
                 return await self.poll.find_agreement(allows_unconfirmed)
         except TimeoutError:
             message = f"no answer to {self._path} within query_timeout_s; the last errors were {self.poll.errors}"
@@ -112,7 +113,7 @@ class Query(Generic[T]):
         stalled_count, max_faulty_count = len(self._stalled_validators), get_max_faulty_count(self._transport.genesis)
         # Faulty validators can claim to be stalled, so the others get the first chance to agree.
         if not self.poll.has_all_outcomes():
-            return stalled_count > 2 * max_faulty_count
+            return stalled_count > (1 if self.poll.has_only_overdue_requests() else 2) * max_faulty_count
         # A validator without a quorum answers only if the validators that it has no link to are no quorum either.
         is_reported_by_node = endpoint in self._stalled_validators and self._transport.lacks_quorum(endpoint)
         return is_reported_by_node or stalled_count > max_faulty_count

@@ -63,18 +63,6 @@ class Tally(Generic[T]):
         key = self._latest_keys[endpoint]
         return tuple(name for name, digest in key if len(self._field_endpoints[name, digest]) >= self._value_count)
 
-    def count_outlier_fields(self, endpoint: str) -> int:
-        """Counts the fields of its latest answer that are neither confirmed nor between the values of correct nodes."""
-        names = {name for name, _ in self._latest_keys[endpoint]}.difference(self.list_confirmed_fields(endpoint))
-        return sum(not self._is_bounded(name, getattr(self.latest_answers[endpoint], name, None)) for name in names)
-
-    def _is_bounded(self, name: str, value: object) -> bool:
-        if not isinstance(value, int):
-            return False
-        members = (getattr(answer, name, None) for answer in self.latest_answers.values())
-        numbers, count = sorted(member for member in members if isinstance(member, int)), self._value_count
-        return len(numbers) >= count and numbers[count - 1] <= value <= numbers[-count]
-
     def _get_required_count(self, key: _AnswerKey) -> int:
         return self._value_count if key else self._absence_count
 

@@ -263,7 +263,10 @@ class Transport:
             return None
         if response.status != HTTPStatus.OK:
             error_type = HistoryUnavailableError if response.status == HTTPStatus.GONE else ConnectionError
-            raise error_type(f"HTTP status {response.status} for {path}: {body[:200].decode(errors='replace')}")
+            cause = body[:200].decode(errors="replace")
+            if response.status == HTTPStatus.BAD_REQUEST and "unknown field" in cause:
+                cause += "; upgrade the node if its release is older than this client's"
+            raise error_type(f"HTTP status {response.status} for {path}: {cause}")
         try:
             value = json.loads(body)
         except (ValueError, RecursionError):
