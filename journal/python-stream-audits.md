@@ -31,4 +31,5 @@ yielded, a fill is yielded before an earlier omission shows, and a price stream 
 
 The independent, model-run client test kept a false bid by changing it by one lot in every conflated frame, whose prices the audit ignored. A quantity that
 matches neither end of the frame is now a difference if two consecutive audits find it. One audit cannot decide, because correct frames hide such quantities too.
+The second one starts at once: after a regular interval, the false bid lasted up to 9 s.
 `test_second_audit_detects_a_false_level_in_conflated_frames` fails without the fix.

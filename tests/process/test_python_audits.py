@@ -77,7 +77,7 @@ async def audit_conflated_frames(streamed_quantities, state_quantities):
 
     That frame changes one bid from the first to the second of `streamed_quantities`.
     """
-    subscription, verdicts = BookSubscription(mock.MagicMock(), 0), []
+    subscription, verdicts = BookSubscription(mock.MagicMock(audited_stream_count=1), 0), []
     subscription.fetch_state = mock.AsyncMock()
     change = frames.BookChange("buy", 7, streamed_quantities[1] - streamed_quantities[0])
     for quantity in state_quantities:

@@ -171,7 +171,10 @@ class BookSubscription(AuditedSubscription[Book]):
 
     def end_audit(self, is_consistent: bool | None) -> None:
         self._audited_book, self._audited_frames, self._audited_bytes = None, [], 0
-        self._intermediate_levels = self._intermediate_levels[1], set()
+        previous_levels, levels = self._intermediate_levels
+        self._intermediate_levels = levels, set()
+        if levels and not previous_levels:  # At most every second audit starts early.
+            self.request_audit()
 
     def _record_audited_frame(self, frame: frames.StreamFrame, size_bytes: int) -> None:
         if self._audited_book is not None and self._audited_bytes <= MAX_AUDITED_BYTES:
