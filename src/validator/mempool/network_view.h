@@ -7,6 +7,9 @@
 
 namespace furrow::mempool {
 
+// How long a batch waits for a predecessor that may be lost, and a deferred author's batch for the last peers.
+inline constexpr Duration kLostBatchTimeout = std::chrono::seconds{1};
+
 inline constexpr Duration kBroadcastSpacingPerSender = std::chrono::microseconds{1500};
 inline constexpr Duration kMinBroadcastSpacing = std::chrono::milliseconds{50};
 

@@ -189,6 +189,41 @@ TEST_F(OverdueBatchesTest, OverdueBatchDoesNotOvertakeItsPredecessor) {
   EXPECT_TRUE(select_batches().empty());
 }
 
+TEST_F(OverdueBatchesTest, OverdueBatchWaitsForAPredecessorThatHasNotArrived) {
+  const Batch first = make_batch(1);
+  const Batch second = receive_batch(make_batch(1, 100, first.get_digest()));
+  const Batch unrelated = receive_batch(make_batch(2));
+  receive_reports({1, 2, 3, 4}, {second, unrelated});
+  driver.advance_time(kLostBatchTimeout / 2);
+  EXPECT_EQ(select_batches(), list_references({unrelated}));
+  receive_batch(first);
+  std::vector<BatchReference> selected = select_batches();
+  std::erase(selected, make_batch_reference(unrelated));
+  EXPECT_EQ(selected, list_references({first, second}));
+}
+
+TEST_F(OverdueBatchesTest, WaitForAnUnknownPredecessorEndsBeforeVotersRequireTheBatch) {
+  driver.advance_time(3s);  // The start-up period.
+  const Batch batch = receive_batch(make_batch(1, 100, make_batch(1).get_digest()));
+  receive_reports({1, 2, 3, 4, 5}, {batch});
+  for (int review_count = 0; select_batches().empty(); ++review_count) {
+    ASSERT_LT(review_count, 100);
+    driver.advance_time(kReviewPeriod);
+  }
+  EXPECT_TRUE(take_requirements().empty());
+}
+
+TEST_F(OverdueBatchesTest, OverdueBatchWaitsForAnAttestedPredecessorUntilTheTimeout) {
+  const Batch first = make_batch(1);
+  const Batch second = receive_batch(make_batch(1, 100, first.get_digest()));
+  receive_reports({1, 2, 3}, {first, second});
+  receive_reports({4}, {second});
+  driver.advance_time(kLostBatchTimeout / 2);
+  EXPECT_TRUE(select_batches().empty());
+  driver.advance_time(kLostBatchTimeout);
+  EXPECT_EQ(select_batches(), list_references({second}));
+}
+
 TEST_F(OverdueBatchesTest, BatchesThatTheLeaderIsStillFetchingKeepTheirAuthorsOrder) {
   std::vector batches{make_batch(1)};
   while (batches.size() < 6) batches.push_back(make_batch(1, 100, batches.back().get_digest()));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "mempool/fair_share.h"
 #include "mempool/leader/sender_allowances.h"
 #include "mempool/network_view.h"
@@ -25,10 +27,11 @@ class PayloadSelector {
   // Among the first unlisted batches of the authors.
   [[nodiscard]] std::size_t get_largest_first_batch_bytes(const DigestSet& listed_digests, UnixTimeMs unix_ms) const;
   // Returns `batches` with the authors in a random order and each batch after its predecessor. Those whose predecessor
-  // still waits are left out. `listed_digests` are the batches of the uncommitted ancestors, and receive the result.
-  [[nodiscard]] std::vector<BatchReference> order_batches(std::vector<BatchReference> batches,
-                                                          DigestSet& listed_digests, std::mt19937_64& generator,
-                                                          UnixTimeMs unix_ms) const;
+  // still waits or is awaited are left out. `listed_digests` are the batches of the uncommitted ancestors, and receive
+  // the result.
+  [[nodiscard]] std::vector<BatchReference> order_batches(
+      std::vector<BatchReference> batches, DigestSet& listed_digests, std::mt19937_64& generator,
+      const std::function<bool(const Batch&)>& is_predecessor_awaited, UnixTimeMs unix_ms) const;
 
  private:
   using HolderCounts = boost::unordered_flat_map<std::uint64_t, std::size_t>;

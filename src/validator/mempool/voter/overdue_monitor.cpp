@@ -5,6 +5,9 @@
 namespace furrow::mempool {
 namespace {
 
+// For this long after its start, a validator may lack batches that were broadcast while it was down.
+constexpr Duration kStartupPeriod = std::chrono::seconds{3};
+
 bool lists_batch(const OverdueReport& report, const Hash& digest) {
   return std::ranges::binary_search(report.batches, digest, {}, &BatchReference::digest);
 }
@@ -63,6 +66,7 @@ void OverdueMonitor::accept_batch(const Batch& batch) {
 }
 
 void OverdueMonitor::advance(const std::function<bool(PeerIndex)>& is_reportable, Instant now, NextDeadline& deadline) {
+  startup_end_time_ = std::min(startup_end_time_, now.monotonic + kStartupPeriod);
   const OverdueReport& own_report = reports_[view_.context.self];
   const bool has_work = has_new_reports_ || !attested_batches_.empty() || pool_.get_total_candidate_bytes() > 0 ||
                         own_report != OverdueReport{};
@@ -214,6 +218,21 @@ void OverdueMonitor::send_required_batches(MonotonicTime now) {
   if (had_required_batches || has_required_batches_) view_.context.outbox.send<ConsensusInput>(std::move(required));
 }
 
+// No voter requires a batch during the first two attempts to fetch it.
+bool OverdueMonitor::is_newly_attested(const AttestedBatch& batch, MonotonicTime now) const {
+  return now < batch.first_time + 2 * kMinBroadcastSpacing + view_.links.get_quorum_round_trip();
+}
+
+// An unknown predecessor may have a commit that only the voters remember, and then they come to require `batch`. An
+// attested one is uncommitted according to an honest validator. No peer can prolong the start-up period.
+bool OverdueMonitor::is_predecessor_awaited(const Batch& batch, MonotonicTime now) const {
+  const auto attested = attested_batches_.find(batch.get_digest());
+  if (attested == attested_batches_.end()) return false;
+  if (is_newly_attested(attested->second, now)) return true;
+  return now <= attested->second.first_time + kLostBatchTimeout &&
+         (attested_batches_.contains(batch->previous_digest) || now < startup_end_time_);
+}
+
 std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(const std::function<bool(const Batch&)>& try_reserve,
                                                                    MonotonicTime now) const {
   const Chain& chain = view_.context.chain;
@@ -222,10 +241,8 @@ std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(const std::fu
     if (attested.max_holder_count >= get_min_overdue_holder_count(chain) && !pool_.is_committed(digest))
       batches.push_back(attested);
   }
-  // Only its content names a batch's predecessor. No voter requires a batch during the first two attempts to fetch it.
-  const auto is_new = [&](const AttestedBatch& batch) {
-    return now < batch.first_time + 2 * kMinBroadcastSpacing + view_.links.get_quorum_round_trip();
-  };
+  // Only its content names a batch's predecessor.
+  const auto is_new = [&](const AttestedBatch& batch) { return is_newly_attested(batch, now); };
   const auto is_awaited = [&](const AttestedBatch& batch) {
     return is_new(batch) && pool_.find_batch(batch.reference.digest) == nullptr;
   };

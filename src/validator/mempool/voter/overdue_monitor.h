@@ -38,6 +38,8 @@ class OverdueMonitor {
                                                                    MonotonicTime now) const;
   // Whether the reports prove that the batch came from its author, as one honest reporter or holder does.
   [[nodiscard]] bool is_authentic(const Hash& digest) const;
+  // Whether `batch` is attested and a leader omits it for now, given that its predecessor is not listed or committed.
+  [[nodiscard]] bool is_predecessor_awaited(const Batch& batch, MonotonicTime now) const;
 
  private:
   // It is pinned in the pool, and kept for a grace period after its last attestation, because voters may lag.
@@ -52,6 +54,7 @@ class OverdueMonitor {
   [[nodiscard]] BlockSpace get_report_limit() const;
   [[nodiscard]] Duration get_grace_period() const;
   [[nodiscard]] Duration get_report_spacing() const;
+  [[nodiscard]] bool is_newly_attested(const AttestedBatch& batch, MonotonicTime now) const;
   void count_reports(MonotonicTime now);
   void record_authentic_digest(const Hash& digest);
   [[nodiscard]] MonotonicTime get_overdue_arrival_time(MonotonicTime now) const;
@@ -69,6 +72,7 @@ class OverdueMonitor {
   DigestHasher hasher_{view_.context};
   std::mt19937_64 generator_;
   MonotonicTime next_review_time_;
+  MonotonicTime startup_end_time_ = MonotonicTime::max();
   MonotonicTime next_report_time_;
   MonotonicTime list_end_time_;
   // A report is withdrawn before its batches commit. The oldest digests are dropped.
