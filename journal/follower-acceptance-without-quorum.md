@@ -6,7 +6,6 @@
 
 **Fix.** If no other upstream is usable, the follower awaits those answers, until the link fails or 3 s have passed.
 
-**Test.** `QuorumLossTest`. If another upstream's report is still on its way, the follower fails over to it and accepts what is unanswered, as in any failover:
-`ForwarderTest.AcceptsNoRequestBetweenTwoReportsOfAQuorumLoss` is an expected failure.
+**Test.** `QuorumLossTest`. A failover between two upstreams' reports is [another bug](failover-accepted-unanswered-requests.md).
 
 **Cost.** Those requests get their answer up to one round trip later.

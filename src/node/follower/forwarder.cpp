@@ -260,10 +260,14 @@ class Forwarder final : public Component<MempoolInput> {
     const bool has_new_upstream = upstreams_.select_upstream(deadline);
     if (!has_new_upstream && get_answering_peer()) return;
     refusing_peer_.reset();
-    // Unanswered requests may be in the former upstream's mempool, so they count as accepted.
+    // Unanswered requests may be in the former upstream's mempool, so they cannot be refused. Nor are they reported as
+    // accepted, because the cause of the failover may be a quorum loss.
     unanswered_ids_.clear();
     if (!open_.entries.empty()) retain_open_forwarding();
-    for (auto& [forwarding_id, forwarding] : forwardings_) send_answers(forwarding);
+    for (auto& [forwarding_id, forwarding] : forwardings_) {
+      for (DeferredAnswer& answer : forwarding.answers) answer.is_unconfirmed = true;
+      send_answers(forwarding);
+    }
     if (!has_new_upstream) return;
     // The retained requests precede all new ones, so an account's order holds whichever copy of a request executes.
     for (auto position = forwardings_.begin(); position != forwardings_.end();)
@@ -329,7 +333,7 @@ class Forwarder final : public Component<MempoolInput> {
   std::uint64_t first_unreviewed_id_ = 0;
   std::size_t retained_bytes_ = 0;
   // The last active upstream, while it refuses orders, is reachable and has no successor. Its answers are awaited,
-  // because its unanswered requests would otherwise count as accepted after a quorum loss.
+  // because its unanswered requests would otherwise stay undecided throughout a quorum loss.
   std::optional<PeerIndex> refusing_peer_;
   // The forwardings that get_answering_peer() has not answered. All are in forwardings_.
   std::set<std::uint64_t> unanswered_ids_;

@@ -25,6 +25,7 @@ struct Environment {
   static constexpr UnixTimeMs kMaxUnknownLagMs = 2'000;
   // A node normally has its links and has finished the start-up query by then.
   static constexpr Duration kStartupTimeout = std::chrono::seconds{1};
+  static constexpr Duration kHeartbeatInterval = std::chrono::milliseconds{500};
 
   ComponentContext context;
   Options options;
@@ -51,8 +52,11 @@ struct Environment {
   std::set<PeerIndex> linked_validators;
   std::optional<ErrorCode> admission_refusal = ErrorCode::recovering;
   MonotonicTime startup_end_time;
-  MonotonicTime resumption_end_time;  // After a pause, sync has learned the height of the chain by then.
-  MonotonicTime last_message_time;    // From any part of the validator.
+  // After a pause or an isolation, sync has learned the height of the chain by then.
+  MonotonicTime resumption_end_time;
+  // The I/O thread postpones it every kHeartbeatInterval, so it passes only if that thread does not run.
+  MonotonicTime heartbeat_deadline = MonotonicTime::max();
+  MonotonicTime last_message_time;  // From any part of the validator.
 
   [[nodiscard]] const Genesis& get_genesis() const { return context.chain.get_genesis(); }
   [[nodiscard]] bool is_follower() const { return !context.chain.is_validator(context.self); }
@@ -97,9 +101,10 @@ struct Environment {
     return std::chrono::milliseconds{kMaxUnknownLagMs + 4 * UnixTimeMs{get_genesis().block_interval_ms}};
   }
 
-  // Whether this node has not run since `last_message_time`, at which the chain was committing. The network alone
-  // reports once a second.
+  // Whether this node has missed its heartbeat, or has not run since `last_message_time`, at which the chain was
+  // committing. The network alone reports once a second.
   [[nodiscard]] bool has_been_paused(MonotonicTime now) const {
+    if (now > heartbeat_deadline) return true;
     return consensus.health == ChainHealth::healthy && now > last_message_time + get_max_unknown_lag();
   }
 
@@ -108,6 +113,16 @@ struct Environment {
   [[nodiscard]] bool is_isolated() const {
     return !is_follower() && !consensus.has_quorum_links &&
            context.chain.get_validator_count() - 1 - linked_validators.size() >= context.chain.get_quorum_size();
+  }
+
+  // The equivalent of an isolation for a follower. Unlike the age of a block, it does not depend on clock skew.
+  [[nodiscard]] bool is_follower_commit_overdue(MonotonicTime now) const {
+    return is_follower() && commit_clock.get_commit_age(now) > get_max_unknown_lag();
+  }
+
+  // Whether the chain can have advanced unknown to sync. While sync reports `syncing`, it learns the height itself.
+  [[nodiscard]] bool may_have_missed_commits(MonotonicTime now) const {
+    return has_been_paused(now) || (!sync.is_syncing && (is_isolated() || is_follower_commit_overdue(now)));
   }
 
   // Whether a live chain would be too far ahead of `state`, which is not null.
@@ -125,6 +140,7 @@ struct Environment {
     const Instant now = read_clocks();
     if (!may_exceed_max_lag(now)) return std::nullopt;
     if (is_isolated()) return ErrorCode::no_quorum;
+    if (is_follower_commit_overdue(now.monotonic)) return ErrorCode::syncing;
     if (has_been_paused(now.monotonic) || now.monotonic < resumption_end_time) return ErrorCode::syncing;
     return std::nullopt;
   }

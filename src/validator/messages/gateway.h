@@ -10,6 +10,8 @@ namespace furrow {
 struct RequestsAdmitted {
   std::uint64_t submission_id = 0;
   std::vector<std::optional<ErrorCode>> refusals;
+  // A follower's upstream gave no verdict. The requests without a refusal may commit, but get no `accepted` status.
+  bool is_unconfirmed = false;
 };
 
 // From the mempool, on each change: why new orders are being refused, if they are. It starts as `recovering`.

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -133,23 +132,25 @@ TEST_F(QuorumLossTest, AwaitsTheVerdictsOfTheLastUpstream) {
   EXPECT_THAT(take_forwardings(1), IsEmpty());
 }
 
-TEST_F(QuorumLossTest, AcceptsUnansweredRequestsAfterTheTimeout) {
+TEST_F(QuorumLossTest, RefusesNoUnansweredRequestAfterTheTimeout) {
   driver.advance_time(3s);
   EXPECT_EQ(take_refusals(), Refusals(2));
 }
 
-TEST_F(QuorumLossTest, AcceptsUnansweredRequestsWhenTheLinkFails) {
+TEST_F(QuorumLossTest, RefusesNoUnansweredRequestWhenTheLinkFails) {
   driver.deliver_message(LinkChanged{2, false});
   EXPECT_EQ(take_refusals(), Refusals(2));
 }
 
-// An expected failure: the follower fails over before the second report arrives, and a failover accepts what is
-// unanswered.
+// The follower fails over before the second report arrives.
 TEST_F(ForwarderTest, AcceptsNoRequestBetweenTwoReportsOfAQuorumLoss) {
   submit_requests({{1}});
   receive_message(2, AdmissionReport{ErrorCode::no_quorum});
   receive_message(1, AdmissionReport{ErrorCode::no_quorum});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(take_refusals(), Refusals(1)), "take_refusals()");
+  const auto answers = driver.take_messages<GatewayInput, RequestsAdmitted>();
+  ASSERT_EQ(answers.size(), 1U);
+  EXPECT_EQ(answers[0].refusals, Refusals(1));
+  EXPECT_TRUE(answers[0].is_unconfirmed);
 }
 
 TEST_F(ForwarderTest, CombinesTheSubmissionsOfOneSendInterval) {

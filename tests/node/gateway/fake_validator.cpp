@@ -243,6 +243,7 @@ void FakeValidator::post_callback(std::function<void()> callback) {
 }
 
 void FakeValidator::post_admission(RequestsAdmitted admitted, int delay_turn_count) {
+  admitted.is_unconfirmed = is_admission_unconfirmed_;
   if (delay_turn_count == 0) return gateway_->handle_message(std::move(admitted), {});
   post_callback([=, this] { post_admission(admitted, delay_turn_count - 1); });
 }

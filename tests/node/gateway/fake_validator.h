@@ -63,6 +63,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   void set_archive_bytes(std::size_t size_bytes);
   // The mempool's answers pass through the gateway's queue this many more times.
   void set_admission_delay(int turn_count) { admission_delay_turn_count_ = turn_count; }
+  void set_admission_unconfirmed() { is_admission_unconfirmed_ = true; }
   void set_mempool_refusal(std::optional<ErrorCode> refusal);
   [[nodiscard]] std::vector<RequestId> list_submitted_ids();
   [[nodiscard]] RequestPriority get_last_priority() const { return last_priority_; }
@@ -134,6 +135,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   std::deque<GatewayPeerMessage> peer_messages_;
   std::condition_variable peer_message_sent_;
   std::atomic<int> admission_delay_turn_count_ = 0;
+  std::atomic<bool> is_admission_unconfirmed_ = false;
   std::atomic<RequestPriority> last_priority_{};
   std::atomic<bool> was_last_client_small_ = false;
   std::unique_ptr<Gateway> gateway_;

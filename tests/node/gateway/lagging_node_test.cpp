@@ -172,6 +172,15 @@ TEST_F(OldStateTest, AnswersWhileNoQuorumCanFormWithoutItsPeers) {
   for (const std::string& target : targets) EXPECT_EQ(send_get(port, target).status, 200) << target;
 }
 
+TEST_F(OldStateTest, RefusesAfterAnIsolationUntilItHasARecentBlock) {
+  validator.deliver_message(LinkChanged{kPeer, false});
+  validator.deliver_message(LinkChanged{kPeer, true});
+  EXPECT_EQ(send_get(port, targets[0]).status, 503);
+  validator.set_block_time_to_now();
+  validator.commit_block({});
+  EXPECT_EQ(send_get(port, targets[0]).status, 200);
+}
+
 TEST_F(OldStateTest, RefusesWhileAQuorumIsUnreachable) {
   const auto follower = static_cast<PeerIndex>(validator.get_chain().get_validator_count());
   validator.deliver_message(LinkChanged{follower, true});
@@ -320,6 +329,32 @@ TEST(LaggingFollowerTest, PresentsOnlyARecentStateAsCurrent) {
   follower.set_block_time_to_now();
   follower.commit_block({});
   EXPECT_EQ(send_get(port, "/v1/orders/5").get_field("/code"), "not_found");
+}
+
+TEST(LaggingFollowerTest, RefusesQueriesWithoutACommitForTheMaximumLag) {
+  FakeValidator follower{{.upstreams = {kPeer}}};
+  const std::uint16_t port = follower.get_gateway().get_listen_port();
+  follower.set_block_time_to_now();
+  follower.commit_block({});
+  EXPECT_EQ(send_get(port, "/v1/orders/5").get_field("/code"), "not_found");
+  std::this_thread::sleep_for(std::chrono::milliseconds{3'500});
+  EXPECT_EQ(send_get(port, "/v1/orders/5").get_field("/code"), "syncing");
+  follower.commit_block({});
+  EXPECT_EQ(send_get(port, "/v1/orders/5").get_field("/code"), "syncing");
+  follower.set_block_time_to_now();
+  follower.commit_block({});
+  EXPECT_EQ(send_get(port, "/v1/orders/5").get_field("/code"), "not_found");
+}
+
+TEST_F(LaggingNodeTest, ReportsOnlyTheFinalStatusOfAnUnconfirmedRequest) {
+  validator.set_admission_unconfirmed();
+  const EncodedRequest request = validator.make_request();
+  for (int submission_count = 0; submission_count < 2; ++submission_count) {
+    client.send_frame(SubmitFrame{.requests = {request.bytes}});
+    client.expect_no_frame();
+  }
+  validator.commit_block({{request.id}});
+  EXPECT_TRUE(std::holds_alternative<CommittedFrame>(client.receive_any_frame()));
 }
 
 class ReceiptServerTest : public GatewayTest {

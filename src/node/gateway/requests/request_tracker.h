@@ -73,7 +73,10 @@ class RequestTracker {
     MonotonicTime arrival_time;
     Stage stage = Stage::watched;
     Fetch fetch = Fetch::disabled;
-    bool has_executed = false;  // In a shadow state.
+    bool has_executed = false;    // In a shadow state.
+    bool is_unconfirmed = false;  // As in RequestsAdmitted.
+
+    [[nodiscard]] bool has_accepted_status() const { return stage == Stage::accepted && !is_unconfirmed; }
   };
 
   using Requests = boost::unordered_flat_map<RequestId, TrackedRequest, RequestIdHash>;
