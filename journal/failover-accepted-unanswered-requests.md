@@ -11,6 +11,6 @@ as an accepted one, but reports only its final status.
 
 **Tests.** `ForwarderTest.AcceptsNoRequestBetweenTwoReportsOfAQuorumLoss`, `LaggingNodeTest.ReportsOnlyTheFinalStatusOfAnUnconfirmedRequest`.
 
-**Still open.** In the same test, on an overloaded machine, a validator with 220 ms round trips accepts orders up to 1.03 s after the loss.
+**Still open.** In the same test, on a loaded machine, a validator with 220 ms round trips accepts orders up to 1.06 s after the loss.
 
 **Cost.** These requests have no status until they commit or expire. Over HTTP the answer is `unknown` after 25 s.
