@@ -9,6 +9,9 @@ follower's three to six round trips.
 **Fix.** A request covers 1,024 blocks' batches, or on a fast link 4,096 headers or summaries. A gap of about 8,000 heights counts as large if the snapshot is cheaper than
 its replay, so the time no longer grows with the outage. A lag of 2,048 heights skips the grace period. A follower's threshold follows its measured response time, and stays below the one that starts `syncing`.
 
+The validator's heal fell from 8.5 s to 4.9, 5.3 and 5.6 s on saturated cores, so it still misses 5 s more often than not. In one run, about 1.1 s went to the links, 2 s
+to choosing and downloading the snapshot, and 1.5 s to a view change and the commit.
+
 Larger requests alone were rejected, because the time would still be proportional to the outage. A snapshot regardless of its size would be slower than the blocks for a large state.
 
 **Tests.** `CatchUpTest.ManySmallBlocksTakeFewRoundTripsOrAreSkippedByASmallerSnapshot`, `LongLagStartsTheDownloadWithoutAGracePeriod` and `DistantFollowerStopsSyncingAtTheLagOfItsDownloads`.

@@ -4,8 +4,9 @@
 
 **Cause.** From 50,000 actions a second, snapshots were postponed for at least 45 s, to leave the capacity to the load. The replay grew with the load.
 
-**Fix.** Heavy load now brings snapshots forward: one starts after 400,000 actions, and stays a delta. The same test commits after about 3 s, with two validators
-on one core. A snapshot every 5 s was rejected, because its replay still grows with the rate. The restore of the state remains, and takes over 5 s with 20 million resting orders.
+**Fix.** Heavy load now brings snapshots forward: one starts after 400,000 actions, and stays a delta. With two validators on one core, the same test committed after
+2.8, 6.3, 5.5, 7.7 and 3.4 s, so it still missed its 5 s in three runs of five. Other work saturated those cores, and no run had a quiet machine.
+A snapshot every 5 s was rejected, because its replay still grows with the rate. The restore of the state remains, and takes over 5 s with 20 million resting orders.
 
 **Test.** `SnapshotScheduleTest.HeavyLoadStartsSnapshotsBeforeTheEndOfThePeriod`, which replaces the test of the postponement.
 
