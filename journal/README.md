@@ -131,6 +131,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [absence-during-halt](absence-during-halt.md) | No client could report an absent order during a halt |
 | [age-of-a-segment](age-of-a-segment.md) | Age retention pruned the batches of a recent block |
 | [archive-follower-lost-available-history](archive-follower-lost-available-history.md) | An archive follower lost heights that its upstreams still had |
+| [attested-batch-overtook-its-predecessor](attested-batch-overtook-its-predecessor.md) | An attested batch was listed before its predecessor |
 | [bench-ignored-failures](bench-ignored-failures.md) | `bench` exited with 0 after failed checks |
 | [blocked-log-pipe](blocked-log-pipe.md) | A full log pipe froze a node that stayed ready |
 | [catch-up-assumed-short-round-trips](catch-up-assumed-short-round-trips.md) | Catch-up assumed short round trips |
@@ -152,6 +153,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [empty-websocket-fragments](empty-websocket-fragments.md) | Empty WebSocket fragments were read without a limit |
 | [expired-batch-reordered-requests](expired-batch-reordered-requests.md) | An expired batch reordered the requests around it |
 | [failed-starts](failed-starts.md) | Failed starts, or a lost index file, prevented every later start |
+| [failover-accepted-unanswered-requests](failover-accepted-unanswered-requests.md) | A follower's failover accepted orders after a quorum loss |
 | [false-flags](false-flags.md) | `order cancel --all=false` cancelled every order |
 | [false-report-worse-than-silence](false-report-worse-than-silence.md) | A false report did more harm than silence |
 | [finality-frame-age](finality-frame-age.md) | Finality frames hid the age of a resumed stream |
@@ -161,6 +163,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [free-recorded-cancels](free-recorded-cancels.md) | Empty accounts filled the table of recorded cancels |
 | [full-disk-without-snapshot](full-disk-without-snapshot.md) | A retention limit did not recover a disk that filled before a snapshot |
 | [gap-blocked-older-backfill](gap-blocked-older-backfill.md) | One gap at the peers stopped the backfill of everything older |
+| [gap-exhausts-dispute-credit](gap-exhausts-dispute-credit.md) | A confirmed gap used up an honest oracle's dispute credit |
 | [hidden-commit-stalled-catch-up](hidden-commit-stalled-catch-up.md) | One sync answer stalled catch-up for 30 s |
 | [http-header-limit](http-header-limit.md) | An endless HTTP header exhausted the memory |
 | [input-aborts-gateway](input-aborts-gateway.md) | Client input reached assertions in Beast |
@@ -171,6 +174,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [localnet-resume](localnet-resume.md) | A resumed localnet refused its own options, and discarded edits |
 | [losses-that-trading-permits](losses-that-trading-permits.md) | Two losses that no trading rule prevents |
 | [missed-alerts](missed-alerts.md) | Two alerts did not fire |
+| [old-state-after-a-heal](old-state-after-a-heal.md) | A node served old state after a heal, or after a pause during a halt |
 | [operator-input-mismatches](operator-input-mismatches.md) | A proxy URL, an upgraded genesis and extreme settings |
 | [order-after-its-cancel](order-after-its-cancel.md) | An order rested after its sender's later cancel |
 | [order-commit-after-outage](order-commit-after-outage.md) | An order can commit long after its lifetime |
@@ -211,6 +215,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [resumed-streams](resumed-streams.md) | Resumed streams never became live |
 | [runs-of-stalling-leaders](runs-of-stalling-leaders.md) | Three stalling leaders in a row |
 | [scrub-rate-below-setting](scrub-rate-below-setting.md) | The scan for damage ran far below its configured rate |
+| [short-spikes-exhaust-dispute-credit](short-spikes-exhaust-dispute-credit.md) | Two short spikes used up an oracle's dispute credit |
 | [skipped-requests-refused-all-clients](skipped-requests-refused-all-clients.md) | One client's skipped requests got every order refused |
 | [slow-receipt-peer](slow-receipt-peer.md) | A slow peer kept serving receipts, and large receipts were not served |
 | [snapshot-download-skipped-lost-results](snapshot-download-skipped-lost-results.md) | A snapshot download skipped the replay that lost results needed |
@@ -223,7 +228,9 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [unanswered-reports](unanswered-reports.md) | A market traded at the old price after an honest report of a gap |
 | [unbounded-block-work](unbounded-block-work.md) | Ten requests stopped commits for 5 s |
 | [unbounded-replay-under-load](unbounded-replay-under-load.md) | A restart under heavy load replayed for tens of seconds |
+| [unconfirmed-answer-selection](unconfirmed-answer-selection.md) | Any endpoint could falsify an unconfirmed answer |
 | [undecided-requests-blocked-cancels](undecided-requests-blocked-cancels.md) | Undecided requests blocked cancels, and cancels blocked orders |
+| [unequal-clock-steps](unequal-clock-steps.md) | A clock correction that split the validators |
 | [unfillable-premium](unfillable-premium.md) | An order that could not fill set the funding rate |
 | [unknown-after-restart](unknown-after-restart.md) | A stored request was unknown just after a restart |
 | [unserved-inline-batch](unserved-inline-batch.md) | A vote for batches that the mempool had refused |
