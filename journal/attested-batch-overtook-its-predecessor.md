@@ -16,4 +16,6 @@ They would require the successor and refuse the honest leader's block. That expo
 **Tests.** In `OverdueBatchesTest`: `OverdueBatchWaitsForAPredecessorThatHasNotArrived`, `OverdueBatchWaitsForAnAttestedPredecessorUntilTheTimeout`,
 and `WaitForAnUnknownPredecessorEndsBeforeVotersRequireTheBatch`.
 
+**Expected failure.** `RestartedLeaderListsABatchThatVotersRequire`: half a second after the same reports, a voter requires a batch that a leader in its start-up period omits.
+
 **Cost.** An attested batch whose predecessor is lost commits later by that wait.

@@ -16,4 +16,7 @@ Larger requests alone were rejected, because the time would still be proportiona
 
 **Tests.** `CatchUpTest.ManySmallBlocksTakeFewRoundTripsOrAreSkippedByASmallerSnapshot`, `LongLagStartsTheDownloadWithoutAGracePeriod` and `DistantFollowerStopsSyncingAtTheLagOfItsDownloads`.
 
+**Expected failure.** `DistantValidatorTest.CatchUpAfterALongPartitionExceedsTheResumeTimeout`. The simulator misses 5 s without any CPU cost after a partition of 30 s at 500 orders/s, whose gap is too small for a snapshot.
+In each of four seeds, the first block committed after 4.3 to 4.8 s, and a new order after more than 5 s. A partition of 70 s ends in a snapshot: 4.1 and 4.2 s with that load, but over 5 s in one run with random actions.
+
 **Cost.** More outages end in a snapshot and a backfill. Beyond 150 ms, a follower may answer state queries at a lag of up to 2.55 s after a start, as it already did without one.

@@ -19,4 +19,7 @@ of every broadcast request, and authors that seal again. Comparing the arrival w
 
 **Remaining.** A copier is stopped only after about 10 MiB, and two or three can go on for ever on what their executed copies earn. On four saturated cores that load got 1 of 409 orders refused in one run of the 25-validator case.
 
+**A reduced test workload.** Commit d421d04 cut the simulator's copier test from 1,500 to 600 requests after it failed. The 1,500-request case is restored beside it, with its seed and assertions, as
+`UnexecutedRequestsTest.CopiersGetNoRequestOfTheCopiedValidatorRefused`. It passes on 1185bd9, with no refusal and only the three copiers warned, so it is an ordinary test. The cause of the earlier failure was not established.
+
 **Cost.** One more peer message, which is sent only while requests fail to execute: at most four a second to each peer, and one for each 1,024 confirmed batches.

@@ -14,4 +14,6 @@ deliver every block and certificate 3 to 6 s late still go unnoticed.
 
 **Tests.** `OldStateTest.RefusesAfterAnIsolationUntilItHasARecentBlock`, `LaggingFollowerTest.RefusesQueriesWithoutACommitForTheMaximumLag`, `test_paused_validator.py`.
 
+**Expected failure.** `LaggingFollowerTest.RefusesQueriesWhileEveryCommitArrivesLaterThanTheMaximumLag` delivers each commit 3.5 s late, and the follower answers from it.
+
 **Cost.** Two timer wakeups a second. If the chain stays halted after a heal, queries are refused for 3 s more.

@@ -1,10 +1,12 @@
 // Failures that other BFT nodes have had, on whole clusters. Every checker of the random runs is active.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <malloc.h>
 
 #include <boost/describe/enum_to_string.hpp>
 
+#include "sim/open_loop_load.h"
 #include "sim/running_cluster.h"
 
 namespace furrow::sim {
@@ -171,6 +173,31 @@ TEST_P(RecoveryTest, CommitsResumeAfterHoursInWhichOnlyVotesWereLost) {
   run.cluster.get_network().set_filter(nullptr);
   const Height committed_height = run.cluster.get_committed_height();
   EXPECT_TRUE(run.simulator.run_until([&] { return run.cluster.get_committed_height() > committed_height; }, 10min));
+}
+
+// Validator 3 is at a round trip of 240 ms and misses the blocks of `partition_duration`. The quorum then needs it.
+void expect_commit_after_distant_partition(Duration partition_duration) {
+  RunningCluster run{{.validator = {.storage = {.max_prezeroed_bytes_per_s = 0}}}, 1, 1h};
+  OpenLoopLoad load{run.cluster};
+  const std::vector nearby_hosts{&run.cluster.get_host(0), &run.cluster.get_host(1), &run.cluster.get_host(2)};
+  for (const Host* host : nearby_hosts) run.cluster.get_network().set_round_trip(host->get_index(), 3, 240ms);
+  load.run_phase(500, 5s, nearby_hosts);
+  run.cluster.set_isolated(3, true);
+  load.run_phase(500, partition_duration, nearby_hosts);
+  run.cluster.get_host(0).crash_process();
+  run.simulator.run_for(3s);
+  ASSERT_EQ(run.simulator.get_violation(), std::nullopt);
+  run.cluster.set_isolated(3, false);
+  run.cluster.expect_new_commit({&run.cluster.get_host(1), &run.cluster.get_host(2), &run.cluster.get_host(3)});
+}
+
+TEST(DistantValidatorTest, CommitsResumeAfterAPartitionWithoutMissedBlocks) {
+  expect_commit_after_distant_partition(0s);
+}
+
+// Expected to fail: a known issue. Validator 3 votes only after it has downloaded about 6,000 blocks.
+TEST(DistantValidatorTest, CatchUpAfterALongPartitionExceedsTheResumeTimeout) {
+  EXPECT_NONFATAL_FAILURE(expect_commit_after_distant_partition(30s), "the commit of a new order took over");
 }
 
 struct Outage {

@@ -124,6 +124,17 @@ TEST(UnexecutedRequestsTest, CopiersAreChargedAndTheCopiedValidatorIsNot) {
   EXPECT_FALSE(warned_validators.contains(3));
 }
 
+TEST(UnexecutedRequestsTest, CopiersGetNoRequestOfTheCopiedValidatorRefused) {
+  ClusterOptions options = make_options(10, 2ms);
+  options.validator.mempool.use_inline_route = false;
+  options.min_block_interval_ms = options.block_interval_ms;
+  BatchCopier copier{3};
+  ClientRun clients{options, {0, 1, 2}};
+  clients.fund_client();
+  clients.run.cluster.add_observer(copier);
+  EXPECT_EQ(clients.send_large_requests(1'500, {&clients.run.cluster.get_host(3)}), 0U);
+}
+
 TEST(UnexecutedRequestsTest, FaultyLeaderStopsAddingUselessBatchesToTheChain) {
   PayloadCounter payloads;
   RunningCluster run{make_options(10, 2ms), 1, 100ms, {0}, {.flood_batch_bytes = 40'000, .invented_batch_count = 2}};

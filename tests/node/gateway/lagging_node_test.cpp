@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "common/clock.h"
 #include "gateway/receipts/receipt_server.h"
 #include "gateway_test_fixture.h"
@@ -344,6 +346,26 @@ TEST(LaggingFollowerTest, RefusesQueriesWithoutACommitForTheMaximumLag) {
   follower.set_block_time_to_now();
   follower.commit_block({});
   EXPECT_EQ(send_get(port, "/v1/orders/5").get_field("/code"), "not_found");
+}
+
+// Expected to fail: a known issue. While commits keep arriving, a follower refuses queries only at a block age of 6 s.
+TEST(LaggingFollowerTest, RefusesQueriesWhileEveryCommitArrivesLaterThanTheMaximumLag) {
+  using namespace std::chrono_literals;
+  constexpr UnixTimeMs kDeliveryDelayMs = 3'500;
+  FakeValidator follower{{.upstreams = {kPeer}}};
+  const std::uint16_t port = follower.get_gateway().get_listen_port();
+  UnixTimeMs block_time_ms = follower.commit_block({}).time_ms;
+  // The gateway reads the real clocks. The loop outlasts its temporary refusals after a start or a scheduling stall.
+  const MonotonicTime deadline = read_monotonic_time() + 60s;
+  std::string error_code = "syncing";
+  while (error_code == "syncing" && read_monotonic_time() < deadline) {
+    std::this_thread::sleep_for(50ms);
+    follower.advance_block_time(read_unix_time_ms() - kDeliveryDelayMs - block_time_ms);
+    block_time_ms = follower.commit_block({}).time_ms;
+    ASSERT_GT(read_unix_time_ms(), block_time_ms + 3'000);
+    error_code = send_get(port, "/v1/orders/5").get_field("/code");
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, "syncing"), "not_found");
 }
 
 TEST_F(LaggingNodeTest, ReportsOnlyTheFinalStatusOfAnUnconfirmedRequest) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "mempool/voter/overdue_monitor.h"
 #include "mempool_fixture.h"
 
@@ -211,6 +213,38 @@ TEST_F(OverdueBatchesTest, WaitForAnUnknownPredecessorEndsBeforeVotersRequireThe
     driver.advance_time(kReviewPeriod);
   }
   EXPECT_TRUE(take_requirements().empty());
+}
+
+// A second mempool, whose state is independent of the fixture's.
+class VoterMempool final : public OverdueBatchesTest {
+ public:
+  // Returns the requirements at `duration` after a quorum reported `batch`, whose `predecessor` is committed here.
+  std::vector<RequiredBatches> collect_requirements(const Batch& predecessor, const Batch& batch, Duration duration) {
+    commit_block(make_block(1, {receive_batch(predecessor)}));
+    receive_reports({1, 2, 3, 4, 5}, {receive_batch(batch)});
+    driver.advance_time(duration);
+    return take_requirements();
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+// Expected to fail: a known issue. A faulty author names a predecessor that committed before the leader's restart. In
+// its start-up period, the leader awaits it for kLostBatchTimeout, which exceeds the voters' grace period.
+TEST_F(OverdueBatchesTest, RestartedLeaderListsABatchThatVotersRequire) {
+  const Batch predecessor = make_batch(1);
+  const Batch batch = make_batch(1, 100, predecessor.get_digest());
+  const auto requirements = VoterMempool{}.collect_requirements(predecessor, batch, kLostBatchTimeout / 2);
+  const auto& [required_digest, uncommitted_predecessor_digest] = requirements.at(0).entries.at(0);
+  ASSERT_EQ(required_digest, batch.get_digest());
+  ASSERT_EQ(uncommitted_predecessor_digest, Hash{});
+
+  receive_reports({1, 2, 3, 4, 5}, {receive_batch(batch)});
+  driver.advance_time(kLostBatchTimeout / 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(select_batches(), list_references({batch})), "select_batches()");
+  driver.advance_time(kLostBatchTimeout);
+  EXPECT_EQ(select_batches(), list_references({batch}));
 }
 
 TEST_F(OverdueBatchesTest, OverdueBatchWaitsForAnAttestedPredecessorUntilTheTimeout) {
