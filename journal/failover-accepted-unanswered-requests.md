@@ -13,4 +13,5 @@ as an accepted one, but reports only its final status.
 
 **Still open.** In the same test, on a loaded machine, a validator with 220 ms round trips accepts orders up to 1.06 s after the loss.
 
-**Cost.** These requests have no status until they commit or expire. Over HTTP the answer is `unknown` after 25 s.
+**Cost.** These requests have no status until they commit or expire. Over HTTP without `wait` the answer is `unknown`.
+The first version sent it only after 25 s, which the independent, model-run test of this fix found (`HttpTest.AnswersAnUnconfirmedSubmissionAtOnce`).

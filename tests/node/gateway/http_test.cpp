@@ -162,6 +162,16 @@ TEST_F(HttpTest, ShowsWithheldCommitsOnlyOnceTheirStateIsDurable) {
   EXPECT_EQ(send_get(port, "/v1/status").get_field("/committed_height"), "2");
 }
 
+TEST_F(HttpTest, AnswersAnUnconfirmedSubmissionAtOnce) {
+  validator.set_admission_unconfirmed();
+  const std::string body = format_request(validator.make_request());
+  const auto wait_timeout_end = std::chrono::steady_clock::now() + std::chrono::seconds{25};
+  for (int submission_count = 0; submission_count < 2; ++submission_count) {
+    EXPECT_EQ(send_post(port, "/v1/requests", body).get_field("/type"), "unknown");
+  }
+  EXPECT_LT(std::chrono::steady_clock::now(), wait_timeout_end);
+}
+
 TEST_F(HttpTest, GivesTheReasonWhenNotReady) {
   validator.commit_block({});
   EXPECT_EQ(send_get(admin_port, "/readyz").status, 200);

@@ -51,6 +51,10 @@ class HttpClient final : public Client {
     if (!should_wait_ || !std::holds_alternative<AcceptedFrame>(latest_status_)) send_latest_status();
   }
 
+  void handle_omitted_acceptance() override {
+    if (!should_wait_) send_latest_status();
+  }
+
   [[nodiscard]] bool is_drained() const override { return true; }
 
   void wait_until_drained(std::function<void()> resume) override {

@@ -45,6 +45,8 @@ class Client {
   [[nodiscard]] virtual bool is_peer() const { return false; }
   [[nodiscard]] virtual FrameFormat get_format() const = 0;
   virtual void send_shared_frame(OutgoingFrame& frame) = 0;
+  // A submitted request will have no status before its final one.
+  virtual void handle_omitted_acceptance() {}
   // Whether the unsent output is small.
   [[nodiscard]] virtual bool is_drained() const = 0;
   // Calls `resume` once is_drained(), or never if the connection closes first.
