@@ -93,7 +93,9 @@ Result<bool> prune_history(const History& history, const Options& options, const
     return segment.id.stream != Stream::log || segment.id.number < request.first_live_segment;
   };
   const FileSizes index_files = list_index_files(catalog, options);
-  CatalogView remaining = *catalog.get_view();
+  // While `view` exists, its copy changes no tree node in place that another thread has read.
+  const Catalog::View view = catalog.get_view();
+  CatalogView remaining = *view;
   std::vector<SegmentDescription> pruned_segments;
   bool is_archive_due = false;
   while (const auto* segment = remaining.find_oldest_segment(is_candidate)) {
