@@ -23,3 +23,6 @@ The first version never lowered the marker. The independent, model-run test of t
 ## Cost
 
 One fsync of the directory per pruning. A gap that release 0.3.0 left verifies once the node has pruned again.
+
+An fsync for each pruned segment delayed a vote by 550 ms in the simulator, so pruning now selects its segments on a copy of the catalog. ThreadSanitizer then
+showed that the copied view must stay alive meanwhile: `PersistentMap` changes a node in place once it is the only owner.

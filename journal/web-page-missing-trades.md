@@ -21,3 +21,6 @@ The tests of a later page, of incomplete trades and of the previous market in `t
 ## Cost
 
 Opening a market with few trades searches its whole history once, and every 5 s on a node that lacks some of it.
+
+The outage test failed once in CI. After a reconnection within 3.5 s, the page was green between the answers to its book and trade subscriptions, because
+a search from before the outage still counted as recent. That now counts only while the page polls, and the test has a case that delays the trades.

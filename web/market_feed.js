@@ -55,7 +55,7 @@ export class MarketFeed {
 
   // Whether no trade is missing between the oldest listed one and the present.
   hasAllTrades() {
-    if (this.#tradeStreamStartHeight === null) return Date.now() - this.history.searchTime < MAX_LAG_MS;
+    if (this.#tradeStreamStartHeight === null) return this.isPolling && Date.now() - this.history.searchTime < MAX_LAG_MS;
     return this.history.completeHeight + 1 >= this.#tradeStreamStartHeight;
   }
 

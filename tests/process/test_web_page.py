@@ -305,17 +305,38 @@ def make_trade(client, taker_key, market_index, price):
     return client.execute_actions(market.make_order("buy", price, "1"), key=taker_key).height
 
 
-def test_trade_during_an_outage_is_found_on_a_later_page(browser, proxy, client, unused_keys, shared_localnet):
+DELAY_TRADES = """
+    const [delayMs] = arguments;
+    const send = WebSocket.prototype.send;
+    WebSocket.prototype.send = function (text) {
+        if (delayMs && text.includes('"trades"')) setTimeout(() => send.call(this, text), delayMs);
+        else send.call(this, text);
+    };
+    const fetchAtOnce = fetch;
+    window.fetch = async (path, options) => {
+        const response = await fetchAtOnce(path, options);
+        if (path.includes("/trades")) await new Promise((resolve) => setTimeout(resolve, delayMs));
+        return response;
+    };
+"""
+
+
+@pytest.mark.parametrize(("trade_delay_ms", "price"), [(0, "999.25"), (1500, "999.75")])
+def test_trade_during_an_outage_is_found_on_a_later_page(
+    browser, proxy, client, unused_keys, shared_localnet, trade_delay_ms, price
+):
     open_page(browser, f"{proxy.url}/#market=M6-PERP")
     wait_for_element(browser, "#condition.healthy")
+    earlier_prices = read_texts(browser, "#trades td:first-child")
     browser.execute_script(SHORTEN_TRADE_PAGES, None)
+    browser.execute_script(DELAY_TRADES, trade_delay_ms)
     with contextlib.ExitStack() as stack:
         node_url, proxy.upstream_url = proxy.upstream_url, f"http://{reserve_address(stack)}"
         wait_for_element(browser, "#condition", "unreachable")
-        shared_localnet.wait_until_ready(make_trade(client, unused_keys.pop(), 6, "999.25") + 2)
+        shared_localnet.wait_until_ready(make_trade(client, unused_keys.pop(), 6, price) + 2)
         proxy.upstream_url = node_url
     wait_for_element(browser, "#condition.healthy")
-    assert read_texts(browser, "#trades td:first-child") == ["999.25"]
+    assert read_texts(browser, "#trades td:first-child") == [price, *earlier_prices]
 
 
 @pytest.mark.parametrize(("status", "expected_notice"), [(503, "being loaded"), (410, "this node lacks the trades")])
