@@ -12,3 +12,6 @@ client's clock was rejected: a wrong clock would fail every query, and so would 
 
 `test_state_of_an_isolated_validator_is_not_returned` and `test_chain_id_is_checked_again_after_an_idle_time` fail without the fix. Most queries take
 one more round trip. A client that reaches at most `f` validators cannot read state during a halt.
+
+A check every 250 ms missed a localnet that was replaced faster. A query that opens a connection now checks the chain id too, which costs it one
+round trip (`test_chain_id_is_checked_again_for_a_new_connection`).

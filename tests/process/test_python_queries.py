@@ -130,6 +130,23 @@ def test_state_of_a_halted_chain_is_returned(localnet):
         assert client.fetch_account().collateral == client.collateral.to_units(1_000_000)
 
 
+def test_chain_id_is_checked_again_for_a_new_connection(shared_localnet, key, monkeypatch):
+    def close_connection(_path, body):
+        response = web.json_response(body | replaced_fields if "chain_id" in body else body)
+        response.force_close()
+        return response
+
+    async def run_scenario(client):
+        await client.fetch_account()
+        replaced_fields["chain_id"] = "00" * 32
+        with pytest.raises(furrow.ConfigurationError, match="reports chain_id"):
+            await client.fetch_account()
+
+    replaced_fields = {}
+    monkeypatch.setattr("furrow.transport.STATUS_LIFETIME_S", TIMEOUT_S)
+    run_with_proxies(shared_localnet, key, [QueryProxy(close_connection) for _ in range(4)], run_scenario)
+
+
 def test_chain_id_is_checked_again_after_an_idle_time(shared_localnet, key):
     async def run_scenario(client):
         await client.fetch_account()

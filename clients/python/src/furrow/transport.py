@@ -103,6 +103,11 @@ async def _reject_redirect(_session: object, _context: object, parameters: aioht
     raise NotAnApiError(f"it redirects to {parameters.response.headers.get('Location')!r:.200}")
 
 
+async def _record_new_connection(_session: object, context: Any, _parameters: object) -> None:
+    if context.trace_request_ctx is not None:
+        context.trace_request_ctx["is_new_connection"] = True
+
+
 async def _read_body(response: aiohttp.ClientResponse, max_bytes: int, on_chunk: Callable[[], None]) -> bytearray:
     body = bytearray()
     async for chunk in response.content.iter_any():
@@ -249,16 +254,19 @@ class Transport:
             if silence_timeout_s is not None:
                 timeout.reschedule(asyncio.get_running_loop().time() + silence_timeout_s)
 
+        trace = {"is_new_connection": False}
         with convert_library_errors():
             async with (
                 asyncio.timeout(silence_timeout_s or self.settings.failover_timeout_s) as timeout,
-                self._get_session().get(endpoint + path) as response,
+                self._get_session().get(endpoint + path, trace_request_ctx=trace) as response,
             ):
                 self.receiving_counts[endpoint] += 1
                 try:
                     body = await _read_body(response, max_bytes, extend_timeout)
                 finally:
                     self.receiving_counts[endpoint] -= 1
+        if trace["is_new_connection"] and path != "/v1/status":
+            await self.fetch_status(endpoint)  # Another chain's node may have taken the address.
         if response.status == HTTPStatus.NOT_FOUND:
             return None
         if response.status != HTTPStatus.OK:
@@ -282,6 +290,7 @@ class Transport:
             # ws_connect has no allow_redirects parameter, but this signal precedes every redirect.
             tracing = aiohttp.TraceConfig()
             tracing.on_request_redirect.append(_reject_redirect)
+            tracing.on_connection_create_end.append(_record_new_connection)
             self._session = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(limit=0),
                 headers={"Accept-Encoding": "identity"},
