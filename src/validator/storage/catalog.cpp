@@ -1,6 +1,7 @@
 #include "storage/catalog.h"
 
 #include <boost/smart_ptr/make_shared.hpp>
+#include <cerrno>
 
 #include "common/assert.h"
 #include "common/log.h"
@@ -13,6 +14,11 @@ SegmentDescription get_unsealed_segment(const SegmentTable& table, SegmentNumber
   const SegmentDescription* const segment = table.find_segment(number);
   FURROW_ASSERT(segment != nullptr && !segment->is_sealed(), "segment {} is sealed or missing", number);
   return *segment;
+}
+
+Result<void> remove_if_present(FileSystem& file_system, const std::string& name) {
+  Result<void> removed = file_system.remove_file(name);
+  return !removed && removed.error().error_number == ENOENT ? Result<void>{} : removed;
 }
 
 }  // namespace
@@ -96,11 +102,10 @@ Result<void> Catalog::remove_segment(SegmentId id, Height needed_height) {
   const SegmentDescription segment = *get_view()->find_segment(id.number);
   // A file that is still open would keep its space.
   if (!segment.is_sealed()) FURROW_RETURN_IF_ERROR(segment.open_file->get_file().truncate(0));
-  const bool has_index_file = segment.is_sealed() && !segment.has_unscanned_bytes;
   std::ignore = raise_pruning_marker(needed_height);  // A full disk may have space for it only after the removal.
   forget_segment(id.number, needed_height);
-  FURROW_RETURN_IF_ERROR(directory_.file_system->remove_file(format_segment_name(id)));
-  if (has_index_file) FURROW_RETURN_IF_ERROR(directory_.file_system->remove_file(format_index_name(id)));
+  FURROW_RETURN_IF_ERROR(remove_if_present(*directory_.file_system, format_segment_name(id)));
+  FURROW_RETURN_IF_ERROR(remove_if_present(*directory_.file_system, format_index_name(id)));
   return raise_pruning_marker(needed_height);
 }
 
@@ -132,7 +137,7 @@ Result<void> Catalog::recycle_segment(SegmentId id) {
   const bool is_first_name_used = directory_.file_system->open_file(kRecycledSegmentFileNames[0]).has_value();
   FURROW_RETURN_IF_ERROR(directory_.file_system->rename_file(format_segment_name(id),
                                                              kRecycledSegmentFileNames.at(is_first_name_used ? 1 : 0)));
-  return directory_.file_system->remove_file(format_index_name(id));
+  return remove_if_present(*directory_.file_system, format_index_name(id));
 }
 
 void Catalog::forget_segment(SegmentNumber segment, Height needed_height) {

@@ -1,6 +1,7 @@
 #include "simulated_disk/simulated_disk.h"
 
 #include <array>
+#include <cerrno>
 #include <cstring>
 #include <ranges>
 
@@ -10,6 +11,8 @@ namespace furrow::sim {
 namespace {
 
 constexpr std::size_t kSectorSize = 512;
+
+Error make_missing_file_error(const std::string& name) { return {fmt::format("file {} does not exist", name), ENOENT}; }
 
 // Searches from the end in growing windows, because callers ask about recent writes.
 bool contains_bytes(ByteView content, ByteView bytes) {
@@ -162,13 +165,13 @@ class SimulatedDisk::Handle final : public storage::FileSystem {
 
   Result<std::shared_ptr<storage::File>> open_file(const std::string& name) override {
     const auto entry = disk_.visible_directory_.find(name);
-    if (entry == disk_.visible_directory_.end()) return make_error("file {} does not exist", name);
+    if (entry == disk_.visible_directory_.end()) return make_missing_file_error(name);
     return std::shared_ptr<storage::File>{std::make_shared<OpenFile>(disk_, generation_, entry->second)};
   }
 
   Result<void> rename_file(const std::string& old_name, const std::string& new_name) override {
     const auto entry = disk_.visible_directory_.find(old_name);
-    if (entry == disk_.visible_directory_.end()) return make_error("file {} does not exist", old_name);
+    if (entry == disk_.visible_directory_.end()) return make_missing_file_error(old_name);
     return disk_.change_directory(generation_, [old_name, new_name, inode = entry->second](Directory& directory) {
       directory.erase(old_name);
       directory[new_name] = inode;
@@ -176,7 +179,7 @@ class SimulatedDisk::Handle final : public storage::FileSystem {
   }
 
   Result<void> remove_file(const std::string& name) override {
-    if (!disk_.visible_directory_.contains(name)) return make_error("file {} does not exist", name);
+    if (!disk_.visible_directory_.contains(name)) return make_missing_file_error(name);
     return disk_.change_directory(generation_, [name](Directory& directory) { directory.erase(name); });
   }
 

@@ -39,6 +39,45 @@ TEST_F(RetentionTest, AgeLimitRemovesOlderHistoryWhichIsNotBackfilled) {
   }
 }
 
+TEST_F(RetentionTest, HeightsOfADeletedSealedSegmentAreMissingBeforeAnyRead) {
+  restart_node();
+  store_commits(chain.commits);
+  ASSERT_TRUE(disk.open_file_system()->remove_file(list_file_names(disk.copy_image(), ".log").at(3)));
+  node->run_for(7s);
+  EXPECT_NE(find_missing_history(), std::nullopt);
+  EXPECT_FALSE(node->stop_error);
+}
+
+TEST_F(RetentionTest, DeletionOfTheOpenLogSegmentStopsTheNode) {
+  restart_node();
+  store_commits(chain.commits);
+  const std::string name = list_file_names(disk.copy_image(), ".log").back();
+  ASSERT_TRUE(disk.open_file_system()->remove_file(name));
+  node->run_for(7s);
+  ASSERT_TRUE(node->stop_error);
+  EXPECT_THAT(node->stop_error->message, ::testing::HasSubstr(name + " was deleted"));
+}
+
+TEST_F(RetentionTest, DeletedSnapshotIsWrittenAgain) {
+  restart_node();
+  store_commits(chain.commits);
+  ASSERT_TRUE(disk.open_file_system()->remove_file(kSnapshotFileName));
+  node->run_for(7s);
+  restart_node();
+  EXPECT_TRUE(get_opened().snapshot);
+}
+
+TEST_F(RetentionTest, SegmentsWhoseIndexFilesWereDeletedArePruned) {
+  options.storage.retention_age_s = 10;
+  restart_node();
+  store_commits(std::span{chain.commits}.first(30));
+  for (const std::string& name : list_file_names(disk.copy_image(), ".index"))
+    ASSERT_TRUE(disk.open_file_system()->remove_file(name));
+  store_commits(std::span{chain.commits}.subspan(30));
+  EXPECT_FALSE(node->stop_error);
+  EXPECT_FALSE(node->get_history()->read_block({40}));
+}
+
 TEST_F(RetentionTest, SegmentWithOnlyTheBatchesOfARecentBlockIsKept) {
   options.storage.retention_age_s = 1000;
   restart_node();
