@@ -32,6 +32,25 @@ The Python client numbers its requests, and stops resending an order once its ca
 just above the last submitted request, so orders that were signed in advance still work. The C++ client has a session for each process.
 `furrow order` has one for each machine, from its boot id and its time since boot.
 
+## Requests after later ones
+
+The independent, model-run retest showed two more orders of arrival that need only ordinary faults. A refused cancel-all was resent behind an accepted order and
+cancelled it. A withdrawal that a paused validator held executed after a later one.
+
+| Option | Verdict |
+|---|---|
+| The client holds an order until the cancel before it commits | A maker that requotes faster than the commit latency would never have a quote |
+| Every request rejects the session's lower numbers | Requests that are signed in advance, threads and concurrent `furrow order` processes do not send in the order of their numbers |
+| A cancel spares all higher numbers | It would disable an emergency cancel that was signed in advance. The chain sees the same bytes in both cases |
+| The later request states that the lower numbers were sent first | Chosen: [ordered requests](../docs/exchange-rules.md#ordered-requests), with a second tag byte |
+
+Three details came from attacking the design. A stolen trade key can read the owner's session id from the chain, so its numbers do not count against the owner's.
+A cancel-all is free while an order is open, so one that repeatedly removes nothing is charged. A late cancel that cannot visit its whole scope, which takes over 16,000 orders
+or an exhausted work pool, cancels the later orders too: in the order sent, they would have been rejected as `cancel_all_in_progress`.
+The reason `already_cancelled` is reused, because clients of 0.3.0 could not decode a page with a new one.
+
+`OrderedRequestTest` has the cases. A resting order takes 8 more bytes and a barrier 16, and an ordered request makes three index lookups.
+
 ## What remains
 
 A request is numbered when it is signed. A cancel that was signed before an order, or a request with another kind of nonce, gets only the

@@ -70,6 +70,20 @@ void CancelBarriers::add_barrier(AccountId account, SessionNonce nonce, CancelSc
   set_expiry(slot, expiry_ms);
 }
 
+OrderedNumbers CancelBarriers::get_ordered_numbers(AccountId account, std::uint32_t session_id, bool is_owner) const {
+  if (accounts_.get(account.value).counts[get_count_index(kAllOrdersScope)] == 0) return {};
+  return barriers_.get(find_slot(account, session_id, kAllOrdersScope)).ordered_numbers[is_owner ? 1 : 0];
+}
+
+void CancelBarriers::raise_ordered_numbers(AccountId account, std::uint32_t session_id, bool is_owner,
+                                           OrderedNumbers numbers) {
+  Barrier& barrier = barriers_.mutate(find_slot(account, session_id, kAllOrdersScope));
+  for (OrderedNumbers& stored : std::span{barrier.ordered_numbers}.first(is_owner ? 2 : 1)) {
+    stored.request_number = std::max(stored.request_number, numbers.request_number);
+    stored.schedule_number = std::max(stored.schedule_number, numbers.schedule_number);
+  }
+}
+
 void CancelBarriers::block_session(AccountId account, std::uint32_t session_id, UnixTimeMs time_ms,
                                    UnixTimeMs expiry_ms) {
   AccountBarriers& own = accounts_.mutate(account.value);

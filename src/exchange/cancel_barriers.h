@@ -14,6 +14,12 @@ inline constexpr CancelScope kAllOrdersScope = 0;
   return (1U << 31U) + static_cast<CancelScope>(id.value % INT32_MAX);
 }
 
+// The highest numbers among a session's executed ordered requests.
+struct OrderedNumbers {
+  std::uint32_t request_number = 0;   // Of those that do more than cancel.
+  std::uint32_t schedule_number = 0;  // Of those with a ScheduleCancelAll.
+};
+
 // The recent cancels of each session. Each rejects the orders in its scope that have a lower request number.
 //
 // Memory is bounded by widening barriers, never by dropping one: first to all orders of the session, and if that gets
@@ -40,6 +46,10 @@ class CancelBarriers {
   [[nodiscard]] bool try_raise_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms);
   // It has none, and get_usage() allows one.
   void add_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms);
+  // A trade key's requests do not count for the owner's, so that it cannot disable the owner's withdrawals or cancels.
+  [[nodiscard]] OrderedNumbers get_ordered_numbers(AccountId account, std::uint32_t session_id, bool is_owner) const;
+  // The session has a barrier of kAllOrdersScope, whose record holds the numbers.
+  void raise_ordered_numbers(AccountId account, std::uint32_t session_id, bool is_owner, OrderedNumbers numbers);
   void block_session(AccountId account, std::uint32_t session_id, UnixTimeMs time_ms, UnixTimeMs expiry_ms);
   // Removes up to `max_count` barriers whose expiry is before `time_ms`, in the order in which that was set.
   void remove_expired_barriers(UnixTimeMs time_ms, std::uint32_t max_count);
@@ -54,6 +64,7 @@ class CancelBarriers {
     std::uint32_t request_number;
     UnixTimeMs expiry_ms;  // 0 in a released slot.
     std::uint64_t queue_number;
+    std::array<OrderedNumbers, 2> ordered_numbers;  // Of all keys, and of the owner key.
 
     [[nodiscard]] bool is_used() const { return expiry_ms != 0; }
     [[nodiscard]] TreeEntry make_index_entry(Slot slot) const {

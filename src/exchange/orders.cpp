@@ -25,11 +25,12 @@ Slot Orders::add_unindexed_order(AccountHandle account, const Order& order) {
   return orders_.add_record(order);
 }
 
-void Orders::add_order(AccountHandle account, const Order& order) {
+Slot Orders::add_order(AccountHandle account, const Order& order) {
   const Slot slot = add_unindexed_order(account, order);
   books_.append_order(slot, order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
   indexes_->add_change(make_change(order, slot));
   if (order.is_reduce_only != 0) reduce_only_index_.apply_change(make_change(order, slot));
+  return slot;
 }
 
 void Orders::reduce_order(AccountHandle account, Slot slot, Quantity reduction, bool is_fill) {

@@ -22,6 +22,10 @@ void execute_request(BlockContext& block, const RequestBody& request, std::optio
 
 // cancel_actions.cpp
 
+// Records the number of an ordered request, and returns the ordered_numbers of `context`.
+[[nodiscard]] OrderedNumbers update_session(BlockContext& block, const ActionContext& context,
+                                            const RequestBody& request);
+
 [[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context, const CancelOrder& action);
 [[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context,
                                        const CancelOrderById& action);

@@ -5,6 +5,7 @@
 #include "exchange/cancel_barriers.h"
 #include "exchange/deposit_ids.h"
 #include "exchange/market_cancels.h"
+#include "exchange/order_origins.h"
 #include "exchange/orders.h"
 #include "exchange/portfolios.h"
 #include "exchange/waiting_accounts.h"
@@ -49,7 +50,8 @@ struct State {
         cancel_barriers{store, config.limits},
         market_extensions{store, config},
         waiting_accounts{store},
-        market_cancels{store, config.limits} {}
+        market_cancels{store, config.limits},
+        order_origins{store, config.limits} {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -76,6 +78,7 @@ struct State {
   MarketExtensions market_extensions;
   WaitingAccounts waiting_accounts;
   MarketCancels market_cancels;
+  OrderOrigins order_origins;
 };
 
 // What the rules work on while a block executes.
@@ -127,6 +130,16 @@ struct ActionContext {
   UnixTimeMs request_expiry_ms = 0;
   std::optional<SessionNonce> session_nonce;
   Rejection schedule_rejection;  // Of the request's latest ScheduleCancelAll.
+  bool is_signed_by_owner = false;
+  OrderedNumbers ordered_numbers;  // Of the request's session, this request included.
+
+  // Returns whether a request that the client sent later has executed first.
+  [[nodiscard]] bool is_late() const {
+    return session_nonce && session_nonce->request_number < ordered_numbers.request_number;
+  }
+  [[nodiscard]] OrderOrigin make_order_origin() const {
+    return {ordered_numbers.request_number, session_nonce.value_or(SessionNonce{}).session_id, is_signed_by_owner};
+  }
 };
 
 }  // namespace furrow::exchange

@@ -101,7 +101,10 @@ void BlockExecution::place_remainder(Order& order, bool may_rest, std::optional<
                         compute_trade_fees(taker, order.price, order.resting_lots).maker_fee;
     reason = get_party(start_match(taker), account_.id).check_fill({taker.side, order.resting_lots, loss}, values);
   }
-  if (may_rest && !reason) return state_.orders.add_order(account_, order);
+  if (may_rest && !reason) {
+    state_.orders.add_order(account_, order);
+    return;
+  }
   if (reason) {
     events_.emplace_back(RemainderCancelled{account_.allocate_stamp(), order.id, order.client_order_id,
                                             order.get_market(), order.get_resting_quantity(), *reason});

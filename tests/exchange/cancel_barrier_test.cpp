@@ -14,9 +14,10 @@ class CancelBarrierTest : public DefaultRulesTest {
   }
   // Executes a request of account 0 in a block of its own, and returns its rejections.
   std::vector<RejectReason> execute_in_session(std::uint64_t session_id, std::uint32_t request_number,
-                                               std::vector<Action> actions) {
+                                               std::vector<Action> actions, std::uint64_t tag = kSessionTag) {
     add_request(0, std::move(actions));
-    block_.requests.back().nonce = make_session_nonce((session_id << 32U) + request_number);
+    if (trade_key_) block_.requests.back().owner = std::exchange(block_.requests.back().signer, *trade_key_);
+    block_.requests.back().nonce = make_session_nonce((session_id << 32U) + request_number, tag);
     return list_rejections(execute_block());
   }
   bool is_rejected_as_cancelled(std::uint64_t session_id, std::uint32_t request_number, const Action& action) {
@@ -24,6 +25,8 @@ class CancelBarrierTest : public DefaultRulesTest {
     EXPECT_THAT(reasons, testing::Each(RejectReason::already_cancelled));
     return !reasons.empty();
   }
+
+  std::optional<PublicKey> trade_key_;  // Signs the requests of sessions.
 };
 
 TEST_F(CancelBarrierTest, NoArrivalOrderLeavesAnOrderThatPrecedesItsCancel) {
@@ -116,6 +119,102 @@ TEST_F(CancelBarrierTest, AccountsWithoutCapitalFillOnlyAQuarterOfTheRecordedCan
     if (!withdraws_first) continue;
     EXPECT_THAT(list_rejections(execute_request(0, {CancelOrder{{1}}, make_bid(1)})),
                 ElementsAre(RejectReason::already_cancelled));
+  }
+}
+
+class OrderedRequestTest : public CancelBarrierTest {
+ protected:
+  void execute_ordered(std::uint32_t request_number, std::vector<Action> actions) {
+    EXPECT_THAT(execute_in_session(1, request_number, std::move(actions), kOrderedSessionTag), IsEmpty());
+  }
+};
+
+TEST_F(OrderedRequestTest, NoRequestTakesEffectAfterALaterOne) {
+  for (const Action& action :
+       std::vector<Action>{make_bid(2, 1), ReplaceOrder{{1}, {98'000}, {300}}, Withdraw{1}, Transfer{make_key(1), 1},
+                           FundInsurance{1}, AddTradeKey{make_key(9)}}) {
+    start_with_dollars({1'000, 1'000});
+    execute_ordered(5, {make_bid(1)});
+    EXPECT_TRUE(is_rejected_as_cancelled(1, 4, action)) << action.index();
+    EXPECT_FALSE(is_rejected_as_cancelled(2, 4, action)) << action.index();
+  }
+}
+
+TEST_F(OrderedRequestTest, EveryArrivalOrderLeavesExactlyTheOrderThatFollowsTheCancel) {
+  for (const Action& cancel : std::vector<Action>{CancelAll{}, CancelAllInMarket{{0}}}) {
+    const std::vector<Action> actions{make_bid(1), cancel, make_bid(2), cancel, make_bid(3)};
+    std::array<std::uint32_t, 5> numbers{0, 1, 2, 3, 4};
+    do {
+      start_with_dollars({1'000});
+      execute_in_session(2, 9, {make_bid(4)}, kOrderedSessionTag);
+      for (const std::uint32_t number : numbers) execute_in_session(1, number, {actions[number]}, kOrderedSessionTag);
+      ASSERT_THAT(select_events<OrderCancelled>(execute_request(0, {CancelAll{}})),
+                  ElementsAre(testing::Field(&OrderCancelled::client_order_id, ClientOrderId{3})))
+          << testing::PrintToString(numbers);
+    } while (std::ranges::next_permutation(numbers).found);
+  }
+}
+
+TEST_F(OrderedRequestTest, ReplaceAndSnapshotKeepWhetherALateCancelCoversAnOrder) {
+  start_with_dollars({1'000});
+  execute_ordered(1, {make_bid(1)});
+  execute_ordered(3, {make_bid(2), make_bid(3)});
+  execute_ordered(4, {ReplaceOrder{{1}, {98'000}, {300}}, ReplaceOrder{{2}, {98'000}, {300}}, CancelOrder{{3}}});
+  execute_request(0, {make_bid(4)});  // Reuses the slot of order 3.
+  chain_ = chain_->restore_snapshot(2);
+  execute_ordered(2, {CancelAll{}});
+  EXPECT_THAT(select_events<OrderCancelled>(execute_request(0, {CancelAll{}})),
+              ElementsAre(testing::Field(&OrderCancelled::client_order_id, ClientOrderId{2})));
+}
+
+TEST_F(OrderedRequestTest, CancelThatWasSignedInAdvanceCoversUnorderedRequestsWithHigherNumbers) {
+  start_with_dollars({1'000});
+  execute_ordered(1, {make_bid(1)});
+  execute_in_session(1, 3, {make_bid(2)});
+  execute_ordered(2, {CancelAll{}});
+  EXPECT_EQ(get_account(0).open_order_count, 0);
+}
+
+TEST_F(OrderedRequestTest, CancelsOvertakeOtherOrdersButNoScheduleUndoesALaterOne) {
+  start_with_dollars({1'000});
+  execute_ordered(5, {CancelAllInMarket{{1}}, ScheduleCancelAll{block_.time_ms + 60'000}});
+  EXPECT_FALSE(is_rejected_as_cancelled(1, 3, make_bid(1)));
+  EXPECT_TRUE(is_rejected_as_cancelled(1, 4, ScheduleCancelAll{0}));
+  execute_ordered(7, {make_bid(2)});
+  execute_ordered(6, {ScheduleCancelAll{block_.time_ms + 60'000}});
+}
+
+TEST_F(OrderedRequestTest, TradeKeyCannotMakeTheRequestsOfTheOwnerLate) {
+  start_with_dollars({1'000});
+  execute_ordered(1, {AddTradeKey{make_key(9)}});
+  trade_key_ = make_key(9);
+  EXPECT_TRUE(is_rejected_as_cancelled(1, 0, make_bid(1)));
+  execute_ordered(UINT32_MAX, {make_bid(1)});
+  execute_ordered(2, {CancelAll{}});
+  EXPECT_EQ(get_account(0).open_order_count, 1);
+  trade_key_.reset();
+  execute_ordered(4, {Withdraw{1}});
+  execute_ordered(3, {CancelAll{}});
+  EXPECT_EQ(get_account(0).open_order_count, 0);
+}
+
+TEST_F(OrderedRequestTest, ExemptOrderAdmitsNoUnboundedNumberOfFreeRequests) {
+  start_with_dollars({100});
+  block_interval_ms_ = 0;
+  execute_ordered(UINT32_MAX, {make_bid(1)});
+  for (std::uint32_t number = 0; number <= get_account(0).allowance_capacity; ++number)
+    execute_ordered(number, {CancelAll{}});
+  EXPECT_EQ(get_account(0).open_order_count, 0);
+}
+
+TEST_F(OrderedRequestTest, LateCancelBeyondItsWorkLimitCoversItsWholeScope) {
+  config_.limits.max_matches_per_order = 1;
+  for (const Action& cancel : std::vector<Action>{CancelAll{}, CancelAllInMarket{{0}}}) {
+    start_with_dollars({1'000});
+    for (std::uint32_t number = 0; number < 30; ++number) execute_ordered(2 * number, {make_bid(number)});
+    execute_ordered(55, {cancel});
+    execute_block();
+    EXPECT_EQ(get_account(0).open_order_count, 0);
   }
 }
 

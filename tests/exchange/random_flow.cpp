@@ -145,7 +145,8 @@ RequestBody RandomFlow::draw_request(OrderId last_order_id) {
   RequestBody request{.signer = draw_owner_key(), .expiry_ms = draw_deadline()};
   // Derived without a draw. The numbers ascend with the height, but not within 4 heights.
   if (const std::uint64_t bits = (++request_count_ * 0x9E37'79B9'7F4A'7C15) >> 32U; bits % 4 == 0)
-    request.nonce = make_session_nonce(((bits % 5 % 3) << 32U) + (4 * height_.value) + (bits % 17));
+    request.nonce = make_session_nonce(((bits % 5 % 3) << 32U) + (4 * height_.value) + (bits % 17),
+                                       bits % 7 < 3 ? kOrderedSessionTag : kSessionTag);
   if (draw_flag(0.15))
     request.owner = std::exchange(request.signer, draw_flag(0.9) ? draw_trade_key() : draw_owner_key());
   const std::size_t action_count = draw_flag(0.003) ? kMaxActionsPerRequest + draw_integer(0, 1) : draw_integer(0, 5);

@@ -29,13 +29,16 @@ void ReferenceModel::execute_request(const RequestBody& request) {
   const std::optional<AccountId> id = is_system_request ? AccountId{} : admit_request(request);
   if (!id) return;
   schedule_outcome_.reset();
+  if (!is_system_request) update_session(*id);
   for (const Action& action : request.actions) {
     action_index_ = static_cast<ActionIndex>(&action - request.actions.data());
     const bool is_unauthorized = request.signer != request.owner.value_or(request.signer) &&
                                  is_one_of<Withdraw, Transfer, FundInsurance, AddTradeKey, RevokeTradeKey>(action);
-    const Outcome outcome =
-        is_unauthorized ? RejectReason::unauthorized
-                        : std::visit([&](const auto& alternative) { return apply_action(*id, alternative); }, action);
+    Outcome outcome;
+    if (is_late() && is_one_of<PlaceOrder, ReplaceOrder, Withdraw, Transfer, FundInsurance, AddTradeKey>(action))
+      outcome = RejectReason::already_cancelled;
+    if (is_unauthorized) outcome = RejectReason::unauthorized;
+    if (!outcome) outcome = std::visit([&](const auto& alternative) { return apply_action(*id, alternative); }, action);
     if (is_one_of<ScheduleCancelAll>(action)) schedule_outcome_ = outcome;
     if (!outcome) continue;
     ActionRejected rejected{.action_index = action_index_, .reason = *outcome};
@@ -157,33 +160,62 @@ std::pair<std::int64_t, std::size_t> ReferenceModel::count_barriers(AccountId id
   return {counts[id], shared_count};
 }
 
-void ReferenceModel::add_barrier(AccountId id, Scope scope) {
-  if (request_->nonce >> 56U != 0xC5) return;
-  if (auto* client_order_id = std::get_if<ClientOrderId>(&scope)) client_order_id->value %= INT32_MAX;
-  ModelBarrier barrier{id, scope, request_->nonce, ((now_ms_ + barrier_lifetime_ms_) / 1'000 * 1'000) + 1'000};
+std::uint64_t ReferenceModel::get_session_nonce() const {
+  const std::uint64_t tag = request_->nonce >> 56U;
+  return tag == 0xC5 || tag == 0xC6 ? request_->nonce - ((tag - 0xC5) << 56U) : 0;
+}
+
+void ReferenceModel::update_session(AccountId id) {
+  const std::uint64_t nonce = get_session_nonce();
+  const bool is_recorded = request_->nonce >> 56U == 0xC6 && try_set_barrier(id, {}, nonce >> 32U << 32U);
+  ordered_nonce_ = schedule_nonce_ = 0;
+  for (ModelBarrier& barrier : barriers_) {
+    if (barrier.account != id || barrier.scope != Scope{} || barrier.nonce >> 32U != nonce >> 32U) continue;
+    for (const Action& action : request_->actions) {
+      const bool is_schedule = is_one_of<ScheduleCancelAll>(action);
+      if (!is_recorded || (is_cancel(action) && !is_schedule)) continue;
+      for (const bool is_owner : {false, is_signed_by_owner()}) {
+        std::uint64_t& stored_nonce = barrier.ordered_nonces[{is_owner, is_schedule}];
+        stored_nonce = std::max(stored_nonce, nonce);
+      }
+    }
+    ordered_nonce_ = barrier.ordered_nonces[{is_signed_by_owner(), false}];
+    schedule_nonce_ = barrier.ordered_nonces[{is_signed_by_owner(), true}];
+  }
+}
+
+bool ReferenceModel::try_set_barrier(AccountId id, Scope scope, std::uint64_t nonce) {
+  ModelBarrier barrier{id, scope, nonce, get_barrier_expiry()};
   const auto old_barrier = std::ranges::find_if(barriers_, [&](const ModelBarrier& other) {
     return other.account == id && other.scope == scope && other.nonce >> 32U == barrier.nonce >> 32U;
   });
   if (old_barrier != barriers_.end()) {
     barrier.nonce = old_barrier->nonce = std::max(barrier.nonce, old_barrier->nonce);
-    if (old_barrier->expiry_ms == barrier.expiry_ms) return;
+    if (old_barrier->expiry_ms == barrier.expiry_ms) return true;
+    barrier.ordered_nonces = old_barrier->ordered_nonces;
     barriers_.erase(old_barrier);
-    return barriers_.push_back(barrier);
+  } else if (const auto [own_count, shared_count] = count_barriers(id, scope == Scope{});
+             scope != Scope{} || own_count >= 2) {
+    const Integer required = (own_count + 1 - get_free_record_count(shared_count)) * get_equity_per_order();
+    if (shared_count >= config_.limits.max_orders || required > get_equity(id)) return false;
   }
-  const auto [own_count, shared_count] = count_barriers(id, scope == Scope{});
-  const Integer required = (own_count + 1 - get_free_record_count(shared_count)) * get_equity_per_order();
-  if ((scope == Scope{} && own_count < 2) || (shared_count < config_.limits.max_orders && required <= get_equity(id)))
-    return barriers_.push_back(barrier);
-  if (scope != Scope{}) return add_barrier(id, {});
+  barriers_.push_back(barrier);
+  return true;
+}
+
+void ReferenceModel::add_barrier(AccountId id, Scope scope) {
+  const std::uint64_t nonce = get_session_nonce();
+  if (auto* client_order_id = std::get_if<ClientOrderId>(&scope)) client_order_id->value %= INT32_MAX;
+  if (nonce == 0 || try_set_barrier(id, scope, nonce) || try_set_barrier(id, {}, nonce)) return;
   ModelAccount& account = accounts_[id.value];
   if (account.blocked_until_ms <= now_ms_) account.blocked_sessions.clear();
-  account.blocked_until_ms = barrier.expiry_ms;
-  account.blocked_sessions.insert((barrier.nonce >> 32U) % 64);
+  account.blocked_until_ms = get_barrier_expiry();
+  account.blocked_sessions.insert((nonce >> 32U) % 64);
 }
 
 bool ReferenceModel::is_overtaken(AccountId id, MarketId market, ClientOrderId client_order_id) const {
-  const std::uint64_t nonce = request_->nonce;
-  if (nonce >> 56U != 0xC5) return false;
+  const std::uint64_t nonce = get_session_nonce();
+  if (nonce == 0) return false;
   const ModelAccount& account = accounts_[id.value];
   if (now_ms_ < account.blocked_until_ms && account.blocked_sessions.contains((nonce >> 32U) % 64)) return true;
   const std::set<Scope> scopes{Scope{}, market, ClientOrderId{client_order_id.value % INT32_MAX}};

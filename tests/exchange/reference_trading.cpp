@@ -219,6 +219,31 @@ std::uint32_t ReferenceModel::cancel_covered_orders(AccountId id, MarketId marke
   return static_cast<std::uint32_t>(order_ids.size());
 }
 
+bool ReferenceModel::try_cancel_earlier_orders(AccountId id, std::optional<MarketId> market, std::size_t max_count) {
+  auto orders = list_account_orders(id);
+  std::erase_if(orders, [&](const auto& ids) { return market && orders_.at(ids.second).market != *market; });
+  const std::size_t work = orders.size();
+  std::vector<ModelOrder*> exempt_orders;
+  std::erase_if(orders, [&](const auto& ids) {
+    ModelOrder& order = orders_.at(ids.second);
+    if (order.ordered_nonce >> 32U != get_session_nonce() >> 32U || order.ordered_nonce <= get_session_nonce())
+      return false;
+    if (is_signed_by_owner() && !order.is_signed_by_owner) return false;
+    if (is_cancelling(id) || is_expired(order) || covered_order_ids_.contains(ids.second)) return false;
+    exempt_orders.push_back(&order);
+    return true;
+  });
+  if (!is_late() || work > max_count || exempt_orders.empty()) return false;
+  if (orders.empty() && std::ranges::any_of(exempt_orders, &ModelOrder::was_exempted)) {
+    if (get_available_actions(id) == 0) return false;
+    charge_actions(id, 1);
+  }
+  for (ModelOrder* order : exempt_orders) order->was_exempted = true;
+  for (const auto& [client_order_id, order_id] : orders) cancel_order(order_id, CancelReason::cancel_all);
+  charge_work(cancel_pool_, id, work);
+  return true;
+}
+
 void ReferenceModel::cancel_in_bulk(AccountId id, CancelReason reason) {
   const std::size_t order_count = orders_.size();
   cancel_within_budget(id, reason, config_.limits.max_matches_per_order, get_work_limit(cancel_pool_, id));
@@ -230,8 +255,8 @@ void ReferenceModel::cancel_within_budget(AccountId id, CancelReason reason, std
   std::size_t count = 0;
   for (const auto& [client_order_id, order_id] : list_account_orders(id)) {
     ++count;
-    if (count > max_count || (count > free_count && cancel_budget_ == 0)) break;
-    if (count > free_count) --cancel_budget_;
+    if (count > max_count || (count > free_count && cancel_budget_ == 0 && (free_count == 0 || !is_late()))) break;
+    if (count > free_count && cancel_budget_ > 0) --cancel_budget_;
     cancel_order(order_id, reason);
   }
   accounts_[id.value].has_unfinished_cancel_all = !list_account_orders(id).empty();

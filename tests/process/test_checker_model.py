@@ -66,7 +66,7 @@ class RandomTrader:
     def send_request(self, key: SigningKey, actions: list[Record], owner: SigningKey | None = None) -> None:
         nonce = self.random.getrandbits(64)
         if nonce % 4 == 0:  # One of three sessions, whose request numbers mostly ascend.
-            nonce = (0xC5 << 56) + (nonce % 3 << 32) + self.last_order_id + nonce % 101
+            nonce = (0xC5 + (nonce % 7 < 3) << 56) + (nonce % 3 << 32) + self.last_order_id + nonce % 101
         body = {
             "signer": bytes(key.verify_key),
             "owner": owner and bytes(owner.verify_key),

@@ -7,6 +7,7 @@ from .allowance import Allowances
 from .state import Account
 
 SESSION_TAG = 0xC5
+ORDERED_SESSION_TAG = 0xC6
 RESERVED_BARRIER_COUNT = 2
 FREE_RECORD_COUNT = 16
 CLIENT_ORDER_ID_MODULUS = 2**31 - 1
@@ -22,7 +23,11 @@ def get_order_scope(client_order_id: int) -> int:
 class Barriers(Allowances):
     def __init__(self, config: Record) -> None:
         super().__init__(config)
-        self.request_nonce = 0
+        self.request_nonce = 0  # With SESSION_TAG also for an ordered request.
+        self.is_signed_by_owner = False
+        self.ordered_nonce = self.schedule_nonce = 0  # Of the request's session.
+        # By the barrier's key, and then by whether only the owner's requests count and whether only schedules do.
+        self.ordered_nonces: dict[tuple[int, int, Scope], dict[tuple[bool, bool], int]] = {}
         self.barrier_lifetime_ms = 0
         # The nonce and the expiry by account id, session and scope, in the order in which the expiries were set.
         self.barriers: OrderedDict[tuple[int, int, Scope], tuple[int, int]] = OrderedDict()
@@ -57,18 +62,41 @@ class Barriers(Allowances):
         self.barrier_counts[account.id, scope is None] += 1
         return True
 
+    def get_barrier_expiry(self) -> int:
+        return (self.now_ms + self.barrier_lifetime_ms) // 1000 * 1000 + 1000
+
+    def try_set_barrier(self, account: Account, scope: Scope, nonce: int) -> bool:
+        if (key := (account.id, nonce >> 32, scope)) not in self.barriers and not self.allocate_barrier(account, scope):
+            return False
+        old_nonce, old_expiry_ms = self.barriers.get(key, (0, 0))
+        self.barriers[key] = max(nonce, old_nonce), self.get_barrier_expiry()
+        if self.get_barrier_expiry() != old_expiry_ms:
+            self.barriers.move_to_end(key)
+        return True
+
+    def update_session(self, account: Account, is_cancel_only: bool, has_schedule: bool) -> None:
+        if is_ordered := self.request_nonce >> 56 == ORDERED_SESSION_TAG and not self.is_version3:
+            self.request_nonce -= (ORDERED_SESSION_TAG - SESSION_TAG) << 56
+        nonce = self.request_nonce
+        key = account.id, nonce >> 32, None
+        nonces = self.ordered_nonces.get(key, {})
+        if is_ordered and self.try_set_barrier(account, None, 0):
+            self.ordered_nonces[key] = nonces
+            for is_schedule in [False] * (not is_cancel_only) + [True] * has_schedule:
+                for is_owner in (False, self.is_signed_by_owner):
+                    nonces[is_owner, is_schedule] = max(nonce, nonces.get((is_owner, is_schedule), 0))
+        self.ordered_nonce = nonces.get((self.is_signed_by_owner, False), 0)
+        self.schedule_nonce = nonces.get((self.is_signed_by_owner, True), 0)
+
+    def is_late(self) -> bool:
+        return self.request_nonce < self.ordered_nonce
+
     def add_barrier(self, account: Account, exact_scope: Scope) -> None:
         if (nonce := self.request_nonce) >> 56 != SESSION_TAG or self.is_version3:
             return
-        expiry_ms = (self.now_ms + self.barrier_lifetime_ms) // 1000 * 1000 + 1000
-        for scope in (exact_scope, None):
-            if (key := (account.id, nonce >> 32, scope)) in self.barriers or self.allocate_barrier(account, scope):
-                old_nonce, old_expiry_ms = self.barriers.get(key, (0, 0))
-                self.barriers[key] = max(nonce, old_nonce), expiry_ms
-                if expiry_ms != old_expiry_ms:
-                    self.barriers.move_to_end(key)
-                return
-        self.blocked_sessions[account.id] = expiry_ms, {*self.get_blocked_residues(account), (nonce >> 32) % 64}
+        if not any(self.try_set_barrier(account, scope, nonce) for scope in (exact_scope, None)):
+            residues = {*self.get_blocked_residues(account), (nonce >> 32) % 64}
+            self.blocked_sessions[account.id] = self.get_barrier_expiry(), residues
 
     def is_overtaken(self, account: Account, market_index: int, client_order_id: int) -> bool:
         if (nonce := self.request_nonce) >> 56 != SESSION_TAG:
@@ -80,7 +108,8 @@ class Barriers(Allowances):
 
     def remove_expired_barriers(self, max_count: int) -> None:
         while max_count and self.barriers and next(iter(self.barriers.values()))[1] < self.now_ms:
-            (account_id, _, scope), _ = self.barriers.popitem(last=False)
+            (account_id, session, scope), _ = self.barriers.popitem(last=False)
+            self.ordered_nonces.pop((account_id, session, scope), None)
             self.barrier_counts[account_id, scope is None] -= 1
             self.shared_barrier_counts[scope is None] -= not self.has_reserved_barrier(account_id, scope)
             max_count -= 1

@@ -1,6 +1,7 @@
 """Resting orders and cancels. An action's method returns the name of its RejectReason, or None on success."""
 
 from bisect import bisect_left, insort
+from collections.abc import Collection
 from heapq import heappop, heappush, nsmallest
 
 from ..codec import Record
@@ -144,12 +145,36 @@ class Book(Barriers, Work):
         self.set_unfinished_cancel_all(account, bool(account.orders))
         return len(client_order_ids)
 
+    def is_later_order(self, order: Order) -> bool:
+        return (
+            self.request_nonce < order.ordered_nonce <= self.request_nonce | 2**32 - 1
+            and (order.is_signed_by_owner or not self.is_signed_by_owner)
+            and self.check_fillable(order) in (None, "reduce_only")
+        )
+
+    def try_cancel_earlier_orders(self, account: Account, orders: Collection[Order]) -> bool:
+        if not self.is_late() or (work := len(orders)) > self.compute_work_limit(self.cancel_pool, account):
+            return False
+        if not (later_orders := set(filter(self.is_later_order, orders))):
+            return False
+        is_repeated = len(later_orders) == work and any(order.was_exempted for order in orders)
+        if is_repeated and not self.charge_actions(account, 1):
+            return False
+        for order in sorted(orders, key=lambda order: order.client_order_id):
+            if order in later_orders:
+                order.was_exempted = True
+            else:
+                self.cancel_open_order(order, "cancel_all")
+        self.charge_work(self.cancel_pool, account, work)
+        return True
+
     def cancel_in_bulk(self, account: Account, reason: str) -> None:
         free_count = self.limits["max_matches_per_order"]
-        max_count = min(free_count + self.cancel_budget, self.compute_work_limit(self.cancel_pool, account))
+        work_limit = self.compute_work_limit(self.cancel_pool, account)
+        max_count = work_limit if self.is_late() else min(free_count + self.cancel_budget, work_limit)
         cancelled_count = self.cancel_first_orders(account, reason, max_count)
         self.charge_work(self.cancel_pool, account, cancelled_count)
-        self.cancel_budget -= max(0, cancelled_count - free_count)
+        self.cancel_budget -= min(self.cancel_budget, max(0, cancelled_count - free_count))
 
     def cancel_covered_orders(self, key: tuple[int, int], max_count: int) -> int:
         orders = [self.orders[order_id] for order_id in nsmallest(max_count, self.covered_ids.get(key, ()))]
@@ -178,6 +203,9 @@ class Book(Barriers, Work):
             count = min(len(orders), self.max_steps)
             for order in nsmallest(count, orders, key=lambda order: order.client_order_id):
                 self.cancel_open_order(order, "cancel_all")
+        elif len(orders) <= self.max_steps and self.try_cancel_earlier_orders(account, orders):
+            count = len(orders)
+            self.add_barrier(account, market_index)
         else:
             count = self.cover_orders(account, market_index, orders)
         fields = (*account.stamp_event(), market_index, len(orders) - count)
@@ -185,15 +213,20 @@ class Book(Barriers, Work):
         return None
 
     def cancel_all(self, account: Account, action_index: int) -> None:
+        is_complete = self.try_cancel_earlier_orders(account, account.orders.values())
         if account.cancel_all_deadline_ms <= self.now_ms:
             account.cancel_all_deadline_ms = 0
-        self.cancel_in_bulk(account, "cancel_all")
+        if not is_complete:
+            self.cancel_in_bulk(account, "cancel_all")
         self.add_barrier(account, None)
-        self.events.append((EVENT["CancelAllAccepted"], action_index, *account.stamp_event(), len(account.orders)))
+        remaining_count = 0 if is_complete else len(account.orders)
+        self.events.append((EVENT["CancelAllAccepted"], action_index, *account.stamp_event(), remaining_count))
 
     def schedule_cancel_all(self, account: Account, action_index: int, deadline_ms: int) -> str | None:
         if not self.is_valid_deadline(deadline_ms):
             return "invalid_time"
+        if self.request_nonce < self.schedule_nonce:
+            return "already_cancelled"
         if self.is_cancelling(account):
             return "cancel_all_in_progress"
         account.cancel_all_deadline_ms = deadline_ms

@@ -129,13 +129,17 @@ class Exchange(Collateral, Orders, Liquidation):
             is_free = self.releases_resources(account, is_owner, actions)
             if not is_free and not self.charge_actions(account, self.compute_request_cost(actions)):
                 return
+            self.is_signed_by_owner, names = is_owner, {name for name, _ in actions}
+            self.update_session(account, names.issubset(CANCEL_ACTIONS), "ScheduleCancelAll" in names)
         for action_index, (name, fields) in enumerate(actions):
             if name in self.signer_actions:
                 reason = self.signer_actions[name](signer, action_index, *fields)
-            elif is_owner or name not in OWNER_ACTIONS:
-                reason = self.account_actions[name](account, action_index, *fields)
-            else:
+            elif not is_owner and name in OWNER_ACTIONS:
                 reason = "unauthorized"
+            elif name not in RELEASE_ACTIONS and self.is_late():
+                reason = "already_cancelled"
+            else:
+                reason = self.account_actions[name](account, action_index, *fields)
             if name == "ScheduleCancelAll":
                 self.schedule_rejection = reason
             if reason:

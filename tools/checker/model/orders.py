@@ -1,5 +1,7 @@
 """Placing and replacing orders. An action's method returns the name of its RejectReason, or None on success."""
 
+from dataclasses import replace
+
 from ..codec import Record
 from ..valuation import apply_rate
 from .book import MAX_REDUCE_ONLY_ORDER_COUNT, describe_order
@@ -137,6 +139,7 @@ class Orders(Matching):
         order = Order(
             account, 0, client_order_id, market, side, price, quantity, 0, is_post_only, is_reduce_only, good_till_ms
         )
+        order.ordered_nonce, order.is_signed_by_owner = self.ordered_nonce, self.is_signed_by_owner
         if reason := self.admit_order(order, can_rest, 0):
             return reason
         if time_in_force == FILL_OR_KILL and (reason := self.check_fill_or_kill(order)):
@@ -171,8 +174,7 @@ class Orders(Matching):
             old.open_quantity = open_quantity
             order = old
         else:
-            kept = (old.filled_quantity, old.is_post_only, old.is_reduce_only, old.good_till_ms)
-            order = Order(account, 0, client_order_id, old.market, old.side, price, open_quantity, *kept)
+            order = replace(old, id=0, price=price, open_quantity=open_quantity, margin_per_lot=0)
             if reason := self.admit_order(order, True, old.open_quantity * old.margin_per_lot):
                 return reason
             self.remove_order(old)

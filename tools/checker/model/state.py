@@ -54,6 +54,9 @@ class Order:
     good_till_ms: int = 0
     margin_per_lot: int = 0
     is_covered: bool = False  # By an unfinished cancel_all_in_market.
+    ordered_nonce: int = 0  # Of the request that placed it.
+    is_signed_by_owner: bool = False
+    was_exempted: bool = False
 
     def get_effective_price(self) -> int:
         market = self.market
