@@ -116,7 +116,7 @@ A 10-minute soak had no commit for 7.2 s, with a killed leader and a liar among 
 An unrelated localnet on the same machine stalled in the same seconds, which points to CPU starvation; the cause was not isolated further.
 
 An 18-minute soak reported commits from 25 s into a 30 s quorum loss. The logs of all three paused validators resume within 5 ms of one another, so a SIGCONT from
-outside the run had restored the quorum. Its sender is unknown. The fault injector now records a loss only for as long as it sees the validators stopped.
+outside the run had restored the quorum. The kernel [sends one](orphaned-process-group.md) when the soak's shell exits. The fault injector now records a loss only for as long as it sees the validators stopped.
 
 ## Earlier soaks
 

@@ -12,7 +12,7 @@ from .native import compute_xxh3
 from .proofs import BATCH_DOMAIN, Chain, compute_digest, hash_block, hash_header, list_headers
 from .summary import Promise, Summary, shorten_digest
 
-DISK_FORMAT_VERSIONS = (1, 2, 3)
+DISK_FORMAT_VERSIONS = (1, 2, 3, 4)
 FILE_HEADER = struct.Struct("<8sI32sQQ")
 FRAME = struct.Struct("<IBBQI")
 BATCH_TYPE, BLOCK_TYPE, SAFETY_TYPE, EQUIVOCATION_TYPE, COMMIT_TYPE = range(5)

@@ -7,7 +7,8 @@
 namespace furrow::storage {
 
 // Raise it with any change to the framing or to a record's encoding. Each version so far only adds records.
-inline constexpr std::uint32_t kDiskFormatVersion = 3;
+inline constexpr std::uint32_t kDiskFormatVersion = 4;
+static_assert(kDiskFormatVersion >= kRulesVersion, "an earlier release takes a block of later rules for damage");
 
 // Segments of all streams share one ascending sequence of numbers.
 using SegmentNumber = std::uint64_t;

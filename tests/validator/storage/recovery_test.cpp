@@ -280,6 +280,13 @@ TEST_F(RecoveryTest, SegmentWithoutAFileHeaderIsKeptUnderAnotherName) {
   EXPECT_THAT(disk.copy_image(), Contains(::testing::Pair(name + ".damaged", image.at(name))));
 }
 
+TEST_F(RecoveryTest, FilesHaveAFormatVersionThatReleasesWithEarlierRulesRefuse) {
+  constexpr std::size_t kFormatVersionOffset = 8;
+  restart_node();
+  const auto image = disk.copy_image();
+  EXPECT_GE(image.at(list_file_names(image, ".log").at(0)).at(kFormatVersionOffset), kRulesVersion);
+}
+
 TEST_F(RecoveryTest, HeightsReturnWhenAReadErrorEnds) {
   options.storage.segment_bytes = 2500;
   chain.append_commits(10, {});
