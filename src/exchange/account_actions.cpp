@@ -30,19 +30,14 @@ AccountHandle credit_account(BlockContext& block, const PublicKey& key, std::opt
 bool can_debit(BlockContext& block, AccountHandle handle, Int128 amount) {
   Portfolios& portfolios = block.state.portfolios;
   const Account& account = *handle.record;
-  const CancelBarriers::Usage barriers = block.state.cancel_barriers.get_usage(handle.id, kAllOrdersScope);
-  // Barriers delay no withdrawal while their table has free records.
-  const std::int64_t barrier_count = block.get_free_record_count(barriers.shared_count) == 0
-                                         ? std::int64_t{barriers.own_count} - CancelBarriers::kReservedRecordCount
-                                         : 0;
   const Int128 entry_count = std::max<std::int64_t>(
-      {account.order_count,
-       account.recorded_cancel_count - block.get_free_record_count(block.state.orders.get_recorded_cancel_count()),
-       barrier_count});
+      account.order_count,
+      account.recorded_cancel_count - block.get_free_record_count(block.state.orders.get_recorded_cancel_count()));
+  const Int128 capital =
+      std::max(entry_count * block.state.amounts.equity_per_order, block.compute_cancel_capital(handle.id));
   return amount <= account.collateral &&
          portfolios.has_free_equity(account, MarginLevel::initial, amount + account.order_margin) &&
-         portfolios.has_free_equity(account, MarginLevel::none,
-                                    amount + (entry_count * block.state.amounts.equity_per_order));
+         portfolios.has_free_equity(account, MarginLevel::none, amount + capital);
 }
 
 Rejection check_debit(BlockContext& block, AccountHandle account, Amount amount, Amount fee = 0) {

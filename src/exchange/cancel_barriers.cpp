@@ -37,10 +37,13 @@ bool CancelBarriers::is_cancelled(AccountId account, SessionNonce nonce, MarketI
       });
 }
 
+std::uint32_t CancelBarriers::get_shared_count(CancelScope scope) const {
+  return totals_.get(0).shared_counts[get_count_index(scope)];
+}
+
 CancelBarriers::Usage CancelBarriers::get_usage(AccountId account, CancelScope scope) const {
   const std::uint32_t own_count = accounts_.get(account.value).counts[get_count_index(scope)];
-  return {own_count, totals_.get(0).shared_counts[get_count_index(scope)],
-          scope == kAllOrdersScope && own_count < kReservedRecordCount};
+  return {own_count, get_shared_count(scope), scope == kAllOrdersScope && own_count < kReservedRecordCount};
 }
 
 void CancelBarriers::set_expiry(Slot slot, UnixTimeMs expiry_ms) {

@@ -40,6 +40,7 @@ class CancelBarriers {
 
   [[nodiscard]] bool is_cancelled(AccountId account, SessionNonce nonce, MarketId market, ClientOrderId id,
                                   UnixTimeMs time_ms) const;
+  [[nodiscard]] std::uint32_t get_shared_count(CancelScope scope) const;
   [[nodiscard]] Usage get_usage(AccountId account, CancelScope scope) const;
 
   // Returns false if the session has no barrier for `scope`.

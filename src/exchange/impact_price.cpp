@@ -68,7 +68,8 @@ class ImpactPriceSearch {
     const Int128 lots = order.resting_lots;
     const Int128 loss = (lots * get_sign(side_) * (order.price.value - values.mark_price)) +
                         apply_rate(lots * order.price.value, state_.config.markets[market_.value].maker_fee_ppm);
-    const FillTerms terms{side_, counted.quantity + order.get_resting_quantity().value, counted.loss + loss};
+    const FillTerms terms{side_, counted.quantity + order.get_resting_quantity().value, counted.loss + loss, 0,
+                          block_.compute_cancel_capital(order.account)};
     const auto get_size = [&] { return state_.positions.get_size(order.account, market_); };
     if (order.is_reduce_only != 0 && terms.quantity > compute_reducible_quantity(get_size(), side_)) return false;
     if (!state_.portfolios.has_free_equity(account, MarginLevel::initial, terms.compute_max_cost(values)) &&

@@ -113,6 +113,17 @@ struct BlockContext {
   [[nodiscard]] std::int64_t get_free_record_count(std::uint64_t record_count) const {
     return is_version3() || 4 * record_count < limits.max_orders ? kFreeRecordedCancelCount : 0;
   }
+  // Returns the capital behind the account's recorded cancels or barriers, in a table that has no free records left.
+  [[nodiscard]] Int128 compute_cancel_capital(AccountId id) const {
+    std::int64_t count = 0;
+    if (get_free_record_count(state.orders.get_recorded_cancel_count()) == 0)
+      count = state.accounts.get_account(kNewestLayer, id).recorded_cancel_count;
+    if (get_free_record_count(state.cancel_barriers.get_shared_count(kAllOrdersScope)) == 0) {
+      const std::int64_t barrier_count = state.cancel_barriers.get_usage(id, kAllOrdersScope).own_count;
+      count = std::max(count, barrier_count - CancelBarriers::kReservedRecordCount);
+    }
+    return Int128{count} * state.amounts.equity_per_order;
+  }
 
   State& state;
   const ExchangeLimits& limits;

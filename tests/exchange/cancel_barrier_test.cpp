@@ -122,6 +122,31 @@ TEST_F(CancelBarrierTest, AccountsWithoutCapitalFillOnlyAQuarterOfTheRecordedCan
   }
 }
 
+TEST_F(CancelBarrierTest, TradesCannotTakeTheCapitalBehindAFullTableOfRecordedCancels) {
+  constexpr std::uint32_t kAccountCount = 40;
+  config_.limits.max_orders = 2'500;
+  for (const bool opens_first : {false, true}) {
+    std::vector<Amount> deposits(kAccountCount + 1, 100);
+    deposits[0] = 1'000'000;
+    start_with_dollars(deposits);
+    execute_request(0, {make_order(1, Side::sell, 109'000, kLots), make_order(2, Side::buy, 91'000, kLots)});
+    std::vector<Action> actions;
+    for (std::uint64_t id = 0; id < 99; ++id) actions.emplace_back(CancelOrder{{id}});
+    actions.insert(opens_first ? actions.begin() : actions.end(), make_taker(Side::buy, 109'000, 5'200));
+    for (int count = 0; count < 52; ++count)
+      actions.emplace_back(make_reduce_only(make_taker(Side::sell, 91'000, 100)));
+    block_interval_ms_ = 1;
+    std::int64_t record_count = 0;
+    Amount capital = 0;
+    for (std::uint32_t account = 1; account <= kAccountCount && record_count < config_.limits.max_orders; ++account) {
+      record_count += std::ssize(select_events<CancelRecorded>(execute_request(account, actions)));
+      capital += get_account(account).equity;
+    }
+    EXPECT_GT(record_count, config_.limits.max_orders / 2);
+    EXPECT_GE(3 * capital, 2 * (record_count - (config_.limits.max_orders / 4)) * kDollar);
+  }
+}
+
 class OrderedRequestTest : public CancelBarrierTest {
  protected:
   void execute_ordered(std::uint32_t request_number, std::vector<Action> actions) {

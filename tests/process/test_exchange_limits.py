@@ -60,9 +60,10 @@ class Market:
 
 
 @pytest.fixture
-def market(start_localnet: Callable[..., Localnet], tmp_path: Path) -> Iterator[Market]:
+def market(start_localnet: Callable[..., Localnet], tmp_path: Path, request) -> Iterator[Market]:
     parameters = {"exchange": {"initial_insurance_fund": 10**6 * DOLLAR, "max_oracle_age_ms": MAX_ORACLE_AGE_MS}}
     parameters["exchange"]["limits"] = {"max_liquidation_steps_per_second": 32}  # A thousandth of the default.
+    parameters["exchange"]["limits"] |= getattr(request, "param", {})
     (tmp_path / "parameters.json").write_text(json.dumps(parameters))
     localnet = start_localnet("--parameters", tmp_path / "parameters.json")
     settings = furrow.Settings(order_lifetime_s=25, retry_refused_orders=True)
@@ -110,15 +111,18 @@ def test_small_bids_in_another_market_delay_a_liquidation_by_at_most_three_secon
         raise LateLiquidationError(f"the liquidation took {delay_ms} ms of block time")
 
 
-@pytest.mark.xfail(strict=True, raises=WrongGainError, reason="only a debit must leave the capital of recorded cancels")
+@pytest.mark.parametrize("market", [{"max_orders": 1_000}], indirect=True)
 def test_capital_behind_recorded_cancels_cannot_pass_to_another_account(market: Market) -> None:
     key, accomplice = market.create_account(1_000), market.create_account(2_000)
     for first_id in range(100, 1_000, 225):
         cancels = map(furrow.CancelOrder, range(first_id, first_id + 225))
         request = market.client.sign_actions(*cancels, key=key, expiry_ms=time.time_ns() // 10**6 + 50_000)
         market.client.submit_request(request).result().raise_for_rejection()
-    market.execute_trade(key, accomplice, 110_000, 40_000)
-    market.execute_trade(accomplice, key, 90_100, 40_000)
+    with pytest.raises(furrow.ActionRejectedError, match="fill_or_kill_unfilled"):
+        market.execute_trade(key, accomplice, 110_000, 40_000)
+    market.execute_trade(key, accomplice, 110_000, 39_000)
+    with pytest.raises(furrow.ActionRejectedError, match="fill_or_kill_unfilled"):
+        market.execute_trade(accomplice, key, 90_100, 39_000)
     market.check_equity([accomplice], 3_000 - 900 // 2)
 
 

@@ -36,11 +36,16 @@ class Barriers(Allowances):
         self.shared_barrier_counts: Counter[bool] = Counter()
         self.blocked_sessions: dict[int, tuple[int, set[int]]] = {}  # The end and the residues, by account id.
 
+    def has_free_records(self, total_count: int) -> bool:
+        return bool(self.is_version3 or 4 * total_count < self.limits["max_orders"])
+
     def count_paid_records(self, own_count: int, total_count: int) -> int:
-        return own_count - (FREE_RECORD_COUNT if self.is_version3 or 4 * total_count < self.limits["max_orders"] else 0)
+        return own_count - (FREE_RECORD_COUNT if self.has_free_records(total_count) else 0)
 
     def can_back_record(self, account: Account, own_count: int, total_count: int) -> bool:
-        return self.count_paid_records(own_count + 1, total_count) * self.equity_per_order <= max(0, account.collateral)
+        capital = self.count_paid_records(own_count + 1, total_count) * self.equity_per_order
+        has_equity = self.has_free_records(total_count) or self.valuator.has_equity(account, capital)
+        return has_equity and capital <= max(0, account.collateral)
 
     def get_barrier_counts(self, account: Account, is_for_all_orders: bool) -> tuple[int, int]:
         return self.barrier_counts[account.id, is_for_all_orders], self.shared_barrier_counts[is_for_all_orders]

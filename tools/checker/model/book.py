@@ -5,7 +5,7 @@ from collections.abc import Collection
 from heapq import heappop, heappush, nsmallest
 
 from ..codec import Record
-from .barriers import Barriers, get_order_scope
+from .barriers import RESERVED_BARRIER_COUNT, Barriers, get_order_scope
 from .state import CANCEL_REASON, EVENT, SIGNS, Account, Event, Market, Order
 from .work import Work
 
@@ -51,6 +51,13 @@ class Book(Barriers, Work):
 
     def is_valid_deadline(self, deadline_ms: int) -> bool:
         return deadline_ms == 0 or self.now_ms < deadline_ms <= MAX_TIME_MS
+
+    def compute_cancel_capital(self, account: Account) -> int:
+        barrier_count, shared_count = self.get_barrier_counts(account, True)
+        return self.equity_per_order * max(
+            0 if self.has_free_records(len(self.recorded_cancels)) else account.recorded_cancel_count,
+            0 if self.has_free_records(shared_count) else barrier_count - RESERVED_BARRIER_COUNT,
+        )
 
     def insert_order(self, order: Order) -> None:
         market, key = order.market, SIGNS[order.side] * order.price

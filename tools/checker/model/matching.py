@@ -79,6 +79,9 @@ class Matching(Book):
 
     def can_bear_loss(self, order: Order, lots: int, loss: int, order_margin: int = 0) -> bool:
         account, market, sign, valuator = order.account, order.market, SIGNS[order.side], self.valuator
+        capital = loss > 0 and self.compute_cancel_capital(account)
+        if capital and 3 * (valuator.compute_equity(account) - loss) < 2 * capital:
+            return False
         size = position.size if (position := account.positions.get(market.index)) else 0
         is_reducing = lots <= -sign * size
         old_initial, old_maintenance = valuator.get_margins(market.index, size)
