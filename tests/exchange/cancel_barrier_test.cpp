@@ -200,6 +200,13 @@ TEST_F(OrderedRequestTest, CancelThatWasSignedInAdvanceCoversUnorderedRequestsWi
   EXPECT_EQ(get_account(0).open_order_count, 0);
 }
 
+TEST_F(OrderedRequestTest, UnorderedCancelCoversEveryOrder) {
+  start_with_dollars({1'000});
+  execute_ordered(3, {make_bid(1)});
+  execute_in_session(1, 2, {CancelAll{}});
+  EXPECT_EQ(get_account(0).open_order_count, 0);
+}
+
 TEST_F(OrderedRequestTest, CancelsOvertakeOtherOrdersButNoScheduleUndoesALaterOne) {
   start_with_dollars({1'000});
   execute_ordered(5, {CancelAllInMarket{{1}}, ScheduleCancelAll{block_.time_ms + 60'000}});

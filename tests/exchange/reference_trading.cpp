@@ -233,7 +233,7 @@ bool ReferenceModel::try_cancel_earlier_orders(AccountId id, std::optional<Marke
     exempt_orders.push_back(&order);
     return true;
   });
-  if (!is_late() || work > max_count || exempt_orders.empty()) return false;
+  if (!is_late() || request_->nonce >> 56U != 0xC6 || work > max_count || exempt_orders.empty()) return false;
   if (orders.empty() && std::ranges::any_of(exempt_orders, &ModelOrder::was_exempted)) {
     if (get_available_actions(id) == 0) return false;
     charge_actions(id, 1);

@@ -118,8 +118,6 @@ def test_capital_behind_recorded_cancels_cannot_pass_to_another_account(market: 
         cancels = map(furrow.CancelOrder, range(first_id, first_id + 225))
         request = market.client.sign_actions(*cancels, key=key, expiry_ms=time.time_ns() // 10**6 + 50_000)
         market.client.submit_request(request).result().raise_for_rejection()
-    with pytest.raises(furrow.ActionRejectedError, match="fill_or_kill_unfilled"):
-        market.execute_trade(key, accomplice, 110_000, 40_000)
     market.execute_trade(key, accomplice, 110_000, 39_000)
     with pytest.raises(furrow.ActionRejectedError, match="fill_or_kill_unfilled"):
         market.execute_trade(accomplice, key, 90_100, 39_000)

@@ -24,7 +24,7 @@ class Barriers(Allowances):
     def __init__(self, config: Record) -> None:
         super().__init__(config)
         self.request_nonce = 0  # With SESSION_TAG also for an ordered request.
-        self.is_signed_by_owner = False
+        self.is_signed_by_owner = self.is_ordered = False
         self.ordered_nonce = self.schedule_nonce = 0  # Of the request's session.
         # By the barrier's key, and then by whether only the owner's requests count and whether only schedules do.
         self.ordered_nonces: dict[tuple[int, int, Scope], dict[tuple[bool, bool], int]] = {}
@@ -80,12 +80,13 @@ class Barriers(Allowances):
         return True
 
     def update_session(self, account: Account, is_cancel_only: bool, has_schedule: bool) -> None:
-        if is_ordered := self.request_nonce >> 56 == ORDERED_SESSION_TAG and not self.is_version3:
+        self.is_ordered = self.request_nonce >> 56 == ORDERED_SESSION_TAG and not self.is_version3
+        if self.is_ordered:
             self.request_nonce -= (ORDERED_SESSION_TAG - SESSION_TAG) << 56
         nonce = self.request_nonce
         key = account.id, nonce >> 32, None
         nonces = self.ordered_nonces.get(key, {})
-        if is_ordered and self.try_set_barrier(account, None, 0):
+        if self.is_ordered and self.try_set_barrier(account, None, 0):
             self.ordered_nonces[key] = nonces
             for is_schedule in [False] * (not is_cancel_only) + [True] * has_schedule:
                 for is_owner in (False, self.is_signed_by_owner):

@@ -162,7 +162,7 @@ class Book(Barriers, Work):
     def try_cancel_earlier_orders(self, account: Account, orders: Collection[Order]) -> bool:
         if not self.is_late() or (work := len(orders)) > self.compute_work_limit(self.cancel_pool, account):
             return False
-        if not (later_orders := set(filter(self.is_later_order, orders))):
+        if not self.is_ordered or not (later_orders := set(filter(self.is_later_order, orders))):
             return False
         is_repeated = len(later_orders) == work and any(order.was_exempted for order in orders)
         if is_repeated and not self.charge_actions(account, 1):
