@@ -19,7 +19,10 @@ Each market carries the fraction of a tick that a step drops over to the next.
 
 ## Tests and cost
 
-`LiquidationTest` has the fourfold and the fortyfold price, random groups of hedges, and the $1 asset. All fail under version 3. The checker's
-ledger excuses an account below its margin only if the next step moves a position in its favour, or is so long that a move can round to 0.
+`LiquidationTest` has the fourfold and the fortyfold price, random groups of hedges, and the $1 asset. All fail under version 3.
+The checker's ledger had first excused any account with two positions and half its margin, and then any whose next step moved a position in its favour, with no floor
+on its equity. It now derives the oracle prices from the accepted reports. It excuses an account only if they owe it a gain, and it is solvent at them or has half its margin, and never
+for funding. It also checks that each mark price moves towards its oracle price. Excusing nobody would require the early liquidations that drew on the fund.
+`test_checker_solvency.py` has the cases.
 
 A step visits the waiting accounts once more. An account waits longer, so a second gap during the first can cost the fund more.

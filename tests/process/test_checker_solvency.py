@@ -48,11 +48,12 @@ def close_long(price: int, kind: str, payment: int) -> list[Record]:
     return [*make_marks(97, 94), make_fill(SHORT, LONG, price, 100, kind), make_liquidation(payment)]
 
 
-def list_violations(*blocks: tuple[int, list[Record]]) -> list[str]:
+def list_violations(*blocks: tuple[int, list[Record]], oracle_prices=(100, 100)) -> list[str]:
     """Each block is a rules version and events. They follow deposits of 1,000 and a trade of 100 lots at 100."""
     summary = Summary()
     markets = [{"initial_price": 100, "maintenance_margin_ppm": 50_000}] * 2
-    ledger = Ledger({"markets": markets, "initial_insurance_fund": INITIAL_FUND, "collateral_decimals": 0}, summary)
+    config = {"markets": markets, "initial_insurance_fund": INITIAL_FUND, "collateral_decimals": 0}
+    ledger = Ledger(config, summary, list(oracle_prices))
     deposits = [make_payment("Deposited", account, 1000) for account in (LONG, SHORT, IDLE)]
     for height, block in enumerate([(blocks[0][0], [*deposits, make_fill(LONG, SHORT, 100, 100)]), *blocks], 1):
         ledger.apply_block(height, *block)
@@ -93,19 +94,31 @@ def test_solvency_verdict(events: list[Record], expected_message: str | None) ->
     assert violations == [] if expected_message is None else expected_message in violations[0]
 
 
-@pytest.mark.parametrize(("marks", "is_allowed"), [((93, 99), True), ((93, 100), False), ((91, 101), False)])
-def test_account_waits_below_its_margin_only_for_a_gain(marks: tuple[int, int], is_allowed: bool) -> None:
-    hedge = make_fill(IDLE, LONG, 100, 10) | {"market": 1}
-    step = [event | {"market": market} for market, event in enumerate(make_marks(*marks))]
-    assert (list_violations((4, [hedge, *make_marks(97, 94), *step])) == []) == is_allowed
+# The last mark prices and the oracle prices. At 94 the long has an equity of 400 for a maintenance margin of 550, and
+# at 91 it has 100.
+WAITING_CASES = {
+    "gain": ([(93, 99)], (93, 99), True),
+    "no_gain": ([(93, 100)], (93, 100), False),
+    "loss": ([(91, 101)], (91, 101), False),
+    "gain_that_a_long_step_rounds_to_0": ([(91, 100), (90, 99)], (90, 99), True),
+    "no_gain_in_a_long_step": ([(91, 100)], (90, 100), False),
+    "insolvent_with_half_its_margin": ([(91, 99)], (80, 95), True),
+    "insolvent_below_half_its_margin": ([(91, 99), (90, 98)], (80, 95), False),
+    "solvent_below_half_its_margin": ([(91, 99), (90, 98)], (89, 89), True),
+    "step_beyond_the_oracle_price": ([(93, 98)], (93, 99), False),
+}
 
 
-@pytest.mark.parametrize(("last_mark", "is_allowed"), [(99, True), (100, False)])
-def test_mark_price_that_a_long_step_did_not_move_must_move_later(last_mark: int, is_allowed: bool) -> None:
-    hedge = make_fill(IDLE, LONG, 100, 10) | {"market": 1}
-    last_step = [event | {"market": market} for market, event in enumerate(make_marks(90, last_mark))]
-    events = [hedge, *make_marks(97, 94, 91), make_payment("Deposited", LONG, 1000), *last_step]
-    assert (list_violations((4, events)) == []) == is_allowed
+@pytest.mark.parametrize(("steps", "oracle_prices", "is_allowed"), WAITING_CASES.values(), ids=WAITING_CASES)
+def test_account_waits_below_its_margin_only_for_a_gain(steps, oracle_prices, is_allowed: bool) -> None:
+    events = [make_fill(IDLE, LONG, 100, 10) | {"market": 1}, *make_marks(97, 94)]
+    events += [event | {"market": market} for marks in steps for market, event in enumerate(make_marks(*marks))]
+    assert (list_violations((4, events), oracle_prices=oracle_prices) == []) == is_allowed
+
+
+def test_no_account_waits_through_funding() -> None:
+    events = [make_fill(IDLE, LONG, 100, 10) | {"market": 1}, *make_marks(97, 94), make_funding(1)]
+    assert "a step began" in list_violations((4, events), oracle_prices=(93, 90))[0]
 
 
 # The long's deficit is 1,000 and the fund has 510. Only version 2 has idle accounts, which do not share the rest.

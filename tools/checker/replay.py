@@ -97,7 +97,7 @@ def _prepare_blocks(headers: list[Record], directory: Path) -> tuple[Path, Summa
         is_consistent = (block["height"], block["time_ms"]) == (header["height"], header["time_ms"])
         summary.check_promise(Promise.COMMON_PREFIX, is_consistent, f"header {header['height']} differs from its block")
         requests.append((block["rules_version"], _select_requests(cluster.chain, header, full_block, summary)))
-        reduced_receipts.append(reduce_receipts(header["height"], block["rules_version"], receipts))
+        reduced_receipts.append(reduce_receipts(block, requests[-1][1], receipts))
     path = directory / str(headers[0]["height"])
     path.write_bytes(marshal.dumps((requests, reduced_receipts)))
     return path, summary

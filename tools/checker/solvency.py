@@ -1,4 +1,4 @@
-"""Checks solvency by bookkeeping on the certified events, with none of the model's rules."""
+"""Checks solvency by bookkeeping on the certified events, with none of the model's rules of margin or liquidation."""
 
 from dataclasses import dataclass
 
@@ -24,8 +24,9 @@ class _Balance(Portfolio):
 
 
 class Ledger:
-    def __init__(self, config: Record, summary: Summary) -> None:
+    def __init__(self, config: Record, summary: Summary, oracle_prices: list[int]) -> None:
         """`config` is the JSON form of the exchange's parameters, in any format_version."""
+        self.oracle_prices = oracle_prices  # The caller updates them before each block.
         self.summary = summary
         self.maintenance_rates_ppm = [int(market["maintenance_margin_ppm"]) for market in config["markets"]]
         prices = [int(market["initial_price"]) for market in config["markets"]]
@@ -41,8 +42,8 @@ class Ledger:
         self.height = self.rules_version = 0
         self.covered_height = 0  # Of the last block of IDLE_ACCOUNTS_RULES_VERSION whose fund covered all deficits.
         self.is_enforced = False
-        # The position sizes of the accounts that have waited in this block for a mark price that has not moved yet.
-        self.awaited_moves: dict[_Balance, dict[int, int]] = {}
+        self.step_rules_version = 0  # Of the last step, or of the first enforced block.
+        self.was_step_partial = False
 
     def make_lot_values(self, market: int, mark: int, funding_index: int) -> LotValues:
         return LotValues(mark, funding_index, apply_rate(mark, self.maintenance_rates_ppm[market]))
@@ -114,29 +115,23 @@ class Ledger:
         equities = ((balance, self.valuator.compute_equity(balance)) for balance in self.valuator.list_shortfalls())
         return [(balance, -equity) for balance, equity in equities if equity < 0]
 
-    def may_await_gain(self, balance: _Balance, moves: dict[int, int], is_longest: bool) -> bool:
+    def get_oracle_distance(self, market: int) -> int:
+        return self.oracle_prices[market] - self.valuator.lot_values[market].mark
+
+    def may_await_gain(self, balance: _Balance, is_funding: bool) -> bool:
         """Returns whether an account may begin a step below its maintenance margin."""
-        old_values = self.valuator.lot_values
         if len(balance.positions) < 2:
             return False
-        if self.rules_version == FIRST_SOLVENT_RULES_VERSION:
-            losses = (
-                abs(item.size) * ((old_values[key].maintenance + 1) // 2) for key, item in balance.positions.items()
-            )
-            return self.valuator.compute_equity(balance) >= sum(losses)
-        best_gain = max(item.size * moves.get(market, 0) for market, item in balance.positions.items())
-        # Only a step of the greatest length can move a lagging mark price by less than a tick.
-        if best_gain == 0 and is_longest:
-            self.awaited_moves[balance] = {key: item.size for key, item in balance.positions.items()}
-        return best_gain > 0 or (best_gain == 0 and is_longest)
-
-    def check_awaited_moves(self, moves: dict[int, int], is_longest: bool) -> None:
-        """A shorter step reaches the oracle prices, which are constant within a block."""
-        for balance, sizes in list(self.awaited_moves.items()):
-            if any(size * moves.get(market, 0) > 0 for market, size in sizes.items()):
-                del self.awaited_moves[balance]
-            elif any(moves.values()) and not is_longest:
-                self.check_solvency(False, "account {} waited below its maintenance margin for no gain", balance.id)
+        equity, max_step_loss, oracle_gain, is_owed_gain = self.valuator.compute_equity(balance), 0, 0, False
+        for market, position in balance.positions.items():
+            lots, maintenance = abs(position.size), self.valuator.lot_values[market].maintenance
+            max_step_loss += lots * ((maintenance + 1) // 2)
+            oracle_gain += (gain := position.size * self.get_oracle_distance(market))
+            is_owed_gain |= gain > (0 if self.was_step_partial else lots * (maintenance // 4))
+        # Version 3 does not visit an account again if the oracle prices change during a pass.
+        if self.step_rules_version == FIRST_SOLVENT_RULES_VERSION:
+            return equity >= max_step_loss
+        return is_owed_gain and not is_funding and equity >= min(max_step_loss, -oracle_gain)
 
     def apply_step(self, events: list[Record]) -> None:
         """`events` change the mark prices, or the funding indexes, of distinct markets together."""
@@ -149,15 +144,17 @@ class Ledger:
                 changes[market] = self.make_lot_values(market, mark, funding_index)
             is_bounded = abs(mark - old.mark) <= (old.maintenance + 1) // 2 or not self.open_interests[market]
             self.check_solvency(is_bounded, "market {} moved from {} to {} in one step", market, old.mark, mark)
-        old_values = self.valuator.lot_values
-        moves = {market: values.mark - old_values[market].mark for market, values in changes.items()}
-        is_longest = any(abs(move) == (old_values[market].maintenance + 1) // 2 for market, move in moves.items())
-        self.check_awaited_moves(moves, is_longest)
+            oracle = self.oracle_prices[market]
+            is_directed = (mark - old.mark) * (oracle - mark) >= 0 or self.rules_version <= FIRST_SOLVENT_RULES_VERSION
+            self.check_solvency(is_directed, "market {} moved to {} with an oracle price of {}", market, mark, oracle)
         is_checked = self.is_enforced and any(self.open_interests[market] for market in changes)
         for balance in self.valuator.list_shortfalls() if is_checked else ():
-            may_await_gain = self.may_await_gain(balance, moves, is_longest)
+            may_await_gain = self.may_await_gain(balance, events[0]["type"] == "FundingApplied")
             self.check_solvency(may_await_gain, "a step began with account {} below its maintenance margin", balance.id)
         self.valuator.set_lot_values(changes)
+        if is_checked:
+            self.step_rules_version = self.rules_version
+            self.was_step_partial = any(self.open_interests[key] and self.get_oracle_distance(key) for key in changes)
         for balance, deficit in self.list_deficits() if is_checked else ():
             self.check_solvency(False, "a step left account {} with an equity of {}", balance.id, -deficit)
 
@@ -195,9 +192,8 @@ class Ledger:
         """`events` are the block's MONEY_EVENTS. Earlier rules allowed bad debt, so their blocks are only recorded."""
         self.height, self.rules_version = height, rules_version
         if rules_version >= FIRST_SOLVENT_RULES_VERSION and not self.is_enforced:
-            self.is_enforced = True
+            self.is_enforced, self.step_rules_version = True, rules_version
             self.write_down_debt()
-        self.awaited_moves.clear()
         step: list[Record] = []
         for event in events:
             if step and (event["type"] != step[-1]["type"] or event["market"] <= step[-1]["market"]):
