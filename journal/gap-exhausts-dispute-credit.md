@@ -1,18 +1,17 @@
 # A confirmed gap used up an honest oracle's dispute credit
 
-Status: fixed for moves of over half the maintenance margin. Open for smaller ones, where rules version 4 is worse than version 3.
+Status: current.
 
 The independent, model-run retest of the exchange found it, with three honest oracles. One repeated $1,000 between the others' reports of $900.
 The move opened a dispute for it, which lasted until the next reports 5 s later. Its disputed price was the new one, so nothing refunded it.
 That oracle's report of the next gap paused nothing, and a seller took $18,000 from a stale bid. Version 3 opens no such dispute, but version 4 must:
 it looks the same as [a retracted confirmation](unanswered-reports.md).
 
-A dispute now costs nothing if the price moves by over half the maintenance margin in the block that opens it. That includes a far report in the
-block of the move, which version 3 refunded too. Opening a dispute already discards the refund of the one before, and a free one has nothing to refund.
-So each such move still gives a faulty oracle at most one more dispute. The state does not grow.
+The first fix made a dispute free if the price moved by over half the maintenance margin in the block that opened it. That missed a move in several small steps,
+and an oracle that repeats the old price one block after the move. Making every such dispute free would let a faulty oracle that reports just inside the margin pause the market with every tick.
 
-The test is `DisputeTest.DisputeThatOpensDuringAGapLeavesItsOracleAbleToDisputeTheNextGap`.
+But an honest report becomes far only after the price has moved by over half the margin in total. So each oracle now has a reference price, and each move of that size from it pays for
+one dispute: the last one if that is still charged, or else the next one. A faulty oracle still gets one more dispute for each such move, and can save up only one. The state does not grow.
 
-A smaller move can also make a report far, if that report was already over half the margin from the price. That dispute is still charged. If it were free,
-a faulty oracle that reports just inside the margin could pause the market with every tick. If it did not open, a confirmation could be retracted in two steps.
-`DisputeTest.OracleDisputesRealGapAfterASmallMoveMadeItsReportFar` is an expected failure.
+The tests are in `DisputeTest`: `DisputeThatOpensDuringAGapLeavesItsOracleAbleToDisputeTheNextGap`, and two that fail with the first fix,
+`OracleDisputesRealGapAfterASmallMoveMadeItsReportFar` and `OracleThatRepeatsTheOldPriceAfterEachMoveDisputesRealGap`.

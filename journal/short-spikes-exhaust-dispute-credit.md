@@ -8,13 +8,13 @@ so after two the oracle could not dispute for 450 s, against 200 s under rules v
 
 | Option | Result |
 |---|---|
-| A minimum charge of 1.5 s | Built. One-block disputes lowered a funding rate of 4,000 ppm to 3,946 over 300 s, and `OneBlockDisputesAtSampleTimesSuppressAtMostOnePercentOfFunding` requires 3,960 |
-| Take the hidden sample when the dispute ends | Not built. It would count bids that no seller could take |
+| A minimum charge of 1.5 s | Built. One-block disputes lowered a funding rate of 4,000 ppm to 3,946 over 300 s, and the test required 3,960 |
 | Leave hidden samples out of the mean, with no minimum | Not built. A faulty oracle would choose which samples count |
-| Leave them out, with a minimum of 400 ms | Chosen. Beyond its credit, a faulty oracle removes at most 1 in 120 samples. Under version 3 it could set 3 in 202 to 0 |
+| Leave them out, with a minimum of 400 ms | Built, and replaced. The credit hid about 9 samples at once with one-block disputes, which is most of a short `funding_interval_ms` |
+| Take one sample when the dispute ends, with no minimum | Chosen. Sellers can take the bids in that block before it is sampled, as before any other sample |
 
-The cost: the credit now hides about 9 samples at once with one-block disputes, instead of 2, and the remaining samples of the interval weigh more. A dispute of 60 s
-raises their weight by 1.7% in the default interval of an hour, but by far more with a `funding_interval_ms` of a few minutes or less.
+A dispute now removes a sample only for each whole second of its duration, which it pays for. `DisputeTest.OneBlockDisputesAtSampleTimesHideNoFundingSample` fails without
+that. It costs one bit for each market.
 
 The tests are `DisputeTest.OracleDisputesRealGapAfterTwoSpikesThatCoverFundingSamples` and `OracleDisputesRealGapAfterSeveralShortSpikesAndOneThatWasAnswered`.
 The commit that added the minimum charge had shortened the latter's spikes until they missed the samples, which hid this bug.

@@ -10,7 +10,6 @@ constexpr UnixTimeMs kMaxFeedDelayMs = 2'000;  // A slower oracle may repeat the
 constexpr UnixTimeMs kCooldownFactor = 300;
 // The cooldown of one dispute that the others have answered leaves an oracle able to report a real gap.
 constexpr UnixTimeMs kDisputeCreditMs = 3'500;
-constexpr UnixTimeMs kHiddenSampleChargeMs = 400;     // Beyond its credit, an oracle hides at most 1 in 120 samples.
 constexpr UnixTimeMs kMaxChargedDurationMs = 20'000;  // A longer dispute is due to the silence of the others.
 
 }  // namespace
@@ -80,16 +79,25 @@ bool OracleReports::is_evaded(MarketId market, std::size_t report_index, Price d
   return answer_count < majority_count_;
 }
 
-void OracleReports::record_hidden_sample(MarketId market) {
-  for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
-    if (reports_.get(index).is_dispute_open != 0) histories_->mutate(index).has_hidden_sample = 1;
-  }
+// Honest reports differ during a move. Each half of the maintenance margin pays for one dispute: the last one, by which
+// the oracle may have led the move, or else the next one, by which it may lag.
+void OracleReports::credit_price_move(MarketId market, std::size_t report_index, Price price, UnixTimeMs time_ms) {
+  Report& report = reports_.mutate(report_index);
+  if (report.is_dispute_open != 0 || !is_confirmed(market, report, price)) return;
+  ReportHistory& history = histories_->mutate(report_index);
+  const bool needs_refund = report.dispute_time_ms > std::max(history.previous_cooldown_end_ms, time_ms);
+  if (!needs_refund || exceeds_margin(market, std::int64_t{report.disputed_price.value} - price.value, price))
+    history.has_free_dispute = 1;
+  report = {report.publish_time_ms, report.price, price, 0, history.previous_cooldown_end_ms};
 }
 
 bool OracleReports::update_disputes(MarketId market, Price old_price, Price price, UnixTimeMs time_ms) {
   bool has_open_dispute = false;
   for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
     Report& report = reports_.mutate(index);
+    if (report.price == 0) continue;
+    if (report.disputed_price.value == 0) report.disputed_price = old_price;
+    credit_price_move(market, index, price, time_ms);
     ReportHistory& history = histories_->mutate(index);
     const bool is_unanswered = is_far(market, report, price) && !is_answered(market, history, price);
     const bool is_claim_new = std::exchange(history.is_claim_new, 0) != 0;
@@ -98,26 +106,18 @@ bool OracleReports::update_disputes(MarketId market, Price old_price, Price pric
                                    : is_claim_new && is_evaded(market, index, old_price, time_ms, price);
     if (needs_dispute && is_current(report, time_ms) && report.can_open_dispute(time_ms)) {
       history.previous_cooldown_end_ms = report.dispute_time_ms;
-      // Honest reports differ during a gap. This replaces the move's refund, so a move still pays for one dispute.
-      history.is_dispute_free =
-          exceeds_margin(market, 2 * (std::int64_t{old_price.value} - price.value), price) ? 1 : 0;
+      history.is_dispute_free = std::exchange(history.has_free_dispute, 0);
       report = {report.publish_time_ms, report.price, is_unanswered ? price : old_price, 1, time_ms};
     } else if (!is_unanswered && report.is_dispute_open != 0 &&
                (is_far(market, report, price) ||
                 !is_evaded(market, index, report.disputed_price, report.dispute_time_ms, price))) {
-      // Without the minimum, disputes of one block each could cover every funding sample.
-      const UnixTimeMs min_duration_ms = std::exchange(history.has_hidden_sample, 0) != 0 ? kHiddenSampleChargeMs : 0;
-      const UnixTimeMs duration_ms =
-          std::clamp(time_ms - report.dispute_time_ms, min_duration_ms, kMaxChargedDurationMs);
+      const UnixTimeMs duration_ms = std::min(time_ms - report.dispute_time_ms, kMaxChargedDurationMs);
       report.is_dispute_open = 0;
       report.dispute_time_ms = std::max(history.previous_cooldown_end_ms, time_ms);
       if (history.is_dispute_free == 0) report.dispute_time_ms += kCooldownFactor * duration_ms;
     }
-    if (report.is_dispute_open != 0) {
-      has_open_dispute = true;
-    } else if (report.disputed_price.value != 0 && is_confirmed(market, report, price)) {
-      report = {report.publish_time_ms, report.price, {}, 0, history.previous_cooldown_end_ms};
-    }
+    credit_price_move(market, index, price, time_ms);
+    has_open_dispute |= report.is_dispute_open != 0;
   }
   return has_open_dispute;
 }

@@ -38,11 +38,17 @@ UnixTimeMs OracleReports::compute_validity(std::span<const Report> reports, std:
   return 0;
 }
 
-UnixTimeMs OracleReports::compute_best_validity(std::span<const Report> reports) const {
+UnixTimeMs OracleReports::compute_best_validity(std::span<const Report> reports,
+                                                std::optional<Price> inner_price) const {
   UnixTimeMs valid_until_ms = 0;
   for (std::size_t index = 0; index < reports.size(); ++index) {
-    for (const Report& other : reports.first(index))
-      valid_until_ms = std::max(valid_until_ms, compute_validity(reports, (reports[index].price + other.price) / 2));
+    for (const Report& other : reports.first(index)) {
+      const auto [low, high] = std::minmax(reports[index].price, other.price);
+      const std::int64_t mean = (low + high) / 2;
+      if (!inner_price ||
+          (low <= inner_price->value && inner_price->value <= high && Report{.price = high}.agrees_with(mean)))
+        valid_until_ms = std::max(valid_until_ms, compute_validity(reports, mean));
+    }
   }
   return valid_until_ms;
 }
@@ -69,9 +75,9 @@ OracleReports::Agreement OracleReports::update_agreement(MarketId market, Agreem
   // A false report can move the median, but must not end an agreement of the others or shorten its validity.
   const UnixTimeMs best_end_ms = is_latest || options_->is_version3 ? 0 : compute_best_validity(reports);
   if (median_end_ms != 0) return {clamp_price(median), std::max(median_end_ms, best_end_ms)};
-  if (best_end_ms != 0 && !is_bare_majority && agreement.valid_until_ms != 0 &&
-      Report{.price = median}.agrees_with(agreement.price.value)) {
-    return {agreement.price, best_end_ms};
+  if (best_end_ms != 0 && !is_bare_majority && agreement.valid_until_ms != 0) {
+    if (Report{.price = median}.agrees_with(agreement.price.value)) return {agreement.price, best_end_ms};
+    if (const UnixTimeMs end_ms = compute_best_validity(reports, agreement.price)) return {agreement.price, end_ms};
   }
   const auto contradicts_price = [&](const Report& report) { return !report.agrees_with(agreement.price.value); };
   if (std::cmp_greater_equal(std::ranges::count_if(reports, contradicts_price), majority_count_))

@@ -14,8 +14,8 @@ struct ReportHistory {
   UnixTimeMs previous_cooldown_end_ms;  // Before the last dispute.
   Price claimed_price;                  // 0 after a report that is not far.
   std::uint16_t is_claim_new;
-  std::uint8_t has_hidden_sample;  // Of the open dispute.
-  std::uint8_t is_dispute_free;    // The price moved by over half the maintenance margin in the dispute's first block.
+  std::uint8_t has_free_dispute;  // A move of the oracle price has paid for the next dispute.
+  std::uint8_t is_dispute_free;   // Likewise for the open dispute.
 };
 
 // Each oracle's latest price for each market, and what a majority of them say (oracle_reports.cpp).
@@ -47,14 +47,13 @@ class OracleReports {
   [[nodiscard]] bool update_disputes(MarketId market, Price old_price, Price price, UnixTimeMs time_ms);
   // The same for rules version 3, in any block.
   [[nodiscard]] bool settle_disputes(MarketId market, const Agreement& agreement, UnixTimeMs time_ms);
-  // The open disputes have kept a funding sample from counting.
-  void record_hidden_sample(MarketId market);
 
  private:
   struct Report {
     UnixTimeMs publish_time_ms;
-    std::int64_t price;    // 0 until the first report.
-    Price disputed_price;  // The oracle price at the start of the last dispute; 0 once that is confirmed.
+    std::int64_t price;  // 0 until the first report.
+    // The oracle price at the start of the last dispute, or after the last credited move (0 in rules version 3).
+    Price disputed_price;
     std::uint32_t is_dispute_open;
     UnixTimeMs dispute_time_ms;  // The start of the open dispute, or else the end of the cooldown.
 
@@ -66,9 +65,10 @@ class OracleReports {
     return report.price != 0 && report.publish_time_ms + max_age_ms_ >= time_ms;
   }
   // Each returns until when a majority of `reports`, which start with the newest, agrees on `price` or on the mean of
-  // any two reports; 0 if none does.
+  // any two reports; 0 if none does. With `inner_price`, those two enclose it and agree with their mean.
   [[nodiscard]] UnixTimeMs compute_validity(std::span<const Report> reports, std::int64_t price) const;
-  [[nodiscard]] UnixTimeMs compute_best_validity(std::span<const Report> reports) const;
+  [[nodiscard]] UnixTimeMs compute_best_validity(std::span<const Report> reports,
+                                                 std::optional<Price> inner_price = {}) const;
   [[nodiscard]] bool exceeds_margin(MarketId market, std::int64_t distance, Price oracle_price) const;
   [[nodiscard]] bool is_far(MarketId market, const Report& report, Price price) const {
     return exceeds_margin(market, report.price - price.value, price);
@@ -79,6 +79,7 @@ class OracleReports {
   [[nodiscard]] bool is_evaded(MarketId market, std::size_t report_index, Price disputed_price, UnixTimeMs start_ms,
                                Price price) const;
   [[nodiscard]] bool is_answered(MarketId market, const ReportHistory& history, Price price) const;
+  void credit_price_move(MarketId market, std::size_t report_index, Price price, UnixTimeMs time_ms);
 
   const ExchangeConfig* config_;
   const BlockOptions* options_;

@@ -178,7 +178,8 @@ void CollusionFlow::add_outside_quotes(TestBlock& block) {
 TestBlock CollusionFlow::generate_block(const EventLedger& ledger) {
   move_prices(ledger);
   TestBlock block = is_gap_unconfirmed() ? start_block(250) : start_block();
-  if (conditions_.has_outside_trades && draw_flag(0.3)) add_outside_quotes(block);
+  // Without quotes at the price that an outage hides, hardly any liquidation after it would reach the book.
+  if ((conditions_.has_outside_trades || conditions_.has_oracle_outages) && draw_flag(0.3)) add_outside_quotes(block);
   for (AccountId id; id.value < kAccountCount; ++id.value) {
     if (ledger.get_equity(id) < 100 * kDollar && draw_flag(0.3)) block.requests.push_back(draw_deposit(id.value));
   }

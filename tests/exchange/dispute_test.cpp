@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "exchange_fixture.h"
 
 namespace furrow::exchange {
@@ -138,7 +136,6 @@ TEST_F(DisputeTest, OracleDisputesRealGapAfterTwoSpikesThatCoverFundingSamples) 
   EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed);
 }
 
-// Expected failure: the dispute is charged, because a faulty oracle could cause one with every small move.
 TEST_F(DisputeTest, OracleDisputesRealGapAfterASmallMoveMadeItsReportFar) {
   start_market();
   publish_prices({kMarkPrice, 94'500, 96'000});
@@ -148,7 +145,47 @@ TEST_F(DisputeTest, OracleDisputesRealGapAfterASmallMoveMadeItsReportFar) {
   execute_block();
   block_.time_ms += 5'000;
   ASSERT_EQ(publish_prices({94'500, 94'500, 94'500}), MarketStatus::active);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed), "MarketStatus::disputed");
+  EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed);
+}
+
+TEST_F(DisputeTest, OracleThatRepeatsTheOldPriceAfterEachMoveDisputesRealGap) {
+  start_market();
+  std::uint32_t old_price = kMarkPrice;
+  for (const std::uint32_t price : {94'000U, kMarkPrice, 107'000U}) {
+    for (const std::uint32_t step : {1U, 2U, 3U}) {
+      const std::uint32_t step_price = ((step * price) + ((3 - step) * old_price)) / 3;
+      add_oracle_prices({old_price, step_price, step_price});
+      block_.system_requests.erase(block_.system_requests.begin());
+      execute_block();
+    }
+    ASSERT_EQ(publish_prices({old_price}), MarketStatus::disputed);
+    block_.time_ms += 5'000;
+    ASSERT_EQ(publish_prices({price, price, price}), MarketStatus::active);
+    old_price = price;
+  }
+  EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed);
+}
+
+TEST_F(DisputeTest, EachMoveOfHalfTheMarginGivesAFaultyOracleOneMoreDispute) {
+  start_market();
+  measure_pauses({1, kMaxPrice.value}, 10'000);
+  for (int count = 0; count < 5; ++count) {
+    publish_prices({103'000, 103'000, 103'000});
+    publish_prices({kMarkPrice, kMarkPrice, kMarkPrice});
+    EXPECT_LE(measure_pauses({1, kMaxPrice.value}, 10'000).first, 2 * (2'000 + block_interval_ms_));
+  }
+}
+
+TEST_F(DisputeTest, NoFalseReportMakesAPriceBetweenTwoAgreeingReportsStale) {
+  for (const std::uint32_t high_price : {102'100U, 103'000U, 104'000U}) {
+    start_market();
+    for (std::uint32_t false_price = 90'000; false_price < 115'000; false_price += 500) {
+      for (const std::uint32_t price : {kMarkPrice, false_price, high_price, false_price}) {
+        ASSERT_NE(publish_prices({price, kMarkPrice, high_price}), MarketStatus::stale) << price;
+        ASSERT_THAT(get_market().oracle_price.value, testing::AllOf(testing::Ge(kMarkPrice), testing::Le(high_price)));
+      }
+    }
+  }
 }
 
 TEST_F(DisputeTest, OracleDisputesRealGapAfterSeveralShortSpikesAndOneThatWasAnswered) {
@@ -211,7 +248,7 @@ TEST_F(DisputeTest, CooldownEndsWhenMajorityConfirmsReportAfterItsDispute) {
   EXPECT_EQ(publish_prices({75'000}), MarketStatus::disputed);
 }
 
-TEST_F(DisputeTest, OneBlockDisputesAtSampleTimesSuppressAtMostOnePercentOfFunding) {
+TEST_F(DisputeTest, OneBlockDisputesAtSampleTimesHideNoFundingSample) {
   constexpr int kSampleCount = 300;
   start_market();
   block_.time_ms = 2 * config_.funding_interval_ms;
@@ -220,13 +257,15 @@ TEST_F(DisputeTest, OneBlockDisputesAtSampleTimesSuppressAtMostOnePercentOfFundi
   block_interval_ms_ = 5;
   int dispute_count = 0;
   for (int second = 0; second < kSampleCount; ++second) {
+    if (second == kSampleCount / 2) add_request(kOldShort, {CancelAll{}});
     // The first of two markets is sampled 500 ms into each second.
     block_.time_ms = (2 * config_.funding_interval_ms) + (second * 1'000) + 500 - block_interval_ms_;
     for (const std::uint32_t price : {kMarkPrice, 1U, kMarkPrice})
       dispute_count += publish_prices({price, kMarkPrice, kMarkPrice}) == MarketStatus::disputed ? 1 : 0;
   }
-  EXPECT_LE(dispute_count, 9 + (kSampleCount / 100));  // The initial credit pays for 9.
-  EXPECT_GE(get_market().predicted_funding_rate_ppm, 4'000 * 99 / 100);
+  EXPECT_GT(dispute_count, 0);
+  // The block that placed the bid has one more sample.
+  EXPECT_EQ(get_market().predicted_funding_rate_ppm, 4'000 * (kSampleCount / 2) / (kSampleCount + 1));
 }
 
 TEST_F(DisputeTest, FaultyOraclePausesMarketBrieflyAndAtMostOnePercentOfTheTime) {

@@ -9,7 +9,6 @@ TOLERANCE_PPM = 20_000
 ANSWER_DELAY_MS = 2000
 COOLDOWN_FACTOR = 300
 VERSION3_COOLDOWN_FACTOR = 100
-HIDDEN_SAMPLE_CHARGE_MS = 400
 MAX_CHARGED_DURATION_MS = 20_000
 MAX_REMAINING_COOLDOWN_MS = 1_050_000
 
@@ -21,7 +20,7 @@ class _Oracle:
     receive_ms: int = 0
     near_ms: int = 0
     claim_ms: int = 0
-    min_duration_ms: int = 0
+    has_free_dispute: bool = False
     cooldown_factor: int = 0
     claimed_price: int = 0
     has_new_claim: bool = False
@@ -88,7 +87,13 @@ class Reports:
         ]
         mean = (low + high) // 2
         is_near = abs(mean - old_price) <= apply_rate(old_price, TOLERANCE_PPM)
-        if agreements and (agreements[0][0] < 0 or (not is_bare and self.valid_until_ms and is_near)):
+        if agreements and agreements[0][0] >= 0 and not is_near:
+            agreements = [
+                (distance, price, time_ms)
+                for distance, price, time_ms in agreements
+                if -(distance // 2) <= old_price - price <= (distance + 1) // 2 <= apply_rate(price, TOLERANCE_PPM)
+            ]
+        if agreements and (agreements[0][0] < 0 or (not is_bare and self.valid_until_ms)):
             self.valid_until_ms = max(time_ms for _, _, time_ms in agreements) + self.max_age_ms
             return agreements[0][1] if agreements[0][0] < 0 else old_price
         if self.valid_until_ms and len(reports) - len(_list_agreeing_times(reports, old_price)) >= self.majority:
@@ -105,16 +110,18 @@ class Reports:
             if oracle.dispute_start_ms and (is_answered or not self.is_far(oracle.price - price, price)):
                 duration_ms = min(max(now_ms - oracle.dispute_start_ms, ANSWER_DELAY_MS), self.max_age_ms)
                 oracle.dispute_start_ms, oracle.cooldown_end_ms = 0, now_ms + VERSION3_COOLDOWN_FACTOR * duration_ms
-            self.refund_confirmed_dispute(oracle, price)
+            if oracle.disputed_price and self.is_confirmed(oracle, price):
+                oracle.disputed_price = oracle.cooldown_end_ms = 0
         return any(oracle.dispute_start_ms for oracle in self.oracles.values())
 
-    def refund_confirmed_dispute(self, oracle: _Oracle, price: int) -> None:
-        if (
-            oracle.disputed_price
-            and not oracle.dispute_start_ms
-            and self.is_far(2 * (price - oracle.disputed_price), price)
-        ):
-            oracle.disputed_price, oracle.cooldown_end_ms = 0, oracle.previous_cooldown_end_ms
+    def is_confirmed(self, oracle: _Oracle, price: int) -> bool:
+        return not oracle.dispute_start_ms and self.is_far(2 * (price - oracle.disputed_price), price)
+
+    def credit_price_move(self, oracle: _Oracle, price: int, now_ms: int) -> None:
+        if self.is_confirmed(oracle, price):
+            needs_refund = oracle.cooldown_end_ms > max(oracle.previous_cooldown_end_ms, now_ms)
+            oracle.has_free_dispute |= not needs_refund or self.is_far(price - oracle.disputed_price, price)
+            oracle.disputed_price, oracle.cooldown_end_ms = price, oracle.previous_cooldown_end_ms
 
     def is_answered(self, oracle: _Oracle, price: int) -> bool:
         return self.majority <= sum(
@@ -135,26 +142,23 @@ class Reports:
             if other is not oracle
         )
 
-    def record_hidden_sample(self) -> None:
-        for oracle in self.oracles.values():
-            oracle.min_duration_ms = HIDDEN_SAMPLE_CHARGE_MS
-
     def update_disputes(self, old_price: int, price: int, now_ms: int) -> bool:
         """Returns whether a dispute is open."""
         for oracle in self.oracles.values():
+            oracle.disputed_price = oracle.disputed_price or old_price
+            self.credit_price_move(oracle, price, now_ms)
             has_new_claim, oracle.has_new_claim = oracle.has_new_claim, False
             is_far = self.is_far(oracle.price - price, price)
             if not self.is_answered(oracle, price) if is_far else self.is_evaded(oracle, old_price, price, now_ms):
                 is_new = has_new_claim or not self.is_far(oracle.price - old_price, old_price)
                 if is_new and oracle.can_dispute(now_ms) and oracle.publish_ms + self.max_age_ms >= now_ms:
                     oracle.dispute_start_ms, oracle.disputed_price = now_ms, price if is_far else old_price
-                    oracle.previous_cooldown_end_ms, oracle.min_duration_ms = oracle.cooldown_end_ms, 0
-                    oracle.cooldown_factor = 0 if self.is_far(2 * (price - old_price), price) else COOLDOWN_FACTOR
+                    oracle.previous_cooldown_end_ms = oracle.cooldown_end_ms
+                    oracle.cooldown_factor = 0 if oracle.has_free_dispute else COOLDOWN_FACTOR
+                    oracle.has_free_dispute = False
             elif oracle.dispute_start_ms:
-                duration_ms = min(
-                    max(now_ms - oracle.dispute_start_ms, oracle.min_duration_ms), MAX_CHARGED_DURATION_MS
-                )
+                duration_ms = min(now_ms - oracle.dispute_start_ms, MAX_CHARGED_DURATION_MS)
                 oracle.dispute_start_ms = 0
                 oracle.cooldown_end_ms = max(oracle.cooldown_end_ms, now_ms) + oracle.cooldown_factor * duration_ms
-            self.refund_confirmed_dispute(oracle, price)
+            self.credit_price_move(oracle, price, now_ms)
         return any(oracle.dispute_start_ms for oracle in self.oracles.values())

@@ -18,6 +18,7 @@ class Prices(Matching):
         super().__init__(config)
         self.next_price_update_ms = 0
         self.changed_markets: set[Market] = set()  # Each whose status may have changed, or whose two prices differ.
+        self.deferred_samples: set[Market] = set()
         self.funding_time_ms = 0
 
     def update_oracle_prices(
@@ -102,21 +103,27 @@ class Prices(Matching):
                 return order.price
         return market.oracle
 
+    def sample_premium(self, market: Market, max_order_id: int) -> None:
+        if market.get_status() == MARKET_STATUS["disputed"] and not self.is_version3:
+            self.deferred_samples.add(market)
+            return
+        market.sample_count += 1
+        if market.get_status() == ACTIVE:
+            max_ppm = min(market.config["max_funding_rate_ppm"], market.config["maintenance_margin_ppm"] // 2)
+            distance = self.find_impact_price(market, max_order_id) - market.oracle
+            market.premium_sum += clamp_value(divide_truncated(distance * PPM, market.oracle), -max_ppm, max_ppm)
+
     def sample_markets(self, max_order_id: int) -> None:
+        deferred_markets, self.deferred_samples = self.deferred_samples, set()
+        for market in deferred_markets:
+            self.sample_premium(market, max_order_id)
         count = len(self.markets)
         for turn in range(self.previous_ms * count // 1000, self.now_ms * count // 1000)[:count]:
             market = self.markets[turn % count]
-            market.sample_count += 1
             if market.is_stale and market.open_interest and market.mark == market.oracle:
                 market.stale_seconds = min(market.stale_seconds + 1, self.config["max_stale_seconds"])
                 self.update_lot_values([market])
-            elif market.get_status() == MARKET_STATUS["disputed"] and not self.is_version3:
-                market.reports.record_hidden_sample()
-                market.sample_count -= 1
-            elif market.get_status() == ACTIVE:
-                max_ppm = min(market.config["max_funding_rate_ppm"], market.config["maintenance_margin_ppm"] // 2)
-                distance = self.find_impact_price(market, max_order_id) - market.oracle
-                market.premium_sum += clamp_value(divide_truncated(distance * PPM, market.oracle), -max_ppm, max_ppm)
+            self.sample_premium(market, max_order_id)
 
     def is_funding_due(self) -> bool:
         interval_ms: int = self.config["funding_interval_ms"]
