@@ -16,9 +16,11 @@ Pruning first records the height in the name of an empty file, which needs no da
 
 The first version never lowered the marker. The independent, model-run test of this fix showed that damage then passed in heights that were downloaded again, so backfill now lowers it.
 
+A later operator test paused a validator for longer than its retention. Backfill rightly omitted the old part of the outage, but nothing had been pruned there, so the marker stayed below the gap. It now covers omitted heights too.
+
 ## Tests
 
-`InspectTest.GapThatPruningLeavesIsValidUnlessItsHeightsAreRequired`.
+`InspectTest.GapThatPruningLeavesIsValidUnlessItsHeightsAreRequired` and `GapThatBackfillOmitsForItsAgeIsValid`.
 
 ## Cost
 

@@ -50,6 +50,7 @@ class Catalog {
   [[nodiscard]] Result<void> remove_segment(SegmentId id, Height needed_height);
   // Like remove_segment(), but changes no file.
   void forget_segment(SegmentNumber segment, Height needed_height);
+  [[nodiscard]] Result<void> raise_pruning_marker(Height height);
   // Moves the marker below the pruned heights that have been downloaded again.
   [[nodiscard]] Result<void> lower_pruning_marker();
   // Removes a segment whose commits all have another copy, and keeps its file under one of kRecycledSegmentFileNames.
@@ -73,7 +74,6 @@ class Catalog {
   void update_view(const std::function<void(CatalogView&)>& change);
   // Does nothing if the segment has been removed.
   void update_segment(SegmentNumber segment, const std::function<void(SegmentDescription&)>& change);
-  [[nodiscard]] Result<void> raise_pruning_marker(Height height);
   [[nodiscard]] Result<void> set_pruning_marker(Height height);
 
   DataDirectory directory_;

@@ -54,6 +54,44 @@ HeightRange find_highest_gap(const std::vector<HeightRange>& ranges, Height last
   return {find_highest_height(ranges, gap_height), gap_height};
 }
 
+// The highest range up to `last_height` that lacks blocks or results, and was not pruned since the start.
+std::optional<HeightRange> find_unpruned_gap(const CatalogView& view, Height last_height) {
+  const HeightRange commit_gap = find_highest_gap(view.get_ranges(EntryKind::commit), last_height);
+  const HeightRange results_gap = find_highest_gap(view.get_ranges(EntryKind::results), last_height);
+  HeightRange gap = commit_gap.last >= results_gap.last ? commit_gap : results_gap;
+  gap.after = std::max(gap.after, view.pruned_height);
+  return gap.after < gap.last ? std::optional{gap} : std::nullopt;
+}
+
+// Whether pruning would remove `gap` if it were downloaded.
+bool is_beyond_retention(const History& history, const Options& options, HeightRange gap, Height committed_height,
+                         UnixTimeMs committed_time_ms) {
+  const Catalog::View view = history.get_view();
+  // Pruning removes whole segments, so it leaves the history somewhat short of either limit.
+  constexpr std::uint64_t kAgeMarginMs = 1000;
+  const std::uint64_t margin_bytes = std::min(2 * options.segment_bytes, options.retention_bytes / 2);
+  const std::uint64_t newer_bytes =
+      gap.after == view->pruned_height
+          ? count_retained_bytes(*view, list_index_files(history.get_catalog(), options)) + margin_bytes
+          : view->estimate_log_bytes({gap.last, committed_height});
+  if (options.retention_bytes != 0 && newer_bytes >= options.retention_bytes) return true;
+  if (options.retention_age_s == 0 || gap.last >= committed_height) return false;
+  const auto commit = history.read_commit(gap.last + 1);
+  return commit && is_too_old(options, commit->headers.front().time_ms, committed_time_ms + kAgeMarginMs);
+}
+
+// The heights that backfill omits because of the retention limits count as pruned.
+Result<void> mark_omitted_history(const History& history, const Options& options, const PruneHistory& request) {
+  const Catalog::View view = history.get_view();
+  const Height committed_height = std::max(request.max_height, view->get_last_height(EntryKind::commit));
+  for (auto gap = find_unpruned_gap(*view, request.max_height); gap && gap->last > view->marked_height;
+       gap = find_unpruned_gap(*view, gap->after)) {
+    if (is_beyond_retention(history, options, *gap, committed_height, request.committed_time_ms))
+      return history.get_catalog().raise_pruning_marker(gap->last);
+  }
+  return {};
+}
+
 bool is_readable(const SnapshotFileReader& snapshot) {
   for (std::uint32_t index = 0; index < snapshot.get_header().chunk_count; ++index) {
     if (!snapshot.read_chunk(index)) return false;
@@ -111,6 +149,7 @@ Result<bool> prune_history(const History& history, const Options& options, const
   for (const SegmentDescription& segment : pruned_segments) {
     FURROW_RETURN_IF_ERROR(catalog.remove_segment(segment.id, pruned_segments.back().needed_height));
   }
+  FURROW_RETURN_IF_ERROR(mark_omitted_history(history, options, request));
   return is_archive_due;
 }
 
@@ -138,29 +177,9 @@ Result<void> prune_full_disk(RecoveredDirectory& recovered, const Options& optio
 
 std::optional<HeightRange> find_missing_history(const History& history, const Options& options,
                                                 const FindMissingHistory& request) {
-  const auto& [committed_header, last_height] = request;
-  const Catalog& catalog = history.get_catalog();
-  const Catalog::View view = catalog.get_view();
-  const HeightRange commit_gap = find_highest_gap(view->get_ranges(EntryKind::commit), last_height);
-  const HeightRange results_gap = find_highest_gap(view->get_ranges(EntryKind::results), last_height);
-  HeightRange gap = commit_gap.last >= results_gap.last ? commit_gap : results_gap;
-  gap.after = std::max(gap.after, view->pruned_height);
-  if (gap.last <= gap.after) return std::nullopt;
-
-  // Pruning removes whole segments, so it leaves the history somewhat short of either limit.
-  constexpr std::uint64_t kAgeMarginMs = 1000;
-  const std::uint64_t margin_bytes = std::min(2 * options.segment_bytes, options.retention_bytes / 2);
-  const std::uint64_t newer_bytes = gap.after == view->pruned_height
-                                        ? count_retained_bytes(*view, list_index_files(catalog, options)) + margin_bytes
-                                        : view->estimate_log_bytes({gap.last, committed_header.height});
-  if (options.retention_bytes != 0 && newer_bytes >= options.retention_bytes) return std::nullopt;
-  if (options.retention_age_s != 0 && gap.last < committed_header.height) {
-    const auto commit = history.read_commit(gap.last + 1);
-    if (commit && is_too_old(options, commit->headers.front().time_ms, committed_header.time_ms + kAgeMarginMs)) {
-      return std::nullopt;
-    }
-  }
-  return gap;
+  const auto& [header, last_height] = request;
+  const auto gap = find_unpruned_gap(*history.get_view(), last_height);
+  return gap && !is_beyond_retention(history, options, *gap, header.height, header.time_ms) ? gap : std::nullopt;
 }
 
 }  // namespace furrow::storage

@@ -149,6 +149,21 @@ TEST_F(InspectTest, GapThatPruningLeavesIsValidUnlessItsHeightsAreRequired) {
   EXPECT_FALSE(inspect::verify_directory(chain.network.chain, open_image()).is_valid);
 }
 
+TEST_F(InspectTest, GapThatBackfillOmitsForItsAgeIsValid) {
+  options.storage.segment_bytes = Options{}.segment_bytes;
+  chain.append_commits(30, {});
+  for (const auto& [retention_age_s, is_valid] : {std::pair{2U, true}, std::pair{1000U, false}}) {
+    options.storage.retention_age_s = retention_age_s;
+    restart_from_image({});
+    store_commits(std::span{chain.commits}.first(3));
+    store_commits(std::span{chain.commits}.subspan(6));
+    image = disk.copy_image();
+    const auto report = inspect::verify_directory(chain.network.chain, open_image());
+    ASSERT_THAT(report.block_ranges, SizeIs(2));
+    EXPECT_EQ(report.is_valid, is_valid) << retention_age_s;
+  }
+}
+
 TEST_F(InspectTest, StateAtEveryHeightHasTheCommittedHeader) {
   const RecoveredDirectory directory = open_image();
   ASSERT_TRUE(directory.snapshot);
