@@ -22,9 +22,13 @@ constexpr std::uint64_t kMaxLevel = 3;
 constexpr std::size_t kMaxNewRunCount = 4;
 constexpr std::size_t kMaxPagesPerMerge = 2'048;
 
+bool has_stored_height(const CommittedHistory& history, const RunHeader& header) {
+  return history.find_stored_height(header.last_height) >= header.first_height;
+}
+
 bool matches_history(const CommittedHistory& history, const RunHeader& header) {
   // The header of a restored snapshot stays readable after its block has been pruned.
-  if (history.find_stored_height(header.last_height) < header.first_height) return false;
+  if (!has_stored_height(history, header)) return false;
   const Result<ExecutionHeader> block = history.read_header(header.last_height);
   return block && block->block_id.get_prefix() == header.block_id_prefix;
 }
@@ -122,7 +126,8 @@ void Index::remove_unusable_runs(const CommittedHistory& history) {
   for (auto entry = runs_.begin(); entry != runs_.end();) {
     const Run& run = entry->second;
     const RunHeader header = run.header;
-    const bool is_pruned = entry == runs_.begin() && !matches_history(history, header);
+    const bool is_pruned =
+        entry == runs_.begin() ? !matches_history(history, header) : !has_stored_height(history, header);
     if (run.is_merging || !(run.is_damaged || is_pruned)) {
       ++entry;
       continue;

@@ -199,6 +199,17 @@ TEST_F(IndexTest, FollowsPruningAndBackfill) {
   EXPECT_EQ(count_false_candidates(), 0);
 }
 
+TEST_F(IndexTest, RemovesTheRunsOfPrunedHeightsAboveRetainedOnes) {
+  while (disk.get_used_bytes() == 0) commit_blocks(1);
+  commit_blocks(300);
+  const Height retained_height = history.height;
+  commit_blocks(100);
+  const std::size_t unpruned_file_count = disk.copy_image().size();
+  history.gap = {retained_height, history.height};
+  commit_blocks(1);
+  EXPECT_LE(disk.copy_image().size() + 4, unpruned_file_count);
+}
+
 TEST_F(IndexTest, RemovesARunThatEndsAtTheRestoredSnapshot) {
   while (disk.get_used_bytes() == 0) commit_blocks(1);
   const std::string name = disk.copy_image().begin()->first;
