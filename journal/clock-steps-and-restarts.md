@@ -13,7 +13,6 @@ The independent, model-run cluster and operator tests found three faults.
 Voting for any block that agrees with the system clock would have been simpler. But one restarted or faulty leader would then make a wrong step of all clocks permanent.
 
 The first version did not pass adopted reports on, and let a validator vote by its system clock whenever it heard fewer than f reports. A second independent, model-run test then made a wrong
-step of an hour permanent with two restarts and one pause. That fallback now applies only to a step shorter than the timeout, where following a wrong step costs less than waiting.
+step of an hour permanent with two restarts and one pause. A [later rule](unequal-clock-steps.md#when-the-quorum-needs-the-reporters) replaced that fallback.
 
-`ClockTest` covers each case. A faulty leader can now backdate a block by one more round. If at most f honest validators that have seen a longer step are running, and the quorum needs them,
-nothing commits until the step is undone, they restart, or the end of `consensus.clock_step_timeout_s`.
+`ClockTest` covers each case. A faulty leader can now backdate a block by one more round.

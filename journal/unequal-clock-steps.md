@@ -8,7 +8,7 @@ An independent, model-run test of the [fix for restarts](clock-steps-and-restart
 |---|---|---|
 | Two clocks were corrected by 7.5 s and two by 8.5 s. Nothing committed until `consensus.clock_step_timeout_s` ended. | Only steps of over 8 s are ignored, and neither pair was a quorum. | Fixed, except as below |
 | Two clocks were corrected 25 s before the others. Nothing committed between the two pairs' timeouts. | Each validator had its own deadline. | Fixed, except as below |
-| All clocks stepped by 240 s, two validators restarted while a third was paused, and the step was undone. Orders expired, because the chain's time stayed ahead. | A validator with fewer than f reports votes by its system clock if the step is shorter than the timeout. | Open |
+| All clocks stepped by 240 s, two validators restarted while a third was paused, and the step was undone. Orders expired, because the chain's time stayed ahead. | A validator with fewer than f reports voted by its system clock if the step was shorter than the timeout. | Fixed |
 
 ## Fix
 
@@ -21,12 +21,28 @@ It costs one small broadcast every 500 ms from each validator while any peer rep
 Tests: `ClockTest.OrdersCommitAfterStepsOnBothSidesOfTheThreshold` and `ClockTest.OrdersCommitOnceTheStepTimeoutOfMoreThanFValidatorsHasEnded`.
 With real processes, the first row passed 12 of 13 runs and the second 6 of 7. Both failures were temporary stalls at about the same moment on an overloaded machine. Block time had followed the step by their end; their cause is unconfirmed.
 
+## When the quorum needs the reporters
+
+That fix left the third row, and halts of up to 300 s while a validator was down: after steps on both sides of the threshold, and after a large step that only one running validator had seen.
+I had concluded that no rule satisfies both an undone step and a correction, because orders commit only if block time follows the correction. That was wrong. A request executes while block time is behind by less than
+`max_request_lifetime_ms` minus its lifetime. Only the simulator's orders, which used the longest lifetime, could not.
+
+So the earlier time now wins. Disconnected validators count among the f: if the connected validators exceed a quorum by s, more than s reports suffice. With all connected, s is f, as before.
+Those reporters may all be faulty, so the time is not kept or passed on, and ends when another validator connects. The vote by the system clock is removed.
+
+| Rejected | Why |
+|---|---|
+| Trust one report after several terms without a commit | After a restart of all validators with a long replay, one liar would hold block time back and stop orders for 300 s. |
+| Store the confirmed reading on disk | It survives no reboot and no replaced disk, so the reports would still be needed. |
+
+Tests: the `ClockTest` cases with `OnlyOneRunningValidator` or `IfAValidatorIsDown` in their names, and `tests/process/test_clock_steps.py` on real processes.
+
+Cost: while the quorum needs faulty validators, and no honest voter has seen a block certified with its own time since its start, they can hold block time back for up to the timeout. They could already halt the chain then.
+A lasting correction of 12 to 300 s in the third row's situation now refuses orders until the timeout, as it does when no validator restarts.
+
 ## Open cases
 
-If at most f validators accept a step, and the quorum needs them because others are down, commits still wait for the timeout. Trusting fewer reports would let the faulty validators alone make a wrong step permanent.
-A validator that has seen no proposal certified between its start and the step counts as down here. That failed 1 of 300 and 1 of 150 simulated seeds of the first two rows, with a step 0.3 s after the start.
-Expected failure: `ClockTest.StepsOnBothSidesOfTheThresholdExceedTheResumeTimeoutIfAValidatorIsDown`.
-
-In the third row, the three running validators have the same inputs as after a correction of slow clocks with one crashed validator. They must then commit within 5 s, and orders commit only if block time follows the
-correction. No rule satisfies both cases; a lower limit on the step only exchanges one failure for the other.
-Expected failure: `ClockTest.ASmallUndoneStepThatOnlyOneRunningValidatorHasSeenLeavesBlockTimeAhead`.
+| Case | Why it stays | Expected failure in `ClockTest` |
+|---|---|---|
+| More than f validators restart together during a step, while faulty ones stay connected and do not vote. Nothing commits until the step ends. | The restarted validators have the same inputs as if the reporters lied and the others were slow. | `AStepThatOnlyOneHonestValidatorHasSeenExceedsTheResumeTimeoutIfAConnectedOneIsSilent` |
+| A step of at most 8 s is followed. If it is undone, orders with a lifetime of 3 s expire for up to 5 s. | Until it is undone, it equals a correction. Ignoring a correction of 6 to 8 s would make every follower refuse queries for 300 s, and any ignored one lets orders execute that long after their expiry. | `AnUndoneStepBelowTheThresholdLeavesBlockTimeAhead` |

@@ -68,6 +68,14 @@ def run_furrow(*arguments: object, expected_exit_code: int = 0) -> subprocess.Co
     return run_command(FURROW_BINARY, *arguments, expected_exit_code=expected_exit_code)
 
 
+def build_preload_environment(output_directory: Path) -> dict[str, str]:
+    """Compiles data/system_faults.c, and returns the environment variables that preload it."""
+    library_file = output_directory / "system_faults.so"
+    run_command("cc", "-shared", "-fPIC", Path(__file__).parent / "data/system_faults.c", "-o", library_file)
+    sanitizer_options = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+    return {"LD_PRELOAD": str(library_file), "ASAN_OPTIONS": sanitizer_options}
+
+
 def reserve_address(stack: contextlib.ExitStack) -> str:
     """The bound socket keeps other processes from being given the port, and still lets a node bind it."""
     reservation = stack.enter_context(socket.socket())

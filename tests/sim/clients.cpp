@@ -27,8 +27,7 @@ void Clients::start_load(Duration mean_interval) {
 }
 
 UnixTimeMs Clients::choose_expiry_ms(const Host& host) const {
-  const Genesis& genesis = chain_.get_genesis();
-  return host.read_clock().unix_ms + genesis.max_request_lifetime_ms - genesis.max_clock_skew_ms;
+  return host.read_clock().unix_ms + request_lifetime_ms_;
 }
 
 EncodedRequest Clients::generate_request(const Host& host, std::size_t action_count) {

@@ -16,6 +16,8 @@ class Clients final : public HostObserver {
 
   // Submits to random hosts from now on, once in each `mean_interval` on average.
   void start_load(Duration mean_interval);
+  // The default is the longest that a block accepts whose time is max_clock_skew_ms behind the host's clock.
+  void set_request_lifetime(Duration lifetime) { request_lifetime_ms_ = lifetime / 1ms; }
   // Lets a request execute that was not submitted through this class.
   void record_request(const RequestId& request_id) { ++requests_[request_id].live_count; }
   // Signs a request that may execute, for a test that puts it in a batch itself.
@@ -47,6 +49,8 @@ class Clients final : public HostObserver {
   const Hosts& hosts_;
   Traders& traders_;
   Statistics& statistics_;
+  UnixTimeMs request_lifetime_ms_ =
+      chain_.get_genesis().max_request_lifetime_ms - chain_.get_genesis().max_clock_skew_ms;
   boost::unordered_flat_map<RequestId, RequestRecord> requests_;
   boost::unordered_flat_map<std::uint64_t, std::vector<RequestId>> unanswered_submissions_;
   std::deque<SubmitRequests::Entry> recent_entries_;

@@ -6,6 +6,9 @@
 namespace furrow::sim {
 namespace {
 
+// The clients' default for orders. With the simulator's max_request_lifetime_ms, block time may then be 12 s behind.
+constexpr Duration kShortRequestLifetime = 3s;
+
 void set_clock_offsets(RunningCluster& run, Duration offset) {
   for (const auto& host : run.cluster.get_hosts()) host->set_clock_offset(offset);
 }
@@ -19,12 +22,16 @@ void restart_hosts(RunningCluster& run, HostIndex count) {
 }
 
 // Of the three validators that then run, only one has seen the step.
-void expect_commit_after_step_and_crashes(Duration step) {
-  RunningCluster run;
+void step_clocks_and_crash_hosts(RunningCluster& run, Duration step) {
   set_clock_offsets(run, step);
   for (const HostIndex index : {0, 1, 2}) run.cluster.get_host(index).crash_process();
   restart_hosts(run, 2);
-  run.cluster.expect_new_commit({&run.cluster.get_host(0)});
+}
+
+void expect_new_blocks(RunningCluster& run) {
+  const Height height = run.cluster.get_committed_height();
+  run.cluster.expect_progress("the commit of new blocks", kResumeTimeout,
+                              [&] { return run.cluster.get_committed_height() > height + 4; });
 }
 
 // The clocks then agree within max_clock_skew_ms, but only validators 2 and 3 ignore their steps.
@@ -41,9 +48,7 @@ TEST(ClockTest, BlocksCommitAfterACorrectionOfAllClocksAndAnyNumberOfRestarts) {
     set_clock_offsets(run, 1h);
     run.simulator.run_for(3s);
     restart_hosts(run, restart_count);
-    const Height height = run.cluster.get_committed_height();
-    EXPECT_TRUE(
-        run.simulator.run_until([&] { return run.cluster.get_committed_height() > height + 4; }, kResumeTimeout));
+    expect_new_blocks(run);
   }
 }
 
@@ -72,7 +77,80 @@ TEST(ClockTest, AStepThatIsUndoneLeavesBlockTimeIntactIfAThirdValidatorIsPausedB
 }
 
 TEST(ClockTest, OrdersCommitAfterASmallCorrectionThatOnlyOneRunningValidatorHasSeen) {
-  expect_commit_after_step_and_crashes(10s);
+  RunningCluster run;
+  run.cluster.get_clients().set_request_lifetime(kShortRequestLifetime);
+  step_clocks_and_crash_hosts(run, 10s);
+  run.cluster.expect_new_commit({&run.cluster.get_host(0)});
+}
+
+TEST(ClockTest, ALargeStepThatOnlyOneRunningValidatorHasSeenIsIgnoredByAll) {
+  RunningCluster run;
+  step_clocks_and_crash_hosts(run, 1h);
+  for (int count = 0; count < 100; ++count) expect_new_blocks(run);
+  set_clock_offsets(run, 0h);
+  run.cluster.expect_new_commit({&run.cluster.get_host(0)});
+}
+
+TEST(ClockTest, ALastingStepThatOnlyOneRunningValidatorHasSeenIsFollowedAtItsTimeout) {
+  RunningCluster run{{.validator = {.consensus = {.clock_step_timeout_s = 30}}}};
+  const MonotonicTime end_time = run.simulator.get_time() + 30s;
+  step_clocks_and_crash_hosts(run, 1h);
+  run.simulator.run_for(end_time - run.simulator.get_time());
+  run.cluster.expect_new_commit({&run.cluster.get_host(0)});
+}
+
+TEST(ClockTest, ASmallUndoneStepThatOnlyOneRunningValidatorHasSeenLeavesBlockTimeIntact) {
+  RunningCluster run;
+  set_clock_offsets(run, 240s);
+  run.cluster.get_host(2).set_paused(true);
+  run.cluster.get_host(1).crash_process();
+  restart_hosts(run, 2);
+  run.simulator.run_for(10s);
+  run.cluster.get_host(2).set_paused(false);
+  set_clock_offsets(run, 0s);
+  run.cluster.expect_new_commit({&run.cluster.get_host(3)});
+}
+
+TEST(ClockTest, OrdersCommitAfterStepsOnBothSidesOfTheThresholdIfAValidatorIsDown) {
+  for (const HostIndex crashed_index : {0, 2}) {
+    RunningCluster run;
+    run.cluster.get_clients().set_request_lifetime(kShortRequestLifetime);
+    run.cluster.get_host(crashed_index).crash_process();
+    run.simulator.run_for(5s);
+    step_clocks_around_threshold(run);
+    for (int count = 0; count < 30; ++count) run.cluster.expect_new_commit({&run.cluster.get_host(3)});
+  }
+}
+
+TEST(ClockTest, OrdersCommitBetweenTheStepTimeoutsOfTwoGroupsIfAValidatorIsDown) {
+  RunningCluster run{{.validator = {.consensus = {.clock_step_timeout_s = 30}}}};
+  run.cluster.get_clients().set_request_lifetime(kShortRequestLifetime);
+  run.cluster.get_host(0).crash_process();
+  run.simulator.run_for(5s);
+  run.cluster.get_host(1).set_clock_offset(10s);
+  run.simulator.run_for(20s);
+  set_clock_offsets(run, 10s);
+  run.simulator.run_for(11s);
+  run.cluster.expect_new_commit({&run.cluster.get_host(3)});
+}
+
+TEST(ClockTest, FalseReportsDoNotHoldBackBlockTimeAfterRestartsOrWhileTheQuorumNeedsTheirSender) {
+  RunningCluster run;
+  Host& liar = run.cluster.get_host(3);
+  liar.make_byzantine();
+  const BlockClockReport report{liar.read_clock().unix_ms, UINT32_MAX};
+  const auto expect_commits_among_reports = [&] {
+    for (int count = 0; count < 100; ++count) {
+      liar.get_outbox().send_to_peers(std::vector<PeerIndex>{0, 1, 2}, report);
+      run.cluster.expect_new_commit({&run.cluster.get_host(0)});
+    }
+  };
+  for (const HostIndex index : {0, 1, 2}) run.cluster.get_host(index).crash_process();
+  run.simulator.run_for(60s);
+  run.cluster.start_processes();
+  expect_commits_among_reports();
+  run.cluster.get_host(2).crash_process();
+  expect_commits_among_reports();
 }
 
 TEST(ClockTest, RestartedValidatorsFollowALastingStepTogetherWithTheOthers) {
@@ -128,37 +206,30 @@ TEST(ClockTest, AValidatorWhoseClockPreventsItsVotesDoesNotReportVoting) {
   }
 }
 
-// Expected to fail: a known issue. The step may be wrong, and the restarted validators cannot trust a single report.
-TEST(ClockTest, ALargeStepThatOnlyOneRunningValidatorHasSeenExceedsTheResumeTimeout) {
-  EXPECT_NONFATAL_FAILURE(expect_commit_after_step_and_crashes(1h), "the commit of a new order took over");
-}
-
-// Expected to fail: a known issue. The quorum needs validator 1, whose report alone cannot end the others' timeouts.
-TEST(ClockTest, StepsOnBothSidesOfTheThresholdExceedTheResumeTimeoutIfAValidatorIsDown) {
+// Expected to fail: a known issue. The restarted validators cannot tell which of validators 2 and 3 is the faulty one.
+TEST(ClockTest, AStepThatOnlyOneHonestValidatorHasSeenExceedsTheResumeTimeoutIfAConnectedOneIsSilent) {
   const auto run_scenario = [] {
-    RunningCluster run;
-    run.cluster.get_host(0).crash_process();
-    run.simulator.run_for(5s);
-    step_clocks_around_threshold(run);
-    run.cluster.expect_new_commit({&run.cluster.get_host(3)});
-  };
-  EXPECT_NONFATAL_FAILURE(run_scenario(), "the commit of a new order took over");
-}
-
-// Expected to fail: a known issue. Validator 3 cannot distinguish this step from a correction, and votes for it.
-TEST(ClockTest, ASmallUndoneStepThatOnlyOneRunningValidatorHasSeenLeavesBlockTimeAhead) {
-  const auto run_scenario = [] {
-    RunningCluster run;
-    set_clock_offsets(run, 240s);
-    run.cluster.get_host(2).set_paused(true);
+    RunningCluster run{{}, 1, 100ms, {2}};
+    run.adversary.set_strategy({liar::Behavior::silence});
+    set_clock_offsets(run, 10s);
     run.cluster.get_host(1).crash_process();
     restart_hosts(run, 2);
-    run.simulator.run_for(10s);
-    run.cluster.get_host(2).set_paused(false);
-    set_clock_offsets(run, 0s);
-    run.cluster.expect_new_commit({&run.cluster.get_host(3)});
+    expect_new_blocks(run);
   };
-  EXPECT_NONFATAL_FAILURE(run_scenario(), "the commit of a new order took over");
+  EXPECT_NONFATAL_FAILURE(run_scenario(), "the commit of new blocks took over");
+}
+
+// Expected to fail: a known issue. Ignoring a correction of this size would make followers refuse queries.
+TEST(ClockTest, AnUndoneStepBelowTheThresholdLeavesBlockTimeAhead) {
+  RunningCluster run;
+  Clients& clients = run.cluster.get_clients();
+  clients.set_request_lifetime(kShortRequestLifetime);
+  set_clock_offsets(run, 7'500ms);
+  run.simulator.run_for(3s);
+  set_clock_offsets(run, 0s);
+  const RequestId request_id = clients.submit_probe_order(run.cluster.get_host(0));
+  run.cluster.expect_new_commit({&run.cluster.get_host(0)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(clients.find_height(request_id)), "find_height");
 }
 
 }  // namespace

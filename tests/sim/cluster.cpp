@@ -154,14 +154,6 @@ void Cluster::expect_convergence() {
   liveness_checker_.expect_new_order(hosts);
 }
 
-void Cluster::expect_executed_backlogs() {
-  for (const Host* host : list_honest_hosts()) {
-    expect_progress(fmt::format("host {} executing its backlog", host->get_index()), kCatchUpTimeout, [&] {
-      return host->is_running() && host->get_view().committed_height >= host->get_view().consensus.committed_height;
-    });
-  }
-}
-
 void Cluster::expect_stable_service(Duration duration) {
   simulator_.write_trace("stable phase of {} ms", duration / 1ms);
   ++statistics_.stable_phases;

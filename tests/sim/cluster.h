@@ -64,16 +64,13 @@ class Cluster {
   void expect_new_commit(const std::vector<Host*>& hosts);
   // Requires that every honest host catches up, votes, accepts orders and serves the whole history.
   void expect_convergence();
-  // Requires that each honest validator reaches a state in which it has executed every commit that it knows of.
-  void expect_executed_backlogs();
 
   // Call after expect_convergence(). Requires that for `duration` every order sent to an honest host commits, that no
   // gap between their commits exceeds kResumeTimeout, and that no honest validator is demoted.
   void expect_stable_service(Duration duration);
-
- private:
   void expect_progress(std::string_view description, Duration timeout, const std::function<bool()>& condition);
 
+ private:
   Simulator& simulator_;
   ClusterOptions options_;
   Statistics statistics_;

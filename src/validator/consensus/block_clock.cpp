@@ -16,16 +16,14 @@ UnixTimeMs extrapolate_time_ms(Instant reading, Instant now) {
 
 Instant BlockClock::filter_reading(Instant now) {
   latest_reading_ = now;
-  if (!is_ignoring_step_ || !links_.has_quorum()) report_deadline_ = now.monotonic + kReportLifetime;
   const auto is_expired = [&](const auto& entry) {
     return entry.second.arrival_time + kReportLifetime < now.monotonic;
   };
   std::erase_if(reports_, is_expired);
   std::erase_if(acceptance_reports_, is_expired);
   if (!confirmed_reading_ && reports_.size() > chain_.get_max_faulty_count()) adopt_reported_step(now);
-  const std::optional<UnixTimeMs> time_ms = find_time_without_step(now);
-  is_ignoring_step_ = time_ms.has_value();
-  now.unix_ms = time_ms.value_or(now.unix_ms);
+  time_without_step_ms_ = find_time_without_step(now);
+  now.unix_ms = std::min(time_without_step_ms_.value_or(now.unix_ms), find_quorum_time(now).value_or(now.unix_ms));
   return now;
 }
 
@@ -77,29 +75,39 @@ void BlockClock::adopt_reported_step(Instant now) {
   if (!step_end_time_ || end_time > *step_end_time_ + kReportLifetime) step_end_time_ = end_time;
 }
 
-UnixTimeMs BlockClock::get_voting_time_ms(Instant now) const {
-  // At most f validators cannot convince those that have restarted, and the quorum may need their votes.
-  const bool is_in_minority =
-      is_ignoring_step_ && now.monotonic >= report_deadline_ && reports_.size() < chain_.get_max_faulty_count();
-  // If a larger step is wrong, following it stops orders for longer than waiting for the timeout does.
-  const bool is_step_small = std::chrono::milliseconds{latest_reading_.unix_ms - now.unix_ms} <= step_timeout_;
-  return is_in_minority && is_step_small ? latest_reading_.unix_ms : now.unix_ms;
+// All these reporters may be faulty, so the result is neither kept nor reported.
+std::optional<UnixTimeMs> BlockClock::find_quorum_time(Instant now) {
+  if (reports_.empty() || !links_.has_quorum()) return std::nullopt;
+  std::vector<UnixTimeMs> times_ms;
+  for (const auto& [peer, report] : reports_) {
+    if (links_.is_up(peer) && now.monotonic < report.step_end_time)
+      times_ms.push_back(report.get_time_ms(now.monotonic));
+  }
+  const std::size_t surplus_count = links_.get_connected_peers().size() + 1 - chain_.get_quorum_size();
+  if (times_ms.size() <= surplus_count) return std::nullopt;
+  std::ranges::sort(times_ms);
+  const UnixTimeMs time_ms = times_ms[surplus_count];
+  if (confirmed_reading_) return std::max(time_ms, extrapolate_time_ms(*confirmed_reading_, now));
+  if (!quorum_time_deadline_) quorum_time_deadline_ = now.monotonic + step_timeout_;
+  return now.monotonic < *quorum_time_deadline_ ? std::optional{time_ms} : std::nullopt;
 }
 
 void BlockClock::record_report(PeerIndex peer, BlockClockReport report, MonotonicTime now) {
+  reports_.erase(peer);
   auto& reports = report.remaining_ms == 0 ? acceptance_reports_ : reports_;
   reports[peer] = {now, std::min(report.time_ms, latest_reading_.unix_ms),
                    now + std::chrono::milliseconds{report.remaining_ms}};
 }
 
-std::optional<BlockClockReport> BlockClock::poll_report(Instant now, NextDeadline& deadline) {
+std::optional<BlockClockReport> BlockClock::poll_report(NextDeadline& deadline) {
   // Without a confirmed reading, a validator may have started after a wrong step, so its time is no evidence.
-  const bool has_report = is_ignoring_step_ || (confirmed_reading_ && !reports_.empty());
+  const bool has_report = time_without_step_ms_ || (confirmed_reading_ && !reports_.empty());
   if (!has_report || !deadline.consume_period(next_report_time_, kReportPeriod)) return std::nullopt;
-  if (!is_ignoring_step_) return BlockClockReport{now.unix_ms, 0};
+  if (!time_without_step_ms_) return BlockClockReport{latest_reading_.unix_ms, 0};
   const std::int64_t remaining_ms =
-      std::chrono::ceil<std::chrono::milliseconds>(*step_end_time_ - now.monotonic).count();
-  return BlockClockReport{now.unix_ms, static_cast<std::uint32_t>(std::min<std::int64_t>(remaining_ms, UINT32_MAX))};
+      std::chrono::ceil<std::chrono::milliseconds>(*step_end_time_ - latest_reading_.monotonic).count();
+  return BlockClockReport{*time_without_step_ms_,
+                          static_cast<std::uint32_t>(std::min<std::int64_t>(remaining_ms, UINT32_MAX))};
 }
 
 void BlockClock::record_certified_time(UnixTimeMs time_ms) {

@@ -18,6 +18,9 @@ namespace furrow::consensus {
 //
 // Steps differ in size and start time. A validator that would have seen a step, and ignores none, answers reports with
 // an acceptance report, whose remaining_ms is 0. More than f of them that agree with a step end its timeout.
+//
+// Fewer reports count while the other connected validators are no quorum. The earlier time then applies, because only
+// that choice can be reversed.
 class BlockClock {
  public:
   // In units of max_clock_skew_ms. A smaller step can be the correction of a clock that a QC has confirmed.
@@ -30,14 +33,12 @@ class BlockClock {
 
   // Returns `now` without the step that is being ignored, if any.
   [[nodiscard]] Instant filter_reading(Instant now);
-  // The time that decides whether a block is too far in the future for a vote. `now` is the latest filtered reading.
-  [[nodiscard]] UnixTimeMs get_voting_time_ms(Instant now) const;
   // A quorum has just certified a block with `time_ms`.
   void record_certified_time(UnixTimeMs time_ms);
 
   void record_report(PeerIndex peer, BlockClockReport report, MonotonicTime now);
-  // Returns the report that is due for a broadcast. `now` is the latest filtered reading.
-  [[nodiscard]] std::optional<BlockClockReport> poll_report(Instant now, NextDeadline& deadline);
+  // Returns the report that is due for a broadcast.
+  [[nodiscard]] std::optional<BlockClockReport> poll_report(NextDeadline& deadline);
 
  private:
   struct Report {
@@ -52,6 +53,8 @@ class BlockClock {
 
   // The time without the step of the system clock, while that is ignored.
   [[nodiscard]] std::optional<UnixTimeMs> find_time_without_step(Instant now);
+  // The latest time that a quorum of the connected validators has reached, if every such quorum includes a reporter.
+  [[nodiscard]] std::optional<UnixTimeMs> find_quorum_time(Instant now);
   [[nodiscard]] bool is_accepted_by_peers(Instant now) const;
   void adopt_reported_step(Instant now);
 
@@ -63,9 +66,9 @@ class BlockClock {
   std::optional<Instant> confirmed_reading_;  // The latest that agreed with a certified block.
   std::optional<Instant> reported_reading_;   // From the peers' reports, until there is a confirmed one.
   std::optional<MonotonicTime> step_end_time_;
-  bool is_ignoring_step_ = false;
-  // By then it has ignored the step with a quorum of links for kReportLifetime, so the peers' reports have arrived.
-  MonotonicTime report_deadline_;
+  std::optional<UnixTimeMs> time_without_step_ms_;  // At latest_reading_.
+  // Limits how long faulty reporters can hold back a clock that no QC has confirmed.
+  std::optional<MonotonicTime> quorum_time_deadline_;
   MonotonicTime next_report_time_;
   std::map<PeerIndex, Report> reports_;  // From peers that ignore a step.
   std::map<PeerIndex, Report> acceptance_reports_;

@@ -1,4 +1,4 @@
-// Preloaded into a client command. The files that REALTIME_OFFSET_FILE and BOOTTIME_OFFSET_FILE name advance those clocks by
+// Preloaded into a `furrow` command. The files that REALTIME_OFFSET_FILE and BOOTTIME_OFFSET_FILE name advance those clocks by
 // their size in seconds, and the resolution of the name "unanswered.invalid" never ends.
 #define _GNU_SOURCE
 #include <dlfcn.h>
