@@ -46,6 +46,8 @@ paths:
     get:
       operationId: listMarkets
       summary: Each market's parameters and mark price
+      parameters:
+        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success
@@ -58,6 +60,7 @@ paths:
       summary: One market's parameters and prices
       parameters:
         - {name: market, in: path, required: true, schema: {$ref: '#/components/schemas/u16'}}
+        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success
@@ -71,6 +74,7 @@ paths:
       parameters:
         - {name: market, in: path, required: true, schema: {$ref: '#/components/schemas/u16'}}
         - {name: depth, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
+        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success
@@ -87,6 +91,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
         - {name: events, in: query, schema: {type: boolean, default: true}}
+        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success
@@ -103,6 +108,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
         - {name: events, in: query, schema: {type: boolean, default: true}}
+        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success
@@ -119,6 +125,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
         - {name: events, in: query, schema: {type: boolean, default: true}}
+        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
       responses:
         '200':
           description: Success
@@ -128,7 +135,7 @@ paths:
   /v1/accounts/{key}:
     get:
       operationId: getAccount
-      summary: An account, by its owner key or a trade key
+      summary: An account, by its owner key
       parameters:
         - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
         - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}

@@ -16,8 +16,9 @@ const MIN_HALT_MS = 2000;
 const HALT_INTERVAL_COUNT = 4;
 
 const node = new Poller("v1/pipeline", PIPELINE_INTERVAL_MS);
-const marketList = new Poller("v1/markets", MARKET_LIST_INTERVAL_MS);
-const selectedMarket = new Poller("v1/markets/0", MARKET_INTERVAL_MS);
+// The page itself shows when the node has no recent commit.
+const marketList = new Poller("v1/markets?allow_stalled=true", MARKET_LIST_INTERVAL_MS);
+const selectedMarket = new Poller("v1/markets/0?allow_stalled=true", MARKET_INTERVAL_MS);
 let genesis = null;
 let feed = null;
 let unknownSymbol = null;
@@ -108,7 +109,7 @@ function followMarketInUrl() {
   getSelection().removeAllRanges();
   feed?.close();
   feed = new MarketFeed(index);
-  selectedMarket.path = `v1/markets/${index}`;
+  selectedMarket.path = `v1/markets/${index}?allow_stalled=true`;
   resetBookDepth();
   renderPage();
 }

@@ -88,7 +88,7 @@ export class MarketFeed {
   }
 
   async #pollBook() {
-    const book = await fetchJson(`v1/markets/${this.market}/book?depth=${MAX_BOOK_DEPTH}`);
+    const book = await fetchJson(`v1/markets/${this.market}/book?depth=${MAX_BOOK_DEPTH}&allow_stalled=true`);
     if (this.isPolling) this.#setSnapshot(book);
   }
 

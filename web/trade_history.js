@@ -22,7 +22,7 @@ export class TradeHistory {
   #isClosed = false;
 
   constructor(market) {
-    this.#path = `v1/markets/${market}/trades?limit=${MAX_TRADE_COUNT}`;
+    this.#path = `v1/markets/${market}/trades?limit=${MAX_TRADE_COUNT}&allow_stalled=true`;
   }
 
   close() {

@@ -191,11 +191,6 @@ def test_resumed_validator_presents_no_old_state(localnet):
     wait_until(lambda: paused.try_fetch_json("/v1/markets/0/book"), "the validator answers again")
 
 
-class OldStateError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=OldStateError, reason="the validator cannot tell this partition from a halt")
 def test_validator_whose_only_peer_hides_commits_presents_no_old_state(localnet):
     isolated, liar, honest, _ = localnet.validators
     # A second process with the liar's key keeps a link to the isolated validator, and knows of no later commit.
@@ -216,8 +211,7 @@ def test_validator_whose_only_peer_hides_commits_presents_no_old_state(localnet)
     wait_until(lambda: isolated.fetch_json("/v1/status")["connected_peer_count"] == 1, "the twin has connected")
     height = wait_for_later_height(honest)
     book = isolated.try_fetch_json("/v1/markets/0/book")
-    if book and book["height"] < height:
-        raise OldStateError(f"the book has height {book['height']}; expected at least {height}")
+    assert book is None or book["height"] >= height
 
 
 def test_book_from_a_stream_equals_the_validators_across_a_leader_kill(localnet):

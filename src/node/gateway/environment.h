@@ -44,6 +44,8 @@ struct Environment {
   SharedState state;
   std::shared_ptr<ResultsReader> results;
   std::shared_ptr<const QuorumCertificate> certificate;  // It commits `state`. Null at height 0.
+  // The mean block time between the heights of the latest commit, up to one block interval.
+  UnixTimeMs block_spacing_ms = 0;
   Height initial_stored_height;
   LagMonitor lag;
   QueryBarrier query_barrier;
@@ -131,18 +133,27 @@ struct Environment {
            commit_clock.get_commit_age(now.monotonic) > get_max_unknown_lag();
   }
 
-  // Why `state` cannot be presented as the current state, if it cannot.
-  [[nodiscard]] std::optional<ErrorCode> get_state_refusal() const {
+  // Whether a follower's `state`, which is not null, can be get_max_unknown_lag() behind the chain. Its upstreams can all
+  // be late or faulty, so only a certified time shows that it is not. A block commits three heights after that time.
+  [[nodiscard]] bool is_follower_block_old(UnixTimeMs now_ms) const {
+    const auto max_age_ms = static_cast<UnixTimeMs>(get_max_unknown_lag().count()) + 3 * block_spacing_ms;
+    return is_follower() && (get_committed_height() == Height{} || now_ms > state->get_header().time_ms + max_age_ms);
+  }
+
+  // Why `state` cannot be presented as the current state, if it cannot. Faulty peers can make a partition look like a
+  // halt, so only a client that sets `allow_stalled`, and checks that itself, gets the state of a halted chain.
+  [[nodiscard]] std::optional<ErrorCode> get_state_refusal(bool allow_stalled = false) const {
     if (!is_open() || consensus.is_recovering) return ErrorCode::recovering;
-    // A follower's upstreams can all be behind or faulty, so only a recent certified time shows that it is current.
-    const bool is_behind = sync.is_syncing || (is_follower() && is_state_old(read_unix_time_ms()));
-    if (is_behind) return ErrorCode::syncing;
     const Instant now = read_clocks();
+    if (sync.is_syncing || is_follower_block_old(now.unix_ms)) return ErrorCode::syncing;
     if (!may_exceed_max_lag(now)) return std::nullopt;
     if (is_isolated()) return ErrorCode::no_quorum;
     if (is_follower_commit_overdue(now.monotonic)) return ErrorCode::syncing;
     if (has_been_paused(now.monotonic) || now.monotonic < resumption_end_time) return ErrorCode::syncing;
-    return std::nullopt;
+    if (allow_stalled || is_follower() || consensus.health == ChainHealth::healthy) return std::nullopt;
+    if (!consensus.has_quorum_links) return ErrorCode::no_quorum;
+    const bool is_stalled = consensus.health == ChainHealth::stalled || consensus.health == ChainHealth::uncertain;
+    return is_stalled ? std::optional{ErrorCode::consensus_stalled} : std::nullopt;
   }
 
   // Why the absence of an account or an order from `state`, which is not null, does not show that it never existed.
@@ -154,7 +165,7 @@ struct Environment {
   }
 
   [[nodiscard]] bool must_delay_queries() const {
-    return !get_state_refusal() && query_barrier.get_reported_height() > get_committed_height();
+    return !get_state_refusal(true) && query_barrier.get_reported_height() > get_committed_height();
   }
 
   // Why every new request of normal priority is refused, if it is. An overloaded mempool still admits some.

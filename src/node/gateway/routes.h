@@ -72,13 +72,15 @@ struct QueryRoutes {
   void add_route(std::string_view pattern, HttpResponse (*answer_query)(const QuerySource&, const Parameters&)) const {
     router.add_route<Parameters>(
         "GET", pattern, [*this, answer_query](Parameters parameters, const HttpRequest& request, Responder respond) {
+          bool allow_stalled = false;
+          if constexpr (requires { parameters.allow_stalled; }) allow_stalled = parameters.allow_stalled;
           queue_query(
-              request, [=](const QuerySource& source) { return answer_query(source, parameters); }, std::move(respond));
+              request, [=](const QuerySource& source) { return answer_query(source, parameters); }, allow_stalled, std::move(respond));
         });
   }
 
   using Query = std::function<HttpResponse(const QuerySource&)>;
-  void queue_query(const HttpRequest& request, const Query& query, Responder respond) const;
+  void queue_query(const HttpRequest& request, const Query& query, bool allow_stalled, Responder respond) const;
 };
 
 // Adapts a query of one account, so that it takes the account's key.

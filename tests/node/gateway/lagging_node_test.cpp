@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "common/clock.h"
 #include "gateway/receipts/receipt_server.h"
@@ -170,14 +169,24 @@ class OldStateTest : public GatewayTest {
                                    fmt::format("/v1/accounts/{}/orders", trader_key), "/v1/markets/0/book"};
 };
 
-TEST_F(OldStateTest, AnswersWhileNoQuorumCanFormWithoutItsPeers) {
-  for (const std::string& target : targets) EXPECT_EQ(send_get(port, target).status, 200) << target;
+TEST_F(OldStateTest, AnswersOnlyWithAllowStalledWhileTheChainAppearsHalted) {
+  targets.insert(targets.end(), {"/v1/markets", "/v1/markets/0", "/v1/markets/0/trades"});
+  for (const ChainHealth health : {ChainHealth::no_quorum, ChainHealth::stalled, ChainHealth::uncertain}) {
+    const bool has_quorum = health != ChainHealth::no_quorum;
+    validator.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = has_quorum, .health = health});
+    for (const std::string& target : targets) {
+      const TestResponse response = send_get(port, target);
+      ASSERT_EQ(response.status, 503) << target;
+      EXPECT_EQ(response.get_field("/code"), has_quorum ? "consensus_stalled" : "no_quorum");
+      EXPECT_EQ(send_get(port, target + "?allow_stalled=true").status, 200) << target;
+    }
+  }
 }
 
 TEST_F(OldStateTest, RefusesAfterAnIsolationUntilItHasARecentBlock) {
   validator.deliver_message(LinkChanged{kPeer, false});
   validator.deliver_message(LinkChanged{kPeer, true});
-  EXPECT_EQ(send_get(port, targets[0]).status, 503);
+  EXPECT_EQ(send_get(port, targets[0] + "?allow_stalled=true").status, 503);
   validator.set_block_time_to_now();
   validator.commit_block({});
   EXPECT_EQ(send_get(port, targets[0]).status, 200);
@@ -188,7 +197,7 @@ TEST_F(OldStateTest, RefusesWhileAQuorumIsUnreachable) {
   validator.deliver_message(LinkChanged{follower, true});
   validator.deliver_message(LinkChanged{kPeer, false});
   for (const std::string& target : targets) {
-    const TestResponse response = send_get(port, target);
+    const TestResponse response = send_get(port, target + "?allow_stalled=true");
     ASSERT_EQ(response.status, 503) << target;
     EXPECT_EQ(response.get_field("/code"), "no_quorum");
   }
@@ -348,15 +357,14 @@ TEST(LaggingFollowerTest, RefusesQueriesWithoutACommitForTheMaximumLag) {
   EXPECT_EQ(send_get(port, "/v1/orders/5").get_field("/code"), "not_found");
 }
 
-// Expected to fail: a known issue. While commits keep arriving, a follower refuses queries only at a block age of 6 s.
 TEST(LaggingFollowerTest, RefusesQueriesWhileEveryCommitArrivesLaterThanTheMaximumLag) {
   using namespace std::chrono_literals;
   constexpr UnixTimeMs kDeliveryDelayMs = 3'500;
   FakeValidator follower{{.upstreams = {kPeer}}};
   const std::uint16_t port = follower.get_gateway().get_listen_port();
   UnixTimeMs block_time_ms = follower.commit_block({}).time_ms;
-  // The gateway reads the real clocks. The loop outlasts its temporary refusals after a start or a scheduling stall.
-  const MonotonicTime deadline = read_monotonic_time() + 60s;
+  // The gateway reads the real clocks. The loop outlasts its temporary refusals after a start.
+  const MonotonicTime deadline = read_monotonic_time() + 5s;
   std::string error_code = "syncing";
   while (error_code == "syncing" && read_monotonic_time() < deadline) {
     std::this_thread::sleep_for(50ms);
@@ -365,7 +373,7 @@ TEST(LaggingFollowerTest, RefusesQueriesWhileEveryCommitArrivesLaterThanTheMaxim
     ASSERT_GT(read_unix_time_ms(), block_time_ms + 3'000);
     error_code = send_get(port, "/v1/orders/5").get_field("/code");
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, "syncing"), "not_found");
+  EXPECT_EQ(error_code, "syncing");
 }
 
 TEST_F(LaggingNodeTest, ReportsOnlyTheFinalStatusOfAnUnconfirmedRequest) {

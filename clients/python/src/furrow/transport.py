@@ -213,7 +213,7 @@ class Transport:
         With `silence_timeout_s`, the caller must limit the total time, which is otherwise `failover_timeout_s`.
         """
         await self._refresh_status(endpoint)
-        if self.is_stalled(endpoint) and path.startswith(("/v1/accounts/", "/v1/orders/")):
+        if self.is_stalled(endpoint) and path.startswith(("/v1/accounts/", "/v1/orders/", "/v1/markets")):
             path += ("&" if "?" in path else "?") + "allow_stalled=true"
         if "proofs=true" not in path:
             return await self._fetch_object(endpoint, path, MAX_STATE_RESPONSE_BYTES, silence_timeout_s)

@@ -11,15 +11,22 @@ using KeyKind = history_index::Key::Kind;
 constexpr std::size_t kMaxBookDepth = 10'000;
 constexpr std::size_t kMaxEventsPerPage = 1'000;
 
+struct MarketListParameters {
+  bool allow_stalled = false;
+  FURROW_RECORD(MarketListParameters, allow_stalled)
+};
+
 struct MarketParameters {
   exchange::MarketId market;
-  FURROW_RECORD(MarketParameters, market)
+  bool allow_stalled = false;
+  FURROW_RECORD(MarketParameters, market, allow_stalled)
 };
 
 struct BookParameters {
   exchange::MarketId market;
   std::uint32_t depth = 100;
-  FURROW_RECORD(BookParameters, market, depth)
+  bool allow_stalled = false;
+  FURROW_RECORD(BookParameters, market, depth, allow_stalled)
 };
 
 struct EventListParameters {
@@ -28,7 +35,8 @@ struct EventListParameters {
   std::uint32_t limit = 100;
   bool proofs = false;
   bool events = true;
-  FURROW_RECORD(EventListParameters, market, cursor, limit, proofs, events)
+  bool allow_stalled = false;
+  FURROW_RECORD(EventListParameters, market, cursor, limit, proofs, events, allow_stalled)
 };
 
 struct BlockEvents {
@@ -50,7 +58,7 @@ HttpResponse report_missing_market(const QuerySource& source, exchange::MarketId
   return source.report_missing(fmt::format("market {}", market));
 }
 
-HttpResponse list_markets(const QuerySource& source, const NoParameters& /*parameters*/) {
+HttpResponse list_markets(const QuerySource& source, const MarketListParameters& /*parameters*/) {
   const auto& configs = source.chain.get_genesis().exchange.markets;
   std::vector<std::string> markets;
   for (const exchange::MarketInfo& info : source.get_exchange().list_markets()) {
