@@ -5,8 +5,10 @@
 **Cause.** A node sums a book stream's blocks only while over 256 KiB of the connection's output is unsent. The checker once reported that as a violation of `complete_streams`,
 and then allowed it on any connection that had ever received 256 KiB.
 
-**Fix.** Over 256 KiB must have arrived between the time of the first summed block, less `max_clock_skew_ms`, and the summed frame. A recording cannot show more, because it lacks the server's send times.
+**Fix.** Every summed frame is a violation again. The recorder reads books without proofs on a connection of their own, where no other stream's history can cause a backlog.
 
-**Test.** `test_book_frame_may_sum_blocks_only_behind_a_backlog[earlier_backlog]`.
+A first fix required 256 KiB since the first summed block's time, less the clock skew. That still excused any reader of over 256 KiB in 2 s.
+
+**Test.** `test_detects_book_frame_that_sums_blocks`.
 
 **Cost.** None.

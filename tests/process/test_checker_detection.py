@@ -24,7 +24,7 @@ from tools.checker.model.state import Account, State
 from tools.checker.native import compute_xxh3
 from tools.checker.proofs import Chain, compute_merkle_root, hash_block
 from tools.checker.replay import summarize_chain
-from tools.checker.streams import MIN_CONFLATION_BACKLOG_BYTES, summarize_streams
+from tools.checker.streams import summarize_streams
 from tools.checker.summary import Summary
 from tools.checker.verdict import Fault, QuorumLoss, Restart, Verdict
 
@@ -73,11 +73,9 @@ class RecordedRun:
     def summarize_records(self, records: list[HistoryRecord]) -> Summary:
         return history.summarize_history(self.cluster, self.write_history(records), WORKER_COUNT)
 
-    def list_violations_with_streams(
-        self, frames: list[Record], subscription: Record | None = None, time_ms: int = 0
-    ) -> set[str]:
+    def list_violations_with_streams(self, frames: list[Record], subscription: Record | None = None) -> set[str]:
         records = [(history.SENT, 0, 0, encode("ClientFrame", subscription))] if subscription else []
-        records += [(history.RECEIVED, 0, time_ms, encode("ServerFrame", frame)) for frame in frames]
+        records += [(history.RECEIVED, 0, self.records[-1][2], encode("ServerFrame", frame)) for frame in frames]
         return self.list_violations(streams=summarize_streams(self.cluster, self.write_history(records), WORKER_COUNT))
 
     def list_stream_frames(self, stream_type: str, frame_type: str = "StreamFrame") -> list[Record]:
@@ -179,8 +177,7 @@ def test_detects_stream_that_differs_from_the_chain(run: RecordedRun, stream_typ
     assert run.list_violations_with_streams(frames) == {"complete_streams"}
 
 
-@pytest.mark.parametrize("defect", [None, "no_backlog", "earlier_backlog", "proofs_requested", "wrong_sum"])
-def test_book_frame_may_sum_blocks_only_behind_a_backlog(run: RecordedRun, defect: str | None) -> None:
+def test_detects_book_frame_that_sums_blocks(run: RecordedRun) -> None:
     frames = run.list_stream_frames("BookStream")
     totals = Counter()
     for change in (change for frame in frames for change in frame["book_changes"]):
@@ -188,16 +185,11 @@ def test_book_frame_may_sum_blocks_only_behind_a_backlog(run: RecordedRun, defec
     changes = [
         {"side": side, "price": price, "quantity_change": total} for (side, price), total in totals.items() if total
     ]
-    changes[0]["quantity_change"] += defect == "wrong_sum"
     summed = frames[-1] | {"from_height": 1, "book_changes": changes, "proof": None}
-    backlog_bytes = 0 if defect == "no_backlog" else MIN_CONFLATION_BACKLOG_BYTES
-    backlog = {"type": "UnknownFrame", "request_ids": [bytes(24)] * (backlog_bytes // 24 + 1)}
-    flags = {"send_pending_results": False, "send_proofs": defect == "proofs_requested"}
-    time_ms = frames[0]["time_ms"] - 60_000 if defect == "earlier_backlog" else summed["time_ms"]
-    violations = run.list_violations_with_streams(
-        [backlog, summed], summed | flags | {"type": "SubscribeFrame"}, time_ms
-    )
-    assert violations - {"valid_proofs"} == ({"complete_streams"} if defect else set())
+    large_frame = {"type": "UnknownFrame", "request_ids": [bytes(24)] * 20_000}
+    subscription = summed | {"type": "SubscribeFrame", "send_pending_results": False, "send_proofs": False}
+    violations = run.list_violations_with_streams([large_frame, summed], subscription)
+    assert violations - {"valid_proofs"} == {"complete_streams"}
 
 
 def test_detects_book_snapshot_that_differs_from_the_chain(run: RecordedRun) -> None:

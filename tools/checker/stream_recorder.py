@@ -67,10 +67,24 @@ class StreamRecorder:
 
     async def record_connection(self, session: aiohttp.ClientSession, endpoint_index: int, url: str) -> None:
         has_proofs = self.random.random() < PROOF_CONNECTION_SHARE
-        subscriptions = [
-            encode_subscription(decode("Stream", stream), cursor, has_proofs) for stream, cursor in self.cursors.items()
-        ]
+        streams = [decode("Stream", stream) for stream in self.cursors]
+        # A node may sum a book's blocks behind the unsent output of other streams, and the checker allows no sum.
+        groups = [streams] if has_proofs else [self.books, [stream for stream in streams if stream not in self.books]]
         self.write_record(CONNECTED, endpoint_index, url.encode())
+
+        async def record_group(group: list[Record]) -> None:
+            cursors = (self.cursors[encode("Stream", stream)] for stream in group)
+            subscriptions = list(map(encode_subscription, group, cursors, itertools.repeat(has_proofs)))
+            with suppress(aiohttp.ClientError, OSError):
+                await self.record_subscriptions(session, endpoint_index, url, subscriptions)
+
+        async with asyncio.TaskGroup() as tasks:
+            for group in filter(None, groups):
+                tasks.create_task(record_group(group))
+
+    async def record_subscriptions(
+        self, session: aiohttp.ClientSession, endpoint_index: int, url: str, subscriptions: list[bytes]
+    ) -> None:
         for subscription in subscriptions:
             self.write_record(SENT, endpoint_index, subscription)
         async with aclosing(exchange_frames(session, url, subscriptions)) as frames:

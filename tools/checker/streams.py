@@ -1,6 +1,6 @@
 """Checks that recorded streams delivered each committed event exactly once and in order, across connections."""
 
-from collections import Counter, defaultdict, deque
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -8,7 +8,7 @@ from typing import NamedTuple
 from .cluster import Cluster, fetch_headers, get_worker_cluster, split_into_tasks, start_workers
 from .codec import InvalidDataError, Record, decode, decode_prefix, encode, require
 from .events import Levels, has_sequence_numbers, list_account_stamps, list_events, sum_book_changes
-from .history import CONNECTED, FILE_HEADER, FRAME_TYPES, RECEIVED, SENT, map_history, read_records
+from .history import FILE_HEADER, FRAME_TYPES, RECEIVED, SENT, map_history, read_records
 from .proofs import verify_page
 from .summary import Promise, Summary
 
@@ -16,9 +16,6 @@ MARKET_EVENT_TYPES = {
     "TradeStream": ("Fill",),
     "PriceStream": ("MarkPriceUpdated", "FundingApplied", "MarketStatusChanged"),
 }
-# A book frame without a proof may sum several blocks only if the connection had more unsent output than this.
-MIN_CONFLATION_BACKLOG_BYTES = 256 * 1024
-MAX_WEBSOCKET_HEADER_BYTES = 10
 
 
 class _Delivery(NamedTuple):
@@ -28,7 +25,6 @@ class _Delivery(NamedTuple):
     endpoint: int
     time_ms: int
     needs_proof: bool
-    max_summed_time_ms: int | None  # The latest time of a block at whose commit the connection can have had a backlog.
 
     def describe_mismatch(self, actual: object, expected: object) -> str:
         prefix, _ = decode_prefix("StreamFramePrefix", self.payload, 1)
@@ -59,14 +55,10 @@ class _Stream:
     snapshots: defaultdict[int, list[tuple[int, Record]]] = field(default_factory=lambda: defaultdict(list))
     book: Levels = field(default_factory=Counter)
     undelivered_changes: list[Levels] = field(default_factory=list)  # Of each block since the last frame.
-    first_undelivered_time_ms: int = 0
 
-    def check_book(self, header: Record, certified: Levels, delivered: Levels | None, summary: Summary) -> None:
+    def check_book(self, height: int, certified: Levels, delivered: Levels | None, summary: Summary) -> None:
         """Call it for each height with changes, a frame or a snapshot, in ascending order."""
-        height = header["height"]
         if any(certified.values()):
-            if not self.undelivered_changes:
-                self.first_undelivered_time_ms = header["time_ms"]
             self.book.update(certified)
             self.undelivered_changes.append(certified)
         for endpoint, snapshot in self.snapshots.get(height, ()):
@@ -86,10 +78,9 @@ class _Stream:
             total.update(changes)
         actual, expected = _list_differences(delivered, total)
         is_sum = any(changes is not certified for changes in blocks)
-        summary.counters["stream_summed_book_frames"] += is_sum
         if actual:
             summary.add_violation(Promise.COMPLETE_STREAMS, delivery.describe_mismatch(actual, expected))
-        elif is_sum and self.first_undelivered_time_ms > (delivery.max_summed_time_ms or 0):
+        elif is_sum:
             message = delivery.describe_mismatch("changes of earlier blocks", "a frame for each block")
             summary.add_violation(Promise.COMPLETE_STREAMS, message)
 
@@ -159,40 +150,17 @@ def _check_blocks(blocks: list[tuple[Record, list[_Coverage]]]) -> tuple[list[_B
     return updates, summary
 
 
-class _ReceiveWindow:
-    """The fewest last frames of a connection that exceed MIN_CONFLATION_BACKLOG_BYTES."""
-
-    def __init__(self) -> None:
-        self.frames: deque[tuple[int, int]] = deque()  # The time of receipt and the size.
-        self.size_bytes = 0
-
-    def add_frame(self, time_ms: int, size_bytes: int) -> None:
-        self.frames.append((time_ms, size_bytes))
-        self.size_bytes += size_bytes
-        while self.size_bytes - self.frames[0][1] > MIN_CONFLATION_BACKLOG_BYTES:
-            self.size_bytes -= self.frames.popleft()[1]
-
-    def get_start_time_ms(self) -> int | None:
-        """After that time, the output that precedes the next frame was too small to be a backlog."""
-        return self.frames[0][0] if self.size_bytes > MIN_CONFLATION_BACKLOG_BYTES else None
-
-
 class _Recording:
-    def __init__(self, path: Path, max_clock_skew_ms: int, summary: Summary) -> None:
-        self.max_clock_skew_ms = max_clock_skew_ms
+    def __init__(self, path: Path, summary: Summary) -> None:
         self.summary = summary
         self.streams: dict[bytes, _Stream] = {}
-        self.window = _ReceiveWindow()  # Of the current connection.
         with map_history(path) as content:
             for kind, endpoint, time_ms, begin, end in read_records(content, len(FILE_HEADER)):
-                if kind == CONNECTED:
-                    self.window = _ReceiveWindow()
-                elif kind == SENT:
+                if kind == SENT:
                     subscription = decode("ClientFrame", content[begin:end])
                     self.get_stream(subscription["stream"]).has_proofs = subscription["send_proofs"]
                 elif kind == RECEIVED:
                     self.add_frame(content[begin:end], endpoint, time_ms)
-                    self.window.add_frame(time_ms, end - begin + MAX_WEBSOCKET_HEADER_BYTES)
 
     def get_stream(self, selector: Record) -> _Stream:
         key = encode("Stream", selector)
@@ -215,9 +183,7 @@ class _Recording:
         self.summary.check_promise(Promise.COMPLETE_STREAMS, stream.cursor == first_height <= height, message)
         stream.cursor = height + 1
         needs_proof = stream.has_proofs or stream.selector["type"] == "AccountStream"
-        start_time_ms = self.window.get_start_time_ms()
-        max_summed_time_ms = None if needs_proof or start_time_ms is None else start_time_ms + self.max_clock_skew_ms
-        stream.deliveries[height] = _Delivery(payload, endpoint, time_ms, needs_proof, max_summed_time_ms)
+        stream.deliveries[height] = _Delivery(payload, endpoint, time_ms, needs_proof)
 
     def list_coverages(self, headers: list[Record]) -> list[tuple[Record, list[_Coverage]]]:
         def list_at_height(height: int) -> list[_Coverage]:
@@ -242,9 +208,8 @@ def summarize_streams(cluster: Cluster, path: Path, worker_count: int) -> Summar
     summary = Summary()
     with start_workers(cluster, worker_count) as pool:
         headers = fetch_headers(cluster, pool, summary)
-        recording = _Recording(path, cluster.chain.genesis["max_clock_skew_ms"], summary)
-        headers_by_height = {header["height"]: header for header in headers}
-        recording.check_heights(set(headers_by_height))
+        recording = _Recording(path, summary)
+        recording.check_heights({header["height"] for header in headers})
         books = {}
         for stream in recording.streams.values():
             if key := stream.selector.get("key"):
@@ -255,7 +220,7 @@ def summarize_streams(cluster: Cluster, path: Path, worker_count: int) -> Summar
         for updates, evidence in pool.imap(_check_blocks, map(recording.list_coverages, split_into_tasks(headers))):
             summary.merge_evidence(evidence)
             for height, market, certified, delivered in updates:
-                books[market].check_book(headers_by_height[height], certified, delivered, summary)
+                books[market].check_book(height, certified, delivered, summary)
     for book in books.values():
         message = f"{book.selector} ends at the cursor {book.cursor} without {book.undelivered_changes}"
         summary.check_promise(Promise.COMPLETE_STREAMS, not book.undelivered_changes, message)
