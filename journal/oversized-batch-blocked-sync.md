@@ -15,10 +15,10 @@ Results were verified only as a whole, so they needed a limit of 256 MiB against
 | One result page | One receipt, some tens of MB | 256 MiB, in slices from one peer |
 | The batches of many blocks in different archived runs | Any | The server answers with as many as its read limit allows. It used to refuse the whole request. |
 | A list of invalid signatures | 1.2 million indexes, with the largest genesis limits | Their differences, about one byte each |
-| A commit | As many blocks as pass without a commit | 16,384 blocks instead of 4,096 |
+| A commit | As many blocks as pass without a commit | Any number, in slices of 16,384 headers |
 
-A longer commit still cannot be served, as the expected failure `CommitOfMoreBlocksThanOneResponseHoldsIsServed` shows. Only data for the next commit counts as progress.
+Headers are verified from the certificate backward, so the slices come in that order, and any peer can send the next. The range of heights counts as the length that several peers must claim, which bounds the memory. Only data for the next commit counts as progress.
 
-**Tests.** `OversizedResponseTest.BatchLargerThanAMessageIsDownloadedAndBackfilled`, `CatchUpTest.LaterBlocksAreNotProgressWhileTheNextOneIsUnavailable` and `PartialResultsTest`.
+**Tests.** `OversizedResponseTest.CommitOfMoreHeadersThanOneResponseHoldsIsDownloadedAndBackfilled`, `OversizedResponseTest.BatchLargerThanAMessageIsDownloadedAndBackfilled`, `CatchUpTest.LaterBlocksAreNotProgressWhileTheNextOneIsUnavailable` and `PartialResultsTest`.
 
 **Cost.** Backfill hashes the first block of each results response twice.

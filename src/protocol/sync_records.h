@@ -17,7 +17,6 @@ struct CommittedBlock {
 };
 
 inline constexpr std::size_t kMaxSyncResponseBytes = 2 * kMebibyte;
-// The most headers in one response, and so the most blocks that one certificate can prove to a peer.
 inline constexpr std::size_t kMaxHeadersPerResponse = 16384;
 inline constexpr std::size_t kMaxSpansPerRequest = 1024;
 inline constexpr std::size_t kMaxFollowingResults = 512;
@@ -107,13 +106,17 @@ struct HistoryResponse {
 // Asks for the headers of the first blocks in `heights`. The response may extend past them to reach a certificate.
 struct HeadersRequest {
   HeightRange heights;
-  FURROW_RECORD(HeadersRequest, heights)
+  // Unless it is 0, the requester has the headers from this height to a certificate, and needs those before them.
+  Height proven_height;
+  FURROW_RECORD(HeadersRequest, heights, proven_height)
 };
 
-// Each proof covers the blocks that follow those of the proof before it.
+// Each proof covers the blocks that follow those of the proof before it. A commit of kMaxHeadersPerResponse or more
+// blocks is sent from its end: a proof of that many, and then `preceding_headers` until a response has fewer.
 struct HeadersResponse {
   BoundedVector<FinalityProof, kMaxHeadersPerResponse> proofs;
-  FURROW_RECORD(HeadersResponse, proofs)
+  BoundedVector<ExecutionHeader, kMaxHeadersPerResponse> preceding_headers;  // They end with that of `proven_height`.
+  FURROW_RECORD(HeadersResponse, proofs, preceding_headers)
 };
 
 // A committed block without its batches.

@@ -19,6 +19,7 @@ void BlockDownload::update_range(HeightRange heights) {
   if (heights.after <= heights_.after) return;
   heights_.after = heights.after;
   while (!blocks_.empty() && blocks_.front().get_height() <= heights.after) remove_first_block();
+  if (partial_proof_ && partial_proof_->headers.front().height <= heights.after) partial_proof_.reset();
   if (summarized_count_ == 0) uncertified_bytes_ = 0;
   batch_tasks_.remove_if([&](const BatchTask& task) { return task.request.spans.back().height <= heights.after; });
 }
@@ -30,7 +31,9 @@ void BlockDownload::send_requests(std::span<const PeerIndex> peers, std::uint64_
   const Height last_header_height = get_height_before(blocks_.size());
   const std::size_t queued_header_bytes = (blocks_.size() - summarized_count_) * sizeof(PendingBlock);
   if (last_header_height < heights_.last && queued_header_bytes < kMaxQueuedHeaderBytes) {
-    ensure_request(headers_request_id_, HeadersRequest{limit_heights({last_header_height, heights_.last})}, deadline);
+    const HeadersRequest request{limit_heights({last_header_height, heights_.last}),
+                                 partial_proof_ ? partial_proof_->headers.front().height : Height{}};
+    ensure_request(headers_request_id_, request, deadline);
   }
   if (summarized_count_ < blocks_.size() && queued_summary_bytes_ < kMaxQueuedSummaryBytes) {
     const HeightRange heights{blocks_[summarized_count_].get_height() - 1, last_header_height};
@@ -183,7 +186,7 @@ ResponseQuality BlockDownload::handle_response(AnsweredRequest answered, Monoton
 }
 
 ResponseQuality BlockDownload::add_response(PeerIndex peer, const HeadersRequest& request, HeadersResponse& response) {
-  if (response.proofs.empty()) return ResponseQuality::invalid;
+  if (response.proofs.empty()) return add_preceding_headers(peer, request, response.preceding_headers);
   // Blocks may have been dropped since the request, but a response cannot fill a gap that a discard has left.
   if (request.heights.after > get_height_before(blocks_.size())) return ResponseQuality::useful;
   response.proofs.resize(std::min(response.proofs.size(), kMaxProofsPerResponse));
@@ -204,17 +207,56 @@ ResponseQuality BlockDownload::add_response(PeerIndex peer, const HeadersRequest
       return ResponseQuality::invalid;
     }
     if (blocks_.empty()) progress_time_ = now_;
-    proof.headers.push_back(*proof.certificate.data.committed_header);
-    if (!proof_limit_.admit_size(proof.headers.size(), kExpectedProofBlocks)) return ResponseQuality::oversized;
-    proof_limit_ = {};
-    for (const ExecutionHeader& header : proof.headers) {
-      if (header.height <= last_known_height) continue;
-      blocks_.push_back({.executed = {.committed = {.header = header}}, .header_source = peer});
+    const bool is_partial =
+        proof.headers.size() + 1 == kMaxHeadersPerResponse && first_header->height > last_known_height + 1;
+    const std::uint64_t max_block_count =
+        is_partial ? previous_height.value - last_known_height.value : proof.headers.size() + 1;
+    if (!proof_limit_.admit_size(max_block_count, kExpectedProofBlocks)) return ResponseQuality::oversized;
+    if (!is_partial) {
+      append_proof(peer, std::move(proof));
+    } else if (partial_proof_ && previous_height >= partial_proof_->headers.front().height) {
+      return ResponseQuality::oversized;
+    } else {
+      partial_proof_ = std::move(proof);
+      headers_request_id_.reset();
     }
-    blocks_.back().certificate = std::make_shared<const QuorumCertificate>(std::move(proof.certificate));
-    headers_request_id_.reset();
   }
   return ResponseQuality::useful;
+}
+
+ResponseQuality BlockDownload::add_preceding_headers(PeerIndex peer, const HeadersRequest& request,
+                                                     std::span<const ExecutionHeader> headers) {
+  if (headers.empty() || headers.back().height != request.proven_height || request.proven_height == Height{})
+    return ResponseQuality::invalid;
+  if (!partial_proof_ || partial_proof_->headers.front().height != request.proven_height ||
+      request.heights.after > get_height_before(blocks_.size())) {
+    return ResponseQuality::useful;
+  }
+  std::vector<ExecutionHeader>& proven_headers = partial_proof_->headers;
+  const auto is_unlinked = [](const ExecutionHeader& header, const ExecutionHeader& next) {
+    return hash_header(header) != next.previous_header_hash;
+  };
+  if (headers.back() != proven_headers.front() || std::ranges::adjacent_find(headers, is_unlinked) != headers.end())
+    return ResponseQuality::invalid;
+  proven_headers.insert(proven_headers.begin(), headers.begin(), headers.end() - 1);
+  if (blocks_.empty()) progress_time_ = now_;
+  headers_request_id_.reset();
+  if (headers.size() < kMaxHeadersPerResponse || headers.front().height <= get_height_before(blocks_.size()))
+    append_proof(peer, *std::move(partial_proof_));
+  return ResponseQuality::useful;
+}
+
+void BlockDownload::append_proof(PeerIndex peer, FinalityProof proof) {
+  const Height last_known_height = get_height_before(blocks_.size());
+  proof.headers.push_back(*proof.certificate.data.committed_header);
+  for (const ExecutionHeader& header : proof.headers) {
+    if (header.height <= last_known_height) continue;
+    blocks_.push_back({.executed = {.committed = {.header = header}}, .header_source = peer});
+  }
+  blocks_.back().certificate = std::make_shared<const QuorumCertificate>(std::move(proof.certificate));
+  proof_limit_ = {};
+  partial_proof_.reset();
+  headers_request_id_.reset();
 }
 
 bool BlockDownload::merge_proof(const FinalityProof& proof) {
@@ -389,6 +431,7 @@ std::optional<StoreBackfill> BlockDownload::take_commit() {
 void BlockDownload::discard_blocks() {
   while (!blocks_.empty()) remove_first_block();
   batch_tasks_.clear();
+  partial_proof_.reset();
   uncertified_bytes_ = 0;
   headers_request_id_.reset();
   summaries_request_id_.reset();

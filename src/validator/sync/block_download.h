@@ -96,6 +96,10 @@ class BlockDownload {
   ResponseQuality add_response(PeerIndex peer, const BatchesRequest& request, BatchesResponse& response);
   ResponseQuality add_response(PeerIndex peer, const BatchSliceRequest& request, BatchSliceResponse& response);
   ResponseQuality add_response(PeerIndex peer, const ResultsRequest& request, ResultsResponse& response);
+  ResponseQuality add_preceding_headers(PeerIndex peer, const HeadersRequest& request,
+                                        std::span<const ExecutionHeader> headers);
+  // Appends the blocks of a verified proof that follow blocks_.
+  void append_proof(PeerIndex peer, FinalityProof proof);
   // Compares a proof with blocks_, which it may split into shorter commits or show to be incomplete. Returns false if
   // its certificate is invalid.
   [[nodiscard]] bool merge_proof(const FinalityProof& proof);
@@ -131,7 +135,8 @@ class BlockDownload {
   // The payload of the summarized blocks after the last certificate among them.
   std::uint64_t uncertified_bytes_ = 0;
   std::list<BatchTask> batch_tasks_;
-  SizeLimit proof_limit_;  // For the proof that follows blocks_.
+  SizeLimit proof_limit_;                       // For the proof that follows blocks_.
+  std::optional<FinalityProof> partial_proof_;  // The verified end of that proof, if it takes several responses.
   std::optional<SyncRequestId> headers_request_id_;
   std::optional<SyncRequestId> summaries_request_id_;
   std::optional<SyncRequestId> header_retry_request_id_;

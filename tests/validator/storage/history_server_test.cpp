@@ -1,7 +1,5 @@
 #include "storage/history_server.h"
 
-#include <gtest/gtest-spi.h>
-
 #include <numeric>
 
 #include "storage_fixture.h"
@@ -68,7 +66,6 @@ TEST_F(HistoryServerTest, SummaryOfTheLargestBlockOfForgedRequestsFitsAMessage) 
   EXPECT_LE(encode(response).size(), kMaxSyncResponseBytes);
 }
 
-// Expected to fail: a chain of headers is verified from its certificate backward, within one response.
 TEST_F(HistoryServerTest, CommitOfMoreBlocksThanOneResponseHoldsIsServed) {
   StoreCommit commit = chain.append_commit({.batch_count = 0});
   while (commit.blocks.size() <= kMaxHeadersPerResponse) {
@@ -88,8 +85,11 @@ TEST_F(HistoryServerTest, CommitOfMoreBlocksThanOneResponseHoldsIsServed) {
   node->state_source = nullptr;
   node->process_message<StorageInput>(std::move(commit));
   ASSERT_TRUE(std::holds_alternative<HeadersResponse>(serve_request(HeadersRequest{{{1}, height}})));
-  const bool is_served = std::holds_alternative<HeadersResponse>(serve_request(HeadersRequest{{{0}, height}}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+  const auto response = std::get<HeadersResponse>(serve_request(HeadersRequest{{{0}, height}}));
+  EXPECT_EQ(verify_header_chain(response.proofs.at(0))->height, Height{2});
+  const auto headers = std::get<HeadersResponse>(serve_request(HeadersRequest{{{0}, height}, {2}})).preceding_headers;
+  ASSERT_EQ(headers.size(), 2);
+  EXPECT_EQ(headers[0].height, Height{1});
 }
 
 TEST_F(HistoryServerTest, RequestWaitsForTheScrubOfFewBlocks) {

@@ -56,6 +56,25 @@ TEST_P(OversizedResponseTest, LongProofIsAcceptedIfNoPeerHasAShorterOne) {
   EXPECT_EQ(count_invalid_responses(), 0);
 }
 
+TEST_P(OversizedResponseTest, CommitOfMoreHeadersThanOneResponseHoldsIsDownloadedAndBackfilled) {
+  chain.append_commit({.block_count = kMaxHeadersPerResponse + 9, .batch_count = 0});
+  set_fault<HeadersRequest>([](const HeadersRequest& /*request*/, SyncResponseBody& body) {
+    auto* const response = std::get_if<HeadersResponse>(&body);
+    if (response != nullptr && !response->preceding_headers.empty()) ++response->preceding_headers.front().time_ms;
+    return 0ms;
+  });
+  options.sync.snapshot_sync_gap_bytes = 1024 * kMebibyte;
+  for (const std::size_t snapshot_count : {0, 1}) {
+    connect_and_catch_up();
+    EXPECT_EQ(count_restored_snapshots(), snapshot_count);
+    wait_until([this] { return !get_status().is_backfilling; });
+    EXPECT_EQ(get_status().missing_height_count, 0);
+    EXPECT_TRUE(client->get_history()->read_results(Height{1}));
+    options.sync.snapshot_sync_gap_bytes = 1;
+    disk.restore_image({});
+  }
+}
+
 TEST_P(OversizedResponseTest, EndlessSlicesWithGrowingDelaysDoNotStallBackfill) {
   chain.append_commits(40, {.block_count = 16, .batch_count = 1});
   options.sync.snapshot_sync_gap_bytes = 1;
