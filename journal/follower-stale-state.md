@@ -11,6 +11,11 @@ was rejected: an isolated or faulty upstream would not set it.
 The independent, model-run review then found the same wrong `not_found` on a partitioned validator. No node now denies an order or an account while it lacks a quorum,
 sees no commits, or is 250 ms behind. Its other answers are covered in [isolated-validator-state.md](isolated-validator-state.md).
 
-**Tests.** `LaggingFollowerTest.PresentsOnlyARecentStateAsCurrent` and `LaggingNodeTest.DeniesNoOrderOrAccountWhileItIsCutOff`.
+The first limit on the block's age was 6 s, so a follower whose upstreams delivered every block 3 to 6 s late still answered. It is now 3 s plus three times the latest spacing of blocks, which is
+the age of a block at its commit. A plain 3 s was rejected: an idle chain's block is up to 1 s old, which left nothing for a tolerated skew of 2 s.
 
-**Cost.** A follower cannot tell a halted chain from stale upstreams, so 6 s into a halt it refuses queries of the current state. It still serves history and streams with a cursor.
+The follower's clock error moves the limit by the same amount. That cannot be avoided: with only late upstreams, a lag of 4 s on a clock that is 2 s slow gives the same inputs as no lag on one that is 2 s fast.
+
+**Tests.** `LaggingFollowerTest` and `LaggingNodeTest.DeniesNoOrderOrAccountWhileItIsCutOff`.
+
+**Cost.** A follower cannot tell a halted chain from stale upstreams, so 3 s into a halt it refuses queries of the current state, as it does if its clock is over 3 s fast. It still serves history and streams with a cursor.

@@ -5,6 +5,7 @@
 #include "follower/follower.h"
 #include "follower/upstream_selector.h"
 #include "gateway/refusal.h"
+#include "gateway/requests/admission_policy.h"
 
 namespace furrow::follower {
 namespace {
@@ -40,6 +41,7 @@ struct Forwarding {
   std::vector<DeferredAnswer> answers;
   // When it was last sent.
   MonotonicTime send_time;
+  bool has_result = false;  // The entries' refusals are the upstream's answer to that send.
 
   [[nodiscard]] std::size_t get_size_bytes() const {
     std::size_t size_bytes = sizeof *this + std::span{entries}.size_bytes();
@@ -56,6 +58,7 @@ class Forwarder final : public Component<MempoolInput> {
   void start(Instant now) override { next_forwarding_id_ = now.unix_ms << kForwardingIdShift; }
 
   void handle_message(MempoolInput message, Instant now) override {
+    handle_backward_clock_step(now.unix_ms);
     std::visit(Overloaded{[&](SubmitRequests& submission) { forward_requests(std::move(submission), now.monotonic); },
                           [&](FromPeer<MempoolPeerMessage>& input) { handle_peer_message(input, now.monotonic); },
                           [&](LinkChanged& change) {
@@ -66,6 +69,7 @@ class Forwarder final : public Component<MempoolInput> {
                           [&](RequestsCommitted& committed) {
                             for (const RequestId& request_id : committed.request_ids) undecided_ids_.erase(request_id);
                           },
+                          [&](RequestsSkipped& skipped) { forget_skipped_requests(skipped); },
                           [&](SyncStatus& status) { is_syncing_ = status.is_syncing; },
                           [&](DiskStatus& status) { disk_ = status; }, [](auto& /*input*/) {}},
                message);
@@ -128,6 +132,7 @@ class Forwarder final : public Component<MempoolInput> {
       if (refusal) continue;
       open_bytes_ += entry.request.bytes.size();
       open_.expiry_ms = std::max(open_.expiry_ms, get_expiry_ms(entry.request.id));
+      max_expiry_ms_ = std::max(max_expiry_ms_, open_.expiry_ms);
       undecided_ids_.insert(entry.request.id);
       open_.entries.push_back(std::move(entry));
     }
@@ -183,12 +188,62 @@ class Forwarder final : public Component<MempoolInput> {
 
   [[nodiscard]] bool is_undecided(const Entry& entry) const { return undecided_ids_.contains(entry.request.id); }
 
+  // Every upstream rightly refuses the requests that the gateway admitted while this node's clock was ahead.
+  void handle_backward_clock_step(UnixTimeMs now_ms) {
+    const auto is_too_late = [&](UnixTimeMs expiry_ms) {
+      return gateway::is_expiry_too_late_everywhere(context_.chain.get_genesis(), expiry_ms, now_ms);
+    };
+    if (!is_too_late(max_expiry_ms_)) return;
+    max_expiry_ms_ = 0;
+    const auto forget_invalid_requests = [&](Forwarding& forwarding) {
+      for (Entry& entry : forwarding.entries) {
+        if (const UnixTimeMs expiry_ms = get_expiry_ms(entry.request.id); is_too_late(expiry_ms)) {
+          entry.refusal = ErrorCode::expiry_too_late;
+          undecided_ids_.erase(entry.request.id);
+        } else {
+          max_expiry_ms_ = std::max(max_expiry_ms_, expiry_ms);
+        }
+      }
+    };
+    forget_invalid_requests(open_);
+    for (auto& [forwarding_id, forwarding] : forwardings_) forget_invalid_requests(forwarding);
+    upstreams_.end_suspensions(ErrorCode::clock_skew);
+  }
+
+  // Only the client may resend them, because they would execute after its later requests.
+  void forget_skipped_requests(const RequestsSkipped& skipped) {
+    for (const RequestsSkipped::BatchOutcomes& batch : skipped.batches) {
+      for (const RequestId& request_id : batch.request_ids) undecided_ids_.erase(request_id);
+    }
+  }
+
+  // A resend must not execute after a later request of its signer that has committed, or that an upstream admitted
+  // after it had refused the resend. Cancels and prices are resent nevertheless, because their loss does more harm.
+  void forget_overtaken_requests() {
+    std::set<PublicKey> committed_signers;
+    std::set<PublicKey> admitted_signers;
+    for (auto position = forwardings_.rbegin(); position != forwardings_.rend(); ++position) {
+      const Forwarding& forwarding = position->second;
+      for (auto entry = forwarding.entries.rbegin(); entry != forwarding.entries.rend(); ++entry) {
+        const PublicKey signer = read_signer(entry->request.bytes);
+        const bool is_overtaken =
+            committed_signers.contains(signer) || (entry->refusal && admitted_signers.contains(signer));
+        if (is_overtaken && entry->priority == RequestPriority::normal) undecided_ids_.erase(entry->request.id);
+        if (entry->refusal) continue;
+        if (!is_undecided(*entry)) committed_signers.insert(signer);
+        if (forwarding.has_result) admitted_signers.insert(signer);
+      }
+    }
+  }
+
   void send_forwarding(Forwardings::value_type& retained, MonotonicTime now) {
     auto& [forwarding_id, forwarding] = retained;
     unanswered_ids_.insert(forwarding_id);
     forwarding.send_time = now;
+    forwarding.has_result = false;
     ForwardedRequests message{forwarding_id};
-    for (const Entry& entry : forwarding.entries) {
+    for (Entry& entry : forwarding.entries) {
+      entry.refusal.reset();
       if (entry.priority != RequestPriority::normal) message.priority_indexes.push_back(message.requests.size());
       if (entry.is_from_small_client) message.small_client_indexes.push_back(message.requests.size());
       message.requests.push_back(entry.request.bytes);
@@ -225,25 +280,27 @@ class Forwarder final : public Component<MempoolInput> {
       const std::string reason =
           fmt::format("it refused a valid request as {}{}", boost::describe::enum_to_string(**code, ""),
                       is_clock_wrong ? "; check its clock" : "");
-      return suspend_upstream(kDisagreementSuspension, is_clock_wrong ? ErrorCode::clock_skew : ErrorCode::no_quorum,
-                              reason, now);
+      // The request is decided if this node's clock has stepped back since it was sent.
+      const bool is_disputed = !is_clock_wrong || is_undecided(forwarding.entries[code - result->refusals.begin()]);
+      return suspend_upstream(is_disputed ? kDisagreementSuspension : Duration{},
+                              is_clock_wrong ? ErrorCode::clock_skew : ErrorCode::no_quorum, reason, now);
     }
     unanswered_ids_.erase(result->forwarding_id);
     report_result(forwarding, *result);
   }
 
   // A refused request is decided, so that no failover resends it. A resend has no answers left, so its refusals are
-  // ignored: the first upstream may have admitted the requests.
+  // not reported: the first upstream may have admitted the requests.
   void report_result(Forwarding& forwarding, const ForwardingResult& result) {
+    forwarding.has_result = true;
     std::size_t index = 0;
+    for (Entry& entry : forwarding.entries) entry.refusal = result.refusals[index++];
+    index = 0;
     for (DeferredAnswer& answer : forwarding.answers) {
       for (std::optional<ErrorCode>& refusal : answer.refusals) {
         if (refusal) continue;
         refusal = result.refusals[index];
-        if (refusal) {
-          undecided_ids_.erase(forwarding.entries[index].request.id);
-          forwarding.entries[index].refusal = refusal;
-        }
+        if (refusal) undecided_ids_.erase(forwarding.entries[index].request.id);
         ++index;
       }
     }
@@ -269,6 +326,9 @@ class Forwarder final : public Component<MempoolInput> {
       send_answers(forwarding);
     }
     if (!has_new_upstream) return;
+    // An empty message ends the refusals that the upstream continues after a loss of its quorum.
+    context_.outbox.send_to_peer(*upstreams_.get_active_peer(), ForwardedRequests{});
+    forget_overtaken_requests();
     // The retained requests precede all new ones, so an account's order holds whichever copy of a request executes.
     for (auto position = forwardings_.begin(); position != forwardings_.end();)
       position = forget_decided_requests(position);
@@ -332,6 +392,7 @@ class Forwarder final : public Component<MempoolInput> {
   std::uint64_t next_forwarding_id_ = 0;
   std::uint64_t first_unreviewed_id_ = 0;
   std::size_t retained_bytes_ = 0;
+  UnixTimeMs max_expiry_ms_ = 0;  // No undecided request expires later.
   // The last active upstream, while it refuses orders, is reachable and has no successor. Its answers are awaited,
   // because its unanswered requests would otherwise stay undecided throughout a quorum loss.
   std::optional<PeerIndex> refusing_peer_;

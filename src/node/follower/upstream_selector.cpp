@@ -73,6 +73,12 @@ void UpstreamSelector::suspend_active(Duration duration, ErrorCode code, std::st
   release_active(reason);
 }
 
+void UpstreamSelector::end_suspensions(ErrorCode code) {
+  for (Upstream& upstream : upstreams_) {
+    if (upstream.suspension_code == code) upstream = {upstream.peer, upstream.refusal};
+  }
+}
+
 void UpstreamSelector::record_deliveries(std::size_t request_count, std::size_t failed_count) {
   request_count_ += request_count;
   failed_count_ += failed_count;

@@ -20,6 +20,8 @@ class UpstreamSelector {
   // Chooses an upstream if none is active. Returns whether one has become active.
   [[nodiscard]] bool select_upstream(NextDeadline& deadline);
 
+  void end_suspensions(ErrorCode code);
+
   // Each of the following can leave no upstream active. The last three require one.
 
   void set_refusal(PeerIndex peer, std::optional<ErrorCode> refusal);

@@ -37,10 +37,11 @@ class ForwarderTest : public testing::Test {
     }
     driver.deliver_message(std::move(submission));
   }
-  // Asserts that everything was sent to `expected_peer`.
+  // Asserts that everything was sent to `expected_peer`. Omits the empty message that starts a failover.
   std::vector<ForwardedRequests> take_forwardings(PeerIndex expected_peer) {
     std::vector<ForwardedRequests> messages;
     for (auto& sent : driver.take_peer_messages<MempoolPeerMessage, ForwardedRequests>()) {
+      if (sent.message.requests.empty()) continue;
       EXPECT_THAT(sent.peers, ElementsAre(expected_peer));
       messages.push_back(std::move(sent.message));
     }
@@ -177,6 +178,56 @@ TEST_F(ForwarderTest, ResendsAcceptedAndUnansweredRequestsInOrderButNoRefusedOne
   EXPECT_THAT(take_refusals(), ElementsAre(std::nullopt));
   submit_requests({{4}});
   EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{1}, Bytes{3}, Bytes{4}));
+}
+
+TEST_F(ForwarderTest, ResendsNoRequestThatABlockHasSkipped) {
+  submit_requests({{1}, {2}});
+  answer_forwarding(2, Refusals(2));
+  driver.deliver_message(RequestsSkipped{{1}, {{0, {RequestsSkipped::Outcome::ignored}, {make_id(1)}}}});
+  driver.deliver_message(LinkChanged{2, false});
+  EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{2}));
+}
+
+TEST_F(ForwarderTest, ResendsNoOrderAfterALaterRequestOfItsSignerHasCommitted) {
+  // All requests that are shorter than a key have the same signer.
+  const Bytes other_signers_request(PublicKey::size(), 9);
+  submit_requests({{1}}, 10ms, RequestPriority::cancel);
+  answer_forwarding(2, Refusals(1));
+  submit_requests({other_signers_request, {2}, {3}, {4}});
+  answer_forwarding(2, Refusals(4));
+  driver.deliver_message(RequestsCommitted{{make_id(3)}});
+  driver.deliver_message(LinkChanged{2, false});
+  EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{1}, other_signers_request, Bytes{4}));
+}
+
+TEST_F(ForwarderTest, RepeatsARefusedResendUnlessALaterRequestWasAdmitted) {
+  submit_requests({{1}, {2}, {3}});
+  answer_forwarding(2, Refusals(3));
+  driver.deliver_message(LinkChanged{2, false});
+  answer_forwarding(1, {ErrorCode::no_quorum, std::nullopt, ErrorCode::no_quorum});
+  receive_message(1, AdmissionReport{ErrorCode::no_quorum});
+  receive_message(1, AdmissionReport{});
+  EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{2}, Bytes{3}));
+}
+
+TEST_F(ForwarderTest, SendsAnEmptyMessageBeforeItsResends) {
+  submit_requests({{1}});
+  answer_forwarding(2, Refusals(1));
+  driver.deliver_message(LinkChanged{2, false});
+  const auto sent = driver.take_peer_messages<MempoolPeerMessage, ForwardedRequests>();
+  ASSERT_EQ(sent.size(), 2);
+  EXPECT_THAT(sent[0].message.requests, IsEmpty());
+}
+
+TEST_F(ForwarderTest, ForwardsAgainAsSoonAsAStepOfItsClockIsUndone) {
+  constexpr UnixTimeMs kStepMs = 3'600'000;
+  driver.now.unix_ms += kStepMs;
+  driver.deliver_message(SubmitRequests{1, {{{make_request_id({}, expiry_ms + kStepMs), Bytes{1}}}}});
+  for (const PeerIndex peer : {2, 1}) answer_forwarding(peer, {ErrorCode::expiry_too_late});
+  driver.now.unix_ms -= kStepMs;
+  commit_block();
+  submit_requests({{2}});
+  EXPECT_THAT(take_forwarded_requests(2), ElementsAre(Bytes{2}));
 }
 
 TEST_F(ForwarderTest, NeverReportsTheRefusalOfAResend) {

@@ -28,6 +28,24 @@ TEST_F(AdmissionTest, RefusedRequestNeverLeaves) {
   EXPECT_EQ(count_batches_after(5s), 0U);
 }
 
+TEST_F(AdmissionTest, FollowersRequestsInTransitDoNotOvertakeARefusedOne) {
+  constexpr PeerIndex kFollower = 7;
+  const auto forward_request = [&] {
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000);
+    driver.deliver_message(SubmitRequests{++counter, {{{id, Bytes(100)}}}, kFollower});
+    return take_sent<ForwardingResult>().back().message.refusals.at(0);
+  };
+  driver.deliver_message(LinkChanged{kFollower, true});
+  report_health(ChainHealth::no_quorum);
+  EXPECT_EQ(forward_request(), ErrorCode::no_quorum);
+  report_health(ChainHealth::healthy);
+  EXPECT_EQ(take_sent<AdmissionReport>().back().message.refusal, std::nullopt);
+  EXPECT_EQ(forward_request(), ErrorCode::no_quorum);
+  EXPECT_EQ(submit_request(), std::nullopt);
+  driver.deliver_message(SubmitRequests{.follower = kFollower});
+  EXPECT_EQ(forward_request(), std::nullopt);
+}
+
 TEST_F(AdmissionTest, AfterAPauseSubmissionsBrieflyWaitForTheLinks) {
   for (const bool is_quorum_restored : {true, false}) {
     driver.now.monotonic += 20s;

@@ -47,7 +47,9 @@ std::optional<ErrorCode> Admission::find_refusal(const SubmitRequests::Entry& en
 
 std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
                                                   MonotonicTime now) {
-  if (const auto refusal = find_refusal(entry, now)) return refusal;
+  std::optional<ErrorCode> refusal = find_refusal(entry, now);
+  if (follower) refusal = persist_refusal(*follower, refusal);
+  if (refusal) return refusal;
   if (!signer_limiter_.is_within_limit(entry, follower, now)) return ErrorCode::rate_limited;
   const bool is_admitted = take_window_space(entry, now);
   window_.record_submission(entry.request.bytes.size(), is_admitted, now);
@@ -78,20 +80,37 @@ void Admission::report_change(NextDeadline& deadline) {
   deadline.schedule_wakeup(resume_end_time_);
   std::optional<ErrorCode> refusal = find_refusal({}, deadline.get_now());
   if (!refusal && !window_.has_capacity(1)) refusal = ErrorCode::overloaded;
-  const std::optional<ErrorCode> previous_refusal = std::exchange(reported_refusal_, refusal);
-  if (previous_refusal == refusal) return;
-  view_.context.outbox.send<GatewayInput>(AdmissionChanged{refusal});
-  const AdmissionReport report = make_report(refusal);
-  if (!followers_.empty() && report.refusal != make_report(previous_refusal).refusal) {
-    view_.context.outbox.send_to_peers(followers_, report);
+  if (std::exchange(reported_refusal_, refusal) != refusal)
+    view_.context.outbox.send<GatewayInput>(AdmissionChanged{refusal});
+  for (auto& [peer, follower] : followers_) report_to_follower(peer, follower, make_report(refusal));
+}
+
+void Admission::report_to_follower(PeerIndex peer, Follower& follower, AdmissionReport report) const {
+  if (std::exchange(follower.reported_refusal, report.refusal) != report.refusal)
+    view_.context.outbox.send_to_peer(peer, report);
+}
+
+std::optional<ErrorCode> Admission::persist_refusal(PeerIndex peer, std::optional<ErrorCode> refusal) {
+  const auto found = followers_.find(peer);
+  if (found == followers_.end()) return refusal;
+  Follower& follower = found->second;
+  if (refusal == ErrorCode::no_quorum || refusal == ErrorCode::recovering || refusal == ErrorCode::consensus_stalled) {
+    follower.persistent_refusal = refusal;
+    report_to_follower(peer, follower, {refusal});
   }
+  return refusal ? refusal : follower.persistent_refusal;
+}
+
+void Admission::restart_forwarding(PeerIndex follower) {
+  if (const auto found = followers_.find(follower); found != followers_.end()) found->second.persistent_refusal.reset();
 }
 
 void Admission::update_follower_link(LinkChanged change) {
-  std::erase(followers_, change.peer);
+  followers_.erase(change.peer);
   if (!change.is_up) return;
-  followers_.push_back(change.peer);
-  view_.context.outbox.send_to_peer(change.peer, make_report(reported_refusal_));
+  const AdmissionReport report = make_report(reported_refusal_);
+  followers_[change.peer].reported_refusal = report.refusal;
+  view_.context.outbox.send_to_peer(change.peer, report);
 }
 
 }  // namespace furrow::mempool

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "common/token_bucket.h"
 #include "mempool/entry/admission_window.h"
 #include "mempool/entry/signer_limiter.h"
@@ -32,6 +34,8 @@ class Admission {
   void set_disk_status(DiskStatus status) { disk_ = status; }
   void handle_resumption(MonotonicTime now) { resume_end_time_ = now + kResumeTimeout; }
   void update_follower_link(LinkChanged change);
+  // The follower's next requests start with its oldest undecided one.
+  void restart_forwarding(PeerIndex follower);
 
   // Whether answers should wait for the next health, which shows either a certificate or a reason to refuse.
   [[nodiscard]] bool is_health_uncertain(MonotonicTime now) const {
@@ -44,6 +48,15 @@ class Admission {
   void report_change(NextDeadline& deadline);
 
  private:
+  struct Follower {
+    std::optional<ErrorCode> reported_refusal;
+    // A refusal for the chain's health applies until restart_forwarding(). The follower may resend the refused requests
+    // elsewhere, so the later ones that are already in transit must not overtake them.
+    std::optional<ErrorCode> persistent_refusal;
+  };
+
+  [[nodiscard]] std::optional<ErrorCode> persist_refusal(PeerIndex peer, std::optional<ErrorCode> refusal);
+  void report_to_follower(PeerIndex peer, Follower& follower, AdmissionReport report) const;
   // The refusals that no reserve overrides.
   [[nodiscard]] std::optional<ErrorCode> find_refusal(const SubmitRequests::Entry& entry, MonotonicTime now) const;
   [[nodiscard]] bool is_within_peer_quotas(double share, MonotonicTime now) const;
@@ -62,7 +75,7 @@ class Admission {
   TokenBucket small_client_reserve_us_ = cancel_reserve_us_;
   TokenBucket oracle_reserve_{kOracleReserveBytes, kOracleReserveBytes};
   std::optional<ErrorCode> reported_refusal_ = ErrorCode::recovering;
-  std::vector<PeerIndex> followers_;  // Those with a live link.
+  std::map<PeerIndex, Follower> followers_;  // Those with a live link.
 };
 
 }  // namespace furrow::mempool
