@@ -24,8 +24,11 @@ A first version also made a stream wait for the socket after a large frame of an
 
 **Tests.** `LargeResultTest`, with output limits far below the size of the results.
 
-**Cost.** Lists of 1,024 elements or more are rendered as JSON on the I/O thread, in fair time slices, for each receiver, and twice for HTTP, which needs the length first.
-A message over half of `max_total_output_bytes` lets the total exceed the limit by the difference.
+**Cost.** Lists of 1,024 elements or more are rendered as JSON on the I/O thread, in fair time slices, for each receiver.
 
-A JSON list of 1,024 or more elements is rendered twice over HTTP, first for `Content-Length`. With 2,000 simultaneous `/trades` queries for a block of 10,000 fills, the first byte took 6 and 11 s
-in two runs on a loaded machine (0.3.0: 1.3 s). Both passes run in the fair scheduler: in the first of those runs, another client's slowest order took 0.2 s, its status 0.5 s and its book query 1.6 s.
+**The first byte.** A first version rendered such a list twice over HTTP, first for `Content-Length`. With 2,000 simultaneous `/trades` queries for a block of 10,000 fills, the first byte took 6 and 11 s
+in two runs on a loaded machine (0.3.0: 1.3 s). Such responses are now chunked: `LargeResultTest.SendsALongJsonListWithoutComputingItsLengthFirst`.
+
+**What remains.** The largest message first counted for at most half of `max_total_output_bytes`. It now counts whole up to 7/8 of it, or 224 MiB of binary content. A larger one, which only blocks before rules
+version 4 can cause, still exceeds the limit (the expected failure `ShareTest.CountsAllOfAMessageTowardsTheOutputLimit`). A page is read and hashed whole, so a page above the limit
+is either held in memory or never served, and a committed result must be served.

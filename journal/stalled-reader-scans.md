@@ -4,9 +4,14 @@
 
 **Cause.** Output counted as scarce for everyone above a quarter of the listener's limit, which cut each scan from 2 MiB to 16 KiB per connection.
 
-**Fix.** Scarcity is decided for each connection, and another address or account counts towards it for at most 1/128 of the limit. Ignoring the rest is safe, because at the limit the largest user loses a connection.
-Counting only a client's own output was rejected: thousands of honest readers, each with one scan unsent, would together reach the limit. Seventeen stalled addresses therefore still shrink all scans (the expected failure in `ShareTest.MakesOutputScarceOnlyForStalledReaders`).
+**Fix.** Scarcity is decided for each connection. Above that quarter, the addresses and accounts with unsent output divide an eighth of the limit equally, and a client's scans fill its own share.
+Ignoring what others hold beyond theirs is safe, because at the limit the largest user loses a connection.
 
-**Test.** `ScarceOutputTest.KeepsTheScanSizeOfOtherClientsDespiteAStalledReader`.
+| Rejected | Why |
+|---|---|
+| Count only a client's own output | Thousands of honest readers, each with one scan unsent, would together reach the limit. |
+| Count each other address for at most 1/128 of the limit | The first fix. Seventeen stalled addresses still cut all scans to 16 KiB. They now leave 1.8 MiB, 100 leave 320 KiB, and from 512 a share is below one write. |
+
+**Tests.** `ScarceOutputTest` and `ShareTest.MakesOutputScarceOnlyForStalledReaders`.
 
 **Cost.** Two additions at each level of the share tree when a connection's unsent output changes.

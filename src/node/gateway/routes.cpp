@@ -2,7 +2,8 @@
 
 namespace furrow::gateway {
 
-void QueryRoutes::queue_query(const HttpRequest& request, const Query& query, bool allow_stalled, Responder respond) const {
+void QueryRoutes::queue_query(const HttpRequest& request, const Query& query, bool allow_stalled,
+                              Responder respond) const {
   const std::optional<ErrorCode> refusal = environment.get_state_refusal(allow_stalled);
   if (refusal && (kind == QueryKind::current_state || !environment.is_open())) {
     return respond(make_error_response(*refusal));

@@ -75,7 +75,8 @@ struct QueryRoutes {
           bool allow_stalled = false;
           if constexpr (requires { parameters.allow_stalled; }) allow_stalled = parameters.allow_stalled;
           queue_query(
-              request, [=](const QuerySource& source) { return answer_query(source, parameters); }, allow_stalled, std::move(respond));
+              request, [=](const QuerySource& source) { return answer_query(source, parameters); }, allow_stalled,
+              std::move(respond));
         });
   }
 

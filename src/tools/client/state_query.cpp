@@ -73,7 +73,8 @@ Result<StateReport> query_endpoint(const Chain& chain, const Endpoint& endpoint,
   const bool has_quorum = node->refusal != ErrorCode::no_quorum;
   const bool is_current = has_quorum && !is_old;
   std::string target = path;
-  if (!is_current && (path.starts_with("/v1/accounts/") || path.starts_with("/v1/orders/") || path.starts_with("/v1/markets"))) {
+  if (!is_current &&
+      (path.starts_with("/v1/accounts/") || path.starts_with("/v1/orders/") || path.starts_with("/v1/markets"))) {
     target += path.find('?') == std::string::npos ? "?allow_stalled=true" : "&allow_stalled=true";
   }
   auto document = find_json(endpoint, target);

@@ -173,7 +173,8 @@ TEST_F(OldStateTest, AnswersOnlyWithAllowStalledWhileTheChainAppearsHalted) {
   targets.insert(targets.end(), {"/v1/markets", "/v1/markets/0", "/v1/markets/0/trades"});
   for (const ChainHealth health : {ChainHealth::no_quorum, ChainHealth::stalled, ChainHealth::uncertain}) {
     const bool has_quorum = health != ChainHealth::no_quorum;
-    validator.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = has_quorum, .health = health});
+    validator.deliver_message(
+        ConsensusStatus{.is_recovering = false, .has_quorum_links = has_quorum, .health = health});
     for (const std::string& target : targets) {
       const TestResponse response = send_get(port, target);
       ASSERT_EQ(response.status, 503) << target;

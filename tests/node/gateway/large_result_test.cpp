@@ -98,5 +98,16 @@ TEST_F(LargeResultTest, ResumesAndPagesThroughALargeBlockInJson) {
   EXPECT_EQ(send_get(port, "/v1/blocks/1/results").get_field("/receipts/0/events/14997/trade_id"), "14998");
 }
 
+TEST_F(LargeResultTest, SendsALongJsonListWithoutComputingItsLengthFirst) {
+  const std::vector<Event> fills = make_fills(5'000);
+  validator.commit_block({{{}, fills}});
+  for (const std::string_view version : {"1.0", "1.1"}) {
+    const TestResponse response = exchange_bytes(
+        port, fmt::format("GET /v1/markets/0/trades HTTP/{}\r\nConnection: keep-alive\r\n\r\n", version));
+    EXPECT_FALSE(response.has_content_length) << version;
+    EXPECT_TRUE(response.get_field("/blocks/0/events") == json::format_record(fills)) << version;
+  }
+}
+
 }  // namespace
 }  // namespace furrow::gateway

@@ -115,14 +115,21 @@ TEST_F(ShareTest, MakesOutputScarceOnlyForStalledReaders) {
     return share;
   };
   EXPECT_TRUE(is_output_scarce(*root, *add_stalled_reader(70 * kMebibyte), kMaxOutputBytes));
-  for (int index = 1; index < 16; ++index) add_stalled_reader(4 * kMebibyte);
-  EXPECT_FALSE(is_output_scarce(*root, *reader, kMaxOutputBytes));
-  // An expected failure: 17 stalled addresses cannot be told from many slow readers.
-  add_stalled_reader(4 * kMebibyte);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_output_scarce(*root, *reader, kMaxOutputBytes)), "is_output_scarce");
+  for (int index = 1; index < 40; ++index) {
+    add_stalled_reader(4 * kMebibyte);
+    EXPECT_FALSE(is_output_scarce(*root, *reader, kMaxOutputBytes)) << index;
+  }
+  EXPECT_TRUE(is_output_scarce(*root, *add_stalled_reader(kMebibyte), kMaxOutputBytes));
 }
 
-// An expected failure: the largest message counts for at most half of the limit, or it could never be sent.
+TEST_F(ShareTest, CountsAllOfAMessageThatFitsTheOutputLimit) {
+  MessageMemory memory{root, kMebibyte};
+  const Message message{std::string(800 * kKibibyte, 'x')};
+  memory.update_references(message, 1);
+  EXPECT_GE(root->get_usage(Resource::output_bytes), message.get_size());
+}
+
+// An expected failure: a message of the limit's size counts for half of it, or it could never be sent.
 TEST_F(ShareTest, CountsAllOfAMessageTowardsTheOutputLimit) {
   MessageMemory memory{root, kMebibyte};
   const Message message{std::string(kMebibyte, 'x')};

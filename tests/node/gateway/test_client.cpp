@@ -59,7 +59,8 @@ TestResponse exchange_pieces(std::uint16_t port, const std::vector<std::string>&
   const auto error =
       run_operation(context, [&](auto handler) { beast::http::async_read(socket, buffer, parser, handler); });
   if (error) throw boost::system::system_error{error};
-  return {response.result_int(), response.body(), response[beast::http::field::access_control_allow_origin] == "*"};
+  return {response.result_int(), response.body(), response[beast::http::field::access_control_allow_origin] == "*",
+          response.has_content_length()};
 }
 
 TestResponse send_get(std::uint16_t port, std::string_view target) {

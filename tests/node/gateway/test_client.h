@@ -13,6 +13,7 @@ struct TestResponse {
   unsigned status = 0;
   std::string body;
   bool allows_any_origin = false;
+  bool has_content_length = false;
 
   // Returns the JSON text of the value at `pointer`, such as "/blocks/0/height".
   [[nodiscard]] std::string get_field(std::string_view pointer) const;

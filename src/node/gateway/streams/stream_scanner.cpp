@@ -10,7 +10,11 @@ constexpr std::uint64_t kMaxScanHeightCount = 256;
 // One scan's frames must leave a connection far below its output limit.
 std::size_t get_max_frame_bytes(const Environment& environment, const Share& share) {
   if (environment.is_output_scarce(share)) return 16 * kKibibyte;
-  return std::clamp<std::size_t>(environment.options.max_connection_output_bytes / 16, 1, ReadBudget::kSliceBytes);
+  const Options& options = environment.options;
+  const std::size_t free_bytes =
+      get_free_output_bytes(*environment.listener_share, share, options.max_total_output_bytes);
+  return std::clamp<std::size_t>(std::min<std::size_t>(free_bytes, options.max_connection_output_bytes / 16), 1,
+                                 ReadBudget::kSliceBytes);
 }
 
 }  // namespace

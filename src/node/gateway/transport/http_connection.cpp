@@ -118,23 +118,15 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
     parser_.emplace();
     buffer_.shrink_to_fit();
     set_input_bytes(buffer_.size());
-    keep_alive_ = keep_alive;
     const auto body = std::make_shared<const Message>(std::exchange(response.body, {}));
+    // HTTP/1.0 has no chunks, so the close ends a body of unknown length.
+    is_chunked_ = !body->is_size_exact && version_ >= 11;
+    keep_alive_ = keep_alive && (body->is_size_exact || is_chunked_);
     get_output().push_message(body);
-    if (body->is_size_exact) return write_piece(format_header(response, body->get_size()));
-    // Content-Length needs a first pass over the body. The output queue alone owns it, so that a close frees it.
-    set_output_bytes(0);
-    get_server()->scheduler.run_steps(get_share(), [self = shared_from_this(), response, reader = MessageReader{*body},
-                                                    size_bytes = std::size_t{0}]() mutable {
-      if (self->get_output().is_empty()) return true;
-      size_bytes += reader.read_piece(self->get_piece_bytes()).size();
-      if (!reader.is_finished()) return false;
-      self->write_piece(self->format_header(response, size_bytes));
-      return true;
-    });
+    write_piece(format_header(response, *body));
   }
 
-  [[nodiscard]] std::string format_header(const HttpResponse& response, std::size_t body_bytes) const {
+  [[nodiscard]] std::string format_header(const HttpResponse& response, const Message& body) const {
     http::response<http::empty_body> header{static_cast<http::status>(response.status), version_};
     header.set(http::field::content_type, response.content_type);
     if (get_server()->options.allows_any_origin) {
@@ -147,14 +139,19 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
       header.set(http::field::retry_after, std::to_string((response.retry_after_ms + 999) / 1000));
     }
     header.keep_alive(keep_alive_);
-    header.content_length(body_bytes);
+    body.is_size_exact ? header.content_length(body.get_size()) : header.chunked(is_chunked_);
     return beast::buffers_to_string(http::fields::writer{header, version_, response.status}.get());
   }
 
   void write_piece(std::string header) {
     written_piece_ = std::move(header);
     if (is_head_request_) get_output().clear_messages();  // Content-Length stays that of the GET response.
-    if (!get_output().is_empty()) written_piece_ += get_output().take_piece(get_piece_bytes()).content;
+    if (!get_output().is_empty()) {
+      const OutputQueue::Piece piece = get_output().take_piece(get_piece_bytes());
+      if (is_chunked_) written_piece_ += fmt::format("{:x}\r\n", piece.content.size());
+      written_piece_ += piece.content;
+      if (is_chunked_) written_piece_ += piece.is_last ? "\r\n0\r\n\r\n" : "\r\n";
+    }
     set_output_bytes(written_piece_.size());
     stream_.expires_after(kTransferTimeout);
     boost::asio::async_write(stream_, boost::asio::buffer(written_piece_), bind_step(&HttpConnection::handle_written));
@@ -194,6 +191,7 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
   bool is_head_request_ = false;
   bool is_awaiting_response_ = false;
   bool keep_alive_ = false;
+  bool is_chunked_ = false;
   std::string written_piece_;
 };
 

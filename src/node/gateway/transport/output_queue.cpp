@@ -27,8 +27,8 @@ void MessageMemory::update_references(const Message& message, int change) {
     update_allocation(insertion.buffer.get(), buffer_bytes, change);
     size_bytes += buffer_bytes;
   }
-  if (size_bytes > max_counted_bytes_) {
-    const std::size_t excess_bytes = size_bytes - max_counted_bytes_;
+  if (size_bytes > max_total_bytes_ / 8 * 7) {
+    const std::size_t excess_bytes = size_bytes - max_total_bytes_ / 2;
     change > 0 ? excess_sizes_.insert(excess_bytes) : excess_sizes_.erase(excess_sizes_.find(excess_bytes));
   }
   const std::size_t uncounted_bytes = excess_sizes_.empty() ? 0 : *excess_sizes_.rbegin();

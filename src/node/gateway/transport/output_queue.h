@@ -10,17 +10,24 @@
 // The messages that connections have not finished sending. For the I/O thread only.
 namespace furrow::gateway {
 
-// The most that one client's unsent output counts towards the scarcity of another's. At max_total_output_bytes the
-// largest user loses a connection, so the remainder does not endanger smaller ones.
+// A client with this much unsent output competes for a whole share of the output limit, and one with less for a part.
 [[nodiscard]] constexpr std::size_t get_max_competing_bytes(std::size_t max_total_output_bytes) {
-  return max_total_output_bytes / 128;
+  return max_total_output_bytes / 4096 + 1;
+}
+
+// How much further output that can wait may be produced for the connection. At max_total_output_bytes the largest user
+// loses a connection, so what others hold beyond their shares does not endanger smaller ones.
+[[nodiscard]] inline std::size_t get_free_output_bytes(const Share& listener_share, const Share& connection_share,
+                                                       std::size_t max_total_output_bytes) {
+  if (listener_share.get_usage(Resource::output_bytes) <= max_total_output_bytes / 4) return max_total_output_bytes;
+  return connection_share.get_free_unsent_bytes(max_total_output_bytes / 8);
 }
 
 // Whether the connection's output that can wait should be produced only as fast as its socket accepts it.
 [[nodiscard]] inline bool is_output_scarce(const Share& listener_share, const Share& connection_share,
                                            std::size_t max_total_output_bytes) {
-  return listener_share.get_usage(Resource::output_bytes) > max_total_output_bytes / 4 &&
-         connection_share.get_competing_unsent_bytes() > max_total_output_bytes / 8;
+  return get_free_output_bytes(listener_share, connection_share, max_total_output_bytes) <
+         get_max_competing_bytes(max_total_output_bytes);
 }
 
 // The most that one message counts towards its connection's limit, so that no message makes a reader a slow one.
@@ -28,13 +35,12 @@ namespace furrow::gateway {
   return max_connection_output_bytes / 4;
 }
 
-// Counts each queued message and each of their buffers once towards a listener's Resource::output_bytes. The largest
-// message counts for at most half of the limit, so that a message of any size can be sent.
+// Counts each queued message and each of their buffers once towards a listener's Resource::output_bytes. If the largest
+// message exceeds 7/8 of the limit, it counts for half of the limit, so that a message of any size can be sent.
 class MessageMemory {
  public:
   MessageMemory(SharePointer listener_share, std::size_t max_total_output_bytes)
-      : max_counted_bytes_{max_total_output_bytes / 2},
-        reservation_{std::move(listener_share), Resource::output_bytes} {}
+      : max_total_bytes_{max_total_output_bytes}, reservation_{std::move(listener_share), Resource::output_bytes} {}
 
   // `change` is 1 or -1.
   void update_references(const Message& message, int change);
@@ -43,11 +49,11 @@ class MessageMemory {
   // Returns whether the reference was the first or the last one.
   bool update_allocation(const void* address, std::size_t size_bytes, int change);
 
-  std::size_t max_counted_bytes_;
+  std::size_t max_total_bytes_;
   Reservation reservation_;
   boost::unordered_flat_map<const void*, std::int64_t> reference_counts_;
   std::size_t total_bytes_ = 0;
-  std::multiset<std::size_t> excess_sizes_;  // Of the messages above max_counted_bytes_.
+  std::multiset<std::size_t> excess_sizes_;  // Of the messages that are not counted whole.
 };
 
 // One connection's messages. `memory` must outlive it.

@@ -96,12 +96,16 @@ std::size_t Share::get_excess_bytes() const {
   return unsent_bytes - std::min(unsent_bytes, root_->max_competing_bytes_);
 }
 
-std::size_t Share::get_competing_unsent_bytes() const {
-  std::size_t size_bytes = root_->get_usage(Resource::unsent_bytes);
-  for (const Share* node = parent_.get(); node != root_; node = node->parent_.get()) {
-    size_bytes -= node->parent_->child_excess_bytes_ - node->get_excess_bytes();
+std::size_t Share::get_free_unsent_bytes(std::size_t total_bytes) const {
+  const auto whole_weight = static_cast<double>(root_->max_competing_bytes_);
+  for (const Share* node : {&get_peer_node(), parent_->parent_.get(), parent_.get()}) {
+    const std::size_t unsent_bytes = node->get_usage(Resource::unsent_bytes);
+    const std::size_t sibling_weight = node->parent_->get_usage(Resource::unsent_bytes) -
+                                       node->parent_->child_excess_bytes_ - (unsent_bytes - node->get_excess_bytes());
+    total_bytes = static_cast<std::size_t>(static_cast<double>(total_bytes) /
+                                           (1 + static_cast<double>(sibling_weight) / whole_weight));
   }
-  return size_bytes;
+  return total_bytes - std::min(total_bytes, parent_->get_usage(Resource::unsent_bytes));
 }
 
 bool Share::can_acquire(Resource resource, std::size_t amount, std::size_t limit) const {

@@ -56,7 +56,7 @@ class Share : public std::enable_shared_from_this<Share> {
 
   [[nodiscard]] SharePointer add_connection(const std::string& peer_address);
   void publish_usage(Resource resource, Metric& gauge) { gauges_[static_cast<std::size_t>(resource)] = &gauge; }
-  // See get_competing_unsent_bytes(). No output may be unsent yet.
+  // See get_free_unsent_bytes(). No output may be unsent yet.
   void set_max_competing_bytes(std::size_t size_bytes) { max_competing_bytes_ = size_bytes; }
   // Descends to the child that uses the most of `resource` and, among equal ones, has been inactive for the longest.
   // Some connection must use `resource`.
@@ -77,9 +77,9 @@ class Share : public std::enable_shared_from_this<Share> {
   // Whether the connection may take `amount` of a resource of which all together may use `limit`. Each node may use a
   // multiple of what is still free, so that one client alone gets most of `limit` and never all of it.
   [[nodiscard]] bool can_acquire(Resource resource, std::size_t amount, std::size_t limit) const;
-  // The listener's Resource::unsent_bytes, in which each other address or account counts for at most the listener's
-  // max_competing_bytes.
-  [[nodiscard]] std::size_t get_competing_unsent_bytes() const;
+  // What the connection's account has left if each level of the tree equally divides `total_bytes` of
+  // Resource::unsent_bytes. A sibling with less than the listener's max_competing_bytes counts proportionally.
+  [[nodiscard]] std::size_t get_free_unsent_bytes(std::size_t total_bytes) const;
   // Whether closing this connection in favor of `new_connection`, which is not counted yet, is at least as fair as not
   // to.
   [[nodiscard]] bool should_evict_for(const Share& new_connection) const;
