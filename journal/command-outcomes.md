@@ -14,11 +14,11 @@ The hint about the other chain replaced the whole message whenever its text cont
 
 Hints are only appended. An endpoint of another chain offsets only its own copy. A status that cannot be written goes to standard error. The id goes there before the request is sent, which also covers SIGKILL. A handler writes "may have executed" and raises the signal again. Exiting with 8 instead was rejected, because a shell loop continues after Ctrl-C unless its child dies of the signal.
 
-A faulty validator can still refuse a request and propose it. Only its expiry disproves that, and a refused order must fail at once.
+A standard output that blocked, such as an unread pipe, also stopped the failover of a cancel. A second thread now writes the statuses.
 
 ## Tests
 
-`ClientTest.EndpointsOfAnotherChainDoNotRefuseACopyThatWentElsewhere`, and the tests of signals, a full standard output and another chain in `tests/process/test_client_command_faults.py`.
+`ClientTest.EndpointsOfAnotherChainDoNotRefuseACopyThatWentElsewhere`, and the tests of signals, a full or blocked standard output and another chain in `tests/process/test_client_command_faults.py`.
 
 ## Cost
 

@@ -1,5 +1,8 @@
 #include "cli/request_display.h"
 
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+
 #include "cli/exchange_format.h"
 #include "cli/interruption_notice.h"
 #include "client/blocking_client.h"
@@ -23,10 +26,16 @@ void write_status_text(const std::string& text) {
   print_diagnostic("standard output is closed or full: " + text.substr(0, text.size() - 1));
 }
 
+// Writes on a thread of its own, so that a blocked output delays no resend. A request has at most four texts.
 class RequestDisplay {
  public:
   RequestDisplay(const Chain& chain, bool print_json, const RequestId& request_id)
       : chain_{chain}, format_{chain.get_genesis().exchange}, print_json_{print_json}, request_id_{request_id} {}
+  RequestDisplay(const RequestDisplay&) = delete;
+  RequestDisplay& operator=(const RequestDisplay&) = delete;
+  ~RequestDisplay() { writer_.join(); }
+
+  void queue_output(std::function<void()> write_output) const { boost::asio::post(writer_, std::move(write_output)); }
 
   void print_accepted() const { print_status("pending", fmt::format("request {} accepted", request_id_), {}, {}); }
 
@@ -59,7 +68,7 @@ class RequestDisplay {
                             std::visit([&](const auto& alternative) { return describe_event(alternative); }, event));
       }
     }
-    write_status_text(text);
+    queue_output([text = std::move(text)] { write_status_text(text); });
   }
 
   [[nodiscard]] std::string describe_event(const exchange::OrderPlaced& event) const {
@@ -138,6 +147,7 @@ class RequestDisplay {
   bool print_json_;
   RequestId request_id_;
   MonotonicTime start_time_ = read_monotonic_time();
+  mutable boost::asio::thread_pool writer_{1};
 };
 
 using RefusingEndpoints = std::map<ErrorCode, client::Endpoint>;  // The latest one for each code.
@@ -215,14 +225,18 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
   };
   bool has_wrong_answer = false;
   handlers.on_wrong_answer = [&](const Error& error) {
-    if (!has_wrong_answer) log_message(LogLevel::warning, "wrong answer from {}", error.message);
-    has_wrong_answer = true;
+    if (std::exchange(has_wrong_answer, true)) return;
+    const auto log_warning = [error] { log_message(LogLevel::warning, "wrong answer from {}", error.message); };
+    display ? display->queue_output(log_warning) : log_warning();
   };
   client::ClientOptions client_options{cluster.endpoints};
   if (options.retry_refused_order) client_options.retry_policy = client::RetryPolicy::all;
-  if (const auto result = client::commit_requests(*cluster.verifier, client_options, sequence, handlers); !result) {
+  const auto result = client::commit_requests(*cluster.verifier, client_options, sequence, handlers);
+  const bool was_sent = display.has_value();
+  display.reset();  // The statuses precede any error message.
+  if (!result) {
     fail_command(has_wrong_answer ? ExitCode::verification_failure
-                 : display        ? ExitCode::request_rejected
+                 : was_sent       ? ExitCode::request_rejected
                                   : ExitCode::resource_unavailable,
                  explain_failure(cluster.get_chain(), refusals, result.error()));
   }

@@ -135,7 +135,6 @@ def test_committed_withdrawal_succeeds_with_a_full_standard_output(shared_localn
     assert re.search(r"request [0-9a-f]{48}.*committed", result.stderr, re.DOTALL)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the command writes its statuses on its only thread")
 def test_blocked_standard_output_does_not_delay_a_failover(shared_localnet, start_proxy, key_file, client):
     class AcceptingProxy(Proxy):
         async def forward_client_frame(self, frame, upstream, socket):
