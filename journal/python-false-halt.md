@@ -20,3 +20,6 @@ A later run of the client test found that one endless response blocked every que
 each endpoint had answered or failed. They now also suffice once the remaining requests are older than `failover_timeout_s`. `fetch_account` also refreshed the
 head outside `query_timeout_s`; that step now gets at most half of it. `test_endless_response_does_not_block_a_query_during_a_halt` and
 `test_query_timeout_includes_the_refresh_of_the_head` fail without these fixes.
+
+On a live chain, the endless response of the only standby still made a query fail, because an unconfirmed answer needed an outcome from every endpoint.
+A response that has lasted `failover_timeout_s` now counts like silence. `test_endless_response_of_the_only_standby_does_not_block_a_query` fails without the fix.

@@ -33,3 +33,7 @@ The independent, model-run client test kept a false bid by changing it by one lo
 matches neither end of the frame is now a difference if two consecutive audits find it. One audit cannot decide, because correct frames hide such quantities too.
 The second one starts at once: after a regular interval, the false bid lasted up to 9 s.
 `test_second_audit_detects_a_false_level_in_conflated_frames` fails without the fix.
+
+The same test found that a silent standby raised an idle trade stream's `age_s` to 3.1 s, the documented sign of a failure, because each update waited 0.5 s
+for its audit. The wait now ends at an age of 2.75 s; the maximum in three runs was 2.76 s. `test_update_waits_for_its_audit_only_until_the_maximum_age` fails
+without the fix.

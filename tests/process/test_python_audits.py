@@ -9,7 +9,7 @@ import pytest
 from aiohttp import web
 
 import furrow
-from furrow import audit, frames, stream_connection
+from furrow import audit, frames, market_trades, stream_connection
 from furrow.book import BookSubscription
 from localnet import TIMEOUT_S
 from python_client_support import (
@@ -25,6 +25,7 @@ from python_client_support import (
 @pytest.fixture(autouse=True)
 def extend_audit_timeouts(monkeypatch):
     monkeypatch.setattr(audit, "MAX_UPDATE_DELAY_S", TIMEOUT_S)
+    monkeypatch.setattr(market_trades, "MAX_WAITING_AGE_S", TIMEOUT_S, raising=False)
 
 
 def make_omitting_filter(height):
@@ -130,6 +131,19 @@ def test_idle_stream_yields_while_its_audit_waits_for_an_endpoint(shared_localne
 
     proxies = [Proxy(), QueryProxy(lambda path, body: body.update({"height": 0} if "/trades" in path else {}))]
     assert len(set(run_with_proxies(shared_localnet, key, proxies, read_heights, failover_timeout_s=TIMEOUT_S))) == 3
+
+
+def test_update_waits_for_its_audit_only_until_the_maximum_age(shared_localnet, client, key, unused_keys, monkeypatch):
+    monkeypatch.setattr(market_trades, "MAX_WAITING_AGE_S", 2.75)
+    height = make_trade(client, unused_keys.pop(), 4).height
+
+    async def read_idle_update(other):
+        updates = other.stream_trades(4, furrow.Cursor(height))
+        assert (await anext(updates)).events
+        return await asyncio.wait_for(anext(updates), TIMEOUT_S / 2)
+
+    proxies = [Proxy(), QueryProxy(lambda path, body: body.update({"height": 0} if "/trades" in path else {}))]
+    assert run_with_proxies(shared_localnet, key, proxies, read_idle_update, failover_timeout_s=TIMEOUT_S).events == []
 
 
 def read_trades_with_a_gap(localnet, key, heights, max_height):

@@ -132,7 +132,6 @@ def test_endless_response_does_not_block_a_query_during_a_halt(localnet):
     assert run_with_proxies(localnet, key, proxies, furrow.Client.fetch_account).is_confirmed
 
 
-@pytest.mark.xfail(strict=True, raises=furrow.UnavailableError, reason="a response in progress is not a failure")
 def test_endless_response_of_the_only_standby_does_not_block_a_query(shared_localnet, key):
     proxies = [Proxy(), EndlessResponseProxy()]
     assert run_with_proxies(shared_localnet, key, proxies, furrow.Client.fetch_account, query_timeout_s=8)

@@ -63,12 +63,16 @@ def test_frame_that_takes_longer_than_the_idle_timeout_everywhere_is_read(shared
     assert run_with_proxies(shared_localnet, key, [SlowProxy()], read_events) == result.events[:1]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the only reachable endpoint can raise the limit")
 def test_response_above_the_limit_is_never_read(shared_localnet, key, monkeypatch):
     monkeypatch.setattr(transport, "MAX_MESSAGE_BYTES", 2048)
     proxy = QueryProxy(lambda _path, body: body.update(padding=" " * 4096))
-    with pytest.raises(furrow.UnavailableError):
-        run_with_proxies(shared_localnet, key, [proxy], lambda client: anext(client.iterate_fills(), None))
+
+    def read_fills(client):
+        return anext(client.iterate_fills(), None)
+
+    with pytest.raises(furrow.UnavailableError, match="exceeds 2048 bytes"):
+        run_with_proxies(shared_localnet, key, [proxy], read_fills, query_timeout_s=10)
+    assert run_with_proxies(shared_localnet, key, [proxy], read_fills, max_faulty_endpoints=0) is None
 
 
 def test_faulty_endpoints_cannot_raise_a_limit_that_correct_ones_meet():

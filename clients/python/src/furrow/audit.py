@@ -47,6 +47,9 @@ class AuditedSubscription(Subscription[T]):
     def end_audit(self, is_consistent: bool | None) -> None:
         """`is_consistent` is None for an audit without a result."""
 
+    def get_max_update_delay_s(self) -> float:
+        return MAX_UPDATE_DELAY_S
+
     def request_audit(self) -> bool:
         """Returns whether an audit starts soon enough for an update to wait for it."""
         if self._transport.agreement_count == 1 or self._context.audited_stream_count > MAX_CONCURRENT_AUDITS:
@@ -90,7 +93,7 @@ class AuditedSubscription(Subscription[T]):
         futures: list[asyncio.Future[Any]] = [poll, channel.end_cause]
         is_consistent = None
         try:
-            await asyncio.wait(futures, timeout=MAX_UPDATE_DELAY_S, return_when=asyncio.FIRST_COMPLETED)
+            await asyncio.wait(futures, timeout=self.get_max_update_delay_s(), return_when=asyncio.FIRST_COMPLETED)
             if not self._is_disputed and not channel.end_cause.done():
                 self._is_audit_overdue = not poll.done()
                 self.release_update()

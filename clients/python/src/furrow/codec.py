@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from types import NoneType, UnionType
 from typing import Annotated, Any, Generic, Literal, TypeVar, Union, get_args, get_origin, get_type_hints
 
-from furrow.errors import InvalidInputError, ProtocolError, SizeLimitError
+from furrow.errors import InvalidInputError, ListLengthError, ProtocolError
 
 U8 = Annotated[int, range(1 << 8)]
 U16 = Annotated[int, range(1 << 16)]
@@ -146,7 +146,7 @@ def _make_list_format(element: _Format, max_length: int) -> _Format:
     def read(data: bytes, offset: int) -> tuple[Any, int]:
         count, offset = read_varint(data, offset)
         if count > max_length:
-            raise SizeLimitError(f"a list has {count} elements; the limit is {max_length}")
+            raise ListLengthError(f"a list has {count} elements; the limit is {max_length}")
         values = []
         for _ in range(count):
             value, offset = element.read(data, offset)

@@ -8,7 +8,7 @@ from socket import SHUT_RDWR
 import aiohttp
 
 from furrow import frames
-from furrow.errors import ClientClosedError, ProtocolError, SizeLimitError
+from furrow.errors import ClientClosedError, ListLengthError, ProtocolError, SizeLimitError
 from furrow.transport import ENDPOINT_ERRORS, MAX_MESSAGE_BYTES, Transport, convert_library_errors
 
 # A failed validator never completes the closing handshake.
@@ -61,6 +61,7 @@ class Connection(ABC):
         self.failure: Exception | None = None
         self.received_count = 0  # Of reads, so that a long message does not look like silence.
         self._size_scale = transport.size_scale.get_scale()
+        self._list_length_scale = transport.list_length_scale.get_scale()
         self.max_message_bytes = self._size_scale * MAX_MESSAGE_BYTES
         self._transport = transport
         self._has_output = asyncio.Event()
@@ -104,7 +105,9 @@ class Connection(ABC):
         except ENDPOINT_ERRORS as error:
             self.failure = error
             if isinstance(error, SizeLimitError):
-                self._transport.size_scale.record_excess(self.endpoint, self._size_scale)
+                self._transport.record_size_excess(self.endpoint, self._size_scale)
+            elif isinstance(error, ListLengthError):
+                self._transport.list_length_scale.record_excess(self.endpoint, self._list_length_scale)
             self._transport.record_failure(self.endpoint, error)
             self.handle_failure(error)
         except ClientClosedError:
@@ -117,7 +120,7 @@ class Connection(ABC):
                 await _close_socket(socket)
 
     async def _read_messages(self, socket: aiohttp.ClientWebSocketResponse) -> None:
-        decode_frame = frames.get_server_frame_codec(self._size_scale).decode_value
+        decode_frame = frames.get_server_frame_codec(self._list_length_scale).decode_value
         limiter = _MessageLimiter(socket, self)
         while True:
             limiter.byte_count = 0

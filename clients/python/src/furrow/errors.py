@@ -44,7 +44,11 @@ class ProtocolError(FurrowError):
 
 
 class SizeLimitError(ProtocolError):
-    """A message exceeds the current limit on its bytes or on the length of a list."""
+    """A message exceeds the current limit on its bytes."""
+
+
+class ListLengthError(ProtocolError):
+    """A list in a message exceeds the current limit on its length."""
 
 
 class ProofError(ProtocolError):

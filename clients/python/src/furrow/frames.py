@@ -206,8 +206,8 @@ ServerFrame = (
 
 
 @cache
-def get_server_frame_codec(size_scale: int) -> Codec[ServerFrame]:
-    return Codec(ServerFrame, size_scale * MAX_LIST_LENGTH)
+def get_server_frame_codec(list_length_scale: int) -> Codec[ServerFrame]:
+    return Codec(ServerFrame, list_length_scale * MAX_LIST_LENGTH)
 
 
 CLIENT_FRAME_CODEC: Codec[ClientFrame] = Codec(ClientFrame)

@@ -9,9 +9,13 @@ from furrow.errors import StreamError
 from furrow.events import Event
 from furrow.market_history import SUMMARY_CODEC
 from furrow.queries import PAGE_LIMIT
+from furrow.stream_reader import compute_age_s
 from furrow.streams import CommittedEvents, Cursor, StreamUpdate, TradeSubscription
 from furrow.subscription import ResubscribeError, StreamContext
 from furrow.transport import HistoryUnavailableError
+
+# No update waits for its audit beyond this `age_s` of the stream, because an age of 3 s indicates a failure.
+MAX_WAITING_AGE_S = 2.75
 
 
 class MarketTradeSubscription(TradeSubscription, AuditedSubscription[StreamUpdate]):
@@ -22,7 +26,7 @@ class MarketTradeSubscription(TradeSubscription, AuditedSubscription[StreamUpdat
         self._start_sequence = self._cursor.last_sequence
         self._unaudited_height = 0  # The lowest one, or 0 before the first frame.
         self._fill_counts: dict[int, int] = {}  # By unaudited height.
-        self._yielded_height = 0
+        self._yielded_height = self._yielded_time_ms = 0
         self._audit_height = 0
         # Updates without events, which wait for the next audit and for the current one.
         self._waiting_update: CommittedEvents | None = None
@@ -56,6 +60,12 @@ class MarketTradeSubscription(TradeSubscription, AuditedSubscription[StreamUpdat
             self._yield_update(update, size_bytes)
         else:
             self._waiting_update, self._update_size_bytes = update, size_bytes
+
+    def get_max_update_delay_s(self) -> float:
+        delay_s = super().get_max_update_delay_s()
+        if self._yielded_time_ms == 0:
+            return delay_s
+        return min(delay_s, max(0.0, MAX_WAITING_AGE_S - compute_age_s(self._yielded_time_ms)))
 
     def begin_audit(self) -> bool:
         self._audit_height = self._cursor.next_height - 1
@@ -93,5 +103,5 @@ class MarketTradeSubscription(TradeSubscription, AuditedSubscription[StreamUpdat
 
     def _yield_update(self, update: CommittedEvents, size_bytes: int) -> None:
         if update.events or update.height > self._yielded_height:
-            self._yielded_height = update.height
+            self._yielded_height, self._yielded_time_ms = update.height, update.time_ms
             super().add_update(update, size_bytes)

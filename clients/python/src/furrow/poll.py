@@ -112,7 +112,7 @@ class Poll(Generic[T]):
         if len(self._list_history_errors()) >= required_count:
             return True
         if time.monotonic() > self._start_time + self._transport.settings.failover_timeout_s:
-            return answer_count >= required_count or self.has_all_outcomes()
+            return answer_count >= required_count or self.has_only_overdue_requests()
         silent_endpoints = self._overdue_endpoints & self._transport.silent_endpoints
         remaining_count = len(set(self._list_remaining_endpoints()) - silent_endpoints)
         if answer_count < required_count:
@@ -130,8 +130,6 @@ class Poll(Generic[T]):
         endpoints, history_errors = self._list_remaining_endpoints(), self._list_history_errors()
         if not endpoints and len(history_errors) >= self._transport.agreement_count:
             raise UnavailableError(f"no reachable validator retains the history: {history_errors[0]}")
-        if len(endpoints) + len(self._answers) < self._transport.agreement_count:
-            self._transport.size_scale.accept_excess(endpoints)
 
     async def _ask_endpoints(self) -> None:
         """Returns when an answer is agreed, or each endpoint has answered, has failed or is overdue."""

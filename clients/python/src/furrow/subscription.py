@@ -204,7 +204,7 @@ class Subscription(ABC, Generic[T]):
         remaining_endpoints = self._tried_endpoints - self._cursor_errors.keys()
         self._tried_endpoints.clear()
         if len(remaining_endpoints) < self._transport.agreement_count:
-            self._transport.size_scale.accept_excess(remaining_endpoints)
+            self._transport.list_length_scale.accept_excess(remaining_endpoints)
             self._timeout_scale.accept_excess(remaining_endpoints)
         if len(self._cursor_errors) < self._transport.agreement_count or self.enable_skipping():
             self._cursor_errors.clear()

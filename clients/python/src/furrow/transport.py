@@ -133,7 +133,9 @@ class Transport:
         self.confirmation_count = 1 + (get_max_faulty_count(genesis) if max_faulty_count is None else max_faulty_count)
         # For a statement that makes nothing final, all endpoints suffice if there are fewer.
         self.agreement_count = min(self.confirmation_count, len(endpoints))
-        self.size_scale = LimitScale(self.agreement_count)  # Of MAX_MESSAGE_BYTES and MAX_LIST_LENGTH.
+        # Of MAX_MESSAGE_BYTES. A single endpoint raises it only if `max_faulty_endpoints` is 0.
+        self.size_scale = LimitScale(min(self.confirmation_count, max(2, len(endpoints))))
+        self.list_length_scale = LimitScale(self.agreement_count)  # Of MAX_LIST_LENGTH.
         self.receiving_counts: Counter[str] = Counter()  # Of the response bodies that are arriving, by endpoint.
         self.silent_endpoints: set[str] = set()  # Those without a status since their last timeout.
         self.is_closed = False
@@ -160,6 +162,14 @@ class Transport:
             self.silent_endpoints.add(endpoint)
         if isinstance(error, NotAnApiError | WrongChainError | aiohttp.ClientSSLError):
             self._configuration_errors[endpoint] = error
+
+    def record_size_excess(self, endpoint: str, size_scale: int) -> None:
+        self.size_scale.record_excess(endpoint, size_scale)
+        if self.size_scale.get_scale() == size_scale:
+            message = (
+                "%s exceeded the size limit; if only it has the block and you trust it, set max_faulty_endpoints=0"
+            )
+            self.log_message(logging.WARNING, message, endpoint)
 
     def check_configuration(self) -> None:
         """Raises ConfigurationError if no retry can reach this chain through the endpoints."""
@@ -221,7 +231,7 @@ class Transport:
         try:
             return await self._fetch_object(endpoint, path, size_scale * MAX_MESSAGE_BYTES, silence_timeout_s)
         except SizeLimitError:
-            self.size_scale.record_excess(endpoint, size_scale)
+            self.record_size_excess(endpoint, size_scale)
             raise
 
     async def open_socket(self, endpoint: str, max_message_bytes: int) -> aiohttp.ClientWebSocketResponse:
