@@ -26,7 +26,7 @@ void write_status_text(const std::string& text) {
   print_diagnostic("standard output is closed or full: " + text.substr(0, text.size() - 1));
 }
 
-// Writes on a thread of its own, so that a blocked output delays no resend. A request has at most four texts.
+// Writes on a thread of its own, so that a blocked output delays no resend. A request has at most five texts.
 class RequestDisplay {
  public:
   RequestDisplay(const Chain& chain, bool print_json, const RequestId& request_id)
@@ -222,6 +222,11 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
   RefusingEndpoints refusals;
   handlers.on_refusal = [&](const client::Endpoint& endpoint, const RefusedFrame& frame) {
     refusals[frame.code] = endpoint;
+  };
+  handlers.on_expiry_wait = [&](const client::Submission& submission, ErrorCode code) {
+    display->queue_output([id = submission.request.id, code] {
+      print_diagnostic(fmt::format("validators answer {}; waiting for the expiry of request {}", enum_to_string(code, ""), id));
+    });
   };
   bool has_wrong_answer = false;
   handlers.on_wrong_answer = [&](const Error& error) {

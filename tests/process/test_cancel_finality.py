@@ -3,6 +3,7 @@
 import asyncio
 import random
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -42,6 +43,9 @@ def test_order_that_is_signed_before_but_submitted_after_a_cancel_rests(localnet
     with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key, SETTINGS) as client:
         order = client.sign_actions(make_bid(1))
         client.execute_actions(furrow.CancelAll()).raise_for_rejection()
+        client.execute_actions(make_bid(2)).raise_for_rejection()
+        client.execute_actions(furrow.CancelAll(), furrow.ScheduleCancelAll(order.expiry_ms)).raise_for_rejection()
+        assert client.fetch_open_orders() == []
         client.submit_request(order).result().raise_for_rejection()
 
 
@@ -123,26 +127,49 @@ def test_cancel_command_covers_the_order_of_an_interrupted_command(localnet: Loc
         run_behind_proxy(localnet, key, proxy, interrupt_and_cancel).raise_for_rejection()
 
 
-class OpenOrderError(Exception):
-    """Separates the expected failure from one of the set-up."""
+@pytest.mark.parametrize("signer", ["same_client", "other_client", "own_nonce"])
+def test_cancel_that_was_signed_in_advance_covers_an_order_that_is_sent_before_it(shared_localnet, client, key, signer):
+    with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key) as other:
+        cancel = (client if signer == "same_client" else other).sign_actions(furrow.CancelAll())
+    if signer == "own_nonce":
+        cancel = furrow.sign_request(key, client.chain_id, cancel.actions, cancel.expiry_ms, 7)
+    order = client.sign_actions(make_bid(1), expiry_ms=cancel.expiry_ms + 5000)
+
+    class WithholdingProxy(Proxy):
+        async def forward_client_frame(self, frame, upstream, socket):
+            if order.encoded in getattr(frame, "requests", ()):
+                frame.requests.remove(order.encoded)
+            await super().forward_client_frame(frame, upstream, socket)
+
+    async def send_requests(sender):
+        (await sender.submit_request(order)).cancel()
+        await (await sender.submit_request(cancel))
+
+    run_behind_proxy(shared_localnet, key, WithholdingProxy(), send_requests, honest_endpoint_count=0)
+    # This stands for the validator's release of its copy.
+    with pytest.raises(furrow.ActionRejectedError, match="already_cancelled"):
+        client.submit_request(order).result().raise_for_rejection()
 
 
-@pytest.mark.xfail(strict=True, raises=OpenOrderError, reason="a request is numbered when it is signed")
-def test_cancel_that_was_signed_in_advance_covers_an_order_that_is_sent_before_it(localnet: Localnet) -> None:
-    (key,) = create_funded_keys(localnet, 1)
-    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key, SETTINGS) as client:
-        cancel, order = client.sign_actions(furrow.CancelAll()), client.sign_actions(make_bid(1))
+def test_cancel_that_was_signed_in_advance_cancels_later_orders_through_another_client(shared_localnet, client, key):
+    cancel = client.sign_actions(furrow.CancelAll())
+    client.execute_actions(make_bid(1)).raise_for_rejection()
+    with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key) as other:
+        other.submit_request(cancel).result().raise_for_rejection()
+        assert other.fetch_open_orders() == []
 
-        class WithholdingProxy(Proxy):
-            async def forward_client_frame(self, frame, upstream, socket):
-                if isinstance(frame, frames.SubmitFrame) and cancel.encoded in frame.requests:
-                    await super().forward_client_frame(frames.SubmitFrame([cancel.encoded], False), upstream, socket)
 
-        async def send_requests(sender):
-            (await sender.submit_request(order)).cancel()
-            await (await sender.submit_request(cancel))
+def test_cancel_covers_an_order_that_another_client_has_submitted(shared_localnet, client, key):
+    with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key) as other:
+        other.submit_request(client.sign_actions(make_bid(1))).result().raise_for_rejection()
+    client.execute_actions(furrow.CancelAll()).raise_for_rejection()
+    assert client.fetch_open_orders() == []
 
-        run_behind_proxy(localnet, key, WithholdingProxy(), send_requests, honest_endpoint_count=0)
-        # This stands for the validator's release of its copy.
-        if isinstance(client.submit_request(order).result().events[-1], furrow.OrderPlaced):
-            raise OpenOrderError
+
+def test_orders_of_concurrent_threads_and_reversed_submissions_all_rest(shared_localnet, key):
+    with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key, SETTINGS) as client:
+        with ThreadPoolExecutor(8) as pool:
+            results = list(pool.map(client.execute_actions, map(make_bid, range(200))))
+        requests = [client.sign_actions(make_bid(index)) for index in range(200, 210)]
+        results += [client.submit_request(request).result() for request in reversed(requests)]
+    assert {type(result.events[-1]) for result in results} == {furrow.OrderPlaced}

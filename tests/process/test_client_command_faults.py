@@ -157,6 +157,32 @@ def test_blocked_standard_output_does_not_delay_a_failover(shared_localnet, star
                 process.kill()
 
 
+@pytest.mark.parametrize("is_released", [False, True])
+def test_order_is_reported_as_refused_only_after_its_expiry(shared_localnet, start_proxy, key_file, client, is_released):
+    requests = []
+
+    class RefusingProxy(Proxy):
+        async def forward_client_frame(self, frame, upstream, socket):
+            if isinstance(frame, frames.SubmitFrame):
+                requests.append(decode_request(client.chain_id, frame.requests[0]))
+                refusal = frames.RefusedFrame([requests[-1].request_id], "overloaded", 100, "")
+                await self.forward_server_frame(refusal, socket)
+            else:
+                await super().forward_client_frame(frame, upstream, socket)
+
+    endpoints = ",".join(start_proxy(RefusingProxy()) for _ in range(3))
+    options = ("--key", key_file, "--localnet", shared_localnet.directory, "--endpoints", endpoints)
+    order = ("--side", "buy", "--price", 990, "--quantity", 1, "--lifetime-ms", 50_000 if is_released else 8000)
+    with subprocess.Popen(make_command("order", "place", *order, *options), stderr=subprocess.PIPE, text=True) as process:
+        assert any("waiting for the expiry" in line for line in process.stderr)
+        if is_released:
+            client.submit_request(requests[0]).result(TIMEOUT_S)
+            assert process.wait(TIMEOUT_S) == 0
+        else:
+            assert "was refused: overloaded" in process.stderr.read()
+            assert isinstance(client.submit_request(requests[0]).exception(TIMEOUT_S), furrow.RequestExpiredError)
+
+
 def test_endpoint_of_another_chain_does_not_make_a_sent_request_refused(
     shared_localnet, localnet, start_proxy, key_file
 ):

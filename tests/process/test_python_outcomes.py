@@ -88,11 +88,23 @@ def test_request_that_a_faulty_validator_refuses_and_keeps_is_not_refused(
     assert isinstance(outcome, furrow.Result)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a signed order is valid until its expiry")
-def test_order_that_all_endpoints_refuse_cannot_execute(shared_localnet, client, key):
-    proxies = [ScriptedProxy(client, [BID]) for _ in range(4)]
+@pytest.mark.parametrize(
+    "codes",
+    [
+        ("overloaded", "overloaded"),
+        ("rate_limited", "invalid_signature"),
+        ("no_quorum", "disk_full"),
+        pytest.param(
+            ("no_quorum", "no_quorum"),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a halted node reports no expiry"),
+        ),
+    ],
+    ids="-".join,
+)
+def test_order_that_all_endpoints_refuse_cannot_execute(shared_localnet, client, key, codes):
+    proxies = [ScriptedProxy(client, [BID], code) for code in 2 * codes]
     with pytest.raises(furrow.RequestRefusedError) as refusal:
-        run_with_proxies(shared_localnet, key, proxies, lambda other: other.execute_actions(BID), order_lifetime_s=30)
+        run_with_proxies(shared_localnet, key, proxies, lambda other: other.execute_actions(BID), order_lifetime_s=10)
     assert client.submit_request(refusal.value.request).exception(TIMEOUT_S) is not None
 
 
@@ -147,7 +159,6 @@ def test_refused_cancel_is_resent_behind_a_later_request(shared_localnet, client
     run_with_proxies(shared_localnet, key, proxies, run_scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused cancel is resent behind an accepted order")
 def test_resent_cancel_does_not_cancel_a_later_order(shared_localnet, client, key):
     async def run_scenario(other):
         cancel = await other.submit_request(other.sign_actions(furrow.CancelAll()))
@@ -160,7 +171,6 @@ def test_resent_cancel_does_not_cancel_a_later_order(shared_localnet, client, ke
     assert run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cancel barrier follows the order of signing")
 def test_cancel_covers_an_order_that_was_signed_later_but_submitted_earlier(shared_localnet, client, key):
     async def run_scenario(other):
         cancel, order = other.sign_actions(furrow.CancelAll()), other.sign_actions(BID)
@@ -173,12 +183,12 @@ def test_cancel_covers_an_order_that_was_signed_later_but_submitted_earlier(shar
     assert client.fetch_open_orders() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only cancels invalidate a session's earlier requests")
 def test_held_request_does_not_execute_after_a_later_one(shared_localnet, client, key):
     async def run_scenario(other):
         (await other.submit_request(request := other.sign_actions(WITHDRAWAL))).cancel()
         later_result = await other.execute_actions(furrow.Withdraw(8))
-        assert (await asyncio.wrap_future(client.submit_request(request))).height <= later_result.height
+        result = await asyncio.wrap_future(client.submit_request(request))
+        assert result.height <= later_result.height or result.events[0].reason == "already_cancelled"
 
     proxy = ScriptedProxy(client, [WITHDRAWAL], "accepted")
     run_with_proxies(shared_localnet, key, [proxy], run_scenario, request_lifetime_s=30)

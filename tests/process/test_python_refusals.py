@@ -185,7 +185,7 @@ def test_refused_order_does_not_execute_after_a_later_cancel_all(shared_localnet
         has_cancel_result.set()
         await client.execute_actions(furrow.Withdraw(1))
         assert await client.fetch_open_orders() == []
-        with pytest.raises(furrow.RequestExpiredError, match="rate_limited"):
+        with pytest.raises(furrow.RequestRefusedError, match="rate_limited"):
             await order
 
     proxies = [RateLimitingProxy(), RateLimitingProxy(), ThirdProxy()]

@@ -115,6 +115,7 @@ Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options, con
                  : make_error("request {} {}{}", submission.request.id,
                               describe_outcome(submission.request.id, outcome), last_refusal);
   };
+  options.confirms_refusal_by_expiry = true;
   Client client{verifier, std::move(options), std::move(handlers)};
   result = client.connect_endpoints(kMaxExtraConnectWait);
   std::size_t next_index = 0;

@@ -35,7 +35,7 @@ struct RequestSequence {
 };
 
 // Connects, sends the requests and blocks until all have committed. Any other outcome is an error.
-// `handlers.on_outcome` is replaced.
+// `handlers.on_outcome` is replaced, and `options.confirms_refusal_by_expiry` is set.
 [[nodiscard]] Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options,
                                            const RequestSequence& sequence, ClientHandlers handlers = {});
 

@@ -108,13 +108,27 @@ void Client::move_route(std::uint32_t route_key, MonotonicTime now) {
     if (request->may_execute()) {
       watch_request(*request, now);
     } else {
-      finish_request(*request, {.status = FinalStatus::refused});
+      stop_refused_request(*request, now);
     }
   }
   if (delay == Duration{}) return start_attempt(route_key, now);
   for (OpenRequest* request : select_requests(route_key, std::bind_front(&Client::fails_before_delay, this))) {
-    finish_request(*request, {.status = FinalStatus::refused});
+    stop_refused_request(*request, now);
   }
+}
+
+// A single endpoint's report of the expiry would be no more reliable than its refusal.
+bool Client::needs_expiry(const OpenRequest& request) const {
+  return options_.confirms_refusal_by_expiry && request.has_live_refusal && agreement_count_ > 1;
+}
+
+void Client::stop_refused_request(OpenRequest& request, MonotonicTime now) {
+  if (!needs_expiry(request)) return finish_request(request, {.status = FinalStatus::refused});
+  if (get_expiry_ms(request.get_id()) > read_unix_time_ms() + verifier_.get_chain().get_genesis().max_request_lifetime_ms)
+    return finish_request(request, {.status = FinalStatus::unknown});
+  if (std::exchange(request.awaits_expiry, true)) return;
+  if (handlers_.on_expiry_wait) handlers_.on_expiry_wait(request.submission, *request.refusal);
+  watch_request(request, now);
 }
 
 std::vector<OpenRequest*> Client::select_requests(std::uint32_t route_key,
@@ -286,7 +300,7 @@ void Client::check_watched_requests(MonotonicTime now) {
     ++entry;
     if (get_expiry_ms(request.get_id()) > cutoff_ms) {
       if (now >= request.send_time + kMaxRetryDelay * (1 << request.watch_round_count)) watch_request(request, now);
-    } else if (request.refusal && !request.may_execute()) {
+    } else if (request.refusal && !request.may_execute() && !needs_expiry(request)) {
       finish_request(request, {.status = FinalStatus::refused});
     } else {
       finish_request(request, {.status = request.is_unknown ? FinalStatus::unknown : FinalStatus::unanswered});

@@ -20,6 +20,8 @@ struct ClientHandlers {
   std::function<void(const Error&)> on_wrong_answer;
   // Called for each refusal, which is one validator's claim.
   std::function<void(const Endpoint&, const RefusedFrame&)> on_refusal;
+  // Called when refusals have ended the sending of a request whose outcome waits for its expiry.
+  std::function<void(const Submission&, ErrorCode)> on_expiry_wait;
 };
 
 // The requests that are resent until they expire while validators refuse them for a temporary cause, such as
@@ -40,6 +42,9 @@ struct ClientOptions {
   RetryPolicy retry_policy = RetryPolicy::all_but_orders;
   // A refusal or an expiry needs one endpoint more than this. The default is the chain's f.
   std::optional<std::size_t> max_faulty_endpoints;
+  // A faulty validator can refuse a request and still propose it. With this, a request that a live chain refuses ends
+  // only with a proof or its expiry.
+  bool confirms_refusal_by_expiry = false;
   // Submissions beyond this many without an outcome are refused locally as `overloaded`. Cancels get twice as many.
   std::size_t max_open_requests = 4'000'000;
   HistoryWriter* history = nullptr;
@@ -72,12 +77,14 @@ class Client {
 
  private:
   void send_request(OpenRequest& request, EndpointIndex endpoint, MonotonicTime now);
-  // Each of the next five can erase the route, and does nothing if it is already erased.
+  // Each of the next six can erase the route, and does nothing if it is already erased.
   void start_attempt(std::uint32_t route_key, MonotonicTime now);
   void move_route(std::uint32_t route_key, MonotonicTime now);
   void remove_from_route(OpenRequest& request);
   void watch_request(OpenRequest& request, MonotonicTime now);
   void finish_request(OpenRequest& request, Outcome outcome);
+  void stop_refused_request(OpenRequest& request, MonotonicTime now);
+  [[nodiscard]] bool needs_expiry(const OpenRequest& request) const;
   [[nodiscard]] std::vector<OpenRequest*> select_requests(std::uint32_t route_key,
                                                           const std::function<bool(const OpenRequest&)>& predicate);
   void collect_confirmations(OpenRequest& request, EndpointIndex current_endpoint, MonotonicTime now);

@@ -142,7 +142,7 @@ void Client::handle_refusal(OpenRequest& request, EndpointIndex endpoint, const 
   const bool can_fail_over =
       is_outage(code) && request.send_count < kMinOutageSendCount && pool_.has_usable_endpoint(now);
   if (is_confirmed && !can_fail_over && !request.may_execute()) {
-    finish_request(request, {.status = FinalStatus::refused});
+    stop_refused_request(request, now);
   } else if (is_confirmed && is_new_report && is_about_request(code) && code != ErrorCode::expiry_too_soon) {
     finish_request(request, {.status = FinalStatus::unknown});
   } else {
@@ -207,6 +207,10 @@ Result<void> Client::handle_frame(EndpointIndex endpoint, const ExpiredFrame& fr
     OpenRequest* request = find_request(id);
     if (request == nullptr) continue;
     insert_endpoint(request->expired_endpoints, endpoint);
+    if (request->awaits_expiry && request->expired_endpoints.size() >= agreement_count_) {
+      finish_request(*request, {.status = FinalStatus::refused});
+      continue;
+    }
     if (request->expired_endpoints.size() < confirmation_count_) {
       record_answer(*request, endpoint, Answer::declined);
       continue;

@@ -32,6 +32,12 @@ struct Footprint {
   }
 };
 
+// It is reported without a wait for the expiry: the input is wrong, or the node sees no commit and thus no expiry.
+bool is_immediate_refusal(ErrorCode code) {
+  return (is_about_request(code) && code != ErrorCode::expiry_too_soon) || code == ErrorCode::no_quorum ||
+         code == ErrorCode::consensus_stalled || code == ErrorCode::recovering || code == ErrorCode::syncing;
+}
+
 }  // namespace
 
 bool contains_order(std::span<const exchange::Action> actions) {
@@ -61,6 +67,7 @@ void OpenRequest::record_refusal(ErrorCode code, std::uint32_t delay_ms) {
   if (refusal && code == ErrorCode::expiry_too_soon) return;
   first_refusal = first_refusal.value_or(code);
   refusal = code;
+  has_live_refusal = has_live_refusal || !is_immediate_refusal(code);
   retry_after_ms = delay_ms;
 }
 

@@ -36,6 +36,8 @@ struct OpenRequest : boost::intrusive::list_base_hook<> {
   bool is_accepted = false;
   bool has_pending_result = false;
   bool is_unknown = false;
+  bool has_live_refusal = false;  // It is valid, and a validator that sees commits has refused it.
+  bool awaits_expiry = false;     // Its expiry ends it as refused.
 
   [[nodiscard]] const RequestId& get_id() const { return submission.request.id; }
   // Whether a correct validator may have taken a copy.

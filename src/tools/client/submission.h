@@ -13,7 +13,8 @@ struct Submission {
 };
 
 // `committed` is proven, and `expired` is reported by enough endpoints to include a correct one. Both are final.
-// `refused` means that every send was refused; only a faulty validator can still propose the request. After `unknown`
+// `refused` means that every send was refused; only a faulty validator can still propose the request, and only if
+// the client has not confirmed its expiry. After `unknown`
 // and `unanswered` it may have executed.
 BOOST_DEFINE_ENUM_CLASS(FinalStatus, committed, refused, expired, unknown, unanswered)
 

@@ -13,6 +13,7 @@ from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 
 from furrow.actions import ScheduleCancelAll, contains_cancel, contains_order, is_cancel_only
+from furrow.nonces import is_ordered_nonce
 from furrow.requests import Refused, list_client_order_ids
 from furrow.submission import Submission
 
@@ -29,13 +30,15 @@ def _find_overtaken(candidates: list[Submission], successors: list[Submission]) 
     if not candidates or not successors:
         return {}
     successor_indexes = {submission.index for submission in successors}
-    overtaken, has_successor, has_later_schedule = {}, False, False
+    overtaken, has_successor, has_later_schedule, has_ordered_successor = {}, False, False, False
     later_order_ids: set[int] | None = set()
     for submission in sorted(candidates + successors, key=lambda entry: -entry.index):
         order_ids = list_client_order_ids(submission.actions)
         has_schedule = ScheduleCancelAll in map(type, submission.actions)
         if submission.index in successor_indexes:
             has_successor, has_later_schedule = True, has_later_schedule or has_schedule
+            if is_ordered_nonce(submission.request.nonce) and not is_cancel_only(submission.actions):
+                has_ordered_successor = True
             if order_ids is None or later_order_ids is None:
                 later_order_ids = None
             else:
@@ -43,7 +46,7 @@ def _find_overtaken(candidates: list[Submission], successors: list[Submission]) 
         elif is_cancel_only(submission.actions):
             if has_schedule and has_later_schedule:
                 overtaken[submission.index] = submission
-        elif has_successor and _are_dependent(order_ids, later_order_ids):
+        elif has_successor and (_are_dependent(order_ids, later_order_ids) or (has_ordered_successor and order_ids)):
             overtaken[submission.index] = submission
     return overtaken
 

@@ -141,14 +141,14 @@ class BlockingClient:
         except ClientClosedError:
             capacity.release()
             raise
+        session.end_submission(request)
         return future
 
     def execute_actions(
         self, *actions: Action, key: Key | None = None, on_update: UpdateCallback | None = None
     ) -> Result:
         """See `Client.execute_actions`."""
-        nonce = self._client.session.allocate_submission_nonce(actions)
-        request = self._client.sign_with_nonce(actions, nonce, key)
+        request = self._client.sign_in_session(actions, key, is_submitted_at_once=True)
         try:
             return self.submit_request(request, on_update).result()
         except BaseException as error:

@@ -30,7 +30,7 @@ from furrow.queries import (
     QueryRunner,
     ValidatorStatus,
 )
-from furrow.requests import Request, Result, add_request_note, check_request, sign_request
+from furrow.requests import Request, Result, add_request_note, check_request
 from furrow.session import Session
 from furrow.settings import Settings
 from furrow.stream_connection import StreamConnectionPool
@@ -88,8 +88,8 @@ class Client:
         self._queries = QueryRunner(self._transport, self._verifier)
         self._streams = StreamContext(self._transport, self._verifier, self._monitor, self._queries, pool)
         # Shared with BlockingClient; not part of the documented interface.
-        self.submitter = Submitter(self._transport, self._verifier, self._monitor)
-        self.session = Session()
+        self.session = Session(self.genesis.chain_id, self.settings.retry_refused_orders)
+        self.submitter = Submitter(self._transport, self._verifier, self._monitor, self.session)
         self._capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
         self._cancel_capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
         self.chain_id = self._verifier.chain_id
@@ -125,17 +125,17 @@ class Client:
     def sign_actions(self, *actions: Action, key: Key | None = None, expiry_ms: int | None = None) -> Request:
         """Signs one request with the session's next nonce. Thread-safe.
 
-        Its lifetime starts now, and is short for an order. A cancel in it covers the orders that were signed earlier.
+        Its lifetime starts now, and is short for an order.
         """
-        return self.sign_with_nonce(actions, self.session.allocate_nonce(), key, expiry_ms)
+        return self.sign_in_session(actions, key, expiry_ms, is_submitted_at_once=False)
 
-    def sign_with_nonce(
-        self, actions: Sequence[Action], nonce: int, key: Key | None, expiry_ms: int | None = None
+    def sign_in_session(
+        self, actions: Sequence[Action], key: Key | None, expiry_ms: int | None = None, *, is_submitted_at_once: bool
     ) -> Request:
         """Shared with BlockingClient; not part of the documented interface."""
         if expiry_ms is None:
             expiry_ms = time.time_ns() // 1_000_000 + self._get_lifetime_ms(actions)
-        return sign_request(key or self._get_key(), self.chain_id, list(actions), expiry_ms, nonce)
+        return self.session.sign_actions(key or self._get_key(), actions, expiry_ms, is_submitted_at_once)
 
     async def submit_request(self, request: Request, on_update: UpdateCallback | None = None) -> asyncio.Future[Result]:
         """Queues `request`, after waiting while `max_in_flight_requests` are undecided. Cancels have as many again.
@@ -148,7 +148,12 @@ class Client:
         if capacity.locked() and is_cancel_only(request.actions):
             capacity = self._cancel_capacity
             self.session.record_overtaking(request)
-        await capacity.acquire()
+        try:
+            await capacity.acquire()
+        except asyncio.CancelledError:
+            if not request.may_be_held:
+                self.session.record_outcome(request)
+            raise
         if error := self.session.check_overtaking(request, cancel_all_count):
             capacity.release()
             raise error
@@ -157,13 +162,14 @@ class Client:
             raise ClientClosedError
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
         self.submitter.track_request(request, on_update, Waiter(future, capacity))
+        self.session.end_submission(request)
         return future
 
     async def execute_actions(
         self, *actions: Action, key: Key | None = None, on_update: UpdateCallback | None = None
     ) -> Result:
         """Signs and submits one request, and waits for its verified result. An action in it may be rejected."""
-        request = self.sign_with_nonce(actions, self.session.allocate_submission_nonce(actions), key)
+        request = self.sign_in_session(actions, key, is_submitted_at_once=True)
         future = await self.submit_request(request, on_update)
         try:
             return await future

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
+from typing import cast
 
 from furrow.actions import Action, CancelOrder, Deposit, DepositOnce, PlaceOrder, ReplaceOrder, UpdateOraclePrices
 from furrow.codec import U64, Bytes32, Codec, read_varint
@@ -38,6 +39,8 @@ class Request:
     encoded: bytes = field(repr=False)
     # False from the signing until the submission. It is not a field, so it is true in a copy or a restored request.
     may_be_held = True
+    # The key, if a client of this process has signed the request with a session nonce. It is no field either.
+    session_key = cast(Key | None, None)
 
     def __reduce__(self) -> tuple[type["Request"], tuple[bytes, bytes]]:
         return Request, (self.request_id, self.encoded)
@@ -52,7 +55,7 @@ class Request:
         offset = KEY_BYTES + 1 if self.encoded[KEY_BYTES] else 0
         return self.encoded[offset : offset + KEY_BYTES]
 
-    @property
+    @cached_property
     def nonce(self) -> int:
         offset = KEY_BYTES + 1 + (KEY_BYTES if self.encoded[KEY_BYTES] else 0)
         return read_varint(self.encoded, offset)[0]
@@ -92,7 +95,7 @@ def sign_request(key: Key, chain_id: bytes, actions: list[Action], expiry_ms: in
     if len(encoded) > MAX_REQUEST_BYTES:
         raise InvalidInputError(f"a signed request has at most {MAX_REQUEST_BYTES} bytes, got {len(encoded)}")
     request = Request(digest[:_DIGEST_PREFIX_BYTES] + expiry_ms.to_bytes(8, "big"), encoded)
-    request.may_be_held = False
+    request.may_be_held, request.nonce = False, nonce
     return request
 
 

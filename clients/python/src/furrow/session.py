@@ -1,54 +1,123 @@
-"""Numbers a client's requests, so that the chain rejects each order that a later cancel has overtaken."""
+"""Numbers a client's requests, so that the chain keeps their order however they arrive."""
 
 import itertools
+import math
 import os
 import secrets
-from collections import Counter
+import time
+from collections import Counter, OrderedDict, deque
 from collections.abc import Sequence
+from contextlib import suppress
 
-from furrow.actions import Action, CancelAll, PlaceOrder, ReplaceOrder, ScheduleCancelAll, is_cancel_only
+from furrow.actions import (
+    Action,
+    CancelAll,
+    PlaceOrder,
+    ReplaceOrder,
+    contains_cancel,
+    is_cancel_only,
+)
 from furrow.errors import RequestRefusedError
-from furrow.requests import Request
+from furrow.keys import Key
+from furrow.nonces import SESSION_TAG, make_ordered_nonce, make_unordered_nonce
+from furrow.requests import Request, list_client_order_ids, sign_request
 
-# A session nonce is this byte, a session id of 24 bits and a request number of 32 bits.
-SESSION_TAG = 0xC5
+# Of further requests that are signed but not submitted, only the latest expiry is kept.
+MAX_UNSENT_REQUESTS = 10_000
+# The chain's time can be behind this machine's clock.
+EXPIRY_MARGIN_S = 10.0
+# Equal cancels that share a nonce differ in their expiry, of which this many are remembered.
+MAX_ODD_NONCE_EXPIRIES = 1000
 
 
 class Session:
     """Takes no lock, so any thread and any signal handler can use it."""
 
-    def __init__(self) -> None:
+    def __init__(self, chain_id: bytes, retries_refused_orders: bool) -> None:
+        self._chain_id = chain_id
+        self._retries_refused_orders = retries_refused_orders
         self._cancel_all_counts: Counter[bytes] = Counter()  # By account key: those that overtook waiting requests.
         self._start_session()
 
     def _start_session(self) -> None:
         first_nonce = (SESSION_TAG << 56) + (secrets.randbelow(2**24 - 1) << 32) + 2 * secrets.randbits(28)
         self._nonces = itertools.count(first_nonce + 2, 2)
-        self._last_signed_nonce = self._last_submitted_nonce = first_nonce
+        self._first_nonce = self._last_signed_nonce = self._last_submitted_nonce = first_nonce
+        self._undecided_nonces: set[int] = set()  # The even ones, without the ordered tag.
+        self._odd_nonce_expiries_ms: deque[int] = deque(maxlen=MAX_ODD_NONCE_EXPIRIES)
+        self._signing_calls: set[object] = set()
+        # Expiry times are those of `time.time`, and include EXPIRY_MARGIN_S.
+        self._unsent_expiry_times: OrderedDict[int, float] = OrderedDict()  # By nonce.
+        self._untracked_expiry_time = self._cancel_expiry_time = -math.inf
         self._process_id = os.getpid()
 
-    def allocate_nonce(self) -> int:
-        """Returns an even nonce above all earlier ones. A forked process gets another session."""
+    def sign_actions(self, key: Key, actions: Sequence[Action], expiry_ms: int, is_submitted_at_once: bool) -> Request:
+        """A forked process gets another session."""
         if self._process_id != os.getpid():
             self._start_session()
-        nonce = self._last_signed_nonce = next(self._nonces)
-        return nonce
+        # A concurrent call that draws a higher nonce finds this one here or in `_unsent_expiry_times`.
+        call = object()
+        try:
+            self._signing_calls.add(call)
+            unsent_nonce = self._find_oldest_unsent_nonce()
+            if unsent_nonce is not None and is_submitted_at_once and is_cancel_only(actions):
+                # This odd nonce covers each undecided order, and as few as possible of those that are not yet sent.
+                nonce = max(unsent_nonce - 1, max(self._undecided_nonces, default=0)) | 1
+                used_expiries_ms = set(self._odd_nonce_expiries_ms)
+                expiry_ms = next(entry for entry in itertools.count(expiry_ms) if entry not in used_expiries_ms)
+                self._odd_nonce_expiries_ms.append(expiry_ms)
+            else:
+                nonce = self._allocate_nonce(actions)
+            request = sign_request(key, self._chain_id, list(actions), expiry_ms, nonce)
+            self._unsent_expiry_times[nonce] = expiry_time = expiry_ms / 1000 + EXPIRY_MARGIN_S
+        finally:
+            self._signing_calls.discard(call)
+        if self._retries_refused_orders and contains_cancel(actions):
+            self._cancel_expiry_time = max(self._cancel_expiry_time, expiry_time)
+        request.session_key = key
+        return request
 
-    def allocate_submission_nonce(self, actions: Sequence[Action]) -> int:
-        """For a request that is submitted at once. A cancel does not cover orders that are signed but not yet sent."""
-        has_unsent_request = self._last_submitted_nonce < self._last_signed_nonce and self._process_id == os.getpid()
-        # Equal cancels with this odd nonce and an equal expiry are one request, which would be wrong for schedules.
-        if has_unsent_request and is_cancel_only(actions) and ScheduleCancelAll not in map(type, actions):
-            return self._last_submitted_nonce + 1
-        return self.allocate_nonce()
+    def _allocate_nonce(self, actions: Sequence[Action]) -> int:
+        """It is ordered only if each request with a lower nonce has been submitted or has expired."""
+        nonce = self._last_signed_nonce = next(self._nonces)
+        if len(self._signing_calls) > 1 or self._unsent_expiry_times or time.time() < self._untracked_expiry_time:
+            return nonce
+        return make_ordered_nonce(nonce) if self._needs_ordering(actions) else nonce
+
+    def _find_oldest_unsent_nonce(self) -> int | None:
+        """Also removes the entries that have expired or exceed MAX_UNSENT_REQUESTS."""
+        with suppress(StopIteration, RuntimeError):  # Another thread has changed the entries.
+            while self._unsent_expiry_times:
+                nonce, expiry_time = next(iter(self._unsent_expiry_times.items()))
+                if expiry_time > time.time() and len(self._unsent_expiry_times) < MAX_UNSENT_REQUESTS:
+                    return make_unordered_nonce(nonce)
+                self._untracked_expiry_time = max(self._untracked_expiry_time, expiry_time)
+                self._unsent_expiry_times.pop(nonce, None)
+        return None
+
+    def _needs_ordering(self, actions: Sequence[Action]) -> bool:
+        order_ids = list_client_order_ids(actions)
+        if order_ids is None or contains_cancel(actions):
+            return True
+        # An ordered request ends the retries of the orders that it overtakes, even if they name other orders.
+        return bool(order_ids) and (not self._retries_refused_orders or time.time() < self._cancel_expiry_time)
 
     def begin_submission(self, request: Request) -> int | None:
         """Call it before `request` waits for capacity. Returns the argument of check_overtaking."""
-        nonce = request.nonce
+        nonce = make_unordered_nonce(request.nonce)
+        if nonce % 2 == 0 and self._first_nonce < nonce < self._last_signed_nonce + 2**20:
+            self._undecided_nonces.add(nonce)
         if nonce % 2 or not 0 < nonce - self._last_submitted_nonce < 2**30:
             return None  # It may have been submitted before, so only the chain can tell its outcome.
         self._last_submitted_nonce = nonce
         return self._cancel_all_counts[request.account_key]
+
+    def end_submission(self, request: Request) -> None:
+        """Call it once no later submission can overtake `request` within the client."""
+        self._unsent_expiry_times.pop(request.nonce, None)
+
+    def record_outcome(self, request: Request) -> None:
+        self._undecided_nonces.discard(make_unordered_nonce(request.nonce))
 
     def record_overtaking(self, request: Request) -> None:
         """`request` is a cancel that does not wait behind the account's earlier requests."""
@@ -61,5 +130,7 @@ class Session:
             return None
         if not all(isinstance(action, PlaceOrder | ReplaceOrder) for action in request.actions):
             return None
+        self.end_submission(request)
+        self.record_outcome(request)
         reason = "it waited for max_in_flight_requests, and a later CancelAll was sent first"
         return RequestRefusedError(f"request {request.request_id.hex()}: {reason}", request, "overloaded", 0.0)

@@ -1,7 +1,7 @@
 """One undecided request, and what the validators' answers establish about it.
 
-A proof establishes a commit. Any other answer is a claim, which counts once enough endpoints make it. Even a confirmed
-refusal is not final, because a faulty validator can refuse a request and still propose it.
+A proof establishes a commit. Any other answer is a claim, which counts once enough endpoints make it. A confirmed
+refusal is final only after the expiry, because a faulty validator can refuse a request and still propose it.
 """
 
 import asyncio
@@ -26,6 +26,8 @@ PERMANENT_REFUSALS = {
     "expiry_too_late": "check expiry_ms and this machine's clock",
     "unknown_account": "deposit collateral first; a trade key needs AddTradeKey, and signs as key.as_trade_key(owner)",
 }
+# These are reported without a wait for the expiry: the input is wrong, or the node sees no commit and thus no expiry.
+IMMEDIATE_REFUSALS = {*PERMANENT_REFUSALS, "no_quorum", "consensus_stalled", "recovering", "syncing"} - {"expiry_too_soon"}
 # The retry time of a request that the account's allowance will never cover.
 INFINITE_RETRY_AFTER_S = (2**32 - 1) / 1000
 
@@ -57,7 +59,12 @@ class Submission:
     all_refusing_endpoints: frozenset[str] = frozenset()
     # Set once refusals have ended its sending. It is reported if the outstanding copies are refused too.
     refusal_error: RequestRefusedError | None = None
+    needs_expiry: bool = False  # `refusal_error` is reported only after the expiry.
     expired_endpoints: frozenset[str] = frozenset()
+    # A cancel's outcome waits for those of its copies, each of which has it as its `original`.
+    original: "Submission | None" = None
+    undecided_copy_count: int = 0
+    _outcome: Result | FurrowError | None = None
     pending_block_id: bytes | None = None
     _actions: list[Action] | None = None
 
@@ -104,6 +111,15 @@ class Submission:
 
     def set_outcome(self, outcome: Result | FurrowError) -> None:
         self.retract_pending_result()
+        self._outcome = outcome
+        self._deliver_outcome()
+        if self.original is not None:
+            self.original.undecided_copy_count -= 1
+            self.original._deliver_outcome()
+
+    def _deliver_outcome(self) -> None:
+        if (outcome := self._outcome) is None or self.undecided_copy_count > 0:
+            return
         for waiter in self.waiters:
             waiter.capacity.release()
             if isinstance(waiter.future, ThreadFuture):

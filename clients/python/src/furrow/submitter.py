@@ -8,6 +8,7 @@ from collections.abc import Container, Iterator
 from furrow import frames
 from furrow.account_queue import AccountQueue
 from furrow.actions import contains_order, is_cancel_only, moves_collateral
+from furrow.cancel_copies import CancelCopier
 from furrow.endpoints import LatencyEstimator
 from furrow.errors import (
     ConfigurationError,
@@ -22,7 +23,8 @@ from furrow.monitor import ChainMonitor
 from furrow.proofs import EventProof, ProofVerifier
 from furrow.request_connection import RequestConnection
 from furrow.requests import Accepted, PendingEvents, Refused, Request, Result
-from furrow.submission import PERMANENT_REFUSALS, Submission, UpdateCallback, Waiter
+from furrow.session import Session
+from furrow.submission import IMMEDIATE_REFUSALS, PERMANENT_REFUSALS, Submission, UpdateCallback, Waiter
 from furrow.transport import COMMIT_INTERVAL_COUNT, RETRY_DELAY_S, Transport
 
 TIMER_INTERVAL_S = 0.02
@@ -38,14 +40,16 @@ MAX_REFUSAL_MESSAGE_LENGTH = 500
 
 
 class Submitter:
-    def __init__(self, transport: Transport, verifier: ProofVerifier, monitor: ChainMonitor) -> None:
+    def __init__(self, transport: Transport, verifier: ProofVerifier, monitor: ChainMonitor, session: Session) -> None:
         self._transport = transport
         self._ranking = transport.ranking
         self._settings = transport.settings
         self._block_interval_s = transport.genesis.block_interval_ms / 1000
         self._verifier = verifier
         self._monitor = monitor
+        self._session = session
         self._commit_latency = LatencyEstimator()
+        self._cancel_copier = CancelCopier(verifier.chain_id)
         # Each submission is in the queue of its account until its lifetime ends, and in `_watched` afterwards.
         self._submissions: dict[bytes, Submission] = {}
         self._queues: dict[bytes, AccountQueue] = {}
@@ -58,7 +62,14 @@ class Submitter:
 
     def track_request(self, request: Request, on_update: UpdateCallback | None, waiter: Waiter) -> None:
         """Starts to send `request`, unless it is already in flight. The caller limits the number of waiters."""
-        submission = self._submissions.get(request.request_id) or self._add_submission(request)
+        if not self._submissions:
+            self._cancel_copier.clear_sessions()
+        if (submission := self._submissions.get(request.request_id)) is None:
+            submission = self._add_submission(request)
+            for copy in self._cancel_copier.sign_copies(submission, self._submissions.values()):
+                if copy.request_id not in self._submissions:
+                    submission.undecided_copy_count += 1
+                    self._add_submission(copy).original = submission
         if on_update is not None:
             submission.callbacks.append(on_update)
         submission.waiters.append(waiter)
@@ -127,6 +138,7 @@ class Submitter:
     def _end_submission(self, submission: Submission, outcome: Result | FurrowError) -> None:
         self._remove_from_queue(submission)
         del self._submissions[submission.request.request_id]
+        self._session.record_outcome(submission.request)
         submission.set_outcome(outcome)
 
     def _end_as_unknown(self, submission: Submission, reason: str) -> None:
@@ -136,8 +148,8 @@ class Submitter:
         """Sends no further copy. While one may be held, only a proof or the expiry ends `submission`."""
         # A faulty validator can keep what it refuses, and a repeated payment cannot be undone.
         is_trusted = refusal.code in PERMANENT_REFUSALS or self._transport.confirmation_count == 1
-        if is_trusted or not moves_collateral(submission.actions):
-            submission.refusal_error = submission.make_refusal_error(refusal, reason)
+        submission.needs_expiry |= not is_trusted and moves_collateral(submission.actions)
+        submission.refusal_error = submission.make_refusal_error(refusal, reason)
         if not self._report_refusal(submission):
             max_wait_s = self._transport.genesis.max_request_lifetime_ms / 1000 + self._settings.outcome_timeout_s
             submission.deadline = min(submission.deadline, time.monotonic() + max_wait_s)
@@ -147,12 +159,15 @@ class Submitter:
         """The only function that ends a request as refused. Returns whether it did."""
         if submission.refusal_error is None or submission.may_be_held:
             return False
+        if submission.needs_expiry and len(submission.expired_endpoints) < self._transport.agreement_count:
+            return False
         submission.request.may_be_held = False
         self._end_submission(submission, submission.refusal_error)
         return True
 
     def _stop_sending(self, submission: Submission, reason: str, min_refusal_count: int) -> None:
-        if submission.last_refusal and len(submission.all_refusing_endpoints) >= min_refusal_count:
+        if submission.last_refusal:
+            submission.needs_expiry |= len(submission.all_refusing_endpoints) < min_refusal_count
             self._stop_refused_submission(submission, submission.last_refusal, reason)
         else:
             self._start_watching(submission)
@@ -451,6 +466,8 @@ class Submitter:
         )
         if submission.last_refusal is None or not is_aged_out:
             submission.last_refusal = refusal
+            # A single endpoint's report of the expiry would be no more reliable than its refusal.
+            submission.needs_expiry |= refusal.code not in IMMEDIATE_REFUSALS and self._transport.agreement_count > 1
         if refusal.endpoint in submission.unrefused_sends:
             submission.unrefused_sends.remove(refusal.endpoint)
         submission.all_refusing_endpoints |= {refusal.endpoint}
@@ -481,6 +498,8 @@ class Submitter:
 
     def _handle_expired(self, endpoint: str, submission: Submission) -> None:
         submission.expired_endpoints |= {endpoint}
+        if self._report_refusal(submission):
+            return
         if len(submission.expired_endpoints) < self._transport.confirmation_count:
             self._handle_declined(endpoint, submission, None)
             return
