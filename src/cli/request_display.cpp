@@ -225,7 +225,8 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
   };
   handlers.on_expiry_wait = [&](const client::Submission& submission, ErrorCode code) {
     display->queue_output([id = submission.request.id, code] {
-      print_diagnostic(fmt::format("validators answer {}; waiting for the expiry of request {}", enum_to_string(code, ""), id));
+      print_diagnostic(
+          fmt::format("validators answer {}; waiting for the expiry of request {}", enum_to_string(code, ""), id));
     });
   };
   bool has_wrong_answer = false;

@@ -158,7 +158,9 @@ def test_blocked_standard_output_does_not_delay_a_failover(shared_localnet, star
 
 
 @pytest.mark.parametrize("is_released", [False, True])
-def test_order_is_reported_as_refused_only_after_its_expiry(shared_localnet, start_proxy, key_file, client, is_released):
+def test_order_is_reported_as_refused_only_after_its_expiry(
+    shared_localnet, start_proxy, key_file, client, is_released
+):
     requests = []
 
     class RefusingProxy(Proxy):
@@ -173,7 +175,9 @@ def test_order_is_reported_as_refused_only_after_its_expiry(shared_localnet, sta
     endpoints = ",".join(start_proxy(RefusingProxy()) for _ in range(3))
     options = ("--key", key_file, "--localnet", shared_localnet.directory, "--endpoints", endpoints)
     order = ("--side", "buy", "--price", 990, "--quantity", 1, "--lifetime-ms", 50_000 if is_released else 8000)
-    with subprocess.Popen(make_command("order", "place", *order, *options), stderr=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen(
+        make_command("order", "place", *order, *options), stderr=subprocess.PIPE, text=True
+    ) as process:
         assert any("waiting for the expiry" in line for line in process.stderr)
         if is_released:
             client.submit_request(requests[0]).result(TIMEOUT_S)

@@ -2,6 +2,8 @@
 
 import dataclasses
 import time
+import asyncio
+import types
 
 import pytest
 from aiohttp import web
@@ -31,6 +33,30 @@ def test_stream_starts_at_its_creation_and_not_at_its_first_read(client, unused_
         if update.height >= results[-1].height:
             break
     assert events == [result.events[0] for result in results]
+
+
+@pytest.mark.parametrize("is_own_order", [False, True])
+def test_stream_includes_later_blocks_of_a_leader_with_a_slow_clock(
+    shared_localnet, client, key, unused_keys, monkeypatch, is_own_order
+):
+    # The blocks after the call seem to precede it, because the client's clocks stand still at a later time.
+    time_ns, monotonic_time = time.time_ns() + 600 * 10**9, time.monotonic() + 600
+    clock = types.SimpleNamespace(time_ns=lambda: time_ns, monotonic=lambda: monotonic_time)
+    monkeypatch.setattr("furrow.height_search.time", clock)
+    market, taker = client.get_market(0), unused_keys.pop()
+    client.execute_actions(market.make_order("sell", 1000, 1))
+
+    async def run_scenario(other):
+        updates, order = other.stream_trades(market), market.make_order("buy", 1000, 1)
+        if is_own_order:
+            result = await other.execute_actions(order, key=taker)
+        else:
+            await other.fetch_account()
+            result = await asyncio.to_thread(client.execute_actions, order, key=taker)
+        await other.execute_actions(furrow.CancelAll())
+        assert (await collect_events_through(updates, result.height))[-1:] == result.events[:1]
+
+    run_with_proxies(shared_localnet, key, [Proxy() for _ in range(4)], run_scenario)
 
 
 def test_stream_does_not_start_at_the_height_of_a_recovering_node(shared_localnet, client, key, unused_keys):

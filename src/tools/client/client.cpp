@@ -124,7 +124,8 @@ bool Client::needs_expiry(const OpenRequest& request) const {
 
 void Client::stop_refused_request(OpenRequest& request, MonotonicTime now) {
   if (!needs_expiry(request)) return finish_request(request, {.status = FinalStatus::refused});
-  if (get_expiry_ms(request.get_id()) > read_unix_time_ms() + verifier_.get_chain().get_genesis().max_request_lifetime_ms)
+  if (get_expiry_ms(request.get_id()) >
+      read_unix_time_ms() + verifier_.get_chain().get_genesis().max_request_lifetime_ms)
     return finish_request(request, {.status = FinalStatus::unknown});
   if (std::exchange(request.awaits_expiry, true)) return;
   if (handlers_.on_expiry_wait) handlers_.on_expiry_wait(request.submission, *request.refusal);

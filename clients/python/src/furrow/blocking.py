@@ -108,7 +108,7 @@ class BlockingClient:
         self._capacity = ReentrantSemaphore(client.settings.max_in_flight_requests)
         self._cancel_capacity = ReentrantSemaphore(client.settings.max_in_flight_requests)
         self._thread = LoopThread()
-        client.set_log_executor(self._thread.defer_log_call)
+        client.set_loop_thread(self._thread)
 
     def __enter__(self) -> Self:
         return self

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import AsyncGenerator, Sequence
 from contextlib import suppress
 from os import PathLike
 from typing import Self
@@ -39,6 +39,7 @@ from furrow.streams import AccountSubscription, Cursor, PriceSubscription, Strea
 from furrow.submission import UpdateCallback, Waiter
 from furrow.submitter import Submitter
 from furrow.subscription import StreamContext
+from furrow.threads import LoopThread
 from furrow.transport import Transport
 from furrow.units import MAX_AMOUNT, Market, Scale
 
@@ -108,9 +109,10 @@ class Client:
         await self._monitor.close()
         await self._transport.close()
 
-    def set_log_executor(self, execute_call: Callable[[Callable[[], None]], None]) -> None:
+    def set_loop_thread(self, thread: LoopThread) -> None:
         """Shared with BlockingClient; not part of the documented interface."""
-        self._transport.execute_log_call = execute_call
+        self._transport.execute_log_call = thread.defer_log_call
+        self._monitor.execute_on_loop = thread.schedule_call
 
     def get_market(self, symbol_or_index: str | int) -> Market:
         """The metadata comes from the genesis, so no validator can change the scale of a price."""

@@ -1,6 +1,7 @@
 """Finds the height at which a stream starts."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -51,15 +52,25 @@ async def find_retained_height(transport: Transport, endpoint: str, min_height: 
 class StartTime:
     """The time of its construction, which can be long before the first read of the stream."""
 
-    def __init__(self, transport: Transport, verifier: ProofVerifier) -> None:
+    def __init__(self, transport: Transport, verifier: ProofVerifier, monitor: ChainMonitor) -> None:
         self._transport = transport
         self._verifier = verifier
         self._proven_height = verifier.highest_height
         self._time_ms = time.time_ns() // 1_000_000
         self._monotonic_time = time.monotonic()
+        # A block's time is its leader's clock, so the time alone can miss a later block.
+        self._max_committed_height = math.inf
+        monitor.observe_head(self._record_height)
+
+    def _record_height(self, height: int) -> None:
+        self._max_committed_height = min(self._max_committed_height, max(height, self._proven_height))
 
     async def find_height(self, monitor: ChainMonitor, queries: QueryRunner) -> int:
         """Returns the height of the first block since then, which is at most the chain's next height."""
+        height = await self._search_by_time(monitor, queries)
+        return int(min(height, self._max_committed_height + 1))
+
+    async def _search_by_time(self, monitor: ChainMonitor, queries: QueryRunner) -> int:
         while await monitor.refresh_head() < (1 if monitor.is_head_recent() else self._transport.agreement_count):
             self._transport.check_configuration()
             await asyncio.sleep(RETRY_DELAY_S)

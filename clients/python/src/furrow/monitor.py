@@ -5,6 +5,7 @@ import itertools
 import random
 import time
 from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
 
 from furrow.errors import ClientClosedError
@@ -27,6 +28,14 @@ MAX_HEAD_AGE_S = 3.5
 PROBE_ROUND_TRIP_COUNT = 3
 
 
+def _execute_on_running_loop(call: Callable[[], None]) -> None:
+    try:
+        asyncio.get_running_loop()
+    except RuntimeError:
+        return
+    call()
+
+
 class ChainMonitor:
     """Probes one endpoint per interval, in random order. Only a proof raises the known height."""
 
@@ -36,6 +45,8 @@ class ChainMonitor:
         self._task: asyncio.Task[None] | None = None
         self._probes: dict[str, asyncio.Task[bool]] = {}
         self._last_use_time = 0.0
+        self.execute_on_loop: Callable[[Callable[[], None]], None] = _execute_on_running_loop
+        self._head_observers: dict[asyncio.Task[None], Callable[[int], None]] = {}
         # The proven height at each of the latest intervals. The oldest entry is at least MAX_LAG_S old.
         self._past_heights = deque([0] * (1 + round(MAX_LAG_S / PROBE_INTERVAL_S)))
 
@@ -65,6 +76,27 @@ class ChainMonitor:
                 self._transport.ranking.demote_endpoint(endpoint)
         return answer_count
 
+    def observe_head(self, on_height: Callable[[int], None]) -> None:
+        """Reports upper bounds on the committed height at the time of this call, in the background. Thread-safe."""
+
+        async def report_head() -> None:
+            with suppress(ClientClosedError):
+                if await self.refresh_head() >= self._transport.agreement_count:
+                    on_height(self._verifier.highest_height)
+
+        def start_task() -> None:
+            task = asyncio.create_task(report_head())
+            self._head_observers[task] = on_height
+            task.add_done_callback(self._head_observers.pop)
+
+        with suppress(ClientClosedError):
+            self.execute_on_loop(start_task)
+
+    def record_new_result(self, height: int) -> None:
+        """A request's result can arrive before the answers to an earlier `observe_head`."""
+        for on_height in self._head_observers.values():
+            on_height(height - 1)
+
     async def find_responsive_endpoint(self, endpoints: list[str]) -> str | None:
         """Probes f + 1 of `endpoints` at a time, so that the timeouts of paused ones overlap. It prefers the first."""
         batch_size = self._transport.confirmation_count
@@ -82,7 +114,7 @@ class ChainMonitor:
         return None
 
     async def close(self) -> None:
-        tasks = [task for task in (self._task, *self._probes.values()) if task is not None]
+        tasks = [task for task in (self._task, *self._probes.values(), *self._head_observers) if task is not None]
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)

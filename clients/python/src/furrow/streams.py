@@ -86,7 +86,7 @@ class _EventSubscription(Subscription[StreamUpdate]):
             check_type("cursor", cursor, Cursor, "an earlier update")
         super().__init__(context)
         self._stream = stream
-        self._start_time = StartTime(context.transport, context.verifier) if cursor is None else None
+        self._start_time = StartTime(context.transport, context.verifier, context.monitor) if cursor is None else None
         self._cursor = cursor or Cursor()
         self._include_pending = include_pending
         self._pending_heights: dict[bytes, int] = {}  # By block id.

@@ -27,7 +27,9 @@ PERMANENT_REFUSALS = {
     "unknown_account": "deposit collateral first; a trade key needs AddTradeKey, and signs as key.as_trade_key(owner)",
 }
 # These are reported without a wait for the expiry: the input is wrong, or the node sees no commit and thus no expiry.
-IMMEDIATE_REFUSALS = {*PERMANENT_REFUSALS, "no_quorum", "consensus_stalled", "recovering", "syncing"} - {"expiry_too_soon"}
+IMMEDIATE_REFUSALS = {*PERMANENT_REFUSALS, "no_quorum", "consensus_stalled", "recovering", "syncing"} - {
+    "expiry_too_soon"
+}
 # The retry time of a request that the account's allowance will never cover.
 INFINITE_RETRY_AFTER_S = (2**32 - 1) / 1000
 

@@ -424,6 +424,7 @@ class Submitter:
         if earliest_start_time < now:
             # The limit keeps one outage from lengthening the timeouts of the requests after it.
             self._commit_latency.add_sample(min(now - earliest_start_time, self._get_result_timeout_s()))
+            self._monitor.record_new_result(header.height)
             if self._monitor.is_late(header.height):
                 self._ranking.demote_endpoint(endpoint)
 
