@@ -246,6 +246,52 @@ def test_stream_of_a_client_with_a_fast_clock_starts_at_the_call(
     run_with_proxies(shared_localnet, key, [Proxy() for _ in range(4)], run_scenario)
 
 
+def test_concurrent_queries_share_a_limit_on_requests(shared_localnet, key, monkeypatch):
+    monkeypatch.setattr("furrow.transport.MAX_CONCURRENT_QUERY_REQUESTS", 8, raising=False)
+    monkeypatch.setattr("furrow.query.MAX_CAPACITY_HOLD_S", TIMEOUT_S, raising=False)
+    started_paths, finished_depths, open_counts = set(), [], []
+
+    def count_queries(path, _body):
+        if "/book" in path:
+            started_paths.add(path)
+            open_counts.append(len(started_paths) - len(finished_depths))
+
+    async def run_scenario(client):
+        async def fetch_book(depth):
+            await client.fetch_book(0, depth)
+            finished_depths.append(depth)
+
+        await asyncio.gather(*map(fetch_book, range(1, 51)))
+
+    run_with_proxies(shared_localnet, key, [QueryProxy(count_queries) for _ in range(4)], run_scenario)
+    assert max(open_counts) <= 4
+
+
+def test_query_that_has_waited_too_long_is_unconfirmed(client, monkeypatch):
+    monkeypatch.setattr("furrow.query.MAX_CONFIRMED_WAIT_SHARE", -1)
+    assert not client.fetch_account().is_confirmed
+
+
+def test_streams_share_the_search_for_their_start(shared_localnet, key, monkeypatch):
+    paths, find_record = [], furrow.queries.QueryRunner.find_record
+
+    def record_path(runner, path, *arguments, **options):
+        paths.append(path)
+        return find_record(runner, path, *arguments, **options)
+
+    async def run_scenario(client):
+        streams = [client.stream_prices(market) for market in range(8)]
+        # This blocks the event loop, so the head at the time of the calls is unknown.
+        shared_localnet.wait_until_ready(
+            shared_localnet.validators[0].fetch_json("/v1/status")["committed_height"] + 20
+        )
+        await asyncio.gather(*map(anext, streams))
+
+    monkeypatch.setattr(furrow.queries.QueryRunner, "find_record", record_path)
+    run_with_proxies(shared_localnet, key, [Proxy() for _ in range(4)], run_scenario)
+    assert 0 < len(paths) == len(set(paths))
+
+
 def test_stream_starts_without_the_standby_endpoint(localnet):
     key, taker = create_funded_keys(localnet, 2)
     localnet.validators[1].kill_process()

@@ -5,24 +5,17 @@ import math
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from dataclasses import dataclass
-from typing import Any
 
 from furrow.errors import UnavailableError
 from furrow.monitor import ChainMonitor
-from furrow.proofs import HEADER_CODEC, ProofVerifier
-from furrow.queries import QueryRunner, StateRecord
+from furrow.proofs import ProofVerifier
+from furrow.queries import QueryRunner
 from furrow.transport import ENDPOINT_ERRORS, RETRY_DELAY_S, HistoryUnavailableError, Transport
 
 # A search at one endpoint gets this many times `failover_timeout_s`.
 SEARCH_TIMEOUT_FACTOR = 4
 # No block has this many pages, so the response is empty.
 _UNUSED_PAGE_INDEX = 1 << 30
-
-
-@dataclass(slots=True)
-class _TimeComparison(StateRecord):
-    is_later: bool
 
 
 async def _bisect_heights(low: int, high: int, is_match: Callable[[int], Awaitable[bool]]) -> int:
@@ -67,10 +60,6 @@ class StartTime:
 
     async def find_height(self, monitor: ChainMonitor, queries: QueryRunner) -> int:
         """Returns the height of the first block since then, which is at most the chain's next height."""
-        height = await self._search_by_time(monitor, queries)
-        return int(min(height, self._max_committed_height + 1))
-
-    async def _search_by_time(self, monitor: ChainMonitor, queries: QueryRunner) -> int:
         while await monitor.refresh_head() < (1 if monitor.is_head_recent() else self._transport.agreement_count):
             self._transport.check_configuration()
             await asyncio.sleep(RETRY_DELAY_S)
@@ -78,20 +67,16 @@ class StartTime:
         # The nodes' clocks apply if this machine's is ahead, and the proven time applies if either is behind.
         start_time_ms = min(self._time_ms, self._transport.estimate_node_time_ms(self._monotonic_time))
         min_time_ms = max(start_time_ms, self._verifier.highest_time_ms - elapsed_ms)
+        high = int(min(self._verifier.highest_height, self._max_committed_height)) + 1
         if self._verifier.highest_time_ms < min_time_ms:
-            return self._verifier.highest_height + 1
-
-        def compare_time(body: Any) -> _TimeComparison:
-            return _TimeComparison(HEADER_CODEC.parse_json(body.get("header")).time_ms >= min_time_ms)
+            return high
 
         async def is_later_height(height: int) -> bool:
             while True:
                 with suppress(UnavailableError):
-                    path = f"/v1/blocks/{height}"
-                    record = await queries.find_record(path, compare_time, needs_history=False, is_immutable=True)
-                    return record is not None and record.is_later
+                    return await queries.fetch_block_time_ms(height) >= min_time_ms
 
-        high, step = self._verifier.highest_height + 1, 2
+        step = 2
         while (low := max(self._proven_height, high - step)) > self._proven_height and await is_later_height(low):
             high, step = low, 2 * step
         return await _bisect_heights(low, high, is_later_height)

@@ -26,6 +26,8 @@ MAX_LAG_S = 1.0
 MAX_HEAD_AGE_S = 3.5
 # A connection, the status and a proof.
 PROBE_ROUND_TRIP_COUNT = 3
+# Calls share a refresh of the head that is in progress and at most this old.
+MAX_SHARED_REFRESH_AGE_S = 0.05
 
 
 def _execute_on_running_loop(call: Callable[[], None]) -> None:
@@ -44,7 +46,8 @@ class ChainMonitor:
         self._verifier = verifier
         self._task: asyncio.Task[None] | None = None
         self._probes: dict[str, asyncio.Task[bool]] = {}
-        self._last_use_time = 0.0
+        self._last_use_time = self._refresh_time = 0.0
+        self._refresh: asyncio.Task[int] | None = None
         self.execute_on_loop: Callable[[Callable[[], None]], None] = _execute_on_running_loop
         self._head_observers: dict[asyncio.Task[None], Callable[[int], None]] = {}
         # The proven height at each of the latest intervals. The oldest entry is at least MAX_LAG_S old.
@@ -63,12 +66,23 @@ class ChainMonitor:
 
     async def refresh_head(self) -> int:
         """Raises the proven height. Returns how many current endpoints answered, and waits for `agreement_count`."""
+        now = time.monotonic()
+        if self._refresh is None or self._refresh.done() or now > self._refresh_time + MAX_SHARED_REFRESH_AGE_S:
+            self._refresh, self._refresh_time = asyncio.create_task(self._count_current_endpoints()), now
+        answer_count = await asyncio.shield(self._refresh)
+        if self._transport.is_closed:
+            raise ClientClosedError
+        return answer_count
+
+    async def _count_current_endpoints(self) -> int:
         required_count = self._transport.agreement_count
         endpoints = self._transport.ranking.endpoints[: 2 * required_count]
         probes = {self._start_probe(endpoint, 0): endpoint for endpoint in endpoints}
         answer_count = 0
         while probes and answer_count < required_count:
             finished_probes, _ = await asyncio.wait(probes, return_when=asyncio.FIRST_COMPLETED)
+            if self._transport.is_closed:
+                return 0
             for probe in finished_probes:
                 answer_count += not self._transport.is_stalled(probes.pop(probe)) and self._has_succeeded(probe)
         if answer_count < required_count and len(endpoints) < len(self._transport.endpoints):
@@ -118,6 +132,8 @@ class ChainMonitor:
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+        if self._refresh is not None:
+            await self._refresh  # It ends with its probes.
 
     def _has_succeeded(self, probe: asyncio.Task[bool]) -> bool:
         if self._transport.is_closed:

@@ -50,14 +50,14 @@ class Poll(Generic[T]):
         self._tasks: dict[asyncio.Task[None], str] = {}
         self._overdue_endpoints: set[str] = set()
         self._first_request_times: dict[str, float] = {}
-        self._start_time = time.monotonic()
+        self._start_time = 0.0
 
     async def find_agreement(self, allows_unconfirmed: bool = False, demotes_overdue: bool = True) -> T | None:
         """Retries until it is cancelled, unless a retry cannot help.
 
         With `allows_unconfirmed`, it returns the first value in the ranking if the endpoints differ or fail.
         """
-        delay_s = INITIAL_RETRY_DELAY_S
+        self._start_time, delay_s = time.monotonic(), INITIAL_RETRY_DELAY_S
         try:
             while True:
                 await self._ask_endpoints()

@@ -1,5 +1,6 @@
 """Queries of committed state, with failover. Only events have proofs, so f + 1 endpoints confirm the state."""
 
+import asyncio
 import logging
 import time
 from collections.abc import AsyncGenerator, Callable, Iterable
@@ -12,7 +13,7 @@ from furrow.codec import I32, I64, U16, U32, U64, Bytes32, Codec
 from furrow.errors import ProofError, UnavailableError
 from furrow.events import CancelReason, Fill, MarketStatus, get_sequence
 from furrow.frames import BookLevel, ErrorCode
-from furrow.proofs import EventProof, ProofVerifier
+from furrow.proofs import HEADER_CODEC, EventProof, ProofVerifier
 from furrow.query import Query
 from furrow.transport import Transport
 
@@ -21,6 +22,7 @@ PAGE_LIMIT = 1000
 # The limit of a page of fills starts here. It doubles after a page that took less than this time, and else halves.
 INITIAL_FILL_LIMIT = 32
 TARGET_PAGE_TIME_S = 2.0
+MAX_QUERIED_BLOCK_TIMES = 256
 
 
 @dataclass(slots=True)
@@ -197,12 +199,19 @@ HISTORY_PAGE_CODEC: Codec[HistoryPage] = Codec(HistoryPage)
 _FILL_HEIGHT_CODEC: Codec[_FillHeight] = Codec(_FillHeight)
 
 
+@dataclass(slots=True)
+class _BlockTime(StateRecord):
+    time_ms: int
+
+
 class QueryRunner:
     """Accepts no answer from below the highest verified height, so a query reflects every earlier result."""
 
     def __init__(self, transport: Transport, verifier: ProofVerifier) -> None:
         self._transport = transport
         self._verifier = verifier
+        self._block_times_ms: dict[int, int] = {}  # By height.
+        self._block_time_lock = asyncio.Lock()
 
     async def find_value(self, path: str, parse: Callable[[Any], T], **options: bool) -> T | None:
         """Returns a value that f + 1 endpoints give, or None if they report `not_found`. `options` go to Query."""
@@ -233,6 +242,22 @@ class QueryRunner:
         return await self.find_value(
             f"/v1/accounts/{key.hex()}", lambda body: ACCOUNT_CODEC.parse_json(body).id, is_immutable=True
         )
+
+    async def fetch_block_time_ms(self, height: int) -> int:
+        """Returns 0 if the committed `height` was skipped or pruned. Concurrent calls share one query."""
+
+        def parse_time(body: Any) -> _BlockTime:
+            return _BlockTime(HEADER_CODEC.parse_json(body.get("header")).time_ms)
+
+        async with self._block_time_lock:
+            if height not in self._block_times_ms:
+                record = await self.find_record(
+                    f"/v1/blocks/{height}", parse_time, needs_history=False, is_immutable=True
+                )
+                if len(self._block_times_ms) >= MAX_QUERIED_BLOCK_TIMES:
+                    self._block_times_ms.clear()
+                self._block_times_ms[height] = record.time_ms if record else 0
+            return self._block_times_ms[height]
 
     async def find_open_order(self, path: str) -> Order | None:
         """A validator searches its history only for an order that is not open."""

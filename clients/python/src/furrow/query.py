@@ -1,9 +1,10 @@
 """One query, which takes answers only from endpoints whose state is current."""
 
 import asyncio
+import time
 from collections import Counter
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable
+from contextlib import ExitStack, asynccontextmanager, suppress
 from typing import Any, Generic, TypeVar
 
 from furrow.codec import U64, Codec
@@ -16,6 +17,10 @@ from furrow.transport import COMMIT_INTERVAL_COUNT, ENDPOINT_ERRORS, HistoryUnav
 T = TypeVar("T")
 
 HEIGHT_CODEC: Codec[int] = Codec(U64)
+# After this long, a query mostly waits for endpoints, and no longer delays the start of another.
+MAX_CAPACITY_HOLD_S = 2.0
+# A query that has waited for capacity for this share of `query_timeout_s` takes an unconfirmed answer if it may.
+MAX_CONFIRMED_WAIT_SHARE = 1 / 3
 
 
 class Query(Generic[T]):
@@ -53,12 +58,29 @@ class Query(Generic[T]):
 
     async def find_answer(self, allows_unconfirmed: bool = False, elapsed_s: float = 0) -> T | None:
         """`elapsed_s` is the part of `query_timeout_s` that the caller has already used."""
+        start_time, timeout_s = time.monotonic(), self._transport.settings.query_timeout_s
         try:
-            async with asyncio.timeout(self._transport.settings.query_timeout_s - elapsed_s):
+            async with asyncio.timeout(timeout_s - elapsed_s), self._hold_capacity():
+                if allows_unconfirmed and time.monotonic() > start_time + MAX_CONFIRMED_WAIT_SHARE * timeout_s:
+                    return await self._find_single_answer()
                 return await self.poll.find_agreement(allows_unconfirmed)
         except TimeoutError:
             message = f"no answer to {self._path} within query_timeout_s; the last errors were {self.poll.errors}"
             raise UnavailableError(message) from None
+
+    async def _find_single_answer(self) -> T | None:
+        self.poll = Poll(self._transport, self._fetch_answer, 1)
+        answer = await self.poll.find_agreement()
+        self.poll.is_confirmed = self._transport.agreement_count == 1
+        return answer
+
+    @asynccontextmanager
+    async def _hold_capacity(self) -> AsyncIterator[None]:
+        await self._transport.query_capacity.acquire()
+        with ExitStack() as stack:
+            stack.callback(self._transport.query_capacity.release)
+            stack.callback(asyncio.get_running_loop().call_later(MAX_CAPACITY_HOLD_S, stack.close).cancel)
+            yield
 
     async def _fetch_answer(self, endpoint: str) -> T | None:
         body = await self._fetch_body(endpoint)

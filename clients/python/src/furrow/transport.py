@@ -40,6 +40,8 @@ STATUS_LIFETIME_S = 0.25
 COMMIT_INTERVAL_COUNT = 4
 # A node is stalled after this long without a commit, in addition to those intervals.
 MAX_COMMIT_DELAY_MS = 2000
+# Further queries wait, because a backlog in this process would make every endpoint seem to time out.
+MAX_CONCURRENT_QUERY_REQUESTS = 256
 # The failures of one endpoint. OSError includes TimeoutError.
 ENDPOINT_ERRORS = (aiohttp.ClientError, OSError, ProtocolError)
 
@@ -136,6 +138,7 @@ class Transport:
         # Of MAX_MESSAGE_BYTES. A single endpoint raises it only if `max_faulty_endpoints` is 0.
         self.size_scale = LimitScale(min(self.confirmation_count, max(2, len(endpoints))))
         self.list_length_scale = LimitScale(self.agreement_count)  # Of MAX_LIST_LENGTH.
+        self.query_capacity = asyncio.Semaphore(max(1, MAX_CONCURRENT_QUERY_REQUESTS // self.agreement_count))
         self.receiving_counts: Counter[str] = Counter()  # Of the response bodies that are arriving, by endpoint.
         self.silent_endpoints: set[str] = set()  # Those without a status since their last timeout.
         self.is_closed = False

@@ -1,0 +1,14 @@
+# Concurrent Python queries all timed out
+
+Status: current.
+
+The independent, model-run client test gathered `fetch_book` for 400 markets on 40 idle validators. All 400 calls failed, and a cancel beside them expired. 400 streams
+without a cursor never started. The client of 0.3.0 took 0.2 s.
+
+Each query now asks `f + 1` endpoints, and nothing limited how many ran at once. The client's own backlog made requests overdue, which widened each query to all endpoints.
+
+Queries now start in order, with about 256 requests in flight. One that lasts 2 s stops counting, so that queries that cannot be answered block no others. One that has waited for a third
+of `query_timeout_s` asks a single endpoint and is marked unconfirmed: without that, 400 queries of 100 validators on four shared cores took 27 and 30 s, and one failed. Streams share the block times
+that their searches need.
+
+On 40 validators the 400 queries take 3.3 s and the cancel 0.4 s. `test_concurrent_queries_share_a_limit_on_requests` and `test_streams_share_the_search_for_their_start` fail without the fix.
