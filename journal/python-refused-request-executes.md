@@ -12,15 +12,25 @@ or the expiry. The same search found four more cases:
 - A request that was restored from a file, or submitted again after `OutcomeUnknownError`, has copies that this client does not know. Only a request
   fresh from signing can be refused.
 - One endpoint's refusal ended an overtaken request, and four ended an order. It now takes `f + 1`, or all that the client can reach.
-- A request that moves collateral is never refused for a temporary cause, because a repeated payment cannot be undone.
+- A request that moves collateral is not refused for a temporary cause before its expiry, because a repeated payment cannot be undone.
 - A skipped withdrawal was resent after a later one had committed. Early commits now count as overtaking.
 
-## What remains
+## A faulty validator that keeps what it refuses
 
-A faulty validator can refuse an order, keep it and propose it. A signed request is valid until its expiry, so only an `expired` report is final, and
-a chain without a quorum gives none. Waiting for it would mean that no order is refused during an outage. The same holds for any request after
-`unknown_account` or `expiry_too_late` from `f + 1` endpoints, if it becomes valid before its expiry.
-`test_order_that_all_endpoints_refuse_cannot_execute` is expected to fail.
+A signed request is valid until its expiry, so only `f + 1` reports of `expired` make a refusal final.
+
+| Option | Verdict |
+|---|---|
+| Cancel the refused order, and report it after that commit | The order can have executed just before the cancel, and an overloaded chain gets more requests |
+| Always wait for the expiry | A chain without a quorum reports none, so no order would be refused in an outage. A mistyped key would fail after 20 s |
+| Also ask for the status before each order, and refuse it unsent in an outage | One more round trip for every order after a pause |
+| Wait unless every refusal is for invalid input or from a node without commits | Chosen, in Python and in the commands |
+
+An order that is refused as `rate_limited`, `overloaded` or `disk_full` therefore fails after 3 s instead of at once. `bench` counts refusals as before.
+`test_order_that_all_endpoints_refuse_cannot_execute` and `test_order_is_reported_as_refused_only_after_its_expiry` fail without the fix.
+
+A refusal can still be wrong if a faulty endpoint keeps the request while a correct one truly sees no commits, and the chain commits within the request's lifetime.
+The same holds if `unknown_account` or `expiry_too_late` stops being true before the expiry. The case `no_quorum-no_quorum` of the first test is expected to fail.
 
 ## Tests and cost
 

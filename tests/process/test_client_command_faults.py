@@ -20,7 +20,7 @@ from aiohttp import web
 import furrow
 from furrow import frames
 from furrow.requests import REQUEST_BODY_CODEC
-from localnet import TIMEOUT_S, ExitCode, make_command, run_command, wait_until
+from localnet import TIMEOUT_S, build_preload_environment, ExitCode, make_command, run_command, wait_until
 from python_client_support import Proxy, QueryProxy, decode_request, list_endpoints
 
 ORDER = ("order", "place", "--side", "buy", "--price", 990, "--quantity", 1)
@@ -55,10 +55,8 @@ def start_proxy(shared_localnet):
 @pytest.fixture
 def offset_files(shared_localnet, tmp_path, monkeypatch):
     """Preloads data/system_faults.c into later commands, not the validators. Returns its files by clock name."""
-    library_file = tmp_path / "system_faults.so"
-    run_command("cc", "-shared", "-fPIC", Path(__file__).parent / "data/system_faults.c", "-o", library_file)
-    monkeypatch.setenv("LD_PRELOAD", str(library_file))
-    monkeypatch.setenv("ASAN_OPTIONS", os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0")
+    for name, value in build_preload_environment(tmp_path).items():
+        monkeypatch.setenv(name, value)
     files = {clock: tmp_path / clock for clock in ("REALTIME", "BOOTTIME")}
     for clock, path in files.items():
         monkeypatch.setenv(f"{clock}_OFFSET_FILE", str(path))

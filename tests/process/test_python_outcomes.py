@@ -159,10 +159,16 @@ def test_refused_cancel_is_resent_behind_a_later_request(shared_localnet, client
     run_with_proxies(shared_localnet, key, proxies, run_scenario)
 
 
-def test_resent_cancel_does_not_cancel_a_later_order(shared_localnet, client, key):
+UNORDERED_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a batch has no order when signed")
+
+
+@pytest.mark.parametrize("is_signed_together", [False, pytest.param(True, marks=UNORDERED_MARK)])
+def test_resent_cancel_does_not_cancel_a_later_order(shared_localnet, client, key, is_signed_together):
     async def run_scenario(other):
-        cancel = await other.submit_request(other.sign_actions(furrow.CancelAll()))
-        (await other.execute_actions(BID)).raise_for_rejection()
+        request = other.sign_actions(furrow.CancelAll())
+        order = other.sign_actions(BID) if is_signed_together else None
+        cancel = await other.submit_request(request)
+        (await (await other.submit_request(order or other.sign_actions(BID)))).raise_for_rejection()
         proxy.actions = []
         await cancel
         return await other.fetch_open_orders()

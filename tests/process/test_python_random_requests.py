@@ -9,13 +9,14 @@ import pytest
 
 import furrow
 from furrow import frames
+from furrow.actions import is_cancel_only
 from localnet import make_command, wait_until
 from python_client_support import Proxy, decode_request, run_with_proxies, wait_for_condition
 
 PYTHON_REQUEST_COUNT = 120
 COMMAND_COUNT = 30
 LIFETIME_S = 6
-FAULT_WEIGHTS = {"forward": 55, "refuse": 25, "skip": 5, "hold": 10, "reset": 5}
+FAULT_WEIGHTS = {"forward": 55, "refuse": 25, "skip": 5, "hold": 10, "reset": 5, "refuse_and_hold": 5}
 
 
 class FaultInjector:
@@ -43,7 +44,7 @@ class FaultInjector:
 
 
 class UnreliableProxy(Proxy):
-    """Like a correct validator, it never forwards a copy that it has refused."""
+    """With `refuse_and_hold` it acts as a faulty validator, and otherwise as a correct one."""
 
     def __init__(self, injector):
         super().__init__()
@@ -63,11 +64,11 @@ class UnreliableProxy(Proxy):
             fault, delay_s = self.injector.draw_fault(request)
             if fault == "forward":
                 await super().forward_client_frame(frames.SubmitFrame([encoded], False), upstream, socket)
-            elif fault == "refuse":
+            elif fault in ("refuse", "refuse_and_hold"):
                 await self.forward_server_frame(frames.RefusedFrame([request.request_id], "overloaded", 0, ""), socket)
             elif fault == "skip":
                 await self.forward_server_frame(frames.AcceptedFrame([request.request_id]), socket)
-            else:
+            if fault in ("hold", "reset", "refuse_and_hold"):
                 self.injector.tasks.append(asyncio.create_task(self.release_request(request, delay_s)))
             if fault == "reset":
                 await socket.close()
@@ -153,6 +154,21 @@ def check_reports(localnet, key, reports):
     assert placements and paid_amount
 
 
+def check_submission_order(localnet, reports):
+    """Only a cancel may take effect out of order, and it cancels no order that was submitted after it."""
+    last_sequence = 0
+    for index, (request, _) in enumerate(reports, 1):
+        events = fetch_events(localnet.validators[0], request)
+        if events is None or events[-1]["type"] == "action_rejected":
+            continue
+        if is_cancel_only(request.actions):
+            cancelled_ids = [event["client_order_id"] for event in events if event["type"] == "order_cancelled"]
+            assert max(cancelled_ids, default=0) < index, f"{request.actions} has cancelled a later order"
+        else:
+            assert events[-1]["account"]["sequence"] > last_sequence, f"{request.actions} follows a later request"
+            last_sequence = events[-1]["account"]["sequence"]
+
+
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("interface", ["python", "command"])
 def test_reports_agree_with_the_chain(shared_localnet, client, key, unused_keys, tmp_path, interface, seed):
@@ -176,5 +192,8 @@ def test_reports_agree_with_the_chain(shared_localnet, client, key, unused_keys,
         return reports
 
     settings = {"request_lifetime_s": LIFETIME_S, "order_lifetime_s": LIFETIME_S}
-    check_reports(shared_localnet, key, run_with_proxies(shared_localnet, key, proxies, send_requests, **settings))
+    reports = run_with_proxies(shared_localnet, key, proxies, send_requests, **settings)
+    check_reports(shared_localnet, key, reports)
+    if interface == "python":  # Concurrent commands are separate clients.
+        check_submission_order(shared_localnet, reports)
     assert injector.fault_counts.keys() == FAULT_WEIGHTS.keys()

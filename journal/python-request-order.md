@@ -1,0 +1,27 @@
+# The Python client's requests took effect out of order
+
+Status: current.
+
+The independent, model-run tests showed four cases. A refused cancel-all that was resent cancelled a later order. A withdrawal that a validator held executed after a later one.
+A cancel that was signed in advance did not cover an order that was signed after it and sent before it. An order that was signed before a cancel and sent after it was rejected.
+All have one cause: a request is numbered when it is signed, but its position is decided when it is submitted.
+
+| Case | Fix |
+|---|---|
+| The resent cancel, and the held request | A request is [ordered](order-after-its-cancel.md) if no earlier one is signed but unsent |
+| The cancel that was signed in advance | If it does not cover an undecided order, the client signs a copy that does. The caller gets the result once both are decided |
+| The order that was signed in advance | A cancel of `execute_actions` takes the lowest number that covers the undecided requests |
+
+Holding each order until the cancel before it is accepted was rejected: a maker that requotes 400 markets would need 400 round trips. Sending the copy of a cancel first would
+move the cancellations out of the caller's result. Signing a barred order again would give it a second id, which a stored request would not show.
+
+The cost: a refused order that a later order has overtaken now fails, and was formerly placed out of order. `retry_refused_orders=True` keeps that reordering.
+
+## What remains
+
+Requests that are signed together, before the first is submitted, are not ordered, because the program may submit them in any order. Among them, a resent cancel can still cancel a later order:
+`test_resent_cancel_does_not_cancel_a_later_order[True]` is expected to fail. A request that was signed in advance and has both cancels and orders gets no copy, which could cancel those orders.
+
+## Tests
+
+`test_python_outcomes.py` and `test_cancel_finality.py` have each case, and fail without the fix. `test_python_random_requests.py` checks the order of random requests against the chain.
