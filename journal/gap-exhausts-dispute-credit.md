@@ -13,5 +13,9 @@ and an oracle that repeats the old price one block after the move. Making every 
 But an honest report becomes far only after the price has moved by over half the margin in total. So each oracle now has a reference price, and each move of that size from it pays for
 one dispute: the last one if that is still charged, or else the next one. A faulty oracle still gets one more dispute for each such move, and can save up only one. The state does not grow.
 
-The tests are in `DisputeTest`: `DisputeThatOpensDuringAGapLeavesItsOracleAbleToDisputeTheNextGap`, and two that fail with the first fix,
+Another independent, model-run retest kept a market disputed for 39 of 40 s, with constant honest reports 3% apart: the faulty oracle moved the median between them, and each move refunded its dispute.
+A move within the margin therefore counts only once every other current report has left the reference price. Requiring that of larger moves would let one oracle deny the others their refunds.
+`MovesThatAFaultyOracleCausesPayForNoDispute` fails without it.
+
+The other tests are in `DisputeTest`: `DisputeThatOpensDuringAGapLeavesItsOracleAbleToDisputeTheNextGap`, and two that fail with the first fix,
 `OracleDisputesRealGapAfterASmallMoveMadeItsReportFar` and `OracleThatRepeatsTheOldPriceAfterEachMoveDisputesRealGap`.

@@ -26,7 +26,7 @@ meets a given session with a probability of 2^-32. When memory is short, a barri
 
 A first version kept 13 barriers for each session, and blocked a whole account that had more sessions than dollars of collateral. The independent, model-run
 retest showed that 14 unrelated cancels then rejected an order, and that 17 short-lived clients blocked an account with $20,000 of equity. Each barrier
-now has its own record, backed by $1 of equity.
+now has its own record. It needs $1 of equity only once the table is a quarter full, because a later retest blocked an account of $50 with its 67th client in a minute.
 
 The Python client numbers its requests, and stops resending an order once its cancel has committed. `execute_actions` numbers a cancel
 just above the last submitted request, so orders that were signed in advance still work. The C++ client has a session for each process.

@@ -84,10 +84,17 @@ bool OracleReports::is_evaded(MarketId market, std::size_t report_index, Price d
 void OracleReports::credit_price_move(MarketId market, std::size_t report_index, Price price, UnixTimeMs time_ms) {
   Report& report = reports_.mutate(report_index);
   if (report.is_dispute_open != 0 || !is_confirmed(market, report, price)) return;
+  const bool is_large = exceeds_margin(market, std::int64_t{report.disputed_price.value} - price.value, price);
+  // If honest reports differ, a faulty oracle can move the median back and forth between them.
+  for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
+    const Report& other = reports_.get(index);
+    if (!is_large && index != report_index && is_current(other, time_ms) &&
+        !exceeds_margin(market, 2 * (other.price - report.disputed_price.value), price))
+      return;
+  }
   ReportHistory& history = histories_->mutate(report_index);
   const bool needs_refund = report.dispute_time_ms > std::max(history.previous_cooldown_end_ms, time_ms);
-  if (!needs_refund || exceeds_margin(market, std::int64_t{report.disputed_price.value} - price.value, price))
-    history.has_free_dispute = 1;
+  if (!needs_refund || is_large) history.has_free_dispute = 1;
   report = {report.publish_time_ms, report.price, price, 0, history.previous_cooldown_end_ms};
 }
 

@@ -105,6 +105,13 @@ TEST_F(CancelBarrierTest, ManyCancelsAndSessionsRejectNoOrderOutsideTheirScopes)
               ElementsAre(RejectReason::insufficient_margin));
 }
 
+TEST_F(CancelBarrierTest, SmallAccountCanUseANewSessionForEachRequest) {
+  start_with_dollars({50});
+  block_interval_ms_ = 1;
+  for (std::uint64_t session_id = 0; session_id < 200; ++session_id)
+    ASSERT_THAT(execute_in_session(session_id, 1, {CancelAll{}, make_bid(1)}), IsEmpty()) << session_id;
+}
+
 TEST_F(CancelBarrierTest, AccountsWithoutCapitalFillOnlyAQuarterOfTheRecordedCancels) {
   constexpr std::uint32_t kAccountCount = 20;
   config_.limits.max_orders = 16 * kAccountCount;

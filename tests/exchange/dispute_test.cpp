@@ -176,6 +176,18 @@ TEST_F(DisputeTest, EachMoveOfHalfTheMarginGivesAFaultyOracleOneMoreDispute) {
   }
 }
 
+TEST_F(DisputeTest, MovesThatAFaultyOracleCausesPayForNoDispute) {
+  for (const std::uint32_t high_price : {103'000U, 104'000U}) {
+    start_market();
+    int disputed_count = 0;
+    for (int count = 0; count < 100; ++count) {
+      for (const std::uint32_t price : {kMarkPrice, 1U, high_price, kMaxPrice.value})
+        disputed_count += publish_prices({price, kMarkPrice, high_price}) == MarketStatus::disputed ? 1 : 0;
+    }
+    EXPECT_LE(disputed_count * block_interval_ms_, 6'000);
+  }
+}
+
 TEST_F(DisputeTest, NoFalseReportMakesAPriceBetweenTwoAgreeingReportsStale) {
   for (const std::uint32_t high_price : {102'100U, 103'000U, 104'000U}) {
     start_market();

@@ -196,7 +196,7 @@ bool ReferenceModel::try_set_barrier(AccountId id, Scope scope, std::uint64_t no
     barriers_.erase(old_barrier);
   } else if (const auto [own_count, shared_count] = count_barriers(id, scope == Scope{});
              scope != Scope{} || own_count >= 2) {
-    const Integer required = (own_count + 1 - get_free_record_count(shared_count)) * get_equity_per_order();
+    const Integer required = (get_free_record_count(shared_count) == 0 ? own_count + 1 : 0) * get_equity_per_order();
     if (shared_count >= config_.limits.max_orders || required > get_equity(id)) return false;
   }
   barriers_.push_back(barrier);

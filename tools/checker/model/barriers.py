@@ -60,7 +60,7 @@ class Barriers(Allowances):
     def allocate_barrier(self, account: Account, scope: Scope) -> bool:
         if not self.has_reserved_barrier(account.id, scope):
             own_count, shared_count = self.get_barrier_counts(account, scope is None)
-            capital = self.count_paid_records(own_count + 1, shared_count) * self.equity_per_order
+            capital = 0 if self.has_free_records(shared_count) else (own_count + 1) * self.equity_per_order
             if shared_count == self.limits["max_orders"] or not self.valuator.has_equity(account, capital):
                 return False
             self.shared_barrier_counts[scope is None] += 1

@@ -118,9 +118,15 @@ class Reports:
         return not oracle.dispute_start_ms and self.is_far(2 * (price - oracle.disputed_price), price)
 
     def credit_price_move(self, oracle: _Oracle, price: int, now_ms: int) -> None:
-        if self.is_confirmed(oracle, price):
+        if not self.is_confirmed(oracle, price):
+            return
+        if (is_large := self.is_far(price - oracle.disputed_price, price)) or all(
+            self.is_far(2 * (other.price - oracle.disputed_price), price)
+            for other in self.oracles.values()
+            if other is not oracle and other.publish_ms + self.max_age_ms >= now_ms
+        ):
             needs_refund = oracle.cooldown_end_ms > max(oracle.previous_cooldown_end_ms, now_ms)
-            oracle.has_free_dispute |= not needs_refund or self.is_far(price - oracle.disputed_price, price)
+            oracle.has_free_dispute |= not needs_refund or is_large
             oracle.disputed_price, oracle.cooldown_end_ms = price, oracle.previous_cooldown_end_ms
 
     def is_answered(self, oracle: _Oracle, price: int) -> bool:
