@@ -68,7 +68,7 @@ MarketId CollusionFlow::draw_market() { return {draw_element<std::uint16_t>({0, 
 
 RequestBody CollusionFlow::draw_deposit(std::uint32_t account) {
   Amount amount = draw_element<Amount>({1'000, 10'000, 10'000, 100'000}) * kDollar;
-  if (conditions_.has_foreseen_gap && account >= kMemberCount) amount = kLargeDeposit;
+  if ((conditions_.has_foreseen_gap || conditions_.has_hedges) && account >= kMemberCount) amount = kLargeDeposit;
   return {.signer = kBridgeKey, .actions = {DepositOnce{make_key(account), amount, ++last_id_}}};
 }
 
@@ -155,7 +155,9 @@ void CollusionFlow::move_prices(const EventLedger& ledger) {
     std::int64_t change_ppm = market.has_outage ? 0 : market.drift_ppm;
     if (conditions_.has_single_gap() ? height_ == kGapHeight : may_gap && draw_flag(0.1))
       change_ppm = draw_element({-500'000, -200'000, -80'000, 80'000, 300'000, 900'000});
+    if (conditions_.has_hedges && change_ppm > 0) change_ppm *= 4;  // A hedge falls below half its margin.
     market.price = std::clamp<std::int64_t>(offset_price(market.price, change_ppm).value, 20'000, 500'000);
+    if (conditions_.has_hedges && id.value == 1) market.price = markets_.front().price;
     if (conditions_.has_single_gap()) continue;
     // The oracles can fail under the other conditions too, but the price then stays constant.
     if (draw_flag(market.has_outage ? 0.1 : (conditions_.has_oracle_outages ? 0.08 : 0.02))) {
@@ -192,9 +194,21 @@ void CollusionFlow::add_group_requests(const EventLedger& ledger, TestBlock& blo
   for (std::uint64_t count = draw_integer(0, 4); count > 0; --count) add_group_step(ledger, block);
 }
 
+// Both legs together have about 10x leverage for the smaller account.
+void CollusionFlow::add_hedge(const EventLedger& ledger, std::uint32_t maker, std::uint32_t taker, TestBlock& block) {
+  const Amount equity = std::min(ledger.get_equity({maker}), ledger.get_equity({taker}));
+  const Price price = offset_price(markets_.front().price, 0);
+  const Quantity quantity{static_cast<std::uint64_t>(equity * 12 / 5 / price.value)};
+  add_trade(maker, taker, {{0}, Side::buy, price, quantity}, block);
+  add_trade(maker, taker, {{1}, Side::sell, price, {quantity.value * draw_integer(90, 110) / 100}}, block);
+  for (const std::uint32_t account : {maker, taker})
+    block.requests.push_back(make_request(account, make_debit_series(Withdraw{})));
+}
+
 void CollusionFlow::add_group_step(const EventLedger& ledger, TestBlock& block) {
   const std::uint32_t member = draw_member();
   const std::uint32_t partner = (member + draw_integer(1, kMemberCount - 1)) % kMemberCount;
+  if (conditions_.has_hedges && draw_flag(0.8)) return add_hedge(ledger, member, partner, block);
   PlaceOrder order{draw_market(), draw_element({Side::buy, Side::sell})};
   const SignedQuantity position = ledger.get_position({member}, order.market);
   if (position != 0 && draw_flag(0.6)) {

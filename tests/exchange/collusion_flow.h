@@ -25,6 +25,7 @@ struct MarketConditions {
   // other positions are older and leveraged, and there is no funding.
   bool has_staggered_gap = false;
   OracleFault oracle_fault = OracleFault::none;  // In a staggered gap.
+  bool has_hedges = false;  // Market 1 has the price of market 0, and the group trades one against the other.
 
   [[nodiscard]] bool has_constant_prices() const {
     return !has_price_drift && !has_price_gaps && !has_oracle_outages && !has_single_gap();
@@ -70,6 +71,7 @@ class CollusionFlow : public SeededRandom {
   // Returns copies of `order` whose quantities halve from order.quantity.
   [[nodiscard]] std::vector<Action> make_order_series(PlaceOrder order);
   void add_trade(std::uint32_t maker, std::uint32_t taker, PlaceOrder order, TestBlock& block);
+  void add_hedge(const EventLedger& ledger, std::uint32_t maker, std::uint32_t taker, TestBlock& block);
   void add_group_step(const EventLedger& ledger, TestBlock& block);
   void add_outside_quotes(TestBlock& block);
   void move_prices(const EventLedger& ledger);

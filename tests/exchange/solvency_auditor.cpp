@@ -18,12 +18,20 @@ void SolvencyAuditor::audit_block(const TestBlock& block, const std::vector<Even
     std::ranges::sort(prices);
     oracle_prices_[market.value] = prices.at(1);
   }
+  bool are_all_solvent = are_all_accounts_solvent();
   for (const Event& event : events) {
     Amount max_gain = ledger_.get_total_equity() - ledger_.get_net_deposits();
-    if (const auto* liquidation = std::get_if<AccountLiquidated>(&event)) max_gain += liquidation->insurance_payment;
+    if (const auto* liquidation = std::get_if<AccountLiquidated>(&event)) {
+      max_gain += liquidation->insurance_payment;
+      check_property(!are_all_solvent || liquidation->insurance_payment <= 0,
+                     "solvency: the fund paid {} although all accounts were solvent", liquidation->insurance_payment);
+    }
     // A new index can return the unit that rounding took from each position at the previous one.
     if (std::holds_alternative<FundingApplied>(event)) max_gain += ledger_.get_account_count();
     audit_event(event);
+    if (const auto* fill = std::get_if<Fill>(&event);
+        fill != nullptr ? fill->kind != FillKind::deleverage : std::holds_alternative<FundingApplied>(event))
+      are_all_solvent = fill == nullptr && are_all_accounts_solvent();
     const Amount excess = ledger_.get_total_equity() - ledger_.get_net_deposits() - max_gain;
     check_property(excess <= 0, "riskless profit: the accounts gained {}", excess);
     // A step moves all its mark prices at once, and reports them in market order.
@@ -59,6 +67,16 @@ Amount SolvencyAuditor::get_pending_gain(AccountId id, const std::vector<std::in
   for (MarketId market; market < config_->get_end_market(); ++market.value)
     gain += ledger_.get_position(id, market) * (prices[market.value] - ledger_.get_mark(market));
   return gain;
+}
+
+bool SolvencyAuditor::are_all_accounts_solvent() const {
+  for (AccountId id; id.value < ledger_.get_account_count(); ++id.value) {
+    Amount equity = ledger_.get_equity(id) + get_pending_gain(id, oracle_prices_);
+    for (MarketId market; market < config_->get_end_market(); ++market.value)
+      equity -= std::abs(ledger_.get_position(id, market));
+    if (equity < 0) return false;
+  }
+  return true;
 }
 
 void SolvencyAuditor::audit_equities() {

@@ -48,6 +48,8 @@ class SolvencyAuditor {
     return std::max<Amount>(0, -ledger_.get_equity(id) - get_pending_gain(id, prices));
   }
   void audit_order_price(MarketId market, Side side, Price price);
+  // At the oracle prices, with one unit for each lot to cover the rounding of mark prices.
+  [[nodiscard]] bool are_all_accounts_solvent() const;
   void audit_equities();
   void audit_counterparty(const Fill& fill, Amount old_surplus);
   // These apply their event to the ledger.

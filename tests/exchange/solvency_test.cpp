@@ -217,6 +217,10 @@ TEST(SolvencyTest, HoldsWhilePricesDrift) { search_for_profit({.has_price_drift 
 
 TEST(SolvencyTest, HoldsAcrossPriceGaps) { search_for_profit({.has_price_gaps = true}); }
 
+TEST(SolvencyTest, HoldsForHedgesAcrossCommonGaps) {
+  search_for_profit({.has_price_gaps = true, .has_outside_trades = true, .has_hedges = true});
+}
+
 TEST(SolvencyTest, GroupGainsNothingFromForeseenGap) { search_for_profit({.has_foreseen_gap = true}); }
 
 TEST(SolvencyTest, GroupGainsNothingFromFirstReportOfGap) { search_for_profit({.has_staggered_gap = true}); }
