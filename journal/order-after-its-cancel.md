@@ -53,7 +53,7 @@ The reason `already_cancelled` is reused, because clients of 0.3.0 could not dec
 
 ## What remains
 
-A request is numbered when it is signed. A cancel that was signed before an order, or a request with another kind of nonce, gets only the
+A request is numbered when it is signed, so the Python client [sends a copy](python-request-order.md) of a cancel that was signed in advance. A request with another kind of nonce gets only the
 client's rule against resending. A session also ends when its request number wraps, after 2^31 requests or 19 hours of `furrow order`.
 
 ## Tests and cost

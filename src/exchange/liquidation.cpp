@@ -275,9 +275,6 @@ class Liquidator {
     const Position counterparty = state_.positions.get_newest_position(taker.market, taker.side);
     Quantity quantity = std::min(taker.remaining_quantity, Quantity{get_magnitude(counterparty.size)});
     const LotValues values = state_.markets.get_lot_values(kNewestLayer, taker.market);
-    if (state_.experiment == "recent_winner" && get_sign(taker.side) * (values.mark_price - price.value) < 0 &&
-        counterparty.increase_time_ms + state_.config.max_oracle_age_ms >= block_.globals.time_ms)
-      price = clamp_price(values.mark_price);
     // The counterparty pays the taker's gain ahead of the mark price, as far as it keeps its maintenance margin.
     if (const std::int64_t lot_gain = get_sign(taker.side) * (values.mark_price - price.value); lot_gain > 0) {
       const PartyRisk party{state_.portfolios.compute_risk(get_account(counterparty.account)), counterparty.size};

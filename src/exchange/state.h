@@ -51,8 +51,7 @@ struct State {
         market_extensions{store, config},
         waiting_accounts{store},
         market_cancels{store, config.limits},
-        order_origins{store, config.limits},
-        trade_losses{store, config.limits.max_accounts} {}
+        order_origins{store, config.limits} {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -80,8 +79,6 @@ struct State {
   WaitingAccounts waiting_accounts;
   MarketCancels market_cancels;
   OrderOrigins order_origins;
-  state::HashedTable<Int128> trade_losses;  // Of takers against the mark price. The prototype never resets them.
-  const std::string experiment = std::getenv("FURROW_EXPERIMENT") != nullptr ? std::getenv("FURROW_EXPERIMENT") : "";
 };
 
 // What the rules work on while a block executes.
