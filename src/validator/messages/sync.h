@@ -76,6 +76,7 @@ struct MissingHistoryFound {
   std::vector<HeightRange> gaps;        // Ascending: the highest kMaxHistoryRanges.
   std::vector<HeightRange> block_gaps;  // The part of `gaps` that lacks the blocks too.
   bool is_disk_short = false;           // There is too little free space to download them.
+  Height pruned_height;  // A gap up to it is no loss, because the node has pruned it and still has a retention limit.
 };
 
 // From the snapshot writer.

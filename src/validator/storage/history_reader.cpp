@@ -50,6 +50,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
     is_scrub_enabled_ = true;
     snapshot_.reset();
     MissingHistoryFound found;
+    if (has_retention_limit(options_)) found.pruned_height = history_->get_view()->marked_height;
     for (FindMissingHistory request = input; found.gaps.size() < kMaxHistoryRanges;) {
       const auto gap = find_missing_history(*history_, options_, request);
       if (!gap) break;

@@ -17,10 +17,6 @@ UnixTimeMs find_needed_time_ms(const History& history, const SegmentDescription&
   return located ? located->entry.time_ms : segment.summary.last_time_ms;
 }
 
-bool has_retention_limit(const Options& options) {
-  return options.retention_age_s != 0 || options.retention_bytes != 0;
-}
-
 FileSizes list_index_files(const Catalog& catalog, const Options& options) {
   if (options.retention_bytes == 0) return {};
   return catalog.get_directory().file_system->measure_subdirectory(kHistoryIndexDirectoryName);
@@ -121,6 +117,10 @@ Result<void> remove_results_for_snapshot(Catalog& catalog, const Options& option
 }
 
 }  // namespace
+
+bool has_retention_limit(const Options& options) {
+  return options.retention_age_s != 0 || options.retention_bytes != 0;
+}
 
 Result<bool> prune_history(const History& history, const Options& options, const PruneHistory& request) {
   if (!has_retention_limit(options)) return false;

@@ -7,6 +7,8 @@
 // The two sides of the retention limits: what is removed, and what is downloaded.
 namespace furrow::storage {
 
+[[nodiscard]] bool has_retention_limit(const Options& options);
+
 // Removes whole sealed segments, oldest first. Returns true if it must wait for the open archive to be sealed.
 [[nodiscard]] Result<bool> prune_history(const History& history, const Options& options, const PruneHistory& request);
 

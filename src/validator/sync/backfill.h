@@ -42,7 +42,7 @@ class Backfill {
   [[nodiscard]] bool has_stored(const std::vector<HeightRange>& scope) const {
     return checked_.scope == scope && sources_.get_gaps().empty();
   }
-  [[nodiscard]] std::uint64_t count_missing_heights() const { return count_heights(sources_.get_gaps()); }
+  [[nodiscard]] std::uint64_t count_missing_heights() const { return sources_.count_missing_heights(); }
 
  private:
   // The extent of one FindMissingHistory.

@@ -118,14 +118,19 @@ bool HistorySources::has_enough_answers(NextDeadline& deadline) const {
 }
 
 void HistorySources::report_lost_ranges(std::vector<HeightRange> lost_ranges) {
-  for (const HeightRange& range : subtract_height_ranges(lost_ranges, lost_ranges_)) {
+  const auto unpruned_ranges = subtract_height_ranges(lost_ranges, {HeightRange{.last = pruned_height_}});
+  for (const HeightRange& range : subtract_height_ranges(unpruned_ranges, lost_ranges_)) {
     log_message(LogLevel::warning,
                 "sync: the history lacks heights {} to {}, and none of {} connected validators serves them; only a "
                 "backup or a node that has not pruned them can restore them",
                 range.after + 1, range.last, context_.links.get_connected_peers().size());
   }
   lost_ranges_ = std::move(lost_ranges);
-  lost_heights_.set(static_cast<std::int64_t>(count_heights(lost_ranges_)));
+  lost_heights_.set(static_cast<std::int64_t>(count_heights(unpruned_ranges)));
+}
+
+std::uint64_t HistorySources::count_missing_heights() const {
+  return count_heights(subtract_height_ranges(gaps_, intersect_height_ranges(lost_ranges_, {.last = pruned_height_})));
 }
 
 std::optional<HistorySources::Step> HistorySources::choose_step(std::uint64_t max_height_count,

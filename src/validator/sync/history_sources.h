@@ -49,6 +49,9 @@ class HistorySources {
   void finish_step(const Step& step, const StepOutcome& outcome, MonotonicTime now);
 
   [[nodiscard]] const std::vector<HeightRange>& get_gaps() const { return gaps_; }
+  // Heights up to `height` that no peer serves count as neither missing nor lost.
+  void set_pruned_height(Height height) { pruned_height_ = height; }
+  [[nodiscard]] std::uint64_t count_missing_heights() const;
   // Whether a peer has, or may have, some of the gaps.
   [[nodiscard]] bool is_waiting() const { return !gaps_.empty() && is_waiting_; }
 
@@ -84,6 +87,7 @@ class HistorySources {
   std::vector<HeightRange> known_gaps_;
   std::vector<HeightRange> confirmed_ranges_;
   std::vector<HeightRange> lost_ranges_;
+  Height pruned_height_;
   // The heights of failed steps, which are tried again after all others.
   std::vector<HeightRange> failed_ranges_;
   bool is_waiting_ = false;

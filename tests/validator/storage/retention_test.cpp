@@ -48,6 +48,16 @@ TEST_F(RetentionTest, HeightsOfADeletedSealedSegmentAreMissingBeforeAnyRead) {
   EXPECT_FALSE(node->stop_error);
 }
 
+TEST_F(RetentionTest, HeightsOfATruncatedSealedSegmentAreMissingBeforeAnyRead) {
+  restart_node();
+  store_commits(chain.commits);
+  auto image = disk.copy_image();
+  Bytes& content = image.at(list_file_names(image, ".results").at(3));
+  content.resize(content.size() - 1);
+  restart_from_image(image);
+  EXPECT_NE(find_missing_history(), std::nullopt);
+}
+
 TEST_F(RetentionTest, DeletionOfTheOpenLogSegmentStopsTheNode) {
   restart_node();
   store_commits(chain.commits);

@@ -66,6 +66,28 @@ class HistoryTest : public SyncFixture {
   }
 };
 
+TEST_F(HistoryTest, HeightsThatTheNodeHasPrunedAreLostOnlyOnceItHasNoRetentionLimit) {
+  options.storage = {.segment_bytes = 4000, .snapshot_interval_blocks = 2, .retention_age_s = 2};
+  restart_client();
+  connect_and_catch_up();
+  for (int index = 0; index < 60; ++index) {
+    commit_block();
+    apply_commit(*client, chain.commits.back());
+    run_for(250ms);
+  }
+  ASSERT_FALSE(client->get_history()->read_block({5}));
+  for (const std::uint64_t retention_bytes : {1000 * kMebibyte, std::size_t{0}}) {
+    options.storage = {.retention_bytes = retention_bytes};
+    set_links(false);
+    restart_server(disk.copy_image());
+    restart_client();
+    connect_and_catch_up();
+    run_for(30s);
+    EXPECT_EQ(count_lost_heights() > 0, retention_bytes == 0);
+    EXPECT_EQ(get_status().missing_height_count > 0, retention_bytes == 0);
+  }
+}
+
 TEST_F(HistoryTest, LostResultsAreRecomputedBeforeASnapshotIsDownloaded) {
   options.storage.snapshot_interval_blocks = 10;
   chain.append_commits(5, {});
