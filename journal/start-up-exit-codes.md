@@ -21,3 +21,5 @@ The parser's assertions throw, and the shortest failing prefix gives the line. `
 ## Cost
 
 None.
+
+A later operator test found that `inspect` exited with 3 instead of 4 for a missing directory. `test_missing_directory_is_reported_as_unavailable` covers it.

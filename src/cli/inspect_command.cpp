@@ -89,7 +89,7 @@ void open_and_run(const InspectArguments& arguments, void (*run)(const Inspectio
   const Chain chain = unwrap_or_fail(config::read_genesis_file(arguments.genesis_file), ExitCode::configuration_error);
   const auto file_system =
       unwrap_or_fail(storage::open_posix_file_system(arguments.data_directory, storage::AccessMode::read_only),
-                     ExitCode::configuration_error);
+                     ExitCode::resource_unavailable);
   unwrap_or_fail(file_system->lock_directory(), ExitCode::resource_unavailable);
   const auto directory =
       unwrap_or_fail(storage::recover_directory({file_system, chain.get_id()}, storage::RecoveryMode::read_only),

@@ -52,6 +52,12 @@ def test_directory_without_data_does_not_verify(tmp_path: Path) -> None:
     assert "has no readable log segment or snapshot" in result.stderr
 
 
+def test_missing_directory_is_reported_as_unavailable(tmp_path: Path) -> None:
+    run_furrow("genesis", "--directory", tmp_path, "--hosts", "a.invalid")
+    arguments = ("inspect", "verify", "--data-directory", tmp_path / "missing", "--genesis", tmp_path / "genesis.json")
+    run_furrow(*arguments, expected_exit_code=ExitCode.RESOURCE_UNAVAILABLE)
+
+
 def test_flipped_bit_is_reported_and_then_repaired_from_peers(localnet: Localnet) -> None:
     load = BackgroundLoad(localnet)
     damaged = localnet.validators[3]
