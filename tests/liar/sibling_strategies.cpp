@@ -92,7 +92,7 @@ class RunStrategy : public FixedStrategy {
   // The index in the run of the term of `height`.
   [[nodiscard]] std::optional<std::size_t> find_term_index(Height height) const {
     const Term term = context.chain.get_term(height);
-    if (!first_term_ || term < *first_term_) return std::nullopt;
+    if (!first_term_ || term < *first_term_ || term >= *first_term_ + options.run_length) return std::nullopt;
     return term.value - first_term_->value;
   }
   [[nodiscard]] Height get_latest_height() const { return latest_height_; }
@@ -111,7 +111,7 @@ class RunStrategy : public FixedStrategy {
     latest_height_ = height;
     if (first_term_ || !certified_ || get_term_offset(height) != 0 || !context.is_accomplice(proposer)) return;
     const Term term = context.chain.get_term(height);
-    for (std::size_t index = 1; index < 2; ++index) {
+    for (std::size_t index = 1; index < options.run_length; ++index) {
       if (!context.is_accomplice(schedule_.get_leader(context.chain.get_first_height(term + index), *certified_)))
         return;
     }
