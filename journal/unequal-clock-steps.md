@@ -27,17 +27,19 @@ That fix left the third row, and halts of up to 300 s while a validator was down
 I had concluded that no rule satisfies both an undone step and a correction, because orders commit only if block time follows the correction. That was wrong. A request executes while block time is behind by less than
 `max_request_lifetime_ms` minus its lifetime. Only the simulator's orders, which used the longest lifetime, could not.
 
-So the earlier time now wins. Disconnected validators count among the f: if the connected validators exceed a quorum by s, more than s reports suffice. With all connected, s is f, as before.
-Those reporters may all be faulty, so the time is not kept or passed on, and ends when another validator connects. The vote by the system clock is removed.
+Disconnected validators now count among the f: if the connected validators exceed a quorum by s, more than s reports of either kind suffice. With all connected, s is f, as before.
+A restarted validator does not keep or pass on the time of so few reports, so it ends when another validator connects. The vote by the system clock is removed.
+A validator that has processed no QC yet counts as restarted. Other seeds of these tests meet that case, because their step comes 15 ms after the first block. Confirming a clock by commits too changed none of them.
 
 | Rejected | Why |
 |---|---|
 | Trust one report after several terms without a commit | After a restart of all validators with a long replay, one liar would hold block time back and stop orders for 300 s. |
+| Always let the earlier time win (built first) | A validator cannot go back behind a time that a QC has confirmed. A hypervisor's pause of one validator, while a second was down and a third restarted, halted the chain for 300 s. |
 | Store the confirmed reading on disk | It survives no reboot and no replaced disk, so the reports would still be needed. |
 
 Tests: the `ClockTest` cases with `OnlyOneRunningValidator` or `IfAValidatorIsDown` in their names, and `tests/process/test_clock_steps.py` on real processes.
 
-Cost: while the quorum needs faulty validators, and no honest voter has seen a block certified with its own time since its start, they can hold block time back for up to the timeout. They could already halt the chain then.
+Cost: while the quorum needs faulty validators, and no honest voter has seen a block certified with its own time since its start, they can hold block time back for up to the timeout. They can also make honest validators follow a wrong step of at most the timeout. They could already halt the chain then.
 A lasting correction of 12 to 300 s in the third row's situation now refuses orders until the timeout, as it does when no validator restarts.
 
 ## Open cases
@@ -45,4 +47,5 @@ A lasting correction of 12 to 300 s in the third row's situation now refuses ord
 | Case | Why it stays | Expected failure in `ClockTest` |
 |---|---|---|
 | More than f validators restart together during a step, while faulty ones stay connected and do not vote. Nothing commits until the step ends. | The restarted validators have the same inputs as if the reporters lied and the others were slow. | `AStepThatOnlyOneHonestValidatorHasSeenExceedsTheResumeTimeoutIfAConnectedOneIsSilent` |
+| After a lasting correction of all clocks by over 12 s, blocks commit but orders are refused until the timeout. From 8 s on, followers refuse queries. | Until the timeout it equals a step that will be undone, which must not move block time. | `OrdersExceedTheResumeTimeoutAfterALargeCorrectionOfAllClocks` |
 | A step of at most 8 s is followed. If it is undone, orders with a lifetime of 3 s expire for up to 5 s. | Until it is undone, it equals a correction. Ignoring a correction of 6 to 8 s would make every follower refuse queries for 300 s, and any ignored one lets orders execute that long after their expiry. | `AnUndoneStepBelowTheThresholdLeavesBlockTimeAhead` |

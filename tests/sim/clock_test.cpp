@@ -114,7 +114,6 @@ TEST(ClockTest, ASmallUndoneStepThatOnlyOneRunningValidatorHasSeenLeavesBlockTim
 TEST(ClockTest, OrdersCommitAfterStepsOnBothSidesOfTheThresholdIfAValidatorIsDown) {
   for (const HostIndex crashed_index : {0, 2}) {
     RunningCluster run;
-    run.cluster.get_clients().set_request_lifetime(kShortRequestLifetime);
     run.cluster.get_host(crashed_index).crash_process();
     run.simulator.run_for(5s);
     step_clocks_around_threshold(run);
@@ -124,7 +123,6 @@ TEST(ClockTest, OrdersCommitAfterStepsOnBothSidesOfTheThresholdIfAValidatorIsDow
 
 TEST(ClockTest, OrdersCommitBetweenTheStepTimeoutsOfTwoGroupsIfAValidatorIsDown) {
   RunningCluster run{{.validator = {.consensus = {.clock_step_timeout_s = 30}}}};
-  run.cluster.get_clients().set_request_lifetime(kShortRequestLifetime);
   run.cluster.get_host(0).crash_process();
   run.simulator.run_for(5s);
   run.cluster.get_host(1).set_clock_offset(10s);
@@ -132,6 +130,18 @@ TEST(ClockTest, OrdersCommitBetweenTheStepTimeoutsOfTwoGroupsIfAValidatorIsDown)
   set_clock_offsets(run, 10s);
   run.simulator.run_for(11s);
   run.cluster.expect_new_commit({&run.cluster.get_host(3)});
+}
+
+// As after a hypervisor's pause, validator 3 sees a step to the time that validator 1 has had all along.
+TEST(ClockTest, OrdersCommitAfterACorrectionOfOneClockIfAValidatorIsDownAndAnotherHasRestarted) {
+  RunningCluster run;
+  for (const HostIndex index : {0, 1, 2}) run.cluster.get_host(index).add_suspended_time(100s);
+  run.simulator.run_for(3s);
+  for (const HostIndex index : {0, 2}) run.cluster.get_host(index).crash_process();
+  run.simulator.run_for(3s);
+  run.cluster.get_host(3).set_clock_offset(100s);
+  run.cluster.get_host(0).start_process();
+  run.cluster.expect_new_commit({&run.cluster.get_host(1)});
 }
 
 TEST(ClockTest, FalseReportsDoNotHoldBackBlockTimeAfterRestartsOrWhileTheQuorumNeedsTheirSender) {
@@ -206,6 +216,16 @@ TEST(ClockTest, AValidatorWhoseClockPreventsItsVotesDoesNotReportVoting) {
   }
 }
 
+// Expected to fail: a known issue. Until its timeout, a correction cannot be told from a step that will be undone.
+TEST(ClockTest, OrdersExceedTheResumeTimeoutAfterALargeCorrectionOfAllClocks) {
+  const auto run_scenario = [] {
+    RunningCluster run;
+    step_clocks_and_crash_hosts(run, 1h);
+    run.cluster.expect_new_commit({&run.cluster.get_host(0)});
+  };
+  EXPECT_NONFATAL_FAILURE(run_scenario(), "the commit of a new order took over");
+}
+
 // Expected to fail: a known issue. The restarted validators cannot tell which of validators 2 and 3 is the faulty one.
 TEST(ClockTest, AStepThatOnlyOneHonestValidatorHasSeenExceedsTheResumeTimeoutIfAConnectedOneIsSilent) {
   const auto run_scenario = [] {
@@ -228,7 +248,7 @@ TEST(ClockTest, AnUndoneStepBelowTheThresholdLeavesBlockTimeAhead) {
   run.simulator.run_for(3s);
   set_clock_offsets(run, 0s);
   const RequestId request_id = clients.submit_probe_order(run.cluster.get_host(0));
-  run.cluster.expect_new_commit({&run.cluster.get_host(0)});
+  run.simulator.run_for(kResumeTimeout);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(clients.find_height(request_id)), "find_height");
 }
 

@@ -17,7 +17,7 @@ UnixTimeMs extrapolate_time_ms(Instant reading, Instant now) {
 Instant BlockClock::filter_reading(Instant now) {
   latest_reading_ = now;
   const auto is_expired = [&](const auto& entry) {
-    return entry.second.arrival_time + kReportLifetime < now.monotonic;
+    return entry.second.arrival_time + kReportLifetime < now.monotonic || !links_.is_up(entry.first);
   };
   std::erase_if(reports_, is_expired);
   std::erase_if(acceptance_reports_, is_expired);
@@ -41,18 +41,25 @@ std::optional<UnixTimeMs> BlockClock::find_time_without_step(Instant now) {
                 "the system clock stepped forward by {} ms; blocks follow it after {} s at the latest",
                 now.unix_ms - expected_ms, step_timeout_.count());
   }
-  if (is_accepted_by_peers(now)) step_end_time_ = now.monotonic;
+  if (is_accepted_by_peers(now, now.unix_ms - expected_ms)) step_end_time_ = now.monotonic;
   if (now.monotonic < *step_end_time_) return expected_ms;
   return std::nullopt;
 }
 
 // One of more than f reporters is honest: its timeout has ended, or its time is too close to a certified one for a
 // step.
-bool BlockClock::is_accepted_by_peers(Instant now) const {
+bool BlockClock::is_accepted_by_peers(Instant now, UnixTimeMs step_ms) const {
   const auto peer_count = std::ranges::count_if(acceptance_reports_, [&](const auto& entry) {
     return now.unix_ms <= entry.second.get_time_ms(now.monotonic) + max_skew_ms_;
   });
-  return std::cmp_greater(peer_count, chain_.get_max_faulty_count());
+  // If a larger step is wrong, following it stops orders for longer than waiting for the timeout does.
+  const bool is_step_small = std::chrono::milliseconds{step_ms} <= step_timeout_;
+  return std::cmp_greater(peer_count, is_step_small ? count_surplus_validators() : chain_.get_max_faulty_count());
+}
+
+std::size_t BlockClock::count_surplus_validators() const {
+  if (!links_.has_quorum()) return chain_.get_max_faulty_count();
+  return links_.get_connected_peers().size() + 1 - chain_.get_quorum_size();
 }
 
 // Without the f most extreme reports, the time is no earlier and the end no later than an honest validator's.
@@ -77,19 +84,16 @@ void BlockClock::adopt_reported_step(Instant now) {
 
 // All these reporters may be faulty, so the result is neither kept nor reported.
 std::optional<UnixTimeMs> BlockClock::find_quorum_time(Instant now) {
-  if (reports_.empty() || !links_.has_quorum()) return std::nullopt;
+  if (confirmed_reading_) return std::nullopt;
   std::vector<UnixTimeMs> times_ms;
   for (const auto& [peer, report] : reports_) {
-    if (links_.is_up(peer) && now.monotonic < report.step_end_time)
-      times_ms.push_back(report.get_time_ms(now.monotonic));
+    if (now.monotonic < report.step_end_time) times_ms.push_back(report.get_time_ms(now.monotonic));
   }
-  const std::size_t surplus_count = links_.get_connected_peers().size() + 1 - chain_.get_quorum_size();
+  const std::size_t surplus_count = count_surplus_validators();
   if (times_ms.size() <= surplus_count) return std::nullopt;
   std::ranges::sort(times_ms);
-  const UnixTimeMs time_ms = times_ms[surplus_count];
-  if (confirmed_reading_) return std::max(time_ms, extrapolate_time_ms(*confirmed_reading_, now));
   if (!quorum_time_deadline_) quorum_time_deadline_ = now.monotonic + step_timeout_;
-  return now.monotonic < *quorum_time_deadline_ ? std::optional{time_ms} : std::nullopt;
+  return now.monotonic < *quorum_time_deadline_ ? std::optional{times_ms[surplus_count]} : std::nullopt;
 }
 
 void BlockClock::record_report(PeerIndex peer, BlockClockReport report, MonotonicTime now) {

@@ -19,8 +19,7 @@ namespace furrow::consensus {
 // Steps differ in size and start time. A validator that would have seen a step, and ignores none, answers reports with
 // an acceptance report, whose remaining_ms is 0. More than f of them that agree with a step end its timeout.
 //
-// Fewer reports count while the other connected validators are no quorum. The earlier time then applies, because only
-// that choice can be reversed.
+// Disconnected validators count among the f, so fewer reports of either kind suffice while the quorum needs a reporter.
 class BlockClock {
  public:
   // In units of max_clock_skew_ms. A smaller step can be the correction of a clock that a QC has confirmed.
@@ -53,9 +52,12 @@ class BlockClock {
 
   // The time without the step of the system clock, while that is ignored.
   [[nodiscard]] std::optional<UnixTimeMs> find_time_without_step(Instant now);
-  // The latest time that a quorum of the connected validators has reached, if every such quorum includes a reporter.
+  // Without a confirmed reading: the latest time that a quorum of the connected validators has reached, if every such
+  // quorum includes a reporter.
   [[nodiscard]] std::optional<UnixTimeMs> find_quorum_time(Instant now);
-  [[nodiscard]] bool is_accepted_by_peers(Instant now) const;
+  [[nodiscard]] bool is_accepted_by_peers(Instant now, UnixTimeMs step_ms) const;
+  // f less the disconnected validators: every quorum includes one of more peers than that. Without a quorum it is f.
+  [[nodiscard]] std::size_t count_surplus_validators() const;
   void adopt_reported_step(Instant now);
 
   const Chain& chain_;
