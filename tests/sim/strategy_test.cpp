@@ -82,6 +82,29 @@ TEST(StrategyTest, ThreeStallingLeadersInARowExceedTheResumeTimeout) {
   EXPECT_NONFATAL_FAILURE(run_cluster(), "on a stable network");
 }
 
+// Expected to fail in some seed: a known issue. The other validators cannot tell the needed voter's backlog from a
+// leader's stall.
+TEST(StrategyTest, VotesWithheldDuringAnotherVotersBacklogCanDemoteAnHonestLeader) {
+  const auto run_seeds = [] {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+      RunningCluster run{{.costs = kSlowMachineCosts, .max_block_bytes = Genesis{}.max_block_bytes},
+                         seed,
+                         100ms,
+                         {0},
+                         {.invented_batch_count = 16}};
+      run.adversary.set_strategy({liar::Behavior::expensive_blocks});
+      run.cluster.get_host(3).stall_component(boost::mp11::mp_find<Envelope, ExecutionInput>::value,
+                                              run.simulator.get_time() + 20s);
+      run.cluster.get_demotion_checker().start_checking(3);
+      run.simulator.run_for(19s);
+      run.adversary.set_strategy({liar::Behavior::selective_votes, liar::Behavior::false_timeouts});
+      run.simulator.run_for(kResumeTimeout);
+      if (run.simulator.get_violation()) return;
+    }
+  };
+  EXPECT_NONFATAL_FAILURE(run_seeds(), "demotion: honest validator");
+}
+
 // The distant voters' fetches must not outlast the nearby validators' timers.
 TEST(StrategyTest, BatchesWithheldFromDistantVotersDemoteNoHonestLeader) {
   using enum liar::Behavior;
