@@ -23,3 +23,6 @@ head outside `query_timeout_s`; that step now gets at most half of it. `test_end
 
 On a live chain, the endless response of the only standby still made a query fail, because an unconfirmed answer needed an outcome from every endpoint.
 A response that has lasted `failover_timeout_s` now counts like silence. `test_endless_response_of_the_only_standby_does_not_block_a_query` fails without the fix.
+
+One validator cannot tell a halt from a partition that leaves it linked to liars. A value from at most `f` stalled validators is therefore marked unconfirmed, even if the client lists no other endpoint.
+`test_single_endpoint_answers_during_a_halt` fails without that.

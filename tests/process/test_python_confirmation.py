@@ -113,7 +113,9 @@ def test_single_endpoint_answers_during_a_halt(localnet):
     halt_chain(localnet)
     assert "has halted" in localnet.run_client("markets", "--endpoints", list_endpoints(localnet)[0]).stderr
     with furrow.BlockingClient(list_endpoints(localnet)[:1], localnet.genesis_file, key) as client:
-        assert client.fetch_account().collateral == client.collateral.to_units(1_000_000)
+        account = client.fetch_account()
+        assert account.collateral == client.collateral.to_units(1_000_000)
+        assert not account.is_confirmed and not account.confirmed_fields
 
 
 def test_halted_chain_reports_an_absent_order(localnet):

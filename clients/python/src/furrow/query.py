@@ -63,10 +63,18 @@ class Query(Generic[T]):
             async with asyncio.timeout(timeout_s - elapsed_s), self._hold_capacity():
                 if allows_unconfirmed and time.monotonic() > start_time + MAX_CONFIRMED_WAIT_SHARE * timeout_s:
                     return await self._find_single_answer()
-                return await self.poll.find_agreement(allows_unconfirmed)
+                answer = await self.poll.find_agreement(allows_unconfirmed)
+                if self._has_only_unconfirmed_halt():
+                    self.poll.is_confirmed, self.poll.confirmed_fields = False, ()
+                return answer
         except TimeoutError:
             message = f"no answer to {self._path} within query_timeout_s; the last errors were {self.poll.errors}"
             raise UnavailableError(message) from None
+
+    def _has_only_unconfirmed_halt(self) -> bool:
+        """True if all values are from stalled nodes, which are so few that they may merely be cut off."""
+        has_few_reports = len(self._stalled_validators) <= get_max_faulty_count(self._transport.genesis)
+        return has_few_reports and self.poll.get_values().keys() <= self._stalled_validators
 
     async def _find_single_answer(self) -> T | None:
         self.poll = Poll(self._transport, self._fetch_answer, 1)
