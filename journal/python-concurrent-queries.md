@@ -7,8 +7,10 @@ without a cursor never started. The client of 0.3.0 took 0.2 s.
 
 Each query now asks `f + 1` endpoints, and nothing limited how many ran at once. The client's own backlog made requests overdue, which widened each query to all endpoints.
 
-Queries now start in order, with about 256 requests in flight. One that lasts 2 s stops counting, so that queries that cannot be answered block no others. One that has waited for a third
+Queries now start in order, with about 256 requests in flight. One that lasts 2 s stops counting, so that queries that cannot be answered block no others. One without a result after a third
 of `query_timeout_s` asks a single endpoint and is marked unconfirmed: without that, 400 queries of 100 validators on four shared cores took 27 and 30 s, and one failed. Streams share the block times
 that their searches need.
 
 On 40 validators the 400 queries take 3.3 s and the cancel 0.4 s. `test_concurrent_queries_share_a_limit_on_requests` and `test_streams_share_the_search_for_their_start` fail without the fix.
+
+The same fallback serves a slow link. At 2 Mbit/s, 34 copies of the market list did not arrive within 30 s. `test_query_takes_one_answer_if_concurrent_downloads_are_too_slow` fails without it.

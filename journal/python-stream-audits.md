@@ -37,3 +37,6 @@ The second one starts at once: after a regular interval, the false bid lasted up
 The same test found that a silent standby raised an idle trade stream's `age_s` to 3.1 s, the documented sign of a failure, because each update waited 0.5 s
 for its audit. The wait now ends at an age of 2.75 s; the maximum in three runs was 2.76 s. `test_update_waits_for_its_audit_only_until_the_maximum_age` fails
 without the fix.
+
+One soak of 0.3.0 saw 1,853 of 1,854 fills in a trade stream behind a liar, and kept no details. Four runs behind `furrow-liar`, at 1 to 50% of lies, did not reproduce it: the streams of all markets, of one market
+and of the account each had all 2,000 fills. An omission from one market's stream would explain it, and the audits now find those.

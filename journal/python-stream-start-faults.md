@@ -16,3 +16,6 @@ A later run of that test set one validator's clock back by 10 ms. A block's time
 tolerated skew would replay up to 2 s of old fills. Instead the call now also proves the chain's head in the background, and the stream starts no later than
 after that head, or at a result that the client gets meanwhile. The cost is one round of status queries, which streams that are opened together share.
 `test_stream_includes_later_blocks_of_a_leader_with_a_slow_clock` fails without the fix.
+
+With a paused standby, a stream that was opened during an outage never started: each refresh of the head waited so long for the standby that the head was old again. That wait no longer counts as age.
+`test_stream_starts_while_the_standby_endpoint_is_silent` fails without that.

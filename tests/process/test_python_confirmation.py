@@ -269,9 +269,28 @@ def test_concurrent_queries_share_a_limit_on_requests(shared_localnet, key, monk
     assert max(open_counts) <= 4
 
 
-def test_query_that_has_waited_too_long_is_unconfirmed(client, monkeypatch):
-    monkeypatch.setattr("furrow.query.MAX_CONFIRMED_WAIT_SHARE", -1)
-    assert not client.fetch_account().is_confirmed
+def test_query_takes_one_answer_if_concurrent_downloads_are_too_slow(shared_localnet, key):
+    download_starts = []
+
+    class SharedLinkProxy(EndlessResponseProxy):
+        """The first downloads never end. One that starts after the client has abandoned them does."""
+
+        async def handle_query(self, request):
+            if request.path.startswith("/v1/accounts/") and self not in download_starts:
+                download_starts.append(self)
+                return await super().handle_query(request)
+            return await Proxy.handle_query(self, request)
+
+    account = run_with_proxies(shared_localnet, key, [SharedLinkProxy() for _ in range(4)], furrow.Client.fetch_account)
+    assert not account.is_confirmed
+
+
+def test_stream_starts_while_the_standby_endpoint_is_silent(localnet, monkeypatch):
+    monkeypatch.setattr(monitor, "IDLE_TIMEOUT_S", 0)  # The probes have stopped, as after a long outage.
+    localnet.validators[1].pause_process()
+    settings = furrow.Settings(failover_timeout_s=5)  # Each refresh of the head takes longer than it stays recent.
+    with furrow.BlockingClient(list_endpoints(localnet)[:2], localnet.genesis_file, settings=settings) as client:
+        assert client.stream_trades().read_update(TIMEOUT_S).events == []
 
 
 def test_streams_share_the_search_for_their_start(shared_localnet, key, monkeypatch):

@@ -60,7 +60,12 @@ class StartTime:
 
     async def find_height(self, monitor: ChainMonitor, queries: QueryRunner) -> int:
         """Returns the height of the first block since then, which is at most the chain's next height."""
-        while await monitor.refresh_head() < (1 if monitor.is_head_recent() else self._transport.agreement_count):
+        while True:
+            refresh_time = time.monotonic()
+            answer_count = await monitor.refresh_head()
+            is_recent = monitor.is_head_recent(time.monotonic() - refresh_time)
+            if answer_count >= (1 if is_recent else self._transport.agreement_count):
+                break
             self._transport.check_configuration()
             await asyncio.sleep(RETRY_DELAY_S)
         elapsed_ms = 1000 * (time.monotonic() - self._monotonic_time)

@@ -61,8 +61,9 @@ class ChainMonitor:
     def is_late(self, height: int) -> bool:
         return height < self._past_heights[0]
 
-    def is_head_recent(self) -> bool:
-        return time.time() - self._verifier.highest_time_ms / 1000 < MAX_HEAD_AGE_S
+    def is_head_recent(self, wait_s: float = 0) -> bool:
+        """`wait_s`, the time that the caller has just waited for silent endpoints, does not count as age."""
+        return time.time() - self._verifier.highest_time_ms / 1000 < MAX_HEAD_AGE_S + wait_s
 
     async def refresh_head(self) -> int:
         """Raises the proven height. Returns how many current endpoints answered, and waits for `agreement_count`."""

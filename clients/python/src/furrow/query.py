@@ -1,7 +1,6 @@
 """One query, which takes answers only from endpoints whose state is current."""
 
 import asyncio
-import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, asynccontextmanager, suppress
@@ -19,8 +18,8 @@ T = TypeVar("T")
 HEIGHT_CODEC: Codec[int] = Codec(U64)
 # After this long, a query mostly waits for endpoints, and no longer delays the start of another.
 MAX_CAPACITY_HOLD_S = 2.0
-# A query that has waited for capacity for this share of `query_timeout_s` takes an unconfirmed answer if it may.
-MAX_CONFIRMED_WAIT_SHARE = 1 / 3
+# After this share of `query_timeout_s`, a query that may be unconfirmed asks one endpoint, which needs less bandwidth.
+AGREEMENT_TIMEOUT_SHARE = 1 / 3
 
 
 class Query(Generic[T]):
@@ -58,18 +57,25 @@ class Query(Generic[T]):
 
     async def find_answer(self, allows_unconfirmed: bool = False, elapsed_s: float = 0) -> T | None:
         """`elapsed_s` is the part of `query_timeout_s` that the caller has already used."""
-        start_time, timeout_s = time.monotonic(), self._transport.settings.query_timeout_s
+        timeout_s = self._transport.settings.query_timeout_s
+        deadline = asyncio.get_running_loop().time() + AGREEMENT_TIMEOUT_SHARE * timeout_s
+        has_fallback = allows_unconfirmed and self._transport.agreement_count > 1
         try:
             async with asyncio.timeout(timeout_s - elapsed_s), self._hold_capacity():
-                if allows_unconfirmed and time.monotonic() > start_time + MAX_CONFIRMED_WAIT_SHARE * timeout_s:
-                    return await self._find_single_answer()
-                answer = await self.poll.find_agreement(allows_unconfirmed)
-                if self._has_only_unconfirmed_halt():
-                    self.poll.is_confirmed, self.poll.confirmed_fields = False, ()
-                return answer
+                with suppress(TimeoutError):
+                    if not has_fallback or asyncio.get_running_loop().time() < deadline:
+                        async with asyncio.timeout_at(deadline if has_fallback else None):
+                            return await self._find_agreed_answer(allows_unconfirmed)
+                return await self._find_single_answer()
         except TimeoutError:
             message = f"no answer to {self._path} within query_timeout_s; the last errors were {self.poll.errors}"
             raise UnavailableError(message) from None
+
+    async def _find_agreed_answer(self, allows_unconfirmed: bool) -> T | None:
+        answer = await self.poll.find_agreement(allows_unconfirmed)
+        if self._has_only_unconfirmed_halt():
+            self.poll.is_confirmed, self.poll.confirmed_fields = False, ()
+        return answer
 
     def _has_only_unconfirmed_halt(self) -> bool:
         """True if all values are from stalled nodes, which are so few that they may merely be cut off."""
@@ -79,7 +85,7 @@ class Query(Generic[T]):
     async def _find_single_answer(self) -> T | None:
         self.poll = Poll(self._transport, self._fetch_answer, 1)
         answer = await self.poll.find_agreement()
-        self.poll.is_confirmed = self._transport.agreement_count == 1
+        self.poll.is_confirmed = False
         return answer
 
     @asynccontextmanager
