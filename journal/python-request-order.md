@@ -15,12 +15,14 @@ All have one cause: a request is numbered when it is signed, but its position is
 Holding each order until the cancel before it is accepted was rejected: a maker that requotes 400 markets would need 400 round trips. Sending the copy of a cancel first would
 move the cancellations out of the caller's result. Signing a barred order again would give it a second id, which a stored request would not show.
 
+The first version gave a `ScheduleCancelAll` such a low number too. The chain then rejected it behind a schedule that had been signed by this client and sent through HTTP. It now stays above that schedule.
+
 The cost: a refused order that a later order has overtaken now fails, and was formerly placed out of order. `retry_refused_orders=True` keeps that reordering.
 
 ## What remains
 
 Requests that are signed together, before the first is submitted, are not ordered, because the program may submit them in any order. Among them, a resent cancel can still cancel a later order:
-`test_resent_cancel_does_not_cancel_a_later_order[True]` is expected to fail. A request that was signed in advance and has both cancels and orders gets no copy, which could cancel those orders.
+`test_resent_cancel_does_not_cancel_a_later_order[True]` is expected to fail. A request that was signed in advance and has both cancels and orders gets no copy, which could cancel those orders; its case `with_orders` is expected to fail.
 
 ## Tests
 

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -127,10 +128,25 @@ def test_cancel_command_covers_the_order_of_an_interrupted_command(localnet: Loc
         run_behind_proxy(localnet, key, proxy, interrupt_and_cancel).raise_for_rejection()
 
 
-@pytest.mark.parametrize("signer", ["same_client", "other_client", "own_nonce"])
-def test_cancel_that_was_signed_in_advance_covers_an_order_that_is_sent_before_it(shared_localnet, client, key, signer):
+NO_COPY_MARK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a copy could cancel its own orders")
+
+
+@pytest.mark.parametrize(
+    ("signer", "quotes"),
+    [
+        ("same_client", []),
+        ("other_client", []),
+        ("own_nonce", []),
+        pytest.param("same_client", [make_bid(2)], marks=NO_COPY_MARK, id="with_orders"),
+    ],
+)
+def test_cancel_that_was_signed_in_advance_covers_an_order_that_is_sent_before_it(
+    shared_localnet, client, key, signer, quotes
+):
     with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key) as other:
-        cancel = (client if signer == "same_client" else other).sign_actions(furrow.CancelAll())
+        cancel = (client if signer == "same_client" else other).sign_actions(
+            furrow.CancelAll(), *quotes, expiry_ms=time.time_ns() // 10**6 + 30_000
+        )
     if signer == "own_nonce":
         cancel = furrow.sign_request(key, client.chain_id, cancel.actions, cancel.expiry_ms, 7)
     order = client.sign_actions(make_bid(1), expiry_ms=cancel.expiry_ms + 5000)
@@ -164,6 +180,13 @@ def test_cancel_covers_an_order_that_another_client_has_submitted(shared_localne
         other.submit_request(client.sign_actions(make_bid(1))).result().raise_for_rejection()
     client.execute_actions(furrow.CancelAll()).raise_for_rejection()
     assert client.fetch_open_orders() == []
+
+
+@pytest.mark.parametrize("cancels", [[], [furrow.CancelAll()]], ids=repr)
+def test_schedule_replaces_one_that_another_client_has_submitted(shared_localnet, client, key, cancels):
+    with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key) as other:
+        other.submit_request(client.sign_actions(furrow.ScheduleCancelAll(0))).result().raise_for_rejection()
+    client.execute_actions(*cancels, furrow.ScheduleCancelAll(0)).raise_for_rejection()
 
 
 def test_orders_of_concurrent_threads_and_reversed_submissions_all_rest(shared_localnet, key):

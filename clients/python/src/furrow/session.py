@@ -14,12 +14,13 @@ from furrow.actions import (
     CancelAll,
     PlaceOrder,
     ReplaceOrder,
+    ScheduleCancelAll,
     contains_cancel,
     is_cancel_only,
 )
 from furrow.errors import RequestRefusedError
 from furrow.keys import Key
-from furrow.nonces import SESSION_TAG, make_ordered_nonce, make_unordered_nonce
+from furrow.nonces import SESSION_TAG, is_ordered_nonce, make_ordered_nonce, make_unordered_nonce
 from furrow.requests import Request, list_client_order_ids, sign_request
 
 # Of further requests that are signed but not submitted, only the latest expiry is kept.
@@ -43,6 +44,7 @@ class Session:
         first_nonce = (SESSION_TAG << 56) + (secrets.randbelow(2**24 - 1) << 32) + 2 * secrets.randbits(28)
         self._nonces = itertools.count(first_nonce + 2, 2)
         self._first_nonce = self._last_signed_nonce = self._last_submitted_nonce = first_nonce
+        self._ordered_schedule_nonce = first_nonce
         self._undecided_nonces: set[int] = set()  # The even ones, without the ordered tag.
         self._odd_nonce_expiries_ms: deque[int] = deque(maxlen=MAX_ODD_NONCE_EXPIRIES)
         self._signing_calls: set[object] = set()
@@ -55,6 +57,7 @@ class Session:
         """A forked process gets another session."""
         if self._process_id != os.getpid():
             self._start_session()
+        has_schedule = ScheduleCancelAll in map(type, actions)
         # A concurrent call that draws a higher nonce finds this one here or in `_unsent_expiry_times`.
         call = object()
         try:
@@ -63,11 +66,15 @@ class Session:
             if unsent_nonce is not None and is_submitted_at_once and is_cancel_only(actions):
                 # This odd nonce covers each undecided order, and as few as possible of those that are not yet sent.
                 nonce = max(unsent_nonce - 1, max(self._undecided_nonces, default=0)) | 1
+                if has_schedule:  # An unsent schedule may have reached the chain in another way.
+                    nonce = max(nonce, self._ordered_schedule_nonce + 1)
                 used_expiries_ms = set(self._odd_nonce_expiries_ms)
                 expiry_ms = next(entry for entry in itertools.count(expiry_ms) if entry not in used_expiries_ms)
                 self._odd_nonce_expiries_ms.append(expiry_ms)
             else:
                 nonce = self._allocate_nonce(actions)
+                if has_schedule and is_ordered_nonce(nonce):
+                    self._ordered_schedule_nonce = make_unordered_nonce(nonce)
             request = sign_request(key, self._chain_id, list(actions), expiry_ms, nonce)
             self._unsent_expiry_times[nonce] = expiry_time = expiry_ms / 1000 + EXPIRY_MARGIN_S
         finally:
