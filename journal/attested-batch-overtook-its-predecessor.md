@@ -5,17 +5,14 @@
 **Cause.** Only ordinary selection waited for a predecessor that the leader lacked. An attested batch was held back only for a predecessor that was
 a candidate or in the same block, and a restarted leader had not received it yet.
 
-**Fix.** The leader omits an attested batch whose predecessor is neither listed nor committed: for up to 1 s if the predecessor is attested too or the leader started within the last 3 s, and otherwise
-for the time in which no voter requires a newly attested batch. Other authors' batches are unaffected.
+**First fix.** The leader omitted such a batch for up to 1 s if the predecessor was attested too or the leader had started within the last 3 s, and otherwise for the time in which no voter requires a newly attested batch.
+Without the start-up period, two runs of three still had an inversion. With it, a faulty author could name a predecessor whose commit the voters remembered and a restarted leader did not. They required the batch and
+refused the honest leader's blocks.
 
-**Failed attempt.** Without the start-up period, two runs of three still had an inversion.
+**Fix.** The leader had to guess whether an unknown predecessor was lost or committed. Each overdue report now says which. The leader waits up to 1 s unless more than f reports know of the commit, and the start-up
+period is gone. A voter requires the successor of an old commit at the usual time only if a quorum knows of that commit, and otherwise 1 s later.
 
-**Rejected.** Waiting 1 s for any unknown predecessor. A faulty author could name a batch whose commit the voters remember and a restarted leader does not.
-They would require the successor and refuse the honest leader's block. That exposure is confined to the start-up period. Afterwards, a predecessor that is not attested and reaches the leader after the shorter wait is still overtaken.
+**Tests.** In `OverdueBatchesTest`: `OverdueBatchWaitsForAPredecessorThatHasNotArrived`, `OverdueBatchWaitsForAnAttestedPredecessorUntilTheTimeout`, `RestartedLeaderListsABatchThatVotersRequire`
+and `VoterAllowsForTheLeadersWaitUnlessAQuorumKnowsThePredecessorsCommit`.
 
-**Tests.** In `OverdueBatchesTest`: `OverdueBatchWaitsForAPredecessorThatHasNotArrived`, `OverdueBatchWaitsForAnAttestedPredecessorUntilTheTimeout`,
-and `WaitForAnUnknownPredecessorEndsBeforeVotersRequireTheBatch`.
-
-**Expected failure.** `RestartedLeaderListsABatchThatVotersRequire`: half a second after the same reports, a voter requires a batch that a leader in its start-up period omits.
-
-**Cost.** An attested batch whose predecessor is lost commits later by that wait.
+**Cost.** An attested batch whose predecessor is lost commits up to 1 s later. A report has 32 more bytes for each batch whose predecessor is listed or missing, and is sent again when that changes.

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "mempool/voter/overdue_monitor.h"
 #include "mempool_fixture.h"
 
@@ -14,8 +12,10 @@ constexpr Duration kGraceSlack = 4 * kReviewPeriod;
 // Of the 7 validators, 3 attest a batch, 4 holders make it mandatory, and 5 are a quorum.
 class OverdueBatchesTest : public MempoolFixture {
  protected:
-  void receive_reports(std::initializer_list<PeerIndex> peers, const std::vector<Batch>& batches) {
+  void receive_reports(std::initializer_list<PeerIndex> peers, const std::vector<Batch>& batches,
+                       const std::vector<Batch>& blocked_batches = {}) {
     OverdueReport report;
+    for (const Batch& batch : blocked_batches) report.blocked_digests.push_back(batch.get_digest());
     for (const Batch& batch : batches) report.batches.push_back(make_batch_reference(batch));
     for (const PeerIndex peer : peers) receive_message(peer, report);
     driver.advance_time(kReviewPeriod);
@@ -192,10 +192,12 @@ TEST_F(OverdueBatchesTest, OverdueBatchDoesNotOvertakeItsPredecessor) {
 }
 
 TEST_F(OverdueBatchesTest, OverdueBatchWaitsForAPredecessorThatHasNotArrived) {
+  driver.advance_time(5s);
   const Batch first = make_batch(1);
   const Batch second = receive_batch(make_batch(1, 100, first.get_digest()));
   const Batch unrelated = receive_batch(make_batch(2));
-  receive_reports({1, 2, 3, 4}, {second, unrelated});
+  receive_reports({1, 2, 3, 4}, {second, unrelated}, {second});
+  receive_reports({5, 6}, {second});
   driver.advance_time(kLostBatchTimeout / 2);
   EXPECT_EQ(select_batches(), list_references({unrelated}));
   receive_batch(first);
@@ -205,7 +207,6 @@ TEST_F(OverdueBatchesTest, OverdueBatchWaitsForAPredecessorThatHasNotArrived) {
 }
 
 TEST_F(OverdueBatchesTest, WaitForAnUnknownPredecessorEndsBeforeVotersRequireTheBatch) {
-  driver.advance_time(3s);  // The start-up period.
   const Batch batch = receive_batch(make_batch(1, 100, make_batch(1).get_digest()));
   receive_reports({1, 2, 3, 4, 5}, {batch});
   for (int review_count = 0; select_batches().empty(); ++review_count) {
@@ -230,8 +231,7 @@ class VoterMempool final : public OverdueBatchesTest {
   void TestBody() override {}
 };
 
-// Expected to fail: a known issue. A faulty author names a predecessor that committed before the leader's restart. In
-// its start-up period, the leader awaits it for kLostBatchTimeout, which exceeds the voters' grace period.
+// A faulty author names a predecessor that committed before the leader's restart.
 TEST_F(OverdueBatchesTest, RestartedLeaderListsABatchThatVotersRequire) {
   const Batch predecessor = make_batch(1);
   const Batch batch = make_batch(1, 100, predecessor.get_digest());
@@ -242,9 +242,30 @@ TEST_F(OverdueBatchesTest, RestartedLeaderListsABatchThatVotersRequire) {
 
   receive_reports({1, 2, 3, 4, 5}, {receive_batch(batch)});
   driver.advance_time(kLostBatchTimeout / 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(select_batches(), list_references({batch})), "select_batches()");
-  driver.advance_time(kLostBatchTimeout);
   EXPECT_EQ(select_batches(), list_references({batch}));
+}
+
+TEST_F(OverdueBatchesTest, VoterAllowsForTheLeadersWaitUnlessAQuorumKnowsThePredecessorsCommit) {
+  const Batch predecessor = receive_batch(make_batch(1));
+  commit_block(make_block(1, {predecessor}));
+  const Batch batch = receive_batch(make_batch(1, 100, predecessor.get_digest()));
+  receive_reports({5, 6}, {batch});
+  receive_reports({1, 2, 3}, {batch}, {batch});
+  driver.advance_time(kLostBatchTimeout + kGraceSlack);
+  EXPECT_TRUE(take_requirements().empty());
+  driver.advance_time(kLostBatchTimeout / 2);
+  EXPECT_EQ(take_requirements().at(0).entries.at(0).digest, batch.get_digest());
+}
+
+TEST_F(OverdueBatchesTest, ReportsABatchAsBlockedUntilItsPredecessorCommits) {
+  const Batch first = make_batch(1);
+  const Batch second = receive_batch(make_batch(1, 100, first.get_digest()));
+  receive_batch(make_batch(1, 100, second.get_digest()));
+  driver.advance_time(1s);
+  EXPECT_EQ(take_sent<OverdueReport>().at(0).message.blocked_digests, std::vector{second.get_digest()});
+  commit_block(make_block(1, {first}));
+  driver.advance_time(kGraceSlack);
+  EXPECT_TRUE(take_sent<OverdueReport>().at(0).message.blocked_digests.empty());
 }
 
 TEST_F(OverdueBatchesTest, OverdueBatchWaitsForAnAttestedPredecessorUntilTheTimeout) {

@@ -5,9 +5,6 @@
 namespace furrow::mempool {
 namespace {
 
-// For this long after its start, a validator may lack batches that were broadcast while it was down.
-constexpr Duration kStartupPeriod = std::chrono::seconds{3};
-
 bool lists_batch(const OverdueReport& report, const Hash& digest) {
   return std::ranges::binary_search(report.batches, digest, {}, &BatchReference::digest);
 }
@@ -15,6 +12,7 @@ bool lists_batch(const OverdueReport& report, const Hash& digest) {
 void sort_report(OverdueReport& report) {
   std::ranges::sort(report.batches, {}, &BatchReference::digest);
   report.batches.erase(std::ranges::unique(report.batches, {}, &BatchReference::digest).begin(), report.batches.end());
+  std::ranges::sort(report.blocked_digests);
   std::ranges::sort(report.held_digests);
   report.held_digests.erase(std::ranges::unique(report.held_digests).begin(), report.held_digests.end());
   std::erase_if(report.held_digests, [&](const Hash& digest) { return lists_batch(report, digest); });
@@ -66,7 +64,6 @@ void OverdueMonitor::accept_batch(const Batch& batch) {
 }
 
 void OverdueMonitor::advance(const std::function<bool(PeerIndex)>& is_reportable, Instant now, NextDeadline& deadline) {
-  startup_end_time_ = std::min(startup_end_time_, now.monotonic + kStartupPeriod);
   const OverdueReport& own_report = reports_[view_.context.self];
   const bool has_work = has_new_reports_ || !attested_batches_.empty() || pool_.get_total_candidate_bytes() > 0 ||
                         own_report != OverdueReport{};
@@ -195,9 +192,17 @@ void OverdueMonitor::send_report(const std::function<bool(PeerIndex)>& is_report
       report.held_digests.push_back(digest);
     }
   }
+  for (const BatchReference& reference : report.batches) {
+    // A list can outlast its batches.
+    const Batch* const batch = pool_.find_batch(reference.digest);
+    const bool is_blocked = batch == nullptr
+                                ? std::ranges::binary_search(own_report.blocked_digests, reference.digest)
+                                : !has_committed_predecessor(*batch) && !lists_batch(report, (*batch)->previous_digest);
+    if (is_blocked) report.blocked_digests.push_back(reference.digest);
+  }
   // A digest that is no longer attested needs no message.
-  if (report.batches == own_report.batches && !report.held_digests.empty() &&
-      std::ranges::includes(own_report.held_digests, report.held_digests))
+  if (report.batches == own_report.batches && report.blocked_digests == own_report.blocked_digests &&
+      !report.held_digests.empty() && std::ranges::includes(own_report.held_digests, report.held_digests))
     return;
   if (report == own_report) return;
   view_.context.outbox.send_to_peers(view_.links.get_connected_peers(), report);
@@ -207,12 +212,18 @@ void OverdueMonitor::send_report(const std::function<bool(PeerIndex)>& is_report
 
 void OverdueMonitor::send_required_batches(MonotonicTime now) {
   RequiredBatches required{.committed_height = pool_.get_executed_height()};
-  for (const auto& [digest, attested] : attested_batches_) {
+  for (auto& [digest, attested] : attested_batches_) {
     const Batch* const batch = pool_.find_batch(digest);
-    if (batch == nullptr || pool_.is_committed(digest) || attested.quorum_time.value_or(now) + get_grace_period() > now)
-      continue;
+    if (batch == nullptr || pool_.is_committed(digest)) continue;
     const Hash& previous_digest = (*batch)->previous_digest;
-    required.entries.push_back({digest, pool_.is_committed(previous_digest) ? Hash{} : previous_digest});
+    const bool is_predecessor_committed = pool_.is_committed(previous_digest);
+    if (!is_predecessor_committed) attested.has_old_predecessor = false;
+    // A leader that has restarted since the predecessor's commit awaits it, unless the reports confirm that commit.
+    const bool can_leader_wait = attested.has_old_predecessor &&
+                                 count_predecessor_commit_reports(*batch) < view_.context.chain.get_quorum_size();
+    const Duration delay = get_grace_period() + (can_leader_wait ? kLostBatchTimeout : Duration{});
+    if (attested.quorum_time.value_or(now) + delay <= now)
+      required.entries.push_back({digest, is_predecessor_committed ? Hash{} : previous_digest});
   }
   const bool had_required_batches = std::exchange(has_required_batches_, !required.entries.empty());
   if (had_required_batches || has_required_batches_) view_.context.outbox.send<ConsensusInput>(std::move(required));
@@ -223,14 +234,21 @@ bool OverdueMonitor::is_newly_attested(const AttestedBatch& batch, MonotonicTime
   return now < batch.first_time + 2 * kMinBroadcastSpacing + view_.links.get_quorum_round_trip();
 }
 
-// An unknown predecessor may have a commit that only the voters remember, and then they come to require `batch`. An
-// attested one is uncommitted according to an honest validator. No peer can prolong the start-up period.
+bool OverdueMonitor::has_committed_predecessor(const Batch& batch) const {
+  return batch->previous_digest == Hash{} || pool_.is_committed(batch->previous_digest);
+}
+
+std::size_t OverdueMonitor::count_predecessor_commit_reports(const Batch& batch) const {
+  return std::ranges::count_if(reports_, [&](const OverdueReport& report) {
+    return lists_batch(report, batch.get_digest()) && !lists_batch(report, batch->previous_digest) &&
+           !std::ranges::binary_search(report.blocked_digests, batch.get_digest());
+  });
+}
+
 bool OverdueMonitor::is_predecessor_awaited(const Batch& batch, MonotonicTime now) const {
   const auto attested = attested_batches_.find(batch.get_digest());
-  if (attested == attested_batches_.end()) return false;
-  if (is_newly_attested(attested->second, now)) return true;
-  return now <= attested->second.first_time + kLostBatchTimeout &&
-         (attested_batches_.contains(batch->previous_digest) || now < startup_end_time_);
+  return attested != attested_batches_.end() && now <= attested->second.first_time + kLostBatchTimeout &&
+         count_predecessor_commit_reports(batch) <= view_.context.chain.get_max_faulty_count();
 }
 
 std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(const std::function<bool(const Batch&)>& try_reserve,

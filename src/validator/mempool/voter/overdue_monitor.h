@@ -49,12 +49,16 @@ class OverdueMonitor {
     MonotonicTime last_time;
     std::optional<MonotonicTime> quorum_time;  // Since when it has had a quorum of reports.
     std::size_t max_holder_count = 0;
+    bool has_old_predecessor = true;  // It had committed before the first review of the batch's content.
   };
 
   [[nodiscard]] BlockSpace get_report_limit() const;
   [[nodiscard]] Duration get_grace_period() const;
   [[nodiscard]] Duration get_report_spacing() const;
   [[nodiscard]] bool is_newly_attested(const AttestedBatch& batch, MonotonicTime now) const;
+  [[nodiscard]] bool has_committed_predecessor(const Batch& batch) const;
+  // The number of validators that report `batch` and know that its predecessor has committed.
+  [[nodiscard]] std::size_t count_predecessor_commit_reports(const Batch& batch) const;
   void count_reports(MonotonicTime now);
   void record_authentic_digest(const Hash& digest);
   [[nodiscard]] MonotonicTime get_overdue_arrival_time(MonotonicTime now) const;
@@ -72,7 +76,6 @@ class OverdueMonitor {
   DigestHasher hasher_{view_.context};
   std::mt19937_64 generator_;
   MonotonicTime next_review_time_;
-  MonotonicTime startup_end_time_ = MonotonicTime::max();
   MonotonicTime next_report_time_;
   MonotonicTime list_end_time_;
   // A report is withdrawn before its batches commit. The oldest digests are dropped.
