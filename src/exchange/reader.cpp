@@ -15,14 +15,18 @@ class ViewReader final : public OrderReader {
   [[nodiscard]] RequestAdmission check_request(const RequestBody& request, UnixTimeMs time_ms,
                                                std::uint32_t pending_cost) const override {
     if (request.actions.size() > kMaxActionsPerRequest) return {RejectReason::too_many_actions};
-    if (is_system_request(state_->config, request)) return {};
+    if (is_system_request(state_->config, request)) return {.funded_action_count = UINT32_MAX};
     const std::optional<AccountId> id = find_account_id(get_account_key(request));
     if (!id) return {RejectReason::unknown_account};
     if (!is_authorized(*state_, view_, *id, request)) return {RejectReason::unauthorized};
     const bool is_free = releases_resources(*state_, view_, *id, request);
-    const std::uint32_t wait_ms =
-        compute_allowance_wait_ms(*id, request, is_free, std::max(time_ms, globals_.time_ms), pending_cost);
-    return {wait_ms == 0 ? Rejection{} : RejectReason::rate_limited, id, wait_ms, is_free};
+    time_ms = std::max(time_ms, globals_.time_ms);
+    const Account& account = state_->accounts.get_account(view_, *id);
+    const Int128 min_equity = state_->portfolios.estimate_surplus(view_, account, MarginLevel::none);
+    Allowance allowance{state_->amounts, account, min_equity, time_ms};
+    const std::uint32_t wait_ms = compute_allowance_wait_ms(*id, request, is_free, time_ms, pending_cost, allowance);
+    return {wait_ms == 0 ? Rejection{} : RejectReason::rate_limited, id, wait_ms, is_free,
+            std::min(allowance.count_available_actions(), allowance.count_actions_per_minute())};
   }
 
   [[nodiscard]] std::optional<AccountInfo> find_account(AccountId id) const override {
@@ -63,17 +67,17 @@ class ViewReader final : public OrderReader {
   }
 
  private:
-  // Returns 0 if the allowance suffices for `request` now.
+  // Returns 0 if the allowance suffices for `request` now. `allowance` is a lower bound, and becomes exact if that does
+  // not suffice.
   [[nodiscard]] std::uint32_t compute_allowance_wait_ms(AccountId id, const RequestBody& request, bool is_free,
-                                                        UnixTimeMs time_ms, std::uint32_t pending_cost) const {
+                                                        UnixTimeMs time_ms, std::uint32_t pending_cost,
+                                                        Allowance& allowance) const {
     const Account& account = state_->accounts.get_account(view_, id);
     const std::size_t cost = compute_allowance_cost(request, time_ms, globals_.is_request_log_congested != 0);
-    const Int128 min_equity = state_->portfolios.estimate_surplus(view_, account, MarginLevel::none);
-    if (Allowance{state_->amounts, account, min_equity, time_ms}.count_available_actions() >= cost + pending_cost)
-      return 0;
+    if (allowance.count_available_actions() >= cost + pending_cost) return 0;
     // Pending requests may release the same resources, so they may exceed the open orders only by a few actions.
     if (is_free && pending_cost <= account.order_count + kMaxActionsPerRequest) return 0;
-    const Allowance allowance{state_->amounts, account, compute_risk(id, account).equity, time_ms};
+    allowance = {state_->amounts, account, compute_risk(id, account).equity, time_ms};
     const std::uint32_t wait_ms =
         cost > allowance.count_capacity_actions() ? kInfiniteWaitMs : allowance.compute_wait_ms(cost + pending_cost);
     return is_free ? std::min<std::uint32_t>(wait_ms, kPeriodMs) : wait_ms;

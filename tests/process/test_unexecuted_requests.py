@@ -1,4 +1,4 @@
-"""What a client or a validator can still cause with requests that do not execute."""
+"""What a client or a validator can cause with requests that do not execute."""
 
 import time
 from collections.abc import Iterable
@@ -12,10 +12,6 @@ from python_client_support import create_funded_keys, run_async
 
 LARGE_ACTIONS = [furrow.Transfer(bytes(32), 2**62)] * 256
 IDLE_CHAIN_BYTES_PER_S = 0.3e9 / 86_400
-
-
-class RefusedTraderError(Exception):
-    pass
 
 
 class DiskGrowthError(Exception):
@@ -39,7 +35,6 @@ async def submit_requests(validator: Validator, requests: Iterable[furrow.Reques
     return codes - {None}
 
 
-@pytest.mark.xfail(strict=True, raises=RefusedTraderError, reason="a debtor's address has only the small limit")
 def test_skipped_requests_leave_a_trader_at_the_same_address_its_large_requests(localnet: Localnet) -> None:
     validator = localnet.validators[0]
     owner, trader = create_funded_keys(localnet, 2)
@@ -58,8 +53,7 @@ def test_skipped_requests_leave_a_trader_at_the_same_address_its_large_requests(
         wait_until(lambda: send_skipped_requests(40) and count_exhausted_budgets(validator), "a warning", 240)
         wait_until(lambda: "rate_limited" in send_skipped_requests(1), "the address has used up its limit", 240)
         assert not run_async(submit_requests(validator, [sign_request(trader, LARGE_ACTIONS[0])]))
-        if codes := run_async(submit_requests(validator, [sign_request(trader, *LARGE_ACTIONS) for _ in range(2)])):
-            raise RefusedTraderError(codes)
+        assert not run_async(submit_requests(validator, [sign_request(trader, *LARGE_ACTIONS) for _ in range(2)]))
 
 
 @pytest.mark.xfail(strict=True, raises=DiskGrowthError, reason="a leader is charged only after its blocks commit")

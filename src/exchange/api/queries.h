@@ -117,6 +117,9 @@ struct RequestAdmission {
   std::optional<AccountId> account;
   std::uint32_t retry_after_ms = 0;  // For rate_limited.
   bool is_free = false;              // It releases resources, and so takes nothing from the allowance.
+  // A lower bound of the account's available actions, up to what its equity earns in a minute. Dividing capital among
+  // accounts, or moving it between them, does not multiply these.
+  std::uint32_t funded_action_count = 0;
 };
 
 // Reads the state at one height. Thread-safe. The work of a call is proportional to the size of its result.

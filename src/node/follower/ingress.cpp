@@ -23,6 +23,10 @@ std::vector<SubmitRequests::Entry> make_claimed_entries(const exchange::Exchange
   for (const std::uint32_t index : message.small_client_indexes) {
     if (index < entries.size()) entries[index].is_from_small_client = true;
   }
+  for (std::size_t index = 0; index < std::min(entries.size(), message.funded_action_counts.size()); ++index) {
+    entries[index].is_optimistic = !message.funded_action_counts[index];
+    entries[index].funded_action_count = message.funded_action_counts[index].value_or(0);
+  }
   return entries;
 }
 

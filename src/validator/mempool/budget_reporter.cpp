@@ -3,9 +3,9 @@
 namespace furrow::mempool {
 namespace {
 
-// Keeps the four highest bits, so that small changes need no report.
+// Keeps the eight highest bits, so that small changes need no report.
 std::uint64_t round_balance_down(std::uint64_t balance_bytes) {
-  const int shift = std::max(static_cast<int>(std::bit_width(balance_bytes)) - 4, 0);
+  const int shift = std::max(static_cast<int>(std::bit_width(balance_bytes)) - 8, 0);
   return balance_bytes >> shift << shift;
 }
 

@@ -53,6 +53,16 @@ TEST_F(IngressTest, LimitsEachFollowersRateSeparately) {
   EXPECT_THAT(forward_requests(kFollower, {make_request()}), ElementsAre(std::nullopt));
 }
 
+TEST_F(IngressTest, PassesOnTheFollowersAccountChecks) {
+  driver.deliver_message(
+      {kFollower, {.requests = {make_request(), make_request()}, .funded_action_counts = {7, std::nullopt, 9}}});
+  const auto entries = driver.take_messages<MempoolInput, SubmitRequests>().at(0).entries;
+  ASSERT_EQ(entries.size(), 2U);
+  EXPECT_EQ(entries[0].funded_action_count, 7U);
+  EXPECT_FALSE(entries[0].is_optimistic);
+  EXPECT_TRUE(entries[1].is_optimistic);
+}
+
 TEST_F(IngressTest, OrdersLeavePartOfTheRateForSmallClientsAndThoseForCancels) {
   const auto count_submitted_requests = [&](bool is_small_client, bool has_priority) {
     ForwardedRequests message;

@@ -186,6 +186,30 @@ class SignerLimitTest : public BudgetsTest {
             .address_hash = signer + 100};
   }
 
+  // A request of 11 kB for an account with $10,000, from the address that all such requests share.
+  SubmitRequests::Entry make_funded_entry(std::uint64_t signer, std::uint64_t owner,
+                                          std::vector<exchange::Action> actions = {exchange::kMaxActionsPerRequest,
+                                                                                   exchange::Transfer{{}, INT64_MAX}}) {
+    const auto make_key = [](std::uint64_t index) { return PublicKey{crypto::compute_sha256(encode(index)).bytes}; };
+    SignedRequest request{{.signer = make_key(signer), .actions = std::move(actions)}};
+    if (owner != signer) request.body.owner = make_key(owner);
+    std::ranges::copy(make_key(++counter).bytes, request.signature.bytes.rbegin());
+    return {.request = {make_request_id({}, driver.now.unix_ms + 10'000), encode(request)},
+            .address_hash = 1,
+            .funded_action_count = 6'000};
+  }
+
+  // Each of `count` senders wastes about the most that is admitted. `modify` receives its entry.
+  void drain_balance(std::size_t count, const std::function<void(SubmitRequests::Entry&)>& modify) {
+    flood_validator(1, ignored);
+    for (std::size_t size_bytes = kMaxRequestBytes; count > 0; --count) {
+      SubmitRequests::Entry entry = make_entry(count, size_bytes);
+      modify(entry);
+      if (submit_entry(entry)) size_bytes = std::max<std::size_t>(size_bytes * 9 / 10, 100);
+      if (count % 25 == 1) commit_own_batches(ignored);
+    }
+  }
+
   void report_balance(std::uint64_t balance_bytes) {
     for (const PeerIndex peer : {1, 2, 3}) receive_message(peer, BudgetReport{{balance_bytes}});
   }
@@ -242,6 +266,53 @@ TEST_F(SignerLimitTest, ThousandsOfSignersAtOneAddressLeaveOthersTheirLargeReque
     }
   }
   EXPECT_EQ(submit_entry(make_entry(kTrader, kMaxRequestBytes)), std::nullopt);
+}
+
+TEST_F(SignerLimitTest, HundredsOfAddressesLeaveAFundedAccountItsLargeRequestsAtADebtorsAddress) {
+  drain_balance(300, [](SubmitRequests::Entry& entry) { entry.address_hash %= 399; });
+  EXPECT_EQ(submit_entry(make_funded_entry(kTrader, kTrader)), std::nullopt);
+}
+
+TEST_F(SignerLimitTest, FundedAccountsAtOneAddressLeaveOtherAddressesTheirLargeRequests) {
+  drain_balance(1'000, [](SubmitRequests::Entry& entry) {
+    entry.address_hash = 2;
+    entry.funded_action_count = UINT32_MAX;
+  });
+  EXPECT_EQ(submit_entry(make_funded_entry(kTrader, kTrader)), std::nullopt);
+}
+
+TEST_F(SignerLimitTest, NoNumberOfAccountsAndAddressesTakesAClientsCredit) {
+  report_balance(AuthorBudgets::kWarnedBalanceBytes);
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(submit_entry(make_funded_entry(kTrader, kTrader)), std::nullopt);
+  commit_own_batches(executed);
+  drain_balance(20'000, [](SubmitRequests::Entry& entry) { entry.funded_action_count = UINT32_MAX; });
+  EXPECT_EQ(submit_entry(make_entry(kTrader + 1, 200)), ErrorCode::rate_limited);
+  EXPECT_EQ(submit_entry(make_funded_entry(kTrader, kTrader)), std::nullopt);
+  EXPECT_EQ(submit_entry(make_funded_entry(kTrader, kTrader)), ErrorCode::rate_limited);
+  commit_own_batches(ignored);
+  EXPECT_EQ(submit_entry(make_funded_entry(kTrader, kTrader)), ErrorCode::rate_limited);
+}
+
+TEST_F(SignerLimitTest, TradeKeysShareTheirAccountsDebtWhichBlocksNoRevocation) {
+  report_balance(SignerLimiter::kReserveBytes);
+  std::uint64_t key = 0;
+  while (key < 100 && !submit_entry(make_funded_entry(++key, kTrader))) commit_own_batches(ignored);
+  EXPECT_EQ(key, 3U);
+  while (!submit_entry(make_funded_entry(key, kTrader, {exchange::RevokeTradeKey{}}))) commit_own_batches(ignored);
+  EXPECT_EQ(submit_entry(make_funded_entry(kTrader, kTrader, {exchange::RevokeTradeKey{}})), std::nullopt);
+}
+
+TEST_F(SignerLimitTest, UnverifiedKeyCannotPutTheAccountThatItNamesInDebt) {
+  report_balance(AuthorBudgets::kWarnedBalanceBytes);
+  for (int count = 0; count < 5; ++count) {
+    driver.deliver_message(SubmitRequests{1, {make_funded_entry(1, kTrader)}, 7});
+    SubmitRequests::Entry entry = make_funded_entry(1, kTrader);
+    entry.is_optimistic = true;
+    EXPECT_EQ(submit_entry(entry), std::nullopt);
+    commit_own_batches(ignored);
+  }
+  report_balance(SignerLimiter::kReserveBytes);
+  EXPECT_EQ(submit_entry(make_funded_entry(kTrader, kTrader)), std::nullopt);
 }
 
 TEST_F(SignerLimitTest, FollowersDebtGetsNoOrderOfItsOtherClientsRefused) {

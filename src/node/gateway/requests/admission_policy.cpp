@@ -146,7 +146,8 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::charge_sen
   return std::optional{Admission{has_priority ? max_priority : RequestPriority::normal, std::move(charge),
                                  verdict.refusal.has_value(),
                                  is_small_client(*submission.client->get_share(),
-                                                 environment_.listener_share->get_usage(Resource::tracked_requests))}};
+                                                 environment_.listener_share->get_usage(Resource::tracked_requests)),
+                                 verdict.funded_action_count}};
 }
 
 bool AdmissionPolicy::try_prioritize_cancel(const Submission& submission, exchange::AccountId account, SenderLoad& load,

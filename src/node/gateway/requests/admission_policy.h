@@ -60,6 +60,7 @@ class AdmissionPolicy {
     // As in SubmitRequests::Entry.
     bool is_optimistic = false;
     bool is_from_small_client = false;
+    std::uint32_t funded_action_count = 0;
   };
 
   explicit AdmissionPolicy(const Environment& environment) : environment_{environment} {}

@@ -27,23 +27,47 @@ struct Limit {
 constexpr Limit kLargeLimit{8, 2'048};
 constexpr Limit kSmallLimit{1'024, 8'192};
 // Above this balance, two payers without any usage get one request of any size.
-constexpr std::size_t kMinBalanceForAnySizeBytes = SignerLimiter::kReserveBytes / 2;
+constexpr std::size_t kMinBalanceForAnySizeBytes = 3 * kMebibyte;
 
-// A cancel has no priority if the gateway's state lacks its order.
-bool is_cancel(const SubmitRequests::Entry& entry) {
-  if (entry.priority == RequestPriority::cancel) return true;
-  SignedRequest request;
-  return !check_request_form(entry.request.bytes, request) && exchange::is_cancel_only(request.body);
-}
+// Proportional to the account's funded actions, and to the balance between two levels.
+struct FundedLimit {
+  [[nodiscard]] std::size_t compute_bytes(std::size_t balance_bytes, std::size_t funded_action_count) const {
+    constexpr std::size_t kBytesPerAction = 4;
+    return std::min(kBytesPerAction * funded_action_count, 2 * kMaxRequestBytes) *
+           (std::clamp(balance_bytes, min_balance_bytes, max_balance_bytes) - min_balance_bytes) /
+           (max_balance_bytes - min_balance_bytes);
+  }
+
+  std::size_t min_balance_bytes;
+  std::size_t max_balance_bytes;
+};
+// For the account alone, and for both payers. So accounts at one address cannot lower the second.
+constexpr FundedLimit kFundedAccountLimit{5 * kMebibyte / 2, kMinBalanceForAnySizeBytes};
+constexpr FundedLimit kFundedPairLimit{3 * kMebibyte / 2, kFundedAccountLimit.min_balance_bytes};
+
+constexpr Duration kBroadcastTimeAfterRefusal = std::chrono::seconds{10};
 
 }  // namespace
 
 SignerLimiter::Payers SignerLimiter::identify_payers(const SubmitRequests::Entry& entry,
                                                      std::optional<PeerIndex> follower) const {
-  Payers payers{hasher_(Hash{read_signer(entry.request.bytes).bytes}), hasher_(Hash{})};
-  boost::hash_combine(payers[1], follower ? *follower : entry.address_hash);
-  const bool is_cancel_request = is_cancel(entry);
-  for (std::size_t& payer : payers) boost::hash_combine(payer, is_cancel_request);
+  const std::size_t signer_hash = hasher_(Hash{read_signer(entry.request.bytes).bytes});
+  Payers payers{signer_hash, hasher_(Hash{}), signer_hash};
+  bool is_cancel = entry.priority == RequestPriority::cancel;
+  if (SignedRequest request; !check_request_form(entry.request.bytes, request)) {
+    // A cancel has no priority if the gateway's state lacks its order.
+    is_cancel = exchange::is_cancel_only(request.body);
+    // Any key can name an owner, so only a gateway's check links the two. The debt of an account's trade keys must not
+    // block its owner key, which revokes them.
+    const PublicKey& account_key = exchange::get_account_key(request.body);
+    if (!entry.is_optimistic && account_key != request.body.signer) payers.account = ~hasher_(Hash{account_key.bytes});
+  }
+  // A follower's check is trusted only for the requests through that follower.
+  if (follower) boost::hash_combine(payers.account, *follower);
+  boost::hash_combine(payers.address, follower ? *follower : entry.address_hash);
+  boost::hash_combine(payers.client, payers.address);
+  boost::hash_combine(payers.account, is_cancel);
+  boost::hash_combine(payers.address, is_cancel);
   return payers;
 }
 
@@ -64,21 +88,19 @@ std::optional<SignerLimiter::Payers> SignerLimiter::find_payers(ByteView request
   return std::nullopt;
 }
 
-std::size_t SignerLimiter::get_usage_bytes(std::size_t payer) const {
+SignerLimiter::Usage SignerLimiter::get_usage(std::size_t payer) const {
   const auto usage = usages_.find(payer);
-  return usage == usages_.end() ? 0 : usage->second.debt_bytes + usage->second.uncommitted_bytes;
+  return usage == usages_.end() ? Usage{} : usage->second;
 }
 
 template <typename Change>
-void SignerLimiter::update_usages(const std::optional<Payers>& payers, Change change) {
-  if (!payers) return;
-  for (const std::size_t payer : *payers) {
-    if (usages_.size() >= kPayerCapacity && !usages_.contains(payer)) continue;
-    Usage& usage = usages_[payer];
-    const bool was_idle = usage.uncommitted_bytes == 0;
-    change(usage);
-    if (was_idle && usage.uncommitted_bytes > 0) uncommitted_payers_.push_back(payer);
-  }
+void SignerLimiter::update_usage(std::size_t payer, Change change) {
+  if (usages_.size() >= kPayerCapacity && !usages_.contains(payer)) return;
+  Usage& usage = usages_[payer];
+  const Usage previous_usage = usage;
+  change(usage);
+  unused_credit_bytes_ += usage.get_unused_credit_bytes() - previous_usage.get_unused_credit_bytes();
+  if (previous_usage.uncommitted_bytes == 0 && usage.uncommitted_bytes > 0) uncommitted_payers_.push_back(payer);
 }
 
 template <typename Visitor>
@@ -97,15 +119,25 @@ bool SignerLimiter::is_within_limit(const SubmitRequests::Entry& entry, std::opt
 
   const std::size_t uncommitted_bytes = early_requests_.get_size_bytes() + requests_.get_size_bytes() +
                                         view_.pool.get_candidate_bytes(view_.context.self);
-  const std::size_t free_bytes = *balance_bytes - std::min(*balance_bytes, uncommitted_bytes);
-  const auto [signer, address] = identify_payers(entry, follower);
-  const std::size_t address_bytes = get_usage_bytes(address);
-  // A key without an account costs nothing.
-  const std::size_t signer_bytes = entry.is_optimistic ? address_bytes : get_usage_bytes(signer);
+  const std::size_t free_bytes = *balance_bytes - std::min(*balance_bytes, uncommitted_bytes + unused_credit_bytes_);
+  const Payers payers = identify_payers(entry, follower);
   const std::size_t size_bytes = entry.request.bytes.size();
-  return std::max(signer_bytes, address_bytes) + size_bytes <= kLargeLimit.compute_bytes(free_bytes) ||
-         std::min(signer_bytes, address_bytes) + size_bytes <= kSmallLimit.compute_bytes(free_bytes) ||
-         (signer_bytes + address_bytes == 0 && !entry.is_optimistic && free_bytes > kMinBalanceForAnySizeBytes);
+  if (size_bytes <= get_usage(payers.client).get_unused_credit_bytes()) return true;
+
+  const std::size_t address_bytes = get_usage(payers.address).get_used_bytes() + size_bytes;
+  // A key without an account costs nothing.
+  const std::size_t account_bytes =
+      entry.is_optimistic ? address_bytes : get_usage(payers.account).get_used_bytes() + size_bytes;
+  const std::size_t funded_action_count = entry.is_optimistic ? 0 : entry.funded_action_count;
+  const auto [min_bytes, max_bytes] = std::minmax(account_bytes, address_bytes);
+  if (max_bytes <= kLargeLimit.compute_bytes(free_bytes) || min_bytes <= kSmallLimit.compute_bytes(free_bytes) ||
+      (max_bytes == size_bytes && !entry.is_optimistic && free_bytes > kMinBalanceForAnySizeBytes) ||
+      account_bytes <= kFundedAccountLimit.compute_bytes(free_bytes, funded_action_count) ||
+      max_bytes <= kFundedPairLimit.compute_bytes(free_bytes, funded_action_count)) {
+    return true;
+  }
+  broadcast_end_time_ = now + kBroadcastTimeAfterRefusal;
+  return false;
 }
 
 void SignerLimiter::record_admission(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower) {
@@ -117,7 +149,10 @@ void SignerLimiter::record_admission(const SubmitRequests::Entry& entry, std::op
 }
 
 void SignerLimiter::add_uncommitted_request(ByteView request) {
-  update_usages(find_payers(request), [&](Usage& usage) { usage.uncommitted_bytes += request.size(); });
+  const std::optional<Payers> payers = find_payers(request);
+  if (!payers) return;
+  for (const std::size_t payer : {payers->account, payers->address, payers->client})
+    update_usage(payer, [&](Usage& usage) { usage.uncommitted_bytes += request.size(); });
 }
 
 void SignerLimiter::recount_uncommitted_bytes() {
@@ -127,7 +162,14 @@ void SignerLimiter::recount_uncommitted_bytes() {
 }
 
 void SignerLimiter::charge_payers(ByteView request, std::size_t size_bytes) {
-  update_usages(find_payers(request), [&](Usage& usage) { usage.debt_bytes += size_bytes; });
+  if (const std::optional<Payers> payers = find_payers(request)) apply_charge(*payers, size_bytes);
+}
+
+void SignerLimiter::apply_charge(const Payers& payers, std::size_t size_bytes) {
+  const std::size_t covered_bytes = std::min(size_bytes, get_usage(payers.client).credit_bytes);
+  update_usage(payers.client, [&](Usage& usage) { usage.credit_bytes -= covered_bytes; });
+  for (const std::size_t payer : {payers.account, payers.address})
+    update_usage(payer, [&](Usage& usage) { usage.debt_bytes += size_bytes - covered_bytes; });
 }
 
 void SignerLimiter::defer_charge(ByteView request, std::size_t size_bytes, MonotonicTime now) {
@@ -137,10 +179,13 @@ void SignerLimiter::defer_charge(ByteView request, std::size_t size_bytes, Monot
   if (deferred_charges_.size() > kDeferredChargeCapacity) deferred_charges_.pop_front();
 }
 
-// The two debts may stem from different requests, and the validator earns the bytes only once.
+// The other half of what the validator earns is for clients without credit.
 void SignerLimiter::credit_payers(ByteView request, std::size_t size_bytes) {
-  update_usages(find_payers(request),
-                [&](Usage& usage) { usage.debt_bytes -= std::min(usage.debt_bytes, size_bytes / 2); });
+  const std::optional<Payers> payers = find_payers(request);
+  if (!payers) return;
+  update_usage(payers->client, [&](Usage& usage) {
+    if (usage.credit_bytes > 0 || usages_.size() < kPayerCapacity / 2) usage.credit_bytes += size_bytes / 2;
+  });
 }
 
 void SignerLimiter::start_generation() {
@@ -156,17 +201,24 @@ void SignerLimiter::expire_usage(MonotonicTime now) {
   mark_outdated();
   std::erase_if(deferred_charges_, [&](const DeferredCharge& charge) {
     if (!reporter_.is_charged_for_duplicates(charge.signer)) return charge.commit_time + kReportTimeout < now;
-    update_usages(charge.payers, [&](Usage& usage) { usage.debt_bytes += charge.size_bytes; });
+    apply_charge(charge.payers, charge.size_bytes);
     return true;
   });
-  if (now < next_generation_time_) return;
+  // The next warning reduces the balance, which would then not cover the credits.
+  const bool keeps_credits = reporter_.find_warned_balance(now).has_value();
+  if (now < next_generation_time_ && (keeps_credits || unused_credit_bytes_ == 0)) return;
   next_generation_time_ = now + kGenerationPeriod;
   start_generation();
-  const bool halves_debts = now >= next_halving_time_;
-  if (halves_debts) next_halving_time_ = now + kDebtHalfLife;
+  const std::size_t divisor = now >= next_halving_time_ ? 2 : 1;
+  if (divisor > 1) next_halving_time_ = now + kDebtHalfLife;
   uncommitted_payers_.clear();
-  for (auto& [payer, usage] : usages_) usage = {usage.debt_bytes / (halves_debts ? 2 : 1)};
-  boost::unordered::erase_if(usages_, [](const auto& entry) { return entry.second.debt_bytes == 0; });
+  unused_credit_bytes_ = 0;
+  for (auto& [payer, usage] : usages_) {
+    usage = {usage.debt_bytes / divisor, keeps_credits ? usage.credit_bytes / divisor : 0};
+    unused_credit_bytes_ += usage.credit_bytes;
+  }
+  boost::unordered::erase_if(
+      usages_, [](const auto& entry) { return entry.second.debt_bytes + entry.second.credit_bytes == 0; });
 }
 
 }  // namespace furrow::mempool
