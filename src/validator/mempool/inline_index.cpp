@@ -34,14 +34,17 @@ std::vector<const InlineIndex::IndexedBatch*> InlineIndex::index_blocks(const st
 }
 
 void InlineIndex::commit_block(const Block& block, MonotonicTime now) {
+  committed_height_ = block->height;
   if (const IndexedBatch* const batch = index_block(block)) {
     for (const std::uint64_t fingerprint : batch->fingerprints) {
-      if (committed_.insert(fingerprint).second) committed_order_.emplace_back(now, fingerprint);
+      commit_heights_[fingerprint] = block->height;
+      committed_order_.push_back({fingerprint, block->height, now});
     }
   }
   while (!committed_order_.empty() &&
-         (committed_order_.size() > kCommittedCapacity || committed_order_.front().first + kCommittedRetention < now)) {
-    committed_.erase(committed_order_.front().second);
+         (committed_order_.size() > kCommittedCapacity || committed_order_.front().time + kCommittedRetention < now)) {
+    const CommittedRequest& oldest = committed_order_.front();
+    if (!is_committed_above(oldest.fingerprint, oldest.height)) commit_heights_.erase(oldest.fingerprint);
     committed_order_.pop_front();
   }
   uncommitted_.erase(uncommitted_.begin(), uncommitted_.lower_bound({block->height + 1, {}}));

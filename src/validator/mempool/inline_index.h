@@ -27,14 +27,26 @@ class InlineIndex {
   [[nodiscard]] std::vector<const IndexedBatch*> index_blocks(const std::vector<Block>& blocks);
   // Call it while the pool still holds the block's batches.
   void commit_block(const Block& block, MonotonicTime now);
-  [[nodiscard]] bool is_committed(std::uint64_t fingerprint) const { return committed_.contains(fingerprint); }
+  [[nodiscard]] Height get_committed_height() const { return committed_height_; }
+  // Whether a recently committed block above `height` lists the request.
+  [[nodiscard]] bool is_committed_above(std::uint64_t fingerprint, Height height) const {
+    const auto commit = commit_heights_.find(fingerprint);
+    return commit != commit_heights_.end() && commit->second > height;
+  }
 
  private:
+  struct CommittedRequest {
+    std::uint64_t fingerprint = 0;
+    Height height;
+    MonotonicTime time;
+  };
+
   const BatchPool& pool_;
   Bytes salt_;
   std::map<std::pair<Height, Hash>, IndexedBatch> uncommitted_;
-  Fingerprints committed_;
-  std::deque<std::pair<MonotonicTime, std::uint64_t>> committed_order_;
+  Height committed_height_;
+  boost::unordered_flat_map<std::uint64_t, Height> commit_heights_;  // The latest for each fingerprint.
+  std::deque<CommittedRequest> committed_order_;
 };
 
 // Returns the first of `batches` that holds the request, or null.

@@ -217,6 +217,20 @@ TEST_F(InlineRouteTest, LeaderLetsNoRequestOvertakeAnEarlierOne) {
   }
 }
 
+TEST_F(InlineRouteTest, RequestThatIsResentAfterItsCommitPrecedesItsSuccessor) {
+  commit_block(receive_proposal(1, encode_requests({1})));
+  schedule_proposal(5, 2);
+  driver.deliver_message(LinkChanged{5, false});
+  submit_number(1);
+  submit_number(2);
+  driver.deliver_message(LinkChanged{5, true});
+  ASSERT_EQ(collect_sent_numbers(5), (Numbers{1, 2}));
+  receive_message(7, last_message);
+  EXPECT_EQ(select_numbers(2), (Numbers{1, 2}));
+  commit_block(receive_proposal(2, encode_requests({1, 3})));
+  EXPECT_EQ(select_numbers(3), Numbers{2});
+}
+
 TEST_F(InlineRouteTest, FloodsNeitherExcludeASenderNorDecideItsPosition) {
   receive_first_message(1, {1});
   receive_first_message(2, {10, 11, 12, 13, 14, 15, 16, 17}, 16'000);

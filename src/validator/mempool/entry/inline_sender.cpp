@@ -54,14 +54,14 @@ std::optional<std::pair<PeerIndex, InlineRequests>> InlineSender::take_due_messa
     if (!needs_sending(entry)) continue;
     write_value(writer, entry.request.bytes);
     if (!entry.fingerprint) entry.fingerprint = index_.compute_fingerprint(entry.request.bytes);
-    entry.is_duplicate = entry.is_duplicate || index_.is_committed(*entry.fingerprint);
+    entry.is_duplicate = entry.is_duplicate || index_.is_committed_above(*entry.fingerprint, {});
     entry.is_sent = true;
   }
   stream_ = stream;
   send_time_ = deadline.get_now();
   return std::pair{stream.leader,
                    InlineRequests{stream.term, is_first ? std::optional{find_previous_digest()} : std::nullopt,
-                                  writer.take_bytes()}};
+                                  writer.take_bytes(), index_.get_committed_height()}};
 }
 
 }  // namespace furrow::mempool

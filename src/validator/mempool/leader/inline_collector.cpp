@@ -23,7 +23,7 @@ void InlineCollector::add_requests(PeerIndex sender, const InlineRequests& messa
   if (message.previous_digest) queue = Queue{message.term, *message.previous_digest};
   if (!queue || queue->term != message.term) return;
   if (allowances_.is_exhausted(sender, now) || queue->size_bytes + message.requests.size() > kMaxInlineBytes ||
-      !received_bytes.take_tokens(message.requests.size(), now) || !append_requests(*queue, message.requests)) {
+      !received_bytes.take_tokens(message.requests.size(), now) || !append_requests(*queue, message)) {
     dropped_queue_count_.add();
     queue.reset();
   }
@@ -34,12 +34,13 @@ void InlineCollector::drop_sealed_requests(PeerIndex sender, const Batch& batch)
   if (queue && queue->previous_digest != batch.get_digest()) queue.reset();
 }
 
-bool InlineCollector::append_requests(Queue& queue, ByteView requests) const {
-  for (Reader reader{requests}; reader.get_remaining_size() > 0;) {
+bool InlineCollector::append_requests(Queue& queue, const InlineRequests& message) const {
+  for (Reader reader{message.requests}; reader.get_remaining_size() > 0;) {
     ByteView request;
     read_value(reader, request);
     if (request.size() <= Signature::size() || request.size() > kMaxRequestBytes) return false;
-    queue.requests.push_back({{request.begin(), request.end()}, index_.compute_fingerprint(request)});
+    queue.requests.push_back(
+        {{request.begin(), request.end()}, index_.compute_fingerprint(request), message.committed_height});
     queue.size_bytes += request.size();
   }
   return true;
@@ -62,7 +63,8 @@ Batch InlineCollector::merge_requests(const SelectPayload& request, const Digest
       continue;
     }
     std::erase_if(queue->requests, [&](const QueuedRequest& queued) {
-      return index_.is_committed(queued.fingerprint) || find_request(ancestor_batches, queued.fingerprint) != nullptr;
+      return index_.is_committed_above(queued.fingerprint, queued.sender_committed_height) ||
+             find_request(ancestor_batches, queued.fingerprint) != nullptr;
     });
     queue->size_bytes = 0;
     for (const QueuedRequest& queued : queue->requests) queue->size_bytes += queued.bytes.size();

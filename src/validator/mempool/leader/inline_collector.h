@@ -38,6 +38,7 @@ class InlineCollector {
   struct QueuedRequest {
     Bytes bytes;
     std::uint64_t fingerprint = 0;
+    Height sender_committed_height;
   };
 
   // At most kMaxInlineBytes. A request stays until a selection finds it in an ancestor.
@@ -53,7 +54,7 @@ class InlineCollector {
     std::optional<Queue> queue;
   };
 
-  [[nodiscard]] bool append_requests(Queue& queue, ByteView requests) const;
+  [[nodiscard]] bool append_requests(Queue& queue, const InlineRequests& message) const;
 
   const ComponentContext& context_;
   const BatchPool& pool_;
