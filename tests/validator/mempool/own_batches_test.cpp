@@ -82,6 +82,16 @@ TEST_F(RequestOrderTest, RequestThatABlockCouldSkipAsTooEarlyDelaysOnlyItsAccoun
   EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests, encode(early_request, later_request));
 }
 
+TEST_F(RequestOrderTest, RequestFromAnUndoneClockStepDoesNotBlockItsAccount) {
+  constexpr UnixTimeMs kStepMs = 3'600'000;
+  commit_block(Block{BlockContent{.height = {1}, .time_ms = driver.now.unix_ms}});
+  // The gateway admitted it during the step.
+  submit_for_account(1, kStepMs + 3'000);
+  EXPECT_EQ(count_batches_after(1s), 1U);
+  const Bytes later_request = submit_for_account(1, 3'000);
+  EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests, encode(later_request));
+}
+
 class RelayTest : public MempoolFixture {
  protected:
   RelayTest()

@@ -26,10 +26,16 @@ bool EarlyRequests::try_hold_request(EncodedRequest& request) {
   return true;
 }
 
-std::optional<EncodedRequest> EarlyRequests::take_due_request() {
-  if (queues_.empty() || (first_expiries_.begin()->first > max_expiry_ms_ && size_bytes_ <= kCapacityBytes))
-    return std::nullopt;
-  const Queues::iterator queue = first_expiries_.extract(first_expiries_.begin()).mapped();
+std::optional<EncodedRequest> EarlyRequests::take_due_request(UnixTimeMs now_ms) {
+  if (queues_.empty()) return std::nullopt;
+  auto first_expiry = first_expiries_.begin();
+  if (first_expiry->first > max_expiry_ms_ && size_bytes_ <= kCapacityBytes) {
+    // After the clock has stepped back, a request would block its account for the step's size. A block skips it
+    // instead.
+    first_expiry = first_expiries_.upper_bound(now_ms + max_lifetime_ms_ + max_clock_skew_ms_);
+    if (first_expiry == first_expiries_.end()) return std::nullopt;
+  }
+  const Queues::iterator queue = first_expiries_.extract(first_expiry).mapped();
   EncodedRequest request = std::move(queue->second.front());
   queue->second.pop_front();
   size_bytes_ -= request.bytes.size();

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "protocol/genesis.h"
 #include "protocol/request.h"
 
 namespace furrow::mempool {
@@ -16,7 +17,8 @@ class EarlyRequests {
   // Beyond this, the requests that are nearest to their time are released.
   static constexpr std::size_t kCapacityBytes = 4 * kMebibyte;
 
-  explicit EarlyRequests(std::uint32_t max_lifetime_ms) : max_lifetime_ms_{max_lifetime_ms} {}
+  explicit EarlyRequests(const Genesis& genesis)
+      : max_lifetime_ms_{genesis.max_request_lifetime_ms}, max_clock_skew_ms_{genesis.max_clock_skew_ms} {}
 
   void record_certified_time(UnixTimeMs time_ms) {
     if (time_ms != 0) max_expiry_ms_ = std::max(max_expiry_ms_.value_or(0), time_ms + max_lifetime_ms_);
@@ -24,7 +26,7 @@ class EarlyRequests {
   // Returns false, and leaves `request` as it is, if it need not wait.
   [[nodiscard]] bool try_hold_request(EncodedRequest& request);
   // Returns a request that need not wait any longer. Each account's come in their order.
-  [[nodiscard]] std::optional<EncodedRequest> take_due_request();
+  [[nodiscard]] std::optional<EncodedRequest> take_due_request(UnixTimeMs now_ms);
 
   [[nodiscard]] std::size_t get_size_bytes() const { return size_bytes_; }
   template <typename Visitor>
@@ -38,6 +40,7 @@ class EarlyRequests {
   using Queues = std::map<PublicKey, std::deque<EncodedRequest>>;
 
   std::uint32_t max_lifetime_ms_;
+  std::uint32_t max_clock_skew_ms_;
   std::optional<UnixTimeMs> max_expiry_ms_;  // Absent until a block is known.
   Queues queues_;                            // By account key. None is empty.
   std::multimap<UnixTimeMs, Queues::iterator> first_expiries_;

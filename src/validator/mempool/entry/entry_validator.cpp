@@ -7,23 +7,24 @@ std::size_t EntryValidator::get_block_budget_bytes() const {
   return admission_.get_health() == ChainHealth::stalled ? 0 : window_.get_block_bytes();
 }
 
-void EntryValidator::handle_submission(SubmitRequests submission, MonotonicTime now) {
+void EntryValidator::handle_submission(SubmitRequests submission, Instant now) {
   update_admission(now);
-  if (admission_.is_health_uncertain(now)) {
+  if (admission_.is_health_uncertain(now.monotonic)) {
     if (waiting_submissions_.try_push(submission)) return;
     for (SubmitRequests::Entry& entry : submission.entries)
       entry.refusal = entry.refusal.value_or(ErrorCode::consensus_stalled);
   }
-  answer_submission(submission, now);
+  answer_submission(submission, now.monotonic);
 }
 
-void EntryValidator::update_admission(MonotonicTime now) {
-  if (admission_.get_health() == ChainHealth::stalled) window_.record_stall(now);
-  window_.update_size(now);
-  while (std::optional<EncodedRequest> request = early_requests_.take_due_request())
-    add_request(*std::move(request), now);
-  if (admission_.is_health_uncertain(now)) return;
-  for (SubmitRequests& submission : waiting_submissions_.take_submissions()) answer_submission(submission, now);
+void EntryValidator::update_admission(Instant now) {
+  if (admission_.get_health() == ChainHealth::stalled) window_.record_stall(now.monotonic);
+  window_.update_size(now.monotonic);
+  while (std::optional<EncodedRequest> request = early_requests_.take_due_request(now.unix_ms))
+    add_request(*std::move(request), now.monotonic);
+  if (admission_.is_health_uncertain(now.monotonic)) return;
+  for (SubmitRequests& submission : waiting_submissions_.take_submissions())
+    answer_submission(submission, now.monotonic);
 }
 
 void EntryValidator::answer_submission(SubmitRequests& submission, MonotonicTime now) {

@@ -31,9 +31,9 @@ class EntryValidator {
   // The most that this validator puts in a block as leader.
   [[nodiscard]] std::size_t get_block_budget_bytes() const;
 
-  void handle_submission(SubmitRequests submission, MonotonicTime now);
+  void handle_submission(SubmitRequests submission, Instant now);
   // Resizes the window, releases early requests, and answers the submissions that have waited for the chain's health.
-  void update_admission(MonotonicTime now);
+  void update_admission(Instant now);
   // A certificate commits `block`, which is above all earlier ones. Call it before the pool learns of that.
   void handle_commit(const Block& block, MonotonicTime now);
   // Every later block has a time above `time_ms`.
@@ -50,7 +50,7 @@ class EntryValidator {
   const NetworkView& view_;
   RouteChooser& route_;
   BatchHandler on_sealed_batch_;
-  EarlyRequests early_requests_{view_.context.chain.get_genesis().max_request_lifetime_ms};
+  EarlyRequests early_requests_{view_.context.chain.get_genesis()};
   OpenRequests requests_;
   AdmissionWindow window_;
   Admission admission_;
