@@ -1,6 +1,6 @@
-# Two limits of the overload tests are not met
+# Two limits of the overload tests were not met
 
-Status: open.
+Status: current.
 
 **Found by** a model-run review of checks that had been loosened after failing.
 
@@ -16,10 +16,14 @@ review showed that it ignores a stall at either end. The test now counts from th
 | A third; 220 ms | 6 | 36,656 to 38,611 | 36,362 to 37,620 |
 | A quarter; 260 ms | 6 | 37,228 to 38,740, with a p99 above 500 ms | 38,009 to 38,249 |
 
-No setting reaches 38,000 on every seed. An untested guess is that the simulated executor pays for every queued block before it handles a finished hash, and then idles for a round. The test requires 90%, like the other
-overload tests, and reports a share below 95% as an expected failure. The other overload and collusion tests passed on seeds 1 to 12.
+No setting reaches 38,000 on every seed. A trace showed blocks in groups of three, with an idle round between groups. The cause was the simulator's cost model: the executor paid for all queued blocks before it
+hashed or committed the first. The real executor takes 512 actions at a time, and reads its inbox between steps. The simulator now delays a large block by its cost and lets results and commits pass. The chain then commits over 99%,
+and the test requires 95% again. The node is unchanged, so this says nothing new about real machines.
 
 ## A steady delay of 500 ms
 
-`RefusesNothingAtASteadyDelayAboveTheTarget` uses a stall of 320 ms. With 500 ms, at a load of exactly the capacity, the window refuses 162 of 10,000 requests, because the stall stays in the ratio of the offered and committed rates for a while.
+`RefusesNothingAtASteadyDelayAboveTheTarget` had its stall cut to 320 ms. With 500 ms, at a load of exactly the capacity, the window refused 162 of 10,000 requests, because the stall stays in the ratio of the offered and committed rates for a while.
 Holding the window while the recent commit rate matches the load refused as many, and raised the p99 at 110% from 410 ms to as much as 752. It was undone.
+
+**Fix.** Until a request is refused, the narrowing window stays a quarter above the lowest backlog. A steady backlog never reaches that, and an overload does. The test has its 500 ms again.
+A refusal for the author's quota now counts as one too, because the quota can stop the backlog below the window.

@@ -230,7 +230,7 @@ TEST_F(AdmissionWindowTest, LastingOverloadWellAboveTheUsualLoadGetsTheTargetDel
 
 TEST_F(AdmissionWindowTest, RefusesNothingAtASteadyDelayAboveTheTarget) {
   run_load(20, 60, 3s);
-  run_load(20, 0, 320ms);
+  run_load(20, 0, 500ms);
   const Outcome outcome = run_load(20, 20, 5s);
   EXPECT_EQ(outcome.refused_count, 0U);
   EXPECT_GT(outcome.last_delay, 300ms);

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "component_support/component_driver.h"
-#include "mempool/mempool.h"
+#include "probe_responder.h"
 
 namespace furrow::mempool {
 
@@ -21,7 +21,8 @@ class MempoolFixture : public testing::Test {
                   genesis.min_block_interval_ms = min_block_interval_ms;
                   genesis.max_block_actions = 100'000;
                 }},
-        driver{network, 0, [&](const ComponentContext& context) { return make_mempool(context, options); }} {
+        driver{network, 0,
+               [&](const ComponentContext& context) { return std::make_unique<ProbeResponder>(context, options); }} {
     for (std::size_t peer = 1; peer < validator_count; ++peer) {
       driver.deliver_message(LinkChanged{static_cast<PeerIndex>(peer), true});
     }

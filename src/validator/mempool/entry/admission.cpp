@@ -49,6 +49,7 @@ std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& e
                                                   MonotonicTime now) {
   std::optional<ErrorCode> refusal = find_refusal(entry, now);
   if (follower) refusal = persist_refusal(*follower, refusal);
+  if (refusal == ErrorCode::overloaded) window_.record_submission(entry.request.bytes.size(), false, now);
   if (refusal) return refusal;
   if (!signer_limiter_.is_within_limit(entry, follower, now)) return ErrorCode::rate_limited;
   const bool is_admitted = take_window_space(entry, now);

@@ -53,6 +53,7 @@ void EntryValidator::add_request(EncodedRequest request, MonotonicTime now) {
 void EntryValidator::handle_commit(const Block& block, MonotonicTime now) {
   record_certified_time(block->time_ms);
   const std::size_t open_bytes = requests_.get_size_bytes();
+  const Duration latency = window_.get_oldest_request_age(now);
   inline_sender_.remove_committed_requests(block);
   std::size_t own_bytes = open_bytes - requests_.get_size_bytes();
   for (const auto& [digest, size_bytes, action_count] : block->batches) {
@@ -61,6 +62,7 @@ void EntryValidator::handle_commit(const Block& block, MonotonicTime now) {
   }
   if (own_bytes > 0) admission_.get_signer_limiter().mark_outdated();
   window_.record_commit(block->get_payload_bytes(), own_bytes, now);
+  if (own_bytes > 0) window_.record_commit_latency(latency, now);
 }
 
 void EntryValidator::seal_due_batch(NextDeadline& deadline) {

@@ -21,12 +21,13 @@ class EntryValidator {
       : view_{view},
         route_{route},
         on_sealed_batch_{std::move(on_sealed_batch)},
-        window_{view, requests_, check_load},
+        window_{view, requests_, check_load, uplink_},
         admission_{view, requests_, window_, reporter, early_requests_},
         inline_sender_{view, index, requests_} {}
 
   [[nodiscard]] Admission& get_admission() { return admission_; }
   [[nodiscard]] InlineSender& get_inline_sender() { return inline_sender_; }
+  [[nodiscard]] UplinkMonitor& get_uplink_monitor() { return uplink_; }
   [[nodiscard]] const AdmissionWindow& get_window() const { return window_; }
   // The most that this validator puts in a block as leader.
   [[nodiscard]] std::size_t get_block_budget_bytes() const;
@@ -52,6 +53,7 @@ class EntryValidator {
   BatchHandler on_sealed_batch_;
   EarlyRequests early_requests_{view_.context.chain.get_genesis()};
   OpenRequests requests_;
+  UplinkMonitor uplink_{view_};
   AdmissionWindow window_;
   Admission admission_;
   SubmissionQueue waiting_submissions_;

@@ -157,7 +157,8 @@ void SignerLimiter::add_uncommitted_request(ByteView request) {
 
 void SignerLimiter::recount_uncommitted_bytes() {
   are_uncommitted_bytes_current_ = true;
-  for (const std::size_t payer : std::exchange(uncommitted_payers_, {})) update_usage(payer, [](Usage& usage) { usage.uncommitted_bytes = 0; });
+  for (const std::size_t payer : std::exchange(uncommitted_payers_, {}))
+    update_usage(payer, [](Usage& usage) { usage.uncommitted_bytes = 0; });
   for_each_uncommitted_request([&](ByteView request) { add_uncommitted_request(request); });
 }
 

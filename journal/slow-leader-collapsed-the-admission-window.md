@@ -1,0 +1,14 @@
+# One slow leader collapsed the admission window
+
+**Found** in the metrics of the independent, model-run test of misattributed batches: validators refused orders while the faulty leader delayed its proposals. In the simulator, one leader of four that inflated its round trip and
+delayed each proposal by 400 ms got 90% of 20,000 orders/s refused, for as long as it went on.
+
+**Cause.** The window is the commit rate times a delay of at most 2.5 target delays, once requests are refused. If the latency exceeds that for a reason other than the load, less is admitted, the commit rate falls, and so does the window:
+from 3 MB to its minimum of 128 KiB in 10 s.
+
+**Fix.** An overload never empties the queue, whereas the honest terms between slow ones do. For 5 s after the offered load has committed without a queue, the window holds 5 s of it, up to the usual load.
+
+**Test.** `OverloadTest.LeaderThatDelaysEachProposalGetsNoOrderOfTheDailyLoadRefused`.
+
+**Cost.** If execution or disks suddenly fall below a load that they carried, refusals start after up to 5 s instead of 1 to 2 s, so more of those orders expire. Slow links and checkers have their own signals.
+Above the usual load, slow leaders can still get orders refused.
