@@ -8,6 +8,7 @@
 #include "exchange/order_origins.h"
 #include "exchange/orders.h"
 #include "exchange/portfolios.h"
+#include "exchange/skipped_requests.h"
 #include "exchange/waiting_accounts.h"
 #include "exchange/work_budget.h"
 
@@ -51,7 +52,8 @@ struct State {
         market_extensions{store, config},
         waiting_accounts{store},
         market_cancels{store, config.limits},
-        order_origins{store, config.limits} {}
+        order_origins{store, config.limits},
+        skipped_requests{store, config.limits} {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -79,6 +81,7 @@ struct State {
   WaitingAccounts waiting_accounts;
   MarketCancels market_cancels;
   OrderOrigins order_origins;
+  SkippedRequests skipped_requests;
 };
 
 // What the rules work on while a block executes.
@@ -142,6 +145,7 @@ struct ActionContext {
   std::optional<SessionNonce> session_nonce;
   Rejection schedule_rejection;  // Of the request's latest ScheduleCancelAll.
   bool is_signed_by_owner = false;
+  bool is_overtaken_copy = false;  // Of a skipped request that is not ordered.
   OrderedNumbers ordered_numbers;  // Of the request's session, this request included.
 
   // Returns whether a request that the client sent later has executed first.

@@ -137,8 +137,8 @@ TEST_F(CancelBarrierTest, TradesCannotTakeTheCapitalBehindAFullTableOfRecordedCa
     deposits[0] = 1'000'000;
     start_with_dollars(deposits);
     execute_request(0, {make_order(1, Side::sell, 109'000, kLots), make_order(2, Side::buy, 91'000, kLots)});
-    std::vector<Action> actions;
-    for (std::uint64_t id = 0; id < 99; ++id) actions.emplace_back(CancelOrder{{id}});
+    std::vector<Action> actions(99);
+    for (std::uint64_t id = 0; id < actions.size(); ++id) actions[id] = CancelOrder{{id}};
     actions.insert(opens_first ? actions.begin() : actions.end(), make_taker(Side::buy, 109'000, 5'200));
     for (int count = 0; count < 52; ++count)
       actions.emplace_back(make_reduce_only(make_taker(Side::sell, 91'000, 100)));
@@ -152,6 +152,43 @@ TEST_F(CancelBarrierTest, TradesCannotTakeTheCapitalBehindAFullTableOfRecordedCa
     EXPECT_GT(record_count, config_.limits.max_orders / 2);
     EXPECT_GE(3 * capital, 2 * (record_count - (config_.limits.max_orders / 4)) * kDollar);
   }
+}
+
+TEST_F(CancelBarrierTest, SkippedRequestTakesNoEffectAfterItsSuccessor) {
+  std::array<std::size_t, 3> indexes{0, 1, 2};
+  do {
+    start_with_dollars({100});
+    for (std::uint32_t count = get_account(0).allowance_capacity; count > 0; --count) add_request(0, {Withdraw{1}});
+    std::vector<RequestBody> requests(3, block_.requests.back());
+    for (const std::size_t index : indexes) requests[index].nonce = index + 1;
+    block_.requests.insert(block_.requests.end(), {requests[0], requests[1], requests[0]});
+    execute_block();
+    block_.time_ms += 5'000;
+    chain_ = chain_->restore_snapshot(2);
+    for (std::size_t max_index = 0; const std::size_t index : indexes) {
+      block_.requests.push_back(requests[index]);
+      EXPECT_EQ(list_rejections(execute_block()), std::vector(index < max_index ? 1 : 0, RejectReason::rate_limited));
+      max_index = std::max(max_index, index);
+    }
+  } while (std::ranges::next_permutation(indexes).found);
+}
+
+TEST_F(CancelBarrierTest, SkippedOrderCanFollowAnotherOrderButNoCancel) {
+  start_with_dollars({100});
+  for (std::uint32_t count = get_account(0).allowance_capacity; count > 0; --count) add_request(0, {Withdraw{1}});
+  add_request(0, {make_bid(1)});
+  block_.requests.back().nonce = 1;
+  add_request(0, {make_bid(2)});
+  block_.requests.back().nonce = make_session_nonce(2);
+  const std::vector<RequestBody> skipped_requests(block_.requests.end() - 2, block_.requests.end());
+  execute_block();
+  block_.time_ms += 5'000;
+  add_request(0, {make_bid(3)});
+  block_.requests.push_back(skipped_requests[0]);
+  EXPECT_THAT(list_rejections(execute_block()), IsEmpty());
+  add_request(0, {CancelAll{}});
+  block_.requests.push_back(skipped_requests[1]);
+  EXPECT_THAT(list_rejections(execute_block()), ElementsAre(RejectReason::rate_limited));
 }
 
 class OrderedRequestTest : public CancelBarrierTest {

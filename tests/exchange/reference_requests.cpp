@@ -30,13 +30,24 @@ void ReferenceModel::execute_request(const RequestBody& request) {
   if (!id) return;
   schedule_outcome_.reset();
   if (!is_system_request) update_session(*id);
+  Outcome late_outcome;
+  if (is_late()) late_outcome = RejectReason::already_cancelled;
+  if (!is_system_request && request.nonce >> 56U != 0xC6 && accounts_[id->value].max_skipped_expiry_ms >= now_ms_) {
+    std::uint64_t& max_number = accounts_[id->value].max_executed_number;
+    const std::uint64_t number = record_listing(*id, false);
+    std::uint64_t& dependent_number = accounts_[id->value].max_dependent_number;
+    const bool is_independent = std::ranges::all_of(request.actions, is_one_of<PlaceOrder>);
+    if (number < (is_independent ? dependent_number : max_number)) late_outcome = RejectReason::rate_limited;
+    if (!is_independent) dependent_number = std::max(dependent_number, number);
+    max_number = std::max(max_number, number);
+  }
   for (const Action& action : request.actions) {
     action_index_ = static_cast<ActionIndex>(&action - request.actions.data());
     const bool is_unauthorized = request.signer != request.owner.value_or(request.signer) &&
                                  is_one_of<Withdraw, Transfer, FundInsurance, AddTradeKey, RevokeTradeKey>(action);
     Outcome outcome;
-    if (is_late() && is_one_of<PlaceOrder, ReplaceOrder, Withdraw, Transfer, FundInsurance, AddTradeKey>(action))
-      outcome = RejectReason::already_cancelled;
+    if (is_one_of<PlaceOrder, ReplaceOrder, Withdraw, Transfer, FundInsurance, AddTradeKey>(action))
+      outcome = late_outcome;
     if (is_unauthorized) outcome = RejectReason::unauthorized;
     if (!outcome) outcome = std::visit([&](const auto& alternative) { return apply_action(*id, alternative); }, action);
     if (is_one_of<ScheduleCancelAll>(action)) schedule_outcome_ = outcome;
@@ -58,7 +69,10 @@ std::optional<AccountId> ReferenceModel::admit_request(const RequestBody& reques
   }
   if (is_request_log_congested_ && request.expiry_ms > now_ms_ + 20'000)
     cost += std::min<std::size_t>(((request.expiry_ms - now_ms_) / 1'000) - 20, 256);
-  if (cost > get_available_actions(*id)) return std::nullopt;
+  if (cost > get_available_actions(*id)) {
+    if (request.nonce >> 56U != 0xC6) record_listing(*id, true);
+    return std::nullopt;
+  }
   charge_actions(*id, cost);
   return id;
 }
@@ -163,6 +177,21 @@ std::pair<std::int64_t, std::size_t> ReferenceModel::count_barriers(AccountId id
 std::uint64_t ReferenceModel::get_session_nonce() const {
   const std::uint64_t tag = request_->nonce >> 56U;
   return tag == 0xC5 || tag == 0xC6 ? request_->nonce - ((tag - 0xC5) << 56U) : 0;
+}
+
+std::uint64_t ReferenceModel::record_listing(AccountId id, bool is_skipped) {
+  constexpr std::uint64_t kFactor = 0x9E37'79B9'7F4A'7C15;
+  const std::uint64_t index =
+      (((((id.value * kFactor) + request_->expiry_ms) * kFactor) + request_->nonce) * kFactor) >> 46U;
+  const auto record = skipped_requests_.find(index);
+  if (record != skipped_requests_.end() && record->second.first == *request_) return record->second.second;
+  ++listing_count_;
+  if (is_skipped) {
+    skipped_requests_[index] = {*request_, listing_count_};
+    UnixTimeMs& expiry_ms = accounts_[id.value].max_skipped_expiry_ms;
+    expiry_ms = std::max(expiry_ms, request_->expiry_ms);
+  }
+  return listing_count_;
 }
 
 void ReferenceModel::update_session(AccountId id) {
