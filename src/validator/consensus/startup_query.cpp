@@ -11,31 +11,37 @@ constexpr Duration kRetryDelay = 2s;
 }  // namespace
 
 void StartupQuery::handle_link_change(LinkChanged change) {
-  awaited_peers_.erase(change.peer);
+  for (auto& [nonce, query] : queries_) query.awaited_peers.erase(change.peer);
   has_new_link_ = has_new_link_ || change.is_up;
 }
 
 bool StartupQuery::handle_answer(PeerIndex peer, const CertificateAnswer& answer) {
-  if (answer.nonce != nonce_ || awaited_peers_.erase(peer) == 0) return false;
-  max_opened_terms_.insert(answer.max_opened_term);
-  if (max_opened_terms_.size() == context_.chain.get_quorum_size())
-    max_opened_terms_.erase(std::prev(max_opened_terms_.end()));
+  const auto entry = queries_.find(answer.nonce);
+  if (entry == queries_.end() || entry->second.awaited_peers.erase(peer) == 0) return false;
+  std::multiset<Term>& terms = entry->second.max_opened_terms;
+  terms.insert(answer.max_opened_term);
+  if (terms.size() == context_.chain.get_quorum_size()) terms.erase(std::prev(terms.end()));
+  if (terms.size() + 1 >= context_.chain.get_quorum_size()) {
+    const Term term = *terms.rbegin();
+    max_opened_term_ = std::min(max_opened_term_.value_or(term), term);
+  }
   return true;
 }
 
 void StartupQuery::advance(NextDeadline& deadline) {
   if (is_complete() || !links_.has_quorum()) return;
-  const Duration retry_delay =
-      (has_new_link_ ? kRetryDelayWithNewLink : kRetryDelay) + 3 * links_.get_quorum_round_trip();
+  Duration retry_delay = has_new_link_ ? kRetryDelayWithNewLink : kRetryDelay;
+  // Until the honest peers have connected, the faulty ones determine the round trip to a quorum.
+  if (!has_new_link_ || queries_.size() == kMaxQueryCount) retry_delay += 3 * links_.get_quorum_round_trip();
   if (query_time_ && !deadline.poll_timer(*query_time_ + retry_delay)) return;
 
   const std::vector<PeerIndex>& peers = links_.get_connected_peers();
-  awaited_peers_ = {peers.begin(), peers.end()};
-  max_opened_terms_.clear();
+  if (queries_.size() == kMaxQueryCount) queries_.erase(queries_.begin());
+  queries_[++nonce_].awaited_peers = {peers.begin(), peers.end()};
   has_new_link_ = false;
   query_time_ = deadline.get_now();
   deadline.schedule_wakeup(*query_time_ + kRetryDelay);
-  context_.outbox.send_to_peers(peers, CertificateQuery{++nonce_});
+  context_.outbox.send_to_peers(peers, CertificateQuery{nonce_});
 }
 
 }  // namespace furrow::consensus

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "common/deadline.h"
@@ -18,19 +19,27 @@ class StartupQuery {
   void handle_link_change(LinkChanged change);
   // The caller adopts the answer's certificates. Returns whether the answer counts.
   bool handle_answer(PeerIndex peer, const CertificateAnswer& answer);
-  // Asks, or asks again with a fresh nonce if the current query may never complete.
+  // Asks, or asks again with a fresh nonce if the earlier queries may never complete. Their answers still count.
   void advance(NextDeadline& deadline);
-  [[nodiscard]] bool is_complete() const { return max_opened_terms_.size() + 1 >= context_.chain.get_quorum_size(); }
-  // The lowest term that a quorum - 1 of the answers do not exceed. Requires is_complete().
-  [[nodiscard]] Term get_max_opened_term() const { return *max_opened_terms_.rbegin(); }
+  [[nodiscard]] bool is_complete() const { return max_opened_term_.has_value(); }
+  // The lowest term that a quorum - 1 of one query's answers do not exceed. Requires is_complete().
+  [[nodiscard]] Term get_max_opened_term() const { return max_opened_term_.value(); }
 
  private:
+  // A further query replaces the oldest, and waits for the answers to the newest.
+  static constexpr std::size_t kMaxQueryCount = 8;
+
+  struct Query {
+    std::set<PeerIndex> awaited_peers;
+    std::multiset<Term> max_opened_terms;  // The lowest quorum - 1 of the answers' values.
+  };
+
   const ComponentContext& context_;
   const LinkTable& links_;
   std::uint64_t nonce_;
   std::optional<MonotonicTime> query_time_;
-  std::set<PeerIndex> awaited_peers_;
-  std::multiset<Term> max_opened_terms_;  // The lowest quorum - 1 of the answers' values.
+  std::map<std::uint64_t, Query> queries_;  // By nonce.
+  std::optional<Term> max_opened_term_;
   bool has_new_link_ = false;
 };
 

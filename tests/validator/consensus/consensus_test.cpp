@@ -15,6 +15,22 @@ TEST_F(ConsensusTest, RecoveryCountsOnlyFreshAnswersOnConnectionsThatWereOpen) {
   EXPECT_FALSE(is_recovering());
 }
 
+TEST_F(ConsensusTest, RecoveryAsksANewPeerDespiteInflatedRoundTripsAndStillCountsTheEarlierQuery) {
+  const std::uint64_t first_nonce = take_sent<CertificateQuery>().back().message.nonce;
+  const std::vector<PeerIndex> peers = list_peers();
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 2s)});
+  driver.deliver_message(LinkChanged{peers[5], false});
+  driver.deliver_message(LinkChanged{peers[5], true});
+  driver.advance_time(200ms);
+  const auto queries = take_sent<CertificateQuery>();
+  ASSERT_FALSE(queries.empty());
+  for (const std::size_t index : {0, 1, 2}) receive_message(peers[index], CertificateAnswer{first_nonce, certificates});
+  receive_message(peers[5], CertificateAnswer{queries.back().message.nonce, certificates});
+  EXPECT_TRUE(is_recovering());
+  receive_message(peers[3], CertificateAnswer{first_nonce, certificates});
+  EXPECT_FALSE(is_recovering());
+}
+
 TEST_F(ConsensusTest, VoteWaitsForPayloadAndFsync) {
   enter_first_voting_term();
   const Batch batch{BatchContent{}};
