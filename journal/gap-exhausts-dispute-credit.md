@@ -14,8 +14,8 @@ But an honest report becomes far only after the price has moved by over half the
 one dispute: the last one if that is still charged, or else the next one. A faulty oracle still gets one more dispute for each such move, and can save up only one. The state does not grow.
 
 Another independent, model-run retest kept a market disputed for 39 of 40 s, with constant honest reports 3% apart: the faulty oracle moved the median between them, and each move refunded its dispute.
-A move within the margin therefore counts only once every other current report has left the reference price. Requiring that of larger moves would let one oracle deny the others their refunds.
-`MovesThatAFaultyOracleCausesPayForNoDispute` fails without it.
+A move within the margin then counted only once every other current report had left the reference price. The next retest showed that one frozen feed thus denied an honest oracle its refund.
+Now it suffices that one has left it, but not twice in a row, because that one can be faulty too. `MovesThatAFaultyOracleCausesPayForNoDispute` and `FrozenOracleDeniesNoRefundForAConfirmedMove` have the two cases.
 
 The other tests are in `DisputeTest`: `DisputeThatOpensDuringAGapLeavesItsOracleAbleToDisputeTheNextGap`, and two that fail with the first fix,
 `OracleDisputesRealGapAfterASmallMoveMadeItsReportFar` and `OracleThatRepeatsTheOldPriceAfterEachMoveDisputesRealGap`.

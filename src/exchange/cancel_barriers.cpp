@@ -11,10 +11,13 @@ std::size_t get_count_index(CancelScope scope) { return scope == kAllOrdersScope
 
 std::uint64_t get_session_mask(std::uint32_t session_id) { return 1ULL << (session_id % 64); }
 
+std::uint64_t get_key_prefix(const PublicKey& key) { return std::bit_cast<std::array<std::uint64_t, 4>>(key).front(); }
+
 }  // namespace
 
-CancelBarriers::CancelBarriers(state::Store& store, const ExchangeLimits& limits)
-    : barriers_{store, get_barrier_capacity(limits)},
+CancelBarriers::CancelBarriers(state::Store& store, const ExchangeLimits& limits, const Accounts& key_accounts)
+    : key_accounts_{&key_accounts},
+      barriers_{store, get_barrier_capacity(limits)},
       accounts_{store, limits.max_accounts},
       totals_{store, 1},
       index_{store, count_account_trees(limits.max_accounts), get_barrier_capacity(limits)},
@@ -25,6 +28,12 @@ Slot CancelBarriers::find_slot(AccountId account, std::uint32_t session_id, Canc
                           Barrier{session_id, account, scope}.make_index_entry(kNoSlot));
 }
 
+bool CancelBarriers::covers_number(const Barrier& barrier, std::uint32_t request_number) const {
+  return request_number < barrier.request_number &&
+         (barrier.trade_key == PublicKey{} ||
+          key_accounts_->has_trade_key(kNewestLayer, barrier.account, barrier.trade_key));
+}
+
 bool CancelBarriers::is_cancelled(AccountId account, SessionNonce nonce, MarketId market, ClientOrderId id,
                                   UnixTimeMs time_ms) const {
   const AccountBarriers& own = accounts_.get(account.value);
@@ -33,7 +42,7 @@ bool CancelBarriers::is_cancelled(AccountId account, SessionNonce nonce, MarketI
   return std::ranges::any_of(
       std::array{kAllOrdersScope, get_cancel_scope(market), get_cancel_scope(id)}, [&](CancelScope scope) {
         return own.counts[get_count_index(scope)] != 0 &&
-               nonce.request_number < barriers_.get(find_slot(account, nonce.session_id, scope)).request_number;
+               covers_number(barriers_.get(find_slot(account, nonce.session_id, scope)), nonce.request_number);
       });
 }
 
@@ -55,36 +64,46 @@ void CancelBarriers::set_expiry(Slot slot, UnixTimeMs expiry_ms) {
   expiry_queue_.insert_entry(0, barrier.make_queue_entry(slot));
 }
 
-bool CancelBarriers::try_raise_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms) {
+bool CancelBarriers::try_raise_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms,
+                                       const PublicKey* trade_key) {
   const Slot slot = find_slot(account, nonce.session_id, scope);
   if (slot == kNoSlot) return false;
-  std::uint32_t& request_number = barriers_.mutate(slot).request_number;
-  request_number = std::max(request_number, nonce.request_number);
+  if (Barrier& barrier = barriers_.mutate(slot); !covers_number(barrier, nonce.request_number)) {
+    barrier.request_number = nonce.request_number;
+    barrier.trade_key = trade_key != nullptr ? *trade_key : PublicKey{};
+  }
   set_expiry(slot, expiry_ms);
   return true;
 }
 
-void CancelBarriers::add_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms) {
+void CancelBarriers::add_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms,
+                                 const PublicKey* trade_key) {
   if (!get_usage(account, scope).has_reserved_record) ++totals_.mutate(0).shared_counts[get_count_index(scope)];
   ++accounts_.mutate(account.value).counts[get_count_index(scope)];
-  const Barrier barrier{nonce.session_id, account, scope, nonce.request_number};
+  const Barrier barrier{
+      nonce.session_id, account, scope, nonce.request_number, 0, 0, trade_key != nullptr ? *trade_key : PublicKey{}};
   const Slot slot = barriers_.add_record(barrier);
   index_.insert_entry(get_account_tree(account), barrier.make_index_entry(slot));
   set_expiry(slot, expiry_ms);
 }
 
-OrderedNumbers CancelBarriers::get_ordered_numbers(AccountId account, std::uint32_t session_id, bool is_owner) const {
+OrderedNumbers CancelBarriers::get_ordered_numbers(AccountId account, std::uint32_t session_id,
+                                                   const PublicKey* trade_key) const {
   if (accounts_.get(account.value).counts[get_count_index(kAllOrdersScope)] == 0) return {};
-  return barriers_.get(find_slot(account, session_id, kAllOrdersScope)).ordered_numbers[is_owner ? 1 : 0];
+  const Barrier& barrier = barriers_.get(find_slot(account, session_id, kAllOrdersScope));
+  OrderedNumbers numbers = barrier.owner_numbers;
+  if (trade_key != nullptr && get_key_prefix(*trade_key) == barrier.ordered_key_prefix)
+    numbers.raise_numbers(barrier.trade_key_numbers);
+  return numbers;
 }
 
-void CancelBarriers::raise_ordered_numbers(AccountId account, std::uint32_t session_id, bool is_owner,
+void CancelBarriers::raise_ordered_numbers(AccountId account, std::uint32_t session_id, const PublicKey* trade_key,
                                            OrderedNumbers numbers) {
   Barrier& barrier = barriers_.mutate(find_slot(account, session_id, kAllOrdersScope));
-  for (OrderedNumbers& stored : std::span{barrier.ordered_numbers}.first(is_owner ? 2 : 1)) {
-    stored.request_number = std::max(stored.request_number, numbers.request_number);
-    stored.schedule_number = std::max(stored.schedule_number, numbers.schedule_number);
-  }
+  if (trade_key == nullptr) return barrier.owner_numbers.raise_numbers(numbers);
+  const std::uint64_t prefix = get_key_prefix(*trade_key);
+  if (std::exchange(barrier.ordered_key_prefix, prefix) != prefix) barrier.trade_key_numbers = {};
+  barrier.trade_key_numbers.raise_numbers(numbers);
 }
 
 void CancelBarriers::block_session(AccountId account, std::uint32_t session_id, UnixTimeMs time_ms,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "exchange/accounts.h"
 #include "exchange/forest.h"
 #include "exchange_api/config.h"
 #include "exchange_api/session_nonce.h"
@@ -18,6 +19,11 @@ inline constexpr CancelScope kAllOrdersScope = 0;
 struct OrderedNumbers {
   std::uint32_t request_number = 0;   // Of those that do more than cancel.
   std::uint32_t schedule_number = 0;  // Of those with a ScheduleCancelAll.
+
+  void raise_numbers(OrderedNumbers other) {
+    request_number = std::max(request_number, other.request_number);
+    schedule_number = std::max(schedule_number, other.schedule_number);
+  }
 };
 
 // The recent cancels of each session. Each rejects the orders in its scope that have a lower request number.
@@ -36,7 +42,8 @@ class CancelBarriers {
     bool has_reserved_record = false;
   };
 
-  CancelBarriers(state::Store& store, const ExchangeLimits& limits);
+  // `key_accounts` outlives this object. Each `trade_key` argument is null for the owner key.
+  CancelBarriers(state::Store& store, const ExchangeLimits& limits, const Accounts& key_accounts);
 
   [[nodiscard]] bool is_cancelled(AccountId account, SessionNonce nonce, MarketId market, ClientOrderId id,
                                   UnixTimeMs time_ms) const;
@@ -44,13 +51,17 @@ class CancelBarriers {
   [[nodiscard]] Usage get_usage(AccountId account, CancelScope scope) const;
 
   // Returns false if the session has no barrier for `scope`.
-  [[nodiscard]] bool try_raise_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms);
+  [[nodiscard]] bool try_raise_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms,
+                                       const PublicKey* trade_key);
   // It has none, and get_usage() allows one.
-  void add_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms);
-  // A trade key's requests do not count for the owner's, so that it cannot disable the owner's withdrawals or cancels.
-  [[nodiscard]] OrderedNumbers get_ordered_numbers(AccountId account, std::uint32_t session_id, bool is_owner) const;
+  void add_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms,
+                   const PublicKey* trade_key);
+  // A trade key's requests count only for itself, so that it cannot disable another key's withdrawals or cancels.
+  [[nodiscard]] OrderedNumbers get_ordered_numbers(AccountId account, std::uint32_t session_id,
+                                                   const PublicKey* trade_key) const;
   // The session has a barrier of kAllOrdersScope, whose record holds the numbers.
-  void raise_ordered_numbers(AccountId account, std::uint32_t session_id, bool is_owner, OrderedNumbers numbers);
+  void raise_ordered_numbers(AccountId account, std::uint32_t session_id, const PublicKey* trade_key,
+                             OrderedNumbers numbers);
   void block_session(AccountId account, std::uint32_t session_id, UnixTimeMs time_ms, UnixTimeMs expiry_ms);
   // Removes up to `max_count` barriers whose expiry is before `time_ms`, in the order in which that was set.
   void remove_expired_barriers(UnixTimeMs time_ms, std::uint32_t max_count);
@@ -65,7 +76,10 @@ class CancelBarriers {
     std::uint32_t request_number;
     UnixTimeMs expiry_ms;  // 0 in a released slot.
     std::uint64_t queue_number;
-    std::array<OrderedNumbers, 2> ordered_numbers;  // Of all keys, and of the owner key.
+    PublicKey trade_key;  // That set request_number, or all zero for the owner key.
+    OrderedNumbers owner_numbers;
+    OrderedNumbers trade_key_numbers;
+    std::uint64_t ordered_key_prefix;  // Of the trade key of trade_key_numbers.
 
     [[nodiscard]] bool is_used() const { return expiry_ms != 0; }
     [[nodiscard]] TreeEntry make_index_entry(Slot slot) const {
@@ -88,7 +102,10 @@ class CancelBarriers {
 
   [[nodiscard]] Slot find_slot(AccountId account, std::uint32_t session_id, CancelScope scope) const;
   void set_expiry(Slot slot, UnixTimeMs expiry_ms);
+  // A stolen key can set the highest number in any session, so its barriers end with its revocation.
+  [[nodiscard]] bool covers_number(const Barrier& barrier, std::uint32_t request_number) const;
 
+  const Accounts* key_accounts_;
   HashedPool<Barrier> barriers_;
   state::HashedTable<AccountBarriers> accounts_;
   state::HashedTable<Totals> totals_;

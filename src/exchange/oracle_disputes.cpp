@@ -83,16 +83,22 @@ bool OracleReports::is_evaded(MarketId market, std::size_t report_index, Price d
 // the oracle may have led the move, or else the next one, by which it may lag.
 void OracleReports::credit_price_move(MarketId market, std::size_t report_index, Price price, UnixTimeMs time_ms) {
   Report& report = reports_.mutate(report_index);
+  ReportHistory& history = histories_->mutate(report_index);
+  std::uint64_t unmoved_count = 0;
+  for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
+    const Report& other = reports_.get(index);
+    if (index != report_index && is_current(other, time_ms) &&
+        !exceeds_margin(market, 2 * (other.price - report.disputed_price.value), report.disputed_price))
+      ++unmoved_count;
+  }
+  history.max_unmoved_count = std::max(history.max_unmoved_count, unmoved_count);
   if (report.is_dispute_open != 0 || !is_confirmed(market, report, price)) return;
   const bool is_large = exceeds_margin(market, std::int64_t{report.disputed_price.value} - price.value, price);
   // If honest reports differ, a faulty oracle can move the median back and forth between them.
-  for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
-    const Report& other = reports_.get(index);
-    if (!is_large && index != report_index && is_current(other, time_ms) &&
-        !exceeds_margin(market, 2 * (other.price - report.disputed_price.value), price))
-      return;
-  }
-  ReportHistory& history = histories_->mutate(report_index);
+  const bool is_contested = !is_large && unmoved_count != 0;
+  if (is_contested && (history.was_move_contested != 0 || unmoved_count == history.max_unmoved_count)) return;
+  history.max_unmoved_count = 0;
+  history.was_move_contested = is_contested ? 1 : 0;
   const bool needs_refund = report.dispute_time_ms > std::max(history.previous_cooldown_end_ms, time_ms);
   if (!needs_refund || is_large) history.has_free_dispute = 1;
   report = {report.publish_time_ms, report.price, price, 0, history.previous_cooldown_end_ms};
@@ -113,6 +119,7 @@ bool OracleReports::update_disputes(MarketId market, Price old_price, Price pric
                                    : is_claim_new && is_evaded(market, index, old_price, time_ms, price);
     if (needs_dispute && is_current(report, time_ms) && report.can_open_dispute(time_ms)) {
       history.previous_cooldown_end_ms = report.dispute_time_ms;
+      history.max_unmoved_count = 0;
       history.is_dispute_free = std::exchange(history.has_free_dispute, 0);
       report = {report.publish_time_ms, report.price, is_unanswered ? price : old_price, 1, time_ms};
     } else if (!is_unanswered && report.is_dispute_open != 0 &&

@@ -48,7 +48,7 @@ struct State {
         positions{store, config},
         portfolios{store, config.limits, markets, positions, work},
         deposit_ids{store, config.limits.max_deposit_ids},
-        cancel_barriers{store, config.limits},
+        cancel_barriers{store, config.limits, accounts},
         market_extensions{store, config},
         waiting_accounts{store},
         market_cancels{store, config.limits},
@@ -143,17 +143,17 @@ struct ActionContext {
   ActionIndex index = 0;
   UnixTimeMs request_expiry_ms = 0;
   std::optional<SessionNonce> session_nonce;
-  Rejection schedule_rejection;  // Of the request's latest ScheduleCancelAll.
-  bool is_signed_by_owner = false;
-  bool is_overtaken_copy = false;  // Of a skipped request that is not ordered.
-  OrderedNumbers ordered_numbers;  // Of the request's session, this request included.
+  Rejection schedule_rejection;          // Of the request's latest ScheduleCancelAll.
+  const PublicKey* trade_key = nullptr;  // The signer, unless that is the owner key.
+  bool is_overtaken_copy = false;        // Of a skipped request that is not ordered.
+  OrderedNumbers ordered_numbers;        // Of the request's session, this request included.
 
   // Returns whether a request that the client sent later has executed first.
   [[nodiscard]] bool is_late() const {
     return session_nonce && session_nonce->request_number < ordered_numbers.request_number;
   }
   [[nodiscard]] OrderOrigin make_order_origin() const {
-    return {ordered_numbers.request_number, session_nonce.value_or(SessionNonce{}).session_id, is_signed_by_owner};
+    return {ordered_numbers.request_number, session_nonce.value_or(SessionNonce{}).session_id, trade_key == nullptr};
   }
 };
 

@@ -274,6 +274,34 @@ TEST_F(OrderedRequestTest, TradeKeyCannotMakeTheRequestsOfTheOwnerLate) {
   EXPECT_EQ(get_account(0).open_order_count, 0);
 }
 
+TEST_F(OrderedRequestTest, TradeKeyCannotMakeTheRequestsOfAnotherLate) {
+  start_with_dollars({1'000});
+  execute_ordered(1, {AddTradeKey{make_key(8)}, AddTradeKey{make_key(9)}});
+  trade_key_ = make_key(9);
+  execute_ordered(UINT32_MAX, {ScheduleCancelAll{0}, make_bid(1)});
+  trade_key_ = make_key(8);
+  execute_ordered(3, {ScheduleCancelAll{0}, make_bid(2)});
+  execute_ordered(2, {CancelAll{}});
+  EXPECT_EQ(get_account(0).open_order_count, 1);
+  execute_ordered(4, {CancelAll{}});
+  EXPECT_EQ(get_account(0).open_order_count, 0);
+}
+
+TEST_F(OrderedRequestTest, BarriersOfATradeKeyEndWithItsRevocation) {
+  for (const Action& cancel : std::vector<Action>{CancelAll{}, CancelAllInMarket{{0}}}) {
+    start_with_dollars({1'000});
+    execute_ordered(1, {AddTradeKey{make_key(9)}});
+    trade_key_ = make_key(9);
+    execute_ordered(UINT32_MAX, {cancel});
+    trade_key_.reset();
+    EXPECT_TRUE(is_rejected_as_cancelled(1, 2, make_bid(1)));
+    execute_ordered(3, {RevokeTradeKey{make_key(9)}, make_bid(1)});
+    execute_ordered(5, {cancel});
+    EXPECT_TRUE(is_rejected_as_cancelled(1, 4, make_bid(1)));
+    EXPECT_FALSE(is_rejected_as_cancelled(1, 6, make_bid(1)));
+  }
+}
+
 TEST_F(OrderedRequestTest, ExemptOrderAdmitsNoUnboundedNumberOfFreeRequests) {
   start_with_dollars({100});
   block_interval_ms_ = 0;

@@ -188,6 +188,17 @@ TEST_F(DisputeTest, MovesThatAFaultyOracleCausesPayForNoDispute) {
   }
 }
 
+TEST_F(DisputeTest, FrozenOracleDeniesNoRefundForAConfirmedMove) {
+  start_market();
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_EQ(publish_prices({94'000}), MarketStatus::disputed);
+    block_.time_ms += 5'000;
+    ASSERT_EQ(publish_prices({96'500, 96'500, kMarkPrice}), MarketStatus::active);
+    ASSERT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed);
+    publish_prices({kMarkPrice, kMarkPrice, kMarkPrice});
+  }
+}
+
 TEST_F(DisputeTest, NoFalseReportMakesAPriceBetweenTwoAgreeingReportsStale) {
   for (const std::uint32_t high_price : {102'100U, 103'000U, 104'000U}) {
     start_market();

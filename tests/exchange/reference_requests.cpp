@@ -200,28 +200,35 @@ void ReferenceModel::update_session(AccountId id) {
   ordered_nonce_ = schedule_nonce_ = 0;
   for (ModelBarrier& barrier : barriers_) {
     if (barrier.account != id || barrier.scope != Scope{} || barrier.nonce >> 32U != nonce >> 32U) continue;
+    auto& nonces = barrier.ordered_nonces;
+    if (is_recorded && !is_signed_by_owner() &&
+        std::exchange(barrier.ordered_trade_key, request_->signer) != request_->signer)
+      nonces[{false, false}] = nonces[{false, true}] = 0;
     for (const Action& action : request_->actions) {
       const bool is_schedule = is_one_of<ScheduleCancelAll>(action);
       if (!is_recorded || (is_cancel(action) && !is_schedule)) continue;
-      for (const bool is_owner : {false, is_signed_by_owner()}) {
-        std::uint64_t& stored_nonce = barrier.ordered_nonces[{is_owner, is_schedule}];
-        stored_nonce = std::max(stored_nonce, nonce);
-      }
+      std::uint64_t& stored_nonce = nonces[{is_signed_by_owner(), is_schedule}];
+      stored_nonce = std::max(stored_nonce, nonce);
     }
-    ordered_nonce_ = barrier.ordered_nonces[{is_signed_by_owner(), false}];
-    schedule_nonce_ = barrier.ordered_nonces[{is_signed_by_owner(), true}];
+    const bool is_other_key = is_signed_by_owner() || barrier.ordered_trade_key != request_->signer;
+    ordered_nonce_ = std::max(nonces[{true, false}], nonces[{is_other_key, false}]);
+    schedule_nonce_ = std::max(nonces[{true, true}], nonces[{is_other_key, true}]);
   }
 }
 
 bool ReferenceModel::try_set_barrier(AccountId id, Scope scope, std::uint64_t nonce) {
-  ModelBarrier barrier{id, scope, nonce, get_barrier_expiry()};
+  ModelBarrier barrier{id, scope, nonce, get_barrier_expiry(), {}, request_->signer};
   const auto old_barrier = std::ranges::find_if(barriers_, [&](const ModelBarrier& other) {
     return other.account == id && other.scope == scope && other.nonce >> 32U == barrier.nonce >> 32U;
   });
   if (old_barrier != barriers_.end()) {
-    barrier.nonce = old_barrier->nonce = std::max(barrier.nonce, old_barrier->nonce);
+    if (!covers_nonce(*old_barrier, nonce)) {
+      old_barrier->nonce = nonce;
+      old_barrier->signer = barrier.signer;
+    }
     if (old_barrier->expiry_ms == barrier.expiry_ms) return true;
-    barrier.ordered_nonces = old_barrier->ordered_nonces;
+    barrier = *old_barrier;
+    barrier.expiry_ms = get_barrier_expiry();
     barriers_.erase(old_barrier);
   } else if (const auto [own_count, shared_count] = count_barriers(id, scope == Scope{});
              scope != Scope{} || own_count >= 2) {
@@ -250,7 +257,7 @@ bool ReferenceModel::is_overtaken(AccountId id, MarketId market, ClientOrderId c
   const std::set<Scope> scopes{Scope{}, market, ClientOrderId{client_order_id.value % INT32_MAX}};
   return std::ranges::any_of(barriers_, [&](const ModelBarrier& barrier) {
     return barrier.account == id && scopes.contains(barrier.scope) && barrier.nonce >> 32U == nonce >> 32U &&
-           nonce < barrier.nonce;
+           covers_nonce(barrier, nonce);
   });
 }
 

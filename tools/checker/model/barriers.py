@@ -25,12 +25,13 @@ class Barriers(Allowances):
         super().__init__(config)
         self.request_nonce = 0  # With SESSION_TAG also for an ordered request.
         self.is_signed_by_owner = self.is_ordered = False
+        self.trade_key: bytes | None = None
         self.ordered_nonce = self.schedule_nonce = 0  # Of the request's session.
-        # By the barrier's key, and then by whether only the owner's requests count and whether only schedules do.
-        self.ordered_nonces: dict[tuple[int, int, Scope], dict[tuple[bool, bool], int]] = {}
+        # By the barrier's key, and then by the trade key (None for the owner) and whether only schedules do.
+        self.ordered_nonces: dict[tuple[int, int, Scope], dict[tuple[bytes | None, bool], int]] = {}
         self.barrier_lifetime_ms = 0
-        # The nonce and the expiry by account id, session and scope, in the order in which the expiries were set.
-        self.barriers: OrderedDict[tuple[int, int, Scope], tuple[int, int]] = OrderedDict()
+        # The nonce, the expiry and the trade key by account id, session and scope, in the order of the expiry changes.
+        self.barriers: OrderedDict[tuple[int, int, Scope], tuple[int, int, bytes | None]] = OrderedDict()
         # Both by whether the scope is all orders.
         self.barrier_counts: Counter[tuple[int, bool]] = Counter()
         self.shared_barrier_counts: Counter[bool] = Counter()
@@ -70,11 +71,17 @@ class Barriers(Allowances):
     def get_barrier_expiry(self) -> int:
         return (self.now_ms + self.barrier_lifetime_ms) // 1000 * 1000 + 1000
 
+    def covers_nonce(self, account: Account, scope: Scope, nonce: int) -> bool:
+        stored_nonce, _, trade_key = self.barriers.get((account.id, nonce >> 32, scope), (0, 0, None))
+        return nonce < stored_nonce and (trade_key is None or trade_key in account.trade_keys)
+
     def try_set_barrier(self, account: Account, scope: Scope, nonce: int) -> bool:
         if (key := (account.id, nonce >> 32, scope)) not in self.barriers and not self.allocate_barrier(account, scope):
             return False
-        old_nonce, old_expiry_ms = self.barriers.get(key, (0, 0))
-        self.barriers[key] = max(nonce, old_nonce), self.get_barrier_expiry()
+        stored_nonce, old_expiry_ms, trade_key = self.barriers.get(key, (0, 0, None))
+        if not self.covers_nonce(account, scope, nonce):
+            stored_nonce, trade_key = nonce, self.trade_key
+        self.barriers[key] = stored_nonce, self.get_barrier_expiry(), trade_key
         if self.get_barrier_expiry() != old_expiry_ms:
             self.barriers.move_to_end(key)
         return True
@@ -86,13 +93,14 @@ class Barriers(Allowances):
         nonce = self.request_nonce
         key = account.id, nonce >> 32, None
         nonces = self.ordered_nonces.get(key, {})
-        if self.is_ordered and self.try_set_barrier(account, None, 0):
+        if self.is_ordered and self.try_set_barrier(account, None, nonce >> 32 << 32):
+            if self.trade_key:
+                nonces = {entry: value for entry, value in nonces.items() if entry[0] in (None, self.trade_key)}
             self.ordered_nonces[key] = nonces
             for is_schedule in [False] * (not is_cancel_only) + [True] * has_schedule:
-                for is_owner in (False, self.is_signed_by_owner):
-                    nonces[is_owner, is_schedule] = max(nonce, nonces.get((is_owner, is_schedule), 0))
-        self.ordered_nonce = nonces.get((self.is_signed_by_owner, False), 0)
-        self.schedule_nonce = nonces.get((self.is_signed_by_owner, True), 0)
+                nonces[self.trade_key, is_schedule] = max(nonce, nonces.get((self.trade_key, is_schedule), 0))
+        self.ordered_nonce = max(nonces.get((None, False), 0), nonces.get((self.trade_key, False), 0))
+        self.schedule_nonce = max(nonces.get((None, True), 0), nonces.get((self.trade_key, True), 0))
 
     def is_late(self) -> bool:
         return self.request_nonce < self.ordered_nonce
@@ -108,8 +116,7 @@ class Barriers(Allowances):
         if (nonce := self.request_nonce) >> 56 != SESSION_TAG:
             return False
         return (nonce >> 32) % 64 in self.get_blocked_residues(account) or any(
-            nonce < self.barriers.get((account.id, nonce >> 32, scope), (0, 0))[0]
-            for scope in (None, market_index, get_order_scope(client_order_id))
+            self.covers_nonce(account, scope, nonce) for scope in (None, market_index, get_order_scope(client_order_id))
         )
 
     def remove_expired_barriers(self, max_count: int) -> None:

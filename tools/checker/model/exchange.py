@@ -137,6 +137,7 @@ class Exchange(Collateral, Orders, Liquidation):
                     self.skipped_requests.record_skip(*listing)
                 return
             self.is_signed_by_owner, names = is_owner, {name for name, _ in actions}
+            self.trade_key = None if is_owner else signer
             self.update_session(account, names.issubset(CANCEL_ACTIONS), "ScheduleCancelAll" in names)
             if is_tracked and self.skipped_requests.record_execution(*listing, self.now_ms, names == {"PlaceOrder"}):
                 late_reason = "rate_limited"

@@ -21,6 +21,8 @@ class _Oracle:
     near_ms: int = 0
     claim_ms: int = 0
     has_free_dispute: bool = False
+    max_unmoved_count: int = 0
+    was_move_contested: bool = False
     cooldown_factor: int = 0
     claimed_price: int = 0
     has_new_claim: bool = False
@@ -118,13 +120,18 @@ class Reports:
         return not oracle.dispute_start_ms and self.is_far(2 * (price - oracle.disputed_price), price)
 
     def credit_price_move(self, oracle: _Oracle, price: int, now_ms: int) -> None:
-        if not self.is_confirmed(oracle, price):
-            return
-        if (is_large := self.is_far(price - oracle.disputed_price, price)) or all(
-            self.is_far(2 * (other.price - oracle.disputed_price), price)
+        unmoved_count = sum(
+            not self.is_far(2 * (other.price - oracle.disputed_price), oracle.disputed_price)
             for other in self.oracles.values()
             if other is not oracle and other.publish_ms + self.max_age_ms >= now_ms
-        ):
+        )
+        oracle.max_unmoved_count = max(oracle.max_unmoved_count, unmoved_count)
+        if not self.is_confirmed(oracle, price):
+            return
+        is_large = self.is_far(price - oracle.disputed_price, price)
+        is_contested = not is_large and unmoved_count > 0
+        if not is_contested or (not oracle.was_move_contested and unmoved_count < oracle.max_unmoved_count):
+            oracle.was_move_contested, oracle.max_unmoved_count = is_contested, 0
             needs_refund = oracle.cooldown_end_ms > max(oracle.previous_cooldown_end_ms, now_ms)
             oracle.has_free_dispute |= not needs_refund or is_large
             oracle.disputed_price, oracle.cooldown_end_ms = price, oracle.previous_cooldown_end_ms
@@ -161,7 +168,7 @@ class Reports:
                     oracle.dispute_start_ms, oracle.disputed_price = now_ms, price if is_far else old_price
                     oracle.previous_cooldown_end_ms = oracle.cooldown_end_ms
                     oracle.cooldown_factor = 0 if oracle.has_free_dispute else COOLDOWN_FACTOR
-                    oracle.has_free_dispute = False
+                    oracle.has_free_dispute, oracle.max_unmoved_count = False, 0
             elif oracle.dispute_start_ms:
                 duration_ms = min(now_ms - oracle.dispute_start_ms, MAX_CHARGED_DURATION_MS)
                 oracle.dispute_start_ms = 0
