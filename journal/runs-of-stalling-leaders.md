@@ -26,7 +26,7 @@ honest validators accept, still uses the whole timer.
 
 ## A recovery leader
 
-The commit "consensus: try a recovery leader after two failed terms" has the third attempt, and the next commit removes it. After two terms without a commit, one designated validator led. It kept that role until it failed,
+Commit 56d89bf has the third attempt, and the next commit removes it. After two terms without a commit, one designated validator led. It kept that role until it failed,
 and the role was part of the certified demotions. Colluders could then no longer wait for a run: they had to hold the role, and lost it by stalling.
 
 | Simulated | Kept schedule | Recovery leader |
@@ -46,5 +46,6 @@ Starting the recovery one term later would keep most demotions, but by the timer
 
 With 33 of 100 faulty, three given terms all have faulty leaders with a probability of at most 3.6%, and colluders can wait for such a run. They are then demoted, so they can do it about 11 times
 in a demotion period of 40,000 terms. With `max_round_trip_ms` at 25, a stalled term lasts about 0.5 s, and ten in a row have a probability below 0.002%.
-Random runs meet it too: `furrow-sim --first-seed 10416` has one leader in the first and third of three failed terms.
+Random runs meet it too, all with round trips of 200 ms: about one mixed seed in 1,000 with ten validators. In one, a leader had the first and the third of three failed terms. In others, two faulty leaders sufficed,
+because restarted validators that the quorum needed were still abstaining.
 `StrategyTest.ThreeStallingLeadersInARowExceedTheResumeTimeout` expects the failure.
