@@ -14,3 +14,4 @@ that their searches need.
 On 40 validators the 400 queries take 3.3 s and the cancel 0.4 s. `test_concurrent_queries_share_a_limit_on_requests` and `test_streams_share_the_search_for_their_start` fail without the fix.
 
 The same fallback serves a slow link. At 2 Mbit/s, 34 copies of the market list did not arrive within 30 s. `test_query_takes_one_answer_if_concurrent_downloads_are_too_slow` fails without it.
+At first it shared the limit of seven queries, so 121 of 600 still failed at a round trip of 250 ms. It now has its own.

@@ -155,9 +155,9 @@ def test_blocked_standard_output_does_not_delay_a_failover(shared_localnet, star
                 process.kill()
 
 
-@pytest.mark.parametrize("is_released", [False, True])
+@pytest.mark.parametrize(("is_released", "has_dead_standby"), [(False, False), (True, False), (False, True)])
 def test_order_is_reported_as_refused_only_after_its_expiry(
-    shared_localnet, start_proxy, key_file, client, is_released
+    shared_localnet, start_proxy, key_file, client, is_released, has_dead_standby
 ):
     requests = []
 
@@ -170,7 +170,12 @@ def test_order_is_reported_as_refused_only_after_its_expiry(
             else:
                 await super().forward_client_frame(frame, upstream, socket)
 
-    endpoints = ",".join(start_proxy(RefusingProxy()) for _ in range(3))
+    class UnavailableProxy(Proxy):
+        async def handle_socket(self, request):
+            return web.Response(status=503)
+
+    proxies = [RefusingProxy(), UnavailableProxy() if has_dead_standby else RefusingProxy()]
+    endpoints = ",".join(map(start_proxy, proxies))
     options = ("--key", key_file, "--localnet", shared_localnet.directory, "--endpoints", endpoints)
     order = ("--side", "buy", "--price", 990, "--quantity", 1, "--lifetime-ms", 50_000 if is_released else 8000)
     with subprocess.Popen(

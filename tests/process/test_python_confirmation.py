@@ -134,6 +134,13 @@ def test_endless_response_does_not_block_a_query_during_a_halt(localnet):
     assert run_with_proxies(localnet, key, proxies, furrow.Client.fetch_account).is_confirmed
 
 
+def test_fallback_does_not_restart_the_timeouts_of_silent_endpoints():
+    transport = types.SimpleNamespace(endpoints=["a"], agreement_count=1, settings=furrow.Settings())
+    previous = furrow.poll.Poll(transport, None, 1)
+    previous._first_request_times["a"] = time.monotonic() - 4
+    assert furrow.poll.Poll(transport, None, 1, previous).has_only_overdue_requests()
+
+
 def test_endless_response_of_the_only_standby_does_not_block_a_query(shared_localnet, key):
     proxies = [Proxy(), EndlessResponseProxy()]
     assert run_with_proxies(shared_localnet, key, proxies, furrow.Client.fetch_account, query_timeout_s=8)
@@ -291,6 +298,16 @@ def test_stream_starts_while_the_standby_endpoint_is_silent(localnet, monkeypatc
     settings = furrow.Settings(failover_timeout_s=5)  # Each refresh of the head takes longer than it stays recent.
     with furrow.BlockingClient(list_endpoints(localnet)[:2], localnet.genesis_file, settings=settings) as client:
         assert client.stream_trades().read_update(TIMEOUT_S).events == []
+
+
+def test_query_that_gets_no_capacity_takes_one_answer(shared_localnet, key):
+    async def fetch_account(client):
+        client._transport.query_capacity = asyncio.Semaphore(0)
+        return await client.fetch_account()
+
+    assert not run_with_proxies(
+        shared_localnet, key, [Proxy(), Proxy()], fetch_account, query_timeout_s=15
+    ).is_confirmed
 
 
 def test_streams_share_the_search_for_their_start(shared_localnet, key, monkeypatch):

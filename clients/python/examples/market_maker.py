@@ -73,7 +73,17 @@ class MarketMaker:
             actions.append(self.make_quote("buy", max(1, mark_ticks - self.half_spread_ticks)))
         if self.position_lots > -MAX_POSITION_QUOTES * self.quote_lots:
             actions.append(self.make_quote("sell", mark_ticks + self.half_spread_ticks))
-        result = await self.client.execute_actions(*actions)
+        cancels: list[asyncio.Task[furrow.Result]] = []
+
+        def cancel_after_refusal(update: furrow.RequestUpdate) -> None:
+            """The previous quotes still rest, and the error comes only after the request's expiry."""
+            if isinstance(update, furrow.Refused) and not cancels:
+                cancels.append(asyncio.create_task(self.client.execute_actions(furrow.CancelAll())))
+
+        try:
+            result = await self.client.execute_actions(*actions, on_update=cancel_after_refusal)
+        finally:
+            await asyncio.gather(*cancels, return_exceptions=True)
         rejections = [event.reason for event in result.events if isinstance(event, furrow.ActionRejected)]
         print_record(type="quote", height=result.height, rejections=rejections)
 

@@ -122,6 +122,14 @@ bool Client::needs_expiry(const OpenRequest& request) const {
   return options_.confirms_refusal_by_expiry && request.has_live_refusal && agreement_count_ > 1;
 }
 
+// For an order, the reports of all reachable endpoints suffice, as their refusals do.
+bool Client::is_refusal_final(const OpenRequest& request, MonotonicTime now) {
+  if (!request.awaits_expiry || request.expired_endpoints.empty()) return false;
+  return request.expired_endpoints.size() >= agreement_count_ ||
+         (is_near_expiry(request) && contains_order(request.submission.request) &&
+          pool_.choose_endpoints(request.submission.route_key, now, request.expired_endpoints, 1).empty());
+}
+
 void Client::stop_refused_request(OpenRequest& request, MonotonicTime now) {
   if (!needs_expiry(request)) return finish_request(request, {.status = FinalStatus::refused});
   if (get_expiry_ms(request.get_id()) >
@@ -229,6 +237,10 @@ void Client::remove_from_route(OpenRequest& request) {
 void Client::finish_request(OpenRequest& request, Outcome outcome) {
   outcome.refusal_code = request.refusal.value_or(ErrorCode{});
   outcome.retry_after_ms = request.retry_after_ms;
+  if (request.awaits_expiry && outcome.retry_after_ms > 0 && outcome.retry_after_ms != exchange::kInfiniteWaitMs) {
+    const std::int64_t elapsed_ms = (read_monotonic_time() - request.start_time) / 1ms;
+    outcome.retry_after_ms = static_cast<std::uint32_t>(std::max<std::int64_t>(1, outcome.retry_after_ms - elapsed_ms));
+  }
   outcome.first_refusal_code = request.first_refusal;
   if (request.watch_round_count == 0) {
     remove_from_route(request);
@@ -301,7 +313,8 @@ void Client::check_watched_requests(MonotonicTime now) {
     ++entry;
     if (get_expiry_ms(request.get_id()) > cutoff_ms) {
       if (now >= request.send_time + kMaxRetryDelay * (1 << request.watch_round_count)) watch_request(request, now);
-    } else if (request.refusal && !request.may_execute() && !needs_expiry(request)) {
+    } else if (request.refusal && !request.may_execute() &&
+               (!needs_expiry(request) || is_refusal_final(request, now))) {
       finish_request(request, {.status = FinalStatus::refused});
     } else {
       finish_request(request, {.status = request.is_unknown ? FinalStatus::unknown : FinalStatus::unanswered});

@@ -207,7 +207,7 @@ Result<void> Client::handle_frame(EndpointIndex endpoint, const ExpiredFrame& fr
     OpenRequest* request = find_request(id);
     if (request == nullptr) continue;
     insert_endpoint(request->expired_endpoints, endpoint);
-    if (request->awaits_expiry && request->expired_endpoints.size() >= agreement_count_) {
+    if (is_refusal_final(*request, read_monotonic_time())) {
       finish_request(*request, {.status = FinalStatus::refused});
       continue;
     }

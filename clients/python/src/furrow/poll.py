@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 import aiohttp
 
@@ -36,8 +36,13 @@ class Poll(Generic[T]):
     """
 
     def __init__(
-        self, transport: Transport, fetch_answer: Callable[[str], Awaitable[T | None]], agreement_count: int
+        self,
+        transport: Transport,
+        fetch_answer: Callable[[str], Awaitable[T | None]],
+        agreement_count: int,
+        previous: "Poll[Any] | None" = None,
     ) -> None:
+        """The timeouts of silent endpoints continue from `previous`."""
         self.errors: dict[str, Exception] = {}
         self._round_count = 0
         self.is_confirmed = False
@@ -49,7 +54,7 @@ class Poll(Generic[T]):
         self._answers = self._tally.latest_answers
         self._tasks: dict[asyncio.Task[None], str] = {}
         self._overdue_endpoints: set[str] = set()
-        self._first_request_times: dict[str, float] = {}
+        self._first_request_times: dict[str, float] = previous._first_request_times if previous else {}
         self._start_time = 0.0
 
     async def find_agreement(self, allows_unconfirmed: bool = False, demotes_overdue: bool = True) -> T | None:

@@ -308,7 +308,7 @@ class QueryRunner:
         path = f"/v1/accounts/{key.hex()}"
         query = Query(self._transport, self._verifier, path, _FILL_HEIGHT_CODEC.parse_json)
         answer = _require_value(await query.find_answer(allows_unconfirmed=True), path)
-        answers = [answer] if query.poll.is_confirmed else query.poll.get_values().values()
+        answers = [answer] if query.poll.is_confirmed else list(query.poll.get_values().values()) or [answer]
         return sorted(entry.last_fill_height for entry in answers)[-self._transport.agreement_count :][0]
 
     def _verify_fills(

@@ -22,6 +22,15 @@ MAX_CAPACITY_HOLD_S = 2.0
 AGREEMENT_TIMEOUT_SHARE = 1 / 3
 
 
+@asynccontextmanager
+async def _hold_capacity(capacity: asyncio.Semaphore) -> AsyncIterator[None]:
+    await capacity.acquire()
+    with ExitStack() as stack:
+        stack.callback(capacity.release)
+        stack.callback(asyncio.get_running_loop().call_later(MAX_CAPACITY_HOLD_S, stack.close).cancel)
+        yield
+
+
 class Query(Generic[T]):
     """Without `needs_history`, `history_unavailable` counts as `not_found`.
 
@@ -40,8 +49,8 @@ class Query(Generic[T]):
         is_immutable: bool = False,
         needs_agreement: bool = True,
     ) -> None:
-        agreement_count = transport.agreement_count if needs_agreement else 1
-        self.poll = Poll(transport, self._fetch_answer, agreement_count)
+        self.poll: Poll[Any] = Poll(transport, self._fetch_answer, transport.agreement_count)
+        self._needs_agreement = needs_agreement
         self._transport = transport
         self._verifier = verifier
         self._min_height = verifier.highest_height
@@ -59,11 +68,11 @@ class Query(Generic[T]):
         """`elapsed_s` is the part of `query_timeout_s` that the caller has already used."""
         timeout_s = self._transport.settings.query_timeout_s
         deadline = asyncio.get_running_loop().time() + AGREEMENT_TIMEOUT_SHARE * timeout_s
-        has_fallback = allows_unconfirmed and self._transport.agreement_count > 1
         try:
-            async with asyncio.timeout(timeout_s - elapsed_s), self._hold_capacity():
-                with suppress(TimeoutError):
-                    if not has_fallback or asyncio.get_running_loop().time() < deadline:
+            async with asyncio.timeout(timeout_s - elapsed_s):
+                if self._needs_agreement:
+                    has_fallback = allows_unconfirmed and self._transport.agreement_count > 1
+                    with suppress(TimeoutError):
                         async with asyncio.timeout_at(deadline if has_fallback else None):
                             return await self._find_agreed_answer(allows_unconfirmed)
                 return await self._find_single_answer()
@@ -72,7 +81,8 @@ class Query(Generic[T]):
             raise UnavailableError(message) from None
 
     async def _find_agreed_answer(self, allows_unconfirmed: bool) -> T | None:
-        answer = await self.poll.find_agreement(allows_unconfirmed)
+        async with _hold_capacity(self._transport.query_capacity):
+            answer: T | None = await self.poll.find_agreement(allows_unconfirmed)
         if self._has_only_unconfirmed_halt():
             self.poll.is_confirmed, self.poll.confirmed_fields = False, ()
         return answer
@@ -83,18 +93,18 @@ class Query(Generic[T]):
         return has_few_reports and self.poll.get_values().keys() <= self._stalled_validators
 
     async def _find_single_answer(self) -> T | None:
-        self.poll = Poll(self._transport, self._fetch_answer, 1)
-        answer = await self.poll.find_agreement()
+        async def fetch_claim(endpoint: str) -> tuple[T | None]:
+            return (await self._fetch_answer(endpoint),)
+
+        self.poll = Poll(self._transport, fetch_claim, 1, self.poll)
+        async with _hold_capacity(self._transport.single_query_capacity):
+            answer: T | None = (await self.poll.find_agreement() or (None,))[0]
+        self.poll = Poll(self._transport, self._fetch_answer, 1, self.poll)
+        if answer is None:  # It needs f + 1 endpoints.
+            async with _hold_capacity(self._transport.query_capacity):
+                answer = await self.poll.find_agreement()
         self.poll.is_confirmed = False
         return answer
-
-    @asynccontextmanager
-    async def _hold_capacity(self) -> AsyncIterator[None]:
-        await self._transport.query_capacity.acquire()
-        with ExitStack() as stack:
-            stack.callback(self._transport.query_capacity.release)
-            stack.callback(asyncio.get_running_loop().call_later(MAX_CAPACITY_HOLD_S, stack.close).cancel)
-            yield
 
     async def _fetch_answer(self, endpoint: str) -> T | None:
         body = await self._fetch_body(endpoint)

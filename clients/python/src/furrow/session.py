@@ -45,12 +45,13 @@ class Session:
         self._nonces = itertools.count(first_nonce + 2, 2)
         self._first_nonce = self._last_signed_nonce = self._last_submitted_nonce = first_nonce
         self._ordered_schedule_nonce = first_nonce
+        self._undecided_cancel_ids: set[bytes] = set()  # Only with `retries_refused_orders`.
         self._undecided_nonces: set[int] = set()  # The even ones, without the ordered tag.
         self._odd_nonce_expiries_ms: deque[int] = deque(maxlen=MAX_ODD_NONCE_EXPIRIES)
         self._signing_calls: set[object] = set()
         # Expiry times are those of `time.time`, and include EXPIRY_MARGIN_S.
         self._unsent_expiry_times: OrderedDict[int, float] = OrderedDict()  # By nonce.
-        self._untracked_expiry_time = self._cancel_expiry_time = -math.inf
+        self._untracked_expiry_time = -math.inf
         self._process_id = os.getpid()
 
     def sign_actions(self, key: Key, actions: Sequence[Action], expiry_ms: int, is_submitted_at_once: bool) -> Request:
@@ -76,11 +77,9 @@ class Session:
                 if has_schedule and is_ordered_nonce(nonce):
                     self._ordered_schedule_nonce = make_unordered_nonce(nonce)
             request = sign_request(key, self._chain_id, list(actions), expiry_ms, nonce)
-            self._unsent_expiry_times[nonce] = expiry_time = expiry_ms / 1000 + EXPIRY_MARGIN_S
+            self._unsent_expiry_times[nonce] = expiry_ms / 1000 + EXPIRY_MARGIN_S
         finally:
             self._signing_calls.discard(call)
-        if self._retries_refused_orders and contains_cancel(actions):
-            self._cancel_expiry_time = max(self._cancel_expiry_time, expiry_time)
         request.session_key = key
         return request
 
@@ -107,11 +106,13 @@ class Session:
         if order_ids is None or contains_cancel(actions):
             return True
         # An ordered request ends the retries of the orders that it overtakes, even if they name other orders.
-        return bool(order_ids) and (not self._retries_refused_orders or time.time() < self._cancel_expiry_time)
+        return bool(order_ids) and (not self._retries_refused_orders or bool(self._undecided_cancel_ids))
 
     def begin_submission(self, request: Request) -> int | None:
         """Call it before `request` waits for capacity. Returns the argument of check_overtaking."""
         nonce = make_unordered_nonce(request.nonce)
+        if self._retries_refused_orders and contains_cancel(request.actions):
+            self._undecided_cancel_ids.add(request.request_id)
         if nonce % 2 == 0 and self._first_nonce < nonce < self._last_signed_nonce + 2**20:
             self._undecided_nonces.add(nonce)
         if nonce % 2 or not 0 < nonce - self._last_submitted_nonce < 2**30:
@@ -124,6 +125,7 @@ class Session:
         self._unsent_expiry_times.pop(request.nonce, None)
 
     def record_outcome(self, request: Request) -> None:
+        self._undecided_cancel_ids.discard(request.request_id)
         self._undecided_nonces.discard(make_unordered_nonce(request.nonce))
 
     def record_overtaking(self, request: Request) -> None:

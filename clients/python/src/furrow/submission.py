@@ -36,10 +36,15 @@ INFINITE_RETRY_AFTER_S = (2**32 - 1) / 1000
 
 @dataclass(slots=True)
 class Waiter:
-    """`capacity` is released when the request ends, even if the caller has cancelled `future`."""
+    """`capacity` is released when the request ends or is refused, even if the caller has cancelled `future`."""
 
     future: ResultFuture
-    capacity: asyncio.Semaphore | ReentrantSemaphore
+    capacity: asyncio.Semaphore | ReentrantSemaphore | None
+
+    def release_capacity(self) -> None:
+        if self.capacity is not None:
+            self.capacity.release()
+            self.capacity = None
 
 
 @dataclass(slots=True)
@@ -60,12 +65,14 @@ class Submission:
     refusing_endpoints: frozenset[str] = frozenset()  # With a refusal that counts toward ending the request.
     all_refusing_endpoints: frozenset[str] = frozenset()
     # Set once refusals have ended its sending. It is reported if the outstanding copies are refused too.
-    refusal_error: RequestRefusedError | None = None
-    needs_expiry: bool = False  # `refusal_error` is reported only after the expiry.
+    refusal_reason: str | None = None
+    refusal_time: float = 0.0
+    needs_expiry: bool = False  # The refusal is reported only after the expiry.
     expired_endpoints: frozenset[str] = frozenset()
     # A cancel's outcome waits for those of its copies, each of which has it as its `original`.
     original: "Submission | None" = None
     undecided_copy_count: int = 0
+    uncovered_orders: tuple["Submission", ...] = ()  # Those that only its copies cover.
     _outcome: Result | FurrowError | None = None
     pending_block_id: bytes | None = None
     _actions: list[Action] | None = None
@@ -103,11 +110,11 @@ class Submission:
         return f"request {self.request.request_id.hex()}: {reason}"
 
     def make_refusal_error(self, refusal: Refused, reason: str) -> RequestRefusedError:
-        self.last_refusal = refusal
+        elapsed_s = time.monotonic() - self.refusal_time if self.needs_expiry else 0
         remedy = PERMANENT_REFUSALS.get(refusal.code)
         if refusal.retry_after_s == INFINITE_RETRY_AFTER_S:
             remedy = "deposit collateral, or send fewer actions"
-        retry_after_s = None if remedy else refusal.retry_after_s
+        retry_after_s = None if remedy else round(max(0.0, refusal.retry_after_s - elapsed_s), 3)
         message = self.describe_failure(f"{reason} ({remedy or f'retry after {retry_after_s} s'})")
         return RequestRefusedError(message, self.request, refusal.code, retry_after_s)
 
@@ -115,15 +122,25 @@ class Submission:
         self.retract_pending_result()
         self._outcome = outcome
         self._deliver_outcome()
-        if self.original is not None:
-            self.original.undecided_copy_count -= 1
-            self.original._deliver_outcome()
+        self._release_original()
+
+    def record_refused_copy(self) -> None:
+        """A copy that finds no open order needs allowance. That delays its original only for an order that is held."""
+        orders = self.original.uncovered_orders if self.original else ()
+        if not any(order.may_be_held and order._outcome is None for order in orders):
+            self._release_original()
+
+    def _release_original(self) -> None:
+        if (original := self.original) is not None:
+            self.original = None
+            original.undecided_copy_count -= 1
+            original._deliver_outcome()
 
     def _deliver_outcome(self) -> None:
         if (outcome := self._outcome) is None or self.undecided_copy_count > 0:
             return
         for waiter in self.waiters:
-            waiter.capacity.release()
+            waiter.release_capacity()
             if isinstance(waiter.future, ThreadFuture):
                 waiter.future.deliver_outcome(outcome)
             elif waiter.future.done():

@@ -37,6 +37,9 @@ MIN_IMMEDIATE_RETRY_COUNT = 4
 INITIAL_FAN_OUT = 4
 MAX_RETRY_DELAY_S = 1.0
 MAX_REFUSAL_MESSAGE_LENGTH = 500
+# Up to this many times `max_in_flight_requests` await their expiry after a refusal without counting as in flight.
+MAX_WATCHED_FACTOR = 10
+WATCH_CHECK_INTERVAL_S = 0.25
 
 
 class Submitter:
@@ -59,6 +62,7 @@ class Submitter:
         self._submission_indexes = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
         self._last_connection_failure = ""
+        self._watch_check_time = 0.0
 
     def track_request(self, request: Request, on_update: UpdateCallback | None, waiter: Waiter) -> None:
         """Starts to send `request`, unless it is already in flight. The caller limits the number of waiters."""
@@ -149,21 +153,35 @@ class Submitter:
         # A faulty validator can keep what it refuses, and a repeated payment cannot be undone.
         is_trusted = refusal.code in PERMANENT_REFUSALS or self._transport.confirmation_count == 1
         submission.needs_expiry |= not is_trusted and moves_collateral(submission.actions)
-        submission.refusal_error = submission.make_refusal_error(refusal, reason)
+        submission.refusal_reason = reason
         if not self._report_refusal(submission):
             max_wait_s = self._transport.genesis.max_request_lifetime_ms / 1000 + self._settings.outcome_timeout_s
             submission.deadline = min(submission.deadline, time.monotonic() + max_wait_s)
             self._start_watching(submission)
+            if len(self._watched) <= MAX_WATCHED_FACTOR * self._settings.max_in_flight_requests:
+                for waiter in submission.waiters:
+                    waiter.release_capacity()
 
     def _report_refusal(self, submission: Submission) -> bool:
         """The only function that ends a request as refused. Returns whether it did."""
-        if submission.refusal_error is None or submission.may_be_held:
+        if submission.refusal_reason is None or submission.last_refusal is None or submission.may_be_held:
             return False
-        if submission.needs_expiry and len(submission.expired_endpoints) < self._transport.agreement_count:
+        if submission.needs_expiry and not self._is_expiry_reported(submission):
             return False
         submission.request.may_be_held = False
-        self._end_submission(submission, submission.refusal_error)
+        self._end_submission(
+            submission, submission.make_refusal_error(submission.last_refusal, submission.refusal_reason)
+        )
         return True
+
+    def _is_expiry_reported(self, submission: Submission) -> bool:
+        """As for its refusal, all reachable endpoints suffice for a request that moves no collateral."""
+        reporters = submission.expired_endpoints
+        if len(reporters) >= self._transport.agreement_count:
+            return True
+        if not reporters or not self._is_near_expiry(submission) or moves_collateral(submission.actions):
+            return False
+        return not any(self._iterate_responsive_endpoints(reporters))
 
     def _stop_sending(self, submission: Submission, reason: str, min_refusal_count: int) -> None:
         if submission.last_refusal:
@@ -324,7 +342,12 @@ class Submitter:
             self._check_queue(queue, now, result_timeout_s)
             if queue.submissions:
                 self._broadcast_overdue_cancels(queue, now, result_timeout_s)
+        if now < self._watch_check_time:
+            return
+        self._watch_check_time = now + WATCH_CHECK_INTERVAL_S
         for submission in list(self._watched.values()):
+            if submission.expired_endpoints and self._report_refusal(submission):
+                continue
             if now >= min(submission.deadline, submission.send_time + MAX_RETRY_DELAY_S * submission.watch_round_count):
                 self._watch_submission(submission, now)
 
@@ -466,12 +489,14 @@ class Submitter:
             time.monotonic() - submission.start_time > submission.get_remaining_lifetime_s()
         )
         if submission.last_refusal is None or not is_aged_out:
-            submission.last_refusal = refusal
+            submission.last_refusal, submission.refusal_time = refusal, time.monotonic()
             # A single endpoint's report of the expiry would be no more reliable than its refusal.
             submission.needs_expiry |= refusal.code not in IMMEDIATE_REFUSALS and self._transport.agreement_count > 1
         if refusal.endpoint in submission.unrefused_sends:
             submission.unrefused_sends.remove(refusal.endpoint)
         submission.all_refusing_endpoints |= {refusal.endpoint}
+        if len(submission.all_refusing_endpoints) >= self._transport.agreement_count:
+            submission.record_refused_copy()
         if self._report_refusal(submission):
             return
         if queue := self._find_queue(submission, refusal.endpoint):
