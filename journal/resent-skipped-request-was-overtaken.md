@@ -6,6 +6,8 @@
 
 **Fix.** The sender states its committed height, and the leader drops a request only for a commit above that. The leader cannot use the request's outcome, because its execution may lag.
 
-**Test.** `InlineRouteTest.RequestThatIsResentAfterItsCommitPrecedesItsSuccessor`.
+The broadcast route had the same assumption. A resent request could make a batch with a committed digest, which was accepted and then dropped. Such a batch now names the author's latest one as its predecessor.
+
+**Tests.** `InlineRouteTest.RequestThatIsResentAfterItsCommitPrecedesItsSuccessor` and `RequestOrderTest.SkippedRequestIsListedAfterEachResend`.
 
 **Cost.** A few bytes in each message to the leader.

@@ -92,6 +92,17 @@ TEST_F(RequestOrderTest, RequestFromAnUndoneClockStepDoesNotBlockItsAccount) {
   EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests, encode(later_request));
 }
 
+TEST_F(RequestOrderTest, SkippedRequestIsListedAfterEachResend) {
+  const SubmitRequests::Entry entry{{make_request_id({}, driver.now.unix_ms + 10'000), Bytes(100)}};
+  for (std::uint64_t height = 1; height <= 4; ++height) {
+    ASSERT_EQ(submit_entry(entry), std::nullopt);
+    driver.advance_time(10ms);
+    const Batch batch = take_sent<BatchMessage>().at(0).message.batch;
+    EXPECT_EQ(select_batches(), list_references({batch}));
+    commit_block(make_block(height, {batch}));
+  }
+}
+
 class RelayTest : public MempoolFixture {
  protected:
   RelayTest()

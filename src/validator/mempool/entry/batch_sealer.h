@@ -23,6 +23,7 @@ class BatchSealer {
 
   const NetworkView& view_;
   OpenRequests& requests_;
+  std::optional<Hash> latest_digest_;
   MonotonicTime previous_seal_time_;
 };
 
