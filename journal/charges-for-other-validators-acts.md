@@ -19,6 +19,11 @@ of every broadcast request, and authors that seal again. Comparing the arrival w
 
 **Remaining.** A copier is stopped only after about 10 MiB, and two or three can go on for ever on what their executed copies earn. On four saturated cores that load got 1 of 409 orders refused in one run of the 25-validator case.
 
+**The intermittent failures.** The copiers' case was traced on three saturated cores. All eight copiers were warned after 10 s, and went on within their balances. The chain fell to one block a second, orders took up to 7 s, and the
+admission window then refused 22 of 415. That is overload by the [one-time balances](useless-batches-filled-disks.md). Leaving the copiers' bytes out of the window would only turn the refusals into expiries, and recognizing
+copies gains nothing against colluders, who can sign useless requests instead. The misattribution case showed [a collapse of the window](slow-leader-collapsed-the-admission-window.md), which is fixed. Its refusals after the faulty leader's exit were not reproduced;
+that collapse is their likely cause, since starved processors also add latency.
+
 **A reduced test workload.** Commit d421d04 cut the simulator's copier test from 1,500 to 600 requests after it failed. The 1,500-request case is restored beside it, with its seed and assertions, as
 `UnexecutedRequestsTest.CopiersGetNoRequestOfTheCopiedValidatorRefused`. It passes on 1185bd9, with no refusal and only the three copiers warned, so it is an ordinary test. The cause of the earlier failure was not established.
 

@@ -59,3 +59,10 @@ order instead of 0.8, and about a round for each block. Blocks of a quarter of t
 [small blocks](admission-window.md#wrong-guesses) cost throughput. At 300,000/s, 128 of 2.4 million orders expired.
 They hardly waited in a queue, because the slowest commit took 1.7 s of a lifetime of 10 s. Two machines kept losing their links in that run, and a client also reports a refused order as expired if
 another copy may have been accepted. Which of the two applies was not confirmed.
+
+## Overload by signature checks
+
+100 libsodium validators on one machine committed 2,785 of 20,000 orders/s. At the simulator's 55 µs for a check, that load needs 110 cores, and 32 cores could check 5,800 orders/s if they did nothing else. So the low rate is the machine's limit.
+
+In the simulator, seven validators that could check 500 requests/s were offered 10,000/s for 20 s, with a lifetime of 3 s. The chain kept committing, and reached about the checkers' rate after 10 s. 2,879 orders of the first two seconds expired, because the
+window is open until a request is late, and 496 later ones. The p99 stayed between 2.7 and 6.7 s; the smallest window alone holds over 2 s of such a capacity. Nothing was changed for it.

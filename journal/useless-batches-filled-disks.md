@@ -14,6 +14,12 @@ leader up to n checks before a proposal.
 
 **Remaining.** The initial balances, and a leader's blocks until the first has executed, are a one-time cost after each restart of the honest validators. With 33 faulty validators the sustained rate is 8.8 GB a day, which is 5% of the daily load but 30 times an idle chain.
 
+**Why the one-time cost stays.** A voter learns that a batch is useless only when its block executes, and votes do not wait for that. So a faulty author can commit as much junk as an honest one may have uncommitted, and after a restart no
+history tells them apart. A minute of an idle chain is 208 kB, which is 6 kB for each of 33 faulty validators, and less than one request of 16 KiB. Smaller balances would lower the figure, but refuse the bursts of a busy validator after a restart.
+Likewise a refill of an idle chain's 0.3 GB a day among 33 would give an honest validator's clients 100 bytes a second.
+
+The case of one leader of four has a limit of 0.9 GB a day over 40 s. Five of six runs gave 0.52 to 0.56. The sixth gave 0.89: the difference is the 160 kB of one faulty term, so it can fail if the leader's first term starts late.
+
 **Tests.** `UnexecutedRequestsTest.FaultyLeaderStopsAddingUselessBatchesToTheChain` and `BudgetsTest.LeaderIsExhaustedOnlyByAQuorumOfReportsAboutAtMostFLeaders`. `test_unexecuted_requests.py` has the one-time cost, as an expected failure.
 
 **Cost.** After a start, a leader lists at most 8 n KiB (up to 256) of one sender without a quorum of hints before they commit. That doubles with each such commit.

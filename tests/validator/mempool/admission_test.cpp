@@ -254,6 +254,16 @@ TEST_F(AdmissionWindowTest, FloodThatFillsItGetsNoOrderOfASmallClientRefused) {
   EXPECT_GT(refused_count, 0U);
 }
 
+TEST_F(AdmissionWindowTest, LostProbeRefusesOrdersOnlyUntilItsResendIsAnswered) {
+  drops_probes = true;
+  EXPECT_EQ(run_load(1, 0, 600ms).refused_count, 0U);
+  EXPECT_GT(run_load(1, 0, 400ms).refused_count, 20U);
+  EXPECT_EQ(submit_request(100, RequestPriority::cancel), std::nullopt);
+  drops_probes = false;
+  run_load(0, 60, UplinkMonitor::kMaxQueueDelay + 100ms);
+  EXPECT_EQ(run_load(1, 60, 1s).refused_count, 0U);
+}
+
 TEST_F(AdmissionWindowTest, StallDoesNotEndAnOverload) {
   run_load(10, 1, 4s);
   report_health(ChainHealth::stalled);

@@ -21,8 +21,9 @@ class MempoolFixture : public testing::Test {
                   genesis.min_block_interval_ms = min_block_interval_ms;
                   genesis.max_block_actions = 100'000;
                 }},
-        driver{network, 0,
-               [&](const ComponentContext& context) { return std::make_unique<ProbeResponder>(context, options); }} {
+        driver{network, 0, [&](const ComponentContext& context) {
+                 return std::make_unique<ProbeResponder>(context, options, drops_probes);
+               }} {
     for (std::size_t peer = 1; peer < validator_count; ++peer) {
       driver.deliver_message(LinkChanged{static_cast<PeerIndex>(peer), true});
     }
@@ -101,6 +102,7 @@ class MempoolFixture : public testing::Test {
     return driver.take_peer_messages<MempoolPeerMessage, Message>();
   }
 
+  bool drops_probes = false;
   TestNetwork network;
   ComponentDriver<MempoolInput> driver;
   std::uint64_t counter = 0;

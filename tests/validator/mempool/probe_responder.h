@@ -4,11 +4,12 @@
 
 namespace furrow::mempool {
 
-// A mempool whose peers answer each UplinkProbe at once.
+// A mempool whose peers answer each UplinkProbe at once, unless `drops_probes` is set.
 class ProbeResponder final : public Component<MempoolInput>, Outbox {
  public:
-  ProbeResponder(const ComponentContext& context, const Options& options)
+  ProbeResponder(const ComponentContext& context, const Options& options, const bool& drops_probes)
       : outbox_{context.outbox},
+        drops_probes_{drops_probes},
         mempool_{make_mempool({context.chain, context.self, context.signer, context.verifier, *this, context.metrics,
                                context.random_seed},
                               options)} {}
@@ -26,11 +27,13 @@ class ProbeResponder final : public Component<MempoolInput>, Outbox {
   void send_to_peers(std::span<const PeerIndex> peers, PeerMessage message) override {
     const auto* const probe = std::get_if<UplinkProbe>(std::get_if<MempoolPeerMessage>(&message));
     if (probe == nullptr) return outbox_.send_to_peers(peers, std::move(message));
+    if (drops_probes_) return;
     for (const PeerIndex peer : peers) replies_.push_back({peer, UplinkProbeReply{probe->probe_number}});
   }
   void stop_validator(StopReason reason, Error error) override { outbox_.stop_validator(reason, std::move(error)); }
 
   Outbox& outbox_;
+  const bool& drops_probes_;
   std::unique_ptr<Component<MempoolInput>> mempool_;
   std::vector<FromPeer<MempoolPeerMessage>> replies_;
 };

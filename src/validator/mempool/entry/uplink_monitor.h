@@ -35,7 +35,10 @@ class UplinkMonitor {
     // A link's queue ends with the link.
     if (!view_.links.has_quorum()) return discard_probe();
     if (reply_deadline_) {
-      if (deadline.poll_timer(*reply_deadline_)) is_saturated_ = true;
+      if (!deadline.poll_timer(*reply_deadline_)) return;
+      is_saturated_ = true;
+      // A full queue may have dropped the probe or its replies.
+      if (deadline.consume_period(next_probe_time_, kMaxQueueDelay)) send_probe();
       return;
     }
     const std::optional<MonotonicTime> seal_time = view_.find_own_unlisted_time(unix_ms);
@@ -46,7 +49,8 @@ class UplinkMonitor {
     replying_peers_.clear();
     reply_deadline_ = deadline.get_now() + kMaxQueueDelay + view_.rounds.get_unloaded_round_time();
     deadline.schedule_wakeup(*reply_deadline_);
-    view_.context.outbox.send_to_peers(view_.links.get_connected_peers(), UplinkProbe{++probe_number_});
+    ++probe_number_;
+    send_probe();
   }
 
   // Call it after a pause of this process, which says nothing about the uplink.
@@ -56,6 +60,10 @@ class UplinkMonitor {
   }
 
  private:
+  void send_probe() const {
+    view_.context.outbox.send_to_peers(view_.links.get_connected_peers(), UplinkProbe{probe_number_});
+  }
+
   const NetworkView& view_;
   std::uint64_t probe_number_ = 0;
   std::optional<MonotonicTime> reply_deadline_;  // Set while the probe has at most f replies.
