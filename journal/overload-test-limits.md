@@ -16,9 +16,11 @@ review showed that it ignores a stall at either end. The test now counts from th
 | A third; 220 ms | 6 | 36,656 to 38,611 | 36,362 to 37,620 |
 | A quarter; 260 ms | 6 | 37,228 to 38,740, with a p99 above 500 ms | 38,009 to 38,249 |
 
-No setting reaches 38,000 on every seed. A trace showed blocks in groups of three, with an idle round between groups. The cause was the simulator's cost model: the executor paid for all queued blocks before it
-hashed or committed the first. The real executor takes 512 actions at a time, and reads its inbox between steps. The simulator now delays a large block by its cost and lets results and commits pass. The chain then commits over 99%,
-and the test requires 95% again. The node is unchanged, so this says nothing new about real machines.
+No setting reached 38,000 on every seed. A trace showed blocks in groups of three, with an idle round between groups. The cause was the simulator's cost model: the executor paid for all queued blocks before it
+hashed or committed the first. The real executor takes 512 actions at a time, and reads its inbox between steps. The simulator now delays a large block by its cost and lets results and commits pass.
+That gave 37,793 to 38,357 on six seeds, and the test requires 95% again. Of those 12 cases, one missed that and one had a p99 of 502 ms, both on other seeds than the test's. The node is unchanged.
+
+A block limit of two ninths passed all 12, at 38,363 to 38,525. It was undone, because on disks that allow 10,000 orders/s it committed 6,300 to 7,800 on 15 seeds. A quarter commits over 8,200 on 11 of them, and as little on the other four.
 
 ## A steady delay of 500 ms
 

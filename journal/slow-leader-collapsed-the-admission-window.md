@@ -6,9 +6,13 @@ delayed each proposal by 400 ms got 90% of 20,000 orders/s refused, for as long 
 **Cause.** The window is the commit rate times a delay of at most 2.5 target delays, once requests are refused. If the latency exceeds that for a reason other than the load, less is admitted, the commit rate falls, and so does the window:
 from 3 MB to its minimum of 128 KiB in 10 s.
 
-**Fix.** An overload never empties the queue, whereas the honest terms between slow ones do. For 5 s after the offered load has committed without a queue, the window holds 5 s of it, up to the usual load.
+**Fix.** An overload empties the queue only through refusals, whereas the honest terms between slow ones do. For 5 s after the offered load has committed without a queue or a recent refusal, the window holds 5 s of it, up to the usual load.
 
 **Test.** `OverloadTest.LeaderThatDelaysEachProposalGetsNoOrderOfTheDailyLoadRefused`.
 
 **Cost.** If execution or disks suddenly fall below a load that they carried, refusals start after up to 5 s instead of 1 to 2 s, so more of those orders expire. Slow links and checkers have their own signals.
-Above the usual load, slow leaders can still get orders refused.
+
+**Failed attempt.** Counting an empty queue after refusals too cut the refusals at 40,000 orders/s from 65% to 18%. But overloaded disks also empty their queue now and then, and their p99 rose from under 1 s to 5 s.
+`DailyLoadOnDisksThatAllowHalfOfIt` guards against that.
+
+**Remaining.** Once refusals have begun, above 1.5 times the usual load or after 5 s of slow leaders in a row, the window can still collapse while such leaders go on. `...DoesNotCollapseTheWindowAboveTheUsualLoad` is the expected failure.

@@ -256,8 +256,11 @@ TEST_F(AdmissionWindowTest, FloodThatFillsItGetsNoOrderOfASmallClientRefused) {
 
 TEST_F(AdmissionWindowTest, LostProbeRefusesOrdersOnlyUntilItsResendIsAnswered) {
   drops_probes = true;
-  EXPECT_EQ(run_load(1, 0, 600ms).refused_count, 0U);
-  EXPECT_GT(run_load(1, 0, 400ms).refused_count, 20U);
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(submit_request(), std::nullopt);
+    driver.advance_time(600ms);
+  }
+  EXPECT_EQ(submit_request(), ErrorCode::overloaded);
   EXPECT_EQ(submit_request(100, RequestPriority::cancel), std::nullopt);
   drops_probes = false;
   run_load(0, 60, UplinkMonitor::kMaxQueueDelay + 100ms);

@@ -295,8 +295,8 @@ TEST_F(SignerLimitTest, NoNumberOfAccountsAndAddressesTakesAClientsCredit) {
 
 TEST_F(SignerLimitTest, TradeKeysShareTheirAccountsDebtWhichBlocksNoRevocation) {
   report_balance(SignerLimiter::kReserveBytes);
-  std::uint64_t key = 0;
-  while (key < 100 && !submit_entry(make_funded_entry(++key, kTrader))) commit_own_batches(ignored);
+  std::uint64_t key = 1;
+  for (; key < 100 && !submit_entry(make_funded_entry(key, kTrader)); ++key) commit_own_batches(ignored);
   EXPECT_EQ(key, 3U);
   while (!submit_entry(make_funded_entry(key, kTrader, {exchange::RevokeTradeKey{}}))) commit_own_batches(ignored);
   EXPECT_EQ(submit_entry(make_funded_entry(kTrader, kTrader, {exchange::RevokeTradeKey{}})), std::nullopt);
