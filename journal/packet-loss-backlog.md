@@ -19,10 +19,14 @@ fetch queued another copy of its batches.
 The copies were thus only half of the cause. CUBIC carried about a fifth of the load during the loss, so over 1 MB of accepted requests waited in each socket's buffer, and its window took 8 s to grow back.
 Requests must commit in order, so nothing may overtake that backlog. BBR keeps the full load committing during the loss.
 
-A timer for responses in flight was rejected, because no timeout fits both a lossy link and a lost response. Resetting a slow link would drop the backlog, but could keep a
-large message from ever arriving.
+A timer for responses in flight was rejected, because no timeout fits both a lossy link and a lost response.
 
-## Tests and limits
+The first version checked for loss only before a write, so one large sync response stayed on CUBIC with a window of two segments; a heal after 30% loss took 6.8 s. A timer now checks every 100 ms while 16 KiB are queued.
 
-`FetchingTest.RepeatedRequestGetsNoCopyOfABatchInFlight` and `SocketTunerTest`. Real packet loss needs root, so CI tests the condition for the switch, but not its effect.
-Where the kernel does not permit BBR, the second row applies; the node logs that at its start. A fetch can still get one copy from each peer that it asks.
+Without BBR the second row still applied (9.5 s). The link is now replaced, which restarts slow start: 2.9, 3.3 and 3.6 s. An unconditional version reset 29 links in one run with 1 s
+without a retransmission as the end of the loss, and 18 with 1.5 s. A link is kept if its round trip has grown, which shows a full path, or until it has delivered as much as its largest message.
+
+## Tests and cost
+
+`FetchingTest.RepeatedRequestGetsNoCopyOfABatchInFlight`, `SocketTunerTest`, `LossMonitorTest`, and `PacketLossTest`, which drops real packets and is skipped without root.
+Without BBR, links can also be replaced while the loss lasts, and orders are then briefly refused as `no_quorum`. A fetch can still get one copy from each peer that it asks.

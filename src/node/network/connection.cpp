@@ -6,13 +6,15 @@
 #include <boost/describe/enum_to_string.hpp>
 
 #include "network/frame_compression.h"
-#include "network/socket_tuner.h"
 
 namespace furrow::network {
 namespace {
 
 // A relayed proposal fits in one turn, and so in one write.
 constexpr PerLane<std::size_t> kTurnBytes{192 * kKibibyte, 256 * kKibibyte};
+// No congestion window delays less data for long.
+constexpr std::size_t kMinLossCheckBytes = 16 * kKibibyte;
+constexpr std::chrono::milliseconds kLossCheckInterval{100};
 
 Metric& get_lane_counter(MetricRegistry& metrics, Lane lane, std::string_view name, std::string_view help) {
   return metrics.get_counter(name, help, fmt::format("lane=\"{}\"", kLaneNames[lane]));
@@ -48,6 +50,7 @@ Connection::Connection(Socket socket, std::unique_ptr<TlsSession> tls, std::shar
   std::ignore = socket_.non_blocking(true, ignored);
   // A reset tells the peer at once, and leaves the kernel nothing to retransmit.
   std::ignore = socket_.set_option(Socket::linger{true, 0}, ignored);
+  if (const auto state = read_tcp_state(socket_.native_handle())) loss_monitor_.record_round_trip(*state);
 }
 
 void Connection::close() {
@@ -197,6 +200,7 @@ Result<void> Connection::deliver_message(ByteView encoded) {
 void Connection::enqueue_frame(SharedFrame frame) {
   if (!socket_.is_open()) return;
   queued_bytes_ += frame->size();
+  max_frame_bytes_ = std::max(max_frame_bytes_, frame->size());
   queue_.push_back(std::move(frame));
 }
 
@@ -222,8 +226,6 @@ Result<void> Connection::write_socket() {
   const std::optional<std::size_t> unacknowledged_bytes =
       resources_.lane == Lane::bulk ? read_unacknowledged_bytes() : 0;
   const bool is_prompt = unacknowledged_bytes == 0;
-  if (!has_adapted_to_loss_)
-    has_adapted_to_loss_ = adapt_to_loss(socket_.native_handle(), unacknowledged_bytes.value_or(0));
   SystemError error;
   const std::size_t size = socket_.write_some(asio::buffer(ciphertext.data(), ciphertext.size()), error);
   if (error && error != asio::error::would_block) return Error{error.message()};
@@ -231,7 +233,34 @@ Result<void> Connection::write_socket() {
   counters_.sent_bytes += size;
   counters_.prompt_write_count += is_prompt ? 1 : 0;
   resources_.sent_bytes.add(static_cast<std::int64_t>(size));
+  if (resources_.lane == Lane::bulk && unacknowledged_bytes.value_or(0) + size >= kMinLossCheckBytes)
+    schedule_loss_check();
   return {};
+}
+
+void Connection::schedule_loss_check() {
+  if (uses_bbr_ || std::exchange(is_loss_check_scheduled_, true)) return;
+  loss_timer_.expires_after(kLossCheckInterval);
+  loss_timer_.async_wait([self = shared_from_this()](const SystemError&) {
+    self->is_loss_check_scheduled_ = false;
+    if (self->socket_.is_open()) self->check_packet_loss();
+  });
+}
+
+void Connection::check_packet_loss() {
+  const std::size_t unacknowledged_bytes = read_unacknowledged_bytes().value_or(0);
+  const std::size_t queued_bytes = unacknowledged_bytes + unsent_ciphertext_.size() + queued_bytes_;
+  const std::optional<tcp_info> state = read_tcp_state(socket_.native_handle());
+  if (queued_bytes < kMinLossCheckBytes || !state) return;
+  uses_bbr_ = is_limited_by_loss(*state, queued_bytes) && select_bbr(socket_.native_handle());
+  if (uses_bbr_) return;
+  // Repeated reconnections must not keep a large message from ever arriving.
+  const bool has_made_progress = counters_.sent_bytes >= unacknowledged_bytes + max_frame_bytes_;
+  if (loss_monitor_.should_reconnect(*state, queued_bytes, read_monotonic_time()) && has_made_progress) {
+    return fail_link(make_error("packet loss has left a congestion window of {} segments for {} queued bytes",
+                                state->tcpi_snd_cwnd, queued_bytes));
+  }
+  schedule_loss_check();
 }
 
 // Encrypts up to one turn of queued frames. Small frames are gathered into one record; large ones are not copied.

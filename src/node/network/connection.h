@@ -6,6 +6,7 @@
 #include "network/link.h"
 #include "network/rate_limiter.h"
 #include "network/request_packing.h"
+#include "network/socket_tuner.h"
 #include "network/tls.h"
 
 namespace furrow::network {
@@ -68,6 +69,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Result<void> write_socket();
   Result<void> encrypt_queue(Bytes& ciphertext);
   void replace_front_keys();
+  // Repeats while much data is unacknowledged, because no further write may follow a large message.
+  void schedule_loss_check();
+  void check_packet_loss();
   // Absent if the kernel does not tell.
   std::optional<std::size_t> read_unacknowledged_bytes();
   void fail_link(const Error& error);
@@ -89,7 +93,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   KeyDictionary received_keys_;
 
   bool is_waiting_for_space_ = false;
-  bool has_adapted_to_loss_ = false;
+  bool uses_bbr_ = false;
+  bool is_loss_check_scheduled_ = false;
+  asio::steady_timer loss_timer_{socket_.get_executor()};
+  LossMonitor loss_monitor_;
+  std::size_t max_frame_bytes_ = 0;  // Of all that were queued.
   boost::container::deque<SharedFrame> queue_;
   std::size_t front_offset_ = 0;  // The encrypted part of queue_.front().
   std::size_t queued_bytes_ = 0;

@@ -25,6 +25,12 @@ bool select_congestion_control(int descriptor, std::string_view name) {
   return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), static_cast<socklen_t>(name.size())) == 0;
 }
 
+Duration estimate_queue_delay(const tcp_info& state, std::size_t queued_bytes) {
+  const std::size_t window_bytes = std::size_t{state.tcpi_snd_cwnd} * state.tcpi_snd_mss;
+  if (window_bytes == 0 || queued_bytes <= window_bytes) return {};
+  return Duration{(queued_bytes - window_bytes) * state.tcpi_rtt / window_bytes};
+}
+
 }  // namespace
 
 SocketTuner::SocketTuner(const Options& options) {
@@ -48,9 +54,8 @@ SocketTuner::SocketTuner(const Options& options) {
         "peer sockets use the default congestion control, because net.ipv4.tcp_allowed_congestion_control lacks cubic");
   }
   if (!has_bbr) {
-    log_message(
-        LogLevel::info,
-        "peer links recover slowly from packet loss, because net.ipv4.tcp_allowed_congestion_control lacks bbr");
+    log_message(LogLevel::info,
+                "peer links are slow during packet loss, because net.ipv4.tcp_allowed_congestion_control lacks bbr");
   }
 }
 
@@ -61,22 +66,27 @@ void SocketTuner::tune_socket(int descriptor) const {
 
 bool is_limited_by_loss(const tcp_info& state, std::size_t queued_bytes) {
   constexpr Duration kMaxQueueDelay = std::chrono::milliseconds{100};
-  const std::size_t window_bytes = std::size_t{state.tcpi_snd_cwnd} * state.tcpi_snd_mss;
-  if (state.tcpi_total_retrans == 0 || window_bytes == 0 || queued_bytes <= window_bytes) return false;
-  return Duration{(queued_bytes - window_bytes) * state.tcpi_rtt / window_bytes} > kMaxQueueDelay;
+  return state.tcpi_total_retrans > 0 && estimate_queue_delay(state, queued_bytes) > kMaxQueueDelay;
 }
 
-bool adapt_to_loss(int descriptor, std::size_t queued_bytes) {
-  // Saves the system call on most writes.
-  constexpr std::size_t kMinQueuedBytes = 64 * kKibibyte;
+bool LossMonitor::should_reconnect(const tcp_info& state, std::size_t queued_bytes, MonotonicTime now) {
+  // About the time of the handshakes and a slow start on a wide-area link.
+  constexpr Duration kReconnectionTime = std::chrono::milliseconds{1500};
+  record_round_trip(state);
+  if (std::exchange(retransmission_count_, state.tcpi_total_retrans) != state.tcpi_total_retrans)
+    retransmission_time_ = now;
+  // A queue on the path shows that the link's capacity is the limit.
+  const bool is_path_full = state.tcpi_rtt - min_round_trip_us_ > min_round_trip_us_ / 4;
+  return retransmission_count_ > 0 && !is_path_full && now >= retransmission_time_ + kReconnectionTime &&
+         estimate_queue_delay(state, queued_bytes) > kReconnectionTime;
+}
+
+bool select_bbr(int descriptor) { return select_congestion_control(descriptor, "bbr"); }
+
+std::optional<tcp_info> read_tcp_state(int descriptor) {
   tcp_info state{};
   socklen_t length = sizeof state;
-  if (queued_bytes < kMinQueuedBytes || getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &state, &length) != 0 ||
-      !is_limited_by_loss(state, queued_bytes)) {
-    return false;
-  }
-  select_congestion_control(descriptor, "bbr");
-  return true;
+  return getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &state, &length) == 0 ? std::optional{state} : std::nullopt;
 }
 
 }  // namespace furrow::network

@@ -31,5 +31,21 @@ TEST(SocketTunerTest, AConnectionIsLimitedByLossOnlyWithRetransmissionsAndAStand
   EXPECT_FALSE(is_limited_by_loss(state, 1'000'000)) << "a burst on a LAN";
 }
 
+TEST(LossMonitorTest, ReconnectsOnlyAfterTheLossHasEndedOnAPathWithoutAQueue) {
+  using namespace std::chrono_literals;
+  LossMonitor monitor;
+  tcp_info state{.tcpi_snd_mss = 1'000, .tcpi_rtt = 100'000, .tcpi_snd_cwnd = 10};
+  MonotonicTime now{1h};
+  EXPECT_FALSE(monitor.should_reconnect(state, 1'000'000, now)) << "slow start";
+  for (int index = 0; index < 3; ++index) {
+    ++state.tcpi_total_retrans;
+    EXPECT_FALSE(monitor.should_reconnect(state, 1'000'000, now += 1s)) << "continuing loss";
+  }
+  EXPECT_TRUE(monitor.should_reconnect(state, 1'000'000, now += 2s));
+  EXPECT_FALSE(monitor.should_reconnect(state, 100'000, now)) << "a short queue";
+  state.tcpi_rtt *= 2;
+  EXPECT_FALSE(monitor.should_reconnect(state, 1'000'000, now)) << "a slow link";
+}
+
 }  // namespace
 }  // namespace furrow::network
