@@ -15,7 +15,9 @@ ChainHealth HealthMonitor::poll_health(NextDeadline& deadline) {
     stalled_height_start_time_ = start_time;
   }
   if (stalled_height_start_time_ == start_time) return ChainHealth::stalled;
-  const bool is_overdue = deadline.poll_timer(start_time + replica_.chain.get_block_interval() + kMaxCertificateDelay);
+  const Duration certificate_delay =
+      std::max(kMinCertificateDelay, kMaxCertificateDelay - replica_.links.get_quorum_round_trip() * 3 / 2);
+  const bool is_overdue = deadline.poll_timer(start_time + replica_.chain.get_block_interval() + certificate_delay);
   return is_overdue ? ChainHealth::uncertain : ChainHealth::healthy;
 }
 

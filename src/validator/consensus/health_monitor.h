@@ -7,8 +7,11 @@ namespace furrow::consensus {
 // The validator's one judgement of whether the chain commits.
 class HealthMonitor {
  public:
-  // Beyond the block interval. Faulty peers can lengthen the view timeout, but cannot move this time.
+  // Beyond the block interval. Faulty peers can lengthen the view timeout, but cannot lengthen this time.
   static constexpr Duration kMaxCertificateDelay = std::chrono::milliseconds{600};
+  // A certificate can still arrive 1.5 round trips after a quorum loss, so the delay is that much shorter, down to
+  // this.
+  static constexpr Duration kMinCertificateDelay = std::chrono::milliseconds{250};
   static constexpr Duration kMinStallTimeout = std::chrono::seconds{1};
   // Beyond four block intervals. It detects a run of view changes, in which certificates form and commit nothing.
   static constexpr Duration kMaxCommitDelay = std::chrono::seconds{4};

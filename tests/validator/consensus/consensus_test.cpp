@@ -383,7 +383,7 @@ TEST_F(ConsensusTest, ReportsAnOverdueCertificateHoweverLongTheRoundTripsAre) {
   const auto get_last_status = [&] { return driver.take_messages<GatewayInput, ConsensusStatus>().back(); };
   enter_first_voting_term();
   driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 3s)});
-  driver.advance_time(840ms);
+  driver.advance_time(490ms);
   EXPECT_EQ(get_last_status().health, ChainHealth::healthy);
   driver.advance_time(20ms);
   EXPECT_EQ(get_last_status().health, ChainHealth::uncertain);
