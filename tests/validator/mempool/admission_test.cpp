@@ -36,6 +36,7 @@ TEST_F(AdmissionTest, FollowersRequestsInTransitDoNotOvertakeARefusedOne) {
     return take_sent<ForwardingResult>().back().message.refusals.at(0);
   };
   driver.deliver_message(LinkChanged{kFollower, true});
+  driver.deliver_message(SubmitRequests{.follower = kFollower});
   report_health(ChainHealth::no_quorum);
   EXPECT_EQ(forward_request(), ErrorCode::no_quorum);
   report_health(ChainHealth::healthy);
@@ -44,6 +45,8 @@ TEST_F(AdmissionTest, FollowersRequestsInTransitDoNotOvertakeARefusedOne) {
   EXPECT_EQ(submit_request(), std::nullopt);
   driver.deliver_message(SubmitRequests{.follower = kFollower});
   EXPECT_EQ(forward_request(), std::nullopt);
+  driver.deliver_message(LinkChanged{kFollower, false});
+  EXPECT_EQ(forward_request(), ErrorCode::no_quorum);
 }
 
 TEST_F(AdmissionTest, AfterAPauseSubmissionsBrieflyWaitForTheLinks) {

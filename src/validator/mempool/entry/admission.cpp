@@ -107,7 +107,8 @@ void Admission::restart_forwarding(PeerIndex follower) {
 }
 
 void Admission::update_follower_link(LinkChanged change) {
-  followers_.erase(change.peer);
+  // Requests from the closed link may still wait for their answer.
+  followers_[change.peer].persistent_refusal = ErrorCode::no_quorum;
   if (!change.is_up) return;
   const AdmissionReport report = make_report(reported_refusal_);
   followers_[change.peer].reported_refusal = report.refusal;

@@ -75,7 +75,7 @@ class Admission {
   TokenBucket small_client_reserve_us_ = cancel_reserve_us_;
   TokenBucket oracle_reserve_{kOracleReserveBytes, kOracleReserveBytes};
   std::optional<ErrorCode> reported_refusal_ = ErrorCode::recovering;
-  std::map<PeerIndex, Follower> followers_;  // Those with a live link.
+  std::map<PeerIndex, Follower> followers_;  // Those that have ever had a link.
 };
 
 }  // namespace furrow::mempool
