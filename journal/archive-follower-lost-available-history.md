@@ -16,3 +16,6 @@ The third also closes the gap after a failover to an upstream that has itself re
 **Tests.** `ArchiveTest.OutageWithinThePeersRetentionLosesNoHeight`, `ServerTest.RequestsForHistoryDelayPruningForALimitedTime` and `test_follower.py`.
 
 **Cost.** Such a follower stays `syncing` until it has executed the whole outage. A peer can make a node exceed its retention by 10 minutes of history.
+
+**Incomparable limits.** The independent, model-run operator test then gave a follower a size limit of 100 TB behind validators with an age limit. Its retention did not count as longer, and it lost 309 to 479 heights.
+A retention is now longer if either limit is (`RetentionLimitsTest`). Such a follower replays blocks where it took a snapshot.

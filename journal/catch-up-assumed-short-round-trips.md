@@ -16,7 +16,17 @@ Larger requests alone were rejected, because the time would still be proportiona
 
 **Tests.** `CatchUpTest.ManySmallBlocksTakeFewRoundTripsOrAreSkippedByASmallerSnapshot`, `LongLagStartsTheDownloadWithoutAGracePeriod` and `DistantFollowerStopsSyncingAtTheLagOfItsDownloads`.
 
-**Expected failure.** `DistantValidatorTest.CatchUpAfterALongPartitionExceedsTheResumeTimeout`. The simulator misses 5 s without any CPU cost after a partition of 30 s at 500 orders/s, whose gap is too small for a snapshot.
-In each of four seeds, the first block committed after 4.3 to 4.8 s, and a new order after more than 5 s. A partition of 70 s ends in a snapshot: 4.1 and 4.2 s with that load, but over 5 s in one run with random actions.
+**Second attempt.** After a partition of 30 s, too short for a snapshot, the simulator still missed 5 s.
+
+| Finding | Change |
+|---|---|
+| Headers came 576 per round trip, because only bulk responses raised that count. | Each prompt response quadruples it. That met 5 s in the simulator, which has no slow start; real processes took 6.2 and 6.7 s. |
+| The gap poll's answers and the offers waited 1 s behind headers on the new connections. | The first request for blocks waits for the poll. |
+| In slow start, a snapshot of 0.5 MB is faster than a thousand blocks. | A distant validator of a halted chain takes a cheaper snapshot from 512 heights. That threshold for everyone was rejected: each short pause would leave a gap in the history. |
+| With one of two peers overdue, 23 chunks took six round trips. | 8 requests per peer |
+
+Partitions of 3, 6, 11 and 30 s then healed in 3.8, 4.8, 4.6 and 5.3 s on saturated cores. About 0.8 s goes to the handshakes, 2 s to the download, and 1.3 to 1.9 s to consensus at that distance.
+The download grows with the smaller of the state and the gap, and a validator votes only for what it has executed, so no bound holds for every size.
+Tests: `DistantValidatorTest` and `CatchUpTest.DistantValidatorOfAHaltedChainRequestsOnlyTheSmallerSnapshot`.
 
 **Cost.** More outages end in a snapshot and a backfill. Beyond 150 ms, a follower may answer state queries at a lag of up to 2.55 s after a start, as it already did without one.

@@ -18,6 +18,8 @@ struct CommittedBlock {
 
 inline constexpr std::size_t kMaxSyncResponseBytes = 2 * kMebibyte;
 inline constexpr std::size_t kMaxHeadersPerResponse = 16384;
+// A gap of fewer heights calls for a snapshot only by its bytes.
+inline constexpr std::uint64_t kMinSnapshotGapHeights = 512;
 inline constexpr std::size_t kMaxSpansPerRequest = 1024;
 inline constexpr std::size_t kMaxFollowingResults = 512;
 inline constexpr std::size_t kMaxHistoryRanges = 1024;
@@ -67,12 +69,12 @@ struct RetentionLimits {
   std::uint64_t size_bytes = 0;
   FURROW_RECORD(RetentionLimits, age_s, size_bytes)
 
-  // Whether a node with these limits keeps heights that a node with `other` prunes, and prunes none earlier.
+  // Whether a node with these limits can keep heights that a node with `other` prunes.
   [[nodiscard]] bool is_longer_than(const RetentionLimits& other) const {
     const auto is_at_least = [](std::uint64_t limit, std::uint64_t other_limit) {
       return limit == 0 || (other_limit != 0 && limit >= other_limit);
     };
-    return *this != other && is_at_least(age_s, other.age_s) && is_at_least(size_bytes, other.size_bytes);
+    return !is_at_least(other.age_s, age_s) || !is_at_least(other.size_bytes, size_bytes);
   }
 };
 
@@ -86,7 +88,8 @@ struct GapRequest {
 struct GapResponse {
   std::uint64_t gap_bytes = 0;
   RetentionLimits retention;
-  FURROW_RECORD(GapResponse, gap_bytes, retention)
+  bool is_snapshot_cheaper = false;  // Than the replay of those blocks.
+  FURROW_RECORD(GapResponse, gap_bytes, retention, is_snapshot_cheaper)
 };
 
 // Asks which of the heights in `gaps` the peer can serve.

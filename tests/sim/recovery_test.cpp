@@ -195,9 +195,11 @@ TEST(DistantValidatorTest, CommitsResumeAfterAPartitionWithoutMissedBlocks) {
   expect_commit_after_distant_partition(0s);
 }
 
-// Expected to fail: a known issue. Validator 3 votes only after it has downloaded about 6,000 blocks.
-TEST(DistantValidatorTest, CatchUpAfterALongPartitionExceedsTheResumeTimeout) {
-  EXPECT_NONFATAL_FAILURE(expect_commit_after_distant_partition(30s), "the commit of a new order took over");
+// Validator 3 votes only after it has caught up with about 6,000 blocks.
+TEST(DistantValidatorTest, CommitsResumeAfterALongPartition) { expect_commit_after_distant_partition(30s); }
+
+TEST(DistantValidatorTest, CommitsResumeAfterAPartitionThatIsTooShortForASnapshot) {
+  expect_commit_after_distant_partition(10s);
 }
 
 struct Outage {

@@ -8,6 +8,8 @@ namespace furrow::sync {
 namespace {
 
 constexpr std::size_t kEstimatedPageBytes = kResultPageTargetBytes * 5 / 4;
+constexpr std::size_t kHeaderGrowthFactor = 4;
+constexpr std::size_t kMaxRequestedHeights = 4096;
 
 }  // namespace
 
@@ -75,7 +77,11 @@ bool BlockDownload::request_batches(BatchTask& task, NextDeadline& deadline) {
 // Each response costs a round trip, so a fast link gets about kMaxProofsPerResponse proofs, and a slow one far fewer.
 HeightRange BlockDownload::limit_heights(HeightRange heights) const {
   const std::uint64_t link_scale = context_.pool.scale_response_bytes(kMebibyte) / (16 * kKibibyte);
-  const std::uint64_t max_count = link_scale * link_scale;
+  std::uint64_t max_count = link_scale * link_scale;
+  // Small blocks cause too few bulk responses to raise that scale, so prompt responses of headers raise the count too.
+  if (context_.pool.estimate_round_trip() < RequestPool::kTargetResponseTime / 2)
+    max_count = std::max<std::uint64_t>(
+        max_count, std::min(kHeaderGrowthFactor * max_received_header_count_, kMaxRequestedHeights));
   return {heights.after, std::min(heights.last, heights.after + max_count)};
 }
 
@@ -214,6 +220,7 @@ ResponseQuality BlockDownload::add_response(PeerIndex peer, const HeadersRequest
     if (!proof_limit_.admit_size(max_block_count, kExpectedProofBlocks)) return ResponseQuality::oversized;
     if (!is_partial) {
       append_proof(peer, std::move(proof));
+      max_received_header_count_ = std::max(max_received_header_count_, header_count);
     } else if (partial_proof_ && previous_height >= partial_proof_->headers.front().height) {
       return ResponseQuality::oversized;
     } else {

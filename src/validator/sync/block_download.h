@@ -135,6 +135,7 @@ class BlockDownload {
   // The payload of the summarized blocks after the last certificate among them.
   std::uint64_t uncertified_bytes_ = 0;
   std::list<BatchTask> batch_tasks_;
+  std::size_t max_received_header_count_ = 0;   // In one response.
   SizeLimit proof_limit_;                       // For the proof that follows blocks_.
   std::optional<FinalityProof> partial_proof_;  // The verified end of that proof, if it takes several responses.
   std::optional<SyncRequestId> headers_request_id_;

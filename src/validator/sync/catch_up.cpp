@@ -8,6 +8,9 @@ namespace {
 
 // One read of the stored log is at most this fraction of the window, so that reading overlaps with execution.
 constexpr std::uint64_t kLogReadsPerWindow = 8;
+// Above kMinSnapshotGapHeights, the first request for blocks waits up to this long for the gap poll. A snapshot would
+// queue behind the responses.
+constexpr Duration kGapPollTimeout = std::chrono::milliseconds{600};
 
 }  // namespace
 
@@ -77,6 +80,7 @@ void CatchUp::advance(NextDeadline& deadline) {
     snapshot_download_.reset();
     snapshot_attempts_ = {};
     gap_poll_.reset();
+    first_request_time_.reset();
     progress_time_ = deadline.get_now();
     return;
   }
@@ -169,7 +173,10 @@ bool CatchUp::needs_snapshot(NextDeadline& deadline) {
     gap_poll_.clear_answers();
     return false;
   }
-  if (!gap_poll_.is_gap_large(applied_height_, deadline).value_or(false)) return false;
+  gap_poll_.note_target_height(lag_.get_target_height());
+  const std::optional<bool> is_gap_large = gap_poll_.is_gap_large(applied_height_, deadline);
+  if (is_gap_large) first_request_time_ = deadline.get_now();
+  if (!is_gap_large.value_or(false)) return false;
   is_snapshot_deferred_ = is_replay_required();
   if (is_snapshot_deferred_) gap_poll_.clear_answers();  // The replay outdates them.
   return !is_snapshot_deferred_;
@@ -199,6 +206,9 @@ void CatchUp::advance_blocks(NextDeadline& deadline) {
   }
   if (applied_height_ < stored_log_height_ && !is_log_gap_reached_) return block_download_.reset();
   if (!block_download_) {
+    if (!first_request_time_) first_request_time_ = deadline.get_now() + kGapPollTimeout;
+    const bool is_polled = lag_.is_syncing() && lag_.get_target_height() > applied_height_ + kMinSnapshotGapHeights;
+    if (is_polled && !deadline.poll_timer(*first_request_time_)) return;
     block_download_.emplace(context_, HeightRange{applied_height_, lag_.get_target_height()},
                             BlockDownload::Content::blocks);
   }

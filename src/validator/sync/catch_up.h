@@ -81,6 +81,7 @@ class CatchUp {
   Height applied_height_;
   std::deque<UnstoredCommit> unstored_commits_;
   std::uint64_t unstored_bytes_ = 0;
+  std::optional<MonotonicTime> first_request_time_;  // The end of the wait for the gap poll.
   MonotonicTime progress_time_;
   MonotonicTime next_snapshot_time_ = MonotonicTime::min();
 

@@ -12,6 +12,9 @@ class GapPoll {
  public:
   static constexpr SyncRequestId kRequestId = 0;
   static constexpr Duration kPollInterval = std::chrono::seconds{1};
+  // If the answers take this long and nothing commits meanwhile, the peers are distant and the chain may need this
+  // validator. New TCP connections then carry little data, so a gap whose snapshot is cheaper counts as large.
+  static constexpr Duration kDistantAnswerTime = std::chrono::milliseconds{100};
 
   explicit GapPoll(const DownloadContext& context) : context_{context} {}
 
@@ -23,7 +26,7 @@ class GapPoll {
                               response.gap_bytes != std::numeric_limits<std::uint64_t>::max();
     const std::uint64_t gap_bytes =
         needs_blocks ? std::min(response.gap_bytes, get_max_gap_bytes()) : response.gap_bytes;
-    answers_[peer] = gap_bytes;
+    answers_[peer] = {.gap_bytes = gap_bytes, .is_snapshot_cheaper = response.is_snapshot_cheaper};
     block_holders_.erase(peer);
     if (gap_bytes > 0 && gap_bytes <= get_max_gap_bytes()) block_holders_.insert(peer);
   }
@@ -32,6 +35,7 @@ class GapPoll {
   // A gap below the size of the snapshot that was just restored is not large. The gap grows during a restore, so one
   // would otherwise lead to the next, which takes the memory of two states.
   void set_snapshot_bytes(std::uint64_t size_bytes) { snapshot_bytes_ = size_bytes; }
+  void note_target_height(Height height) { target_height_ = height; }
   void clear_answers() { answers_.clear(); }
 
   // Polls periodically, and returns whether the answers call for a snapshot, or nothing while
@@ -44,8 +48,16 @@ class GapPoll {
     const bool is_poll_due = deadline.consume_period(next_poll_time_, kPollInterval);
     const std::size_t sufficient_count = std::min(peers.size(), 2 * context_.component.chain.get_max_faulty_count());
     std::optional<bool> is_large;
-    if (is_poll_due ? !answers_.empty() : answers_.size() >= sufficient_count) is_large = is_median_large();
+    if (is_poll_due ? !answers_.empty() : answers_.size() >= sufficient_count) {
+      if (const auto send_time = std::exchange(undecided_poll_time_, {})) {
+        is_urgent_ = is_validator && target_height_ > after_height && target_height_ == poll_target_height_ &&
+                     deadline.get_now() >= *send_time + kDistantAnswerTime;
+      }
+      is_large = is_median_large();
+    }
     if (is_poll_due) {
+      undecided_poll_time_ = deadline.get_now();
+      poll_target_height_ = target_height_;
       answers_.clear();
       context_.component.outbox.send_to_peers(peers,
                                               SyncPeerMessage{SyncRequest{kRequestId, GapRequest{after_height}}});
@@ -54,7 +66,9 @@ class GapPoll {
   }
 
   [[nodiscard]] std::size_t count_large_answers() const {
-    return std::ranges::count_if(answers_, [&](const auto& answer) { return answer.second > get_max_gap_bytes(); });
+    return std::ranges::count_if(answers_, [&](const auto& answer) {
+      return answer.second.gap_bytes > get_max_gap_bytes() || (is_urgent_ && answer.second.is_snapshot_cheaper);
+    });
   }
 
   // Whether more peers than can be faulty last answered that they hold the missing blocks.
@@ -85,7 +99,11 @@ class GapPoll {
 
   DownloadContext context_;
   RetentionLimits retention_;
-  std::map<PeerIndex, std::uint64_t> answers_;
+  std::map<PeerIndex, GapResponse> answers_;
+  Height target_height_;
+  Height poll_target_height_;
+  std::optional<MonotonicTime> undecided_poll_time_;
+  bool is_urgent_ = false;
   // Kept from poll to poll, because on a slow link the answers queue behind the blocks.
   std::set<PeerIndex> block_holders_;
   std::uint64_t snapshot_bytes_ = 0;

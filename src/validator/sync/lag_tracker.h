@@ -42,7 +42,7 @@ class LagTracker {
   // A follower needs three round trips for a block, and each may wait for an earlier request.
   static constexpr int kFollowerRoundTripCount = 6;
   // Consensus cannot close a lag of this many blocks within the grace period.
-  static constexpr std::uint64_t kMaxGraceHeightCount = 2048;
+  static constexpr std::uint64_t kMaxGraceHeightCount = 512;
 
   // A lag of this duration starts a download.
   Duration grace_period_;

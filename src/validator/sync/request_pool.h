@@ -36,7 +36,7 @@ class RequestPool {
   static constexpr std::size_t kMinAwaitedRequests = 2;
   static constexpr std::size_t kInitialAwaitedRequests = 6;
   static constexpr std::size_t kMaxAwaitedRequests = 16;
-  static constexpr std::size_t kMaxRequestsPerPeer = 4;
+  static constexpr std::size_t kMaxRequestsPerPeer = 8;
   static constexpr Duration kTargetResponseTime = std::chrono::seconds{1};
   // If this many random peers are all late, or more than can be faulty, the cause is the node's own link, and repeating
   // their requests would only slow it further. With a third of the peers silent, that is wrong once in 729 times.

@@ -14,7 +14,7 @@ class ServingQueue {
   using Message = std::variant<CommitQuery, SnapshotQuery, SyncRequest>;
 
   // Room for an honest peer's catch-up and backfill requests, its queries and a few gap polls.
-  static constexpr std::size_t kMaxMessagesPerPeer = 16;
+  static constexpr std::size_t kMaxMessagesPerPeer = 32;
   // An idle peer saves up to this much of its share, so that its small requests pass others' large ones.
   static constexpr std::int64_t kMaxCreditBytes = 8 * kMebibyte;
 

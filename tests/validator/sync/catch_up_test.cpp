@@ -279,9 +279,33 @@ TEST_F(CatchUpTest, ManySmallBlocksTakeFewRoundTripsOrAreSkippedByASmallerSnapsh
     for (int index = 0; index < 5000; ++index) apply_commit(*server, chain.append_commit({.batch_count = 1}));
     chain.states.clear();
     disk.restore_image({});
+    // The chain commits during each gap poll.
+    behaviors[1] = [&](SyncPeerMessage& message) {
+      if (find_response_body<GapResponse>(message) != nullptr) commit_block();
+      return kRoundTrip;
+    };
     EXPECT_LT(connect_and_catch_up(), 12 * kRoundTrip);
     EXPECT_EQ(count_restored_snapshots(), snapshot_count);
   }
+}
+
+TEST(RetentionLimitsTest, ASizeLimitCanKeepHeightsThatAnAgeLimitPrunes) {
+  EXPECT_TRUE(RetentionLimits{.size_bytes = 1'000'000}.is_longer_than({.age_s = 10}));
+  EXPECT_FALSE(RetentionLimits{.age_s = 10}.is_longer_than({.age_s = 10}));
+  EXPECT_FALSE(RetentionLimits{.age_s = 10}.is_longer_than({}));
+}
+
+TEST_F(CatchUpTest, DistantValidatorOfAHaltedChainRequestsOnlyTheSmallerSnapshot) {
+  start_server();
+  for (int index = 0; index < 3000; ++index) apply_commit(*server, chain.append_commit({.batch_count = 1}));
+  connect_and_catch_up();
+  EXPECT_EQ(count_restored_snapshots(), 0) << "nearby peers";
+  behaviors[1] = behaviors[2] = behaviors[3] = [](SyncPeerMessage& /*message*/) { return 240ms; };
+  disk.restore_image({});
+  requests.clear();
+  connect_and_catch_up();
+  EXPECT_EQ(count_restored_snapshots(), 1);
+  EXPECT_EQ(count_requests<HeadersRequest>(), 0);
 }
 
 TEST_F(CatchUpTest, LargeGapIsClosedByASnapshotAndThenBackfilled) {
