@@ -4,7 +4,7 @@ info:
   version: '1'
   description: >-
     The HTTP endpoints of a validator. api.md explains them and the WebSocket at /v1/ws, whose JSON messages are the
-    schemas ClientFrame and ServerFrame. encoding.md specifies signatures and proofs.
+    schemas ClientFrame and ServerFrame. encoding.md specifies signatures, proofs and the defaults of missing fields.
 paths:
   /v1/requests:
     post:
@@ -481,7 +481,7 @@ components:
     PlaceOrder:
       type: object
       additionalProperties: false
-      required: [type, market, side, price, quantity, client_order_id]
+      required: [type]
       properties:
         type: {const: place_order}
         market: {$ref: '#/components/schemas/u16'}
@@ -495,14 +495,14 @@ components:
     CancelOrder:
       type: object
       additionalProperties: false
-      required: [type, client_order_id]
+      required: [type]
       properties:
         type: {const: cancel_order}
         client_order_id: {$ref: '#/components/schemas/u64'}
     ReplaceOrder:
       type: object
       additionalProperties: false
-      required: [type, client_order_id, price, quantity]
+      required: [type]
       properties:
         type: {const: replace_order}
         client_order_id: {$ref: '#/components/schemas/u64'}
@@ -511,7 +511,7 @@ components:
     CancelOrderById:
       type: object
       additionalProperties: false
-      required: [type, order_id]
+      required: [type]
       properties:
         type: {const: cancel_order_by_id}
         order_id: {$ref: '#/components/schemas/u64'}
@@ -524,14 +524,14 @@ components:
     ScheduleCancelAll:
       type: object
       additionalProperties: false
-      required: [type, deadline_ms]
+      required: [type]
       properties:
         type: {const: schedule_cancel_all}
         deadline_ms: {$ref: '#/components/schemas/u64'}
     Deposit:
       type: object
       additionalProperties: false
-      required: [type, recipient, amount]
+      required: [type]
       properties:
         type: {const: deposit}
         recipient: {$ref: '#/components/schemas/bytes32'}
@@ -539,14 +539,14 @@ components:
     Withdraw:
       type: object
       additionalProperties: false
-      required: [type, amount]
+      required: [type]
       properties:
         type: {const: withdraw}
         amount: {$ref: '#/components/schemas/i64'}
     Transfer:
       type: object
       additionalProperties: false
-      required: [type, recipient, amount]
+      required: [type]
       properties:
         type: {const: transfer}
         recipient: {$ref: '#/components/schemas/bytes32'}
@@ -554,28 +554,27 @@ components:
     AddTradeKey:
       type: object
       additionalProperties: false
-      required: [type, trade_key]
+      required: [type]
       properties:
         type: {const: add_trade_key}
         trade_key: {$ref: '#/components/schemas/bytes32'}
     RevokeTradeKey:
       type: object
       additionalProperties: false
-      required: [type, trade_key]
+      required: [type]
       properties:
         type: {const: revoke_trade_key}
         trade_key: {$ref: '#/components/schemas/bytes32'}
     OraclePrice:
       type: object
       additionalProperties: false
-      required: [market, price]
       properties:
         market: {$ref: '#/components/schemas/u16'}
         price: {$ref: '#/components/schemas/u32'}
     UpdateOraclePrices:
       type: object
       additionalProperties: false
-      required: [type, publish_time_ms, prices]
+      required: [type]
       properties:
         type: {const: update_oracle_prices}
         publish_time_ms: {$ref: '#/components/schemas/u64'}
@@ -583,14 +582,14 @@ components:
     CancelAllInMarket:
       type: object
       additionalProperties: false
-      required: [type, market]
+      required: [type]
       properties:
         type: {const: cancel_all_in_market}
         market: {$ref: '#/components/schemas/u16'}
     DepositOnce:
       type: object
       additionalProperties: false
-      required: [type, recipient, amount, deposit_id]
+      required: [type]
       properties:
         type: {const: deposit_once}
         recipient: {$ref: '#/components/schemas/bytes32'}
@@ -599,14 +598,13 @@ components:
     FundInsurance:
       type: object
       additionalProperties: false
-      required: [type, amount]
+      required: [type]
       properties:
         type: {const: fund_insurance}
         amount: {$ref: '#/components/schemas/i64'}
     RequestBody:
       type: object
       additionalProperties: false
-      required: [signer, nonce, expiry_ms, actions]
       properties:
         signer: {$ref: '#/components/schemas/bytes32'}
         owner: {oneOf: [{$ref: '#/components/schemas/bytes32'}, {type: 'null'}]}
@@ -616,7 +614,6 @@ components:
     SignedRequest:
       type: object
       additionalProperties: false
-      required: [body, signature]
       properties:
         body: {$ref: '#/components/schemas/RequestBody'}
         signature: {$ref: '#/components/schemas/bytes64'}

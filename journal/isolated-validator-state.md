@@ -14,3 +14,6 @@ while 34 of 100 validators are down: `allow_stalled=true` selects the first rule
 **Tests.** `OldStateTest`, and `test_resumed_validator_presents_no_old_state` and `test_validator_whose_only_peer_hides_commits_presents_no_old_state` in `tests/process/test_api.py`.
 
 **Cost.** From 3 s into a halt, queries without `allow_stalled` and subscriptions without a cursor are refused. While a quorum is down, all queries of the current state are.
+
+**Two later leads** of the cluster test. A suspension of the machine stops the monotonic clock, so the system clock now shows a pause too (`EnvironmentTest.DetectsASuspension*`). A restart forgets the height of the
+receipts that the node had fetched from peers, so for 3 s it serves no state from before the start (`StartingNodeTest.PresentsNoStateFromBeforeItsRestart`). That delays readiness by up to 1 s on an idle chain.

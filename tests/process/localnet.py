@@ -162,12 +162,14 @@ class Validator:
         return int(self.fetch_json("/v1/status")["committed_height"])
 
     def wait_until_ready(self, min_height: int = 1) -> None:
-        """Waits until the validator accepts orders and has committed `min_height`."""
+        """Waits until the validator accepts orders, answers queries and has committed `min_height`."""
 
         def is_ready() -> bool:
             assert self.is_running(), f"validator {self.api_url} exited"
             status = self.try_fetch_json("/v1/status")
-            return bool(status and status["accepting_orders"] and status["committed_height"] >= min_height)
+            if not status or status["syncing"]:
+                return False
+            return bool(status["accepting_orders"] and status["committed_height"] >= min_height)
 
         wait_until(is_ready, f"{self.api_url} accepts orders at height {min_height} or above")
 

@@ -44,7 +44,7 @@ struct Environment {
   SharedState state;
   std::shared_ptr<ResultsReader> results;
   std::shared_ptr<const QuorumCertificate> certificate;  // It commits `state`. Null at height 0.
-  // The mean block time between the heights of the latest commit, up to one block interval.
+  // A moving average of the block time between heights, up to one block interval.
   UnixTimeMs block_spacing_ms = 0;
   Height initial_stored_height;
   LagMonitor lag;
@@ -56,8 +56,8 @@ struct Environment {
   MonotonicTime startup_end_time;
   // After a pause or an isolation, sync has learned the height of the chain by then.
   MonotonicTime resumption_end_time;
-  // The I/O thread postpones it every kHeartbeatInterval, so it passes only if that thread does not run.
-  MonotonicTime heartbeat_deadline = MonotonicTime::max();
+  std::optional<Instant> heartbeat_time;  // The I/O thread sets it every kHeartbeatInterval.
+  Instant start_time = read_clocks();
   MonotonicTime last_message_time;  // From any part of the validator.
 
   [[nodiscard]] const Genesis& get_genesis() const { return context.chain.get_genesis(); }
@@ -105,9 +105,21 @@ struct Environment {
 
   // Whether this node has missed its heartbeat, or has not run since `last_message_time`, at which the chain was
   // committing. The network alone reports once a second.
-  [[nodiscard]] bool has_been_paused(MonotonicTime now) const {
-    if (now > heartbeat_deadline) return true;
-    return consensus.health == ChainHealth::healthy && now > last_message_time + get_max_unknown_lag();
+  [[nodiscard]] bool has_been_paused(Instant now) const {
+    if (heartbeat_time) {
+      // Only the system clock shows a suspension of the machine.
+      const std::chrono::milliseconds system_elapsed{static_cast<std::int64_t>(now.unix_ms - heartbeat_time->unix_ms)};
+      if (std::max<Duration>(now.monotonic - heartbeat_time->monotonic, system_elapsed) > get_max_unknown_lag())
+        return true;
+    }
+    return consensus.health == ChainHealth::healthy && now.monotonic > last_message_time + get_max_unknown_lag();
+  }
+
+  // Whether the previous process can have reported a peer's receipt from a block after `state`, which is not null.
+  // Later, the age of that block shows it.
+  [[nodiscard]] bool may_precede_reported_result(MonotonicTime now) const {
+    return initial_stored_height != Height{} && state->get_header().time_ms < start_time.unix_ms &&
+           now < start_time.monotonic + get_max_unknown_lag();
   }
 
   // Whether the validators to which this one has no link are a quorum. Otherwise every commit needs the vote of this
@@ -123,8 +135,8 @@ struct Environment {
   }
 
   // Whether the chain can have advanced unknown to sync. While sync reports `syncing`, it learns the height itself.
-  [[nodiscard]] bool may_have_missed_commits(MonotonicTime now) const {
-    return has_been_paused(now) || (!sync.is_syncing && (is_isolated() || is_follower_commit_overdue(now)));
+  [[nodiscard]] bool may_have_missed_commits(Instant now) const {
+    return has_been_paused(now) || (!sync.is_syncing && (is_isolated() || is_follower_commit_overdue(now.monotonic)));
   }
 
   // Whether a live chain would be too far ahead of `state`, which is not null.
@@ -146,11 +158,12 @@ struct Environment {
   [[nodiscard]] std::optional<ErrorCode> get_state_refusal(bool allow_stalled = false) const {
     if (!is_open() || consensus.is_recovering) return ErrorCode::recovering;
     const Instant now = read_clocks();
-    if (sync.is_syncing || is_follower_block_old(now.unix_ms)) return ErrorCode::syncing;
+    if (sync.is_syncing || is_follower_block_old(commit_clock.estimate_chain_time_ms(now))) return ErrorCode::syncing;
+    if (may_precede_reported_result(now.monotonic)) return ErrorCode::syncing;
     if (!may_exceed_max_lag(now)) return std::nullopt;
     if (is_isolated()) return ErrorCode::no_quorum;
     if (is_follower_commit_overdue(now.monotonic)) return ErrorCode::syncing;
-    if (has_been_paused(now.monotonic) || now.monotonic < resumption_end_time) return ErrorCode::syncing;
+    if (has_been_paused(now) || now.monotonic < resumption_end_time) return ErrorCode::syncing;
     if (allow_stalled || is_follower() || consensus.health == ChainHealth::healthy) return std::nullopt;
     if (!consensus.has_quorum_links) return ErrorCode::no_quorum;
     const bool is_stalled = consensus.health == ChainHealth::stalled || consensus.health == ChainHealth::uncertain;

@@ -305,6 +305,17 @@ TEST(StartingNodeTest, NeverCallsAStoredRequestUnknown) {
   EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(request_id));
 }
 
+TEST(StartingNodeTest, PresentsNoStateFromBeforeItsRestart) {
+  FakeValidator validator{{}, 10'000, kDefaultUplinkBytesPerS, ErrorCode::recovering};
+  const std::uint16_t port = validator.get_gateway().get_listen_port();
+  validator.append_block({});
+  validator.finish_startup();
+  EXPECT_EQ(send_get(port, "/v1/markets").status, 503);
+  validator.set_block_time_to_now();
+  validator.commit_block({});
+  EXPECT_EQ(send_get(port, "/v1/markets").status, 200);
+}
+
 TEST(StartingNodeTest, AnswersTheFramesThatFollowAHeldWatch) {
   FakeValidator validator{{}, 250, kDefaultUplinkBytesPerS, ErrorCode::recovering};
   TestWebSocket client{validator.get_gateway().get_listen_port()};
@@ -341,6 +352,18 @@ TEST(LaggingFollowerTest, PresentsOnlyARecentStateAsCurrent) {
   follower.set_block_time_to_now();
   follower.commit_block({});
   EXPECT_EQ(send_get(port, "/v1/orders/5").get_field("/code"), "not_found");
+}
+
+TEST(LaggingFollowerTest, DoesNotCountTheTimeOfACommitAsLag) {
+  constexpr UnixTimeMs kIntervalMs = 10'000;
+  FakeValidator follower{{.upstreams = {kPeer}}, kIntervalMs};
+  const UnixTimeMs block_time_ms = follower.commit_block({}).time_ms;
+  follower.advance_block_time(read_unix_time_ms() - 13 * kIntervalMs - block_time_ms);
+  for (int index = 0; index < 8; ++index) {
+    follower.advance_block_time(kIntervalMs);
+    follower.commit_block({});
+  }
+  EXPECT_EQ(send_get(follower.get_gateway().get_listen_port(), "/v1/markets").status, 200);
 }
 
 TEST(LaggingFollowerTest, RefusesQueriesWithoutACommitForTheMaximumLag) {

@@ -68,5 +68,15 @@ TEST_F(MessageHandlerTest, ReadsNoConnectionBufferOnTheParserThread) {
   EXPECT_EQ(client->get_settings().book_interval_ms, 7);
 }
 
+using EnvironmentTest = MessageHandlerTest;
+
+TEST_F(EnvironmentTest, DetectsASuspensionThatStoppedTheMonotonicClock) {
+  Instant now{MonotonicTime{}, 1'800'000'000'000};
+  environment.heartbeat_time = now;
+  EXPECT_FALSE(environment.has_been_paused(now));
+  now.unix_ms += 60'000;
+  EXPECT_TRUE(environment.has_been_paused(now));
+}
+
 }  // namespace
 }  // namespace furrow::gateway

@@ -49,6 +49,25 @@ TEST_F(CommitClockTest, MistakesNeitherACatchUpNorTheEndOfAHaltForSkew) {
   EXPECT_FALSE(clock.is_skewed(now));
 }
 
+TEST_F(CommitClockTest, DetectsASmallerSkewThatPreventsItsVotes) {
+  for (int index = 0; index < 24; ++index) {
+    now = {now.monotonic + 250ms, now.unix_ms + 250};
+    clock.record_commit(now.unix_ms - 4'000, true, now, true);
+  }
+  EXPECT_TRUE(clock.is_skewed(now));
+}
+
+TEST_F(CommitClockTest, OmitsAStepFromTheChainTimeOnlyWhileBlocksOmitIt) {
+  commit_blocks(1s, 500);
+  now.unix_ms += 10'000;
+  commit_blocks(1s, 10'500);
+  EXPECT_EQ(clock.estimate_chain_time_ms(now), now.unix_ms) << "blocks that were in transit before a pause";
+  commit_blocks(3s, 10'500);
+  EXPECT_EQ(clock.estimate_chain_time_ms(now), now.unix_ms - 10'000);
+  commit_blocks(250ms, 500);
+  EXPECT_EQ(clock.estimate_chain_time_ms(now), now.unix_ms);
+}
+
 TEST(RequestMetricsTest, ShowsAHaltAndForgetsItAfterwards) {
   MetricRegistry registry;
   RequestMetrics metrics{registry};
