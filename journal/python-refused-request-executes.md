@@ -29,8 +29,8 @@ A signed request is valid until its expiry, so only `f + 1` reports of `expired`
 An order that is refused as `rate_limited`, `overloaded` or `disk_full` therefore fails after 3 s instead of at once. `bench` counts refusals as before.
 `test_order_that_all_endpoints_refuse_cannot_execute` and `test_order_is_reported_as_refused_only_after_its_expiry` fail without the fix.
 
-The independent, model-run test of this fix found four side effects of the wait, each now corrected. `market_maker.py` left its old quotes for 3.8 s, and now cancels at the first refusal. Refused orders
-kept their unit of `max_in_flight_requests`. The retry time ignored the wait. With one of two endpoints down, no refusal was confirmed; the reports of all reachable endpoints now suffice for an order.
+The independent, model-run test of this fix found four side effects of the wait. `market_maker.py` left its old quotes for 3.8 s, and now cancels at the first refusal. Refused orders
+kept their unit of `max_in_flight_requests`. The retry time ignored the wait. With one of two endpoints down, a refused order ends as unknown. That stays: accepting the reports of all reachable endpoints let one faulty endpoint call a resting order refused.
 
 A refusal can still be wrong if a faulty endpoint keeps the request while a correct one truly sees no commits, and the chain commits within the request's lifetime.
 The same holds if `unknown_account` or `expiry_too_late` stops being true before the expiry. The case `no_quorum-no_quorum` of the first test is expected to fail.

@@ -17,7 +17,7 @@ move the cancellations out of the caller's result. Signing a barred order again 
 
 The first version gave a `ScheduleCancelAll` such a low number too. The chain then rejected it behind a schedule that had been signed by this client and sent through HTTP. It now stays above that schedule.
 
-A copy that finds no open order needs allowance, which delayed an emergency cancel's result by 3.6 s. The result no longer waits for a refused copy unless a correct validator may hold an order.
+A copy that finds no open order needs allowance, which delayed an emergency cancel's result by 3.6 s. That stays: without the wait, an order that a faulty validator had refused and kept rested after the result. The cancel itself takes effect at once.
 
 The cost: a refused order that a later order has overtaken now fails, and was formerly placed out of order. `retry_refused_orders=True` keeps that reordering.
 

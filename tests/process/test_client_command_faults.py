@@ -12,7 +12,6 @@ import socketserver
 import subprocess
 import threading
 import time
-from pathlib import Path
 
 import pytest
 from aiohttp import web
@@ -20,7 +19,7 @@ from aiohttp import web
 import furrow
 from furrow import frames
 from furrow.requests import REQUEST_BODY_CODEC
-from localnet import TIMEOUT_S, build_preload_environment, ExitCode, make_command, run_command, wait_until
+from localnet import TIMEOUT_S, ExitCode, build_preload_environment, make_command, wait_until
 from python_client_support import Proxy, QueryProxy, decode_request, list_endpoints
 
 ORDER = ("order", "place", "--side", "buy", "--price", 990, "--quantity", 1)
@@ -155,9 +154,9 @@ def test_blocked_standard_output_does_not_delay_a_failover(shared_localnet, star
                 process.kill()
 
 
-@pytest.mark.parametrize(("is_released", "has_dead_standby"), [(False, False), (True, False), (False, True)])
+@pytest.mark.parametrize("is_released", [False, True])
 def test_order_is_reported_as_refused_only_after_its_expiry(
-    shared_localnet, start_proxy, key_file, client, is_released, has_dead_standby
+    shared_localnet, start_proxy, key_file, client, is_released
 ):
     requests = []
 
@@ -170,12 +169,7 @@ def test_order_is_reported_as_refused_only_after_its_expiry(
             else:
                 await super().forward_client_frame(frame, upstream, socket)
 
-    class UnavailableProxy(Proxy):
-        async def handle_socket(self, request):
-            return web.Response(status=503)
-
-    proxies = [RefusingProxy(), UnavailableProxy() if has_dead_standby else RefusingProxy()]
-    endpoints = ",".join(map(start_proxy, proxies))
+    endpoints = ",".join(start_proxy(RefusingProxy()) for _ in range(3))
     options = ("--key", key_file, "--localnet", shared_localnet.directory, "--endpoints", endpoints)
     order = ("--side", "buy", "--price", 990, "--quantity", 1, "--lifetime-ms", 50_000 if is_released else 8000)
     with subprocess.Popen(

@@ -118,31 +118,6 @@ def test_refused_order_releases_its_capacity_before_its_expiry(shared_localnet, 
     run_with_proxies(shared_localnet, key, proxies, run_scenario, order_lifetime_s=30, max_in_flight_requests=1)
 
 
-def test_order_is_refused_by_the_only_reachable_endpoint(shared_localnet, client, key):
-    proxies = [ScriptedProxy(client, [BID]), PausedProxy()]
-    with pytest.raises(furrow.RequestRefusedError):
-        run_with_proxies(shared_localnet, key, proxies, lambda other: other.execute_actions(BID))
-
-
-def test_cancel_does_not_wait_for_a_refused_copy_that_covers_only_refused_orders(shared_localnet, client, key):
-    class RefusingProxy(ScriptedProxy):
-        async def forward_client_frame(self, frame, upstream, socket):
-            if cancel.encoded in getattr(frame, "requests", ()):
-                frame.requests.remove(cancel.encoded)
-                await Proxy.forward_client_frame(self, frames.SubmitFrame([cancel.encoded], False), upstream, socket)
-            await super().forward_client_frame(frame, upstream, socket)
-
-    async def run_scenario(other):
-        (await other.submit_request(order)).cancel()
-        await (await other.submit_request(cancel))
-        assert time.time() < order.expiry_ms / 1000
-
-    cancel = client.sign_actions(furrow.CancelAll())
-    order = client.sign_actions(BID, expiry_ms=cancel.expiry_ms + 10_000)
-    proxies = [RefusingProxy(client, [BID, furrow.CancelAll()], "rate_limited") for _ in range(4)]
-    run_with_proxies(shared_localnet, key, proxies, run_scenario)
-
-
 def test_retried_order_follows_an_independent_one_after_a_committed_cancel(shared_localnet, client, key):
     async def run_scenario(other):
         await other.execute_actions(furrow.CancelAll())

@@ -1,8 +1,8 @@
 """Where the Python client's streams start, and what one false endpoint can do to them."""
 
+import asyncio
 import dataclasses
 import time
-import asyncio
 import types
 
 import pytest

@@ -122,14 +122,6 @@ bool Client::needs_expiry(const OpenRequest& request) const {
   return options_.confirms_refusal_by_expiry && request.has_live_refusal && agreement_count_ > 1;
 }
 
-// For an order, the reports of all reachable endpoints suffice, as their refusals do.
-bool Client::is_refusal_final(const OpenRequest& request, MonotonicTime now) {
-  if (!request.awaits_expiry || request.expired_endpoints.empty()) return false;
-  return request.expired_endpoints.size() >= agreement_count_ ||
-         (is_near_expiry(request) && contains_order(request.submission.request) &&
-          pool_.choose_endpoints(request.submission.route_key, now, request.expired_endpoints, 1).empty());
-}
-
 void Client::stop_refused_request(OpenRequest& request, MonotonicTime now) {
   if (!needs_expiry(request)) return finish_request(request, {.status = FinalStatus::refused});
   if (get_expiry_ms(request.get_id()) >
@@ -313,8 +305,7 @@ void Client::check_watched_requests(MonotonicTime now) {
     ++entry;
     if (get_expiry_ms(request.get_id()) > cutoff_ms) {
       if (now >= request.send_time + kMaxRetryDelay * (1 << request.watch_round_count)) watch_request(request, now);
-    } else if (request.refusal && !request.may_execute() &&
-               (!needs_expiry(request) || is_refusal_final(request, now))) {
+    } else if (request.refusal && !request.may_execute() && !needs_expiry(request)) {
       finish_request(request, {.status = FinalStatus::refused});
     } else {
       finish_request(request, {.status = request.is_unknown ? FinalStatus::unknown : FinalStatus::unanswered});

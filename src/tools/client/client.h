@@ -84,7 +84,6 @@ class Client {
   void watch_request(OpenRequest& request, MonotonicTime now);
   void finish_request(OpenRequest& request, Outcome outcome);
   void stop_refused_request(OpenRequest& request, MonotonicTime now);
-  [[nodiscard]] bool is_refusal_final(const OpenRequest& request, MonotonicTime now);
   [[nodiscard]] bool needs_expiry(const OpenRequest& request) const;
   [[nodiscard]] std::vector<OpenRequest*> select_requests(std::uint32_t route_key,
                                                           const std::function<bool(const OpenRequest&)>& predicate);

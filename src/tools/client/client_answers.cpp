@@ -207,7 +207,7 @@ Result<void> Client::handle_frame(EndpointIndex endpoint, const ExpiredFrame& fr
     OpenRequest* request = find_request(id);
     if (request == nullptr) continue;
     insert_endpoint(request->expired_endpoints, endpoint);
-    if (is_refusal_final(*request, read_monotonic_time())) {
+    if (request->awaits_expiry && request->expired_endpoints.size() >= agreement_count_) {
       finish_request(*request, {.status = FinalStatus::refused});
       continue;
     }

@@ -27,15 +27,14 @@ class CancelCopier:
         if covers_all or contains_order(submission.actions):
             return []
         cancels: list[Action] = [entry for entry in submission.actions if type(entry) in (CancelAll, CancelAllInMarket)]
-        orders: dict[int, list[Submission]] = {}
+        orders: dict[int, list[Request]] = {}
         for entry in undecided if cancels else ():
             request = entry.request
             if request.account_key != submission.request.account_key or is_earlier_in_session(request.nonce, nonce):
                 continue
             if request.session_key is not None and contains_order(entry.actions):
-                orders.setdefault(get_session_prefix(request.nonce), []).append(entry)
-        submission.uncovered_orders = tuple(entry for entries in orders.values() for entry in entries)
-        return [self._sign_copy(cancels, [entry.request for entry in entries]) for entries in orders.values()]
+                orders.setdefault(get_session_prefix(request.nonce), []).append(request)
+        return [self._sign_copy(cancels, requests) for requests in orders.values()]
 
     def _sign_copy(self, cancels: list[Action], orders: list[Request]) -> Request:
         """It expires with the last of `orders`, so either outcome is final for them."""

@@ -72,7 +72,6 @@ class Submission:
     # A cancel's outcome waits for those of its copies, each of which has it as its `original`.
     original: "Submission | None" = None
     undecided_copy_count: int = 0
-    uncovered_orders: tuple["Submission", ...] = ()  # Those that only its copies cover.
     _outcome: Result | FurrowError | None = None
     pending_block_id: bytes | None = None
     _actions: list[Action] | None = None
@@ -122,19 +121,9 @@ class Submission:
         self.retract_pending_result()
         self._outcome = outcome
         self._deliver_outcome()
-        self._release_original()
-
-    def record_refused_copy(self) -> None:
-        """A copy that finds no open order needs allowance. That delays its original only for an order that is held."""
-        orders = self.original.uncovered_orders if self.original else ()
-        if not any(order.may_be_held and order._outcome is None for order in orders):
-            self._release_original()
-
-    def _release_original(self) -> None:
-        if (original := self.original) is not None:
-            self.original = None
-            original.undecided_copy_count -= 1
-            original._deliver_outcome()
+        if self.original is not None:
+            self.original.undecided_copy_count -= 1
+            self.original._deliver_outcome()
 
     def _deliver_outcome(self) -> None:
         if (outcome := self._outcome) is None or self.undecided_copy_count > 0:

@@ -166,22 +166,13 @@ class Submitter:
         """The only function that ends a request as refused. Returns whether it did."""
         if submission.refusal_reason is None or submission.last_refusal is None or submission.may_be_held:
             return False
-        if submission.needs_expiry and not self._is_expiry_reported(submission):
+        if submission.needs_expiry and len(submission.expired_endpoints) < self._transport.agreement_count:
             return False
         submission.request.may_be_held = False
         self._end_submission(
             submission, submission.make_refusal_error(submission.last_refusal, submission.refusal_reason)
         )
         return True
-
-    def _is_expiry_reported(self, submission: Submission) -> bool:
-        """As for its refusal, all reachable endpoints suffice for a request that moves no collateral."""
-        reporters = submission.expired_endpoints
-        if len(reporters) >= self._transport.agreement_count:
-            return True
-        if not reporters or not self._is_near_expiry(submission) or moves_collateral(submission.actions):
-            return False
-        return not any(self._iterate_responsive_endpoints(reporters))
 
     def _stop_sending(self, submission: Submission, reason: str, min_refusal_count: int) -> None:
         if submission.last_refusal:
@@ -495,8 +486,6 @@ class Submitter:
         if refusal.endpoint in submission.unrefused_sends:
             submission.unrefused_sends.remove(refusal.endpoint)
         submission.all_refusing_endpoints |= {refusal.endpoint}
-        if len(submission.all_refusing_endpoints) >= self._transport.agreement_count:
-            submission.record_refused_copy()
         if self._report_refusal(submission):
             return
         if queue := self._find_queue(submission, refusal.endpoint):
