@@ -45,7 +45,7 @@ cancelled it. A withdrawal that a paused validator held executed after a later o
 | The later request states that the lower numbers were sent first | Chosen: [ordered requests](../docs/exchange-rules.md#ordered-requests), with a second tag byte |
 
 Three details came from attacking the design. A stolen trade key can read the owner's session id from the chain, so its numbers do not count against the owner's.
-A cancel-all is free while an order is open, so one that repeatedly removes nothing is charged. A late cancel that cannot visit its whole scope, which takes over 16,000 orders
+A cancel-all is free while an order is open, so it is charged for each order that it exempts again. Those visits first took the block's shared work, and a retest emptied that with four requests. A late cancel that cannot visit its whole scope, which takes over 16,000 orders
 or an exhausted work pool, cancels the later orders too: in the order sent, they would have been rejected as `cancel_all_in_progress`.
 The reason `already_cancelled` is reused, because clients of 0.3.0 could not decode a page with a new one.
 

@@ -1,2 +1,2 @@
-furrow_add_library(exchange DEPENDS furrow_crypto furrow_exchange_api furrow_state)
+furrow_add_library(exchange DEPENDS furrow_exchange_api furrow_state)
 furrow_optimize_library(exchange)

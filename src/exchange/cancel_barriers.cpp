@@ -29,9 +29,12 @@ Slot CancelBarriers::find_slot(AccountId account, std::uint32_t session_id, Canc
 }
 
 bool CancelBarriers::covers_number(const Barrier& barrier, std::uint32_t request_number) const {
-  return request_number < barrier.request_number &&
-         (barrier.trade_key == PublicKey{} ||
-          key_accounts_->has_trade_key(kNewestLayer, barrier.account, barrier.trade_key));
+  return request_number < barrier.request_number || is_covered_by_trade_key(barrier, request_number);
+}
+
+bool CancelBarriers::is_covered_by_trade_key(const Barrier& barrier, std::uint32_t request_number) const {
+  return request_number < barrier.trade_key_request_number &&
+         key_accounts_->has_trade_key(kNewestLayer, barrier.account, barrier.trade_key);
 }
 
 bool CancelBarriers::is_cancelled(AccountId account, SessionNonce nonce, MarketId market, ClientOrderId id,
@@ -68,9 +71,11 @@ bool CancelBarriers::try_raise_barrier(AccountId account, SessionNonce nonce, Ca
                                        const PublicKey* trade_key) {
   const Slot slot = find_slot(account, nonce.session_id, scope);
   if (slot == kNoSlot) return false;
-  if (Barrier& barrier = barriers_.mutate(slot); !covers_number(barrier, nonce.request_number)) {
-    barrier.request_number = nonce.request_number;
-    barrier.trade_key = trade_key != nullptr ? *trade_key : PublicKey{};
+  if (Barrier& barrier = barriers_.mutate(slot); trade_key == nullptr) {
+    barrier.request_number = std::max(barrier.request_number, nonce.request_number);
+  } else if (!is_covered_by_trade_key(barrier, nonce.request_number)) {
+    barrier.trade_key_request_number = nonce.request_number;
+    barrier.trade_key = *trade_key;
   }
   set_expiry(slot, expiry_ms);
   return true;
@@ -80,8 +85,9 @@ void CancelBarriers::add_barrier(AccountId account, SessionNonce nonce, CancelSc
                                  const PublicKey* trade_key) {
   if (!get_usage(account, scope).has_reserved_record) ++totals_.mutate(0).shared_counts[get_count_index(scope)];
   ++accounts_.mutate(account.value).counts[get_count_index(scope)];
-  const Barrier barrier{
-      nonce.session_id, account, scope, nonce.request_number, 0, 0, trade_key != nullptr ? *trade_key : PublicKey{}};
+  const Barrier barrier = trade_key == nullptr
+                              ? Barrier{nonce.session_id, account, scope, nonce.request_number}
+                              : Barrier{nonce.session_id, account, scope, 0, 0, 0, *trade_key, nonce.request_number};
   const Slot slot = barriers_.add_record(barrier);
   index_.insert_entry(get_account_tree(account), barrier.make_index_entry(slot));
   set_expiry(slot, expiry_ms);

@@ -76,7 +76,8 @@ class CancelBarriers {
     std::uint32_t request_number;
     UnixTimeMs expiry_ms;  // 0 in a released slot.
     std::uint64_t queue_number;
-    PublicKey trade_key;  // That set request_number, or all zero for the owner key.
+    PublicKey trade_key;  // That set trade_key_request_number. The owner key set request_number.
+    std::uint64_t trade_key_request_number;
     OrderedNumbers owner_numbers;
     OrderedNumbers trade_key_numbers;
     std::uint64_t ordered_key_prefix;  // Of the trade key of trade_key_numbers.
@@ -102,8 +103,9 @@ class CancelBarriers {
 
   [[nodiscard]] Slot find_slot(AccountId account, std::uint32_t session_id, CancelScope scope) const;
   void set_expiry(Slot slot, UnixTimeMs expiry_ms);
-  // A stolen key can set the highest number in any session, so its barriers end with its revocation.
   [[nodiscard]] bool covers_number(const Barrier& barrier, std::uint32_t request_number) const;
+  // A stolen key can set the highest number in any session, so its barriers end with its revocation.
+  [[nodiscard]] bool is_covered_by_trade_key(const Barrier& barrier, std::uint32_t request_number) const;
 
   const Accounts* key_accounts_;
   HashedPool<Barrier> barriers_;

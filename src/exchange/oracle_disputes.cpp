@@ -96,9 +96,8 @@ void OracleReports::credit_price_move(MarketId market, std::size_t report_index,
   const bool is_large = exceeds_margin(market, std::int64_t{report.disputed_price.value} - price.value, price);
   // If honest reports differ, a faulty oracle can move the median back and forth between them.
   const bool is_contested = !is_large && unmoved_count != 0;
-  if (is_contested && (history.was_move_contested != 0 || unmoved_count == history.max_unmoved_count)) return;
+  if (is_contested && unmoved_count == history.max_unmoved_count) return;
   history.max_unmoved_count = 0;
-  history.was_move_contested = is_contested ? 1 : 0;
   const bool needs_refund = report.dispute_time_ms > std::max(history.previous_cooldown_end_ms, time_ms);
   if (!needs_refund || is_large) history.has_free_dispute = 1;
   report = {report.publish_time_ms, report.price, price, 0, history.previous_cooldown_end_ms};

@@ -14,10 +14,9 @@ struct ReportHistory {
   UnixTimeMs previous_cooldown_end_ms;  // Before the last dispute.
   std::uint64_t max_unmoved_count;      // Of the other reports near disputed_price, since that was set.
   Price claimed_price;                  // 0 after a report that is not far.
-  std::uint8_t is_claim_new;
-  std::uint8_t was_move_contested;  // Another report did not follow the last credited move.
-  std::uint8_t has_free_dispute;    // A move of the oracle price has paid for the next dispute.
-  std::uint8_t is_dispute_free;     // Likewise for the open dispute.
+  std::uint16_t is_claim_new;
+  std::uint8_t has_free_dispute;  // A move of the oracle price has paid for the next dispute.
+  std::uint8_t is_dispute_free;   // Likewise for the open dispute.
 };
 
 // Each oracle's latest price for each market, and what a majority of them say (oracle_reports.cpp).

@@ -8,7 +8,6 @@
 #include "exchange/order_origins.h"
 #include "exchange/orders.h"
 #include "exchange/portfolios.h"
-#include "exchange/skipped_requests.h"
 #include "exchange/waiting_accounts.h"
 #include "exchange/work_budget.h"
 
@@ -52,8 +51,7 @@ struct State {
         market_extensions{store, config},
         waiting_accounts{store},
         market_cancels{store, config.limits},
-        order_origins{store, config.limits},
-        skipped_requests{store, config.limits} {}
+        order_origins{store, config.limits} {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -81,7 +79,6 @@ struct State {
   WaitingAccounts waiting_accounts;
   MarketCancels market_cancels;
   OrderOrigins order_origins;
-  SkippedRequests skipped_requests;
 };
 
 // What the rules work on while a block executes.
@@ -145,7 +142,6 @@ struct ActionContext {
   std::optional<SessionNonce> session_nonce;
   Rejection schedule_rejection;          // Of the request's latest ScheduleCancelAll.
   const PublicKey* trade_key = nullptr;  // The signer, unless that is the owner key.
-  bool is_overtaken_copy = false;        // Of a skipped request that is not ordered.
   OrderedNumbers ordered_numbers;        // Of the request's session, this request included.
 
   // Returns whether a request that the client sent later has executed first.

@@ -30,24 +30,13 @@ void ReferenceModel::execute_request(const RequestBody& request) {
   if (!id) return;
   schedule_outcome_.reset();
   if (!is_system_request) update_session(*id);
-  Outcome late_outcome;
-  if (is_late()) late_outcome = RejectReason::already_cancelled;
-  if (!is_system_request && request.nonce >> 56U != 0xC6 && accounts_[id->value].max_skipped_expiry_ms >= now_ms_) {
-    std::uint64_t& max_number = accounts_[id->value].max_executed_number;
-    const std::uint64_t number = record_listing(*id, false);
-    std::uint64_t& dependent_number = accounts_[id->value].max_dependent_number;
-    const bool is_independent = std::ranges::all_of(request.actions, is_one_of<PlaceOrder>);
-    if (number < (is_independent ? dependent_number : max_number)) late_outcome = RejectReason::rate_limited;
-    if (!is_independent) dependent_number = std::max(dependent_number, number);
-    max_number = std::max(max_number, number);
-  }
   for (const Action& action : request.actions) {
     action_index_ = static_cast<ActionIndex>(&action - request.actions.data());
     const bool is_unauthorized = request.signer != request.owner.value_or(request.signer) &&
                                  is_one_of<Withdraw, Transfer, FundInsurance, AddTradeKey, RevokeTradeKey>(action);
     Outcome outcome;
-    if (is_one_of<PlaceOrder, ReplaceOrder, Withdraw, Transfer, FundInsurance, AddTradeKey>(action))
-      outcome = late_outcome;
+    if (is_late() && is_one_of<PlaceOrder, ReplaceOrder, Withdraw, Transfer, FundInsurance, AddTradeKey>(action))
+      outcome = RejectReason::already_cancelled;
     if (is_unauthorized) outcome = RejectReason::unauthorized;
     if (!outcome) outcome = std::visit([&](const auto& alternative) { return apply_action(*id, alternative); }, action);
     if (is_one_of<ScheduleCancelAll>(action)) schedule_outcome_ = outcome;
@@ -69,10 +58,7 @@ std::optional<AccountId> ReferenceModel::admit_request(const RequestBody& reques
   }
   if (is_request_log_congested_ && request.expiry_ms > now_ms_ + 20'000)
     cost += std::min<std::size_t>(((request.expiry_ms - now_ms_) / 1'000) - 20, 256);
-  if (cost > get_available_actions(*id)) {
-    if (request.nonce >> 56U != 0xC6) record_listing(*id, true);
-    return std::nullopt;
-  }
+  if (cost > get_available_actions(*id)) return std::nullopt;
   charge_actions(*id, cost);
   return id;
 }
@@ -179,21 +165,6 @@ std::uint64_t ReferenceModel::get_session_nonce() const {
   return tag == 0xC5 || tag == 0xC6 ? request_->nonce - ((tag - 0xC5) << 56U) : 0;
 }
 
-std::uint64_t ReferenceModel::record_listing(AccountId id, bool is_skipped) {
-  constexpr std::uint64_t kFactor = 0x9E37'79B9'7F4A'7C15;
-  const std::uint64_t index =
-      (((((id.value * kFactor) + request_->expiry_ms) * kFactor) + request_->nonce) * kFactor) >> 46U;
-  const auto record = skipped_requests_.find(index);
-  if (record != skipped_requests_.end() && record->second.first == *request_) return record->second.second;
-  ++listing_count_;
-  if (is_skipped) {
-    skipped_requests_[index] = {*request_, listing_count_};
-    UnixTimeMs& expiry_ms = accounts_[id.value].max_skipped_expiry_ms;
-    expiry_ms = std::max(expiry_ms, request_->expiry_ms);
-  }
-  return listing_count_;
-}
-
 void ReferenceModel::update_session(AccountId id) {
   const std::uint64_t nonce = get_session_nonce();
   const bool is_recorded = request_->nonce >> 56U == 0xC6 && try_set_barrier(id, {}, nonce >> 32U << 32U);
@@ -217,12 +188,16 @@ void ReferenceModel::update_session(AccountId id) {
 }
 
 bool ReferenceModel::try_set_barrier(AccountId id, Scope scope, std::uint64_t nonce) {
-  ModelBarrier barrier{id, scope, nonce, get_barrier_expiry(), {}, request_->signer};
+  ModelBarrier barrier{id,    scope,
+                       nonce, get_barrier_expiry(),
+                       {},    is_signed_by_owner() ? PublicKey{} : request_->signer,
+                       {},    is_signed_by_owner() ? nonce : 0};
   const auto old_barrier = std::ranges::find_if(barriers_, [&](const ModelBarrier& other) {
     return other.account == id && other.scope == scope && other.nonce >> 32U == barrier.nonce >> 32U;
   });
   if (old_barrier != barriers_.end()) {
-    if (!covers_nonce(*old_barrier, nonce)) {
+    old_barrier->owner_nonce = std::max(old_barrier->owner_nonce, barrier.owner_nonce);
+    if (!is_signed_by_owner() && !covers_nonce(*old_barrier, nonce)) {
       old_barrier->nonce = nonce;
       old_barrier->signer = barrier.signer;
     }
@@ -257,7 +232,7 @@ bool ReferenceModel::is_overtaken(AccountId id, MarketId market, ClientOrderId c
   const std::set<Scope> scopes{Scope{}, market, ClientOrderId{client_order_id.value % INT32_MAX}};
   return std::ranges::any_of(barriers_, [&](const ModelBarrier& barrier) {
     return barrier.account == id && scopes.contains(barrier.scope) && barrier.nonce >> 32U == nonce >> 32U &&
-           covers_nonce(barrier, nonce);
+           (nonce < barrier.owner_nonce || covers_nonce(barrier, nonce));
   });
 }
 

@@ -234,13 +234,12 @@ bool ReferenceModel::try_cancel_earlier_orders(AccountId id, std::optional<Marke
     return true;
   });
   if (!is_late() || request_->nonce >> 56U != 0xC6 || work > max_count || exempt_orders.empty()) return false;
-  if (orders.empty() && std::ranges::any_of(exempt_orders, &ModelOrder::was_exempted)) {
-    if (get_available_actions(id) == 0) return false;
-    charge_actions(id, 1);
-  }
+  const std::size_t cost = std::ranges::count_if(exempt_orders, &ModelOrder::was_exempted);
+  if (cost > get_available_actions(id)) return false;
+  if (cost > 0) charge_actions(id, cost);
   for (ModelOrder* order : exempt_orders) order->was_exempted = true;
   for (const auto& [client_order_id, order_id] : orders) cancel_order(order_id, CancelReason::cancel_all);
-  charge_work(cancel_pool_, id, work);
+  charge_work(cancel_pool_, id, orders.size());
   return true;
 }
 

@@ -30,6 +30,7 @@ class Barriers(Allowances):
         # By the barrier's key, and then by the trade key (None for the owner) and whether only schedules do.
         self.ordered_nonces: dict[tuple[int, int, Scope], dict[tuple[bytes | None, bool], int]] = {}
         self.barrier_lifetime_ms = 0
+        self.owner_nonces: Counter[tuple[int, int, Scope]] = Counter()  # Of the owner key's cancels, by barrier.
         # The nonce, the expiry and the trade key by account id, session and scope, in the order of the expiry changes.
         self.barriers: OrderedDict[tuple[int, int, Scope], tuple[int, int, bytes | None]] = OrderedDict()
         # Both by whether the scope is all orders.
@@ -73,13 +74,15 @@ class Barriers(Allowances):
 
     def covers_nonce(self, account: Account, scope: Scope, nonce: int) -> bool:
         stored_nonce, _, trade_key = self.barriers.get((account.id, nonce >> 32, scope), (0, 0, None))
-        return nonce < stored_nonce and (trade_key is None or trade_key in account.trade_keys)
+        return nonce < stored_nonce and trade_key in account.trade_keys
 
     def try_set_barrier(self, account: Account, scope: Scope, nonce: int) -> bool:
         if (key := (account.id, nonce >> 32, scope)) not in self.barriers and not self.allocate_barrier(account, scope):
             return False
         stored_nonce, old_expiry_ms, trade_key = self.barriers.get(key, (0, 0, None))
-        if not self.covers_nonce(account, scope, nonce):
+        if self.trade_key is None:
+            self.owner_nonces[key] = max(self.owner_nonces[key], nonce)
+        elif not self.covers_nonce(account, scope, nonce):
             stored_nonce, trade_key = nonce, self.trade_key
         self.barriers[key] = stored_nonce, self.get_barrier_expiry(), trade_key
         if self.get_barrier_expiry() != old_expiry_ms:
@@ -116,12 +119,14 @@ class Barriers(Allowances):
         if (nonce := self.request_nonce) >> 56 != SESSION_TAG:
             return False
         return (nonce >> 32) % 64 in self.get_blocked_residues(account) or any(
-            self.covers_nonce(account, scope, nonce) for scope in (None, market_index, get_order_scope(client_order_id))
+            nonce < self.owner_nonces[account.id, nonce >> 32, scope] or self.covers_nonce(account, scope, nonce)
+            for scope in (None, market_index, get_order_scope(client_order_id))
         )
 
     def remove_expired_barriers(self, max_count: int) -> None:
         while max_count and self.barriers and next(iter(self.barriers.values()))[1] < self.now_ms:
             (account_id, session, scope), _ = self.barriers.popitem(last=False)
+            del self.owner_nonces[account_id, session, scope]
             self.ordered_nonces.pop((account_id, session, scope), None)
             self.barrier_counts[account_id, scope is None] -= 1
             self.shared_barrier_counts[scope is None] -= not self.has_reserved_barrier(account_id, scope)

@@ -164,15 +164,15 @@ class Book(Barriers, Work):
             return False
         if not self.is_ordered or not (later_orders := set(filter(self.is_later_order, orders))):
             return False
-        is_repeated = len(later_orders) == work and any(order.was_exempted for order in orders)
-        if is_repeated and not self.charge_actions(account, 1):
+        cost = sum(order.was_exempted for order in later_orders)
+        if cost and not self.charge_actions(account, cost):
             return False
         for order in sorted(orders, key=lambda order: order.client_order_id):
             if order in later_orders:
                 order.was_exempted = True
             else:
                 self.cancel_open_order(order, "cancel_all")
-        self.charge_work(self.cancel_pool, account, work)
+        self.charge_work(self.cancel_pool, account, work - len(later_orders))
         return True
 
     def cancel_in_bulk(self, account: Account, reason: str) -> None:

@@ -3,12 +3,10 @@
 from collections.abc import Callable
 
 from ..codec import Record
-from .barriers import ORDERED_SESSION_TAG
 from .block_order import CANCEL_ACTIONS, Action, Request, assign_phases, is_authorized
 from .collateral import Collateral
 from .liquidation import Liquidation
 from .orders import Orders
-from .skipped_requests import SkippedRequests
 from .state import BUY, EVENT, REJECT_REASON, Account, Event, clamp_value
 
 Receipt = tuple[bytes | None, list[Event]]
@@ -32,7 +30,6 @@ class Exchange(Collateral, Orders, Liquidation):
         self.barrier_lifetime_ms = barrier_lifetime_ms
         self.request_event_count = 0  # In this block.
         self.executed_ids: set[bytes] = set()  # In this block.
-        self.skipped_requests = SkippedRequests()
         self.action_count = 0
         self.is_request_log_congested = False  # At the start of this block.
         self.signer_actions: dict[str, Callable[..., str | None]] = {
@@ -85,7 +82,7 @@ class Exchange(Collateral, Orders, Liquidation):
         receipts: list[Receipt] = []
         for request_id, self.request_expiry_ms, self.request_nonce, signer, owner, actions in requests:
             if request_id not in self.executed_ids and self.request_event_count < self.max_request_event_count:
-                self.execute_request(request_id, signer, owner, actions)
+                self.execute_request(signer, owner, actions)
             if self.events:
                 self.executed_ids.add(request_id)
                 self.action_count += len(actions)
@@ -122,34 +119,26 @@ class Exchange(Collateral, Orders, Liquidation):
             cost += clamp_value((self.request_expiry_ms - self.now_ms) // 1000 - FREE_LIFETIME_S, 0, MAX_LIFETIME_COST)
         return cost
 
-    def execute_request(self, request_id: bytes, signer: bytes, owner: bytes, actions: list[Action]) -> None:
+    def execute_request(self, signer: bytes, owner: bytes, actions: list[Action]) -> None:
         account, is_owner, self.schedule_rejection = None, signer == owner, None
-        self.request_work, late_reason = self.max_request_work, None
+        self.request_work = self.max_request_work
         if actions[0][0] in self.account_actions or not all(self.is_system_action(signer, name) for name, _ in actions):
             account = self.accounts.get(owner)
             if account is None or not is_authorized(account, signer, owner):
                 return
             is_free = self.releases_resources(account, is_owner, actions)
-            is_tracked = not self.is_version3 and self.request_nonce >> 56 != ORDERED_SESSION_TAG
-            listing = request_id, account.id, self.request_expiry_ms, self.request_nonce
             if not is_free and not self.charge_actions(account, self.compute_request_cost(actions)):
-                if is_tracked:
-                    self.skipped_requests.record_skip(*listing)
                 return
             self.is_signed_by_owner, names = is_owner, {name for name, _ in actions}
             self.trade_key = None if is_owner else signer
             self.update_session(account, names.issubset(CANCEL_ACTIONS), "ScheduleCancelAll" in names)
-            if is_tracked and self.skipped_requests.record_execution(*listing, self.now_ms, names == {"PlaceOrder"}):
-                late_reason = "rate_limited"
-            elif self.is_late():
-                late_reason = "already_cancelled"
         for action_index, (name, fields) in enumerate(actions):
             if name in self.signer_actions:
                 reason = self.signer_actions[name](signer, action_index, *fields)
             elif not is_owner and name in OWNER_ACTIONS:
                 reason = "unauthorized"
-            elif late_reason and name not in RELEASE_ACTIONS:
-                reason = late_reason
+            elif name not in RELEASE_ACTIONS and self.is_late():
+                reason = "already_cancelled"
             else:
                 reason = self.account_actions[name](account, action_index, *fields)
             if name == "ScheduleCancelAll":

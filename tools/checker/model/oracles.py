@@ -22,7 +22,6 @@ class _Oracle:
     claim_ms: int = 0
     has_free_dispute: bool = False
     max_unmoved_count: int = 0
-    was_move_contested: bool = False
     cooldown_factor: int = 0
     claimed_price: int = 0
     has_new_claim: bool = False
@@ -130,8 +129,8 @@ class Reports:
             return
         is_large = self.is_far(price - oracle.disputed_price, price)
         is_contested = not is_large and unmoved_count > 0
-        if not is_contested or (not oracle.was_move_contested and unmoved_count < oracle.max_unmoved_count):
-            oracle.was_move_contested, oracle.max_unmoved_count = is_contested, 0
+        if not is_contested or unmoved_count < oracle.max_unmoved_count:
+            oracle.max_unmoved_count = 0
             needs_refund = oracle.cooldown_end_ms > max(oracle.previous_cooldown_end_ms, now_ms)
             oracle.has_free_dispute |= not needs_refund or is_large
             oracle.disputed_price, oracle.cooldown_end_ms = price, oracle.previous_cooldown_end_ms
