@@ -13,7 +13,7 @@ so after two the oracle could not dispute for 450 s, against 200 s under rules v
 | Leave them out, with a minimum of 400 ms | Built, and replaced. The credit hid about 9 samples at once with one-block disputes, which is most of a short `funding_interval_ms` |
 | Take one sample when the dispute ends, with no minimum | Chosen. Sellers can take the bids in that block before it is sampled, as before any other sample |
 
-A dispute now removes a sample only for each whole second of its duration, which it pays for. `DisputeTest.OneBlockDisputesAtSampleTimesHideNoFundingSample` fails without
+Each further sample of a dispute counts as 0, as in version 3, and costs its oracle a whole second. Leaving those out gave one sample before a dispute of 18 s four times its weight in an interval of 20 s. `DisputeTest.OneBlockDisputesAtSampleTimesHideNoFundingSample` fails without
 that. It costs one bit for each market.
 
 The tests are `DisputeTest.OracleDisputesRealGapAfterTwoSpikesThatCoverFundingSamples` and `OracleDisputesRealGapAfterSeveralShortSpikesAndOneThatWasAnswered`.

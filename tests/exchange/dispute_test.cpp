@@ -291,6 +291,19 @@ TEST_F(DisputeTest, OneBlockDisputesAtSampleTimesHideNoFundingSample) {
   EXPECT_EQ(get_market().predicted_funding_rate_ppm, 4'000 * (kSampleCount / 2) / (kSampleCount + 1));
 }
 
+TEST_F(DisputeTest, LongDisputeRaisesTheWeightOfNoFundingSample) {
+  start_market();
+  block_interval_ms_ = 1'000;
+  block_.time_ms = 2 * config_.funding_interval_ms;
+  add_request(kOldShort, {make_order(1, Side::buy, 100'400, kLots)});
+  publish_prices({kMarkPrice, kMarkPrice, kMarkPrice});
+  execute_block();
+  for (int count = 0; count < 7; ++count) ASSERT_EQ(publish_prices({1}), MarketStatus::disputed);
+  add_request(kOldShort, {CancelAll{}});
+  publish_prices({kMarkPrice});
+  EXPECT_EQ(get_market().predicted_funding_rate_ppm, 4'000 / 10);
+}
+
 TEST_F(DisputeTest, FaultyOraclePausesMarketBrieflyAndAtMostOnePercentOfTheTime) {
   constexpr UnixTimeMs kDurationMs = 900'000;
   for (const auto& prices : std::vector<std::vector<std::uint32_t>>{{1}, {1, kMaxPrice.value}, {94'999, 95'000}}) {

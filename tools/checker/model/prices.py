@@ -104,7 +104,11 @@ class Prices(Matching):
         return market.oracle
 
     def sample_premium(self, market: Market, max_order_id: int) -> None:
-        if market.get_status() == MARKET_STATUS["disputed"] and not self.is_version3:
+        if (
+            market.get_status() == MARKET_STATUS["disputed"]
+            and not self.is_version3
+            and market not in self.deferred_samples
+        ):
             self.deferred_samples.add(market)
             return
         market.sample_count += 1
