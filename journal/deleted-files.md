@@ -6,11 +6,13 @@
 segment was noticed only by a read, so the node looked complete. After a deleted snapshot it kept pruning up to that snapshot's height. A deleted index file, which is harmless,
 stopped the node when pruning tried to remove it.
 
-**Fix.** Before it prunes, the snapshot writer checks that the snapshot exists, and every 5 s it compares the directory's listing with the catalog. A sealed
+**Fix.** Before it prunes, the snapshot writer checks that the snapshot exists, and every 5 s it compares the segments in use and 1,024 others with the catalog. A sealed
 segment's heights become missing, and sync downloads them. A segment in use stops the node, because its safety record cannot be downloaded. A removal accepts a missing file.
+
+The first version compared only names. An independent, model-run test of it rotated `*.log` as logrotate does, and the node stayed ready with no block in its directory, so sizes and the headers of segments in use count too.
 
 A check of the link count after each fsync would close the window of 6 s, but covers no sealed file. A validator that loses its disk counts among the f anyway.
 
-**Test.** The four tests of `RetentionTest` with "Delet" in their names.
+**Test.** The tests of `RetentionTest` on deletion, truncation and rotation.
 
-**Cost.** One directory listing every 5 s and one `open` a second, on a thread that no vote waits for.
+**Cost.** Up to about 2,000 calls of `open` every 5 s, on a thread that no vote waits for.

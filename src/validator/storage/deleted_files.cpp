@@ -5,26 +5,70 @@
 #include "common/log.h"
 
 namespace furrow::storage {
+namespace {
+
+constexpr std::size_t kMaxCheckedSegmentCount = 1024;
+
+// Returns the size of the file if it is below the size in the catalog.
+std::optional<std::uint64_t> find_truncated_size(FileSystem& file_system, const SegmentDescription& segment) {
+  const auto file = file_system.open_file(format_segment_name(segment.id));
+  const auto size_bytes = file ? (*file)->get_size() : file.error();
+  return size_bytes && *size_bytes < segment.summary.size_bytes ? std::optional{*size_bytes} : std::nullopt;
+}
+
+bool has_lost_data(const DataDirectory& directory, const SegmentDescription& segment) {
+  FileSystem& file_system = *directory.file_system;
+  const std::string name = format_segment_name(segment.id);
+  if (is_file_deleted(file_system, name) || is_segment_truncated(file_system, segment)) return true;
+  if (segment.summary.size_bytes == 0) return false;  // Its file header may not be written yet.
+  // A write after a truncation restores the size, but not the file header.
+  const auto reader = RecordReader::open(file_system, name, directory.chain_id);
+  return reader && !*reader;
+}
+
+void discard_lost_heights(Catalog& catalog, const SegmentDescription& segment) {
+  FileSystem& file_system = *catalog.get_directory().file_system;
+  const std::string name = format_segment_name(segment.id);
+  if (is_file_deleted(file_system, name)) {
+    log_message(LogLevel::warning, "segment {} was deleted from the data directory; its heights are missing", name);
+    return catalog.forget_segment(segment.id.number, Height{});
+  }
+  const auto size_bytes = find_truncated_size(file_system, segment);
+  if (!size_bytes) return;
+  if (!segment.is_damaged) log_message(LogLevel::warning, "segment {} was truncated to {} bytes", name, *size_bytes);
+  std::vector<IndexEntry> entries = catalog.load_entries(segment).list_entries();
+  std::erase_if(entries, [&](const IndexEntry& entry) { return get_end_offset(entry.location) > *size_bytes; });
+  SegmentEntries remaining;
+  remaining.add_entries(entries);
+  catalog.discard_unlisted_heights(segment.id.number, remaining);
+}
+
+}  // namespace
 
 bool is_file_deleted(FileSystem& file_system, const std::string& name) {
   const auto file = file_system.open_file(name);
   return !file && file.error().error_number == ENOENT;
 }
 
-Result<void> forget_deleted_segments(Catalog& catalog, SegmentNumber first_live_segment) {
-  FileSystem& file_system = *catalog.get_directory().file_system;
-  auto listing = file_system.list_files();
-  std::vector<std::string> names = listing ? std::move(*listing) : std::vector<std::string>{};
-  std::ranges::sort(names);
+bool is_segment_truncated(FileSystem& file_system, const SegmentDescription& segment) {
+  return find_truncated_size(file_system, segment).has_value();
+}
+
+Result<SegmentNumber> check_segment_files(Catalog& catalog, SegmentNumber first_segment,
+                                          SegmentNumber first_live_segment) {
+  std::size_t checked_count = 0;
+  SegmentNumber next_segment = 0;
   for (const SegmentDescription& segment : catalog.get_view()->list_segments()) {
-    const std::string name = format_segment_name(segment.id);
-    if (std::ranges::binary_search(names, name) || !is_file_deleted(file_system, name)) continue;
-    if (!segment.is_sealed() || (segment.id.stream == Stream::log && segment.id.number >= first_live_segment))
-      return make_error("segment {} was deleted from the data directory while it was in use", name);
-    log_message(LogLevel::warning, "segment {} was deleted from the data directory; its heights are missing", name);
-    catalog.forget_segment(segment.id.number, Height{});
+    const SegmentId id = segment.id;
+    if (!segment.is_sealed() || (id.stream == Stream::log && id.number >= first_live_segment)) {
+      if (has_lost_data(catalog.get_directory(), segment))
+        return make_error("segment {} was deleted, replaced or truncated while it was in use", format_segment_name(id));
+    } else if (id.number >= first_segment && checked_count < kMaxCheckedSegmentCount) {
+      discard_lost_heights(catalog, segment);
+      if (++checked_count == kMaxCheckedSegmentCount) next_segment = id.number + 1;
+    }
   }
-  return {};
+  return next_segment;
 }
 
 }  // namespace furrow::storage

@@ -2,13 +2,17 @@
 
 #include "storage/catalog.h"
 
-// Writes to a file that another process has deleted succeed, and a deleted sealed segment fails only when it is read.
+// Writes succeed after another process has deleted, replaced or truncated a file, and a sealed segment fails only when
+// it is read.
 namespace furrow::storage {
 
 [[nodiscard]] bool is_file_deleted(FileSystem& file_system, const std::string& name);
+[[nodiscard]] bool is_segment_truncated(FileSystem& file_system, const SegmentDescription& segment);
 
-// Removes the segments whose files are deleted from the catalog, so that their heights count as missing. Fails if one
-// of them is still being written, or is a log segment from `first_live_segment` on.
-[[nodiscard]] Result<void> forget_deleted_segments(Catalog& catalog, SegmentNumber first_live_segment);
+// Checks the files of the segments in use, and a limited number of others from `first_segment` on. The heights that the
+// latter have lost become missing. Fails if a segment in use has lost data: an unsealed one, or a log segment from
+// `first_live_segment` on. Returns the next call's `first_segment`.
+[[nodiscard]] Result<SegmentNumber> check_segment_files(Catalog& catalog, SegmentNumber first_segment,
+                                                        SegmentNumber first_live_segment);
 
 }  // namespace furrow::storage

@@ -197,22 +197,17 @@ Height SegmentTable::get_last_height(EntryKind kind) const {
 }
 
 std::uint64_t SegmentTable::estimate_log_bytes(HeightRange heights, EntryKind kind) const {
-  // A longer range is extrapolated from its end.
-  constexpr std::uint64_t kMaxSampledHeightCount = std::uint64_t{1} << 20U;
-  if (heights.last <= heights.after) return 0;
-  const std::uint64_t height_count = count_heights({heights});
-  const HeightRange sample{heights.last - std::min(height_count, kMaxSampledHeightCount), heights.last};
   const auto divide = [](std::uint64_t part, std::uint64_t whole) {
     return static_cast<double>(part) / static_cast<double>(whole);
   };
-  double sample_bytes = 0;
-  for (const SegmentDescription& segment : list_segments_with(kind, sample)) {
+  double size_bytes = 0;
+  for (const SegmentDescription& segment : list_segments_with(kind, heights)) {
     if (kind == EntryKind::results && segment.id.stream != Stream::results) continue;
     const std::vector<HeightRange>& ranges = segment.summary.get_ranges(kind);
-    sample_bytes += divide(count_heights(intersect_height_ranges(ranges, sample)), count_heights(ranges)) *
-                    static_cast<double>(segment.summary.size_bytes);
+    size_bytes += divide(count_heights(intersect_height_ranges(ranges, heights)), count_heights(ranges)) *
+                  static_cast<double>(segment.summary.size_bytes);
   }
-  return static_cast<std::uint64_t>(sample_bytes * divide(height_count, count_heights({sample})));
+  return static_cast<std::uint64_t>(size_bytes);
 }
 
 }  // namespace furrow::storage

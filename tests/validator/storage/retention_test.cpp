@@ -58,6 +58,28 @@ TEST_F(RetentionTest, HeightsOfATruncatedSealedSegmentAreMissingBeforeAnyRead) {
   EXPECT_NE(find_missing_history(), std::nullopt);
 }
 
+TEST_F(RetentionTest, HeightsOfASegmentThatIsTruncatedWhileTheNodeRunsAreMissing) {
+  restart_node();
+  store_commits(chain.commits);
+  const auto file = *disk.open_file_system()->open_file(list_file_names(disk.copy_image(), ".results").at(3));
+  ASSERT_TRUE(file->truncate(*file->get_size() - 1));
+  node->run_for(7s);
+  const auto gap = find_missing_history();
+  ASSERT_TRUE(gap);
+  EXPECT_EQ(gap->after + 1, gap->last);
+  EXPECT_FALSE(node->stop_error);
+}
+
+TEST_F(RetentionTest, RotationOfTheOpenLogSegmentStopsTheNode) {
+  restart_node();
+  store_commits(chain.commits);
+  const std::string name = list_file_names(disk.copy_image(), ".log").back();
+  ASSERT_TRUE(disk.open_file_system()->rename_file(name, name + ".1"));
+  ASSERT_TRUE(disk.open_file_system()->create_file(name));
+  node->run_for(7s);
+  EXPECT_TRUE(node->stop_error);
+}
+
 TEST_F(RetentionTest, DeletionOfTheOpenLogSegmentStopsTheNode) {
   restart_node();
   store_commits(chain.commits);

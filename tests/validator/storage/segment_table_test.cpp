@@ -47,6 +47,13 @@ TEST(SegmentTableTest, AgreesWithAScanOfAllSegmentsAfterEveryChange) {
   }
 }
 
+TEST(SegmentTableTest, RecentLoadDoesNotInflateTheSizeOfALongRange) {
+  SegmentTable table;
+  table.set_segment({{Stream::log, 1}, {.size_bytes = 1'000, .commit_ranges = {{{0}, {8'000'000}}}}});
+  table.set_segment({{Stream::log, 2}, {.size_bytes = 50'000, .commit_ranges = {{{8'000'000}, {9'000'000}}}}});
+  EXPECT_EQ(table.estimate_log_bytes({{0}, {9'000'000}}), 51'000U);
+}
+
 // It would not finish if a change took time in proportion to the copies.
 TEST(SegmentTableTest, HoldsManyCopiesOfOneRange) {
   constexpr SegmentNumber kSegmentCount = 100'000;
