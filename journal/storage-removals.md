@@ -13,7 +13,7 @@ Several bugs deleted results on the belief that they existed elsewhere. This is 
 | Recovery, index file | That of a segment that is scanned | The scan rebuilds it. |
 | Sealing | The bytes beyond the written size | They are the unused end of a spare. |
 | Rewriting an archive's index | The previous index | Without one, a start scans the archive. Sources go only after the new one is durable. |
-| Compaction | A log segment and its results | Every commit that needs it is durable in an archive. A failed read [hid such commits](read-errors.md); those files now stay. |
+| Compaction | A log segment and its results | Every commit that needs it is durable in an archive. A failed read [hid such commits](read-errors.md); those files now stay. An earlier archived copy [may be damaged](compaction-deleted-repairs.md), and is now read first. |
 | Full snapshot | The previous snapshot file | The results up to the new height are fsynced before the rename. For a downloaded state, sync decides. |
 | Abandoned snapshot | The unfinished file or delta | No reader counts it. |
 | Pruning | Whole segments at or below the snapshot | The operator's limit is exceeded. The measurement was [wrong](repeated-pruning.md). |

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "storage/disk_space.h"
+#include "storage/read_retry.h"
 #include "storage/spare_segment.h"
 #include "storage/statements.h"
 
@@ -100,6 +101,7 @@ Result<void> LogCompactor::start_next_job() {
   }
   next_segment_ = source->id.number + 1;
   Job job{*source, archive_ ? archive_->get_size() : 0, list_dependent_heights({source, segments.end()})};
+  discard_damaged_archive_copies(catalog_, job.heights);
   job.remaining_heights = list_unarchived_heights(EntryKind::commit, job.heights);
   if (may_have_unlisted_dependents({source, segments.end()}) || !exceeds_compaction_threshold(job)) return {};
   job_ = std::move(job);
@@ -200,6 +202,7 @@ Result<std::uint64_t> LogCompactor::remove_sources(const Job& job) {
   for (const HeightRange& range : job.heights) {
     for (const SegmentDescription& segment : catalog_.get_view()->list_segments_with(EntryKind::results, range)) {
       if (segment.id.stream != Stream::results || !segment.is_sealed() || segment.may_hold_unlisted_heights()) continue;
+      discard_damaged_archive_copies(catalog_, subtract_height_ranges(segment.summary.results_ranges, job.heights));
       if (!list_unarchived_heights(EntryKind::results, segment.summary.results_ranges).empty()) continue;
       FURROW_RETURN_IF_ERROR(catalog_.remove_segment(segment.id, Height{}));
       removed_bytes += segment.summary.size_bytes;

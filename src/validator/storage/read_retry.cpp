@@ -11,6 +11,12 @@ bool is_readable(const History& history, const IndexEntry& entry) {
                                          : history.read_results(entry.heights.last).has_value();
 }
 
+// Reads through a catalog of its own, which logs no failure because every height counts as pruned.
+History make_private_history(const Catalog& catalog, CatalogView view) {
+  view.pruned_height = Height{UINT64_MAX};
+  return History{std::make_shared<Catalog>(catalog.get_directory(), std::move(view))};
+}
+
 bool restore_segment(Catalog& catalog, const SegmentDescription& segment) {
   const auto index = segment.is_sealed() ? catalog.read_index(segment.id) : Error{};
   if (!index && !segment.entries) return false;
@@ -21,9 +27,7 @@ bool restore_segment(Catalog& catalog, const SegmentDescription& segment) {
   });
   if (entries.empty()) return false;
 
-  // The reads use a catalog of their own, which logs no failure because every height counts as pruned.
-  view.pruned_height = Height{UINT64_MAX};
-  const History history{std::make_shared<Catalog>(catalog.get_directory(), std::move(view))};
+  const History history = make_private_history(catalog, std::move(view));
   history.get_catalog().restore_entries(segment.id.number, entries, index.has_value());
   std::erase_if(entries, [&](const IndexEntry& entry) { return !is_readable(history, entry); });
   if (entries.empty()) return false;
@@ -32,7 +36,28 @@ bool restore_segment(Catalog& catalog, const SegmentDescription& segment) {
   return true;
 }
 
+void discard_damaged_entries(Catalog& catalog, const SegmentDescription& archive, EntryKind kind, HeightRange range) {
+  CatalogView view;
+  view.set_segment(archive);
+  const History history = make_private_history(catalog, std::move(view));
+  for (const IndexEntry& entry : catalog.load_entries(archive).list_entries()) {
+    if (entry.kind != kind || intersect_height_ranges({entry.heights}, range).empty() || is_readable(history, entry))
+      continue;
+    catalog.discard_entry({archive.id.number, entry}, make_error("{} is damaged", format_segment_name(archive.id)));
+  }
+}
+
 }  // namespace
+
+void discard_damaged_archive_copies(Catalog& catalog, const std::vector<HeightRange>& ranges) {
+  for (const HeightRange& range : ranges) {
+    for (const EntryKind kind : {EntryKind::commit, EntryKind::results}) {
+      for (const SegmentDescription& segment : catalog.get_view()->list_segments_with(kind, range)) {
+        if (segment.id.stream == Stream::archive) discard_damaged_entries(catalog, segment, kind, range);
+      }
+    }
+  }
+}
 
 bool restore_readable_entries(Catalog& catalog) {
   return std::ranges::any_of(catalog.get_view()->list_segments(), [&](const SegmentDescription& segment) {

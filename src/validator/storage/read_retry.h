@@ -9,4 +9,7 @@ namespace furrow::storage {
 // entry, and returns whether there was one.
 bool restore_readable_entries(Catalog& catalog);
 
+// Reads each archived copy of `ranges`, and discards those that fail. After a start, an index lists damaged copies too.
+void discard_damaged_archive_copies(Catalog& catalog, const std::vector<HeightRange>& ranges);
+
 }  // namespace furrow::storage

@@ -94,6 +94,23 @@ TEST_F(CompactionTest, TransientReadErrorInAnySegmentDeletesNothing) {
   }
 }
 
+TEST_F(CompactionTest, KeepsTheRepairOfADamagedArchiveAfterARestart) {
+  chain.append_commits(40, {});
+  restart_node();
+  store_and_compact(std::span{chain.commits}.first(20));
+  auto image = disk.copy_image();
+  image.at(list_file_names(image, ".archive").at(0)).at(kFirstRecordOffset + kFrameBytes + 10) ^= 1U;
+  options.storage.min_compaction_gain_percent = 100;
+  restart_from_image(image);
+  store_commits(std::span{chain.commits}.first(30));  // The replay writes the damaged heights again.
+  ASSERT_EQ(find_difference(chain.commits.front().blocks), "");
+  options.storage.min_compaction_gain_percent = 10;
+  restart_node();
+  store_and_compact(std::span{chain.commits}.subspan(30));
+  restart_node();
+  EXPECT_EQ(find_difference(chain.list_blocks()), "");
+}
+
 TEST_F(CompactionTest, RestartResumesALongBacklog) {
   chain.append_commits(200, {});
   options.storage.min_compaction_gain_percent = 100;
