@@ -1,4 +1,6 @@
 // Clients and faulty validators that make requests commit without executing, beside a trader's orders.
+#include <gtest/gtest-spi.h>
+
 #include "sim/open_loop_load.h"
 #include "sim/running_cluster.h"
 
@@ -133,6 +135,23 @@ TEST(UnexecutedRequestsTest, CopiersGetNoRequestOfTheCopiedValidatorRefused) {
   clients.fund_client();
   clients.run.cluster.add_observer(copier);
   EXPECT_EQ(clients.send_large_requests(1'500, {&clients.run.cluster.get_host(3)}), 0U);
+}
+
+// Expected to fail: a known issue. The machines can check 4,000 requests/s, and the copies come on top of the load.
+TEST(UnexecutedRequestsTest, CopiersGetNoOrderRefusedOnMachinesWithTwiceTheNeededCapacity) {
+  ClusterOptions options = make_options(10, 2ms);
+  options.validator.mempool.use_inline_route = false;
+  options.costs = kFastMachineCosts;
+  options.costs.signature_cost = 1ms;
+  BatchCopier copier{3};
+  RunningCluster run{options, 1, 100ms, {0, 1, 2}};
+  OpenLoopLoad load{run.cluster};
+  const auto count_refusals = [&] {
+    return load.make_report(load.run_phase(2'000, 5s, {&run.cluster.get_host(3)})).refused_count;
+  };
+  EXPECT_EQ(count_refusals(), 0U);
+  run.cluster.add_observer(copier);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_refusals(), 0U), "count_refusals()");
 }
 
 TEST(UnexecutedRequestsTest, FaultyLeaderStopsAddingUselessBatchesToTheChain) {

@@ -1,5 +1,6 @@
 // Who pays for requests that commit without executing. Of the seven validators, 5 and 6 may be faulty.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "mempool/commit_usage_recorder.h"
 #include "mempool_fixture.h"
@@ -291,6 +292,13 @@ TEST_F(SignerLimitTest, NoNumberOfAccountsAndAddressesTakesAClientsCredit) {
   EXPECT_EQ(submit_entry(make_funded_entry(kTrader, kTrader)), ErrorCode::rate_limited);
   commit_own_batches(ignored);
   EXPECT_EQ(submit_entry(make_funded_entry(kTrader, kTrader)), ErrorCode::rate_limited);
+}
+
+// Expected to fail: a known issue. A client without credit or capital looks like one more account of the attacker.
+TEST_F(SignerLimitTest, ThousandsOfAccountsAndAddressesLeaveANewClientItsLargeRequests) {
+  drain_balance(2'000, [](SubmitRequests::Entry&) {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(submit_entry(make_entry(kTrader, kMaxRequestBytes)), ErrorCode::rate_limited),
+                          "rate_limited");
 }
 
 TEST_F(SignerLimitTest, TradeKeysShareTheirAccountsDebtWhichBlocksNoRevocation) {
