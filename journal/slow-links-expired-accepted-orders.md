@@ -13,6 +13,8 @@ so the window reopened and the queue never emptied.
 **Fix.** The validator measures its uplink directly, with a probe behind its batches, and refuses orders while the probe is late. No leader can delay that, and f peers cannot withhold enough answers.
 Overdue reports cannot replace it, because on 100 validators they have room for about one batch of each author.
 
+**Failed attempt.** A probe first had one round beyond its 500 ms. An independent, model-run test stepped one validator to 20,000 orders/s at a round trip of 250 ms, and TCP's slow start got 10,400 orders refused. It now has six.
+
 **Tests.** `OverloadTest.AcceptedOrdersCommitWhenLinksFallToAQuarterOfTheLoad`. `...ATenthOfTheLoad` has the remaining case as an expected failure: the orders of the 0.8 s before the first late probe can still expire.
 
 **Cost.** While one of its batches is overdue, a validator exchanges two small messages with each peer every 200 ms, or 600 ms on 100 validators. The probe also waits for the peers' mempool threads, so a starved host refuses sooner.

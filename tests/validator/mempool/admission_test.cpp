@@ -270,6 +270,12 @@ TEST_F(AdmissionWindowTest, LostProbeRefusesOrdersOnlyUntilItsResendIsAnswered) 
   EXPECT_EQ(run_load(1, 60, 1s).refused_count, 0U);
 }
 
+TEST_F(AdmissionWindowTest, ProbeAllowsForASlowStartOfSeveralRoundTrips) {
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 250ms)});
+  drops_probes = true;
+  EXPECT_EQ(run_load(1, 0, 2s).refused_count, 0U);
+}
+
 TEST_F(AdmissionWindowTest, StallDoesNotEndAnOverload) {
   run_load(10, 1, 4s);
   report_health(ChainHealth::stalled);

@@ -11,8 +11,9 @@ namespace furrow::mempool {
 // and answer, whatever the leaders do.
 class UplinkMonitor {
  public:
-  // A probe may take this long, plus an unloaded round.
+  // A probe may take this long, plus the unloaded rounds that TCP's slow start needs after a step in the load.
   static constexpr Duration kMaxQueueDelay = std::chrono::milliseconds{500};
+  static constexpr int kSlowStartRoundCount = 6;
 
   explicit UplinkMonitor(const NetworkView& view) : view_{view} {}
 
@@ -47,7 +48,8 @@ class UplinkMonitor {
       return;
     }
     replying_peers_.clear();
-    reply_deadline_ = deadline.get_now() + kMaxQueueDelay + view_.rounds.get_unloaded_round_time();
+    reply_deadline_ =
+        deadline.get_now() + kMaxQueueDelay + kSlowStartRoundCount * view_.rounds.get_unloaded_round_time();
     deadline.schedule_wakeup(*reply_deadline_);
     ++probe_number_;
     send_probe();
