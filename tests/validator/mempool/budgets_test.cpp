@@ -296,8 +296,8 @@ TEST_F(SignerLimitTest, NoNumberOfAccountsAndAddressesTakesAClientsCredit) {
 
 // Expected to fail: a known issue. A client without credit or capital looks like one more account of the attacker.
 TEST_F(SignerLimitTest, ThousandsOfAccountsAndAddressesLeaveANewClientItsLargeRequests) {
-  drain_balance(2'000, [](SubmitRequests::Entry& entry) { entry.funded_action_count = UINT32_MAX; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(submit_entry(make_entry(kTrader, kMaxRequestBytes)), ErrorCode::rate_limited),
+  drain_balance(2'000, [](SubmitRequests::Entry&) {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(submit_entry(make_entry(kTrader + 1, kMaxRequestBytes)), ErrorCode::rate_limited),
                           "rate_limited");
 }
 
