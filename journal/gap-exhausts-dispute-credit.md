@@ -16,7 +16,7 @@ one dispute: the last one if that is still charged, or else the next one. A faul
 Another independent, model-run retest kept a market disputed for 39 of 40 s, with constant honest reports 3% apart: the faulty oracle moved the median between them, and each move refunded its dispute.
 A move within the margin then counted only once every other current report had left the reference price. The next retest showed that one frozen feed thus denied an honest oracle its refund.
 Now it suffices that one has left it. Refusing two such moves in a row let a feed that stays one move behind deny the second refund.
-An honest report that keeps crossing 2.5% from another can thus still refund a faulty oracle. `MovesThatAFaultyOracleCausesPayForNoDispute` and `FrozenOracleDeniesNoRefundForAConfirmedMove` have the two cases.
+Noise across the threshold then refunded a faulty oracle again, so the report that leaves must have been within half that distance. `MovesThatAFaultyOracleCausesPayForNoDispute` and `FrozenOracleDeniesNoRefundForAConfirmedMove` have the two cases.
 
 The other tests are in `DisputeTest`: `DisputeThatOpensDuringAGapLeavesItsOracleAbleToDisputeTheNextGap`, and two that fail with the first fix,
 `OracleDisputesRealGapAfterASmallMoveMadeItsReportFar` and `OracleThatRepeatsTheOldPriceAfterEachMoveDisputesRealGap`.

@@ -52,7 +52,7 @@ The reason `already_cancelled` is reused, because clients of 0.3.0 could not dec
 The independent, model-run test of this change used the highest request number from a stolen trade key. Its order then survived another trade key's cancel-all, and its barrier rejected the owner's orders even after its revocation.
 Ordered numbers now belong to one trade key, and a barrier ends with the revocation of the key that set it. Separate sessions for each key would have left a client's cancel without effect on its orders under another key.
 
-`OrderedRequestTest` has the cases. A resting order takes 8 more bytes and a barrier 56, and an ordered request makes three index lookups.
+`OrderedRequestTest` has the cases. A resting order takes 8 more bytes and a barrier 64, and an ordered request makes three index lookups.
 
 ## What remains
 

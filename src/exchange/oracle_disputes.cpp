@@ -85,18 +85,20 @@ void OracleReports::credit_price_move(MarketId market, std::size_t report_index,
   Report& report = reports_.mutate(report_index);
   ReportHistory& history = histories_->mutate(report_index);
   std::uint64_t unmoved_count = 0;
+  std::uint64_t close_count = 0;  // Within half that distance, so that noise across one threshold is no move.
   for (std::size_t index = market.value * oracle_count_; index < (market.value + 1) * oracle_count_; ++index) {
     const Report& other = reports_.get(index);
-    if (index != report_index && is_current(other, time_ms) &&
-        !exceeds_margin(market, 2 * (other.price - report.disputed_price.value), report.disputed_price))
-      ++unmoved_count;
+    if (index == report_index || !is_current(other, time_ms)) continue;
+    const std::int64_t distance = other.price - report.disputed_price.value;
+    if (!exceeds_margin(market, 2 * distance, report.disputed_price)) ++unmoved_count;
+    if (!exceeds_margin(market, 4 * distance, report.disputed_price)) ++close_count;
   }
-  history.max_unmoved_count = std::max(history.max_unmoved_count, unmoved_count);
+  history.max_unmoved_count = std::max(history.max_unmoved_count, close_count);
   if (report.is_dispute_open != 0 || !is_confirmed(market, report, price)) return;
   const bool is_large = exceeds_margin(market, std::int64_t{report.disputed_price.value} - price.value, price);
   // If honest reports differ, a faulty oracle can move the median back and forth between them.
   const bool is_contested = !is_large && unmoved_count != 0;
-  if (is_contested && unmoved_count == history.max_unmoved_count) return;
+  if (is_contested && unmoved_count >= history.max_unmoved_count) return;
   history.max_unmoved_count = 0;
   const bool needs_refund = report.dispute_time_ms > std::max(history.previous_cooldown_end_ms, time_ms);
   if (!needs_refund || is_large) history.has_free_dispute = 1;

@@ -177,12 +177,13 @@ TEST_F(DisputeTest, EachMoveOfHalfTheMarginGivesAFaultyOracleOneMoreDispute) {
 }
 
 TEST_F(DisputeTest, MovesThatAFaultyOracleCausesPayForNoDispute) {
-  for (const std::uint32_t high_price : {103'000U, 104'000U}) {
+  for (const std::uint32_t high_price : {102'700U, 103'000U, 104'000U}) {
     start_market();
     int disputed_count = 0;
     for (int count = 0; count < 100; ++count) {
       for (const std::uint32_t price : {kMarkPrice, 1U, high_price, kMaxPrice.value})
-        disputed_count += publish_prices({price, kMarkPrice, high_price}) == MarketStatus::disputed ? 1 : 0;
+        disputed_count +=
+            publish_prices({price, kMarkPrice, high_price - (price == 1 ? 300 : 0)}) == MarketStatus::disputed ? 1 : 0;
     }
     EXPECT_LE(disputed_count * block_interval_ms_, 6'000);
   }

@@ -119,12 +119,19 @@ class Reports:
         return not oracle.dispute_start_ms and self.is_far(2 * (price - oracle.disputed_price), price)
 
     def credit_price_move(self, oracle: _Oracle, price: int, now_ms: int) -> None:
-        unmoved_count = sum(
-            not self.is_far(2 * (other.price - oracle.disputed_price), oracle.disputed_price)
+        others = [
+            other
             for other in self.oracles.values()
             if other is not oracle and other.publish_ms + self.max_age_ms >= now_ms
+        ]
+        unmoved_count, close_count = (
+            sum(
+                not self.is_far(factor * (other.price - oracle.disputed_price), oracle.disputed_price)
+                for other in others
+            )
+            for factor in (2, 4)
         )
-        oracle.max_unmoved_count = max(oracle.max_unmoved_count, unmoved_count)
+        oracle.max_unmoved_count = max(oracle.max_unmoved_count, close_count)
         if not self.is_confirmed(oracle, price):
             return
         is_large = self.is_far(price - oracle.disputed_price, price)
