@@ -25,8 +25,8 @@ Larger requests alone were rejected, because the time would still be proportiona
 | In slow start, a snapshot of 0.5 MB is faster than a thousand blocks. | A distant validator of a halted chain takes a cheaper snapshot from 512 heights. That threshold for everyone was rejected: each short pause would leave a gap in the history. |
 | With one of two peers overdue, 23 chunks took six round trips. | 8 requests per peer |
 
-Partitions of 3, 6, 11 and 30 s then healed in 3.8, 4.8, 4.6 and 5.3 s on saturated cores. About 0.8 s goes to the handshakes, 2 s to the download, and 1.3 to 1.9 s to consensus at that distance.
+Partitions of 3, 6, 11 and 30 s then healed in 3.8, 4.8, 4.6 and 5.3 s on saturated cores, and one of 70 s in 4.8 to 5.5 s, so the bound is still missed about half the time. About 0.8 s goes to the handshakes, 2 s to the download, and 1.3 to 1.9 s to consensus at that distance.
 The download grows with the smaller of the state and the gap, and a validator votes only for what it has executed, so no bound holds for every size.
-Tests: `DistantValidatorTest` and `CatchUpTest.DistantValidatorOfAHaltedChainRequestsOnlyTheSmallerSnapshot`.
+Tests: `DistantValidatorTest`, whose `CatchUpOverNewConnectionsExceedsTheResumeTimeout` is an expected failure, and `CatchUpTest.DistantValidatorOfAHaltedChainRequestsOnlyTheSmallerSnapshot`.
 
 **Cost.** More outages end in a snapshot and a backfill. Beyond 150 ms, a follower may answer state queries at a lag of up to 2.55 s after a start, as it already did without one.

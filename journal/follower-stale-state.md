@@ -11,8 +11,8 @@ was rejected: an isolated or faulty upstream would not set it.
 The independent, model-run review then found the same wrong `not_found` on a partitioned validator. No node now denies an order or an account while it lacks a quorum,
 sees no commits, or is 250 ms behind. Its other answers are covered in [isolated-validator-state.md](isolated-validator-state.md).
 
-The first limit on the block's age was 6 s, so a follower whose upstreams delivered every block 3 to 6 s late still answered. It is now 3 s plus three times the recent spacing of blocks, which is
-the age of a block at its commit. A plain 3 s was rejected: an idle chain's block is up to 1 s old, which left nothing for a tolerated skew of 2 s.
+The first limit on the block's age was 6 s, so a follower whose upstreams delivered every block 3 to 6 s late still answered. It is now 3 s plus four times the recent spacing of blocks, which is
+the age of a block at the next commit. A plain 3 s was rejected: an idle chain's block is up to 1 s old, which left nothing for a tolerated skew of 2 s.
 
 The follower's clock error moves the limit by the same amount. That cannot be avoided: with only late upstreams, a lag of 4 s on a clock that is 2 s slow gives the same inputs as no lag on one that is 2 s fast.
 
@@ -21,5 +21,5 @@ The follower's clock error moves the limit by the same amount. That cannot be av
 **Cost.** A follower cannot tell a halted chain from stale upstreams, so 3 s into a halt it refuses queries of the current state, as it does if its clock is over 3 s fast. It still serves history and streams with a cursor.
 
 **Regressions.** The independent, model-run review found that the spacing was never assigned, so a follower whose clock was 1.95 s fast refused half of its queries (`DoesNotCountTheTimeOfACommitAsLag`).
-At a round trip of 250 ms a current block is up to 2 s old, so the tolerance there is 1.75 s. After a correction of all clocks by 10 s, which consensus ignores for 300 s, every follower refused for that long.
+Three spacings still refused 14% at a round trip of 250 ms. After a correction of all clocks by 10 s, which consensus ignores for 300 s, every follower refused for that long.
 It now omits such a step once blocks have done so for 3 s (`CommitClockTest.OmitsAStep*`).

@@ -176,7 +176,7 @@ TEST_P(RecoveryTest, CommitsResumeAfterHoursInWhichOnlyVotesWereLost) {
 }
 
 // Validator 3 is at a round trip of 240 ms and misses the blocks of `partition_duration`. The quorum then needs it.
-void expect_commit_after_distant_partition(Duration partition_duration) {
+void expect_commit_after_distant_partition(Duration partition_duration, std::uint64_t healed_bytes_per_s = 0) {
   RunningCluster run{{.validator = {.storage = {.max_prezeroed_bytes_per_s = 0}}}, 1, 1h};
   OpenLoopLoad load{run.cluster};
   const std::vector nearby_hosts{&run.cluster.get_host(0), &run.cluster.get_host(1), &run.cluster.get_host(2)};
@@ -187,6 +187,7 @@ void expect_commit_after_distant_partition(Duration partition_duration) {
   run.cluster.get_host(0).crash_process();
   run.simulator.run_for(3s);
   ASSERT_EQ(run.simulator.get_violation(), std::nullopt);
+  run.cluster.get_network().set_bandwidth(healed_bytes_per_s);
   run.cluster.set_isolated(3, false);
   run.cluster.expect_new_commit({&run.cluster.get_host(1), &run.cluster.get_host(2), &run.cluster.get_host(3)});
 }
@@ -200,6 +201,11 @@ TEST(DistantValidatorTest, CommitsResumeAfterALongPartition) { expect_commit_aft
 
 TEST(DistantValidatorTest, CommitsResumeAfterAPartitionThatIsTooShortForASnapshot) {
   expect_commit_after_distant_partition(10s);
+}
+
+// Expected to fail: a known issue. The simulator has no TCP slow start, which carries about this rate at that distance.
+TEST(DistantValidatorTest, CatchUpOverNewConnectionsExceedsTheResumeTimeout) {
+  EXPECT_NONFATAL_FAILURE(expect_commit_after_distant_partition(30s, 150'000), "the commit of a new order took over");
 }
 
 struct Outage {

@@ -146,10 +146,10 @@ struct Environment {
   }
 
   // Whether a follower's `state`, which is not null, can be get_max_unknown_lag() behind the chain. Its upstreams can
-  // all be late or faulty, so only a certified time shows that it is not. A block commits three heights after that
-  // time.
+  // all be late or faulty, so only a certified time shows that it is not. The next block commits four heights after
+  // that time.
   [[nodiscard]] bool is_follower_block_old(UnixTimeMs now_ms) const {
-    const auto max_age_ms = static_cast<UnixTimeMs>(get_max_unknown_lag().count()) + 3 * block_spacing_ms;
+    const auto max_age_ms = static_cast<UnixTimeMs>(get_max_unknown_lag().count()) + 4 * block_spacing_ms;
     return is_follower() && (get_committed_height() == Height{} || now_ms > state->get_header().time_ms + max_age_ms);
   }
 
