@@ -21,5 +21,5 @@ The follower's clock error moves the limit by the same amount. That cannot be av
 **Cost.** A follower cannot tell a halted chain from stale upstreams, so 3 s into a halt it refuses queries of the current state, as it does if its clock is over 3 s fast. It still serves history and streams with a cursor.
 
 **Regressions.** The independent, model-run review found that the spacing was never assigned, so a follower whose clock was 1.95 s fast refused half of its queries (`DoesNotCountTheTimeOfACommitAsLag`).
-Three spacings still refused 14% at a round trip of 250 ms. After a correction of all clocks by 10 s, which consensus ignores for 300 s, every follower refused for that long.
+At a round trip of 250 ms that clock still gets 1 query of 529 refused, and 13% on saturated cores, because skew and lag add up to over 3 s (the expected failure `AnswersWhileItsLagAndItsClockSkewAreEachTolerated`). After a correction of all clocks by 10 s, which consensus ignores for 300 s, every follower refused for that long.
 It now omits such a step once blocks have done so for 3 s (`CommitClockTest.OmitsAStep*`).

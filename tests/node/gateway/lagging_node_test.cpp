@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 
 #include "common/clock.h"
 #include "gateway/receipts/receipt_server.h"
@@ -364,6 +365,18 @@ TEST(LaggingFollowerTest, DoesNotCountTheTimeOfACommitAsLag) {
     follower.commit_block({});
   }
   EXPECT_EQ(send_get(follower.get_gateway().get_listen_port(), "/v1/markets").status, 200);
+}
+
+// Expected to fail: a known issue. These inputs equal those of a correct clock and a lag that must be refused.
+TEST(LaggingFollowerTest, AnswersWhileItsLagAndItsClockSkewAreEachTolerated) {
+  constexpr UnixTimeMs kLagMs = 1'500;
+  constexpr UnixTimeMs kClockSkewMs = 1'950;
+  FakeValidator follower{{.upstreams = {kPeer}}};
+  const UnixTimeMs block_time_ms = follower.commit_block({}).time_ms;
+  follower.advance_block_time(read_unix_time_ms() - kLagMs - kClockSkewMs - block_time_ms);
+  follower.commit_block({});
+  const unsigned http_status = send_get(follower.get_gateway().get_listen_port(), "/v1/markets").status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(http_status, 200), "503");
 }
 
 TEST(LaggingFollowerTest, RefusesQueriesWithoutACommitForTheMaximumLag) {
