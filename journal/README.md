@@ -144,21 +144,29 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [command-stale-state](command-stale-state.md) | `account` and `order status` showed the state of an isolated validator |
 | [command-unconfirmed-state](command-unconfirmed-state.md) | The commands printed one endpoint's state |
 | [compaction-backlog](compaction-backlog.md) | A restart abandoned the compaction backlog |
+| [compaction-deleted-repairs](compaction-deleted-repairs.md) | Compaction deleted the repair of a damaged archive |
 | [connection-eviction](connection-eviction.md) | Closed connections delayed new clients |
 | [cpp-client-response-limits](cpp-client-response-limits.md) | The C++ client could not receive a large result, and one endpoint could abort it |
 | [damage-taken-for-torn-tail](damage-taken-for-torn-tail.md) | One bad bit deleted every later record |
 | [deferred-request-order](deferred-request-order.md) | Deferred requests left a connection's order |
+| [deleted-files](deleted-files.md) | A node whose files were deleted stayed ready |
+| [demotion-during-a-backlog](demotion-during-a-backlog.md) | Colluders during a backlog, and as successors |
 | [dialing-by-name](dialing-by-name.md) | One peer's name or address delayed every link |
 | [downloaded-state-served-before-durable](downloaded-state-served-before-durable.md) | A downloaded state was served before it was durable |
 | [empty-websocket-fragments](empty-websocket-fragments.md) | Empty WebSocket fragments were read without a limit |
 | [expired-batch-reordered-requests](expired-batch-reordered-requests.md) | An expired batch reordered the requests around it |
+| [extrapolated-history-size](extrapolated-history-size.md) | After heavy load, backfill omitted history within `retention_bytes` |
 | [failed-starts](failed-starts.md) | Failed starts, or a lost index file, prevented every later start |
 | [failover-accepted-unanswered-requests](failover-accepted-unanswered-requests.md) | A follower's failover accepted orders after a quorum loss |
 | [false-flags](false-flags.md) | `order cancel --all=false` cancelled every order |
 | [false-report-worse-than-silence](false-report-worse-than-silence.md) | A false report did more harm than silence |
+| [fast-clock-node-dropped-orders](fast-clock-node-dropped-orders.md) | A validator with a fast clock was ready, and let orders expire |
+| [fetch-delay-demoted-honest-leaders](fetch-delay-demoted-honest-leaders.md) | The wait before a fetch demoted honest leaders |
 | [finality-frame-age](finality-frame-age.md) | Finality frames hid the age of a resumed stream |
 | [floods-refused-other-clients](floods-refused-other-clients.md) | A flood got a node's other clients refused |
 | [follower-acceptance-without-quorum](follower-acceptance-without-quorum.md) | A follower accepted orders that its upstream refused |
+| [follower-clock-step-suspended-upstreams](follower-clock-step-suspended-upstreams.md) | An undone clock step made a follower refuse every client |
+| [follower-resends-reordered-requests](follower-resends-reordered-requests.md) | A follower's resends executed after later requests |
 | [follower-stale-state](follower-stale-state.md) | A follower presented an old state as current |
 | [free-recorded-cancels](free-recorded-cancels.md) | Empty accounts filled the table of recorded cancels |
 | [full-disk-without-snapshot](full-disk-without-snapshot.md) | A retention limit did not recover a disk that filled before a snapshot |
@@ -179,15 +187,18 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [order-after-its-cancel](order-after-its-cancel.md) | An order rested after its sender's later cancel |
 | [order-commit-after-outage](order-commit-after-outage.md) | An order can commit long after its lifetime |
 | [order-lookup-budget](order-lookup-budget.md) | An order's status failed although the history was complete |
-| [overload-test-limits](overload-test-limits.md) | Two limits of the overload tests are not met |
+| [orphaned-process-group](orphaned-process-group.md) | Commits during a quorum loss in one soak came from the harness |
+| [overload-test-limits](overload-test-limits.md) | Two limits of the overload tests were not met |
 | [oversized-batch-blocked-sync](oversized-batch-blocked-sync.md) | Sync could not carry everything that a chain can hold |
 | [oversized-batch](oversized-batch.md) | A certified batch that nobody served |
 | [packet-loss-backlog](packet-loss-backlog.md) | Ten seconds without a commit after packet loss |
 | [pinned-blocks](pinned-blocks.md) | A pin limit that only a commit freed |
+| [pruned-heights-reported-as-lost](pruned-heights-reported-as-lost.md) | A restarted node reported the heights that it had pruned as lost |
 | [publisher-clock-step](publisher-clock-step.md) | `publish-prices` kept a corrected clock step |
 | [python-account-stream-after-pruning](python-account-stream-after-pruning.md) | A new account's Python stream failed on a network that prunes |
 | [python-cancel-behind-paused-endpoints](python-cancel-behind-paused-endpoints.md) | A Python cancel expired behind paused endpoints |
 | [python-changing-state](python-changing-state.md) | Queries of changing state were slow, and unsafe for their callers |
+| [python-concurrent-queries](python-concurrent-queries.md) | Concurrent Python queries all timed out |
 | [python-dropped-cancel](python-dropped-cancel.md) | The Python client dropped a cancel after one refusal |
 | [python-false-endpoint-hides-events](python-false-endpoint-hides-events.md) | One false endpoint hid fills, or hung a Python stream or query |
 | [python-false-halt](python-false-halt.md) | The Python client inferred a halt wrongly, in both directions |
@@ -197,6 +208,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [python-large-results](python-large-results.md) | A large receipt stopped the Python client's streams and history |
 | [python-oracle-burst](python-oracle-burst.md) | The example oracle publisher left an older price on the chain |
 | [python-refused-request-executes](python-refused-request-executes.md) | The Python client reported requests as refused that then executed |
+| [python-request-order](python-request-order.md) | The Python client's requests took effect out of order |
 | [python-signal-and-fork-hangs](python-signal-and-fork-hangs.md) | `BlockingClient` hung in a signal handler and after a fork |
 | [python-slow-link-history](python-slow-link-history.md) | The Python client could not read fill history over a slow link |
 | [python-stale-queries](python-stale-queries.md) | Python queries returned an isolated validator's state, or another chain's |
@@ -211,30 +223,41 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [repeated-pruning](repeated-pruning.md) | Pruning twice removed more than pruning once |
 | [replay-result-order](replay-result-order.md) | `replay` reported a reordering that the chain did not have |
 | [reported-commit-had-damaged-copy](reported-commit-had-damaged-copy.md) | A node reported a commit whose only stored copy was damaged |
+| [resent-skipped-request-was-overtaken](resent-skipped-request-was-overtaken.md) | A resent request was overtaken by its successor |
 | [results-damaged-everywhere](results-damaged-everywhere.md) | Results that are damaged everywhere were not recomputed |
 | [resumed-streams](resumed-streams.md) | Resumed streams never became live |
+| [rollback-damaged-index](rollback-damaged-index.md) | Release 0.3.0 accepted a newer data directory, and hid its blocks |
 | [runs-of-stalling-leaders](runs-of-stalling-leaders.md) | Three stalling leaders in a row |
 | [scrub-rate-below-setting](scrub-rate-below-setting.md) | The scan for damage ran far below its configured rate |
 | [short-spikes-exhaust-dispute-credit](short-spikes-exhaust-dispute-credit.md) | Two short spikes used up an oracle's dispute credit |
+| [skipped-request-after-its-successor](skipped-request-after-its-successor.md) | A skipped request executed after its successor |
 | [skipped-requests-refused-all-clients](skipped-requests-refused-all-clients.md) | One client's skipped requests got every order refused |
+| [slow-leader-collapsed-the-admission-window](slow-leader-collapsed-the-admission-window.md) | One slow leader collapsed the admission window |
+| [slow-links-expired-accepted-orders](slow-links-expired-accepted-orders.md) | Accepted orders expired in bulk behind slow links |
 | [slow-receipt-peer](slow-receipt-peer.md) | A slow peer kept serving receipts, and large receipts were not served |
 | [snapshot-download-skipped-lost-results](snapshot-download-skipped-lost-results.md) | A snapshot download skipped the replay that lost results needed |
 | [solvent-hedges](solvent-hedges.md) | Solvent hedges were liquidated, and drew on the fund |
 | [sparse-index-abort](sparse-index-abort.md) | A sparse index could abort every validator |
 | [stalled-reader-scans](stalled-reader-scans.md) | One stalled reader slowed every resumed stream |
 | [start-up-exit-codes](start-up-exit-codes.md) | Failed starts had the wrong exit code |
+| [start-up-query-delay](start-up-query-delay.md) | Faulty peers delayed a restarted validator's query |
+| [storage-memory-leads](storage-memory-leads.md) | Two suspected unbounded buffers in storage are bounded |
 | [storage-removals](storage-removals.md) | Why each removal in storage is safe |
 | [syncing-follower-failover](syncing-follower-failover.md) | A syncing follower stayed with an upstream that dropped its requests |
+| [truncated-sealed-segment](truncated-sealed-segment.md) | A node with a truncated segment looked complete |
 | [unanswered-reports](unanswered-reports.md) | A market traded at the old price after an honest report of a gap |
 | [unbounded-block-work](unbounded-block-work.md) | Ten requests stopped commits for 5 s |
 | [unbounded-replay-under-load](unbounded-replay-under-load.md) | A restart under heavy load replayed for tens of seconds |
 | [unconfirmed-answer-selection](unconfirmed-answer-selection.md) | Any endpoint could falsify an unconfirmed answer |
 | [undecided-requests-blocked-cancels](undecided-requests-blocked-cancels.md) | Undecided requests blocked cancels, and cancels blocked orders |
+| [undone-clock-step-blocked-an-account](undone-clock-step-blocked-an-account.md) | An undone clock step blocked an account |
 | [unequal-clock-steps](unequal-clock-steps.md) | A clock correction that split the validators |
 | [unfillable-premium](unfillable-premium.md) | An order that could not fill set the funding rate |
 | [unknown-after-restart](unknown-after-restart.md) | A stored request was unknown just after a restart |
+| [unpruned-index-runs](unpruned-index-runs.md) | Index runs of pruned heights stayed on disk |
 | [unserved-inline-batch](unserved-inline-batch.md) | A vote for batches that the mempool had refused |
 | [useless-batches-filled-disks](useless-batches-filled-disks.md) | A faulty leader's useless batches filled idle disks |
+| [validator-without-votes](validator-without-votes.md) | An honest validator cast no vote for 30 s |
 | [verify-after-pruning](verify-after-pruning.md) | An intact backup of a pruning node did not verify |
 | [verify-missed-damage](verify-missed-damage.md) | A damaged backup verified |
 | [voting-reported-without-state](voting-reported-without-state.md) | `voting` was true on a validator without a state |
