@@ -1,6 +1,5 @@
 // Failures that other BFT nodes have had, on whole clusters. Every checker of the random runs is active.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <malloc.h>
 
@@ -203,9 +202,9 @@ TEST(DistantValidatorTest, CommitsResumeAfterAPartitionThatIsTooShortForASnapsho
   expect_commit_after_distant_partition(10s);
 }
 
-// Expected to fail: a known issue. The simulator has no TCP slow start, which carries about this rate at that distance.
-TEST(DistantValidatorTest, CatchUpOverNewConnectionsExceedsTheResumeTimeout) {
-  EXPECT_NONFATAL_FAILURE(expect_commit_after_distant_partition(30s, 150'000), "the commit of a new order took over");
+// The simulator has no TCP slow start, which carries about this rate at that distance.
+TEST(DistantValidatorTest, CommitsResumeAfterACatchUpOverNewConnections) {
+  expect_commit_after_distant_partition(30s, 150'000);
 }
 
 struct Outage {

@@ -11,12 +11,14 @@ constexpr std::size_t kRequestedBlockCapacity = 64;
 
 }  // namespace
 
-void BlockFetcher::request_block(const BlockTree::BlockKey& key, NextDeadline& deadline) {
+void BlockFetcher::request_block(const BlockTree::BlockKey& key, bool is_prefetch, NextDeadline& deadline) {
   // Responses would only take bandwidth from sync. View changes skip heights, so a smaller gap may hold few blocks.
   constexpr std::uint64_t kMaxSkippedHeightCount = 256;
-  if (tree_.is_below_recent_commits(key.height) ||
-      (pipeline_.is_far_behind() && tree_.is_below_recent_commits(tree_.get_root().height + kMaxSkippedHeightCount))) {
-    return;
+  if (tree_.is_below_recent_commits(key.height)) return;
+  Height after_height = tree_.get_root().height;
+  if (pipeline_.is_far_behind() && tree_.is_below_recent_commits(after_height + kMaxSkippedHeightCount)) {
+    after_height = tree_.get_certified_commit_height();
+    if (!is_prefetch || key.height <= after_height) return;
   }
   const bool is_first = requested_block_ids_.empty() || requested_block_ids_.back() != key.id;
   if (is_first) {
@@ -27,7 +29,7 @@ void BlockFetcher::request_block(const BlockTree::BlockKey& key, NextDeadline& d
   if (!deadline.consume_period(next_request_time_, kBlockRetryDelay + links_.get_quorum_round_trip())) return;
   context_.outbox.send_to_peers(
       is_first ? links_.sample_peers(kPeersPerFirstBlockRequest, generator_) : links_.get_connected_peers(),
-      BlockRequest{key.id, tree_.get_root().height});
+      BlockRequest{key.id, after_height});
 }
 
 void BlockFetcher::handle_request(PeerIndex peer, const BlockRequest& request, MonotonicTime now) {

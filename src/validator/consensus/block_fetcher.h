@@ -13,7 +13,8 @@ class BlockFetcher {
   BlockFetcher(const ComponentContext& context, const LinkTable& links, BlockPipeline& pipeline)
       : context_{context}, links_{links}, pipeline_{pipeline}, tree_{pipeline.get_tree()} {}
 
-  void request_block(const BlockTree::BlockKey& key, NextDeadline& deadline);
+  // With `is_prefetch`, a validator that is far behind requests the blocks above the certified commit.
+  void request_block(const BlockTree::BlockKey& key, bool is_prefetch, NextDeadline& deadline);
   void handle_request(PeerIndex peer, const BlockRequest& request, MonotonicTime now);
   void handle_response(const BlockResponse& response);
 

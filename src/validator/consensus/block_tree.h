@@ -58,6 +58,7 @@ class BlockTree {
   [[nodiscard]] bool is_below_recent_commits(Height height) const {
     return height + recent_commit_capacity_ < certified_commit_height_;
   }
+  [[nodiscard]] Height get_certified_commit_height() const { return certified_commit_height_; }
   void set_certified_commit_height(Height height) { certified_commit_height_ = height; }
 
   void add_block(const Block& block, const std::vector<Batch>& inline_batches = {});

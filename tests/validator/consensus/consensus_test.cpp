@@ -224,6 +224,33 @@ TEST_F(ConsensusTest, AValidatorThatIsFarBehindRequestsNoBlockAndStillReportsThe
   EXPECT_EQ((driver.take_messages<GatewayInput, ConsensusStatus>().back().health), ChainHealth::healthy);
 }
 
+TEST_F(ConsensusTest, AValidatorThatIsFarBehindPrefetchesTheSmallUncommittedBlocksOfAHaltedChain) {
+  enter_first_voting_term();
+  const Block parent{BlockContent{.height = {1'001}, .parent_height = {999}, .batches = {{Hash{{1}}, 100}}}};
+  certify_block(parent, ExecutionHeader{.height = {999}});
+  propose_block(1'002, make_largest_payload(2));
+  driver.advance_time(510ms);
+  const BlockRequest request = take_sent<BlockRequest>().at(0).message;
+  EXPECT_EQ(request.block_id, parent.get_digest());
+  EXPECT_EQ(request.committed_height, Height{999});
+  receive_message(leader, BlockResponse{{parent}});
+  driver.advance_time(1s);
+  EXPECT_TRUE(take_sent<BlockRequest>().empty());
+  const auto fetches = driver.take_messages<MempoolInput, FetchPayload>();
+  ASSERT_EQ(fetches.size(), 1U);
+  EXPECT_EQ(fetches.front().block, parent);
+}
+
+TEST_F(ConsensusTest, AValidatorThatIsFarBehindDelaysItsSuspicionOnlyForARecentProposal) {
+  enter_first_voting_term();
+  certify_block(Block{BlockContent{{1'001}}}, ExecutionHeader{.height = {999}});
+  certify_block(propose_block(1'002));
+  EXPECT_EQ(count_suspicions_after(1'900ms), 0U);
+  EXPECT_GT(count_suspicions_after(1s), 0U);
+  propose_block(1'003, {}, -3'000);
+  EXPECT_GT(count_suspicions_after(1s), 0U);
+}
+
 TEST_F(ConsensusTest, RequestsARecentBlockAfterManySkippedHeights) {
   enter_first_voting_term();
   certify_block(Block{BlockContent{{303}}}, ExecutionHeader{.height = {301}});
