@@ -19,6 +19,8 @@ class CommitClock {
     const UnixTimeMs max_age_ms = is_abstaining ? tolerance_ms_ / 2 : tolerance_ms_ + kMaxCommitDelayMs;
     const bool is_late = is_live && now.unix_ms > block_time_ms + max_age_ms;
     if (!is_late || !are_commits_continuous(now.monotonic)) late_start_time_ = now.monotonic;
+    const bool is_ahead = is_live && now.unix_ms > block_time_ms + tolerance_ms_ / 2;
+    if (!is_ahead || !are_commits_continuous(now.monotonic)) ahead_start_time_ = now.monotonic;
     commit_time_ = now.monotonic;
     block_time_ms_ = block_time_ms;
     if (is_live || now.unix_ms < block_time_ms) skew_ms_ = static_cast<std::int64_t>(now.unix_ms - block_time_ms);
@@ -44,6 +46,13 @@ class CommitClock {
   [[nodiscard]] bool is_skewed(Instant now) const {
     if (block_time_ms_ > now.unix_ms + tolerance_ms_) return true;
     return are_commits_continuous(now.monotonic) && commit_time_ >= late_start_time_ + kMinLateDuration;
+  }
+
+  // Whether `time_ms` has passed by this node's clock but not on the chain, while a series of commits shows that the
+  // clock may be more than max_clock_skew_ms fast.
+  [[nodiscard]] bool has_passed_only_locally(UnixTimeMs time_ms, Instant now) const {
+    return block_time_ms_ < time_ms && time_ms < now.unix_ms && are_commits_continuous(now.monotonic) &&
+           commit_time_ >= ahead_start_time_ + kMinLateDuration;
   }
 
  private:
@@ -74,7 +83,8 @@ class CommitClock {
   UnixTimeMs tolerance_ms_;
   Duration max_commit_gap_;
   std::optional<MonotonicTime> commit_time_;
-  MonotonicTime late_start_time_;  // Every commit after it was late.
+  MonotonicTime late_start_time_;   // Every commit after it was late.
+  MonotonicTime ahead_start_time_;  // Every commit after it was older than max_clock_skew_ms.
   UnixTimeMs block_time_ms_ = 0;
   std::int64_t skew_ms_ = 0;
   std::optional<std::int64_t> boot_time_ms_;  // By the system clock at the latest commit.

@@ -367,16 +367,49 @@ TEST(LaggingFollowerTest, DoesNotCountTheTimeOfACommitAsLag) {
   EXPECT_EQ(send_get(follower.get_gateway().get_listen_port(), "/v1/markets").status, 200);
 }
 
-// Expected to fail: a known issue. These inputs equal those of a correct clock and a lag that must be refused.
-TEST(LaggingFollowerTest, AnswersWhileItsLagAndItsClockSkewAreEachTolerated) {
+void commit_block_with_tolerated_lag_and_skew(FakeValidator& node) {
   constexpr UnixTimeMs kLagMs = 1'500;
   constexpr UnixTimeMs kClockSkewMs = 1'950;
+  const UnixTimeMs block_time_ms = node.commit_block({}).time_ms;
+  node.advance_block_time(read_unix_time_ms() - kLagMs - kClockSkewMs - block_time_ms);
+  node.commit_block({});
+}
+
+// Expected to fail: a known issue. These inputs equal those of a correct clock and a lag that must be refused.
+TEST(LaggingFollowerTest, AnswersWhileItsLagAndItsClockSkewAreEachTolerated) {
   FakeValidator follower{{.upstreams = {kPeer}}};
-  const UnixTimeMs block_time_ms = follower.commit_block({}).time_ms;
-  follower.advance_block_time(read_unix_time_ms() - kLagMs - kClockSkewMs - block_time_ms);
-  follower.commit_block({});
+  commit_block_with_tolerated_lag_and_skew(follower);
   const unsigned http_status = send_get(follower.get_gateway().get_listen_port(), "/v1/markets").status;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(http_status, 200), "503");
+}
+
+// Expected to fail: a known issue, with the same cause.
+TEST(LaggingValidatorTest, AnswersWhileALateCertificateAndItsClockSkewAreEachTolerated) {
+  FakeValidator validator{{}};
+  commit_block_with_tolerated_lag_and_skew(validator);
+  validator.deliver_message(
+      ConsensusStatus{.is_recovering = false, .has_quorum_links = true, .health = ChainHealth::uncertain});
+  const TestResponse response = send_get(validator.get_gateway().get_listen_port(), "/v1/markets");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(response.status, 200) << response.body, "consensus_stalled");
+}
+
+TEST(LaggingFollowerTest, RefusesOnlyTheRequestsThatItsFastClockExpires) {
+  using namespace std::chrono_literals;
+  constexpr std::int64_t kClockSkewMs = 6'000;
+  FakeValidator follower{{.upstreams = {kPeer}}, 10'000};
+  UnixTimeMs block_time_ms = follower.commit_block({}).time_ms;
+  // The gateway reads the real clocks, and needs 5 s of commits.
+  for (const auto delay : {0ms, 5'100ms}) {
+    std::this_thread::sleep_for(delay);
+    follower.advance_block_time(read_unix_time_ms() - kClockSkewMs - block_time_ms);
+    block_time_ms = follower.commit_block({}).time_ms;
+  }
+  const auto submit_request = [&](std::int64_t lifetime_ms) {
+    return send_post(follower.get_gateway().get_listen_port(), "/v1/requests",
+                     json::format_record(follower.make_request(lifetime_ms - kClockSkewMs).bytes));
+  };
+  EXPECT_EQ(submit_request(30'000).status, 202);
+  EXPECT_EQ(submit_request(3'000).get_field("/code"), "clock_skew");
 }
 
 TEST(LaggingFollowerTest, RefusesQueriesWithoutACommitForTheMaximumLag) {

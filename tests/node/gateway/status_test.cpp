@@ -57,6 +57,16 @@ TEST_F(CommitClockTest, DetectsASmallerSkewThatPreventsItsVotes) {
   EXPECT_TRUE(clock.is_skewed(now));
 }
 
+TEST_F(CommitClockTest, DoubtsAnExpiryOnlyAfterASeriesOfOldBlocks) {
+  commit_blocks(6s, 1'900);
+  EXPECT_FALSE(clock.has_passed_only_locally(now.unix_ms - 1, now));
+  commit_blocks(1s, 4'000);
+  EXPECT_FALSE(clock.has_passed_only_locally(now.unix_ms - 1, now));
+  commit_blocks(5s, 4'000);
+  EXPECT_TRUE(clock.has_passed_only_locally(now.unix_ms - 1, now));
+  EXPECT_FALSE(clock.has_passed_only_locally(now.unix_ms - 4'001, now));
+}
+
 TEST_F(CommitClockTest, OmitsAStepFromTheChainTimeOnlyWhileBlocksOmitIt) {
   commit_blocks(1s, 500);
   now.unix_ms += 10'000;

@@ -90,7 +90,12 @@ std::optional<SubmitRequests::Entry> RequestSubmitter::admit_submission(Submissi
   if (!environment_.is_open()) return refuse_request(make_refusal(ErrorCode::recovering));
   if (tracker_.try_answer_resend(submission, now.unix_ms, replies)) return std::nullopt;
   // A wrong clock cannot judge the expiry.
-  if (environment_.commit_clock.is_skewed(now)) return refuse_request(make_refusal(ErrorCode::clock_skew));
+  // A follower has no votes that show a smaller error, so it refuses only the requests that it would not forward.
+  const CommitClock& clock = environment_.commit_clock;
+  if (clock.is_skewed(now) ||
+      (environment_.is_follower() && clock.has_passed_only_locally(get_expiry_ms(request_id), now))) {
+    return refuse_request(make_refusal(ErrorCode::clock_skew));
+  }
   if (get_expiry_ms(request_id) >= now.unix_ms) {
     RefusalOr<std::optional<SubmitRequests::Entry>> entry = admit_new_request(submission, now);
     return entry ? *std::move(entry) : refuse_request(entry.error());
