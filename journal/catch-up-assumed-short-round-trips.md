@@ -25,8 +25,25 @@ Larger requests alone were rejected, because the time would still be proportiona
 | In slow start, a snapshot of 0.5 MB is faster than a thousand blocks. | A distant validator of a halted chain takes a cheaper snapshot from 512 heights. That threshold for everyone was rejected: each short pause would leave a gap in the history. |
 | With one of two peers overdue, 23 chunks took six round trips. | 8 requests per peer |
 
-Partitions of 3, 6, 11 and 30 s then healed in 3.8, 4.8, 4.6 and 5.3 s on saturated cores, and one of 70 s in 4.8 to 5.5 s, so the bound is still missed about half the time. About 0.8 s goes to the handshakes, 2 s to the download, and 1.3 to 1.9 s to consensus at that distance.
+Partitions of 3, 6, 11 and 30 s then healed in 3.8, 4.8, 4.6 and 5.3 s on saturated cores, and one of 70 s in 4.8 to 5.5 s, so the bound was still missed about half the time. About 0.8 s goes to the handshakes, 2 s to the download, and 1.3 to 1.9 s to consensus at that distance.
 The download grows with the smaller of the state and the gap, and a validator votes only for what it has executed, so no bound holds for every size.
-Tests: `DistantValidatorTest`, whose `CatchUpOverNewConnectionsExceedsTheResumeTimeout` is an expected failure, and `CatchUpTest.DistantValidatorOfAHaltedChainRequestsOnlyTheSmallerSnapshot`.
+Tests: `DistantValidatorTest` and `CatchUpTest.DistantValidatorOfAHaltedChainRequestsOnlyTheSmallerSnapshot`.
 
-**Cost.** More outages end in a snapshot and a backfill. Beyond 150 ms, a follower may answer state queries at a lag of up to 2.55 s after a start, as it already did without one.
+**Third attempt.** A trace of every message in a run that took 5.08 s:
+
+| Seconds after the heal | Event | Wait |
+|---|---|---|
+| 0.81 | Links are up | Redial, TCP, TLS and hello |
+| 1.30 | Snapshot chosen | Gap poll and offers: 2 round trips |
+| 2.25 | A new proposal replaces the outdated one | View timer and view change, during the download |
+| 2.78 | Snapshot restored | Manifest and slow start: 6 round trips |
+| 3.34 | First vote | **Needless:** the uncommitted blocks, then their batches |
+| 3.45 | The validator times out the term in which it has just voted | **Needless:** its timer ran during sync |
+| 4.35 | Next proposal | That view change, and one for the crashed leader |
+| 5.08 | Commit | 3 rounds |
+
+A validator that is far behind now prefetches the uncommitted blocks and batches of a halted chain, and counts sync as a local wait for a recent proposal.
+No safety rule changed. The partition of 70 s now heals in 3.5 to 3.8 s (six runs). A larger state still adds its download.
+Tests: `DistantValidatorTest.CommitsResumeAfterACatchUpOverNewConnections` and `ConsensusTest.AValidatorThatIsFarBehind*`.
+
+**Cost.** A catch-up prefetches up to 4 MiB, and a view change that needs a syncing validator can take 2 s longer. More outages end in a snapshot and a backfill. Beyond 150 ms, a follower may answer state queries at a lag of up to 2.55 s after a start, as it already did without one.

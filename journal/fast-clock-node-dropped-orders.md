@@ -9,3 +9,7 @@
 **Test.** `CommitClockTest.DetectsASmallerSkewThatPreventsItsVotes`.
 
 **Cost.** None.
+
+**Followers** have no votes that show the error, and cannot tell it from lag. After 5 s of commits older than `max_clock_skew_ms`, a follower refuses as `clock_skew` only the requests that have expired
+by its clock but not by its latest block, which it would not have forwarded (`LaggingFollowerTest.RefusesOnlyTheRequestsThatItsFastClockExpires`). A follower that lags as much
+gives the same temporary refusal to a request that has really just expired.

@@ -23,3 +23,9 @@ The follower's clock error moves the limit by the same amount. That cannot be av
 **Regressions.** The independent, model-run review found that the spacing was never assigned, so a follower whose clock was 1.95 s fast refused half of its queries (`DoesNotCountTheTimeOfACommitAsLag`).
 At a round trip of 250 ms that clock still gets 1 query of 529 refused, and 13% on saturated cores, because skew and lag add up to over 3 s (the expected failure `AnswersWhileItsLagAndItsClockSkewAreEachTolerated`). After a correction of all clocks by 10 s, which consensus ignores for 300 s, every follower refused for that long.
 It now omits such a step once blocks have done so for 3 s (`CommitClockTest.OmitsAStep*`).
+
+No limit on the age fixes that sum: a lag of 1.5 s on a clock 1.95 s fast gives the same inputs as a lag of 3.45 s on a correct clock, which must be refused.
+A validator with a clock 1.9 s fast likewise refuses 3% of its queries at a round trip of 240 ms with 2% loss, in the pauses that retransmissions and link resets cause
+(the expected failure `LaggingValidatorTest.AnswersWhileALateCertificateAndItsClockSkewAreEachTolerated`). With a correct clock it refuses none. Giving validators the follower's
+allowance for the spacing was tried and dropped: 22 and 21 of 831 queries were refused, against 24 without it. Using only the time since the last commit was rejected, because that commit can
+have arrived late. Measuring the clock's error against a quorum's heartbeats would serve validators, and was not built.
