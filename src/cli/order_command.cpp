@@ -1,9 +1,10 @@
+#include <random>
+
 #include "cli/account_options.h"
 #include "cli/request_display.h"
 #include "client/blocking_client.h"
 #include "client/decimal.h"
 #include "client/market_lookup.h"
-#include "common/clock.h"
 
 namespace furrow::cli {
 namespace {
@@ -46,6 +47,12 @@ std::vector<exchange::Event> submit_for_account(load::Cluster& cluster, const Or
   return submit_and_display(cluster, signer, {action}, arguments.request, owner);
 }
 
+// The range is above the ids that users type, and within the integers that JSON output prints as numbers.
+std::uint64_t draw_client_order_id() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>{1ULL << 52U, (1ULL << 53U) - 1}(device);
+}
+
 void place_order(const OrderArguments& arguments) {
   load::Cluster cluster = read_running_cluster(arguments.cluster);
   const exchange::ExchangeConfig& config = cluster.get_chain().get_genesis().exchange;
@@ -56,7 +63,7 @@ void place_order(const OrderArguments& arguments) {
       "--price", client::parse_decimal(arguments.price, market.price_decimals, exchange::kMaxPrice.value));
   order.quantity.value = unwrap_option("--quantity", client::parse_decimal(arguments.quantity, market.quantity_decimals,
                                                                            exchange::kMaxOrderQuantity.value));
-  order.client_order_id = {arguments.client_order_id.value_or(read_unix_time_ms())};
+  order.client_order_id = {arguments.client_order_id.value_or(draw_client_order_id())};
   order.time_in_force = parse_option<exchange::TimeInForce>("--time-in-force", arguments.time_in_force);
   order.is_reduce_only = arguments.is_reduce_only;
   submit_for_account(cluster, arguments, order);
@@ -163,7 +170,7 @@ void add_trading_actions(CLI::App& order, const std::shared_ptr<OrderArguments>&
   place.add_flag("--reduce-only", arguments->is_reduce_only, "Never increase the position");
   place.add_flag("--retry", arguments->request.retry_refused_order,
                  "Resend the order until it expires while validators refuse it, as for its rate or without a quorum");
-  place.add_option("--id", arguments->client_order_id, "The client order id; by default the Unix time in milliseconds");
+  place.add_option("--id", arguments->client_order_id, "The client order id; random by default");
 
   CLI::App& cancel = add_action(order, "cancel", "Cancel one order or all", arguments, cancel_order);
   add_account_options(cancel, arguments->account, true);

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -47,6 +48,17 @@ def test_orders_cross_and_remainder_is_cancelled(shared_localnet: Localnet, trad
     (cancel,) = run_order(shared_localnet, "cancel", "--key", trader_key, "--id", 11)[-1]["events"]
     assert cancel["cancelled_quantity"] == 15_000
     assert run_order(shared_localnet, "cancel", "--key", trader_key, "--all")[-1]["events"][-1]["action_index"] == 0
+
+
+def test_concurrent_orders_get_distinct_default_ids(shared_localnet):
+    key_file = shared_localnet.create_funded_key("concurrent")
+    order = ("place", "--key", key_file, "--side", "buy", "--price", 1, "--quantity", 1, "--lifetime-ms", 30_000)
+    with ThreadPoolExecutor(16) as pool:
+        arguments = (*order, "--time-in-force", "immediate_or_cancel")
+        futures = [pool.submit(run_order, shared_localnet, *arguments) for _ in range(128)]
+    order_ids = {future.result()[-1]["events"][0]["client_order_id"] for future in futures}
+    assert len(order_ids) == len(futures)
+    assert all(isinstance(order_id, int) for order_id in order_ids)
 
 
 @pytest.mark.parametrize(
