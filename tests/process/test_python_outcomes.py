@@ -2,18 +2,23 @@
 
 import asyncio
 import pickle
+import subprocess
 import time
+from dataclasses import replace
 
 import pytest
+from aiohttp import web
 
 import furrow
 from furrow import frames
 from localnet import TIMEOUT_S
 from python_client_support import (
+    EXAMPLE_ENVIRONMENT,
     Proxy,
     create_funded_keys,
     decode_request,
     list_endpoints,
+    make_example_command,
     run_with_proxies,
     wait_for_condition,
 )
@@ -209,6 +214,76 @@ def test_cancel_covers_an_order_that_was_signed_later_but_submitted_earlier(shar
     proxy = ScriptedProxy(client, [BID], "accepted")
     run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30)
     assert client.fetch_open_orders() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result waits for a copy that needs allowance")
+def test_cancel_that_was_signed_in_advance_does_not_wait_for_allowance(shared_localnet, client, key):
+    class NoAllowanceProxy(ScriptedProxy):
+        """Forwards only `free_request`, which cancels the account's last open order."""
+
+        free_request = None
+
+        async def forward_client_frame(self, frame, upstream, socket):
+            if self.free_request in getattr(frame, "requests", ()):
+                frame.requests.remove(self.free_request)
+                await Proxy.forward_client_frame(self, replace(frame, requests=[self.free_request]), upstream, socket)
+            await super().forward_client_frame(frame, upstream, socket)
+
+    async def run_scenario(other):
+        cancel, order, updates = other.sign_actions(furrow.CancelAll()), other.sign_actions(BID), []
+        for proxy in proxies:
+            proxy.free_request = cancel.encoded
+        future = await other.submit_request(order, updates.append)
+        await wait_for_condition(lambda: updates)
+        future.cancel()
+        await (await other.submit_request(cancel))
+        return order.expiry_ms / 1000 - time.time()
+
+    proxies = [NoAllowanceProxy(client, [BID, furrow.CancelAll()], "rate_limited") for _ in range(4)]
+    remaining_lifetime_s = run_with_proxies(shared_localnet, key, proxies, run_scenario, order_lifetime_s=10)
+    assert remaining_lifetime_s > 2
+
+
+@pytest.mark.xfail(strict=True, raises=furrow.ActionRejectedError, reason="the chain sees only the order of signing")
+def test_order_that_is_submitted_after_a_cancel_rests_if_both_were_signed_in_reverse(client):
+    expiry_ms = time.time_ns() // 10**6 + 50_000
+    order, cancel = [client.sign_actions(action, expiry_ms=expiry_ms) for action in (BID, furrow.CancelAll())]
+    client.submit_request(cancel).result(TIMEOUT_S)
+    client.submit_request(order).result(TIMEOUT_S).raise_for_rejection()
+
+
+def test_order_is_not_refused_on_the_claim_of_the_only_reachable_endpoint(shared_localnet, client, key):
+    class UnavailableProxy(Proxy):
+        async def handle_socket(self, request):
+            return web.Response(status=503)
+
+    proxies = [ScriptedProxy(client, [BID], "rate_limited"), UnavailableProxy(), UnavailableProxy()]
+    with pytest.raises(furrow.OutcomeUnknownError):
+        run_with_proxies(shared_localnet, key, proxies, lambda other: other.execute_actions(BID), outcome_timeout_s=3)
+    assert proxies[0].kept_requests
+
+
+def test_market_maker_cancels_its_quotes_before_a_refused_requote_expires(shared_localnet, client, key, tmp_path):
+    key.save_file(tmp_path / "maker.key")
+    proxies = [ScriptedProxy(client, [furrow.CancelAll()], "rate_limited") for _ in range(4)]
+    requests = []
+    for proxy in proxies:
+        proxy.kept_requests = requests
+        proxy.filter_frame = lambda frame: None if isinstance(frame, frames.ExpiredFrame) else frame
+
+    async def read_errors_before_cancel(_client):
+        command = make_example_command("market_maker.py", shared_localnet, tmp_path / "maker.key")
+        command[2] = ",".join(proxy.url for proxy in proxies)
+        with subprocess.Popen(command, env=EXAMPLE_ENVIRONMENT, stderr=subprocess.PIPE, text=True) as maker:
+            try:
+                await wait_for_condition(lambda: any(len(request.actions) == 1 for request in requests))
+            finally:
+                maker.kill()
+            return maker.stderr.read()
+
+    errors = run_with_proxies(shared_localnet, key, proxies, read_errors_before_cancel)
+    assert isinstance(requests[0].actions[-1], furrow.PlaceOrder)
+    assert requests[0].request_id.hex() not in errors, "the cancel waited for the outcome of the requote"
 
 
 def test_held_request_does_not_execute_after_a_later_one(shared_localnet, client, key):
