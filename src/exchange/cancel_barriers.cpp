@@ -71,7 +71,13 @@ bool CancelBarriers::try_raise_barrier(AccountId account, SessionNonce nonce, Ca
                                        const PublicKey* trade_key) {
   const Slot slot = find_slot(account, nonce.session_id, scope);
   if (slot == kNoSlot) return false;
-  if (Barrier& barrier = barriers_.mutate(slot); trade_key == nullptr) {
+  Barrier& barrier = barriers_.mutate(slot);
+  if (trade_key != nullptr && *trade_key != barrier.trade_key) {
+    // The record names one trade key, and its revocation must not remove the other's barrier.
+    const auto stored_number = static_cast<std::uint32_t>(barrier.trade_key_request_number);
+    barrier.request_number = std::max(barrier.request_number, std::min(stored_number, nonce.request_number));
+  }
+  if (trade_key == nullptr) {
     barrier.request_number = std::max(barrier.request_number, nonce.request_number);
   } else if (!is_covered_by_trade_key(barrier, nonce.request_number)) {
     barrier.trade_key_request_number = nonce.request_number;

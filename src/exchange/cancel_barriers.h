@@ -76,7 +76,7 @@ class CancelBarriers {
     std::uint32_t request_number;
     UnixTimeMs expiry_ms;  // 0 in a released slot.
     std::uint64_t queue_number;
-    PublicKey trade_key;  // That set trade_key_request_number. The owner key set request_number.
+    PublicKey trade_key;  // That set trade_key_request_number. No revocation affects request_number.
     std::uint64_t trade_key_request_number;
     OrderedNumbers owner_numbers;
     OrderedNumbers trade_key_numbers;

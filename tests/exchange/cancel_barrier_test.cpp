@@ -280,6 +280,47 @@ TEST_F(OrderedRequestTest, BarriersOfATradeKeyEndWithItsRevocation) {
   }
 }
 
+TEST_F(OrderedRequestTest, CancelOfATradeKeyStaysFinalAfterTheRevocationOfAnother) {
+  for (const Action& cancel : std::vector<Action>{CancelAll{}, CancelAllInMarket{{0}}}) {
+    std::array<std::uint32_t, 2> numbers{5, 9};  // Of the keys and of their cancels.
+    do {
+      start_with_dollars({1'000});
+      execute_request(0, {AddTradeKey{make_key(5)}, AddTradeKey{make_key(9)}});
+      for (const std::uint32_t number : numbers) {
+        trade_key_ = make_key(number);
+        execute_ordered(number, {cancel});
+      }
+      execute_request(0, {RevokeTradeKey{make_key(9)}});
+      trade_key_ = make_key(5);
+      EXPECT_TRUE(is_rejected_as_cancelled(1, 4, make_bid(1)));
+      EXPECT_FALSE(is_rejected_as_cancelled(1, 6, make_bid(2)));
+    } while (std::ranges::next_permutation(numbers).found);
+  }
+}
+
+// Expected failure: the chain cannot distinguish this cancel from that of a stolen key with a false number.
+TEST_F(OrderedRequestTest, CancelOfATradeKeyStaysFinalForTheOwnerAfterItsRevocation) {
+  start_with_dollars({1'000});
+  execute_request(0, {AddTradeKey{make_key(9)}});
+  trade_key_ = make_key(9);
+  execute_ordered(2, {CancelAll{}});
+  trade_key_.reset();
+  ASSERT_TRUE(is_rejected_as_cancelled(1, 0, make_bid(1)));
+  execute_request(0, {RevokeTradeKey{make_key(9)}});
+  const bool is_covered = is_rejected_as_cancelled(1, 1, make_bid(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_covered), "is_covered");
+}
+
+// Expected failure: only bulk cancels exempt later orders.
+TEST_F(OrderedRequestTest, LateCancelOfOneOrderLeavesALaterOrderWithTheSameIdOpen) {
+  start_with_dollars({1'000});
+  execute_ordered(2, {make_bid(1)});
+  ASSERT_EQ(get_account(0).open_order_count, 1);
+  execute_in_session(1, 1, {CancelOrder{{1}}}, kOrderedSessionTag);
+  const std::uint32_t later_order_count = get_account(0).open_order_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 1), "later_order_count");
+}
+
 TEST_F(OrderedRequestTest, ExemptOrderAdmitsNoUnboundedNumberOfFreeRequests) {
   start_with_dollars({100});
   block_interval_ms_ = 0;
@@ -303,14 +344,47 @@ TEST_F(OrderedRequestTest, ExemptOrdersTakeNoWorkFromOtherAccounts) {
   EXPECT_EQ(select_events<OrderCancelled>(execute_request(1, {CancelAll{}})).size(), 90);
 }
 
-TEST_F(OrderedRequestTest, LateCancelBeyondItsWorkLimitCoversItsWholeScope) {
+// Expected failure: a late cancel that cannot visit each order in its scope covers them all.
+TEST_F(OrderedRequestTest, LateCancelBeyondItsWorkLimitLeavesLaterOrdersOpen) {
   config_.limits.max_matches_per_order = 1;
   for (const Action& cancel : std::vector<Action>{CancelAll{}, CancelAllInMarket{{0}}}) {
     start_with_dollars({1'000});
     for (std::uint32_t number = 0; number < 30; ++number) execute_ordered(2 * number, {make_bid(number)});
+    ASSERT_EQ(get_account(0).open_order_count, 30);
     execute_ordered(55, {cancel});
     execute_block();
-    EXPECT_EQ(get_account(0).open_order_count, 0);
+    for (std::uint64_t id = 0; id < 28; ++id) EXPECT_FALSE(chain_->create_reader()->find_client_order({0}, {id})) << id;
+    const std::uint32_t later_order_count = get_account(0).open_order_count;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 2), "later_order_count");
+  }
+}
+
+// Expected failure: each further exemption of an order costs an action.
+TEST_F(OrderedRequestTest, SecondLateCancelWithoutAllowanceLeavesLaterOrdersOpen) {
+  start_with_dollars({100});
+  block_interval_ms_ = 0;
+  execute_ordered(3, {make_bid(1)});
+  for (std::uint32_t count = get_account(0).remaining_allowance; count > 0; --count) add_request(0, {Withdraw{1}});
+  execute_ordered(1, {CancelAll{}});
+  ASSERT_EQ(get_account(0).remaining_allowance, 0);
+  ASSERT_EQ(get_account(0).open_order_count, 1);
+  execute_ordered(2, {CancelAll{}});
+  const std::uint32_t later_order_count = get_account(0).open_order_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 1), "later_order_count");
+}
+
+// Expected failure: a trade key's numbers count only for itself, because a stolen key could disable the other keys.
+TEST_F(OrderedRequestTest, NoRequestOfAnotherKeyTakesEffectAfterALaterOneOfATradeKey) {
+  for (const std::optional<PublicKey>& earlier_key : {std::optional<PublicKey>{}, std::optional{make_key(8)}}) {
+    start_with_dollars({1'000});
+    execute_request(0, {AddTradeKey{make_key(8)}, AddTradeKey{make_key(9)}});
+    trade_key_ = make_key(9);
+    execute_ordered(2, {make_bid(2)});
+    ASSERT_EQ(get_account(0).open_order_count, 1);
+    trade_key_ = earlier_key;
+    execute_in_session(1, 1, {make_bid(1)}, kOrderedSessionTag);
+    const std::uint32_t open_order_count = get_account(0).open_order_count;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open_order_count, 1), "open_order_count");
   }
 }
 

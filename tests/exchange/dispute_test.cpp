@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "exchange_fixture.h"
 
 namespace furrow::exchange {
@@ -42,6 +44,15 @@ class DisputeTest : public DefaultRulesTest {
       longest_ms = std::max(longest_ms, pause_ms);
     }
     return {total_ms, longest_ms};
+  }
+
+  // Publishes the reports of `cycle` 100 times, one entry in each block.
+  UnixTimeMs measure_disputed_time(const std::vector<std::vector<std::uint32_t>>& cycle) {
+    UnixTimeMs disputed_ms = 0;
+    for (std::size_t index = 0; index < 100 * cycle.size(); ++index) {
+      if (publish_prices(cycle[index % cycle.size()]) == MarketStatus::disputed) disputed_ms += block_interval_ms_;
+    }
+    return disputed_ms;
   }
 };
 
@@ -179,14 +190,34 @@ TEST_F(DisputeTest, EachMoveOfHalfTheMarginGivesAFaultyOracleOneMoreDispute) {
 TEST_F(DisputeTest, MovesThatAFaultyOracleCausesPayForNoDispute) {
   for (const std::uint32_t high_price : {102'700U, 103'000U, 104'000U}) {
     start_market();
-    int disputed_count = 0;
-    for (int count = 0; count < 100; ++count) {
-      for (const std::uint32_t price : {kMarkPrice, 1U, high_price, kMaxPrice.value})
-        disputed_count +=
-            publish_prices({price, kMarkPrice, high_price - (price == 1 ? 300 : 0)}) == MarketStatus::disputed ? 1 : 0;
-    }
-    EXPECT_LE(disputed_count * block_interval_ms_, 6'000);
+    const UnixTimeMs disputed_ms = measure_disputed_time({{kMarkPrice, kMarkPrice, high_price},
+                                                          {1, kMarkPrice, high_price - 300},
+                                                          {high_price, kMarkPrice, high_price},
+                                                          {kMaxPrice.value, kMarkPrice, high_price}});
+    EXPECT_LE(disputed_ms, 6'000);
   }
+}
+
+// Expected failure: an honest report that leaves the old price by 1.5% makes the faulty oracle's move count as real.
+TEST_F(DisputeTest, SwingsOfOneHonestReportPayForNoDisputeOfAFaultyOracle) {
+  start_market();
+  const UnixTimeMs disputed_ms = measure_disputed_time({{kMarkPrice, kMarkPrice, 102'700},
+                                                        {1, kMarkPrice, 101'200},
+                                                        {102'700, kMarkPrice, 102'700},
+                                                        {kMaxPrice.value, kMarkPrice, 102'700},
+                                                        {kMarkPrice, kMarkPrice, 101'200}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(disputed_ms, 6'000), "disputed_ms");
+}
+
+// Expected failure: the second faulty oracle's report makes the first one's move count as real.
+TEST_F(DisputeTest, MovesThatTwoOfFiveOraclesCausePayForNoDispute) {
+  config_.oracle_keys.insert(config_.oracle_keys.end(), {make_key(1ULL << 44U), make_key(1ULL << 45U)});
+  start_market();
+  std::vector<std::vector<std::uint32_t>> cycle{
+      {kMarkPrice, kMarkPrice}, {1, kMarkPrice}, {102'700, 102'700}, {kMaxPrice.value, 102'700}};
+  for (std::vector<std::uint32_t>& prices : cycle) prices.insert(prices.end(), {kMarkPrice, kMarkPrice, 102'700});
+  const UnixTimeMs disputed_ms = measure_disputed_time(cycle);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(disputed_ms, 2 * 6'000), "disputed_ms");
 }
 
 TEST_F(DisputeTest, FrozenOracleDeniesNoRefundForAConfirmedMove) {

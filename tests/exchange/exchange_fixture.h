@@ -71,7 +71,7 @@ class ExchangeTest : public testing::Test {
   void add_oracle_prices(const std::vector<std::uint32_t>& prices, std::uint16_t market = 0) {
     for (std::size_t oracle = 0; oracle < prices.size(); ++oracle) {
       block_.system_requests.push_back(
-          {.signer = kOracleKeys[oracle],
+          {.signer = config_.oracle_keys.at(oracle),
            .actions = {UpdateOraclePrices{block_.time_ms, {{{market}, {prices[oracle]}}}}}});
     }
   }

@@ -102,22 +102,31 @@ TEST_F(MarginTest, DeleveragesWhenInsuranceFundRunsOut) {
 TEST_F(MarginTest, PriceDropOf20PercentLiquidates10000AccountsIn250Ms) {
   constexpr std::uint32_t kLeveragedCount = 10'000;
   constexpr std::uint32_t kAccountCount = 10 * kLeveragedCount;
-  block_interval_ms_ = 10;
+  // A deleverage fill, account_liquidated, 2 units for the emptied account, and visits to 9 accounts with a position.
+  constexpr std::size_t kUnitsPerLiquidation = 48 + 16 + 2 + (9 * 5);
   std::vector<Amount> deposits(kAccountCount + 1, 100'000);
   deposits[0] = kLargeDeposit;
   for (std::uint32_t account = 10; account <= kAccountCount; account += 10) deposits[account] = 1'100;
-  start_chain(deposits);
-  add_request(
-      0, {make_order(1, Side::sell, 1'000, 10 * kAccountCount), make_order(2, Side::buy, 797, 10 * kAccountCount)});
-  for (std::uint32_t account = 1; account <= kAccountCount; ++account)
-    add_request(account, {make_order(1, Side::buy, 1'000, 10)});
-  ASSERT_THAT(list_rejections(execute_block()), IsEmpty());
+  for (const UnixTimeMs interval_ms : {10, 50}) {
+    block_interval_ms_ = interval_ms;
+    start_chain(deposits);
+    add_request(
+        0, {make_order(1, Side::sell, 1'000, 10 * kAccountCount), make_order(2, Side::buy, 797, 10 * kAccountCount)});
+    for (std::uint32_t account = 1; account <= kAccountCount; ++account)
+      add_request(account, {make_order(1, Side::buy, 1'000, 10)});
+    ASSERT_THAT(list_rejections(execute_block()), IsEmpty());
 
-  add_oracle_prices({800, 800});
-  std::vector<std::size_t> liquidation_counts(26);
-  for (std::size_t& count : liquidation_counts) count = select_events<AccountLiquidated>(execute_block()).size();
-  EXPECT_THAT(liquidation_counts, testing::Each(testing::Le(2'622)));  // Twice a block's budget in events.
-  EXPECT_EQ(std::reduce(liquidation_counts.begin(), liquidation_counts.end() - 1), kLeveragedCount);
+    add_oracle_prices({800, 800});
+    std::vector<std::size_t> liquidation_counts((250 / interval_ms) + 1);
+    for (std::size_t& count : liquidation_counts) count = select_events<AccountLiquidated>(execute_block()).size();
+    const std::size_t unit_count = 128 * (((interval_ms * 4 * 32'768) + 999) / 1'000);
+    const std::size_t max_count = (unit_count + kUnitsPerLiquidation - 1) / kUnitsPerLiquidation;
+    EXPECT_THAT(liquidation_counts, testing::Each(testing::Le(max_count)));
+    if (2 * max_count <= kLeveragedCount) {
+      EXPECT_THAT(liquidation_counts, testing::Contains(max_count));
+    }
+    EXPECT_EQ(std::reduce(liquidation_counts.begin(), liquidation_counts.end() - 1), kLeveragedCount);
+  }
 }
 
 TEST_F(MarginTest, AccountThatWasFoundSafeIsCheckedAgainAfterWithdrawal) {

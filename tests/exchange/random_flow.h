@@ -13,6 +13,7 @@ class RandomFlow : public SeededRandom {
   RandomFlow(std::uint64_t seed, bool has_extreme_values);
 
   [[nodiscard]] const ExchangeConfig& get_config() const { return config_; }
+  [[nodiscard]] bool has_extreme_values() const { return has_extreme_values_; }
   // Heights and times increase from call to call, so a block can follow any earlier one.
   [[nodiscard]] TestBlock generate_block(OrderId last_order_id);
 

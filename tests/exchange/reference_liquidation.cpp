@@ -42,9 +42,12 @@ void ReferenceModel::run_steps_and_passes() {
 
 void ReferenceModel::visit_account(AccountId id) {
   if (get_equity(id) < get_maintenance_margin(id)) {
-    if (!can_await_gain(id)) return liquidate_position(id);
-    waiting_accounts_.push_back(id);
-    waiting_cost_ += get_visit_cost(id);
+    const bool fits_in_list = waiting_cost_ + get_visit_cost(id) <= 1LL << 20U;
+    if (!can_await_gain(id) || (!fits_in_list && !survives_any_step(id))) return liquidate_position(id);
+    if (fits_in_list) {
+      waiting_accounts_.push_back(id);
+      waiting_cost_ += get_visit_cost(id);
+    }
   }
   ++*pass_index_;
   liquidation_budget_ -= get_visit_cost(id);
@@ -97,19 +100,24 @@ void ReferenceModel::move_marks() {
   }
 }
 
-bool ReferenceModel::can_await_gain(AccountId id, const std::vector<Integer>& next_step) const {
+bool ReferenceModel::survives_any_step(AccountId id) const {
   Integer max_loss;
+  for (const auto& [market, position] : accounts_[id.value].positions)
+    max_loss += std::abs(position.size) * divide_up(get_lot_maintenance(market), 2);
+  return get_equity(id) >= max_loss;
+}
+
+bool ReferenceModel::can_await_gain(AccountId id, const std::vector<Integer>& next_step) const {
   Integer oracle_loss;
   Integer next_loss;
   bool has_gain = false;
   for (const auto& [market, position] : accounts_[id.value].positions) {
-    max_loss += std::abs(position.size) * divide_up(get_lot_maintenance(market), 2);
     oracle_loss -= std::abs(position.size) * get_lot_gain(market, position.size);
     if (!next_step.empty()) next_loss -= position.size * (next_step[market.value] / kTickScale);
     has_gain = has_gain || get_lot_gain(market, position.size) > (was_last_step_partial_ ? 0 : get_tolerance(market));
   }
   return accounts_[id.value].positions.size() > 1 && has_gain &&
-         get_equity(id) >= std::min(max_loss, std::max(oracle_loss, next_loss));
+         (survives_any_step(id) || get_equity(id) >= std::max(oracle_loss, next_loss));
 }
 
 OrderInfo ReferenceModel::plan_liquidation(AccountId id) const {

@@ -5,6 +5,7 @@
 #include <boost/describe/enum_to_string.hpp>
 
 #include "common/thread_pool.h"
+#include "focused_flow.h"
 #include "invariants.h"
 #include "random_flow.h"
 
@@ -104,11 +105,11 @@ class EventConsumer {
 
 // Runs one seed on three implementations: the model; a chain on 1 to 8 threads that discards forks; and a replica that
 // executes only the committed blocks and is sometimes restored from a snapshot.
+template <typename Flow>
 class DifferentialRun {
  public:
-  DifferentialRun(std::uint64_t seed, bool has_extreme_values)
-      : has_extreme_values_{has_extreme_values},
-        flow_{seed, has_extreme_values},
+  DifferentialRun(std::uint64_t seed, Flow flow)
+      : flow_{std::move(flow)},
         committed_model_{flow_.get_config()},
         chain_{flow_.get_config(), seed,
                std::make_shared<ThreadPool>(1 + (seed % TaskRunner::kMaxThreadCount), "test")},
@@ -168,12 +169,11 @@ class DifferentialRun {
     expect_equal_state(*reader, committed_model_);
     consumer_.consume_block(shadow.block, shadow.events);
     consumer_.expect_equal_books(*reader);
-    if (!has_extreme_values_) expect_invariants(*reader, flow_.get_config());
+    if (!flow_.has_extreme_values()) expect_invariants(*reader, flow_.get_config());
     std::ranges::copy(shadow.events, std::back_inserter(committed_events_));
   }
 
-  bool has_extreme_values_;
-  RandomFlow flow_;
+  Flow flow_;
   ReferenceModel committed_model_;
   Chain chain_;
   std::unique_ptr<Chain> replica_;
@@ -223,7 +223,7 @@ TEST(ReferenceModelTest, AgreesAcrossDiscardedForksAndSnapshots) {
   EventCoverage coverage;
   for (std::uint64_t seed = 1; seed <= get_seed_count() && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    for (const Event& event : DifferentialRun{seed, false}.run_blocks()) coverage.add_event(event);
+    for (const Event& event : DifferentialRun{seed, RandomFlow{seed, false}}.run_blocks()) coverage.add_event(event);
   }
   coverage.expect_complete();
 }
@@ -232,7 +232,7 @@ TEST(ReferenceModelTest, AgreesOnExtremeValues) {
   bool has_notional_above_63_bits = false;
   for (std::uint64_t seed = 1; seed <= get_seed_count() && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    for (const Event& event : DifferentialRun{seed, true}.run_blocks()) {
+    for (const Event& event : DifferentialRun{seed, RandomFlow{seed, true}}.run_blocks()) {
       const auto* fill = std::get_if<Fill>(&event);
       has_notional_above_63_bits =
           has_notional_above_63_bits ||
@@ -240,6 +240,40 @@ TEST(ReferenceModelTest, AgreesOnExtremeValues) {
     }
   }
   EXPECT_TRUE(has_notional_above_63_bits);
+}
+
+void expect_agreement(FlowFocus focus) {
+  for (std::uint64_t seed = 1; seed <= get_seed_count() && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    DifferentialRun{seed, FocusedFlow{seed, focus}}.run_blocks();
+  }
+}
+
+TEST(ReferenceModelTest, AgreesOnSessions) { expect_agreement(FlowFocus::sessions); }
+TEST(ReferenceModelTest, AgreesOnWorkLimits) { expect_agreement(FlowFocus::work_limits); }
+TEST(ReferenceModelTest, AgreesOnHedges) { expect_agreement(FlowFocus::hedges); }
+TEST(ReferenceModelTest, AgreesOnDisputes) { expect_agreement(FlowFocus::disputes); }
+
+TEST(ReferenceModelTest, AgreesOnTheOrderLimitOfAFundingSample) {
+  constexpr Price kBidPrice{100'100};
+  for (const std::uint64_t order_count : {2'000, 2'001}) {
+    ExchangeConfig config = make_default_config(1, kBridgeKey, kOracleKeys);
+    config.is_initial_price_tradable = true;
+    config.markets[0].impact_notional_micros = order_count * 100 * kBidPrice.value;
+    Chain chain{config, 1};
+    ReferenceModel model{config};
+    TestBlock first_block{{1}, 1'000};
+    first_block.requests.push_back({.signer = kBridgeKey, .actions = {DepositOnce{make_key(0), 100'000 * kDollar, 1}}});
+    for (std::uint64_t id = 0; id < order_count; ++id)
+      first_block.requests.push_back(
+          {.signer = make_key(0), .actions = {PlaceOrder{{0}, Side::buy, kBidPrice, {100}, {id}}}});
+    for (const TestBlock& block : {first_block, TestBlock{{2}, 2'000}}) {
+      expect_equal_events(chain.execute_block(block), model.execute_block(block));
+      chain.commit_block();
+    }
+    expect_equal_state(*chain.create_reader(), model);
+    EXPECT_EQ(model.list_markets()[0].predicted_funding_rate_ppm, order_count == 2'000 ? 1'000 : 0);
+  }
 }
 
 // No equity exceeds the deposits, so only one leg of a hedge can have such a profit.

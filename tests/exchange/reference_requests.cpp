@@ -197,6 +197,8 @@ bool ReferenceModel::try_set_barrier(AccountId id, Scope scope, std::uint64_t no
   });
   if (old_barrier != barriers_.end()) {
     old_barrier->owner_nonce = std::max(old_barrier->owner_nonce, barrier.owner_nonce);
+    if (!is_signed_by_owner() && barrier.signer != old_barrier->signer && old_barrier->signer != PublicKey{})
+      old_barrier->owner_nonce = std::max(old_barrier->owner_nonce, std::min(old_barrier->nonce, nonce));
     if (!is_signed_by_owner() && !covers_nonce(*old_barrier, nonce)) {
       old_barrier->nonce = nonce;
       old_barrier->signer = barrier.signer;

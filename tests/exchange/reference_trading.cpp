@@ -228,7 +228,7 @@ bool ReferenceModel::try_cancel_earlier_orders(AccountId id, std::optional<Marke
     ModelOrder& order = orders_.at(ids.second);
     if (order.ordered_nonce >> 32U != get_session_nonce() >> 32U || order.ordered_nonce <= get_session_nonce())
       return false;
-    if (is_signed_by_owner() && !order.is_signed_by_owner) return false;
+    if (order.ordered_nonce > ordered_nonce_ || (is_signed_by_owner() && !order.is_signed_by_owner)) return false;
     if (is_cancelling(id) || is_expired(order) || covered_order_ids_.contains(ids.second)) return false;
     exempt_orders.push_back(&order);
     return true;

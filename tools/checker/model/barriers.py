@@ -30,7 +30,7 @@ class Barriers(Allowances):
         # By the barrier's key, and then by the trade key (None for the owner) and whether only schedules do.
         self.ordered_nonces: dict[tuple[int, int, Scope], dict[tuple[bytes | None, bool], int]] = {}
         self.barrier_lifetime_ms = 0
-        self.owner_nonces: Counter[tuple[int, int, Scope]] = Counter()  # Of the owner key's cancels, by barrier.
+        self.owner_nonces: Counter[tuple[int, int, Scope]] = Counter()  # No revocation affects these.
         # The nonce, the expiry and the trade key by account id, session and scope, in the order of the expiry changes.
         self.barriers: OrderedDict[tuple[int, int, Scope], tuple[int, int, bytes | None]] = OrderedDict()
         # Both by whether the scope is all orders.
@@ -80,6 +80,8 @@ class Barriers(Allowances):
         if (key := (account.id, nonce >> 32, scope)) not in self.barriers and not self.allocate_barrier(account, scope):
             return False
         stored_nonce, old_expiry_ms, trade_key = self.barriers.get(key, (0, 0, None))
+        if self.trade_key not in (None, trade_key):
+            self.owner_nonces[key] = max(self.owner_nonces[key], min(stored_nonce, nonce))
         if self.trade_key is None:
             self.owner_nonces[key] = max(self.owner_nonces[key], nonce)
         elif not self.covers_nonce(account, scope, nonce):
