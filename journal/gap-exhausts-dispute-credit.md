@@ -20,3 +20,6 @@ Noise across the threshold then refunded a faulty oracle again, so the report th
 
 The other tests are in `DisputeTest`: `DisputeThatOpensDuringAGapLeavesItsOracleAbleToDisputeTheNextGap`, and two that fail with the first fix,
 `OracleDisputesRealGapAfterASmallMoveMadeItsReportFar` and `OracleThatRepeatsTheOldPriceAfterEachMoveDisputesRealGap`.
+
+A faulty oracle still gets repeated refunds if a second report keeps leaving the reference price. The rule cannot distinguish that from a real move beside a frozen feed.
+`SwingsOfOneHonestReportPayForNoDisputeOfAFaultyOracle` and `MovesThatTwoOfFiveOraclesCausePayForNoDispute` are expected to fail.

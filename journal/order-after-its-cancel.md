@@ -52,12 +52,24 @@ The reason `already_cancelled` is reused, because clients of 0.3.0 could not dec
 The independent, model-run test of this change used the highest request number from a stolen trade key. Its order then survived another trade key's cancel-all, and its barrier rejected the owner's orders even after its revocation.
 Ordered numbers now belong to one trade key, and a barrier ends with the revocation of the key that set it. Separate sessions for each key would have left a client's cancel without effect on its orders under another key.
 
+That test's reading of the code then gave a lead, which a unit test confirmed: a barrier named only the trade key with the highest number, so revoking that key also removed another key's lower barrier.
+The lower of two trade keys' numbers now outlasts any revocation, which needs no further state. The cost is that two stolen keys can reject a session's orders for good; a new client has a new session.
+`CancelOfATradeKeyStaysFinalAfterTheRevocationOfAnother` fails without this.
+
 `OrderedRequestTest` has the cases. A resting order takes 8 more bytes and a barrier 64, and an ordered request makes three index lookups.
 
 ## What remains
 
 A request is numbered when it is signed, so the Python client [sends a copy](python-request-order.md) of a cancel that was signed in advance. A request with another kind of nonce gets only the
 client's rule against resending. A session also ends when its request number wraps, after 2^31 requests or 19 hours of `furrow order`.
+
+These cases of `OrderedRequestTest` are expected to fail:
+
+| Test | Why it stays |
+|---|---|
+| `CancelOfATradeKeyStaysFinalForTheOwnerAfterItsRevocation`, `NoRequestOfAnotherKeyTakesEffectAfterALaterOneOfATradeKey` | The first design passed both, and let one stolen key disable the others |
+| `LateCancelBeyondItsWorkLimitLeavesLaterOrdersOpen`, `SecondLateCancelWithoutAllowanceLeavesLaterOrdersOpen` | A cancel never waits, and its work is bounded. Cancelling too much is the safer error |
+| `LateCancelOfOneOrderLeavesALaterOrderWithTheSameIdOpen` | A cancel that names an open order is free, so one that left it open could be repeated without limit. No fix was tried |
 
 ## Tests and cost
 

@@ -10,4 +10,4 @@ order behind it. Holding each order until the cancel before it is accepted would
 cancels is always resent, and can then also cancel a later order. The exception is a `ScheduleCancelAll` behind a later one, which it would undo.
 
 `test_refused_cancel_is_resent_behind_a_later_request` fails without the fix, which has no other cost.
-`test_resent_cancel_does_not_cancel_a_later_order` is expected to fail.
+[Ordered requests](python-request-order.md) have since protected the later order.

@@ -26,6 +26,8 @@ The cost: a refused order that a later order has overtaken now fails, and was fo
 Requests that are signed together, before the first is submitted, are not ordered, because the program may submit them in any order. Among them, a resent cancel can still cancel a later order:
 `test_resent_cancel_does_not_cancel_a_later_order[True]` is expected to fail. A request that was signed in advance and has both cancels and orders gets no copy, which could cancel those orders; its case `with_orders` is expected to fail.
 
+So are `test_order_that_is_submitted_after_a_cancel_rests_if_both_were_signed_in_reverse`, and `test_cancel_that_was_signed_in_advance_does_not_wait_for_allowance` for the delay above.
+
 ## Tests
 
 `test_python_outcomes.py` and `test_cancel_finality.py` have each case, and fail without the fix. `test_python_random_requests.py` checks the order of random requests against the chain.

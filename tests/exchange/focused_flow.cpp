@@ -25,9 +25,15 @@ FocusedFlow::FocusedFlow(std::uint64_t seed, FlowFocus focus)
   limits.max_liquidation_steps_per_second = draw_element({5U, 32'768U});
   if (focus == FlowFocus::sessions) {
     limits.max_orders = draw_element({4U, 24U, 1'000U});
+    limits.max_actions_per_second = draw_element({25U, 500'000U});
+    if (limits.max_orders == 1'000) config_.resource_prices.equity_per_order_micros = 0;
     config_.resource_prices.collateral_per_action_rate_micros = draw_element({0U, 500'000U});
   }
   if (focus == FlowFocus::work_limits) limits.max_actions_per_second = draw_element({200U, 500'000U});
+  if (focus == FlowFocus::hedges && draw_flag(0.7)) {
+    prices_ = {19, 29};
+    price_scale_ = 1;
+  }
   if (focus == FlowFocus::disputes && draw_flag(0.5))
     config_.oracle_keys.insert(config_.oracle_keys.end(), {make_key(1ULL << 44U), make_key(1ULL << 45U)});
 }
@@ -53,26 +59,35 @@ Action FocusedFlow::draw_session_action() {
   const MarketId market = draw_market();
   const Side side = draw_element({Side::buy, Side::sell});
   const ClientOrderId recent_id{order_count_ + 3 - draw_integer(0, 12)};
-  if (percent < 35) return make_order(market, side, -90, draw_integer(1, 300));
-  if (percent < 45) return make_order(market, side, 90, draw_integer(1, 300));
+  if (percent < 35) return make_order(market, side, -90, draw_integer(1, 500));
+  if (percent < 45) {
+    PlaceOrder order = make_order(market, side, 90, draw_integer(1, 500));
+    order.time_in_force = TimeInForce::immediate_or_cancel;
+    order.is_reduce_only = draw_flag(0.5);
+    return order;
+  }
   if (percent < 50) return ReplaceOrder{recent_id, offset_price(prices_[0], 0), {draw_integer(1, 300)}};
   if (percent < 67) return CancelOrder{recent_id};
   if (percent < 74) return CancelAll{};
   if (percent < 82) return CancelAllInMarket{market};
   if (percent < 86) return ScheduleCancelAll{block_.time_ms + draw_integer(1, 5'000)};
-  if (percent < 92) return Withdraw{static_cast<Amount>(draw_integer(1, 10 * kDollar))};
+  if (percent < 89) return Withdraw{static_cast<Amount>(draw_integer(1, 10 * kDollar))};
   const PublicKey trade_key = make_key(kFirstTradeKey + draw_integer(0, 1));
-  return percent < 98 ? Action{AddTradeKey{trade_key}} : RevokeTradeKey{trade_key};
+  return percent < 96 ? Action{AddTradeKey{trade_key}} : RevokeTradeKey{trade_key};
 }
 
 void FocusedFlow::add_session_request() {
   RequestBody request{.signer = draw_owner_key(), .expiry_ms = block_.time_ms + draw_integer(0, 5'000)};
-  const std::uint64_t session_id = draw_flag(0.7) ? 0 : 16 * draw_integer(0, 11);  // Some are equal modulo 64.
-  const std::uint64_t request_number = (4 * block_.height.value) + draw_integer(0, 12);
+  if (draw_flag(0.4)) request.owner = std::exchange(request.signer, make_key(kFirstTradeKey + draw_integer(0, 1)));
+  std::uint64_t session_id = draw_flag(0.7) ? 0 : 16 * draw_integer(0, 11);  // Some are equal modulo 64.
+  if (request.owner && draw_flag(0.6)) session_id = 1;                       // It has no barrier of the owner key.
+  const std::uint64_t request_number = (4 * block_.height.value) + draw_integer(0, session_id == 1 ? 400 : 12);
   request.nonce =
       make_session_nonce((session_id << 32U) + request_number, draw_flag(0.8) ? kOrderedSessionTag : kSessionTag);
-  if (draw_flag(0.4)) request.owner = std::exchange(request.signer, make_key(kFirstTradeKey + draw_integer(0, 1)));
   for (std::uint64_t count = draw_integer(1, 3); count > 0; --count) request.actions.push_back(draw_session_action());
+  for (int count = draw_flag(0.02) ? 20 : 0; count > 0; --count)
+    request.actions.emplace_back(make_order({0}, Side::buy, -95, 1));
+  if (draw_flag(0.005)) request.actions.assign(40, Withdraw{kDollar});  // Reaches the limit of a debit.
   block_.requests.push_back(std::move(request));
 }
 
@@ -92,15 +107,33 @@ void FocusedFlow::add_work_request() {
   block_.requests.push_back(std::move(request));
 }
 
+// An account records cancels, and then buys and sells at a loss against a funded account.
+void FocusedFlow::add_losing_trades() {
+  const PublicKey maker_key = make_key(account_count_);
+  add_deposit(maker_key, 1'000);
+  RequestBody request{.signer = draw_owner_key(), .expiry_ms = block_.time_ms + 1'000};
+  for (std::uint64_t count = draw_integer(0, 16); count > 0; --count)
+    request.actions.emplace_back(CancelOrder{{++order_count_}});
+  const std::uint64_t lots = draw_integer(1, 1'500);
+  for (const Side side : {Side::buy, Side::sell}) {
+    PlaceOrder quote = make_order({0}, get_opposite_side(side), -89, lots);
+    quote.good_till_ms = block_.time_ms + 1;
+    block_.requests.push_back({.signer = maker_key, .actions = {quote}});
+    request.actions.emplace_back(
+        PlaceOrder{{0}, side, quote.price, {lots}, {}, TimeInForce::immediate_or_cancel, side == Side::sell});
+  }
+  block_.requests.push_back(std::move(request));
+}
+
 // A new account opens opposite positions against account 0, at up to 10x leverage.
 void FocusedFlow::add_hedge() {
   const PublicKey key = make_key(account_count_ + block_.height.value);
   add_deposit(key, 1'000);
   Side side = draw_element({Side::buy, Side::sell});
-  const std::uint64_t first_dollars = draw_integer(2'000, 7'800);
+  const std::array<std::uint64_t, 2> weights{100, draw_element({40U, 95U, 100U, 105U, 250U})};
+  const std::uint64_t margin_per_unit = (weights[0] * ((prices_[0] / 10) + 1)) + (weights[1] * ((prices_[1] / 10) + 1));
   for (MarketId market; market < config_.get_end_market(); ++market.value) {
-    const std::uint64_t dollars = market.value == 0 ? first_dollars : 9'800 - first_dollars;
-    const std::uint64_t lots = dollars * kDollar / prices_.at(market.value);
+    const std::uint64_t lots = weights.at(market.value) * (980 * kDollar / margin_per_unit);
     block_.requests.push_back({.signer = key, .actions = {make_order(market, side, 0, lots)}});
     side = get_opposite_side(side);
     block_.requests.push_back({.signer = make_key(0), .actions = {make_order(market, side, 0, lots)}});
@@ -109,10 +142,10 @@ void FocusedFlow::add_hedge() {
 
 // At low prices, the rounding of a step to ticks can take a hedge's whole equity.
 void FocusedFlow::move_prices_by_gap() {
-  const auto common_permille = static_cast<std::int64_t>(draw_integer(500, 1'700));
+  const std::int64_t common_move = (static_cast<std::int64_t>(draw_integer(20, 70)) * price_scale_) - prices_[0];
   for (std::int64_t& price : prices_) {
-    const std::int64_t permille = common_permille + draw_element({0, 0, 10, -100, 200});
-    price = std::clamp<std::int64_t>(price * permille / 1'000, 10, 1'000'000);
+    const std::int64_t own_move = (static_cast<std::int64_t>(draw_integer(0, 10)) - 5) * price_scale_;
+    price = std::max(price + common_move + own_move, 10 * price_scale_);
   }
 }
 
@@ -126,21 +159,24 @@ TestBlock FocusedFlow::generate_block(OrderId /*last_order_id*/) {
   switch (focus_) {
     case FlowFocus::sessions:
       for (std::uint64_t count = draw_integer(0, 16); count > 0; --count) add_session_request();
+      if (draw_flag(0.1)) add_losing_trades();
       break;
     case FlowFocus::work_limits:
       for (std::uint64_t count = draw_flag(0.04) ? 30 : 1; count > 0; --count) add_work_request();
       break;
     case FlowFocus::hedges:
-      if (block_.height.value == 1 && draw_flag(0.5)) prices_ = {23, 41};
       if (draw_flag(0.1)) move_prices_by_gap();
       for (const PublicKey& key : config_.oracle_keys) add_report(key, 0);
-      if (draw_flag(0.3)) add_hedge();
+      if (draw_flag(0.5)) add_hedge();
       break;
     case FlowFocus::disputes:
       if (draw_flag(0.15)) prices_[0] = offset_price(prices_[0], draw_element({-60, -27, -13, 13, 27, 60})).value;
       for (const PublicKey& key : config_.oracle_keys) {
         if (draw_flag(0.4)) add_report(key, draw_flag(0.5) ? 0 : draw_element({-200, -55, -27, 13, 19, 27, 35, 65}));
       }
+      // The bid gives the funding samples a premium.
+      if (draw_flag(0.2))
+        block_.requests.push_back({.signer = make_key(0), .actions = {make_order({0}, Side::buy, 30, 200'000)}});
       break;
   }
   return block_;

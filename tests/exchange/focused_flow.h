@@ -30,6 +30,7 @@ class FocusedFlow : public SeededRandom {
   void add_deposit(const PublicKey& key, Amount dollars);
   void add_report(const PublicKey& oracle_key, int offset_permille);
   void add_session_request();
+  void add_losing_trades();
   void add_work_request();
   void add_hedge();
   void move_prices_by_gap();
@@ -38,6 +39,7 @@ class FocusedFlow : public SeededRandom {
   std::uint64_t account_count_;
   ExchangeConfig config_ = make_default_config(2, kBridgeKey, kOracleKeys);
   std::array<std::int64_t, 2> prices_{100'000, 100'000};
+  std::int64_t price_scale_ = 2'000;  // The ticks in one unit of a gap.
   std::uint64_t order_count_ = 0;
   TestBlock block_{{0}, 1'800'000'000'000};
 };

@@ -254,24 +254,53 @@ TEST(ReferenceModelTest, AgreesOnWorkLimits) { expect_agreement(FlowFocus::work_
 TEST(ReferenceModelTest, AgreesOnHedges) { expect_agreement(FlowFocus::hedges); }
 TEST(ReferenceModelTest, AgreesOnDisputes) { expect_agreement(FlowFocus::disputes); }
 
+// Returns the model's state after `blocks`.
+ReferenceModel compare_blocks(const ExchangeConfig& config, const std::vector<TestBlock>& blocks) {
+  Chain chain{config, 1};
+  ReferenceModel model{config};
+  for (const TestBlock& block : blocks) {
+    expect_equal_events(chain.execute_block(block), model.execute_block(block));
+    chain.commit_block();
+  }
+  expect_equal_state(*chain.create_reader(), model);
+  return model;
+}
+
+// The equity is half a tick for each long lot at the oracle prices, and would be negative one step earlier.
+TEST(ReferenceModelTest, AgreesOnASolventHedgeThatCannotTakeTheNextStep) {
+  ExchangeConfig config = make_default_config(2, kBridgeKey, kOracleKeys);
+  config.is_initial_price_tradable = true;
+  for (MarketConfig& market : config.markets) market.initial_price = {39};
+  std::vector<TestBlock> blocks{{{1}, 1'000}, {{2}, 2'000}};
+  const auto add_orders = [&](std::uint64_t account, Amount deposit, Side side) {
+    blocks[0].system_requests.push_back(
+        {.signer = kBridgeKey, .actions = {DepositOnce{make_key(account), deposit, account + 1}}});
+    blocks[0].requests.push_back({.signer = make_key(account),
+                                  .actions = {PlaceOrder{{0}, side, {39}, {100'000'000}, {1}},
+                                              PlaceOrder{{1}, get_opposite_side(side), {39}, {200'000'000}, {2}}}});
+  };
+  add_orders(0, 1'250 * kDollar, Side::buy);
+  add_orders(1, 100'000 * kDollar, Side::sell);
+  for (const PublicKey& key : kOracleKeys)
+    blocks[1].system_requests.push_back(
+        {.signer = key, .actions = {UpdateOraclePrices{2'000, {{{0}, {11}}, {{1}, {31}}}}}});
+  const ReferenceModel model = compare_blocks(config, blocks);
+  EXPECT_GT(model.get_totals().last_trade_id.value, 2);
+  EXPECT_GE(model.list_accounts()[0].equity, 0);
+}
+
 TEST(ReferenceModelTest, AgreesOnTheOrderLimitOfAFundingSample) {
   constexpr Price kBidPrice{100'100};
   for (const std::uint64_t order_count : {2'000, 2'001}) {
     ExchangeConfig config = make_default_config(1, kBridgeKey, kOracleKeys);
     config.is_initial_price_tradable = true;
     config.markets[0].impact_notional_micros = order_count * 100 * kBidPrice.value;
-    Chain chain{config, 1};
-    ReferenceModel model{config};
     TestBlock first_block{{1}, 1'000};
     first_block.requests.push_back({.signer = kBridgeKey, .actions = {DepositOnce{make_key(0), 100'000 * kDollar, 1}}});
     for (std::uint64_t id = 0; id < order_count; ++id)
       first_block.requests.push_back(
           {.signer = make_key(0), .actions = {PlaceOrder{{0}, Side::buy, kBidPrice, {100}, {id}}}});
-    for (const TestBlock& block : {first_block, TestBlock{{2}, 2'000}}) {
-      expect_equal_events(chain.execute_block(block), model.execute_block(block));
-      chain.commit_block();
-    }
-    expect_equal_state(*chain.create_reader(), model);
+    const ReferenceModel model = compare_blocks(config, {first_block, {{2}, 2'000}});
     EXPECT_EQ(model.list_markets()[0].predicted_funding_rate_ppm, order_count == 2'000 ? 1'000 : 0);
   }
 }
