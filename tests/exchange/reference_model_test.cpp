@@ -254,6 +254,11 @@ TEST(ReferenceModelTest, AgreesOnWorkLimits) { expect_agreement(FlowFocus::work_
 TEST(ReferenceModelTest, AgreesOnHedges) { expect_agreement(FlowFocus::hedges); }
 TEST(ReferenceModelTest, AgreesOnDisputes) { expect_agreement(FlowFocus::disputes); }
 
+TEST(ReferenceModelTest, AgreesOnAFillOrKillTrialThatCancelsReduceOnlyOrders) {
+  constexpr std::uint64_t kSeed = 684;
+  DifferentialRun{kSeed, FocusedFlow{kSeed, FlowFocus::work_limits}}.run_blocks();
+}
+
 // Returns the model's state after `blocks`.
 ReferenceModel compare_blocks(const ExchangeConfig& config, const std::vector<TestBlock>& blocks) {
   Chain chain{config, 1};
