@@ -23,3 +23,8 @@ The other tests are in `DisputeTest`: `DisputeThatOpensDuringAGapLeavesItsOracle
 
 A faulty oracle still gets repeated refunds if a second report keeps leaving the reference price. The rule cannot distinguish that from a real move beside a frozen feed.
 `SwingsOfOneHonestReportPayForNoDisputeOfAFaultyOracle` and `MovesThatTwoOfFiveOraclesCausePayForNoDispute` are expected to fail.
+
+## A frozen oracle at an offset
+
+An independent, model-run test showed that counting the reports near the disputed price lets a faulty oracle deny the refund: frozen 1.5% from the honest reports, it became the median, and the honest oracle that later moved had never been near.
+A seller then took $19,000 in the next gap. The rule now follows each oracle separately, so no report can hide another's move. `DisputeTest.FrozenOracleAtAnOffsetDeniesNoRefund` shows it. The state's size is unchanged.

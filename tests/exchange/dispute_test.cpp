@@ -231,6 +231,15 @@ TEST_F(DisputeTest, FrozenOracleDeniesNoRefundForAConfirmedMove) {
   }
 }
 
+TEST_F(DisputeTest, FrozenOracleAtAnOffsetDeniesNoRefund) {
+  start_market();
+  publish_prices({kMarkPrice, kMarkPrice, 98'500});
+  ASSERT_EQ(publish_prices({93'000}), MarketStatus::disputed);
+  block_.time_ms += 5'000;
+  ASSERT_EQ(publish_prices({95'500, 95'500, 98'500}), MarketStatus::active);
+  EXPECT_EQ(publish_prices({kGapPrice}), MarketStatus::disputed);
+}
+
 TEST_F(DisputeTest, NoFalseReportMakesAPriceBetweenTwoAgreeingReportsStale) {
   for (const std::uint32_t high_price : {102'100U, 103'000U, 104'000U}) {
     start_market();

@@ -21,7 +21,7 @@ class _Oracle:
     near_ms: int = 0
     claim_ms: int = 0
     has_free_dispute: bool = False
-    max_unmoved_count: int = 0
+    possible_moves: set[tuple[bytes, int]] = field(default_factory=set)  # Another oracle's key, and a direction.
     cooldown_factor: int = 0
     claimed_price: int = 0
     has_new_claim: bool = False
@@ -119,25 +119,23 @@ class Reports:
         return not oracle.dispute_start_ms and self.is_far(2 * (price - oracle.disputed_price), price)
 
     def credit_price_move(self, oracle: _Oracle, price: int, now_ms: int) -> None:
-        others = [
-            other
-            for other in self.oracles.values()
-            if other is not oracle and other.publish_ms + self.max_age_ms >= now_ms
-        ]
-        unmoved_count, close_count = (
-            sum(
-                not self.is_far(factor * (other.price - oracle.disputed_price), oracle.disputed_price)
-                for other in others
-            )
-            for factor in (2, 4)
-        )
-        oracle.max_unmoved_count = max(oracle.max_unmoved_count, close_count)
+        reference = oracle.disputed_price
+        is_contested = is_followed = False
+        for signer, other in self.oracles.items():
+            if other is oracle or other.publish_ms + self.max_age_ms < now_ms:
+                continue
+            distance = other.price - reference
+            for direction in (-1, 1):
+                if not self.is_far(4 * max(0, direction * distance), reference):
+                    oracle.possible_moves.add((signer, direction))
+                elif direction * (price - reference) > 0 and self.is_far(2 * distance, reference):
+                    is_followed |= (signer, direction) in oracle.possible_moves
+            is_contested |= not self.is_far(2 * distance, reference)
         if not self.is_confirmed(oracle, price):
             return
-        is_large = self.is_far(price - oracle.disputed_price, price)
-        is_contested = not is_large and unmoved_count > 0
-        if not is_contested or unmoved_count < oracle.max_unmoved_count:
-            oracle.max_unmoved_count = 0
+        is_large = self.is_far(price - reference, price)
+        if is_large or is_followed or not is_contested:
+            oracle.possible_moves.clear()
             needs_refund = oracle.cooldown_end_ms > max(oracle.previous_cooldown_end_ms, now_ms)
             oracle.has_free_dispute |= not needs_refund or is_large
             oracle.disputed_price, oracle.cooldown_end_ms = price, oracle.previous_cooldown_end_ms
@@ -174,7 +172,7 @@ class Reports:
                     oracle.dispute_start_ms, oracle.disputed_price = now_ms, price if is_far else old_price
                     oracle.previous_cooldown_end_ms = oracle.cooldown_end_ms
                     oracle.cooldown_factor = 0 if oracle.has_free_dispute else COOLDOWN_FACTOR
-                    oracle.has_free_dispute, oracle.max_unmoved_count = False, 0
+                    oracle.has_free_dispute, oracle.possible_moves = False, set()
             elif oracle.dispute_start_ms:
                 duration_ms = min(now_ms - oracle.dispute_start_ms, MAX_CHARGED_DURATION_MS)
                 oracle.dispute_start_ms = 0
