@@ -9,7 +9,8 @@ stopped the node when pruning tried to remove it.
 **Fix.** Before it prunes, the snapshot writer checks that the snapshot exists, and every 5 s it compares the segments in use and 1,024 others with the catalog. A sealed
 segment's heights become missing, and sync downloads them. A segment in use stops the node, because its safety record cannot be downloaded. A removal accepts a missing file.
 
-The first version compared only names. An independent, model-run test of it rotated `*.log` as logrotate does, and the node stayed ready with no block in its directory, so sizes and the headers of segments in use count too.
+The first version compared only names. An independent, model-run test of it rotated `*.log` as logrotate does, and the node stayed ready with no block in its directory, so sizes and the headers of segments in use count too. A second test showed that a truncation also loses the batches of the next segment's first commits, which are now read.
+A partial truncation of the segment in use leaves a hole after the next write. That is damage within a file, which only a read or the next start finds.
 
 A check of the link count after each fsync would close the window of 6 s, but covers no sealed file. A validator that loses its disk counts among the f anyway.
 

@@ -26,7 +26,8 @@ bool has_lost_data(const DataDirectory& directory, const SegmentDescription& seg
   return reader && !*reader;
 }
 
-void discard_lost_heights(Catalog& catalog, const SegmentDescription& segment) {
+void discard_lost_heights(const History& history, const SegmentDescription& segment) {
+  Catalog& catalog = history.get_catalog();
   FileSystem& file_system = *catalog.get_directory().file_system;
   const std::string name = format_segment_name(segment.id);
   if (is_file_deleted(file_system, name)) {
@@ -41,6 +42,9 @@ void discard_lost_heights(Catalog& catalog, const SegmentDescription& segment) {
   SegmentEntries remaining;
   remaining.add_entries(entries);
   catalog.discard_unlisted_heights(segment.id.number, remaining);
+  // These commits of later segments may have batches in `segment`. A failed read discards them.
+  for (Height height = segment.summary.last_height + 1; height <= segment.needed_height; height = height + 1)
+    std::ignore = history.read_block(height);
 }
 
 }  // namespace
@@ -54,8 +58,9 @@ bool is_segment_truncated(FileSystem& file_system, const SegmentDescription& seg
   return find_truncated_size(file_system, segment).has_value();
 }
 
-Result<SegmentNumber> check_segment_files(Catalog& catalog, SegmentNumber first_segment,
+Result<SegmentNumber> check_segment_files(const History& history, SegmentNumber first_segment,
                                           SegmentNumber first_live_segment) {
+  const Catalog& catalog = history.get_catalog();
   std::size_t checked_count = 0;
   SegmentNumber next_segment = 0;
   for (const SegmentDescription& segment : catalog.get_view()->list_segments()) {
@@ -64,7 +69,7 @@ Result<SegmentNumber> check_segment_files(Catalog& catalog, SegmentNumber first_
       if (has_lost_data(catalog.get_directory(), segment))
         return make_error("segment {} was deleted, replaced or truncated while it was in use", format_segment_name(id));
     } else if (id.number >= first_segment && checked_count < kMaxCheckedSegmentCount) {
-      discard_lost_heights(catalog, segment);
+      discard_lost_heights(history, segment);
       if (++checked_count == kMaxCheckedSegmentCount) next_segment = id.number + 1;
     }
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "storage/catalog.h"
+#include "storage/history.h"
 
 // Writes succeed after another process has deleted, replaced or truncated a file, and a sealed segment fails only when
 // it is read.
@@ -12,7 +12,7 @@ namespace furrow::storage {
 // Checks the files of the segments in use, and a limited number of others from `first_segment` on. The heights that the
 // latter have lost become missing. Fails if a segment in use has lost data: an unsealed one, or a log segment from
 // `first_live_segment` on. Returns the next call's `first_segment`.
-[[nodiscard]] Result<SegmentNumber> check_segment_files(Catalog& catalog, SegmentNumber first_segment,
+[[nodiscard]] Result<SegmentNumber> check_segment_files(const History& history, SegmentNumber first_segment,
                                                         SegmentNumber first_live_segment);
 
 }  // namespace furrow::storage

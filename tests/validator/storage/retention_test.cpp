@@ -70,6 +70,17 @@ TEST_F(RetentionTest, HeightsOfASegmentThatIsTruncatedWhileTheNodeRunsAreMissing
   EXPECT_FALSE(node->stop_error);
 }
 
+TEST_F(RetentionTest, CommitsWhoseBatchesAreInATruncatedSegmentAreMissing) {
+  restart_node();
+  vote_for_block(chain.commits.front().blocks[0].committed.full_block);
+  restart_node();
+  store_commits(chain.commits);
+  const auto file = *disk.open_file_system()->open_file(list_file_names(disk.copy_image(), ".log").front());
+  ASSERT_TRUE(file->truncate(kFirstRecordOffset));
+  node->run_for(7s);
+  EXPECT_EQ(find_missing_history(), (HeightRange{{0}, {1}}));
+}
+
 TEST_F(RetentionTest, RotationOfTheOpenLogSegmentStopsTheNode) {
   restart_node();
   store_commits(chain.commits);

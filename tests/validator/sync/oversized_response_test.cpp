@@ -57,6 +57,9 @@ TEST_P(OversizedResponseTest, LongProofIsAcceptedIfNoPeerHasAShorterOne) {
 }
 
 TEST_P(OversizedResponseTest, CommitOfMoreHeadersThanOneResponseHoldsIsDownloadedAndBackfilled) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "kMaxHeadersPerResponse blocks take minutes under a sanitizer";
+#endif
   chain.append_commit({.block_count = kMaxHeadersPerResponse + 9, .batch_count = 0});
   set_fault<HeadersRequest>([](const HeadersRequest& /*request*/, SyncResponseBody& body) {
     auto* const response = std::get_if<HeadersResponse>(&body);
