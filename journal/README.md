@@ -148,6 +148,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [connection-eviction](connection-eviction.md) | Closed connections delayed new clients |
 | [cpp-client-response-limits](cpp-client-response-limits.md) | The C++ client could not receive a large result, and one endpoint could abort it |
 | [damage-taken-for-torn-tail](damage-taken-for-torn-tail.md) | One bad bit deleted every later record |
+| [default-order-id-collision](default-order-id-collision.md) | Concurrent commands drew the same client order id |
 | [deferred-request-order](deferred-request-order.md) | Deferred requests left a connection's order |
 | [deleted-files](deleted-files.md) | A node whose files were deleted stayed ready |
 | [demotion-during-a-backlog](demotion-during-a-backlog.md) | Colluders during a backlog, and as successors |
@@ -220,6 +221,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [python-unconfirmed-state](python-unconfirmed-state.md) | The Python client believed one endpoint's state |
 | [read-errors](read-errors.md) | A failed read prevented a start, or made compaction delete good records |
 | [ready-without-history](ready-without-history.md) | A node was ready while it lacked its peers' history |
+| [reference-model-coverage](reference-model-coverage.md) | The comparison with the reference model missed rules |
 | [repeated-pruning](repeated-pruning.md) | Pruning twice removed more than pruning once |
 | [replay-result-order](replay-result-order.md) | `replay` reported a reordering that the chain did not have |
 | [reported-commit-had-damaged-copy](reported-commit-had-damaged-copy.md) | A node reported a commit whose only stored copy was damaged |
