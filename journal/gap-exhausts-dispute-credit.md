@@ -15,16 +15,16 @@ one dispute: the last one if that is still charged, or else the next one. A faul
 
 Another independent, model-run retest kept a market disputed for 39 of 40 s, with constant honest reports 3% apart: the faulty oracle moved the median between them, and each move refunded its dispute.
 A move within the margin then counted only once every other current report had left the reference price. The next retest showed that one frozen feed thus denied an honest oracle its refund.
-Now it suffices that one has left it. Refusing two such moves in a row let a feed that stays one move behind deny the second refund.
-Noise across the threshold then refunded a faulty oracle again, so the report that leaves must have been within half that distance. `MovesThatAFaultyOracleCausesPayForNoDispute` and `FrozenOracleDeniesNoRefundForAConfirmedMove` have the two cases.
+Then it sufficed that one had left it. Refusing two such moves in a row let a feed that stays one move behind deny the second refund.
+Noise across the threshold then refunded a faulty oracle again, so the report that leaves had to have been within half that distance. `MovesThatAFaultyOracleCausesPayForNoDispute` and `FrozenOracleDeniesNoRefundForAConfirmedMove` have the two cases.
 
 The other tests are in `DisputeTest`: `DisputeThatOpensDuringAGapLeavesItsOracleAbleToDisputeTheNextGap`, and two that fail with the first fix,
 `OracleDisputesRealGapAfterASmallMoveMadeItsReportFar` and `OracleThatRepeatsTheOldPriceAfterEachMoveDisputesRealGap`.
 
-A faulty oracle still gets repeated refunds if a second report keeps leaving the reference price. The rule cannot distinguish that from a real move beside a frozen feed.
-`SwingsOfOneHonestReportPayForNoDisputeOfAFaultyOracle` and `MovesThatTwoOfFiveOraclesCausePayForNoDispute` are expected to fail.
+## Every move is credited again
 
-## A frozen oracle at an offset
+A further test denied the refund with an oracle frozen 1.5% from the honest reports. Following each oracle's reports separately fixed that, and the same test then denied it with honest reports that arrived in a different order.
+Each time a seller took $19,000 in the next gap. To the chain, a real move beside a frozen feed looks like a faulty oracle's move between two honest reports, so every version either refunded the one or denied the other.
 
-An independent, model-run test showed that counting the reports near the disputed price lets a faulty oracle deny the refund: frozen 1.5% from the honest reports, it became the median, and the honest oracle that later moved had never been near.
-A seller then took $19,000 in the next gap. The rule now follows each oracle separately, so no report can hide another's move. `DisputeTest.FrozenOracleAtAnOffsetDeniesNoRefund` shows it. The state's size is unchanged.
+The condition is removed. A frozen feed is an ordinary fault and its harm is money. The other case needs honest reports that stay over 2.5% apart, its harm is a pause, and version 3 went stale there.
+The three `FrozenOracle*` tests pass, and `MovesThatAFaultyOracleCausesPayForNoDispute` is expected to fail.

@@ -84,30 +84,8 @@ bool OracleReports::is_evaded(MarketId market, std::size_t report_index, Price d
 void OracleReports::credit_price_move(MarketId market, std::size_t report_index, Price price, UnixTimeMs time_ms) {
   Report& report = reports_.mutate(report_index);
   ReportHistory& history = histories_->mutate(report_index);
-  const Price reference = report.disputed_price;
-  bool has_unmoved_report = false;
-  bool has_moved_report = false;
-  for (std::size_t oracle_index = 0; oracle_index < oracle_count_; ++oracle_index) {
-    const std::size_t index = (market.value * oracle_count_) + oracle_index;
-    const Report& other = reports_.get(index);
-    if (index == report_index || !is_current(other, time_ms)) continue;
-    const std::int64_t distance = other.price - reference.value;
-    // Half of the distance of a move, so that noise across one threshold is no move.
-    const bool is_close = !exceeds_margin(market, 4 * distance, reference);
-    const std::uint32_t bit = 1U << oracle_index;
-    if (is_close || distance < 0) history.low_oracle_mask |= bit;
-    if (is_close || distance > 0) history.high_oracle_mask |= bit;
-    if (!exceeds_margin(market, 2 * distance, reference)) {
-      has_unmoved_report = true;
-    } else if ((distance > 0) == (price > reference)) {
-      has_moved_report |= ((distance > 0 ? history.low_oracle_mask : history.high_oracle_mask) & bit) != 0;
-    }
-  }
   if (report.is_dispute_open != 0 || !is_confirmed(market, report, price)) return;
   const bool is_large = exceeds_margin(market, std::int64_t{report.disputed_price.value} - price.value, price);
-  // If honest reports differ, a faulty oracle can move the median back and forth between them.
-  if (!is_large && has_unmoved_report && !has_moved_report) return;
-  history.low_oracle_mask = history.high_oracle_mask = 0;
   const bool needs_refund = report.dispute_time_ms > std::max(history.previous_cooldown_end_ms, time_ms);
   if (!needs_refund || is_large) history.has_free_dispute = 1;
   report = {report.publish_time_ms, report.price, price, 0, history.previous_cooldown_end_ms};
@@ -128,7 +106,6 @@ bool OracleReports::update_disputes(MarketId market, Price old_price, Price pric
                                    : is_claim_new && is_evaded(market, index, old_price, time_ms, price);
     if (needs_dispute && is_current(report, time_ms) && report.can_open_dispute(time_ms)) {
       history.previous_cooldown_end_ms = report.dispute_time_ms;
-      history.low_oracle_mask = history.high_oracle_mask = 0;
       history.is_dispute_free = std::exchange(history.has_free_dispute, 0);
       report = {report.publish_time_ms, report.price, is_unanswered ? price : old_price, 1, time_ms};
     } else if (!is_unanswered && report.is_dispute_open != 0 &&

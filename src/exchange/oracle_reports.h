@@ -12,11 +12,7 @@ struct ReportHistory {
   UnixTimeMs near_time_ms;              // Of the last report that was not far when it was stored.
   UnixTimeMs claim_time_ms;             // Of the last claim, which is a far report that asks for a new answer.
   UnixTimeMs previous_cooldown_end_ms;  // Before the last dispute.
-  // One bit for each oracle whose report has been near or below disputed_price since that was set, or near or above it.
-  std::uint32_t low_oracle_mask;
-  std::uint32_t high_oracle_mask;
-  static_assert(kMaxOracleCount <= 32);
-  Price claimed_price;  // 0 after a report that is not far.
+  Price claimed_price;                  // 0 after a report that is not far.
   std::uint16_t is_claim_new;
   std::uint8_t has_free_dispute;  // A move of the oracle price has paid for the next dispute.
   std::uint8_t is_dispute_free;   // Likewise for the open dispute.

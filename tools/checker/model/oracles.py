@@ -21,7 +21,6 @@ class _Oracle:
     near_ms: int = 0
     claim_ms: int = 0
     has_free_dispute: bool = False
-    possible_moves: set[tuple[bytes, int]] = field(default_factory=set)  # Another oracle's key, and a direction.
     cooldown_factor: int = 0
     claimed_price: int = 0
     has_new_claim: bool = False
@@ -119,26 +118,11 @@ class Reports:
         return not oracle.dispute_start_ms and self.is_far(2 * (price - oracle.disputed_price), price)
 
     def credit_price_move(self, oracle: _Oracle, price: int, now_ms: int) -> None:
-        reference = oracle.disputed_price
-        is_contested = is_followed = False
-        for signer, other in self.oracles.items():
-            if other is oracle or other.publish_ms + self.max_age_ms < now_ms:
-                continue
-            distance = other.price - reference
-            for direction in (-1, 1):
-                if not self.is_far(4 * max(0, direction * distance), reference):
-                    oracle.possible_moves.add((signer, direction))
-                elif direction * (price - reference) > 0 and self.is_far(2 * distance, reference):
-                    is_followed |= (signer, direction) in oracle.possible_moves
-            is_contested |= not self.is_far(2 * distance, reference)
         if not self.is_confirmed(oracle, price):
             return
-        is_large = self.is_far(price - reference, price)
-        if is_large or is_followed or not is_contested:
-            oracle.possible_moves.clear()
-            needs_refund = oracle.cooldown_end_ms > max(oracle.previous_cooldown_end_ms, now_ms)
-            oracle.has_free_dispute |= not needs_refund or is_large
-            oracle.disputed_price, oracle.cooldown_end_ms = price, oracle.previous_cooldown_end_ms
+        needs_refund = oracle.cooldown_end_ms > max(oracle.previous_cooldown_end_ms, now_ms)
+        oracle.has_free_dispute |= not needs_refund or self.is_far(price - oracle.disputed_price, price)
+        oracle.disputed_price, oracle.cooldown_end_ms = price, oracle.previous_cooldown_end_ms
 
     def is_answered(self, oracle: _Oracle, price: int) -> bool:
         return self.majority <= sum(
@@ -172,7 +156,7 @@ class Reports:
                     oracle.dispute_start_ms, oracle.disputed_price = now_ms, price if is_far else old_price
                     oracle.previous_cooldown_end_ms = oracle.cooldown_end_ms
                     oracle.cooldown_factor = 0 if oracle.has_free_dispute else COOLDOWN_FACTOR
-                    oracle.has_free_dispute, oracle.possible_moves = False, set()
+                    oracle.has_free_dispute = False
             elif oracle.dispute_start_ms:
                 duration_ms = min(now_ms - oracle.dispute_start_ms, MAX_CHARGED_DURATION_MS)
                 oracle.dispute_start_ms = 0
