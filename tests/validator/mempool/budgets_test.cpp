@@ -266,7 +266,7 @@ TEST_F(SignerLimitTest, ThousandsOfSignersAtOneAddressLeaveOthersTheirLargeReque
       if (submit_entry(entry)) size_bytes = std::max<std::size_t>(size_bytes * 9 / 10, 100);
     }
   }
-  EXPECT_EQ(submit_entry(make_entry(kTrader, kMaxRequestBytes)), std::nullopt);
+  EXPECT_EQ(submit_entry(make_entry(kTrader + 1, kMaxRequestBytes)), std::nullopt);  // It has no credit.
 }
 
 TEST_F(SignerLimitTest, HundredsOfAddressesLeaveAFundedAccountItsLargeRequestsAtADebtorsAddress) {
@@ -325,7 +325,7 @@ TEST_F(SignerLimitTest, UnverifiedKeyCannotPutTheAccountThatItNamesInDebt) {
 
 TEST_F(SignerLimitTest, FollowersDebtGetsNoOrderOfItsOtherClientsRefused) {
   flood_validator(5'000, ignored, [](SubmitRequests& submission) { submission.follower = 7; });
-  EXPECT_EQ(submit_entry(make_entry(kTrader, kMaxRequestBytes)), std::nullopt);
+  EXPECT_EQ(submit_entry(make_entry(kTrader + 1, kMaxRequestBytes)), std::nullopt);  // It has no credit.
   report_balance(SignerLimiter::kReserveBytes * 3 / 4);
   driver.deliver_message(SubmitRequests{1, {make_entry(kTrader + 1, 200)}, 7});
   EXPECT_THAT(take_sent<ForwardingResult>().back().message.refusals, ElementsAre(std::nullopt));
