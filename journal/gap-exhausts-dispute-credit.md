@@ -26,5 +26,5 @@ The other tests are in `DisputeTest`: `DisputeThatOpensDuringAGapLeavesItsOracle
 A further test denied the refund with an oracle frozen 1.5% from the honest reports. Following each oracle's reports separately fixed that, and the same test then denied it with honest reports that arrived in a different order.
 Each time a seller took $19,000 in the next gap. To the chain, a real move beside a frozen feed looks like a faulty oracle's move between two honest reports, so every version either refunded the one or denied the other.
 
-The condition is removed. A frozen feed is an ordinary fault and its harm is money. The other case needs honest reports that stay over 2.5% apart, its harm is a pause, and version 3 went stale there.
+The condition is removed. A frozen feed is an ordinary fault and its harm is money. The other case needs honest reports that stay over half the maintenance margin apart. Its harm is a pause and a lower funding rate, and version 3 had both.
 The three `FrozenOracle*` tests pass, and `MovesThatAFaultyOracleCausesPayForNoDispute` is expected to fail.

@@ -199,6 +199,28 @@ TEST_F(DisputeTest, MovesThatAFaultyOracleCausesPayForNoDispute) {
   }
 }
 
+// Expected failure, for the same reason.
+TEST_F(DisputeTest, SwingsOfOneHonestReportPayForNoDisputeOfAFaultyOracle) {
+  start_market();
+  const UnixTimeMs disputed_ms = measure_disputed_time({{kMarkPrice, kMarkPrice, 102'700},
+                                                        {1, kMarkPrice, 101'200},
+                                                        {102'700, kMarkPrice, 102'700},
+                                                        {kMaxPrice.value, kMarkPrice, 102'700},
+                                                        {kMarkPrice, kMarkPrice, 101'200}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(disputed_ms, 6'000), "disputed_ms");
+}
+
+// Expected failure, for the same reason.
+TEST_F(DisputeTest, MovesThatTwoOfFiveOraclesCausePayForNoDispute) {
+  config_.oracle_keys.insert(config_.oracle_keys.end(), {make_key(1ULL << 44U), make_key(1ULL << 45U)});
+  start_market();
+  std::vector<std::vector<std::uint32_t>> cycle{
+      {kMarkPrice, kMarkPrice}, {1, kMarkPrice}, {102'700, 102'700}, {kMaxPrice.value, 102'700}};
+  for (std::vector<std::uint32_t>& prices : cycle) prices.insert(prices.end(), {kMarkPrice, kMarkPrice, 102'700});
+  const UnixTimeMs disputed_ms = measure_disputed_time(cycle);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(disputed_ms, 2 * 6'000), "disputed_ms");
+}
+
 TEST_F(DisputeTest, FrozenOracleDeniesNoRefundForAConfirmedMove) {
   start_market();
   for (int count = 0; count < 3; ++count) {
