@@ -13,3 +13,9 @@ A snapshot every 5 s was rejected, because its replay still grows with the rate.
 The remaining miss has no expected-failure test. The simulator charges no CPU time for the restore of a state, and its hosts share no cores. There, a restart of all after 2.5 s at 300,000 actions/s committed an order in 0.48 s.
 
 **Cost.** None up to 50,000 actions a second. Above that, the snapshot writer can run continuously, at `snapshot_write_bytes_per_s` (32 MiB/s) and part of a core.
+
+## On 100 validators
+
+`soak.py --validators 100 --duration-s 120 --liars 0 --seed 8101` still misses the 5 s once: after all validators were killed, the first commit took 7.4 s on 32 shared cores.
+That soak sets `snapshot_interval_bytes` to eight times its default, so many nodes had no snapshot, and replayed 4,822 blocks. The other 18 promises held.
+The four-validator test above took 5.2, 6.4 and 7.8 s in three further runs, two of them on cores of their own.
