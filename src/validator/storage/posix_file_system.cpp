@@ -49,9 +49,10 @@ class PosixFile final : public File {
       : file_{number, std::move(path)}, sync_durations_{sync_durations} {}
 
   [[nodiscard]] Result<std::uint64_t> get_size() const override {
-    struct stat status{};
-    if (::fstat(file_.get_number(), &status) != 0) return make_system_error("fstat", file_.get_path());
-    return static_cast<std::uint64_t>(status.st_size);
+    // Unlike fstat, this reads no timestamp, which would make the next write update the inode from Linux 6.13 on.
+    const off_t size = ::lseek(file_.get_number(), 0, SEEK_END);
+    if (size < 0) return make_system_error("lseek", file_.get_path());
+    return static_cast<std::uint64_t>(size);
   }
 
   [[nodiscard]] Result<void> read_at(std::uint64_t offset, std::span<std::uint8_t> destination) const override {

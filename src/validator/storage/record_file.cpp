@@ -264,6 +264,11 @@ RecordLocation RecordWriter::finish_record(std::uint8_t type, std::size_t payloa
   return location;
 }
 
+bool RecordWriter::is_truncated() const {
+  const auto file_size = reader_.file_->get_size();
+  return file_size && *file_size < written_size_;
+}
+
 void RecordWriter::write_buffered_records() {
   std::vector<ByteView> buffers;
   ByteView payloads = payloads_.get_view();
@@ -275,8 +280,9 @@ void RecordWriter::write_buffered_records() {
   // The kernel would read a page from the device before it overwrites only a part of it.
   if (size_ + kPageBytes <= allocated_size_)
     buffers.push_back(ByteView{kZeroPage}.subspan((size_ - 1) % kPageBytes + 1));
-  const std::uint64_t offset = size_ - payloads_.size() - buffered_records_.size() * kFrameBytes;
-  if (status_) status_ = reader_.file_->write_at(offset, buffers);
+  if (status_ && is_truncated()) status_ = make_error("{} was truncated while it was in use", reader_.name_);
+  if (status_) status_ = reader_.file_->write_at(written_size_, buffers);
+  if (status_) written_size_ = size_;
   buffered_records_.clear();
   payloads_.clear();
 }

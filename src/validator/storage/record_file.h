@@ -135,6 +135,9 @@ class RecordWriter {
   // Otherwise flush() evicts all but the end of the file.
   void keep_in_page_cache() { evicts_pages_ = false; }
 
+  // Whether another process has cut written bytes from the file. The next write then fails, because it would leave a
+  // hole that only a read finds.
+  [[nodiscard]] bool is_truncated() const;
   [[nodiscard]] std::uint64_t get_size() const { return size_; }
   // The size of the file before its header was written.
   [[nodiscard]] std::uint64_t get_allocated_size() const { return allocated_size_; }
@@ -159,6 +162,7 @@ class RecordWriter {
   std::vector<BufferedRecord> buffered_records_;
   Result<void> status_;
   std::uint64_t size_ = kFirstRecordOffset;
+  std::uint64_t written_size_ = kFirstRecordOffset;
   std::uint64_t synced_size_ = 0;
   std::uint64_t write_back_offset_ = 0;
   std::uint64_t evicted_size_ = 0;

@@ -44,6 +44,7 @@ class SnapshotFileWriter {
   // Frees the space of the chunks since the last finish_snapshot(). No other call may follow.
   [[nodiscard]] Result<void> abandon_snapshot();
 
+  [[nodiscard]] bool is_truncated() const { return records_.is_truncated(); }
   [[nodiscard]] bool accepts_delta() const { return delta_count_ < kMaxDeltaCount && finished_size_ < 2 * full_size_; }
 
  private:

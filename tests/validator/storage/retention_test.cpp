@@ -83,20 +83,18 @@ TEST_F(RetentionTest, CommitsWhoseBatchesAreInATruncatedSegmentAreMissing) {
   EXPECT_EQ(find_missing_history(), (HeightRange{{0}, {1}}));
 }
 
-// Expected failure: a write after a partial truncation restores the size, and only a read finds the hole.
-TEST_F(RetentionTest, HoleInTheOpenLogSegmentIsNoticedBeforeAnyRead) {
+// A write beyond the end would restore the size, and only a read would find the hole.
+TEST_F(RetentionTest, PartialTruncationOfTheOpenLogSegmentStopsTheNodeAtItsNextWrite) {
   options.storage.segment_bytes = Options{}.segment_bytes;
   options.storage.max_prezeroed_bytes_per_s = 0;
   restart_node();
   store_commits(std::span{chain.commits}.first(50));
-  const auto file = *disk.open_file_system()->open_file(list_file_names(disk.copy_image(), ".log").back());
-  const Bytes hole(*file->get_size() / 2);
-  ASSERT_TRUE(file->write_at(*file->get_size() - hole.size(), std::array{ByteView{hole}}));
-  store_commits(std::span{chain.commits}.subspan(50));
-  const bool is_noticed = node->stop_error || find_missing_history();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_noticed), "is_noticed");
-  EXPECT_NE(find_difference(chain.list_blocks()), "");
-  EXPECT_NE(find_missing_history(), std::nullopt);
+  const std::string name = list_file_names(disk.copy_image(), ".log").back();
+  const auto file = *disk.open_file_system()->open_file(name);
+  ASSERT_TRUE(file->truncate(*file->get_size() / 2));
+  store_commits(std::span{chain.commits}.subspan(50, 1));
+  ASSERT_TRUE(node->stop_error);
+  EXPECT_THAT(node->stop_error->message, ::testing::HasSubstr(name + " was truncated"));
 }
 
 TEST_F(RetentionTest, RotationOfTheOpenLogSegmentStopsTheNode) {

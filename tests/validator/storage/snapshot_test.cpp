@@ -137,6 +137,41 @@ TEST(SnapshotScheduleTest, HeavyLoadStartsSnapshotsBeforeTheEndOfThePeriod) {
   EXPECT_EQ(list_snapshot_starts(12), (Starts{{5, false}, {18, true}, {20, true}, {25, true}, {30, true}}));
 }
 
+TEST(SnapshotScheduleTest, FullSnapshotFollowsTheLastDeltaAtOnceOnlyUnderHeavyLoad) {
+  const Options options{.snapshot_interval_bytes = 0};
+  const auto is_next_snapshot_due = [&](std::uint32_t action_count, const SnapshotFinished& finished) {
+    SnapshotSchedule schedule{options, 0, {}};
+    EXPECT_FALSE(schedule.try_start_snapshot({1}, {}));
+    schedule.count_block({.batches = {{.action_count = action_count}}});
+    EXPECT_TRUE(schedule.try_start_snapshot({1}, MonotonicTime{5s}));
+    schedule.finish_snapshot(finished);
+    return schedule.try_start_snapshot({2}, MonotonicTime{5s});
+  };
+  EXPECT_TRUE(is_next_snapshot_due(400'000, {Height{1}, false}));
+  EXPECT_FALSE(is_next_snapshot_due(400'000, {Height{1}, true}));
+  EXPECT_FALSE(is_next_snapshot_due(400'000, {}));
+  EXPECT_FALSE(is_next_snapshot_due(100'000, {Height{1}, false}));
+}
+
+TEST_F(SnapshotDeltaTest, SnapshotThatIsTruncatedBetweenDeltasIsWrittenAgain) {
+  const auto remaining_commits = store_until_delta();
+  const auto file = *disk.open_file_system()->open_file(kSnapshotFileName);
+  ASSERT_TRUE(file->truncate(kFirstRecordOffset + 1));
+  store_commits(remaining_commits);
+  EXPECT_FALSE(node->stop_error);
+  const Height finished_height = get_finished_height();
+  EXPECT_EQ(restore_snapshot(), finished_height);
+}
+
+TEST_F(SnapshotDeltaTest, SnapshotThatIsTruncatedWhileNothingCommitsIsWrittenAgain) {
+  store_until_delta();
+  const Height finished_height = get_finished_height();
+  ASSERT_TRUE((*disk.open_file_system()->open_file(kSnapshotFileName))->truncate(0));
+  node->run_for(7s);
+  EXPECT_FALSE(node->stop_error);
+  EXPECT_GE(restore_snapshot(), finished_height);
+}
+
 TEST(SnapshotScheduleTest, PhaseStaggersOnlyTheFirstSnapshot) {
   const auto count_blocks_until_start = [](SnapshotSchedule& schedule, Height height, MonotonicTime now) {
     std::size_t count = 0;
