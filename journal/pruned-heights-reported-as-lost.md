@@ -5,7 +5,8 @@
 **Cause.** A start forgets what was pruned, so that a raised limit downloads it again. No peer had it.
 
 **Fix.** The node still asks its peers, but heights up to the pruning marker that none serves are neither missing nor lost. Without any limit they are, because that node should be an archive.
+A later operator test restarted a node that had recovered from a full disk with under 2 GiB free. Its peers had the pruned heights, but the download pauses at that level, so it stayed `backfilling`. They now count as missing only while there is space.
 
-**Test.** `HistoryTest.HeightsThatTheNodeHasPrunedAreLostOnlyOnceItHasNoRetentionLimit`.
+**Test.** `HistoryTest.HeightsThatTheNodeHasPrunedAreLostOnlyOnceItHasNoRetentionLimit` and `RetentionTest.PrunedHeightsAreNotMissingWhileTheDiskHasNoSpaceToDownloadThem`.
 
 **Cost.** None.

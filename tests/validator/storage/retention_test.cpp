@@ -156,6 +156,21 @@ TEST_F(RetentionTest, ByteLimitBoundsTheHistory) {
   EXPECT_EQ(find_missing_history(), std::nullopt);
 }
 
+TEST_F(RetentionTest, PrunedHeightsAreNotMissingWhileTheDiskHasNoSpaceToDownloadThem) {
+  options.storage.retention_bytes = 40'000;
+  restart_node();
+  store_commits(chain.commits);
+  node->run_for(3s);
+  options.storage.retention_bytes = 1000 * kMebibyte;
+  restart_node();
+  EXPECT_NE(find_missing_history(), std::nullopt);
+  disk.set_capacity(disk.get_used_bytes() + 3 * options.storage.nearly_full_free_bytes / 2);
+  EXPECT_EQ(find_missing_history(), std::nullopt);
+  options.storage.retention_bytes = 0;
+  restart_node();
+  EXPECT_NE(find_missing_history(), std::nullopt);
+}
+
 TEST_F(RetentionTest, ByteLimitIncludesTheHistoryIndex) {
   options.storage.retention_bytes = 60'000;
   disk.add_subdirectory_file(format_run_name({1}, {100}, 1), 20'000);
