@@ -10,6 +10,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Prometheus cannot scrape the node."
+      # Each restart can interrupt the conditions of the other alerts before they fire.
+      - alert: FurrowRestarting
+        expr: max without (lane) (resets(furrow_peer_received_messages_total[10m])) >= 3
+        labels: {severity: critical}
+        annotations:
+          summary: "The node has restarted at least 3 times in 10 minutes."
       - alert: FurrowNotReady
         expr: max without (reason) (furrow_not_ready{reason!="syncing"}) == 1
         for: 30s

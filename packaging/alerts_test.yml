@@ -113,3 +113,14 @@ tests:
         exp_samples:
           - {labels: '{alertname="FurrowEquivocation"}', value: 1}
           - {labels: '{alertname="FurrowNotReady"}', value: 1}
+  - name: a node that crashes within a minute of each start, and one that was restarted twice
+    interval: 15s
+    input_series:
+      - {series: 'up{job="furrow",instance="a"}', values: 1 1 0 1 1 0 1 1 0 1 1 0 1}
+      - {series: 'furrow_peer_received_messages_total{lane="control",instance="a"}', values: 5 9 stale 5 9 stale 5 9 stale 5 9 stale 5}
+      - {series: 'furrow_peer_received_messages_total{lane="control",instance="b"}', values: 5 9 5 9 5+4x8}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="FurrowRestarting",instance="a"}', value: 1}

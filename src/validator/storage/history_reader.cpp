@@ -61,7 +61,8 @@ class HistoryReader final : public Component<HistoryReaderInput> {
     const auto free_bytes = history_->get_catalog().get_directory().file_system->get_free_bytes();
     found.is_disk_short = !free_bytes || *free_bytes / 2 < options_.nearly_full_free_bytes;
     // A raised limit downloads pruned heights again, but without space the node would wait for them for ever.
-    if (found.is_disk_short) found.gaps = subtract_height_ranges(found.gaps, {HeightRange{.last = found.pruned_height}});
+    if (found.is_disk_short)
+      found.gaps = subtract_height_ranges(found.gaps, {HeightRange{.last = found.pruned_height}});
     found.block_gaps = subtract_height_ranges(found.gaps, history_->get_view()->get_ranges(EntryKind::commit));
     found.block_gaps.resize(std::min(found.block_gaps.size(), kMaxHistoryRanges));
     return found;
