@@ -1,6 +1,6 @@
 # Three stalling leaders in a row
 
-Status: open. Three fixes were tried. Two broke another promise, and one slowed the recovery from ordinary faults.
+Status: fixed where a minority inflates the timers, and open where the honest validators are far apart. Of three earlier attempts, two broke another promise, and one slowed the recovery from ordinary faults.
 
 ## Problem
 
@@ -42,10 +42,54 @@ only the first leader of a run is. I chose the latter, so silent leaders stayed 
 
 Starting the recovery one term later would keep most demotions, but by the timer's formula leaves 4.8 s on loopback, and over 5 s after large blocks. Skipping the next turn of a leader whose demotion is not yet certified has the same ambiguity. Neither was built.
 
+## The fix: a recovery timer whose terms demote nobody
+
+The shorter timers failed because one timer both ended a term and demoted its leader. The [recovery timer](../docs/consensus.md#the-recovery-timer) only ends it. It runs for 2 s after a view change, and only if the farthest
+peer is far beyond the measured rounds, so a plain LAN and a network of evenly spread sites behave as before.
+
+| Stalling leaders in a row | Validators | Longest time without an order commit, with proposals 530 ms late | 140 ms late, within the recovery timer |
+|---|---|---|---|
+| 3, real processes, three runs | 10 | 2.3 s; before, 5.9 to 7.0 s | |
+| 3, simulated, one seed each | 10 | 2.9 s | 2.3 s |
+| 3 | 100 | 2.8 s | |
+| 4 | 16 | 3.2 s | 2.7 s |
+| 4 | 100 | | 2.6 s |
+| 5 | 22 | 3.4 s | 3.1 s |
+| 6 | 31 | 3.7 s | 3.4 s |
+
+Seeds 910100 and 3006200, which exceeded 5 s, pass. In the independent, model-run censorship test, ten stalling validators of 31 delay an order by at most 3.2 s instead of 5.2 s.
+
+| Simpler variant | Why not |
+|---|---|
+| No exemption | It demotes an honest leader in 9 of the 20 runs of the test below. |
+| Always demote only the first leader of a run | That was the recovery leader's cost. |
+| The next proposer decides the exemption | A faulty one would exempt its accomplices on every network. Not built. |
+| The votes take the exemption from the proposal's TC | A relay could substitute another TC of that term, and split an honest leader's votes. Not built. |
+| A number of short terms instead of 2 s | Nearby liars could end each honest term just before its commit, so one stall would exceed 5 s. Not built. |
+
+Tests: `StrategyTest.OrdersCommitAmongThreeStallingLeadersInARow`, `StrategyTest.TheRecoveryTimerDemotesNoHonestLeaderThatNeedsDistantVotes` and `ExemptionTest`.
+
+### Cost
+
+Timeouts and suspicions have one more field each. Stored certificates keep their encoding and digest, because the mask uses the upper 16 bits of a height.
+
+In the opposite case, liars can now waste the 2 s, at the price of one demotion each time. Here they vote until one of them has stalled, and then change their strategy. Each row has 30 seeds, and none demotes an honest leader.
+
+| Then the two liars | Longest gap, median: before | After | Seeds over 5 s: before | After |
+|---|---|---|---|---|
+| Go silent, as in an ordinary fault | 2.5 s | 2.5 s | 3 | 3 |
+| Withhold proposals | 2.2 s | 1.6 s | 0 | 0 |
+| Withhold votes and batches | 1.9 s | 1.7 s | 0 | 0 |
+| Withhold votes and QCs, and send false timeouts | 1.9 s | 1.7 s | 0 | 0 |
+| Withhold votes and proposals | 2.2 s | 4.1 s | 2 | 3 |
+| Withhold votes, and delay proposals and QCs | 2.2 s | 3.9 s | 2 | 4 |
+
 ## What remains
 
+If every honest quorum has long round trips, an honest leader needs the long timer, and a faulty one can use it. At 200 ms, a commit takes three round trips and a view change one. A faulty leader that behaves until its third QC is due
+thus costs 0.8 s under any timer, and six of them exceed 5 s. The view timer also allows for withheld batches, so three do, or two while restarted validators abstain (seed 3005800). Seed 2600100 with 31 validators and those round trips still fails too.
+`StrategyTest.ThreeStallingLeadersInARowExceedTheResumeTimeoutOnAWideAreaNetwork` expects the failure.
+
 With 33 of 100 faulty, three given terms all have faulty leaders with a probability of at most 3.6%, and colluders can wait for such a run. They are then demoted, so they can do it about 11 times
-in a demotion period of 40,000 terms. With `max_round_trip_ms` at 25, a stalled term lasts about 0.5 s, and ten in a row have a probability below 0.002%.
-Random runs meet it too, all with round trips of 200 ms: about one mixed seed in 1,000 with ten validators. In one, a leader had the first and the third of three failed terms. In others, two faulty leaders sufficed,
-because restarted validators that the quorum needed were still abstaining.
-`StrategyTest.ThreeStallingLeadersInARowExceedTheResumeTimeout` expects the failure.
+in a demotion period of 40,000 terms. On a LAN, the recovery timer ends a term after at most about 0.4 s, so a run must have six or seven leaders to outlast it: at most 0.13%.
+A quorum of early suspicions needs every honest validator while f faulty ones send none, so one distant honest validator makes the network a wide-area one in this sense.
