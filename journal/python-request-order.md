@@ -21,13 +21,21 @@ A copy that finds no open order needs allowance, which delayed an emergency canc
 
 The cost: a refused order that a later order has overtaken now fails, and was formerly placed out of order. `retry_refused_orders=True` keeps that reordering.
 
+## Signing at the submission
+
+These fixes left four cases in programs that call `sign_actions` ahead of time, two of which worked in 0.3.0. `sign_actions` now validates and encodes at once, but draws the nonce and signs at the submission.
+Nothing can depend on bytes that nobody has read, so a first read of the id or the bytes signs earlier, and a request never has two ids. A fork signs all waiting requests, or two processes could each
+execute their own version. The cost is that a burst which was prepared in advance pays for its signatures while it is submitted.
+
 ## What remains
 
-Requests that are signed together, before the first is submitted, are not ordered, because the program may submit them in any order. Among them, a resent cancel can still cancel a later order:
-`test_resent_cancel_does_not_cancel_a_later_order[True]` is expected to fail. A request that was signed in advance and has both cancels and orders gets no copy, which could cancel those orders; its case `with_orders` is expected to fail.
+No fix is possible for requests whose id was read before they were submitted. Let a program export an order and a cancel-all. It may submit them in either order, and the network may deliver them in either order.
+The chain sees the same bytes in the same sequence for "cancel, then order" and for "order, delayed behind the cancel", and must place the order in one case and reject it in the other.
+A further request that states the order can itself be delayed, and needs allowance. Signing again is unsafe, because the first id would report a rejection for an order that executed.
 
-So are `test_order_that_is_submitted_after_a_cancel_rests_if_both_were_signed_in_reverse`, and `test_cancel_that_was_signed_in_advance_does_not_wait_for_allowance` for the delay above.
+The cases `exported` of three tests in `test_python_outcomes.py`, and `exported_with_orders` in `test_cancel_finality.py`, are expected to fail. Their other cases failed before this change.
 
 ## Tests
 
 `test_python_outcomes.py` and `test_cancel_finality.py` have each case, and fail without the fix. `test_python_random_requests.py` checks the order of random requests against the chain.
+`test_python_signing.py` checks that a request has one id.

@@ -1,6 +1,7 @@
 """A committed cancel is final for its client's earlier orders, whenever those reach the chain."""
 
 import asyncio
+import copy
 import random
 import subprocess
 import time
@@ -32,8 +33,8 @@ def make_bid(client_order_id):
 def test_order_that_arrives_after_its_cancel_is_rejected(localnet: Localnet, cancel) -> None:
     (key,) = create_funded_keys(localnet, 1)
     with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key, SETTINGS) as client:
-        delayed_order = client.sign_actions(make_bid(1))
-        client.submit_request(client.sign_actions(cancel)).result().raise_for_rejection()
+        delayed_order, cancel_request = (copy.copy(client.sign_actions(action)) for action in (make_bid(1), cancel))
+        client.submit_request(cancel_request).result().raise_for_rejection()
         with pytest.raises(furrow.ActionRejectedError, match="already_cancelled"):
             client.submit_request(delayed_order).result().raise_for_rejection()
         client.execute_actions(make_bid(2)).raise_for_rejection()
@@ -137,7 +138,9 @@ NO_COPY_MARK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reas
         ("same_client", []),
         ("other_client", []),
         ("own_nonce", []),
-        pytest.param("same_client", [make_bid(2)], marks=NO_COPY_MARK, id="with_orders"),
+        ("exported", []),
+        pytest.param("same_client", [make_bid(2)], id="with_orders"),
+        pytest.param("exported", [make_bid(2)], marks=NO_COPY_MARK, id="exported_with_orders"),
     ],
 )
 def test_cancel_that_was_signed_in_advance_covers_an_order_that_is_sent_before_it(
@@ -149,6 +152,8 @@ def test_cancel_that_was_signed_in_advance_covers_an_order_that_is_sent_before_i
         )
     if signer == "own_nonce":
         cancel = furrow.sign_request(key, client.chain_id, cancel.actions, cancel.expiry_ms, 7)
+    if signer != "same_client":
+        assert cancel.encoded  # This read fixes its nonce.
     order = client.sign_actions(make_bid(1), expiry_ms=cancel.expiry_ms + 5000)
 
     class WithholdingProxy(Proxy):
@@ -168,7 +173,7 @@ def test_cancel_that_was_signed_in_advance_covers_an_order_that_is_sent_before_i
 
 
 def test_cancel_that_was_signed_in_advance_cancels_later_orders_through_another_client(shared_localnet, client, key):
-    cancel = client.sign_actions(furrow.CancelAll())
+    cancel = copy.copy(client.sign_actions(furrow.CancelAll()))
     client.execute_actions(make_bid(1)).raise_for_rejection()
     with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key) as other:
         other.submit_request(cancel).result().raise_for_rejection()
@@ -177,7 +182,7 @@ def test_cancel_that_was_signed_in_advance_cancels_later_orders_through_another_
 
 def test_cancel_covers_an_order_that_another_client_has_submitted(shared_localnet, client, key):
     with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key) as other:
-        other.submit_request(client.sign_actions(make_bid(1))).result().raise_for_rejection()
+        other.submit_request(copy.copy(client.sign_actions(make_bid(1)))).result().raise_for_rejection()
     client.execute_actions(furrow.CancelAll()).raise_for_rejection()
     assert client.fetch_open_orders() == []
 
@@ -185,7 +190,7 @@ def test_cancel_covers_an_order_that_another_client_has_submitted(shared_localne
 @pytest.mark.parametrize("cancels", [[], [furrow.CancelAll()]], ids=repr)
 def test_schedule_replaces_one_that_another_client_has_submitted(shared_localnet, client, key, cancels):
     with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key) as other:
-        other.submit_request(client.sign_actions(furrow.ScheduleCancelAll(0))).result().raise_for_rejection()
+        other.submit_request(copy.copy(client.sign_actions(furrow.ScheduleCancelAll(0)))).result().raise_for_rejection()
     client.execute_actions(*cancels, furrow.ScheduleCancelAll(0)).raise_for_rejection()
 
 

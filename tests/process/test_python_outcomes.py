@@ -186,16 +186,25 @@ def test_refused_cancel_is_resent_behind_a_later_request(shared_localnet, client
     run_with_proxies(shared_localnet, key, proxies, run_scenario)
 
 
-UNORDERED_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a batch has no order when signed")
+def mark_exported_case(exception_type, reason):
+    """A request whose bytes were read before its submission is numbered in the order of those reads."""
+    exported = pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=exception_type, reason=reason))
+    return pytest.mark.parametrize("is_exported", [False, exported], ids=["private", "exported"])
 
 
-@pytest.mark.parametrize("is_signed_together", [False, pytest.param(True, marks=UNORDERED_MARK)])
-def test_resent_cancel_does_not_cancel_a_later_order(shared_localnet, client, key, is_signed_together):
+def sign_batch(client, actions, is_exported, **options):
+    requests = [client.sign_actions(action, **options) for action in actions]
+    if is_exported:
+        pickle.dumps(requests)
+    return requests
+
+
+@mark_exported_case(AssertionError, "the signed bytes do not give the order of submission")
+def test_resent_cancel_does_not_cancel_a_later_order(shared_localnet, client, key, is_exported):
     async def run_scenario(other):
-        request = other.sign_actions(furrow.CancelAll())
-        order = other.sign_actions(BID) if is_signed_together else None
+        request, order = sign_batch(other, [furrow.CancelAll(), BID], is_exported)
         cancel = await other.submit_request(request)
-        (await (await other.submit_request(order or other.sign_actions(BID)))).raise_for_rejection()
+        (await (await other.submit_request(order))).raise_for_rejection()
         proxy.actions = []
         await cancel
         return await other.fetch_open_orders()
@@ -204,9 +213,10 @@ def test_resent_cancel_does_not_cancel_a_later_order(shared_localnet, client, ke
     assert run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30)
 
 
-def test_cancel_covers_an_order_that_was_signed_later_but_submitted_earlier(shared_localnet, client, key):
+@pytest.mark.parametrize("is_exported", [False, True])
+def test_cancel_covers_an_order_that_was_signed_later_but_submitted_earlier(shared_localnet, client, key, is_exported):
     async def run_scenario(other):
-        cancel, order = other.sign_actions(furrow.CancelAll()), other.sign_actions(BID)
+        cancel, order = sign_batch(other, [furrow.CancelAll(), BID], is_exported)
         (await other.submit_request(order)).cancel()
         await (await other.submit_request(cancel))
         await asyncio.wrap_future(client.submit_request(order))
@@ -216,8 +226,8 @@ def test_cancel_covers_an_order_that_was_signed_later_but_submitted_earlier(shar
     assert client.fetch_open_orders() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result waits for a copy that needs allowance")
-def test_cancel_that_was_signed_in_advance_does_not_wait_for_allowance(shared_localnet, client, key):
+@mark_exported_case(AssertionError, "the result waits for a copy that needs allowance")
+def test_cancel_that_was_signed_in_advance_does_not_wait_for_allowance(shared_localnet, client, key, is_exported):
     class NoAllowanceProxy(ScriptedProxy):
         """Forwards only `free_request`, which cancels the account's last open order."""
 
@@ -230,13 +240,14 @@ def test_cancel_that_was_signed_in_advance_does_not_wait_for_allowance(shared_lo
             await super().forward_client_frame(frame, upstream, socket)
 
     async def run_scenario(other):
-        cancel, order, updates = other.sign_actions(furrow.CancelAll()), other.sign_actions(BID), []
-        for proxy in proxies:
-            proxy.free_request = cancel.encoded
+        (cancel, order), updates = sign_batch(other, [furrow.CancelAll(), BID], is_exported), []
         future = await other.submit_request(order, updates.append)
         await wait_for_condition(lambda: updates)
         future.cancel()
-        await (await other.submit_request(cancel))
+        cancel_future = await other.submit_request(cancel)
+        for proxy in proxies:
+            proxy.free_request = cancel.encoded
+        await cancel_future
         return order.expiry_ms / 1000 - time.time()
 
     proxies = [NoAllowanceProxy(client, [BID, furrow.CancelAll()], "rate_limited") for _ in range(4)]
@@ -244,10 +255,10 @@ def test_cancel_that_was_signed_in_advance_does_not_wait_for_allowance(shared_lo
     assert remaining_lifetime_s > 2
 
 
-@pytest.mark.xfail(strict=True, raises=furrow.ActionRejectedError, reason="the chain sees only the order of signing")
-def test_order_that_is_submitted_after_a_cancel_rests_if_both_were_signed_in_reverse(client):
+@mark_exported_case(furrow.ActionRejectedError, "the chain sees only the order of signing")
+def test_order_that_is_submitted_after_a_cancel_rests_if_both_were_signed_in_reverse(client, is_exported):
     expiry_ms = time.time_ns() // 10**6 + 50_000
-    order, cancel = [client.sign_actions(action, expiry_ms=expiry_ms) for action in (BID, furrow.CancelAll())]
+    order, cancel = sign_batch(client, [BID, furrow.CancelAll()], is_exported, expiry_ms=expiry_ms)
     client.submit_request(cancel).result(TIMEOUT_S)
     client.submit_request(order).result(TIMEOUT_S).raise_for_rejection()
 

@@ -10,10 +10,11 @@ from typing import Any, ParamSpec, Self, TypeVar
 
 from furrow.actions import Action, is_cancel_only
 from furrow.client import Client
+from furrow.deferred_request import prepare_submission
 from furrow.errors import ClientClosedError
 from furrow.genesis import Genesis
 from furrow.keys import Key
-from furrow.requests import Request, Result, add_request_note, check_request
+from furrow.requests import Request, Result, add_request_note
 from furrow.settings import Settings
 from furrow.stream_reader import Stream
 from furrow.submission import UpdateCallback, Waiter
@@ -122,7 +123,7 @@ class BlockingClient:
 
     def submit_request(self, request: Request, on_update: UpdateCallback | None = None) -> Future[Result]:
         """See `Client.submit_request`. The future cannot be cancelled."""
-        check_request(request, self.chain_id)
+        prepare_submission(request, self._client.session)
         self._thread.check_process()
         future: ThreadFuture[Result] = ThreadFuture(self._thread)
         capacity, session = self._capacity, self._client.session
@@ -148,7 +149,7 @@ class BlockingClient:
         self, *actions: Action, key: Key | None = None, on_update: UpdateCallback | None = None
     ) -> Result:
         """See `Client.execute_actions`."""
-        request = self._client.sign_in_session(actions, key, is_submitted_at_once=True)
+        request = self.sign_actions(*actions, key=key)
         try:
             return self.submit_request(request, on_update).result()
         except BaseException as error:

@@ -10,6 +10,7 @@ from typing import Self
 from furrow import queries
 from furrow.actions import Action, contains_order, is_cancel_only
 from furrow.book import Book, BookSubscription
+from furrow.deferred_request import DeferredRequest, prepare_submission
 from furrow.endpoints import parse_endpoints
 from furrow.errors import ClientClosedError, InvalidInputError, check_type
 from furrow.events import Fill, FundingApplied, MarkPriceUpdated
@@ -30,7 +31,7 @@ from furrow.queries import (
     QueryRunner,
     ValidatorStatus,
 )
-from furrow.requests import Request, Result, add_request_note, check_request
+from furrow.requests import Request, Result, add_request_note
 from furrow.session import Session
 from furrow.settings import Settings
 from furrow.stream_connection import StreamConnectionPool
@@ -125,19 +126,13 @@ class Client:
         return self._markets[symbol_or_index]
 
     def sign_actions(self, *actions: Action, key: Key | None = None, expiry_ms: int | None = None) -> Request:
-        """Signs one request with the session's next nonce. Thread-safe.
+        """Returns one request, which is signed when it is submitted or its id or bytes are first read. Thread-safe.
 
         Its lifetime starts now, and is short for an order.
         """
-        return self.sign_in_session(actions, key, expiry_ms, is_submitted_at_once=False)
-
-    def sign_in_session(
-        self, actions: Sequence[Action], key: Key | None, expiry_ms: int | None = None, *, is_submitted_at_once: bool
-    ) -> Request:
-        """Shared with BlockingClient; not part of the documented interface."""
         if expiry_ms is None:
             expiry_ms = time.time_ns() // 1_000_000 + self._get_lifetime_ms(actions)
-        return self.session.sign_actions(key or self._get_key(), actions, expiry_ms, is_submitted_at_once)
+        return DeferredRequest(self.session, key or self._get_key(), actions, expiry_ms)
 
     async def submit_request(self, request: Request, on_update: UpdateCallback | None = None) -> asyncio.Future[Result]:
         """Queues `request`, after waiting while `max_in_flight_requests` are undecided. Cancels have as many again.
@@ -145,7 +140,7 @@ class Client:
         The future ends with a verified Result or a RequestError. Cancelling it does not stop the request.
         `on_update` receives the unverified progress, including pending events and their retractions.
         """
-        check_request(request, self.chain_id)
+        prepare_submission(request, self.session)
         capacity, cancel_all_count = self._capacity, self.session.begin_submission(request)
         if capacity.locked() and is_cancel_only(request.actions):
             capacity = self._cancel_capacity
@@ -171,7 +166,7 @@ class Client:
         self, *actions: Action, key: Key | None = None, on_update: UpdateCallback | None = None
     ) -> Result:
         """Signs and submits one request, and waits for its verified result. An action in it may be rejected."""
-        request = self.sign_in_session(actions, key, is_submitted_at_once=True)
+        request = self.sign_actions(*actions, key=key)
         future = await self.submit_request(request, on_update)
         try:
             return await future

@@ -38,7 +38,7 @@ class _Format:
     parse_json: Callable[[Any], Any]
 
 
-def _write_varint(output: bytearray, value: int) -> None:
+def write_varint(output: bytearray, value: int) -> None:
     while value > 0x7F:
         output.append(value & 0x7F | 0x80)
         value >>= 7
@@ -72,7 +72,7 @@ def _make_integer_format(bounds: range) -> _Format:
 
     def write(output: bytearray, value: Any) -> None:
         check_range(value)
-        _write_varint(output, (value << 1) ^ (value >> 63) if is_signed else value)
+        write_varint(output, (value << 1) ^ (value >> 63) if is_signed else value)
 
     def read(data: bytes, offset: int) -> tuple[Any, int]:
         value = data[offset]
@@ -96,7 +96,7 @@ def _make_bytes_format(fixed_size: int | None) -> _Format:
     def write(output: bytearray, value: Any) -> None:
         check_size(value)
         if fixed_size is None:
-            _write_varint(output, len(value))
+            write_varint(output, len(value))
         output += value
 
     def read(data: bytes, offset: int) -> tuple[Any, int]:
@@ -139,7 +139,7 @@ def _make_enumeration_format(values: tuple[Any, ...]) -> _Format:
 
 def _make_list_format(element: _Format, max_length: int) -> _Format:
     def write(output: bytearray, values: Any) -> None:
-        _write_varint(output, len(values))
+        write_varint(output, len(values))
         for value in values:
             element.write(output, value)
 

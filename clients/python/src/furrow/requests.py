@@ -1,12 +1,12 @@
 """Signed requests, and what a caller learns about them."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from typing import cast
 
 from furrow.actions import Action, CancelOrder, Deposit, DepositOnce, PlaceOrder, ReplaceOrder, UpdateOraclePrices
-from furrow.codec import U64, Bytes32, Codec, read_varint
+from furrow.codec import U64, Bytes32, Codec, read_varint, write_varint
 from furrow.digests import REQUEST_DOMAIN, compute_digest
 from furrow.errors import ActionRejectedError, FurrowError, InvalidInputError, check_type
 from furrow.events import EVENT_CODEC, ActionRejected, Event
@@ -29,6 +29,10 @@ class RequestBody:
 
 
 REQUEST_BODY_CODEC: Codec[RequestBody] = Codec(RequestBody)
+
+
+def _get_nonce_offset(body: bytes) -> int:
+    return KEY_BYTES + 1 + (KEY_BYTES if body[KEY_BYTES] else 0)
 
 
 @dataclass
@@ -57,8 +61,7 @@ class Request:
 
     @cached_property
     def nonce(self) -> int:
-        offset = KEY_BYTES + 1 + (KEY_BYTES if self.encoded[KEY_BYTES] else 0)
-        return read_varint(self.encoded, offset)[0]
+        return read_varint(self.encoded, _get_nonce_offset(self.encoded))[0]
 
     @property
     def actions(self) -> list[Action]:
@@ -84,19 +87,39 @@ def list_client_order_ids(actions: Iterable[Action]) -> set[int] | None:
     return order_ids
 
 
+class RequestDraft:
+    """A validated request body, whose nonce and expiry can change until it is signed."""
+
+    __slots__ = ("actions", "body", "expiry_ms", "key")
+
+    def __init__(self, key: Key, actions: Sequence[Action], expiry_ms: int, nonce: int) -> None:
+        check_type("key", key, Key, "load_key")
+        if not 1 <= len(actions) <= MAX_ACTIONS:
+            raise InvalidInputError(f"a request has 1 to {MAX_ACTIONS} actions, got {len(actions)}")
+        self.key, self.actions, self.expiry_ms = key, list(actions), expiry_ms
+        body = RequestBody(key.public_key, key.owner, nonce, expiry_ms, self.actions)
+        self.body = REQUEST_BODY_CODEC.encode_value(body)
+        if (size_bytes := len(self.body) + SIGNATURE_BYTES) > MAX_REQUEST_BYTES:
+            raise InvalidInputError(f"a signed request has at most {MAX_REQUEST_BYTES} bytes, got {size_bytes}")
+
+    def sign_body(self, chain_id: bytes, expiry_ms: int, nonce: int) -> Request:
+        nonce_offset = _get_nonce_offset(self.body)
+        _, expiry_offset = read_varint(self.body, nonce_offset)
+        _, actions_offset = read_varint(self.body, expiry_offset)
+        header = bytearray(self.body[:nonce_offset])
+        write_varint(header, nonce)
+        write_varint(header, expiry_ms)
+        body = bytes(header) + self.body[actions_offset:]
+        digest = compute_digest(REQUEST_DOMAIN, chain_id + body)
+        request_id = digest[:_DIGEST_PREFIX_BYTES] + expiry_ms.to_bytes(8, "big")
+        request = Request(request_id, body + self.key.sign_digest(digest))
+        request.may_be_held, request.nonce = False, nonce
+        return request
+
+
 def sign_request(key: Key, chain_id: bytes, actions: list[Action], expiry_ms: int, nonce: int) -> Request:
     """Signs without a connection."""
-    check_type("key", key, Key, "load_key")
-    if not 1 <= len(actions) <= MAX_ACTIONS:
-        raise InvalidInputError(f"a request has 1 to {MAX_ACTIONS} actions, got {len(actions)}")
-    body = REQUEST_BODY_CODEC.encode_value(RequestBody(key.public_key, key.owner, nonce, expiry_ms, actions))
-    digest = compute_digest(REQUEST_DOMAIN, chain_id + body)
-    encoded = body + key.sign_digest(digest)
-    if len(encoded) > MAX_REQUEST_BYTES:
-        raise InvalidInputError(f"a signed request has at most {MAX_REQUEST_BYTES} bytes, got {len(encoded)}")
-    request = Request(digest[:_DIGEST_PREFIX_BYTES] + expiry_ms.to_bytes(8, "big"), encoded)
-    request.may_be_held, request.nonce = False, nonce
-    return request
+    return RequestDraft(key, actions, expiry_ms, nonce).sign_body(chain_id, expiry_ms, nonce)
 
 
 def add_request_note(error: BaseException, request: Request) -> None:

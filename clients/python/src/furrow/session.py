@@ -19,9 +19,8 @@ from furrow.actions import (
     is_cancel_only,
 )
 from furrow.errors import RequestRefusedError
-from furrow.keys import Key
 from furrow.nonces import SESSION_TAG, is_ordered_nonce, make_ordered_nonce, make_unordered_nonce
-from furrow.requests import Request, list_client_order_ids, sign_request
+from furrow.requests import Request, RequestDraft, list_client_order_ids
 
 # Of further requests that are signed but not submitted, only the latest expiry is kept.
 MAX_UNSENT_REQUESTS = 10_000
@@ -35,7 +34,7 @@ class Session:
     """Takes no lock, so any thread and any signal handler can use it."""
 
     def __init__(self, chain_id: bytes, retries_refused_orders: bool) -> None:
-        self._chain_id = chain_id
+        self.chain_id = chain_id
         self._retries_refused_orders = retries_refused_orders
         self._cancel_all_counts: Counter[bytes] = Counter()  # By account key: those that overtook waiting requests.
         self._start_session()
@@ -48,39 +47,43 @@ class Session:
         self._undecided_cancel_ids: set[bytes] = set()  # Only with `retries_refused_orders`.
         self._undecided_nonces: set[int] = set()  # The even ones, without the ordered tag.
         self._odd_nonce_expiries_ms: deque[int] = deque(maxlen=MAX_ODD_NONCE_EXPIRIES)
+        self._max_evicted_expiry_ms = 0
         self._signing_calls: set[object] = set()
         # Expiry times are those of `time.time`, and include EXPIRY_MARGIN_S.
         self._unsent_expiry_times: OrderedDict[int, float] = OrderedDict()  # By nonce.
         self._untracked_expiry_time = -math.inf
         self._process_id = os.getpid()
 
-    def sign_actions(self, key: Key, actions: Sequence[Action], expiry_ms: int, is_submitted_at_once: bool) -> Request:
+    def sign_draft(self, draft: RequestDraft, is_submitted_at_once: bool) -> Request:
         """A forked process gets another session."""
         if self._process_id != os.getpid():
             self._start_session()
+        actions, expiry_ms = draft.actions, draft.expiry_ms
         has_schedule = ScheduleCancelAll in map(type, actions)
         # A concurrent call that draws a higher nonce finds this one here or in `_unsent_expiry_times`.
         call = object()
         try:
             self._signing_calls.add(call)
             unsent_nonce = self._find_oldest_unsent_nonce()
-            if unsent_nonce is not None and is_submitted_at_once and is_cancel_only(actions):
+            can_share_nonce = is_submitted_at_once and expiry_ms > self._max_evicted_expiry_ms
+            if unsent_nonce is not None and can_share_nonce and is_cancel_only(actions):
                 # This odd nonce covers each undecided order, and as few as possible of those that are not yet sent.
                 nonce = max(unsent_nonce - 1, max(self._undecided_nonces, default=0)) | 1
                 if has_schedule:  # An unsent schedule may have reached the chain in another way.
                     nonce = max(nonce, self._ordered_schedule_nonce + 1)
                 used_expiries_ms = set(self._odd_nonce_expiries_ms)
                 expiry_ms = next(entry for entry in itertools.count(expiry_ms) if entry not in used_expiries_ms)
+                if len(self._odd_nonce_expiries_ms) == MAX_ODD_NONCE_EXPIRIES:
+                    self._max_evicted_expiry_ms = max(self._max_evicted_expiry_ms, self._odd_nonce_expiries_ms[0])
                 self._odd_nonce_expiries_ms.append(expiry_ms)
             else:
                 nonce = self._allocate_nonce(actions)
                 if has_schedule and is_ordered_nonce(nonce):
                     self._ordered_schedule_nonce = make_unordered_nonce(nonce)
-            request = sign_request(key, self._chain_id, list(actions), expiry_ms, nonce)
+            request = draft.sign_body(self.chain_id, expiry_ms, nonce)
             self._unsent_expiry_times[nonce] = expiry_ms / 1000 + EXPIRY_MARGIN_S
         finally:
             self._signing_calls.discard(call)
-        request.session_key = key
         return request
 
     def _allocate_nonce(self, actions: Sequence[Action]) -> int:
