@@ -12,6 +12,8 @@ using RowSpan = std::span<const ActionRow>;
 
 constexpr std::chrono::seconds kRequestLifetime{30};
 constexpr std::size_t kProgressStep = 20'000;
+// A request has the work for this many orders with `max_matches_per_order` fills.
+constexpr std::size_t kMaxTakersPerRequest = 16;
 // Ends each request and is rejected. A withdrawal belongs to the last phase of a block, so no cancel or post-only order
 // overtakes an earlier row of another account.
 constexpr exchange::Withdraw kPhaseMarker{0};
@@ -37,23 +39,33 @@ std::vector<exchange::OraclePrice> compute_median_prices(RowSpan rows, exchange:
   return medians;
 }
 
+bool can_take(const exchange::Action& action) {
+  const auto* order = std::get_if<exchange::PlaceOrder>(&action);
+  return order != nullptr ? order->time_in_force != exchange::TimeInForce::post_only
+                          : std::holds_alternative<exchange::ReplaceOrder>(action);
+}
+
 // Consecutive rows of one account share a request.
 std::vector<RowSpan> group_rows(RowSpan rows) {
   std::vector<RowSpan> groups;
   while (!rows.empty()) {
     const RowSpan candidates = rows.first(std::min(rows.size(), exchange::kMaxActionsPerRequest - 1));
-    const auto end =
-        std::ranges::find_if(candidates, [&](const ActionRow& row) { return row.account != rows[0].account; });
+    auto end = candidates.begin();
+    for (std::size_t taker_count = 0; end != candidates.end() && end->account == rows[0].account; ++end) {
+      if (can_take(end->action) && ++taker_count > kMaxTakersPerRequest) break;
+    }
     groups.emplace_back(candidates.begin(), end);
     rows = rows.subspan(groups.back().size());
   }
   return groups;
 }
 
-void record_events(RowSpan rows, Height height, ByteView encoded_events, ReplayResult& result, std::ostream& output) {
+Result<void> record_events(RowSpan rows, Height height, ByteView encoded_events, std::size_t max_matches_per_order,
+                           ReplayResult& result, std::ostream& output) {
   std::size_t action_index = 0;
+  std::size_t step_count = 0;  // Of that action.
   for (const exchange::Event& event : client::decode_events(encoded_events)) {
-    if (action_index == rows.size()) return;
+    if (action_index == rows.size()) break;
     if (const auto* fill = std::get_if<exchange::Fill>(&event)) {
       ++result.fill_count;
       output << fmt::format("{},{},{},{},{},{},{},{},{}\n", rows[action_index].line_number, height, fill->trade_id,
@@ -62,17 +74,27 @@ void record_events(RowSpan rows, Height height, ByteView encoded_events, ReplayR
     } else if (const auto* reject = std::get_if<exchange::ActionRejected>(&event)) {
       ++result.reject_counts[enum_to_string(reject->reason, "")];
     } else if (const auto* remainder = std::get_if<exchange::RemainderCancelled>(&event)) {
+      if (remainder->reason == exchange::CancelReason::match_limit && step_count < max_matches_per_order) {
+        return make_error(
+            "the work limit of height {} truncated line {}; replay on a fresh cluster with a smaller --window", height,
+            rows[action_index].line_number);
+      }
       ++result.reject_counts[enum_to_string(remainder->reason, "")];
     }
-    if (exchange::get_action_index(event)) ++action_index;
+    ++step_count;
+    if (exchange::get_action_index(event)) {
+      ++action_index;
+      step_count = 0;
+    }
   }
+  return {};
 }
 
 // Records the results in the order of the file. They can arrive in any order, also within one block.
 class ResultRecorder {
  public:
-  ResultRecorder(const std::vector<RowSpan>& groups, std::ostream& fills_output)
-      : groups_{groups}, fills_output_{fills_output} {}
+  ResultRecorder(const std::vector<RowSpan>& groups, std::size_t max_matches_per_order, std::ostream& fills_output)
+      : groups_{groups}, max_matches_per_order_{max_matches_per_order}, fills_output_{fills_output} {}
 
   [[nodiscard]] const ReplayResult& get_result() const { return result_; }
 
@@ -86,7 +108,8 @@ class ResultRecorder {
                           groups_[recorded_count_][0].line_number, groups_[recorded_count_ - 1][0].line_number);
       }
       last_position_ = position;
-      record_events(groups_[recorded_count_], position.first, events, result_, fills_output_);
+      FURROW_RETURN_IF_ERROR(record_events(groups_[recorded_count_], position.first, events, max_matches_per_order_,
+                                           result_, fills_output_));
       if (++recorded_count_ % kProgressStep == 0)
         log_message(LogLevel::info, "committed {} of {} requests", recorded_count_, groups_.size());
     }
@@ -97,6 +120,7 @@ class ResultRecorder {
   using ChainPosition = std::pair<Height, decltype(client::Outcome::receipt_position)>;
 
   const std::vector<RowSpan>& groups_;
+  std::size_t max_matches_per_order_;
   std::ostream& fills_output_;
   ReplayResult result_;
   std::map<std::size_t, std::pair<ChainPosition, Bytes>> waiting_results_;  // By index in groups_.
@@ -131,7 +155,8 @@ Result<ReplayResult> replay_actions(load::Cluster& cluster, const std::vector<Ac
     const crypto::Signer& signer = signers.at(groups[index][0].account);
     return client::Submission{client::sign_actions(cluster.get_chain(), signer, std::move(actions), kRequestLifetime)};
   };
-  ResultRecorder recorder{groups, fills_output};
+  ResultRecorder recorder{groups, cluster.get_chain().get_genesis().exchange.limits.max_matches_per_order,
+                          fills_output};
   sequence.on_committed = std::bind_front(&ResultRecorder::add_result, &recorder);
   fills_output << "line,height,trade_id,market,taker_side,price_ticks,quantity_lots,maker_order_id,taker_order_id\n";
   const client::ClientOptions client_options{
