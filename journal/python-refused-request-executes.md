@@ -24,7 +24,7 @@ A signed request is valid until its expiry, so only `f + 1` reports of `expired`
 | Cancel the refused order, and report it after that commit | The order can have executed just before the cancel, and an overloaded chain gets more requests |
 | Always wait for the expiry | A chain without a quorum reports none, so no order would be refused in an outage. A mistyped key would fail after 20 s |
 | Also ask for the status before each order, and refuse it unsent in an outage | One more round trip for every order after a pause |
-| Wait unless every refusal is for invalid input or from a node without commits | Chosen, in Python and in the commands |
+| Wait unless every refusal is for invalid input or from a node without commits | Chosen at first, in Python and in the commands |
 
 An order that is refused as `rate_limited`, `overloaded` or `disk_full` therefore fails after 3 s instead of at once. `bench` counts refusals as before.
 `test_order_that_all_endpoints_refuse_cannot_execute` and `test_order_is_reported_as_refused_only_after_its_expiry` fail without the fix.
@@ -32,8 +32,20 @@ An order that is refused as `rate_limited`, `overloaded` or `disk_full` therefor
 The independent, model-run test of this fix found four side effects of the wait. `market_maker.py` left its old quotes for 3.8 s, and now cancels at the first refusal. Refused orders
 kept their unit of `max_in_flight_requests`. The retry time ignored the wait. With one of two endpoints down, a refused order ends as unknown. That stays: accepting the reports of all reachable endpoints let one faulty endpoint call a resting order refused.
 
-A refusal can still be wrong if a faulty endpoint keeps the request while a correct one truly sees no commits, and the chain commits within the request's lifetime.
-The same holds if `unknown_account` or `expiry_too_late` stops being true before the expiry. The case `no_quorum-no_quorum` of the first test is expected to fail.
+### Outages and unknown accounts
+
+That left a faulty validator free to execute an order once a short outage had ended, or a withdrawal once the account was funded. Both clients now wait for the expiry in these cases too.
+Nodes without commits report no expiry, so that wait ends 1 s after it by the client's clock. With only this change, the two tests of refusals without a quorum failed: each order took its whole lifetime.
+An order is therefore not sent to a node whose status shows the outage, which makes its refusal immediate and final. Python asks only after a sign of an outage, so its first order in one takes 4 s.
+`furrow order place` always asks, which costs two round trips, and 250 ms if the first endpoint is paused. A request without orders from a key without an account fails after 20 s instead of 1 s.
+
+Three cases have no fix, short of never reporting the refusal:
+
+- The client's only endpoint is faulty. It can send the same answers as a correct one that refuses, at any time, while it forwards the request. `test_order_that_the_only_endpoint_refuses_cannot_execute` is expected to fail.
+- The client's correct endpoints are cut off from a live chain, and a faulty one is not. The client sees exactly what it sees in a halt, in which orders must be refused.
+- `expiry_too_late`. The request becomes valid at an arbitrarily distant time, and nothing can revoke a signature.
+
+`RequestRefusedError` therefore remains a subclass of `OutcomeUnknownError`.
 
 ## Tests and cost
 

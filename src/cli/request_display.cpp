@@ -164,6 +164,17 @@ Error explain_failure(const Chain& chain, const RefusingEndpoints& refusals, Err
   return error;
 }
 
+// The refusal of an unsent order is final at once. The check takes at most a small part of the wait that it saves.
+void fail_on_outage(const load::Cluster& cluster, Duration lifetime) {
+  constexpr int kTimeoutDivisor = 12;
+  if (const auto code =
+          client::find_stall_refusal(cluster.get_chain(), cluster.endpoints, lifetime / kTimeoutDivisor)) {
+    fail_command(
+        ExitCode::request_rejected,
+        make_error("the order was refused: {}; retry after 500 ms; it was not sent", enum_to_string(*code, "")));
+  }
+}
+
 void fail_on_rejection(const std::vector<exchange::Event>& events) {
   for (const exchange::Event& event : events) {
     const auto* reject = std::get_if<exchange::ActionRejected>(&event);
@@ -190,13 +201,14 @@ void add_request_options(CLI::App& command, RequestOptions& options) {
 std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const crypto::Signer& signer,
                                                 std::vector<exchange::Action> actions, const RequestOptions& options,
                                                 const std::optional<PublicKey>& owner) {
+  const Duration lifetime =
+      options.lifetime_ms ? 1ms * *options.lifetime_ms : client::get_default_lifetime(cluster.get_chain(), actions);
+  if (client::contains_order(actions) && !options.retry_refused_order) fail_on_outage(cluster, lifetime);
   std::optional<RequestDisplay> display;
   std::optional<InterruptionNotice> interruption_notice;
   std::vector<exchange::Event> events;
   client::RequestSequence sequence{.request_count = 1};
   sequence.make_submission = [&](std::size_t) {
-    const Duration lifetime =
-        options.lifetime_ms ? 1ms * *options.lifetime_ms : client::get_default_lifetime(cluster.get_chain(), actions);
     // A cancel thus also covers the order of an earlier command that was interrupted.
     const bool is_order_or_cancel =
         client::contains_order(actions) || std::ranges::any_of(actions, exchange::is_cancel);

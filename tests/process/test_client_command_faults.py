@@ -154,9 +154,10 @@ def test_blocked_standard_output_does_not_delay_a_failover(shared_localnet, star
                 process.kill()
 
 
+@pytest.mark.parametrize("code", ["overloaded", "no_quorum", "unknown_account"])
 @pytest.mark.parametrize("is_released", [False, True])
 def test_order_is_reported_as_refused_only_after_its_expiry(
-    shared_localnet, start_proxy, key_file, client, is_released
+    shared_localnet, start_proxy, key_file, client, is_released, code
 ):
     requests = []
 
@@ -164,7 +165,7 @@ def test_order_is_reported_as_refused_only_after_its_expiry(
         async def forward_client_frame(self, frame, upstream, socket):
             if isinstance(frame, frames.SubmitFrame):
                 requests.append(decode_request(client.chain_id, frame.requests[0]))
-                refusal = frames.RefusedFrame([requests[-1].request_id], "overloaded", 100, "")
+                refusal = frames.RefusedFrame([requests[-1].request_id], code, 100, "")
                 await self.forward_server_frame(refusal, socket)
             else:
                 await super().forward_client_frame(frame, upstream, socket)
@@ -180,7 +181,7 @@ def test_order_is_reported_as_refused_only_after_its_expiry(
             client.submit_request(requests[0]).result(TIMEOUT_S)
             assert process.wait(TIMEOUT_S) == 0
         else:
-            assert "was refused: overloaded" in process.stderr.read()
+            assert f"was refused: {code}" in process.stderr.read()
             assert isinstance(client.submit_request(requests[0]).exception(TIMEOUT_S), furrow.RequestExpiredError)
 
 
@@ -288,7 +289,6 @@ def test_error_for_an_unknown_parameter_names_the_upgrade(shared_localnet, start
     assert re.search(r"allow_stalled.*upgrade the node", result.stderr)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the highest state of a halted chain is not confirmed")
 def test_false_endpoint_changes_no_value_of_a_halted_chain(shared_localnet, start_proxy, key_file):
     status = {"committed_time_ms": 1, "committed_height": 5}
     proxies = [

@@ -125,7 +125,7 @@ def test_refused_order_is_resent_behind_an_independent_order(shared_localnet: Lo
     assert [result.events[0].client_order_id for result in results] == [1, 2]
 
 
-def test_permanent_refusal_names_its_cause_before_the_expiry(client: furrow.BlockingClient) -> None:
+def test_permanent_refusal_names_its_cause(client: furrow.BlockingClient) -> None:
     distant_expiry_ms = time.time_ns() // 1_000_000 + 3_600_000
     for request, code, hint in [
         (client.sign_actions(furrow.CancelAll(), key=furrow.generate_key()), "unknown_account", "as_trade_key"),

@@ -1,7 +1,9 @@
 """The Python client reports no request as refused that can execute, and gets each cancel to a live chain."""
 
+import argparse
 import asyncio
 import pickle
+import runpy
 import subprocess
 import time
 from dataclasses import replace
@@ -14,6 +16,7 @@ from furrow import frames
 from localnet import TIMEOUT_S
 from python_client_support import (
     EXAMPLE_ENVIRONMENT,
+    PACKAGE_DIRECTORY,
     Proxy,
     create_funded_keys,
     decode_request,
@@ -99,10 +102,8 @@ def test_request_that_a_faulty_validator_refuses_and_keeps_is_not_refused(
         ("overloaded", "overloaded"),
         ("rate_limited", "invalid_signature"),
         ("no_quorum", "disk_full"),
-        pytest.param(
-            ("no_quorum", "no_quorum"),
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a halted node reports no expiry"),
-        ),
+        ("no_quorum", "no_quorum"),
+        ("unknown_account", "unknown_account"),
     ],
     ids="-".join,
 )
@@ -184,6 +185,17 @@ def test_refused_cancel_is_resent_behind_a_later_request(shared_localnet, client
         assert await other.fetch_open_orders() == []
 
     run_with_proxies(shared_localnet, key, proxies, run_scenario)
+
+
+def test_refused_revocation_is_resent_behind_a_later_cancel(shared_localnet, client, key):
+    revocation = furrow.RevokeTradeKey(furrow.generate_key().public_key)
+    client.execute_actions(furrow.AddTradeKey(revocation.trade_key)).raise_for_rejection()
+
+    async def run_scenario(other):
+        await asyncio.gather(other.execute_actions(revocation), other.execute_actions(furrow.CancelAll()))
+        assert (await other.fetch_account()).trade_keys == []
+
+    run_with_proxies(shared_localnet, key, [ScriptedProxy(client, [revocation]), Proxy(), Proxy()], run_scenario)
 
 
 def mark_exported_case(exception_type, reason):
@@ -295,6 +307,27 @@ def test_market_maker_cancels_its_quotes_before_a_refused_requote_expires(shared
     errors = run_with_proxies(shared_localnet, key, proxies, read_errors_before_cancel)
     assert isinstance(requests[0].actions[-1], furrow.PlaceOrder)
     assert requests[0].request_id.hex() not in errors, "the cancel waited for the outcome of the requote"
+
+
+def test_market_maker_keeps_quotes_that_another_endpoint_accepts(shared_localnet, client, key):
+    example = runpy.run_path(PACKAGE_DIRECTORY / "examples/market_maker.py")
+    example["MarketMaker"].replace_quotes.__globals__["REFUSAL_CHECK_INTERVAL_S"] = TIMEOUT_S
+
+    async def run_scenario(other):
+        arguments = argparse.Namespace(market=0, half_spread="0.50", quantity="0.1")
+        await example["MarketMaker"](other, await other.fetch_account(), arguments).replace_quotes()
+        assert len(await other.fetch_open_orders()) == 2
+
+    proxies = [ScriptedProxy(client, [furrow.CancelAll()]), Proxy(), Proxy()]
+    run_with_proxies(shared_localnet, key, proxies, run_scenario, order_lifetime_s=30)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only another node can disprove a refusal")
+def test_order_that_the_only_endpoint_refuses_cannot_execute(shared_localnet, client, key):
+    proxies = [ScriptedProxy(client, [BID])]
+    with pytest.raises(furrow.RequestRefusedError) as refusal:
+        run_with_proxies(shared_localnet, key, proxies, lambda other: other.execute_actions(BID), order_lifetime_s=30)
+    assert client.submit_request(refusal.value.request).exception(TIMEOUT_S) is not None
 
 
 def test_held_request_does_not_execute_after_a_later_one(shared_localnet, client, key):

@@ -49,6 +49,19 @@ def test_without_quorum_order_fails_and_cancel_is_retried(localnet: Localnet, ru
         assert [type(event) for event in cancel.result(TIMEOUT_S).events] == [furrow.CancelAllAccepted]
 
 
+def test_connected_client_refuses_orders_throughout_an_outage(localnet: Localnet) -> None:
+    (key,) = create_funded_keys(localnet, 1)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key) as client:
+        client.execute_actions(furrow.CancelAll())
+        for validator in localnet.validators[2:]:
+            validator.kill_process()
+        wait_for_refusal(localnet.validators[:2])
+        with pytest.raises(furrow.RequestRefusedError, match="no_quorum"):
+            client.execute_actions(BID)
+        with pytest.raises(furrow.RequestRefusedError, match=r"no_quorum.*was not sent"):
+            client.execute_actions(BID)
+
+
 def test_orders_behind_a_retried_cancel_do_not_wait_at_paused_validators(localnet: Localnet) -> None:
     (key,) = create_funded_keys(localnet, 1)
     for validator in localnet.validators[:2]:

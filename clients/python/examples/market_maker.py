@@ -20,6 +20,8 @@ CANCEL_ALL_DELAY_MS = 60_000
 MAX_POSITION_QUOTES = 100
 # Bounds `retry_after_s`, which is one validator's claim.
 MAX_PAUSE_S = 10.0
+# Refused quotes have this long to reach another endpoint.
+REFUSAL_CHECK_INTERVAL_S = 0.5
 
 
 def print_record(**members: object) -> None:
@@ -73,19 +75,21 @@ class MarketMaker:
             actions.append(self.make_quote("buy", max(1, mark_ticks - self.half_spread_ticks)))
         if self.position_lots > -MAX_POSITION_QUOTES * self.quote_lots:
             actions.append(self.make_quote("sell", mark_ticks + self.half_spread_ticks))
-        cancels: list[asyncio.Task[furrow.Result]] = []
-
-        def cancel_after_refusal(update: furrow.RequestUpdate) -> None:
-            """The previous quotes still rest, and the error comes only after the request's expiry."""
-            if isinstance(update, furrow.Refused) and not cancels:
-                cancels.append(asyncio.create_task(self.client.execute_actions(furrow.CancelAll())))
-
-        try:
-            result = await self.client.execute_actions(*actions, on_update=cancel_after_refusal)
-        finally:
-            await asyncio.gather(*cancels, return_exceptions=True)
+        result = await self.execute_requote(actions)
         rejections = [event.reason for event in result.events if isinstance(event, furrow.ActionRejected)]
         print_record(type="quote", height=result.height, rejections=rejections)
+
+    async def execute_requote(self, actions: list[furrow.Action]) -> furrow.Result:
+        """Cancels the previous quotes while the new ones are refused, because the error comes only at their expiry."""
+        updates: list[furrow.RequestUpdate] = []
+        future = await self.client.submit_request(self.client.sign_actions(*actions), updates.append)
+        while not (await asyncio.wait([future], timeout=REFUSAL_CHECK_INTERVAL_S))[0]:
+            if updates and isinstance(updates[-1], furrow.Refused):
+                with suppress(furrow.RequestError):
+                    await self.client.execute_actions(furrow.CancelAll())
+                await future
+                raise furrow.UnavailableError("the quotes were cancelled, because no endpoint accepted them in time")
+        return future.result()
 
     async def pause_quoting(self, error: furrow.FurrowError) -> None:
         """The previous quotes may still rest. Unlike an order, a request of only cancels is retried."""

@@ -14,6 +14,8 @@ constexpr int kCommitIntervalCount = 4;
 constexpr int kMaxImmediateRetryCount = 3;
 constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kMaxRetryDelay = 1s;
+// Validators without commits report no expiry. After their refusal, a proof is awaited for this long beyond it.
+constexpr UnixTimeMs kStallGraceMs = 1'000;
 // Bounds the counts that double a timeout or a fan-out.
 constexpr int kMaxBackoffExponent = 10;
 
@@ -119,7 +121,9 @@ void Client::move_route(std::uint32_t route_key, MonotonicTime now) {
 
 // A single endpoint's report of the expiry would be no more reliable than its refusal.
 bool Client::needs_expiry(const OpenRequest& request) const {
-  return options_.confirms_refusal_by_expiry && request.has_live_refusal && agreement_count_ > 1;
+  if (!options_.confirms_refusal_by_expiry || agreement_count_ == 1) return false;
+  return request.has_live_refusal ||
+         (request.has_stall_refusal && get_expiry_ms(request.get_id()) > read_unix_time_ms() - kStallGraceMs);
 }
 
 void Client::stop_refused_request(OpenRequest& request, MonotonicTime now) {
@@ -303,9 +307,10 @@ void Client::check_watched_requests(MonotonicTime now) {
   for (auto entry = watched_requests_.begin(); entry != watched_requests_.end();) {
     OpenRequest& request = *entry;
     ++entry;
-    if (get_expiry_ms(request.get_id()) > cutoff_ms) {
+    const bool is_refused = request.refusal && !request.may_execute() && !needs_expiry(request);
+    if (get_expiry_ms(request.get_id()) > cutoff_ms && !(is_refused && request.awaits_expiry)) {
       if (now >= request.send_time + kMaxRetryDelay * (1 << request.watch_round_count)) watch_request(request, now);
-    } else if (request.refusal && !request.may_execute() && !needs_expiry(request)) {
+    } else if (is_refused) {
       finish_request(request, {.status = FinalStatus::refused});
     } else {
       finish_request(request, {.status = request.is_unknown ? FinalStatus::unknown : FinalStatus::unanswered});

@@ -42,7 +42,7 @@ struct ClientOptions {
   RetryPolicy retry_policy = RetryPolicy::all_but_orders;
   // A refusal or an expiry needs one endpoint more than this. The default is the chain's f.
   std::optional<std::size_t> max_faulty_endpoints;
-  // A faulty validator can refuse a request and still propose it. With this, a request that a live chain refuses ends
+  // A faulty validator can refuse a request and still propose it. With this, a valid request that is refused ends
   // only with a proof or its expiry.
   bool confirms_refusal_by_expiry = false;
   // Submissions beyond this many without an outcome are refused locally as `overloaded`. Cancels get twice as many.

@@ -32,10 +32,9 @@ struct Footprint {
   }
 };
 
-// It is reported without a wait for the expiry: the input is wrong, or the node sees no commit and thus no expiry.
+// It is reported without a wait for the expiry: the request is invalid, or its expiry is too distant to await.
 bool is_immediate_refusal(ErrorCode code) {
-  return (is_about_request(code) && code != ErrorCode::expiry_too_soon) || code == ErrorCode::no_quorum ||
-         code == ErrorCode::consensus_stalled || code == ErrorCode::recovering || code == ErrorCode::syncing;
+  return is_about_request(code) && code != ErrorCode::expiry_too_soon && code != ErrorCode::unknown_account;
 }
 
 }  // namespace
@@ -62,12 +61,21 @@ bool is_about_request(ErrorCode code) {
          code == ErrorCode::expiry_too_soon || code == ErrorCode::expiry_too_late || code == ErrorCode::unknown_account;
 }
 
+bool is_stall_refusal(ErrorCode code) {
+  return code == ErrorCode::no_quorum || code == ErrorCode::consensus_stalled || code == ErrorCode::recovering ||
+         code == ErrorCode::syncing;
+}
+
 void OpenRequest::record_refusal(ErrorCode code, std::uint32_t delay_ms) {
   // Every refused request gets expiry_too_soon in the end, which would hide the cause.
   if (refusal && code == ErrorCode::expiry_too_soon) return;
   first_refusal = first_refusal.value_or(code);
   refusal = code;
-  has_live_refusal = has_live_refusal || !is_immediate_refusal(code);
+  if (is_stall_refusal(code)) {
+    has_stall_refusal = true;
+  } else if (!is_immediate_refusal(code)) {
+    has_live_refusal = true;
+  }
   retry_after_ms = delay_ms;
 }
 

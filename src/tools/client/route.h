@@ -18,6 +18,8 @@ enum class Answer : std::uint8_t { unsent, awaited, accepted, declined };
 [[nodiscard]] bool is_cancel_only(const EncodedRequest& request);
 // Any other refusal is temporary.
 [[nodiscard]] bool is_about_request(ErrorCode code);
+// The node sees no commit, so it reports no expiry.
+[[nodiscard]] bool is_stall_refusal(ErrorCode code);
 
 struct OpenRequest : boost::intrusive::list_base_hook<> {
   Submission submission;
@@ -36,8 +38,9 @@ struct OpenRequest : boost::intrusive::list_base_hook<> {
   bool is_accepted = false;
   bool has_pending_result = false;
   bool is_unknown = false;
-  bool has_live_refusal = false;  // It is valid, and a validator that sees commits has refused it.
-  bool awaits_expiry = false;     // Its expiry ends it as refused.
+  bool has_live_refusal = false;   // It is valid, and a validator that sees commits has refused it.
+  bool has_stall_refusal = false;  // A validator that sees no commits has refused it.
+  bool awaits_expiry = false;      // Its expiry ends it as refused.
 
   [[nodiscard]] const RequestId& get_id() const { return submission.request.id; }
   // Whether a correct validator may have taken a copy.

@@ -5,6 +5,7 @@
 
 #include "client/answer_tally.h"
 #include "client/proof_verifier.h"
+#include "client/route.h"
 #include "common/clock.h"
 #include "common/log.h"
 #include "protocol/client_frames.h"
@@ -116,7 +117,8 @@ class StateQuery {
         }
       }
       if (absence_urls_.size() >= required_count_) return std::optional<QueryAnswer>{};
-      if (round_count == 1 && !answers_.empty()) require_proven_height(answers_.front().endpoint);
+      // The first endpoint reported the previous command's result, so the others must not agree on an earlier state.
+      if (round_count == 1 && !answers_.empty()) min_height_ = fetch_proven_height(answers_.front().endpoint);
       const bool needs_stale_endpoint = !stale_reports_.empty() && answers_.size() < 2 * required_count_ - 1;
       if (round_count >= kMinRoundCount && !needs_stale_endpoint) break;
       if (round_count > 1 && read_monotonic_time() >= deadline) break;
@@ -157,11 +159,12 @@ class StateQuery {
     }
   }
 
-  // The first endpoint reported the previous command's result, so the others must not agree on an earlier state.
-  void require_proven_height(const Endpoint& endpoint) {
+  // Returns height 0 without a valid proof.
+  [[nodiscard]] Height fetch_proven_height(const Endpoint& endpoint) const {
     const auto proof = read_record<FinalityProof>(fetch_json(endpoint, "/v1/finality", kStatusTimeout));
-    if (!proof) return;
-    if (const auto header = ProofVerifier{chain_}.verify_finality(*proof)) min_height_ = header->height;
+    if (!proof) return {};
+    const auto header = ProofVerifier{chain_}.verify_finality(*proof);
+    return header ? header->height : Height{};
   }
 
   [[nodiscard]] QueryAnswer select_unconfirmed_answer() const {
@@ -180,17 +183,35 @@ class StateQuery {
     std::size_t absence_count = 0;
     for (const StateReport& report : stale_reports_) {
       if (report.validator) validators.insert(*report.validator);
+      if (report.document) tally_.add_answer(report.endpoint.get_url(), *report.document);
       absence_count += report.document ? 0 : 1;
     }
     const bool has_halted = validators.size() > chain_.get_max_faulty_count() ||
                             std::ranges::any_of(stale_reports_, &StateReport::reports_halt);
     if (!absence_urls_.empty() || !has_halted) return make_failure();
-    StateReport& highest = *std::ranges::max_element(stale_reports_, {}, &StateReport::height);
-    if (!highest.document && absence_count < required_count_) return make_failure();
+    const StateReport& report = select_stale_report(absence_count >= required_count_);
+    if (!report.document && absence_count < required_count_) return make_failure();
     log_message(LogLevel::warning, "the chain has halted: the answer is from height {}, which is {} ms old",
-                highest.height, highest.age_ms);
-    if (!highest.document) return std::optional<QueryAnswer>{};
-    return std::optional{QueryAnswer{highest.endpoint, *std::move(highest.document)}};
+                report.height, report.age_ms);
+    if (!report.document) return std::optional<QueryAnswer>{};
+    if (auto document = tally_.confirm_answer(*report.document)) {
+      return std::optional{QueryAnswer{report.endpoint, *std::move(document)}};
+    }
+    answers_ = {{report.endpoint, *report.document}};
+    return std::optional{select_unconfirmed_answer()};
+  }
+
+  // Returns the highest confirmed report. A higher one needs a proof of its height, as when the last commit before the
+  // halt has reached only a few nodes.
+  const StateReport& select_stale_report(bool is_absence_confirmed) {
+    std::ranges::stable_sort(stale_reports_, std::greater{}, &StateReport::height);
+    const auto confirmed = std::ranges::find_if(stale_reports_, [&](const StateReport& report) {
+      return report.document ? tally_.confirm_answer(*report.document).has_value() : is_absence_confirmed;
+    });
+    if (confirmed == stale_reports_.end()) return stale_reports_.front();
+    return *std::find_if(stale_reports_.begin(), confirmed, [&](const StateReport& report) {
+      return report.height > confirmed->height && fetch_proven_height(report.endpoint) == report.height;
+    });
   }
 
   [[nodiscard]] Error make_failure() const {
@@ -215,6 +236,21 @@ class StateQuery {
 
 Result<std::optional<std::string>> find_chain_mismatch(const Chain& chain, const Endpoint& endpoint) {
   return compare_chain_ids(chain, endpoint, fetch_json(endpoint, "/v1/status", kStatusTimeout));
+}
+
+std::optional<ErrorCode> find_stall_refusal(const Chain& chain, std::span<const Endpoint> endpoints, Duration timeout) {
+  const MonotonicTime deadline = read_monotonic_time() + timeout;
+  std::optional<ErrorCode> code;
+  for (const Endpoint& endpoint : endpoints) {
+    const auto status = fetch_json(endpoint, "/v1/status", deadline - read_monotonic_time());
+    if (read_monotonic_time() >= deadline) return std::nullopt;
+    const auto node = read_record<NodeStatus>(status);
+    const auto mismatch = compare_chain_ids(chain, endpoint, status);
+    if (!node || !mismatch) continue;
+    if (*mismatch || !node->refusal || !is_stall_refusal(*node->refusal)) return std::nullopt;
+    code = node->refusal;
+  }
+  return code;
 }
 
 Result<std::optional<QueryAnswer>> query_state(const Chain& chain, std::span<const Endpoint> endpoints,

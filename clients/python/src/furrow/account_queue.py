@@ -12,7 +12,14 @@ import itertools
 from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 
-from furrow.actions import ScheduleCancelAll, contains_cancel, contains_order, is_cancel_only
+from furrow.actions import (
+    AddTradeKey,
+    RevokeTradeKey,
+    ScheduleCancelAll,
+    contains_cancel,
+    contains_order,
+    is_cancel_only,
+)
 from furrow.nonces import is_ordered_nonce
 from furrow.requests import Refused, list_client_order_ids
 from furrow.submission import Submission
@@ -31,20 +38,22 @@ def _find_overtaken(candidates: list[Submission], successors: list[Submission]) 
         return {}
     successor_indexes = {submission.index for submission in successors}
     overtaken, has_successor, has_later_schedule, has_ordered_successor = {}, False, False, False
+    has_later_addition = False
     later_order_ids: set[int] | None = set()
     for submission in sorted(candidates + successors, key=lambda entry: -entry.index):
         order_ids = list_client_order_ids(submission.actions)
         has_schedule = ScheduleCancelAll in map(type, submission.actions)
         if submission.index in successor_indexes:
             has_successor, has_later_schedule = True, has_later_schedule or has_schedule
+            has_later_addition |= AddTradeKey in map(type, submission.actions)
             if is_ordered_nonce(submission.request.nonce) and not is_cancel_only(submission.actions):
                 has_ordered_successor = True
             if order_ids is None or later_order_ids is None:
                 later_order_ids = None
             else:
                 later_order_ids |= order_ids
-        elif is_cancel_only(submission.actions):
-            if has_schedule and has_later_schedule:
+        elif is_cancel_only(action for action in submission.actions if type(action) is not RevokeTradeKey):
+            if (has_schedule and has_later_schedule) or (has_later_addition and not is_cancel_only(submission.actions)):
                 overtaken[submission.index] = submission
         elif has_successor and (_are_dependent(order_ids, later_order_ids) or (has_ordered_successor and order_ids)):
             overtaken[submission.index] = submission
@@ -124,7 +133,8 @@ class AccountQueue:
     def list_overtaken_submissions(self) -> list[Submission]:
         """Returns the requests whose effect can depend on a later one that has committed, or was accepted instead.
 
-        A late cancel is safer than a lost one, so it is listed only if it would undo a later ScheduleCancelAll.
+        A late cancel or revocation is safer than a lost one, so it is listed only if it could undo a later
+        ScheduleCancelAll or AddTradeKey.
         """
         refused = [
             self.submissions[key] for key, refusal in self.declined.items() if refusal and key in self.submissions

@@ -81,6 +81,10 @@ class Connection(ABC):
     def handle_failure(self, error: Exception) -> None:
         """Called once, unless `task` is cancelled first."""
 
+    async def prepare_output(self) -> None:
+        """Called after `wake_writer`, before `take_frame`."""
+        return
+
     def get_keepalive_timeout_s(self) -> float:
         return self._transport.settings.failover_timeout_s
 
@@ -143,6 +147,7 @@ class Connection(ABC):
         while True:
             await self._has_output.wait()
             self._has_output.clear()
+            await self.prepare_output()
             while (frame := self.take_frame()) is not None:
                 await socket.send_bytes(frames.CLIENT_FRAME_CODEC.encode_value(frame))
             if self._is_ping_due:

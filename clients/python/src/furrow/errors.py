@@ -75,7 +75,7 @@ class RequestRefusedError(OutcomeUnknownError):
     """Every validator that got the request refused it, the last with `code`, so no correct validator holds it.
 
     A new request can succeed after `retry_after_s`, which is None if waiting cannot help.
-    Unless the request was invalid or the validators see no commits, it has also expired without executing.
+    With several endpoints, the request is also invalid, was never sent, or has expired.
     """
 
     def __init__(self, message: str, request: "Request", code: str, retry_after_s: float | None) -> None:

@@ -161,7 +161,8 @@ class Query(Generic[T]):
         if not self.poll.has_all_outcomes():
             return stalled_count > (1 if self.poll.has_only_overdue_requests() else 2) * max_faulty_count
         # A validator without a quorum answers only if the validators that it has no link to are no quorum either.
-        is_reported_by_node = endpoint in self._stalled_validators and self._transport.lacks_quorum(endpoint)
+        lacks_quorum = self._transport.get_refusal_code(endpoint) == "no_quorum"
+        is_reported_by_node = endpoint in self._stalled_validators and lacks_quorum
         return is_reported_by_node or stalled_count > max_faulty_count
 
     async def _prove_head(self, endpoint: str) -> None:

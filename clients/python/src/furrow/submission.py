@@ -26,10 +26,12 @@ PERMANENT_REFUSALS = {
     "expiry_too_late": "check expiry_ms and this machine's clock",
     "unknown_account": "deposit collateral first; a trade key needs AddTradeKey, and signs as key.as_trade_key(owner)",
 }
-# These are reported without a wait for the expiry: the input is wrong, or the node sees no commit and thus no expiry.
-IMMEDIATE_REFUSALS = {*PERMANENT_REFUSALS, "no_quorum", "consensus_stalled", "recovering", "syncing"} - {
-    "expiry_too_soon"
-}
+# These are reported without a wait for the expiry: the request is invalid, or its expiry is too distant to await.
+IMMEDIATE_REFUSALS = {"malformed", "too_large", "invalid_signature", "expiry_too_late"}
+# The node sees no commit, so it reports no expiry.
+OUTAGE_REFUSALS = {"no_quorum", "consensus_stalled", "recovering", "syncing"}
+# After those, a proof is awaited for this long beyond the expiry, by this machine's clock.
+OUTAGE_GRACE_S = 1.0
 # The retry time of a request that the account's allowance will never cover.
 INFINITE_RETRY_AFTER_S = (2**32 - 1) / 1000
 
@@ -67,7 +69,9 @@ class Submission:
     # Set once refusals have ended its sending. It is reported if the outstanding copies are refused too.
     refusal_reason: str | None = None
     refusal_time: float = 0.0
-    needs_expiry: bool = False  # The refusal is reported only after the expiry.
+    needs_expiry: bool = False  # The refusal is reported only after enough reports of the expiry.
+    has_outage_refusal: bool = False
+    was_sent: bool = False
     expired_endpoints: frozenset[str] = frozenset()
     # A cancel's outcome waits for those of its copies, each of which has it as its `original`.
     original: "Submission | None" = None
@@ -92,6 +96,10 @@ class Submission:
 
     def get_remaining_lifetime_s(self) -> float:
         return self.request.expiry_ms / 1000 - time.time()
+
+    def is_awaiting_expiry(self) -> bool:
+        may_outlast_outage = self.has_outage_refusal and self.get_remaining_lifetime_s() > -OUTAGE_GRACE_S
+        return self.was_sent and (self.needs_expiry or may_outlast_outage)
 
     def send_update(self, update: RequestUpdate) -> None:
         # Scheduled, so that an exception in a callback cannot end the connection.

@@ -24,7 +24,14 @@ from furrow.proofs import EventProof, ProofVerifier
 from furrow.request_connection import RequestConnection
 from furrow.requests import Accepted, PendingEvents, Refused, Request, Result
 from furrow.session import Session
-from furrow.submission import IMMEDIATE_REFUSALS, PERMANENT_REFUSALS, Submission, UpdateCallback, Waiter
+from furrow.submission import (
+    IMMEDIATE_REFUSALS,
+    OUTAGE_REFUSALS,
+    PERMANENT_REFUSALS,
+    Submission,
+    UpdateCallback,
+    Waiter,
+)
 from furrow.transport import COMMIT_INTERVAL_COUNT, RETRY_DELAY_S, Transport
 
 TIMER_INTERVAL_S = 0.02
@@ -166,7 +173,7 @@ class Submitter:
         """The only function that ends a request as refused. Returns whether it did."""
         if submission.refusal_reason is None or submission.last_refusal is None or submission.may_be_held:
             return False
-        if submission.needs_expiry and len(submission.expired_endpoints) < self._transport.agreement_count:
+        if submission.is_awaiting_expiry() and len(submission.expired_endpoints) < self._transport.agreement_count:
             return False
         submission.request.may_be_held = False
         self._end_submission(
@@ -337,7 +344,7 @@ class Submitter:
             return
         self._watch_check_time = now + WATCH_CHECK_INTERVAL_S
         for submission in list(self._watched.values()):
-            if submission.expired_endpoints and self._report_refusal(submission):
+            if self._report_refusal(submission):
                 continue
             if now >= min(submission.deadline, submission.send_time + MAX_RETRY_DELAY_S * submission.watch_round_count):
                 self._watch_submission(submission, now)
@@ -482,7 +489,11 @@ class Submitter:
         if submission.last_refusal is None or not is_aged_out:
             submission.last_refusal, submission.refusal_time = refusal, time.monotonic()
             # A single endpoint's report of the expiry would be no more reliable than its refusal.
-            submission.needs_expiry |= refusal.code not in IMMEDIATE_REFUSALS and self._transport.agreement_count > 1
+            if refusal.code not in IMMEDIATE_REFUSALS and self._transport.agreement_count > 1:
+                if refusal.code not in OUTAGE_REFUSALS:
+                    submission.needs_expiry = True
+                else:
+                    submission.has_outage_refusal = True
         if refusal.endpoint in submission.unrefused_sends:
             submission.unrefused_sends.remove(refusal.endpoint)
         submission.all_refusing_endpoints |= {refusal.endpoint}

@@ -207,8 +207,10 @@ class Transport:
     def is_follower(self, endpoint: str) -> bool:
         return endpoint in self._checked_endpoints and self._checked_endpoints[endpoint].progress.is_follower
 
-    def lacks_quorum(self, endpoint: str) -> bool:
-        return endpoint in self._checked_endpoints and self._checked_endpoints[endpoint].progress.refusal == "no_quorum"
+    def get_refusal_code(self, endpoint: str) -> str | None:
+        """Returns the `refusal` of its latest status."""
+        status = self._checked_endpoints.get(endpoint)
+        return status.progress.refusal if status else None
 
     def get_claimed_height(self, endpoint: str) -> int:
         """Returns the `committed_height` of its latest status, or 0."""
