@@ -20,3 +20,17 @@ In the first 20 s it is 4,890 against 2,022 ms, and no order is refused. A first
 during a run of silent leaders, so four in a row at the onset stalled the chain for over 5 s, and 35 of 1,000 orders were refused.
 
 A validator that sends those votes and nothing else still costs one view timeout, like one that votes normally and then stalls.
+
+## Distant leaders kept their terms
+
+**Found by** running `FaultyLeaderTest.SilentValidatorsCostLittleMoreThanCrashedOnes` with other seeds: 5 of 12 failed.
+
+**Cause.** I first blamed packet loss, because every vote is needed and one retransmission of 410 ms decides the p99. Without loss, however, 9 of 12 failed, most with 1,125 ms against 885 ms. Silent validators answer heartbeats,
+so a distant leader counted them in its round trip to a quorum, and did not hand over. Its rounds took 230 ms instead of 180.
+
+**Fix.** That round trip leaves out absent validators. Without loss, the p99 is now about 885 ms in both cases. It costs one sort of the peers per choice of a successor.
+
+**Test.** `FaultyLeaderTest.SilentValidatorsCostLittleMoreThanCrashedOnesWithoutPacketLoss`, whose scenario fails without the fix.
+
+Two of the 12 seeds with loss still fail. Seed 9 has 1,196 against 942 ms, and passes without loss. Seed 6 has [four silent leaders in a row](runs-of-stalling-leaders.md#what-remains) within 10 s of the start, when no validator counts as silent yet, and
+takes 6 s. Without that grace period it took 4.9 s, but a restarted validator has no vote to broadcast. Ending the period at a validator's first later QC did not help.

@@ -154,9 +154,8 @@ TEST(FaultyLeaderTest, MostCrashedLeadersCostNoViewChange) {
   EXPECT_LE(view_changes.get() - initial_count, std::ssize(run.adversary.get_validators()) / 2);
 }
 
-TEST(FaultyLeaderTest, SilentValidatorsCostLittleMoreThanCrashedOnes) {
-  const auto measure_p99 = [](bool are_crashed) {
-    ClusterOptions options = make_wide_area_options();
+void expect_similar_p99_with_silent_and_crashed_validators(ClusterOptions options) {
+  const auto measure_p99 = [&](bool are_crashed) {
     // With fewer, all are demoted before the measurement.
     options.validator_count = std::max<std::size_t>(options.validator_count, 31);
     RunningCluster run = start_with_adversary(options);
@@ -169,6 +168,17 @@ TEST(FaultyLeaderTest, SilentValidatorsCostLittleMoreThanCrashedOnes) {
     return measure_latencies(run, 20s).p99;
   };
   EXPECT_LE(measure_p99(false), measure_p99(true) * 5 / 4);
+}
+
+TEST(FaultyLeaderTest, SilentValidatorsCostLittleMoreThanCrashedOnes) {
+  expect_similar_p99_with_silent_and_crashed_validators(make_wide_area_options());
+}
+
+// Every vote is needed, so one retransmission decides the p99, and can hide the cost of distant leaders.
+TEST(FaultyLeaderTest, SilentValidatorsCostLittleMoreThanCrashedOnesWithoutPacketLoss) {
+  ClusterOptions options = make_wide_area_options();
+  options.links.lost_packets_per_million = 0;
+  expect_similar_p99_with_silent_and_crashed_validators(options);
 }
 
 struct CensorshipCase {
