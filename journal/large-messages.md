@@ -32,3 +32,6 @@ in two runs on a loaded machine (0.3.0: 1.3 s). Such responses are now chunked: 
 **What remains.** The largest message first counted for at most half of `max_total_output_bytes`. It now counts whole up to 7/8 of it, or 224 MiB of binary content. A larger one, which only blocks before rules
 version 4 can cause, still exceeds the limit (the expected failure `ShareTest.CountsAllOfAMessageTowardsTheOutputLimit`). A page is read and hashed whole, so a page above the limit
 is either held in memory or never served, and a committed result must be served.
+
+No smaller rule fixes it. Counting the message whole closes its connection before the first byte, which was the original bug. Rendering it from the disk in pieces would only move the memory,
+because the history reader decodes and caches a block's results whole. Only one message is discounted, so the counted output exceeds the limit by at most that message minus 128 MiB.

@@ -274,6 +274,7 @@ void FakeValidator::verify_signatures(std::span<crypto::SignatureCheck> checks) 
 }
 
 void FakeValidator::send_envelope(Envelope envelope) {
+  if (std::holds_alternative<RequestsCommitted>(std::get<MempoolInput>(envelope))) return;
   const auto& submission = std::get<SubmitRequests>(std::get<MempoolInput>(envelope));
   const std::lock_guard lock{mutex_};
   for (const SubmitRequests::Entry& entry : submission.entries) submitted_ids_.push_back(entry.request.id);

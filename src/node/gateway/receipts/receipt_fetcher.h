@@ -28,6 +28,7 @@ class ReceiptFetcher {
   void handle_refusal(PeerIndex peer, MonotonicTime now);
   void handle_link_change(LinkChanged change);
   void handle_round_trips(RoundTripsMeasured measurement) { links_.apply_measurement(std::move(measurement)); }
+  [[nodiscard]] Duration get_median_round_trip() const { return links_.get_median_round_trip(); }
   // Sends what is due. `commit_delay` is the typical time from a proposal to its commit, or 0.
   void advance(Duration commit_delay, UnixTimeMs now_ms, NextDeadline& deadline);
 

@@ -82,7 +82,11 @@ std::optional<SubmitRequests::Entry> RequestSubmitter::admit_submission(Submissi
     if (refusal.code == ErrorCode::invalid_signature || refusal.code == ErrorCode::unknown_account) {
       submission.client->get_share()->charge_invalid_input(submission.request.bytes.size(), now.monotonic);
     }
-    replies.add_refusal(request_id, std::move(refusal));
+    if (refusal.code == ErrorCode::invalid_signature) {
+      replies.add_refusal(request_id, std::move(refusal));
+    } else {
+      tracker_.answer_unless_committed(submission.client, request_id, std::move(refusal), replies);
+    }
     return std::nullopt;
   };
   if (submission.is_signature_valid == false) return refuse_request(make_refusal(ErrorCode::invalid_signature));
@@ -103,7 +107,7 @@ std::optional<SubmitRequests::Entry> RequestSubmitter::admit_submission(Submissi
 
   // A request that has just expired may be in an uncommitted block, so the next commits decide it.
   if (environment_.get_order_refusal(now) && !environment_.is_replaying()) {
-    replies.unknown.request_ids.push_back(request_id);
+    tracker_.answer_unless_committed(submission.client, request_id, std::nullopt, replies);
   } else {
     tracker_.watch_request(submission.client, request_id, now.unix_ms, replies);
   }

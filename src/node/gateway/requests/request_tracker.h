@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
+#include "common/deadline.h"
 #include "gateway/committed_frames.h"
 #include "gateway/pending_blocks.h"
 #include "gateway/requests/admission_policy.h"
@@ -16,7 +17,8 @@ namespace furrow::gateway {
 //
 // Invariant: a tracked request has not executed at or below this node's committed height. The state's duplicate filter
 // establishes it when tracking starts, and each committed block is searched afterwards. That makes `expired` safe to
-// report as soon as the time of that height passes the request's expiry, however far the chain is ahead.
+// report as soon as the time of that height passes the request's expiry, however far the chain is ahead. A request
+// that is tracked only for a delayed answer is exempt, so the history is searched at its expiry.
 class RequestTracker {
  public:
   RequestTracker(const Environment& environment, PendingBlocks& pending_blocks, AdmissionPolicy& policy,
@@ -34,6 +36,12 @@ class RequestTracker {
   // The request goes to the mempool, whose answer handle_admission() brings.
   void add_submission(const Submission& submission, AdmissionPolicy::Charge charge);
   void handle_admission(std::span<const RequestId> request_ids, const RequestsAdmitted& admitted, MonotonicTime now);
+
+  // Answers with `refusal`. Without one, it answers from the history, or else with `unknown`. If only a peer may have
+  // the request's result, that answer is delayed while the peer is asked, and a result replaces it.
+  void answer_unless_committed(const SharedClient& client, const RequestId& request_id,
+                               std::optional<RefusedFrame> refusal, ClientReplies& replies);
+  void send_delayed_answers(NextDeadline& deadline);
 
   void handle_shadow_block(const ShadowExecuted& block, MonotonicTime now);
   void handle_committed_block(const ProvenResults& block, MonotonicTime now);
@@ -60,8 +68,17 @@ class RequestTracker {
     bool is_watcher = false;
     bool awaits_admission = false;
     bool send_pending_results = false;
+    std::uint16_t delayed_answer_count = 0;
 
     [[nodiscard]] bool is_closed() const { return !client->is_open(); }
+  };
+
+  struct DelayedAnswer {
+    MonotonicTime send_time;
+    SharedClient client;
+    RequestId request_id;
+    std::optional<RefusedFrame> refusal;
+    Reservation reservation{client->get_share(), Resource::fetched_watches, 1};
   };
 
   using Expiries = std::multimap<UnixTimeMs, RequestId>;
@@ -91,6 +108,10 @@ class RequestTracker {
   };
 
   [[nodiscard]] std::optional<DecidedRequest> find_decision(const RequestId& request_id) const;
+  [[nodiscard]] bool may_lack_result(const RequestId& request_id, MonotonicTime now) const;
+  void add_answer(const RequestId& request_id, std::optional<RefusedFrame> refusal, ClientReplies& replies) const;
+  // The request is not in this node's mempool, so only watchers and delayed answers need it.
+  void remove_answered_waiters(Requests::iterator tracked, MonotonicTime now);
   [[nodiscard]] bool can_add_waiter(const RequestId& request_id, const SharedClient& client, bool is_watcher) const;
   Requests::iterator track_request(const RequestId& request_id);
   static Waiter& add_waiter(TrackedRequest& request, const SharedClient& client);
@@ -112,6 +133,7 @@ class RequestTracker {
   Requests requests_;
   Expiries expiries_;  // One entry for each of requests_.
   ProvenRequests proven_requests_;
+  std::deque<DelayedAnswer> delayed_answers_;
   bool is_fetching_ = false;
   std::vector<RequestId> ids_to_fetch_;
 };
