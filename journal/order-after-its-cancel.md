@@ -56,7 +56,17 @@ That test's reading of the code then gave a lead, which a unit test confirmed: a
 The lower of two trade keys' numbers now outlasts any revocation, which needs no further state. The cost is that two stolen keys can reject a session's orders for good; a new client has a new session.
 `CancelOfATradeKeyStaysFinalAfterTheRevocationOfAnother` fails without this.
 
-`OrderedRequestTest` has the cases. A resting order takes 8 more bytes and a barrier 64, and an ordered request makes three index lookups.
+`OrderedRequestTest` has the cases. A resting order takes 8 more bytes and a barrier 40, and an ordered request makes three index lookups, or four with a trade key.
+
+## Several keys in one session
+
+Those fixes had two costs. Once a trade key was revoked, another key's delayed order rested after that key's cancel. And a delayed order executed after another key's later one.
+
+A trade key's barrier now outlasts the revocation. Two other rules limit a false number. No other request renews it, so it ends after one request lifetime. And a revocation within the session
+limits the key's numbers to its own, because the client sends nothing valid with that key afterwards. An ordered request also raises the barrier for all orders, which applies to every key. That gives a stolen key nothing that its cancel-all could not do.
+
+The cost: if another program revokes a stolen key, the attacked session's orders are rejected for up to 65 s more. `CancelOfATradeKeyStaysFinalForTheOwnerAfterItsRevocation` and
+`NoOrderOfAnotherKeyTakesEffectAfterALaterOneOfATradeKey` fail without the fix.
 
 ## What remains
 
@@ -67,9 +77,11 @@ These cases of `OrderedRequestTest` are expected to fail:
 
 | Test | Why it stays |
 |---|---|
-| `CancelOfATradeKeyStaysFinalForTheOwnerAfterItsRevocation`, `NoRequestOfAnotherKeyTakesEffectAfterALaterOneOfATradeKey` | The first design passed both, and let one stolen key disable the others |
+| `NoPaymentTakesEffectAfterALaterRequestOfATradeKey` | The first design passed, and let a stolen key disable the owner's withdrawals and cancels. A thief can sign the same request as the honest client, so the chain rejects the withdrawal in both cases or in neither |
 | `LateCancelBeyondItsWorkLimitLeavesLaterOrdersOpen`, `SecondLateCancelWithoutAllowanceLeavesLaterOrdersOpen` | A cancel never waits, and its work is bounded. Cancelling too much is the safer error |
-| `LateCancelOfOneOrderLeavesALaterOrderWithTheSameIdOpen` | A cancel that names an open order is free, so one that left it open could be repeated without limit. No fix was tried |
+
+A late `cancel_order` also cancels a later order with the same id. A test expected that order to stay open, which was wrong: in the order sent, the cancel finds no order, is recorded, and rejects it.
+`CancelOfOneOrderCoversALaterOrderWithTheSameIdInBothArrivalOrders` replaces it. An earlier order with that id changes nothing, because it was gone when the later one was accepted.
 
 ## Tests and cost
 

@@ -130,6 +130,7 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   if (!accounts.has_trade_key(kNewestLayer, context.account.id, action.trade_key))
     return RejectReason::unknown_trade_key;
   accounts.remove_trade_key(context.account, action.trade_key);
+  record_revocation(block, context, action.trade_key);
   block.events.emplace_back(TradeKeyChanged{context.index, context.account.allocate_stamp(), action.trade_key, false});
   return std::nullopt;
 }

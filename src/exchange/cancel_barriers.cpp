@@ -15,9 +15,13 @@ std::uint64_t get_key_prefix(const PublicKey& key) { return std::bit_cast<std::a
 
 }  // namespace
 
-CancelBarriers::CancelBarriers(state::Store& store, const ExchangeLimits& limits, const Accounts& key_accounts)
-    : key_accounts_{&key_accounts},
-      barriers_{store, get_barrier_capacity(limits)},
+CancelScope get_revocation_scope(const PublicKey& trade_key) {
+  constexpr CancelScope kFirstScope = 1U << 30U;
+  return kFirstScope + static_cast<CancelScope>(get_key_prefix(trade_key) % kFirstScope);
+}
+
+CancelBarriers::CancelBarriers(state::Store& store, const ExchangeLimits& limits)
+    : barriers_{store, get_barrier_capacity(limits)},
       accounts_{store, limits.max_accounts},
       totals_{store, 1},
       index_{store, count_account_trees(limits.max_accounts), get_barrier_capacity(limits)},
@@ -28,13 +32,12 @@ Slot CancelBarriers::find_slot(AccountId account, std::uint32_t session_id, Canc
                           Barrier{session_id, account, scope}.make_index_entry(kNoSlot));
 }
 
-bool CancelBarriers::covers_number(const Barrier& barrier, std::uint32_t request_number) const {
-  return request_number < barrier.request_number || is_covered_by_trade_key(barrier, request_number);
-}
-
-bool CancelBarriers::is_covered_by_trade_key(const Barrier& barrier, std::uint32_t request_number) const {
-  return request_number < barrier.trade_key_request_number &&
-         key_accounts_->has_trade_key(kNewestLayer, barrier.account, barrier.trade_key);
+bool CancelBarriers::is_covered_by_trade_key(const Barrier& barrier, std::uint32_t request_number,
+                                             UnixTimeMs time_ms) const {
+  const auto [revocation_scope, end_number, expiry_ms] = barrier.trade_key_barrier;
+  if (request_number >= end_number || time_ms > expiry_ms) return false;
+  const Slot revocation_slot = find_slot(barrier.account, barrier.session_id, revocation_scope);
+  return revocation_slot == kNoSlot || request_number < barriers_.get(revocation_slot).request_number;
 }
 
 bool CancelBarriers::is_cancelled(AccountId account, SessionNonce nonce, MarketId market, ClientOrderId id,
@@ -42,11 +45,13 @@ bool CancelBarriers::is_cancelled(AccountId account, SessionNonce nonce, MarketI
   const AccountBarriers& own = accounts_.get(account.value);
   if (time_ms < own.blocked_until_ms && (own.blocked_session_mask & get_session_mask(nonce.session_id)) != 0)
     return true;
-  return std::ranges::any_of(
-      std::array{kAllOrdersScope, get_cancel_scope(market), get_cancel_scope(id)}, [&](CancelScope scope) {
-        return own.counts[get_count_index(scope)] != 0 &&
-               covers_number(barriers_.get(find_slot(account, nonce.session_id, scope)), nonce.request_number);
-      });
+  return std::ranges::any_of(std::array{kAllOrdersScope, get_cancel_scope(market), get_cancel_scope(id)},
+                             [&](CancelScope scope) {
+                               if (own.counts[get_count_index(scope)] == 0) return false;
+                               const Barrier& barrier = barriers_.get(find_slot(account, nonce.session_id, scope));
+                               return nonce.request_number < barrier.request_number ||
+                                      is_covered_by_trade_key(barrier, nonce.request_number, time_ms);
+                             });
 }
 
 std::uint32_t CancelBarriers::get_shared_count(CancelScope scope) const {
@@ -67,21 +72,20 @@ void CancelBarriers::set_expiry(Slot slot, UnixTimeMs expiry_ms) {
   expiry_queue_.insert_entry(0, barrier.make_queue_entry(slot));
 }
 
-bool CancelBarriers::try_raise_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms,
-                                       const PublicKey* trade_key) {
+bool CancelBarriers::try_raise_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs time_ms,
+                                       UnixTimeMs expiry_ms, const PublicKey* trade_key) {
   const Slot slot = find_slot(account, nonce.session_id, scope);
   if (slot == kNoSlot) return false;
   Barrier& barrier = barriers_.mutate(slot);
-  if (trade_key != nullptr && *trade_key != barrier.trade_key) {
+  if (trade_key != nullptr && get_revocation_scope(*trade_key) != barrier.trade_key_barrier.revocation_scope) {
     // The record names one trade key, and its revocation must not remove the other's barrier.
-    const auto stored_number = static_cast<std::uint32_t>(barrier.trade_key_request_number);
+    const std::uint32_t stored_number = barrier.trade_key_barrier.request_number;
     barrier.request_number = std::max(barrier.request_number, std::min(stored_number, nonce.request_number));
   }
   if (trade_key == nullptr) {
     barrier.request_number = std::max(barrier.request_number, nonce.request_number);
-  } else if (!is_covered_by_trade_key(barrier, nonce.request_number)) {
-    barrier.trade_key_request_number = nonce.request_number;
-    barrier.trade_key = *trade_key;
+  } else if (!is_covered_by_trade_key(barrier, nonce.request_number, time_ms)) {
+    barrier.trade_key_barrier = {get_revocation_scope(*trade_key), nonce.request_number, expiry_ms};
   }
   set_expiry(slot, expiry_ms);
   return true;
@@ -91,9 +95,9 @@ void CancelBarriers::add_barrier(AccountId account, SessionNonce nonce, CancelSc
                                  const PublicKey* trade_key) {
   if (!get_usage(account, scope).has_reserved_record) ++totals_.mutate(0).shared_counts[get_count_index(scope)];
   ++accounts_.mutate(account.value).counts[get_count_index(scope)];
-  const Barrier barrier = trade_key == nullptr
-                              ? Barrier{nonce.session_id, account, scope, nonce.request_number}
-                              : Barrier{nonce.session_id, account, scope, 0, 0, 0, *trade_key, nonce.request_number};
+  Barrier barrier{nonce.session_id, account, scope, trade_key == nullptr ? nonce.request_number : 0};
+  if (trade_key != nullptr)
+    barrier.trade_key_barrier = {get_revocation_scope(*trade_key), nonce.request_number, expiry_ms};
   const Slot slot = barriers_.add_record(barrier);
   index_.insert_entry(get_account_tree(account), barrier.make_index_entry(slot));
   set_expiry(slot, expiry_ms);

@@ -14,6 +14,8 @@ inline constexpr CancelScope kAllOrdersScope = 0;
 [[nodiscard]] constexpr CancelScope get_cancel_scope(ClientOrderId id) {
   return (1U << 31U) + static_cast<CancelScope>(id.value % INT32_MAX);
 }
+// A record of this scope covers no order. Its number is the upper limit of those that the revoked key has set.
+[[nodiscard]] CancelScope get_revocation_scope(const PublicKey& trade_key);
 
 // The highest numbers among a session's executed ordered requests.
 struct OrderedNumbers {
@@ -42,8 +44,8 @@ class CancelBarriers {
     bool has_reserved_record = false;
   };
 
-  // `key_accounts` outlives this object. Each `trade_key` argument is null for the owner key.
-  CancelBarriers(state::Store& store, const ExchangeLimits& limits, const Accounts& key_accounts);
+  // Each `trade_key` argument is null for the owner key.
+  CancelBarriers(state::Store& store, const ExchangeLimits& limits);
 
   [[nodiscard]] bool is_cancelled(AccountId account, SessionNonce nonce, MarketId market, ClientOrderId id,
                                   UnixTimeMs time_ms) const;
@@ -51,8 +53,8 @@ class CancelBarriers {
   [[nodiscard]] Usage get_usage(AccountId account, CancelScope scope) const;
 
   // Returns false if the session has no barrier for `scope`.
-  [[nodiscard]] bool try_raise_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms,
-                                       const PublicKey* trade_key);
+  [[nodiscard]] bool try_raise_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs time_ms,
+                                       UnixTimeMs expiry_ms, const PublicKey* trade_key);
   // It has none, and get_usage() allows one.
   void add_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms,
                    const PublicKey* trade_key);
@@ -69,6 +71,12 @@ class CancelBarriers {
   void rebuild_indexes();
 
  private:
+  // A stolen key can set the highest number in any session, so other requests do not renew this expiry.
+  struct TradeKeyBarrier {
+    CancelScope revocation_scope;
+    std::uint32_t request_number;
+    UnixTimeMs expiry_ms;
+  };
   struct Barrier {
     std::uint32_t session_id;
     AccountId account;
@@ -76,8 +84,7 @@ class CancelBarriers {
     std::uint32_t request_number;
     UnixTimeMs expiry_ms;  // 0 in a released slot.
     std::uint64_t queue_number;
-    PublicKey trade_key;  // That set trade_key_request_number. No revocation affects request_number.
-    std::uint64_t trade_key_request_number;
+    TradeKeyBarrier trade_key_barrier;  // No revocation affects request_number.
     OrderedNumbers owner_numbers;
     OrderedNumbers trade_key_numbers;
     std::uint64_t ordered_key_prefix;  // Of the trade key of trade_key_numbers.
@@ -103,11 +110,9 @@ class CancelBarriers {
 
   [[nodiscard]] Slot find_slot(AccountId account, std::uint32_t session_id, CancelScope scope) const;
   void set_expiry(Slot slot, UnixTimeMs expiry_ms);
-  [[nodiscard]] bool covers_number(const Barrier& barrier, std::uint32_t request_number) const;
-  // A stolen key can set the highest number in any session, so its barriers end with its revocation.
-  [[nodiscard]] bool is_covered_by_trade_key(const Barrier& barrier, std::uint32_t request_number) const;
+  [[nodiscard]] bool is_covered_by_trade_key(const Barrier& barrier, std::uint32_t request_number,
+                                             UnixTimeMs time_ms) const;
 
-  const Accounts* key_accounts_;
   HashedPool<Barrier> barriers_;
   state::HashedTable<AccountBarriers> accounts_;
   state::HashedTable<Totals> totals_;

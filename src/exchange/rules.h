@@ -25,6 +25,8 @@ void execute_request(BlockContext& block, const RequestBody& request, std::optio
 // Records the number of an ordered request, and returns the ordered_numbers of `context`.
 [[nodiscard]] OrderedNumbers update_session(BlockContext& block, const ActionContext& context,
                                             const RequestBody& request);
+// Limits the barriers that `trade_key` has set in the request's session to the request's number.
+void record_revocation(BlockContext& block, const ActionContext& context, const PublicKey& trade_key);
 
 [[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context, const CancelOrder& action);
 [[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context,

@@ -47,7 +47,7 @@ struct State {
         positions{store, config},
         portfolios{store, config.limits, markets, positions, work},
         deposit_ids{store, config.limits.max_deposit_ids},
-        cancel_barriers{store, config.limits, accounts},
+        cancel_barriers{store, config.limits},
         market_extensions{store, config},
         waiting_accounts{store},
         market_cancels{store, config.limits},

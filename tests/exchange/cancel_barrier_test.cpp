@@ -259,6 +259,10 @@ TEST_F(OrderedRequestTest, TradeKeyCannotMakeTheRequestsOfAnotherLate) {
   trade_key_ = make_key(9);
   execute_ordered(UINT32_MAX, {ScheduleCancelAll{0}, make_bid(1)});
   trade_key_ = make_key(8);
+  // The false number rejects orders for one lifetime, as a cancel-all would. The other key's requests do not renew it.
+  const UnixTimeMs end_ms = block_.time_ms + block_.barrier_lifetime_ms + 1'000;
+  EXPECT_TRUE(is_rejected_as_cancelled(1, 2, make_bid(2)));
+  while (block_.time_ms <= end_ms) execute_ordered(2, {ScheduleCancelAll{0}});
   execute_ordered(3, {ScheduleCancelAll{0}, make_bid(2)});
   execute_ordered(2, {CancelAll{}});
   EXPECT_EQ(get_account(0).open_order_count, 1);
@@ -293,12 +297,18 @@ TEST_F(OrderedRequestTest, CancelOfATradeKeyStaysFinalAfterTheRevocationOfAnothe
       execute_request(0, {RevokeTradeKey{make_key(9)}});
       trade_key_ = make_key(5);
       EXPECT_TRUE(is_rejected_as_cancelled(1, 4, make_bid(1)));
-      EXPECT_FALSE(is_rejected_as_cancelled(1, 6, make_bid(2)));
+      EXPECT_TRUE(is_rejected_as_cancelled(1, 6, make_bid(2)));
+      EXPECT_FALSE(is_rejected_as_cancelled(1, 10, make_bid(2)));
+      // A revocation within the session states that the key's higher numbers are false.
+      execute_request(0, {AddTradeKey{make_key(9)}});
+      trade_key_.reset();
+      EXPECT_THAT(execute_in_session(1, 3, {RevokeTradeKey{make_key(9)}}), IsEmpty());
+      EXPECT_TRUE(is_rejected_as_cancelled(1, 4, make_bid(1)));
+      EXPECT_FALSE(is_rejected_as_cancelled(1, 6, make_bid(3)));
     } while (std::ranges::next_permutation(numbers).found);
   }
 }
 
-// Expected failure: the chain cannot distinguish this cancel from that of a stolen key with a false number.
 TEST_F(OrderedRequestTest, CancelOfATradeKeyStaysFinalForTheOwnerAfterItsRevocation) {
   start_with_dollars({1'000});
   execute_request(0, {AddTradeKey{make_key(9)}});
@@ -307,18 +317,31 @@ TEST_F(OrderedRequestTest, CancelOfATradeKeyStaysFinalForTheOwnerAfterItsRevocat
   trade_key_.reset();
   ASSERT_TRUE(is_rejected_as_cancelled(1, 0, make_bid(1)));
   execute_request(0, {RevokeTradeKey{make_key(9)}});
-  const bool is_covered = is_rejected_as_cancelled(1, 1, make_bid(1));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_covered), "is_covered");
+  EXPECT_TRUE(is_rejected_as_cancelled(1, 1, make_bid(1)));
 }
 
-// Expected failure: only bulk cancels exempt later orders.
-TEST_F(OrderedRequestTest, LateCancelOfOneOrderLeavesALaterOrderWithTheSameIdOpen) {
-  start_with_dollars({1'000});
-  execute_ordered(2, {make_bid(1)});
-  ASSERT_EQ(get_account(0).open_order_count, 1);
-  execute_in_session(1, 1, {CancelOrder{{1}}}, kOrderedSessionTag);
-  const std::uint32_t later_order_count = get_account(0).open_order_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 1), "later_order_count");
+TEST_F(OrderedRequestTest, CancelOfATradeKeyThatWasAddedAgainStaysFinal) {
+  for (const Action& cancel : std::vector<Action>{CancelAll{}, CancelAllInMarket{{0}}}) {
+    start_with_dollars({1'000});
+    execute_ordered(1, {AddTradeKey{make_key(9)}, RevokeTradeKey{make_key(9)}, AddTradeKey{make_key(9)}});
+    trade_key_ = make_key(9);
+    execute_ordered(3, {cancel});
+    trade_key_.reset();
+    EXPECT_TRUE(is_rejected_as_cancelled(1, 2, make_bid(1)));
+    EXPECT_THAT(execute_in_session(1, 4, {RevokeTradeKey{make_key(9)}}), IsEmpty());
+    EXPECT_TRUE(is_rejected_as_cancelled(1, 2, make_bid(1)));
+  }
+}
+
+// In the order sent, the cancel is recorded and rejects the order.
+TEST_F(OrderedRequestTest, CancelOfOneOrderCoversALaterOrderWithTheSameIdInBothArrivalOrders) {
+  const std::vector<Action> actions{CancelOrder{{1}}, make_bid(1)};
+  std::array<std::uint32_t, 2> numbers{0, 1};
+  do {
+    start_with_dollars({1'000});
+    for (const std::uint32_t number : numbers) execute_in_session(1, number, {actions[number]}, kOrderedSessionTag);
+    EXPECT_EQ(get_account(0).open_order_count, 0) << testing::PrintToString(numbers);
+  } while (std::ranges::next_permutation(numbers).found);
 }
 
 TEST_F(OrderedRequestTest, ExemptOrderAdmitsNoUnboundedNumberOfFreeRequests) {
@@ -373,8 +396,7 @@ TEST_F(OrderedRequestTest, SecondLateCancelWithoutAllowanceLeavesLaterOrdersOpen
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 1), "later_order_count");
 }
 
-// Expected failure: a trade key's numbers count only for itself, because a stolen key could disable the other keys.
-TEST_F(OrderedRequestTest, NoRequestOfAnotherKeyTakesEffectAfterALaterOneOfATradeKey) {
+TEST_F(OrderedRequestTest, NoOrderOfAnotherKeyTakesEffectAfterALaterOneOfATradeKey) {
   for (const std::optional<PublicKey>& earlier_key : {std::optional<PublicKey>{}, std::optional{make_key(8)}}) {
     start_with_dollars({1'000});
     execute_request(0, {AddTradeKey{make_key(8)}, AddTradeKey{make_key(9)}});
@@ -383,9 +405,19 @@ TEST_F(OrderedRequestTest, NoRequestOfAnotherKeyTakesEffectAfterALaterOneOfATrad
     ASSERT_EQ(get_account(0).open_order_count, 1);
     trade_key_ = earlier_key;
     execute_in_session(1, 1, {make_bid(1)}, kOrderedSessionTag);
-    const std::uint32_t open_order_count = get_account(0).open_order_count;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(open_order_count, 1), "open_order_count");
+    EXPECT_EQ(get_account(0).open_order_count, 1);
   }
+}
+
+// Expected failure: a stolen trade key could otherwise block the owner's withdrawals.
+TEST_F(OrderedRequestTest, NoPaymentTakesEffectAfterALaterRequestOfATradeKey) {
+  start_with_dollars({1'000});
+  execute_request(0, {AddTradeKey{make_key(9)}});
+  trade_key_ = make_key(9);
+  execute_ordered(2, {make_bid(2)});
+  trade_key_.reset();
+  const bool is_rejected = is_rejected_as_cancelled(1, 1, Withdraw{1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rejected), "is_rejected");
 }
 
 }  // namespace

@@ -167,7 +167,8 @@ std::uint64_t ReferenceModel::get_session_nonce() const {
 
 void ReferenceModel::update_session(AccountId id) {
   const std::uint64_t nonce = get_session_nonce();
-  const bool is_recorded = request_->nonce >> 56U == 0xC6 && try_set_barrier(id, {}, nonce >> 32U << 32U);
+  const std::uint64_t barrier_nonce = std::ranges::all_of(request_->actions, is_cancel) ? nonce >> 32U << 32U : nonce;
+  const bool is_recorded = request_->nonce >> 56U == 0xC6 && try_set_barrier(id, {}, barrier_nonce);
   ordered_nonce_ = schedule_nonce_ = 0;
   for (ModelBarrier& barrier : barriers_) {
     if (barrier.account != id || barrier.scope != Scope{} || barrier.nonce >> 32U != nonce >> 32U) continue;
@@ -187,14 +188,36 @@ void ReferenceModel::update_session(AccountId id) {
   }
 }
 
+bool ReferenceModel::covers_nonce(const ModelBarrier& barrier, std::uint64_t nonce) const {
+  return barrier.signer != PublicKey{} && nonce < barrier.nonce && now_ms_ <= barrier.trade_key_expiry_ms &&
+         std::ranges::none_of(
+             barriers_,
+             [&](const ModelBarrier& other) {
+               return other.account == barrier.account && other.scope == Scope{barrier.signer} &&
+                      other.nonce >> 32U == nonce >> 32U && other.owner_nonce <= nonce;
+             });
+}
+
+void ReferenceModel::renew_barrier(const std::deque<ModelBarrier>::iterator& barrier) {
+  if (std::exchange(barrier->expiry_ms, get_barrier_expiry()) != get_barrier_expiry())
+    std::rotate(barrier, barrier + 1, barriers_.end());
+}
+
 bool ReferenceModel::try_set_barrier(AccountId id, Scope scope, std::uint64_t nonce) {
-  ModelBarrier barrier{id,    scope,
-                       nonce, get_barrier_expiry(),
-                       {},    is_signed_by_owner() ? PublicKey{} : request_->signer,
-                       {},    is_signed_by_owner() ? nonce : 0};
-  const auto old_barrier = std::ranges::find_if(barriers_, [&](const ModelBarrier& other) {
-    return other.account == id && other.scope == scope && other.nonce >> 32U == barrier.nonce >> 32U;
-  });
+  const ModelBarrier barrier{id,    scope,
+                             nonce, get_barrier_expiry(),
+                             {},    is_signed_by_owner() ? PublicKey{} : request_->signer,
+                             {},    is_signed_by_owner() ? nonce : 0};
+  const auto find_barrier = [&](const Scope& other_scope) {
+    return std::ranges::find_if(barriers_, [&](const ModelBarrier& other) {
+      return other.account == id && other.scope == other_scope && other.nonce >> 32U == nonce >> 32U;
+    });
+  };
+  if (const auto revocation = find_barrier(request_->signer); revocation != barriers_.end() && !is_signed_by_owner()) {
+    revocation->owner_nonce = std::max(revocation->owner_nonce, nonce);
+    renew_barrier(revocation);
+  }
+  const auto old_barrier = find_barrier(scope);
   if (old_barrier != barriers_.end()) {
     old_barrier->owner_nonce = std::max(old_barrier->owner_nonce, barrier.owner_nonce);
     if (!is_signed_by_owner() && barrier.signer != old_barrier->signer && old_barrier->signer != PublicKey{})
@@ -202,13 +225,12 @@ bool ReferenceModel::try_set_barrier(AccountId id, Scope scope, std::uint64_t no
     if (!is_signed_by_owner() && !covers_nonce(*old_barrier, nonce)) {
       old_barrier->nonce = nonce;
       old_barrier->signer = barrier.signer;
+      old_barrier->trade_key_expiry_ms = barrier.expiry_ms;
     }
-    if (old_barrier->expiry_ms == barrier.expiry_ms) return true;
-    barrier = *old_barrier;
-    barrier.expiry_ms = get_barrier_expiry();
-    barriers_.erase(old_barrier);
-  } else if (const auto [own_count, shared_count] = count_barriers(id, scope == Scope{});
-             scope != Scope{} || own_count >= 2) {
+    renew_barrier(old_barrier);
+    return true;
+  }
+  if (const auto [own_count, shared_count] = count_barriers(id, scope == Scope{}); scope != Scope{} || own_count >= 2) {
     const Integer required = (get_free_record_count(shared_count) == 0 ? own_count + 1 : 0) * get_equity_per_order();
     if (shared_count >= config_.limits.max_orders || required > get_equity(id)) return false;
   }

@@ -12,8 +12,8 @@ RESERVED_BARRIER_COUNT = 2
 FREE_RECORD_COUNT = 16
 CLIENT_ORDER_ID_MODULUS = 2**31 - 1
 
-# A market index, or a negative number for a client order id. None stands for all orders.
-Scope = int | None
+# A market index, a negative number for a client order id, or a revoked trade key. None stands for all orders.
+Scope = int | bytes | None
 
 
 def get_order_scope(client_order_id: int) -> int:
@@ -31,6 +31,7 @@ class Barriers(Allowances):
         self.ordered_nonces: dict[tuple[int, int, Scope], dict[tuple[bytes | None, bool], int]] = {}
         self.barrier_lifetime_ms = 0
         self.owner_nonces: Counter[tuple[int, int, Scope]] = Counter()  # No revocation affects these.
+        self.trade_key_expiries: Counter[tuple[int, int, Scope]] = Counter()
         # The nonce, the expiry and the trade key by account id, session and scope, in the order of the expiry changes.
         self.barriers: OrderedDict[tuple[int, int, Scope], tuple[int, int, bytes | None]] = OrderedDict()
         # Both by whether the scope is all orders.
@@ -74,21 +75,30 @@ class Barriers(Allowances):
 
     def covers_nonce(self, account: Account, scope: Scope, nonce: int) -> bool:
         stored_nonce, _, trade_key = self.barriers.get((account.id, nonce >> 32, scope), (0, 0, None))
-        return nonce < stored_nonce and trade_key in account.trade_keys
+        if nonce >= stored_nonce or self.now_ms > self.trade_key_expiries[account.id, nonce >> 32, scope]:
+            return False
+        return nonce < self.owner_nonces.get((account.id, nonce >> 32, trade_key), stored_nonce)
+
+    def store_barrier(self, key: tuple[int, int, Scope], nonce: int, trade_key: bytes | None) -> None:
+        if key in self.barriers and self.barriers[key][1] != self.get_barrier_expiry():
+            self.barriers.move_to_end(key)
+        self.barriers[key] = nonce, self.get_barrier_expiry(), trade_key
 
     def try_set_barrier(self, account: Account, scope: Scope, nonce: int) -> bool:
+        if self.trade_key and (revocation := (account.id, nonce >> 32, self.trade_key)) in self.barriers:
+            self.owner_nonces[revocation] = max(self.owner_nonces[revocation], nonce)
+            self.store_barrier(revocation, 0, None)
         if (key := (account.id, nonce >> 32, scope)) not in self.barriers and not self.allocate_barrier(account, scope):
             return False
-        stored_nonce, old_expiry_ms, trade_key = self.barriers.get(key, (0, 0, None))
+        stored_nonce, _, trade_key = self.barriers.get(key, (0, 0, None))
         if self.trade_key not in (None, trade_key):
             self.owner_nonces[key] = max(self.owner_nonces[key], min(stored_nonce, nonce))
         if self.trade_key is None:
             self.owner_nonces[key] = max(self.owner_nonces[key], nonce)
         elif not self.covers_nonce(account, scope, nonce):
             stored_nonce, trade_key = nonce, self.trade_key
-        self.barriers[key] = stored_nonce, self.get_barrier_expiry(), trade_key
-        if self.get_barrier_expiry() != old_expiry_ms:
-            self.barriers.move_to_end(key)
+            self.trade_key_expiries[key] = self.get_barrier_expiry()
+        self.store_barrier(key, stored_nonce, trade_key)
         return True
 
     def update_session(self, account: Account, is_cancel_only: bool, has_schedule: bool) -> None:
@@ -98,7 +108,7 @@ class Barriers(Allowances):
         nonce = self.request_nonce
         key = account.id, nonce >> 32, None
         nonces = self.ordered_nonces.get(key, {})
-        if self.is_ordered and self.try_set_barrier(account, None, nonce >> 32 << 32):
+        if self.is_ordered and self.try_set_barrier(account, None, nonce >> 32 << 32 if is_cancel_only else nonce):
             if self.trade_key:
                 nonces = {entry: value for entry, value in nonces.items() if entry[0] in (None, self.trade_key)}
             self.ordered_nonces[key] = nonces
@@ -117,6 +127,10 @@ class Barriers(Allowances):
             residues = {*self.get_blocked_residues(account), (nonce >> 32) % 64}
             self.blocked_sessions[account.id] = self.get_barrier_expiry(), residues
 
+    def record_revocation(self, account: Account, trade_key: bytes) -> None:
+        if self.request_nonce >> 56 == SESSION_TAG and not self.is_version3:
+            self.try_set_barrier(account, trade_key, self.request_nonce)
+
     def is_overtaken(self, account: Account, market_index: int, client_order_id: int) -> bool:
         if (nonce := self.request_nonce) >> 56 != SESSION_TAG:
             return False
@@ -128,7 +142,7 @@ class Barriers(Allowances):
     def remove_expired_barriers(self, max_count: int) -> None:
         while max_count and self.barriers and next(iter(self.barriers.values()))[1] < self.now_ms:
             (account_id, session, scope), _ = self.barriers.popitem(last=False)
-            del self.owner_nonces[account_id, session, scope]
+            del self.owner_nonces[account_id, session, scope], self.trade_key_expiries[account_id, session, scope]
             self.ordered_nonces.pop((account_id, session, scope), None)
             self.barrier_counts[account_id, scope is None] -= 1
             self.shared_barrier_counts[scope is None] -= not self.has_reserved_barrier(account_id, scope)

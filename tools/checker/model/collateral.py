@@ -134,5 +134,6 @@ class Collateral(Book):
             return "unknown_trade_key"
         account.trade_keys -= {key}
         self.trade_key_count -= 1
+        self.record_revocation(account, key)
         self.events.append((EVENT["TradeKeyChanged"], action_index, *account.stamp_event(), key, 0))
         return None
