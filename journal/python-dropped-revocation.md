@@ -7,3 +7,6 @@ endpoint, the key stayed valid, and the error took 20 s. The client stopped any 
 
 A late revocation is safer than a lost one, and the chain executes it in any order. It is now resent like a cancel, unless an `AddTradeKey` has overtaken it. Payments still
 keep their order. `test_refused_revocation_is_resent_behind_a_later_cancel` fails without the fix.
+
+The same test showed that cancels beside a `ScheduleCancelAll` were dropped once a later schedule had been accepted. They are now resent if that schedule is an ordered request, because the chain then rejects only
+the earlier schedule (`test_refused_cancel_beside_a_schedule_is_resent_behind_a_later_schedule`).

@@ -198,6 +198,21 @@ def test_refused_revocation_is_resent_behind_a_later_cancel(shared_localnet, cli
     run_with_proxies(shared_localnet, key, [ScriptedProxy(client, [revocation]), Proxy(), Proxy()], run_scenario)
 
 
+def test_refused_cancel_beside_a_schedule_is_resent_behind_a_later_schedule(shared_localnet, client, key):
+    client.execute_actions(BID).raise_for_rejection()
+    cancel, deadline_ms = furrow.CancelOrder(1), time.time_ns() // 10**6 + 600_000
+
+    async def run_scenario(other):
+        await asyncio.gather(
+            other.execute_actions(cancel, furrow.ScheduleCancelAll(0)),
+            other.execute_actions(furrow.ScheduleCancelAll(deadline_ms)),
+        )
+        return await other.fetch_account()
+
+    account = run_with_proxies(shared_localnet, key, [ScriptedProxy(client, [cancel]), Proxy(), Proxy()], run_scenario)
+    assert (account.open_order_count, account.cancel_all_deadline_ms) == (0, deadline_ms)
+
+
 def mark_exported_case(exception_type, reason):
     """A request whose bytes were read before its submission is numbered in the order of those reads."""
     exported = pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=exception_type, reason=reason))

@@ -38,13 +38,14 @@ def _find_overtaken(candidates: list[Submission], successors: list[Submission]) 
         return {}
     successor_indexes = {submission.index for submission in successors}
     overtaken, has_successor, has_later_schedule, has_ordered_successor = {}, False, False, False
-    has_later_addition = False
+    has_later_addition = has_ordered_schedule = False
     later_order_ids: set[int] | None = set()
     for submission in sorted(candidates + successors, key=lambda entry: -entry.index):
         order_ids = list_client_order_ids(submission.actions)
         has_schedule = ScheduleCancelAll in map(type, submission.actions)
         if submission.index in successor_indexes:
             has_successor, has_later_schedule = True, has_later_schedule or has_schedule
+            has_ordered_schedule |= has_schedule and is_ordered_nonce(submission.request.nonce)
             has_later_addition |= AddTradeKey in map(type, submission.actions)
             if is_ordered_nonce(submission.request.nonce) and not is_cancel_only(submission.actions):
                 has_ordered_successor = True
@@ -53,7 +54,10 @@ def _find_overtaken(candidates: list[Submission], successors: list[Submission]) 
             else:
                 later_order_ids |= order_ids
         elif is_cancel_only(action for action in submission.actions if type(action) is not RevokeTradeKey):
-            if (has_schedule and has_later_schedule) or (has_later_addition and not is_cancel_only(submission.actions)):
+            # After an ordered schedule, the chain rejects an earlier one and still executes the cancels beside it.
+            has_safe_cancel = has_ordered_schedule and contains_cancel(submission.actions)
+            is_obsolete = has_schedule and has_later_schedule and not has_safe_cancel
+            if is_obsolete or (has_later_addition and not is_cancel_only(submission.actions)):
                 overtaken[submission.index] = submission
         elif has_successor and (_are_dependent(order_ids, later_order_ids) or (has_ordered_successor and order_ids)):
             overtaken[submission.index] = submission
