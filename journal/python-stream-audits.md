@@ -27,7 +27,12 @@ in a conflated frame that spans that height are skipped, or correct endpoints wo
 
 In `test_python_audits.py`, `test_false_endpoint_cannot_add_a_level_to_a_streamed_book` and `test_false_endpoint_cannot_omit_a_fill_of_one_market` fail
 without the fix. Audits detect most false content only after it was yielded, and only if it lasts. Three tests are expected to fail: a false book change is
-yielded, a fill is yielded before an earlier omission shows, and a price stream has no audit.
+yielded, a fill is yielded before an earlier omission shows, and the price stream of all markets has no audit, because no query lists its events.
+One market's price stream now has the same audit as its trades (`test_false_endpoint_cannot_omit_a_price`), so no endpoint can freeze its price.
+
+Holding each fill until its audit was built and dropped. With 16 streams on 100 validators that shared three cores, the median fill came 64 to 75 ms after its taker's result instead of
+-11 to 11 ms, in three runs without any fault. That more than doubles a 47 ms latency, and beyond 16 streams the audits are seconds apart. No cheaper check exists: a stream with an omitted block is identical
+to a correct stream of a market without that fill, until another endpoint or the block's other results are read. The stream of all markets has no such gap.
 
 The independent, model-run client test kept a false bid by changing it by one lot in every conflated frame, whose prices the audit ignored. A quantity that
 matches neither end of the frame is now a difference if two consecutive audits find it. One audit cannot decide, because correct frames hide such quantities too.

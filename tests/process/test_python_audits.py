@@ -172,15 +172,22 @@ def test_fill_is_never_yielded_after_an_omission(shared_localnet, client, key, u
     assert len(read_trades_with_a_gap(shared_localnet, key, heights, heights[1])) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="price streams have no sequence numbers and no audit")
-def test_false_endpoint_cannot_omit_a_price(shared_localnet, client, key):
-    prices = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [furrow.OraclePrice(7, 100_100)])
+NO_AUDIT_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no query lists all markets' price events")
+
+
+@pytest.mark.parametrize(
+    ("market", "price"),
+    [(7, 100_100), pytest.param(None, 100_200, marks=NO_AUDIT_MARK)],
+    ids=["one_market", "all_markets"],
+)
+def test_false_endpoint_cannot_omit_a_price(shared_localnet, client, key, market, price):
+    prices = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [furrow.OraclePrice(7, price)])
     oracle_keys = map(furrow.load_key, shared_localnet.description["oracle_key_files"])
     cursor = furrow.Cursor(min(client.execute_actions(prices, key=oracle_key).height for oracle_key in oracle_keys))
     height = next(update.height for update in client.stream_prices(7, cursor) if update.events)
 
     def read_events(other):
-        return collect_events_through(other.stream_prices(7, cursor), height)
+        return collect_events_through(other.stream_prices(market, cursor), height)
 
     assert run_behind_proxy(shared_localnet, key, make_omitting_filter(height), read_events)
 

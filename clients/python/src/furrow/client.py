@@ -17,7 +17,7 @@ from furrow.events import Fill, FundingApplied, MarkPriceUpdated
 from furrow.genesis import Genesis, load_genesis
 from furrow.keys import KEY_BYTES, Key
 from furrow.market_history import BlockEvents, iterate_market_history
-from furrow.market_trades import MarketTradeSubscription
+from furrow.market_trades import MarketPriceSubscription, MarketTradeSubscription
 from furrow.monitor import ChainMonitor
 from furrow.proofs import ProofVerifier
 from furrow.queries import (
@@ -256,8 +256,10 @@ class Client:
         self, market: Market | str | int | None = None, cursor: Cursor | None = None, *, include_pending: bool = False
     ) -> Stream[StreamUpdate]:
         """Like `stream_trades`, for the MarkPriceUpdated, FundingApplied and MarketStatusChanged events."""
-        index = None if market is None else self._resolve_market_index(market)
-        return Stream(PriceSubscription(self._streams, index, cursor, include_pending))
+        if market is None:
+            return Stream(PriceSubscription(self._streams, None, cursor, include_pending))
+        index = self._resolve_market_index(market)
+        return Stream(MarketPriceSubscription(self._streams, index, cursor, include_pending))
 
     def stream_book(self, market: Market | str | int) -> Stream[Book]:
         """Yields the latest whole book, as of now and then after changes or an idle interval. Treat it as read-only."""

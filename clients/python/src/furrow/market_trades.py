@@ -1,4 +1,4 @@
-"""The trade stream of one market, in which no sequence number shows an omission."""
+"""The trade and price streams of one market, in which no sequence number shows an omission."""
 
 from collections.abc import Iterable
 from dataclasses import replace
@@ -10,7 +10,14 @@ from furrow.events import Event
 from furrow.market_history import SUMMARY_CODEC
 from furrow.queries import PAGE_LIMIT
 from furrow.stream_reader import compute_age_s
-from furrow.streams import CommittedEvents, Cursor, StreamUpdate, TradeSubscription
+from furrow.streams import (
+    CommittedEvents,
+    Cursor,
+    MarketSubscription,
+    PriceSubscription,
+    StreamUpdate,
+    TradeSubscription,
+)
 from furrow.subscription import ResubscribeError, StreamContext
 from furrow.transport import HistoryUnavailableError
 
@@ -18,14 +25,16 @@ from furrow.transport import HistoryUnavailableError
 MAX_WAITING_AGE_S = 2.75
 
 
-class MarketTradeSubscription(TradeSubscription, AuditedSubscription[StreamUpdate]):
-    """An audit compares the heights of the blocks with fills, for at most the latest PAGE_LIMIT fills."""
+class _AuditedMarketSubscription(MarketSubscription, AuditedSubscription[StreamUpdate]):
+    """An audit compares the heights of the blocks with events, for at most the latest PAGE_LIMIT events."""
+
+    history_routes: tuple[str, ...]
 
     def __init__(self, context: StreamContext, market: int, cursor: Cursor | None, include_pending: bool) -> None:
         super().__init__(context, market, cursor, include_pending)
         self._start_sequence = self._cursor.last_sequence
         self._unaudited_height = 0  # The lowest one, or 0 before the first frame.
-        self._fill_counts: dict[int, int] = {}  # By unaudited height.
+        self._event_counts: dict[int, int] = {}  # By unaudited height.
         self._yielded_height = self._yielded_time_ms = 0
         self._audit_height = 0
         # Updates without events, which wait for the next audit and for the current one.
@@ -42,15 +51,17 @@ class MarketTradeSubscription(TradeSubscription, AuditedSubscription[StreamUpdat
         self._waiting_update = None
         super().handle_disconnect()
 
+    def handle_omission(self, height: int) -> None:
+        """A later event than those of `height` has already been yielded."""
+
     def select_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
-        selected = super().select_events(height, events)
-        if selected and height >= self._unaudited_height and height not in self._fill_counts:
+        selected = self.select_market_events(height, events)
+        if selected and height >= self._unaudited_height and height not in self._event_counts:
             if self._start_sequence < selected[-1][0] <= self._cursor.last_sequence:
-                self.end_subscription(StreamError(f"an endpoint omitted the fills of height {height} from the stream"))
-                raise ResubscribeError
-            self._fill_counts[height] = len(selected)
-            if len(self._fill_counts) > PAGE_LIMIT:
-                self._discard_heights(next(iter(self._fill_counts)))
+                self.handle_omission(height)
+            self._event_counts[height] = len(selected)
+            if len(self._event_counts) > PAGE_LIMIT:
+                self._discard_heights(next(iter(self._event_counts)))
         return selected
 
     def add_update(self, update: StreamUpdate, size_bytes: int) -> None:
@@ -73,14 +84,20 @@ class MarketTradeSubscription(TradeSubscription, AuditedSubscription[StreamUpdat
         return 0 < self._unaudited_height <= self._audit_height
 
     async def compare_endpoint(self, endpoint: str) -> bool:
-        limit = min(PAGE_LIMIT, 1 + sum(self._fill_counts.values()))
-        path = f"/v1/markets/{self._market}/trades?events=false&limit={limit}&cursor={self._audit_height}"
+        for route in self.history_routes:
+            if not await self._compare_history(endpoint, route):
+                return False
+        return True
+
+    async def _compare_history(self, endpoint: str, route: str) -> bool:
+        limit = min(PAGE_LIMIT, 1 + sum(self._event_counts.values()))
+        path = f"/v1/markets/{self._market}/{route}?events=false&limit={limit}&cursor={self._audit_height}"
         try:
             page = SUMMARY_CODEC.parse_json(await self.fetch_state(endpoint, path, self._audit_height))
         except HistoryUnavailableError:
             return True
         heights = {block.height for block in page.blocks if block.height >= self._unaudited_height}
-        is_consistent = heights <= self._fill_counts.keys()
+        is_consistent = heights <= self._event_counts.keys()
         self._is_disputed |= not is_consistent
         return is_consistent
 
@@ -98,10 +115,24 @@ class MarketTradeSubscription(TradeSubscription, AuditedSubscription[StreamUpdat
 
     def _discard_heights(self, max_height: int) -> None:
         self._unaudited_height = max(self._unaudited_height, max_height + 1)
-        while self._fill_counts and (height := next(iter(self._fill_counts))) <= max_height:
-            del self._fill_counts[height]
+        while self._event_counts and (height := next(iter(self._event_counts))) <= max_height:
+            del self._event_counts[height]
 
     def _yield_update(self, update: CommittedEvents, size_bytes: int) -> None:
         if update.events or update.height > self._yielded_height:
             self._yielded_height, self._yielded_time_ms = update.height, update.time_ms
             super().add_update(update, size_bytes)
+
+
+class MarketTradeSubscription(_AuditedMarketSubscription, TradeSubscription):
+    history_routes = ("trades",)
+
+    def handle_omission(self, height: int) -> None:
+        self.end_subscription(StreamError(f"an endpoint omitted the fills of height {height} from the stream"))
+        raise ResubscribeError
+
+
+class MarketPriceSubscription(_AuditedMarketSubscription, PriceSubscription):
+    """An omission before a yielded event ends no stream, because later prices supersede it."""
+
+    history_routes = ("mark-prices", "funding")

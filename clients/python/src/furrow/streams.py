@@ -181,16 +181,30 @@ class _EventSubscription(Subscription[StreamUpdate]):
         return CommittedEvents(header.height, header.time_ms, events, cursor)
 
 
-class TradeSubscription(_EventSubscription):
-    """Trade ids count the fills of all markets, so only the stream of all markets shows an omission."""
+class MarketSubscription(_EventSubscription):
+    """The events of `market`, or of all markets."""
+
+    stream_type: type[frames.TradeStream] | type[frames.PriceStream]
 
     def __init__(
         self, context: StreamContext, market: int | None, cursor: Cursor | None, include_pending: bool
     ) -> None:
-        super().__init__(context, frames.TradeStream(market), cursor, include_pending)
+        super().__init__(context, self.stream_type(market), cursor, include_pending)
         self._market = market
 
     def select_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
+        return self.select_market_events(height, events)
+
+    @abstractmethod
+    def select_market_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]: ...
+
+
+class TradeSubscription(MarketSubscription):
+    """Trade ids count the fills of all markets, so only the stream of all markets shows an omission."""
+
+    stream_type = frames.TradeStream
+
+    def select_market_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
         fills = (event for event in events if isinstance(event, Fill))
         return [(fill.trade_id, fill) for fill in fills if self._market in (None, fill.market)]
 
@@ -198,16 +212,12 @@ class TradeSubscription(_EventSubscription):
         return self._market is None and last_sequence != 0 and sequence != last_sequence + 1
 
 
-class PriceSubscription(_EventSubscription):
+class PriceSubscription(MarketSubscription):
     """These events have no sequence numbers, so each is numbered by its height and its position in the block."""
 
-    def __init__(
-        self, context: StreamContext, market: int | None, cursor: Cursor | None, include_pending: bool
-    ) -> None:
-        super().__init__(context, frames.PriceStream(market), cursor, include_pending)
-        self._market = market
+    stream_type = frames.PriceStream
 
-    def select_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
+    def select_market_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
         prices = (
             event for event in events if isinstance(event, MarkPriceUpdated | FundingApplied | MarketStatusChanged)
         )
