@@ -15,3 +15,17 @@ On 40 validators the 400 queries take 3.3 s and the cancel 0.4 s. `test_concurre
 
 The same fallback serves a slow link. At 2 Mbit/s, 34 copies of the market list did not arrive within 30 s. `test_query_takes_one_answer_if_concurrent_downloads_are_too_slow` fails without it.
 At first it shared the limit of seven queries, so 121 of 600 still failed at a round trip of 250 ms. It now has its own.
+
+## Bursts were still 25 times slower than in 0.3.0
+
+400 confirmed queries of 100 validators are at least 13,600 requests, and aiohttp takes 0.5 ms for each. No tuning makes that fast. A query that has waited 1 s for its turn now compares two endpoints,
+and keeps waiting only if they differ while the state is steady. Taking any two equal answers was rejected, because two false standby endpoints could then outvote a correct first one.
+
+| 400 `fetch_book` calls, three alternating runs | Time, s | Confirmed by 34 | Otherwise from |
+|---|---|---|---|
+| 0.3.0 | 0.3 to 0.5 | 0 | One endpoint |
+| Before | 10.1 to 10.2 | 325 to 362 | One endpoint |
+| After | 1.7 to 1.9 | 33 to 49 | Two endpoints |
+
+The books were empty, the 100 validators shared three cores, and the client had a fourth. The cost is that a false first endpoint can falsify more of a burst, marked as unconfirmed, if the second colludes or the state keeps changing.
+`None` still needs `f + 1` endpoints, so a burst of queries for absent orders stays slow. `test_query_behind_a_backlog_waits_only_if_two_endpoints_differ` fails without the change.
