@@ -114,6 +114,7 @@ bool SnapshotDownload::finish_check(Height height, PieceIndex index, bool is_val
     piece->second = {};
     return false;
   }
+  sources_.note_piece(*piece->second.source);
   verified_bytes_ += piece->second.size_bytes;
   pieces_.erase(piece);
   progress_time_ = now;

@@ -95,7 +95,7 @@ void SnapshotSources::record_failure(MonotonicTime now) {
     if (peers_[index].height != certificate_->get_committed_height()) continue;
     ++history_.failure_counts[index];
     ++source_count;
-    if (peers_[index].has_withdrawn) ++withdrawn_count;
+    if (peers_[index].has_withdrawn && !peers_[index].may_lack_renewals) ++withdrawn_count;
   }
   // A longer class means a longer wait, so a minority must not be able to cause it.
   const bool was_pin_too_short = now >= selection_time_ + kMinPinLifetime / 2 && 2 * source_count > offer_count &&

@@ -18,8 +18,12 @@ class SnapshotSources {
   SnapshotSources(const DownloadContext& context, SnapshotAttemptHistory& history, Height after_height,
                   MonotonicTime now);
 
-  // The peer's link went down, so it has dropped the query.
-  void note_link_loss(PeerIndex peer) { peers_[peer].is_queried = peers_[peer].has_offered; }
+  // The peer's link went down, so it has dropped the query and misses renewals.
+  void note_link_loss(PeerIndex peer) {
+    peers_[peer].is_queried = peers_[peer].has_offered;
+    peers_[peer].may_lack_renewals = peers_[peer].has_offered;
+  }
+  void note_piece(PeerIndex peer) { peers_[peer].may_lack_renewals = false; }
   void add_offer(PeerIndex peer, SnapshotOffer offer, MonotonicTime now);
   void withdraw_offer(PeerIndex peer, Height height) {
     if (peers_[peer].height == height) peers_[peer].has_withdrawn = true;
@@ -45,7 +49,8 @@ class SnapshotSources {
     bool is_queried = false;
     bool has_offered = false;
     bool has_withdrawn = false;
-    std::optional<Height> height;  // Of a usable offer.
+    bool may_lack_renewals = false;  // Its pin may then expire in any PinClass.
+    std::optional<Height> height;    // Of a usable offer.
   };
 
   void query_new_peers();

@@ -108,6 +108,26 @@ TEST_P(SlowDownloadTest, EvictedDownloadFinishesOnAReservedPin) {
   restore_snapshot(150s);
 }
 
+TEST_P(SlowDownloadTest, PinsThatExpireDuringAPartitionCauseNoWaitForAReservedPin) {
+  prepare_snapshot_download();
+  slow_link_to_transfer_time(30s);
+  withhold_old_blocks();
+  start_server();
+  restart_client();
+  run_for(5s);
+  set_links(true);
+  wait_until([&] { return count_requests<SnapshotPieceRequest>() > 0; });
+  set_links(false);
+  for (const MonotonicTime heal_time = now + kMinPinLifetime + 2s; now < heal_time; run_for(kTick))
+    client->peer_messages.clear();
+  min_chunk_bytes = 0;
+  link_bytes_per_s = 100 * kMebibyte;
+  set_links(true);
+  run_for(10s);
+  EXPECT_EQ(count_failed_attempts(), 1);
+  EXPECT_EQ(count_restored_snapshots(), 1U) << get_status().progress;
+}
+
 TEST_P(SlowDownloadTest, SecondAttemptKeepsTheVerifiedChunks) {
   const std::size_t snapshot_bytes = prepare_snapshot_download();
   withhold_old_blocks();
