@@ -60,10 +60,14 @@ _unsigned_requests: WeakValueDictionary[int, DeferredRequest] = WeakValueDiction
 
 def prepare_submission(request: Request, session: Session) -> None:
     """Signs `request` in `session` if it is still unsigned. Raises InvalidInputError unless it is for that chain."""
-    if isinstance(request, DeferredRequest) and request._session.chain_id == session.chain_id:
-        if not request._is_signed():
-            return request._sign_draft(session, is_submitted_at_once=True)
-    return check_request(request, session.chain_id)
+    if (
+        isinstance(request, DeferredRequest)
+        and request._session.chain_id == session.chain_id
+        and not request._is_signed()
+    ):
+        request._sign_draft(session, is_submitted_at_once=True)
+    else:
+        check_request(request, session.chain_id)
 
 
 def _sign_all_requests() -> None:
