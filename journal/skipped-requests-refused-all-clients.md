@@ -54,3 +54,13 @@ part of the balance goes only to accounts, in proportion to their allowance. Equ
 
 **What no limiter can do.** Let voters bound an author's unexecuted bytes by W. An attacker makes W / s accounts that equal a new honest client in capital and address, and sends a request of s bytes from each to all
 validators. An honest validator that gets them last is, to its voters, a copier. So it must refuse one of those accounts, and cannot tell which is the honest one. Only history or capital sets a client apart.
+
+## Credit that exceeded the balance
+
+**Found by** an independent, model-run review, and confirmed in a unit test: one client's credit of 10 MB, against a balance of 8 MiB, got every new client's order refused.
+
+**Cause.** Credits ended only when the validator saw no warning at all. Peers end and renew their warnings at different times, and each renewal reduces the balance.
+
+**Fix.** The largest credits are reduced until their sum leaves 4 MiB of the balance, or is at most 4 MiB. `SignerLimitTest.CreditFromAnEarlierWarningGetsNoOtherClientRefused` shows it.
+
+**Cost.** An attacker that drains the balance can lower the largest clients' credits to between 2 and 4 MiB together.

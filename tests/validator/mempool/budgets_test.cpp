@@ -294,6 +294,23 @@ TEST_F(SignerLimitTest, NoNumberOfAccountsAndAddressesTakesAClientsCredit) {
   EXPECT_EQ(submit_entry(make_funded_entry(kTrader, kTrader)), ErrorCode::rate_limited);
 }
 
+// The peers' warnings end and start again at different times, so the validator is warned throughout.
+TEST_F(SignerLimitTest, CreditFromAnEarlierWarningGetsNoOtherClientRefused) {
+  report_balance(AuthorBudgets::kWarningBalanceBytes);
+  for (int count = 0; count < 3; ++count) EXPECT_EQ(submit_entry(make_entry(kTrader, 10'000)), std::nullopt);
+  for (int count = 0; count < 2'000; ++count) {
+    ASSERT_EQ(submit_entry(make_entry(0, 10'000)), std::nullopt);
+    commit_own_batches(executed);
+  }
+  report_balance(AuthorBudgets::kWarnedBalanceBytes);
+  driver.advance_time(250ms);
+  EXPECT_EQ(submit_entry(make_entry(kTrader + 1, 200)), std::nullopt);
+  EXPECT_EQ(submit_entry(make_entry(kTrader + 2, kMaxRequestBytes)), std::nullopt);
+  report_balance(SignerLimiter::kReserveBytes / 2);
+  driver.advance_time(250ms);
+  EXPECT_EQ(submit_entry(make_entry(kTrader, 10'000)), std::nullopt) << "a small credit is kept";
+}
+
 // Expected to fail: a known issue. A client without credit or capital looks like one more account of the attacker.
 TEST_F(SignerLimitTest, ThousandsOfAccountsAndAddressesLeaveANewClientItsLargeRequests) {
   drain_balance(2'000, [](SubmitRequests::Entry&) {});

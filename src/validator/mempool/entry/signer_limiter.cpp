@@ -189,6 +189,17 @@ void SignerLimiter::credit_payers(ByteView request, std::size_t size_bytes) {
   });
 }
 
+// Credits can exceed the balance, because peers reduce it at each new warning, and add nothing for a fetched batch.
+void SignerLimiter::limit_credits(std::size_t balance_bytes) {
+  const std::size_t max_total_bytes = std::max(balance_bytes, 2 * kReserveBytes) - kReserveBytes;
+  for (std::size_t max_bytes = max_total_bytes; unused_credit_bytes_ > max_total_bytes; max_bytes /= 2) {
+    for (const auto& [payer, usage] : usages_) {
+      if (usage.credit_bytes > max_bytes)
+        update_usage(payer, [&](Usage& changed) { changed.credit_bytes = max_bytes; });
+    }
+  }
+}
+
 void SignerLimiter::start_generation() {
   request_payers_[1] = std::exchange(request_payers_[0], {});
   if (request_payers_[1].empty()) return;
@@ -205,8 +216,10 @@ void SignerLimiter::expire_usage(MonotonicTime now) {
     apply_charge(charge.payers, charge.size_bytes);
     return true;
   });
+  const std::optional<std::size_t> balance_bytes = reporter_.find_warned_balance(now);
+  if (balance_bytes) limit_credits(*balance_bytes);
   // The next warning reduces the balance, which would then not cover the credits.
-  const bool keeps_credits = reporter_.find_warned_balance(now).has_value();
+  const bool keeps_credits = balance_bytes.has_value();
   if (now < next_generation_time_ && (keeps_credits || unused_credit_bytes_ == 0)) return;
   next_generation_time_ = now + kGenerationPeriod;
   start_generation();

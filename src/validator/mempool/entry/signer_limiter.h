@@ -80,6 +80,8 @@ class SignerLimiter {
   void for_each_uncommitted_request(Visitor visit) const;
   void add_uncommitted_request(ByteView request);
   void recount_uncommitted_bytes();
+  // Reduces the largest credits until their sum leaves kReserveBytes of `balance_bytes`, or is at most kReserveBytes.
+  void limit_credits(std::size_t balance_bytes);
   void start_generation();
 
   const NetworkView& view_;
