@@ -15,4 +15,8 @@ from 3 MB to its minimum of 128 KiB in 10 s.
 **Failed attempt.** Counting an empty queue after refusals too cut the refusals at 40,000 orders/s from 65% to 18%. But overloaded disks also empty their queue now and then, and their p99 rose from under 1 s to 5 s.
 `DailyLoadOnDisksThatAllowHalfOfIt` guards against that.
 
-**Remaining.** Once refusals have begun, above 1.5 times the usual load or after 5 s of slow leaders in a row, the window can still collapse while such leaders go on. `...DoesNotCollapseTheWindowAboveTheUsualLoad` is the expected failure.
+**Above the usual load.** That rule ended at 1.5 times the usual load, because a delay there is more often an overload. But an overload starts with a rise of the load or with slightly longer rounds, and a slow leader with an
+overdue proposal at an unchanged load. In that case the window now holds 5 s of any carried load, at the same cost. `...DoesNotCollapseTheWindowAboveTheUsualLoad` was the expected failure.
+
+**Remaining.** Once refusals have begun, after a burst or 5 s of slow leaders in a row, the window can still collapse while such leaders go on: to a tenth of the load in `...DoesNotProlongTheRefusalsOfABurst`, the expected failure.
+Leaving the wait for proposals out of the commit rate was rejected on paper: a fast validator also waits while the quorum is overloaded, and would keep 5 s of orders queued.
