@@ -18,3 +18,7 @@ Overdue reports cannot replace it, because on 100 validators they have room for 
 **Tests.** `OverloadTest.AcceptedOrdersCommitWhenLinksFallToAQuarterOfTheLoad`. `...ATenthOfTheLoad` has the remaining case as an expected failure: the orders of the 0.8 s before the first late probe can still expire.
 
 **Cost.** While one of its batches is overdue, a validator exchanges two small messages with each peer every 200 ms, or 600 ms on 100 validators. The probe also waits for the peers' mempool threads, so a starved host refuses sooner.
+
+**No order commits for up to 15 s.** When links of real processes fall to 100 kB/s at 20,000 orders/s, the longest gap is 4 to 15 s. The first second's orders take the links about as long, and a block's batches queue behind them.
+Not serving its own batches while the uplink is saturated changed nothing in the simulator. A saturated validator now sends no requests for attested batches, which lowered the later expiries of the 100 kB/s case
+from 1,168 to 701 over eight seeds. The gap remains, because a lane cannot reorder or drop what it has queued. `OrdersCommitWithinFiveSecondsWhenLinksFallToAFortiethOfTheLoad` is the expected failure.

@@ -12,11 +12,17 @@ constexpr Duration kGraceSlack = 4 * kReviewPeriod;
 // Of the 7 validators, 3 attest a batch, 4 holders make it mandatory, and 5 are a quorum.
 class OverdueBatchesTest : public MempoolFixture {
  protected:
-  void receive_reports(std::initializer_list<PeerIndex> peers, const std::vector<Batch>& batches,
+  // The predecessors of all but `blocked_batches` are among `batches` or reported as committed.
+  void receive_reports(std::initializer_list<PeerIndex> peers, std::vector<Batch> batches,
                        const std::vector<Batch>& blocked_batches = {}) {
-    OverdueReport report;
-    for (const Batch& batch : blocked_batches) report.blocked_digests.push_back(batch.get_digest());
-    for (const Batch& batch : batches) report.batches.push_back(make_batch_reference(batch));
+    std::ranges::sort(batches, {}, &Batch::get_digest);
+    OverdueReport report{list_references(batches)};
+    for (const Batch& batch : batches) {
+      auto index = std::ranges::find(batches, batch->previous_digest, &Batch::get_digest) - batches.begin();
+      if (index == std::ssize(batches)) index += std::ranges::find(blocked_batches, batch) - blocked_batches.begin();
+      report.predecessor_indexes.push_back(static_cast<std::uint8_t>(index));
+    }
+    for (const Batch& batch : blocked_batches) report.predecessor_digests.push_back(batch->previous_digest);
     for (const PeerIndex peer : peers) receive_message(peer, report);
     driver.advance_time(kReviewPeriod);
   }
@@ -262,10 +268,10 @@ TEST_F(OverdueBatchesTest, ReportsABatchAsBlockedUntilItsPredecessorCommits) {
   const Batch second = receive_batch(make_batch(1, 100, first.get_digest()));
   receive_batch(make_batch(1, 100, second.get_digest()));
   driver.advance_time(1s);
-  EXPECT_EQ(take_sent<OverdueReport>().at(0).message.blocked_digests, std::vector{second.get_digest()});
+  EXPECT_EQ(take_sent<OverdueReport>().at(0).message.predecessor_digests, std::vector{first.get_digest()});
   commit_block(make_block(1, {first}));
   driver.advance_time(kGraceSlack);
-  EXPECT_TRUE(take_sent<OverdueReport>().at(0).message.blocked_digests.empty());
+  EXPECT_TRUE(take_sent<OverdueReport>().at(0).message.predecessor_digests.empty());
 }
 
 TEST_F(OverdueBatchesTest, OverdueBatchWaitsForAnAttestedPredecessorUntilTheTimeout) {
@@ -276,6 +282,38 @@ TEST_F(OverdueBatchesTest, OverdueBatchWaitsForAnAttestedPredecessorUntilTheTime
   driver.advance_time(kLostBatchTimeout / 2);
   EXPECT_TRUE(select_batches().empty());
   driver.advance_time(kLostBatchTimeout);
+  EXPECT_EQ(select_batches(), list_references({second}));
+}
+
+TEST_F(OverdueBatchesTest, BatchesThatTheLeaderCannotFetchKeepTheirAuthorsOrder) {
+  std::vector batches{make_batch(1)};
+  while (batches.size() < 6) batches.push_back(make_batch(1, 100, batches.back().get_digest()));
+  receive_reports({1, 2, 3, 4}, batches);
+  for (const PeerIndex faulty_peer : {5, 6}) receive_message(faulty_peer, OverdueReport{list_references(batches)});
+  driver.advance_time(kGraceSlack);
+  EXPECT_EQ(select_batches(), list_references(batches));
+}
+
+TEST_F(OverdueBatchesTest, BatchThatTheLeaderCannotFetchWaitsUntilItsPredecessorIsListed) {
+  const Batch first = make_batch(1);
+  const Batch second = make_batch(1, 100, first.get_digest());
+  receive_reports({1, 2, 3, 4, 5}, {second}, {second});
+  driver.advance_time(3 * kLostBatchTimeout);
+  EXPECT_TRUE(select_batches().empty());
+  EXPECT_EQ(select_batches({make_block(1, {first})}), list_references({second}));
+}
+
+TEST_F(OverdueBatchesTest, DelayedPredecessorIsAwaitedUntilItsAuthorStopsOfferingIt) {
+  const Batch first = make_batch(1);
+  const Batch second = receive_batch(make_batch(1, 100, first.get_digest()));
+  driver.advance_time(2 * kLostBatchTimeout);
+  EXPECT_TRUE(select_batches().empty());
+  receive_reports({2, 3, 4, 5}, {second}, {second});
+  driver.advance_time(2 * kLostBatchTimeout);
+  receive_message(1, BatchOffer{{first.get_digest(), second.get_digest()}});
+  receive_message(6, BatchOffer{{second.get_digest()}});
+  EXPECT_TRUE(select_batches().empty());
+  receive_message(1, BatchOffer{{second.get_digest()}});
   EXPECT_EQ(select_batches(), list_references({second}));
 }
 

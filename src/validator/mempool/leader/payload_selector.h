@@ -31,7 +31,7 @@ class PayloadSelector {
   // the result.
   [[nodiscard]] std::vector<BatchReference> order_batches(
       std::vector<BatchReference> batches, DigestSet& listed_digests, std::mt19937_64& generator,
-      const std::function<bool(const Batch&)>& is_predecessor_awaited, UnixTimeMs unix_ms) const;
+      const std::function<bool(const Hash&)>& is_predecessor_awaited, UnixTimeMs unix_ms) const;
 
  private:
   using HolderCounts = boost::unordered_flat_map<std::uint64_t, std::size_t>;

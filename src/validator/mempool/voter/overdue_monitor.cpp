@@ -5,14 +5,31 @@
 namespace furrow::mempool {
 namespace {
 
+std::optional<std::size_t> find_batch_index(const OverdueReport& report, const Hash& digest) {
+  const auto position = std::ranges::lower_bound(report.batches, digest, {}, &BatchReference::digest);
+  if (position == report.batches.end() || position->digest != digest) return std::nullopt;
+  return static_cast<std::size_t>(position - report.batches.begin());
+}
+
 bool lists_batch(const OverdueReport& report, const Hash& digest) {
-  return std::ranges::binary_search(report.batches, digest, {}, &BatchReference::digest);
+  return find_batch_index(report, digest).has_value();
+}
+
+// Returns nothing unless `report` lists `digest`, and zero if it states no uncommitted predecessor.
+std::optional<Hash> find_reported_predecessor(const OverdueReport& report, const Hash& digest) {
+  const std::optional<std::size_t> batch_index = find_batch_index(report, digest);
+  if (!batch_index) return std::nullopt;
+  if (*batch_index >= report.predecessor_indexes.size()) return Hash{};
+  std::size_t index = report.predecessor_indexes[*batch_index];
+  if (index == *batch_index) return Hash{};
+  if (index < report.batches.size()) return report.batches[index].digest;
+  index -= report.batches.size();
+  return index < report.predecessor_digests.size() ? report.predecessor_digests[index] : Hash{};
 }
 
 void sort_report(OverdueReport& report) {
   std::ranges::sort(report.batches, {}, &BatchReference::digest);
   report.batches.erase(std::ranges::unique(report.batches, {}, &BatchReference::digest).begin(), report.batches.end());
-  std::ranges::sort(report.blocked_digests);
   std::ranges::sort(report.held_digests);
   report.held_digests.erase(std::ranges::unique(report.held_digests).begin(), report.held_digests.end());
   std::erase_if(report.held_digests, [&](const Hash& digest) { return lists_batch(report, digest); });
@@ -63,14 +80,16 @@ void OverdueMonitor::accept_batch(const Batch& batch) {
   if (attested_batches_.contains(batch.get_digest())) pool_.add_pinned(batch);
 }
 
-void OverdueMonitor::advance(const std::function<bool(PeerIndex)>& is_reportable, Instant now, NextDeadline& deadline) {
+void OverdueMonitor::advance(const std::function<bool(PeerIndex)>& is_reportable, bool is_uplink_saturated, Instant now,
+                             NextDeadline& deadline) {
   const OverdueReport& own_report = reports_[view_.context.self];
   const bool has_work = has_new_reports_ || !attested_batches_.empty() || pool_.get_total_candidate_bytes() > 0 ||
                         own_report != OverdueReport{};
   if (!has_work || !deadline.consume_period(next_review_time_, kMinBroadcastSpacing)) return;
   count_reports(now.monotonic);
   has_new_reports_ = false;
-  request_missing_batches();
+  // A request that queues in the uplink arrives after the batch, and its responses saturate the peers' uplinks too.
+  if (!is_uplink_saturated) request_missing_batches();
   if (now.monotonic >= next_report_time_) send_report(is_reportable, now);
   send_required_batches(now.monotonic);
 }
@@ -103,6 +122,12 @@ void OverdueMonitor::count_reports(MonotonicTime now) {
     attested.quorum_time =
         report_count < chain.get_quorum_size() ? std::nullopt : std::optional{attested.quorum_time.value_or(now)};
     attested.max_holder_count = std::max(attested.max_holder_count, holder_counts[reference.digest]);
+    attested.reported_predecessors.clear();
+    if (pool_.find_batch(reference.digest) != nullptr) continue;
+    for (const OverdueReport& report : reports_) {
+      if (const std::optional<Hash> previous_digest = find_reported_predecessor(report, reference.digest))
+        attested.reported_predecessors.push_back(*previous_digest);
+    }
   }
   for (auto position = attested_batches_.begin(); position != attested_batches_.end();) {
     auto& [digest, attested] = *position;
@@ -176,6 +201,23 @@ OverdueReport OverdueMonitor::list_overdue_batches(const std::function<bool(Peer
   return report;
 }
 
+void OverdueMonitor::add_predecessors(OverdueReport& report) const {
+  static_assert(2 * OverdueReport::kMaxCount - 1 <= UINT8_MAX);
+  for (const BatchReference& reference : report.batches) {
+    // A list can outlast its batches.
+    const Batch* const batch = pool_.find_batch(reference.digest);
+    const Hash previous_digest =
+        batch == nullptr ? find_reported_predecessor(reports_[view_.context.self], reference.digest).value_or(Hash{})
+                         : (*batch)->previous_digest;
+    std::optional<std::size_t> index = find_batch_index(report, previous_digest);
+    if (!index && previous_digest != Hash{} && !pool_.is_committed(previous_digest)) {
+      index = report.batches.size() + report.predecessor_digests.size();
+      report.predecessor_digests.push_back(previous_digest);
+    }
+    report.predecessor_indexes.push_back(static_cast<std::uint8_t>(index.value_or(report.predecessor_indexes.size())));
+  }
+}
+
 void OverdueMonitor::send_report(const std::function<bool(PeerIndex)>& is_reportable, Instant now) {
   OverdueReport& own_report = reports_[view_.context.self];
   OverdueReport report = list_overdue_batches(is_reportable, now);
@@ -192,16 +234,9 @@ void OverdueMonitor::send_report(const std::function<bool(PeerIndex)>& is_report
       report.held_digests.push_back(digest);
     }
   }
-  for (const BatchReference& reference : report.batches) {
-    // A list can outlast its batches.
-    const Batch* const batch = pool_.find_batch(reference.digest);
-    const bool is_blocked = batch == nullptr
-                                ? std::ranges::binary_search(own_report.blocked_digests, reference.digest)
-                                : !has_committed_predecessor(*batch) && !lists_batch(report, (*batch)->previous_digest);
-    if (is_blocked) report.blocked_digests.push_back(reference.digest);
-  }
+  add_predecessors(report);
   // A digest that is no longer attested needs no message.
-  if (report.batches == own_report.batches && report.blocked_digests == own_report.blocked_digests &&
+  if (report.batches == own_report.batches && report.predecessor_digests == own_report.predecessor_digests &&
       !report.held_digests.empty() && std::ranges::includes(own_report.held_digests, report.held_digests))
     return;
   if (report == own_report) return;
@@ -234,21 +269,29 @@ bool OverdueMonitor::is_newly_attested(const AttestedBatch& batch, MonotonicTime
   return now < batch.first_time + 2 * kMinBroadcastSpacing + view_.links.get_quorum_round_trip();
 }
 
-bool OverdueMonitor::has_committed_predecessor(const Batch& batch) const {
-  return batch->previous_digest == Hash{} || pool_.is_committed(batch->previous_digest);
-}
-
 std::size_t OverdueMonitor::count_predecessor_commit_reports(const Batch& batch) const {
   return std::ranges::count_if(reports_, [&](const OverdueReport& report) {
-    return lists_batch(report, batch.get_digest()) && !lists_batch(report, batch->previous_digest) &&
-           !std::ranges::binary_search(report.blocked_digests, batch.get_digest());
+    return find_reported_predecessor(report, batch.get_digest()) == Hash{};
   });
 }
 
-bool OverdueMonitor::is_predecessor_awaited(const Batch& batch, MonotonicTime now) const {
-  const auto attested = attested_batches_.find(batch.get_digest());
-  return attested != attested_batches_.end() && now <= attested->second.first_time + kLostBatchTimeout &&
-         count_predecessor_commit_reports(batch) <= view_.context.chain.get_max_faulty_count();
+bool OverdueMonitor::is_predecessor_awaited(const Hash& digest, const DigestSet& listed_digests, Instant now) const {
+  const auto attested = attested_batches_.find(digest);
+  if (attested == attested_batches_.end()) return false;
+  const std::size_t max_faulty_count = view_.context.chain.get_max_faulty_count();
+  const Batch* const batch = pool_.find_batch(digest);
+  if (batch == nullptr) {
+    const auto is_listed = [&](const Hash& previous_digest) {
+      return pool_.is_listed_or_committed(previous_digest, listed_digests);
+    };
+    return std::cmp_less_equal(std::ranges::count_if(attested->second.reported_predecessors, is_listed),
+                               max_faulty_count);
+  }
+  if (pool_.is_listed_or_committed((*batch)->previous_digest, listed_digests)) return false;
+  const std::size_t report_count = count_predecessor_commit_reports(*batch);
+  if (now.monotonic <= attested->second.first_time + kLostBatchTimeout) return report_count <= max_faulty_count;
+  // One voter that knows of the commit is about to require the batch, and f faulty ones can join its refusal.
+  return report_count == 0 && !pool_.is_predecessor_obsolete(*batch, now.unix_ms);
 }
 
 std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(const std::function<bool(const Batch&)>& try_reserve,
@@ -259,7 +302,7 @@ std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(const std::fu
     if (attested.max_holder_count >= get_min_overdue_holder_count(chain) && !pool_.is_committed(digest))
       batches.push_back(attested);
   }
-  // Only its content names a batch's predecessor.
+  // The leader needs a batch's content to vote for its own block.
   const auto is_new = [&](const AttestedBatch& batch) { return is_newly_attested(batch, now); };
   const auto is_awaited = [&](const AttestedBatch& batch) {
     return is_new(batch) && pool_.find_batch(batch.reference.digest) == nullptr;

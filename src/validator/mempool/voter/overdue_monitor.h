@@ -30,7 +30,8 @@ class OverdueMonitor {
   // Adds `batch` to the pool if it is attested.
   void accept_batch(const Batch& batch);
   // `is_reportable(author)` says whether honest leaders list that author's batches promptly.
-  void advance(const std::function<bool(PeerIndex)>& is_reportable, Instant now, NextDeadline& deadline);
+  void advance(const std::function<bool(PeerIndex)>& is_reportable, bool is_uplink_saturated, Instant now,
+               NextDeadline& deadline);
 
   // What this validator must list as leader, unless an ancestor does. The most recently attested come first. A batch
   // that no quorum holds is included only if `try_reserve(batch)`.
@@ -38,8 +39,9 @@ class OverdueMonitor {
                                                                    MonotonicTime now) const;
   // Whether the reports prove that the batch came from its author, as one honest reporter or holder does.
   [[nodiscard]] bool is_authentic(const Hash& digest) const;
-  // Whether `batch` is attested and a leader omits it for now, given that its predecessor is not listed or committed.
-  [[nodiscard]] bool is_predecessor_awaited(const Batch& batch, MonotonicTime now) const;
+  // Whether the batch is attested, and a leader omits it from a block that follows `listed_digests`. More than f
+  // reports state the predecessor of a batch that is not held.
+  [[nodiscard]] bool is_predecessor_awaited(const Hash& digest, const DigestSet& listed_digests, Instant now) const;
 
  private:
   // It is pinned in the pool, and kept for a grace period after its last attestation, because voters may lag.
@@ -49,14 +51,15 @@ class OverdueMonitor {
     MonotonicTime last_time;
     std::optional<MonotonicTime> quorum_time;  // Since when it has had a quorum of reports.
     std::size_t max_holder_count = 0;
-    bool has_old_predecessor = true;  // It had committed before the first review of the batch's content.
+    std::vector<Hash> reported_predecessors;  // One for each report at last_time, unless the batch was held then.
+    bool has_old_predecessor = true;          // It had committed before the first review of the batch's content.
   };
 
   [[nodiscard]] BlockSpace get_report_limit() const;
   [[nodiscard]] Duration get_grace_period() const;
   [[nodiscard]] Duration get_report_spacing() const;
   [[nodiscard]] bool is_newly_attested(const AttestedBatch& batch, MonotonicTime now) const;
-  [[nodiscard]] bool has_committed_predecessor(const Batch& batch) const;
+  void add_predecessors(OverdueReport& report) const;
   // The number of validators that report `batch` and know that its predecessor has committed.
   [[nodiscard]] std::size_t count_predecessor_commit_reports(const Batch& batch) const;
   void count_reports(MonotonicTime now);
