@@ -45,8 +45,7 @@ cancelled it. A withdrawal that a paused validator held executed after a later o
 | The later request states that the lower numbers were sent first | Chosen: [ordered requests](../docs/exchange-rules.md#ordered-requests), with a second tag byte |
 
 Three details came from attacking the design. A stolen trade key can read the owner's session id from the chain, so its numbers do not count against the owner's.
-A cancel-all is free while an order is open, so it is charged for each order that it exempts again. Those visits first took the block's shared work, and a retest emptied that with four requests. A late cancel that cannot visit its whole scope, which takes over 16,000 orders
-or an exhausted work pool, cancels the later orders too: in the order sent, they would have been rejected as `cancel_all_in_progress`.
+A cancel-all is free while an order is open, so it is charged for each order that it exempts again. Those visits first took the block's shared work, and a retest emptied that with four requests.
 The reason `already_cancelled` is reused, because clients of 0.3.0 could not decode a page with a new one.
 
 The independent, model-run test of this change used the highest request number from a stolen trade key. Its order then survived another trade key's cancel-all, and its barrier rejected the owner's orders even after its revocation.
@@ -68,6 +67,14 @@ limits the key's numbers to its own, because the client sends nothing valid with
 The cost: if another program revokes a stolen key, the attacked session's orders are rejected for up to 65 s more. `CancelOfATradeKeyStaysFinalForTheOwnerAfterItsRevocation` and
 `NoOrderOfAnotherKeyTakesEffectAfterALaterOneOfATradeKey` fail without the fix.
 
+## Late cancels beyond the work limit or the allowance
+
+A late cancel-all covered the later orders too if its scope exceeded its work limit, which other accounts can lower to 8. It now visits its whole scope, because each order's placement has paid for one visit. It removes the newest earlier orders,
+and marks the rest as a market's cancel-all does. That needs no new state.
+
+A second late cancel-all did the same if the account had less than one action for each later order. An action now pays for 32 visits. Below that, a cancel with nothing to cancel is not free, so it waits for allowance as it would have in the order sent.
+`LateCancelBeyondItsWorkLimitLeavesLaterOrdersOpen` and `SecondLateCancelWithoutAllowanceLeavesLaterOrdersOpen` fail without the fixes.
+
 ## What remains
 
 A request is numbered when it is signed, so the Python client [sends a copy](python-request-order.md) of a cancel that was signed in advance. A request with another kind of nonce gets only the
@@ -78,7 +85,7 @@ These cases of `OrderedRequestTest` are expected to fail:
 | Test | Why it stays |
 |---|---|
 | `NoPaymentTakesEffectAfterALaterRequestOfATradeKey` | The first design passed, and let a stolen key disable the owner's withdrawals and cancels. A thief can sign the same request as the honest client, so the chain rejects the withdrawal in both cases or in neither |
-| `LateCancelBeyondItsWorkLimitLeavesLaterOrdersOpen`, `SecondLateCancelWithoutAllowanceLeavesLaterOrdersOpen` | A cancel never waits, and its work is bounded. Cancelling too much is the safer error |
+| `LateCancelOfManyNewerOrdersOfAnotherProgramLeavesLaterOrdersOpen`, `SecondLateCancelWithoutAllowanceLeavesManyLaterOrdersOpen` | The fixes above do not reach them. A cancel never waits and its work is bounded, so cancelling too much is the safer error. An exact rule needs another index of all orders, by session and number, which was not built |
 
 A late `cancel_order` also cancels a later order with the same id. A test expected that order to stay open, which was wrong: in the order sent, the cancel finds no order, is recorded, and rejects it.
 `CancelOfOneOrderCoversALaterOrderWithTheSameIdInBothArrivalOrders` replaces it. An earlier order with that id changes nothing, because it was gone when the later one was accepted.

@@ -27,8 +27,10 @@ CancelBarriers::CancelBarriers(state::Store& store, const ExchangeLimits& limits
       index_{store, count_account_trees(limits.max_accounts), get_barrier_capacity(limits)},
       expiry_queue_{store, 1, get_barrier_capacity(limits)} {}
 
-Slot CancelBarriers::find_slot(AccountId account, std::uint32_t session_id, CancelScope scope) const {
-  return index_.find_slot(kNewestLayer, get_account_tree(account),
+template <typename Source>
+Slot CancelBarriers::find_slot(AccountId account, std::uint32_t session_id, CancelScope scope,
+                               const Source& source) const {
+  return index_.find_slot(source, get_account_tree(account),
                           Barrier{session_id, account, scope}.make_index_entry(kNoSlot));
 }
 
@@ -103,15 +105,21 @@ void CancelBarriers::add_barrier(AccountId account, SessionNonce nonce, CancelSc
   set_expiry(slot, expiry_ms);
 }
 
-OrderedNumbers CancelBarriers::get_ordered_numbers(AccountId account, std::uint32_t session_id,
+template <typename Source>
+OrderedNumbers CancelBarriers::get_ordered_numbers(const Source& source, AccountId account, std::uint32_t session_id,
                                                    const PublicKey* trade_key) const {
-  if (accounts_.get(account.value).counts[get_count_index(kAllOrdersScope)] == 0) return {};
-  const Barrier& barrier = barriers_.get(find_slot(account, session_id, kAllOrdersScope));
+  if (source.get(accounts_, account.value).counts[get_count_index(kAllOrdersScope)] == 0) return {};
+  const Barrier& barrier = source.get(barriers_, find_slot(account, session_id, kAllOrdersScope, source));
   OrderedNumbers numbers = barrier.owner_numbers;
   if (trade_key != nullptr && get_key_prefix(*trade_key) == barrier.ordered_key_prefix)
     numbers.raise_numbers(barrier.trade_key_numbers);
   return numbers;
 }
+
+template OrderedNumbers CancelBarriers::get_ordered_numbers(const NewestLayer&, AccountId, std::uint32_t,
+                                                            const PublicKey*) const;
+template OrderedNumbers CancelBarriers::get_ordered_numbers(const state::View&, AccountId, std::uint32_t,
+                                                            const PublicKey*) const;
 
 void CancelBarriers::raise_ordered_numbers(AccountId account, std::uint32_t session_id, const PublicKey* trade_key,
                                            OrderedNumbers numbers) {

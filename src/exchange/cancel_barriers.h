@@ -59,7 +59,8 @@ class CancelBarriers {
   void add_barrier(AccountId account, SessionNonce nonce, CancelScope scope, UnixTimeMs expiry_ms,
                    const PublicKey* trade_key);
   // A trade key's requests count only for itself, so that it cannot disable another key's withdrawals or cancels.
-  [[nodiscard]] OrderedNumbers get_ordered_numbers(AccountId account, std::uint32_t session_id,
+  template <typename Source>
+  [[nodiscard]] OrderedNumbers get_ordered_numbers(const Source& source, AccountId account, std::uint32_t session_id,
                                                    const PublicKey* trade_key) const;
   // The session has a barrier of kAllOrdersScope, whose record holds the numbers.
   void raise_ordered_numbers(AccountId account, std::uint32_t session_id, const PublicKey* trade_key,
@@ -108,7 +109,9 @@ class CancelBarriers {
     std::array<std::uint32_t, 2> shared_counts;
   };
 
-  [[nodiscard]] Slot find_slot(AccountId account, std::uint32_t session_id, CancelScope scope) const;
+  template <typename Source = NewestLayer>
+  [[nodiscard]] Slot find_slot(AccountId account, std::uint32_t session_id, CancelScope scope,
+                               const Source& source = {}) const;
   void set_expiry(Slot slot, UnixTimeMs expiry_ms);
   [[nodiscard]] bool is_covered_by_trade_key(const Barrier& barrier, std::uint32_t request_number,
                                              UnixTimeMs time_ms) const;

@@ -36,6 +36,27 @@ template <typename Source>
          (is_request_log_congested ? std::min(paid_lifetime_ms / kSecondMs, kMaxLifetimeCost) : 0);
 }
 
+// Returns whether a cancel-all of `request` would only visit a few exempt orders again.
+template <typename Source>
+[[nodiscard]] bool is_redundant_cancel(const State& state, const Source& source, AccountId id,
+                                       const RequestBody& request, std::optional<MarketId> market) {
+  const SessionNonce nonce = parse_session_nonce(request.nonce).value_or(SessionNonce{});
+  if (!nonce.is_ordered) return false;
+  const PublicKey* trade_key = is_signed_by_owner(request) ? nullptr : &request.signer;
+  const std::uint32_t ordered_number =
+      state.cancel_barriers.get_ordered_numbers(source, id, nonce.session_id, trade_key).request_number;
+  if (ordered_number <= nonce.request_number) return false;
+  bool is_redundant = false;
+  std::uint32_t visit_count = 0;
+  state.orders.visit_cancel_scope(source, id, market, {}, [&](Slot slot) {
+    const OrderOrigin origin = state.order_origins.get_origin(source, slot);
+    is_redundant = ++visit_count < kVisitsPerAction && origin.was_visited != 0 &&
+                   origin.follows_cancel(nonce, ordered_number, trade_key == nullptr);
+    return is_redundant;
+  });
+  return is_redundant;
+}
+
 // Returns whether at least half of the actions remove an order or a trade key. Adding those took allowance, so the
 // request needs none. It has at most kMaxActionsPerRequest actions.
 template <typename Source>
@@ -51,12 +72,14 @@ template <typename Source>
     } else if (const auto* cancel_by_id = std::get_if<CancelOrderById>(&action)) {
       slot = state.orders.find_own_order(source, id, cancel_by_id->order_id);
     } else if (const auto* in_market = std::get_if<CancelAllInMarket>(&action)) {
-      if (!is_version3 && in_market->market < state.config.get_end_market())
+      if (!is_version3 && in_market->market < state.config.get_end_market() &&
+          !is_redundant_cancel(state, source, id, request, in_market->market))
         slot = state.orders.find_oldest_market_order(source, id, in_market->market);
     } else if (const auto* revocation = std::get_if<RevokeTradeKey>(&action)) {
       revokes_key |= is_signed_by_owner(request) && state.accounts.has_trade_key(source, id, revocation->trade_key);
     } else if (std::holds_alternative<CancelAll>(action)) {
-      cancels_all = state.accounts.get_account(source, id).order_count != 0;
+      cancels_all = state.accounts.get_account(source, id).order_count != 0 &&
+                    !is_redundant_cancel(state, source, id, request, {});
     } else if (!is_cancel(action)) {
       return false;
     }

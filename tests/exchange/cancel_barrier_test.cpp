@@ -348,9 +348,10 @@ TEST_F(OrderedRequestTest, ExemptOrderAdmitsNoUnboundedNumberOfFreeRequests) {
   start_with_dollars({100});
   block_interval_ms_ = 0;
   execute_ordered(UINT32_MAX, {make_bid(1)});
-  for (std::uint32_t number = 0; number <= get_account(0).allowance_capacity; ++number)
-    execute_ordered(number, {CancelAll{}});
-  EXPECT_EQ(get_account(0).open_order_count, 0);
+  const AccountInfo account = get_account(0);
+  for (std::uint32_t number = 0; number <= 2 * account.allowance_capacity; ++number)
+    execute_ordered(number, {number % 2 == 0 ? Action{CancelAll{}} : CancelAllInMarket{{0}}});
+  EXPECT_EQ(get_account(0).last_sequence.value - account.last_sequence.value, account.remaining_allowance + 1);
 }
 
 TEST_F(OrderedRequestTest, ExemptOrdersTakeNoWorkFromOtherAccounts) {
@@ -367,7 +368,6 @@ TEST_F(OrderedRequestTest, ExemptOrdersTakeNoWorkFromOtherAccounts) {
   EXPECT_EQ(select_events<OrderCancelled>(execute_request(1, {CancelAll{}})).size(), 90);
 }
 
-// Expected failure: a late cancel that cannot visit each order in its scope covers them all.
 TEST_F(OrderedRequestTest, LateCancelBeyondItsWorkLimitLeavesLaterOrdersOpen) {
   config_.limits.max_matches_per_order = 1;
   for (const Action& cancel : std::vector<Action>{CancelAll{}, CancelAllInMarket{{0}}}) {
@@ -377,12 +377,36 @@ TEST_F(OrderedRequestTest, LateCancelBeyondItsWorkLimitLeavesLaterOrdersOpen) {
     execute_ordered(55, {cancel});
     execute_block();
     for (std::uint64_t id = 0; id < 28; ++id) EXPECT_FALSE(chain_->create_reader()->find_client_order({0}, {id})) << id;
-    const std::uint32_t later_order_count = get_account(0).open_order_count;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 2), "later_order_count");
+    EXPECT_EQ(get_account(0).open_order_count, 2);
   }
 }
 
-// Expected failure: each further exemption of an order costs an action.
+TEST_F(OrderedRequestTest, NoEarlierOrderFillsAfterALateCancelBeyondItsWorkLimit) {
+  config_.limits.max_matches_per_order = 1;
+  config_.limits.max_bulk_cancels_per_second = 1;
+  start_with_dollars({1'000, 1'000});
+  for (std::uint32_t number = 0; number < 30; ++number) execute_ordered(number, {make_bid(number)});
+  execute_ordered(31, {make_order(31, Side::buy, 98'000, 200)});
+  execute_ordered(32, {ReplaceOrder{{0}, {99'500}, {200}}});
+  execute_ordered(30, {CancelAll{}});
+  ASSERT_GT(get_account(0).open_order_count, 2);
+  EXPECT_THAT(select_events<Fill>(execute_request(1, {make_taker(Side::sell, 98'000, 200)})),
+              ElementsAre(testing::Field(&Fill::price, Price{98'000})));
+}
+
+// Expected failure: the orders beyond the work limit are marked by a range of order ids.
+TEST_F(OrderedRequestTest, LateCancelOfManyNewerOrdersOfAnotherProgramLeavesLaterOrdersOpen) {
+  config_.limits.max_matches_per_order = 1;
+  start_with_dollars({1'000});
+  execute_ordered(2, {make_bid(0)});
+  for (std::uint32_t id = 1; id < 30; ++id) execute_request(0, {make_bid(id)});
+  ASSERT_EQ(get_account(0).open_order_count, 30);
+  execute_ordered(1, {CancelAll{}});
+  execute_block();
+  const std::uint32_t later_order_count = get_account(0).open_order_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 1), "later_order_count");
+}
+
 TEST_F(OrderedRequestTest, SecondLateCancelWithoutAllowanceLeavesLaterOrdersOpen) {
   start_with_dollars({100});
   block_interval_ms_ = 0;
@@ -392,8 +416,22 @@ TEST_F(OrderedRequestTest, SecondLateCancelWithoutAllowanceLeavesLaterOrdersOpen
   ASSERT_EQ(get_account(0).remaining_allowance, 0);
   ASSERT_EQ(get_account(0).open_order_count, 1);
   execute_ordered(2, {CancelAll{}});
+  EXPECT_EQ(get_account(0).open_order_count, 1);
+  execute_ordered(4, {CancelAll{}});
+  EXPECT_EQ(get_account(0).open_order_count, 0);
+}
+
+// Expected failure: the cancel must not wait, and nothing pays for the visits.
+TEST_F(OrderedRequestTest, SecondLateCancelWithoutAllowanceLeavesManyLaterOrdersOpen) {
+  start_with_dollars({100});
+  block_interval_ms_ = 0;
+  for (std::uint32_t id = 0; id < 32; ++id) execute_ordered(3 + id, {make_bid(id)});
+  for (std::uint32_t count = get_account(0).remaining_allowance; count > 0; --count) add_request(0, {Withdraw{1}});
+  execute_ordered(1, {CancelAll{}});
+  ASSERT_EQ(get_account(0).open_order_count, 32);
+  execute_ordered(2, {CancelAll{}});
   const std::uint32_t later_order_count = get_account(0).open_order_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 1), "later_order_count");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 32), "later_order_count");
 }
 
 TEST_F(OrderedRequestTest, NoOrderOfAnotherKeyTakesEffectAfterALaterOneOfATradeKey) {

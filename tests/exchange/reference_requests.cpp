@@ -29,7 +29,7 @@ void ReferenceModel::execute_request(const RequestBody& request) {
   const std::optional<AccountId> id = is_system_request ? AccountId{} : admit_request(request);
   if (!id) return;
   schedule_outcome_.reset();
-  if (!is_system_request) update_session(*id);
+  if (!is_system_request) update_session(*id, true);
   for (const Action& action : request.actions) {
     action_index_ = static_cast<ActionIndex>(&action - request.actions.data());
     const bool is_unauthorized = request.signer != request.owner.value_or(request.signer) &&
@@ -51,6 +51,7 @@ std::optional<AccountId> ReferenceModel::admit_request(const RequestBody& reques
   const PublicKey owner = request.owner.value_or(request.signer);
   const std::optional<AccountId> id = find_account(owner);
   if (!id || (request.signer != owner && !trade_keys_.contains({*id, request.signer}))) return std::nullopt;
+  update_session(*id, false);
   if (releases_resources(*id, request)) return id;
   std::size_t cost = request.actions.size();
   for (const Action& action : request.actions) {
@@ -72,9 +73,10 @@ bool ReferenceModel::releases_resources(AccountId id, const RequestBody& request
       return other.second < ids.second && orders_.at(other.second).market == market;
     };
     return has_action(CancelOrder{ids.first}) || has_action(CancelOrderById{ids.second}) ||
-           (has_action(CancelAllInMarket{market}) && std::ranges::none_of(orders, is_older));
+           (has_action(CancelAllInMarket{market}) && std::ranges::none_of(orders, is_older) &&
+            !is_redundant_cancel(id, market));
   });
-  if (has_action(CancelAll{}) && !orders.empty()) ++count;
+  if (has_action(CancelAll{}) && !is_redundant_cancel(id, {})) ++count;
   const bool revokes_key = std::ranges::any_of(
       trade_keys_, [&](const auto& entry) { return entry.first == id && has_action(RevokeTradeKey{entry.second}); });
   if (revokes_key && request.signer == accounts_[id.value].owner) ++count;
@@ -165,10 +167,10 @@ std::uint64_t ReferenceModel::get_session_nonce() const {
   return tag == 0xC5 || tag == 0xC6 ? request_->nonce - ((tag - 0xC5) << 56U) : 0;
 }
 
-void ReferenceModel::update_session(AccountId id) {
+void ReferenceModel::update_session(AccountId id, bool is_admitted) {
   const std::uint64_t nonce = get_session_nonce();
   const std::uint64_t barrier_nonce = std::ranges::all_of(request_->actions, is_cancel) ? nonce >> 32U << 32U : nonce;
-  const bool is_recorded = request_->nonce >> 56U == 0xC6 && try_set_barrier(id, {}, barrier_nonce);
+  const bool is_recorded = is_admitted && request_->nonce >> 56U == 0xC6 && try_set_barrier(id, {}, barrier_nonce);
   ordered_nonce_ = schedule_nonce_ = 0;
   for (ModelBarrier& barrier : barriers_) {
     if (barrier.account != id || barrier.scope != Scope{} || barrier.nonce >> 32U != nonce >> 32U) continue;

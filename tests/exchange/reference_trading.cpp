@@ -219,28 +219,56 @@ std::uint32_t ReferenceModel::cancel_covered_orders(AccountId id, MarketId marke
   return static_cast<std::uint32_t>(order_ids.size());
 }
 
-bool ReferenceModel::try_cancel_earlier_orders(AccountId id, std::optional<MarketId> market, std::size_t max_count) {
-  auto orders = list_account_orders(id);
-  std::erase_if(orders, [&](const auto& ids) { return market && orders_.at(ids.second).market != *market; });
-  const std::size_t work = orders.size();
-  std::vector<ModelOrder*> exempt_orders;
-  std::erase_if(orders, [&](const auto& ids) {
-    ModelOrder& order = orders_.at(ids.second);
-    if (order.ordered_nonce >> 32U != get_session_nonce() >> 32U || order.ordered_nonce <= get_session_nonce())
-      return false;
-    if (order.ordered_nonce > ordered_nonce_ || (is_signed_by_owner() && !order.is_signed_by_owner)) return false;
-    if (is_cancelling(id) || is_expired(order) || covered_order_ids_.contains(ids.second)) return false;
-    exempt_orders.push_back(&order);
-    return true;
+std::vector<OrderId> ReferenceModel::list_cancel_scope(AccountId id, std::optional<MarketId> market) const {
+  std::vector<OrderId> order_ids;
+  for (const auto& [order_id, order] : orders_) {
+    if (order.account == id && order.market == market.value_or(order.market)) order_ids.push_back(order_id);
+  }
+  return order_ids;
+}
+
+bool ReferenceModel::is_later_order(const ModelOrder& order) const {
+  return request_->nonce >> 56U == 0xC6 && get_session_nonce() < order.ordered_nonce &&
+         order.ordered_nonce <= ordered_nonce_ && (order.is_signed_by_owner || !is_signed_by_owner());
+}
+
+bool ReferenceModel::is_redundant_cancel(AccountId id, std::optional<MarketId> market) const {
+  const std::vector<OrderId> order_ids = list_cancel_scope(id, market);
+  return order_ids.size() < 32 && std::ranges::all_of(
+                                      order_ids,
+                                      [&](OrderId order_id) {
+                                        return orders_.at(order_id).was_visited && is_later_order(orders_.at(order_id));
+                                      });
+}
+
+std::optional<std::uint32_t> ReferenceModel::try_cancel_earlier_orders(AccountId id, std::optional<MarketId> market,
+                                                                       std::size_t max_count) {
+  std::vector<OrderId> visited_ids = list_cancel_scope(id, market);
+  if (visited_ids.empty()) return std::nullopt;
+  const auto is_marked = [&](OrderId order_id) { return covered_order_ids_.contains(order_id); };
+  const std::size_t marked_count = std::erase_if(visited_ids, [&, oldest_id = visited_ids.front()](OrderId order_id) {
+    return market && is_marked(order_id) && order_id != oldest_id;
   });
-  if (!is_late() || request_->nonce >> 56U != 0xC6 || work > max_count || exempt_orders.empty()) return false;
-  const std::size_t cost = std::ranges::count_if(exempt_orders, &ModelOrder::was_exempted);
-  if (cost > get_available_actions(id)) return false;
+  std::vector<OrderId> order_ids = visited_ids;
+  const std::size_t exempt_count = std::erase_if(order_ids, [&](OrderId order_id) {
+    return is_later_order(orders_.at(order_id)) && !is_expired(orders_.at(order_id)) && !is_marked(order_id);
+  });
+  const std::size_t cost =
+      std::ranges::count_if(visited_ids, [&](OrderId order_id) { return orders_.at(order_id).was_visited; }) / 32;
+  if (exempt_count == 0 || is_cancelling(id) || cost > get_available_actions(id)) return std::nullopt;
   if (cost > 0) charge_actions(id, cost);
-  for (ModelOrder* order : exempt_orders) order->was_exempted = true;
-  for (const auto& [client_order_id, order_id] : orders) cancel_order(order_id, CancelReason::cancel_all);
-  charge_work(cancel_pool_, id, orders.size());
-  return true;
+  for (const OrderId order_id : visited_ids) orders_.at(order_id).was_visited = true;
+  std::map<ClientOrderId, OrderId> removed_ids;
+  for (; !order_ids.empty() && removed_ids.size() < max_count; order_ids.pop_back())
+    removed_ids[orders_.at(order_ids.back()).client_order_id] = order_ids.back();
+  for (const auto& [client_order_id, order_id] : removed_ids) cancel_order(order_id, CancelReason::cancel_all);
+  charge_work(cancel_pool_, id, removed_ids.size());
+  for (const OrderId order_id : order_ids) {
+    for (const OrderId other_id : list_cancel_scope(id, orders_.at(order_id).market)) {
+      if (other_id <= order_id) covered_order_ids_.insert(other_id);
+    }
+  }
+  return marked_count + order_ids.size();
 }
 
 void ReferenceModel::cancel_in_bulk(AccountId id, CancelReason reason) {

@@ -63,9 +63,13 @@ class RandomTrader:
         self.prices = [INITIAL_PRICE] * MARKET_COUNT
         self.last_order_id = 0
 
-    def send_request(self, key: SigningKey, actions: list[Record], owner: SigningKey | None = None) -> None:
+    def send_request(
+        self, key: SigningKey, actions: list[Record], owner: SigningKey | None = None, number: int | None = None
+    ) -> None:
         nonce = self.random.getrandbits(64)
-        if nonce % 4 == 0:  # One of three sessions, whose request numbers mostly ascend.
+        if number is not None:
+            nonce = (0xC6 << 56) + number
+        elif nonce % 4 == 0:  # One of three sessions, whose request numbers mostly ascend.
             nonce = (0xC5 + (nonce % 7 < 3) << 56) + (nonce % 3 << 32) + self.last_order_id + nonce % 101
         body = {
             "signer": bytes(key.verify_key),
@@ -155,6 +159,34 @@ def test_model_agrees_on_random_actions(start_localnet: Callable[..., Localnet],
     assert dict(summary.examples) == {}
     assert summary.counters["chain_fills"] > 0
     assert summary.counters["chain_liquidations"] > 0
+
+
+def test_model_agrees_on_late_requests_of_several_keys(start_localnet: Callable[..., Localnet], tmp_path: Path) -> None:
+    parameters_file = tmp_path / "parameters.json"
+    limits = {"max_matches_per_order": 1, "max_bulk_cancels_per_second": 400, "max_actions_per_second": 200}
+    parameters_file.write_text(json.dumps({"exchange": {"limits": limits}}))
+    localnet = start_localnet("--parameters", parameters_file, market_count=MARKET_COUNT)
+    trader, observer = RandomTrader(localnet, seed=1), localnet.validators[0]
+    owners, choice = trader.owners, trader.random.choice
+    del trader.trade_keys[2:]
+    trader.send_request(
+        trader.bridge_key, [{"type": "Deposit", "recipient": bytes(key.verify_key), "amount": 10**11} for key in owners]
+    )
+    names = ("CancelAll", "CancelAllInMarket", "CancelAllInMarket", "AddTradeKey", "RevokeTradeKey", "ReplaceOrder")
+    for index in range(1_200):
+        if index % REQUESTS_PER_ROUND == 0:
+            observer.wait_until_ready(observer.get_committed_height() + 1)
+        owner, fields = choice(owners), {"market": choice((0, 0, 1))}
+        actions, number = [trader.make_action(choice(names)) | fields], index + trader.random.randrange(100)
+        if index % 3 == 0:
+            fields |= {"side": "buy", "time_in_force": 0, "is_reduce_only": False, "good_till_ms": 0}
+            order, number = trader.make_action("PlaceOrder") | fields, index + choice((50, 100))
+            actions = [order | {"client_order_id": 30 * index + offset} for offset in range(choice((1, 30)))]
+        trader.send_request(choice((owner, owner, *trader.trade_keys)), actions, owner, number)
+
+    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
+    assert dict(summary.examples) == {}
+    assert observer.fetch_json("/v1/status")["totals"]["last_order_id"] > 0
 
 
 def test_only_the_cofactored_rule_accepts_a_commitment_with_a_torsion_component() -> None:

@@ -101,10 +101,13 @@ class Barriers(Allowances):
         self.store_barrier(key, stored_nonce, trade_key)
         return True
 
-    def update_session(self, account: Account, is_cancel_only: bool, has_schedule: bool) -> None:
+    def select_session(self, account: Account) -> None:
         self.is_ordered = self.request_nonce >> 56 == ORDERED_SESSION_TAG and not self.is_version3
         if self.is_ordered:
             self.request_nonce -= (ORDERED_SESSION_TAG - SESSION_TAG) << 56
+        self.load_ordered_nonces(account)
+
+    def update_session(self, account: Account, is_cancel_only: bool, has_schedule: bool) -> None:
         nonce = self.request_nonce
         key = account.id, nonce >> 32, None
         nonces = self.ordered_nonces.get(key, {})
@@ -114,6 +117,10 @@ class Barriers(Allowances):
             self.ordered_nonces[key] = nonces
             for is_schedule in [False] * (not is_cancel_only) + [True] * has_schedule:
                 nonces[self.trade_key, is_schedule] = max(nonce, nonces.get((self.trade_key, is_schedule), 0))
+        self.load_ordered_nonces(account)
+
+    def load_ordered_nonces(self, account: Account) -> None:
+        nonces = self.ordered_nonces.get((account.id, self.request_nonce >> 32, None), {})
         self.ordered_nonce = max(nonces.get((None, False), 0), nonces.get((self.trade_key, False), 0))
         self.schedule_nonce = max(nonces.get((None, True), 0), nonces.get((self.trade_key, True), 0))
 

@@ -12,6 +12,7 @@ from .work import Work
 MAX_TIME_MS = 2**47
 CANCELS_PER_TURN = 128
 ORDERS_PER_SCAN_ACTION = 16
+VISITS_PER_ACTION = 32
 MAX_REDUCE_ONLY_ORDER_COUNT = 32
 
 
@@ -154,26 +155,41 @@ class Book(Barriers, Work):
 
     def is_later_order(self, order: Order) -> bool:
         return (
-            self.request_nonce < order.ordered_nonce <= self.request_nonce | 2**32 - 1
+            self.is_ordered
+            and self.request_nonce < order.ordered_nonce <= self.ordered_nonce
             and (order.is_signed_by_owner or not self.is_signed_by_owner)
-            and self.check_fillable(order) in (None, "reduce_only")
         )
 
-    def try_cancel_earlier_orders(self, account: Account, orders: Collection[Order]) -> bool:
-        if not self.is_late() or (work := len(orders)) > self.compute_work_limit(self.cancel_pool, account):
-            return False
-        if not self.is_ordered or not (later_orders := set(filter(self.is_later_order, orders))):
-            return False
-        cost = sum(order.was_exempted for order in later_orders)
-        if cost and not self.charge_actions(account, cost):
-            return False
-        for order in sorted(orders, key=lambda order: order.client_order_id):
-            if order in later_orders:
-                order.was_exempted = True
-            else:
-                self.cancel_open_order(order, "cancel_all")
-        self.charge_work(self.cancel_pool, account, work - len(later_orders))
-        return True
+    def is_redundant_cancel(self, orders: Collection[Order]) -> bool:
+        return len(orders) < VISITS_PER_ACTION and all(
+            order.was_visited and self.is_later_order(order) for order in orders
+        )
+
+    def try_cancel_earlier_orders(self, account: Account, orders: Collection[Order], max_count: int) -> int | None:
+        """Returns how many of them await their removal, or None if no order is exempt."""
+        earlier_orders = [
+            order
+            for order in orders
+            if not self.is_later_order(order) or self.check_fillable(order) in ("cancel_all", "expired")
+        ]
+        cost = sum(order.was_visited for order in orders) // VISITS_PER_ACTION
+        if len(earlier_orders) == len(orders) or (cost and not self.charge_actions(account, cost)):
+            return None
+        earlier_orders.sort(key=lambda order: -order.id)
+        removed_orders = sorted(earlier_orders[:max_count], key=lambda order: order.client_order_id)
+        max_ids = {order.market.index: order.id for order in reversed(earlier_orders[max_count:])}
+        for order in orders:
+            order.was_visited = True
+            if order.id <= max_ids.get(order.market.index, 0):
+                self.mark_order(order)
+        for order in removed_orders:
+            self.cancel_open_order(order, "cancel_all")
+        self.charge_work(self.cancel_pool, account, len(removed_orders))
+        return len(earlier_orders) - len(removed_orders)
+
+    def mark_order(self, order: Order) -> None:
+        order.is_covered = True
+        self.covered_ids.setdefault((order.account.id, order.market.index), set()).add(order.id)
 
     def cancel_in_bulk(self, account: Account, reason: str) -> None:
         free_count = self.limits["max_matches_per_order"]
@@ -190,15 +206,17 @@ class Book(Barriers, Work):
         return len(orders)
 
     def cover_orders(self, account: Account, market_index: int, orders: list[Order]) -> int:
-        """Returns how many of them are cancelled at once."""
-        key = account.id, market_index
+        """Returns how many of them await their removal."""
+        max_count = min(self.max_steps, self.compute_work_limit(self.cancel_pool, account))
+        oldest_id = min((order.id for order in orders), default=0)
+        visited_orders = [order for order in orders if not order.is_covered or order.id == oldest_id]
+        if (count := self.try_cancel_earlier_orders(account, visited_orders, max_count)) is not None:
+            return count + len(orders) - len(visited_orders)
         for order in orders:
-            order.is_covered = True
-            self.covered_ids.setdefault(key, set()).add(order.id)
-        count = self.cancel_covered_orders(key, min(self.max_steps, self.compute_work_limit(self.cancel_pool, account)))
+            self.mark_order(order)
+        count = self.cancel_covered_orders((account.id, market_index), max_count)
         self.charge_work(self.cancel_pool, account, count)
-        self.add_barrier(account, market_index)
-        return count
+        return len(orders) - count
 
     def cancel_all_in_market(self, account: Account, action_index: int, market_index: int) -> str | None:
         if market_index >= len(self.markets):
@@ -210,23 +228,23 @@ class Book(Barriers, Work):
             count = min(len(orders), self.max_steps)
             for order in nsmallest(count, orders, key=lambda order: order.client_order_id):
                 self.cancel_open_order(order, "cancel_all")
-        elif len(orders) <= self.max_steps and self.try_cancel_earlier_orders(account, orders):
-            count = len(orders)
-            self.add_barrier(account, market_index)
+            remaining_count = len(orders) - count
         else:
-            count = self.cover_orders(account, market_index, orders)
-        fields = (*account.stamp_event(), market_index, len(orders) - count)
+            remaining_count = self.cover_orders(account, market_index, orders)
+            self.add_barrier(account, market_index)
+        fields = (*account.stamp_event(), market_index, remaining_count)
         self.events.append((EVENT["CancelAllInMarketAccepted"], action_index, *fields))
         return None
 
     def cancel_all(self, account: Account, action_index: int) -> None:
-        is_complete = self.try_cancel_earlier_orders(account, account.orders.values())
+        work_limit = self.compute_work_limit(self.cancel_pool, account)
+        remaining_count = self.try_cancel_earlier_orders(account, account.orders.values(), work_limit)
         if account.cancel_all_deadline_ms <= self.now_ms:
             account.cancel_all_deadline_ms = 0
-        if not is_complete:
+        if remaining_count is None:
             self.cancel_in_bulk(account, "cancel_all")
+            remaining_count = len(account.orders)
         self.add_barrier(account, None)
-        remaining_count = 0 if is_complete else len(account.orders)
         self.events.append((EVENT["CancelAllAccepted"], action_index, *account.stamp_event(), remaining_count))
 
     def schedule_cancel_all(self, account: Account, action_index: int, deadline_ms: int) -> str | None:

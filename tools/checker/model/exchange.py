@@ -105,9 +105,10 @@ class Exchange(Collateral, Orders, Liquidation):
                 if order and order.account is account:
                     released.add(order)
             elif name == "CancelAllInMarket" and not self.is_version3:
-                order_ids = [order.id for order in account.orders.values() if order.market.index == fields[0]]
-                released.update([self.orders[min(order_ids)]] if order_ids else [])
-            elif (name == "CancelAll" and account.orders) or (
+                orders = [order for order in account.orders.values() if order.market.index == fields[0]]
+                if not self.is_redundant_cancel(orders):
+                    released.add(min(orders, key=lambda order: order.id))
+            elif (name == "CancelAll" and not self.is_redundant_cancel(account.orders.values())) or (
                 name == "RevokeTradeKey" and is_owner and fields[0] in account.trade_keys
             ):
                 released.add(name)
@@ -126,11 +127,12 @@ class Exchange(Collateral, Orders, Liquidation):
             account = self.accounts.get(owner)
             if account is None or not is_authorized(account, signer, owner):
                 return
+            self.is_signed_by_owner, self.trade_key = is_owner, None if is_owner else signer
+            self.select_session(account)
             is_free = self.releases_resources(account, is_owner, actions)
             if not is_free and not self.charge_actions(account, self.compute_request_cost(actions)):
                 return
-            self.is_signed_by_owner, names = is_owner, {name for name, _ in actions}
-            self.trade_key = None if is_owner else signer
+            names = {name for name, _ in actions}
             self.update_session(account, names.issubset(CANCEL_ACTIONS), "ScheduleCancelAll" in names)
         for action_index, (name, fields) in enumerate(actions):
             if name in self.signer_actions:
