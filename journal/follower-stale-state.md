@@ -33,10 +33,11 @@ have arrived late. Measuring the clock's error against a quorum's heartbeats wou
 **The fix of those regressions** uses earlier commits, which the argument above left out: lag varies, and a clock's error does not.
 
 - `ChainTimeEstimator` keeps the lowest offset between the monotonic clock and a commit's time, and the node subtracts its clock's lead over that estimate, up to `max_clock_skew_ms`.
-  A lead of over 2.7 s counts as lag in full. A minimum over a recent window was rejected, because a lasting lag would become the baseline; the minimum rises only by 100 ppm, for drift.
+  A lead of over 2.7 s counts as lag in full. A first version omitted the two round trips of a follower's download, so at 300 ms it still refused half of the queries.
+  A minimum over a recent window was rejected, because a lasting lag would become the baseline; the minimum rises only by 100 ppm, for drift.
 - A validator with a fast clock dates its own blocks by it, which erases the lead. So it also answers for 3 s after it executed a block whose commit certificate has its vote. That needs no system clock.
 
 The two expected failures gave the node one late block and no history, which no rule can tell from a lag of 3.45 s. They now first commit a block without lag, and
 `RefusesTheSameBlockAgeAfterATimelyCommit` is their control.
 
-A follower whose every commit since its start was up to 2.7 s late takes up to 2 s of that for its clock's error, and answers as a follower with a tolerated slow clock always has.
+A follower whose every commit since its start was up to 2.7 s later than its round trip explains takes up to 2 s of that for its clock's error, and answers as a follower with a tolerated slow clock always has.

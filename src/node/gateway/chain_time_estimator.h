@@ -28,7 +28,7 @@ class ChainTimeEstimator {
   }
 
  private:
-  // Of the fastest commit, at a distant follower.
+  // By how much even the fastest commit can be later than `commit_time_ms`.
   static constexpr std::int64_t kMaxDeliveryDelayMs = 700;
   // The monotonic clock may run fast by 100 ppm.
   static constexpr std::int64_t kDriftDivisor = 10'000;

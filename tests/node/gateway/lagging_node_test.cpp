@@ -381,6 +381,16 @@ TEST(LaggingFollowerTest, AnswersWhileItsLagAndItsClockSkewAreEachTolerated) {
   EXPECT_EQ(send_get(follower.get_gateway().get_listen_port(), "/v1/markets").status, 200);
 }
 
+TEST(LaggingFollowerTest, AllowsForANormalRoundTripInTheLeadOfItsClock) {
+  for (const int round_trip_ms : {500, 2'000}) {
+    FakeValidator follower{{.upstreams = {kPeer}}};
+    follower.deliver_message(RoundTripsMeasured{std::vector<Duration>(4, std::chrono::milliseconds{round_trip_ms})});
+    commit_blocks_with_ages(follower, {3'500});
+    EXPECT_EQ(send_get(follower.get_gateway().get_listen_port(), "/v1/markets").status,
+              round_trip_ms == 500 ? 200 : 503);
+  }
+}
+
 TEST(LaggingFollowerTest, RefusesTheSameBlockAgeAfterATimelyCommit) {
   FakeValidator follower{{.upstreams = {kPeer}}};
   commit_blocks_with_ages(follower, {0, 1'950 + 1'500});
