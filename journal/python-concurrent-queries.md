@@ -18,7 +18,7 @@ At first it shared the limit of seven queries, so 121 of 600 still failed at a r
 
 ## Bursts were still 25 times slower than in 0.3.0
 
-400 confirmed queries of 100 validators are at least 13,600 requests, and aiohttp takes 0.5 ms for each. No tuning makes that fast. A query that has waited 1 s for its turn now compares two endpoints,
+400 confirmed queries of 100 validators are at least 13,600 requests, and aiohttp takes 0.5 ms for each. No tuning makes that fast. In commit 7b429cf, a query that has waited 1 s for its turn compares two endpoints,
 and keeps waiting only if they differ while the state is steady. Taking any two equal answers was rejected, because two false standby endpoints could then outvote a correct first one.
 
 | 400 `fetch_book` calls, three alternating runs | Time, s | Confirmed by 34 | Otherwise from |
@@ -28,4 +28,6 @@ and keeps waiting only if they differ while the state is steady. Taking any two 
 | After | 1.7 to 1.9 | 33 to 49 | Two endpoints |
 
 The books were empty, the 100 validators shared three cores, and the client had a fourth. The cost is that a false first endpoint can falsify more of a burst, marked as unconfirmed, if the second colludes or the state keeps changing.
-`None` still needs `f + 1` endpoints, so a burst of queries for absent orders stays slow. `test_query_behind_a_backlog_waits_only_if_two_endpoints_differ` fails without the change.
+`None` still needs `f + 1` endpoints, so a burst of queries for absent orders stays slow.
+
+The change was reverted, because it gives up confirmation for speed. Bursts stay slow.

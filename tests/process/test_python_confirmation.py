@@ -23,7 +23,6 @@ from python_client_support import (
     make_example_command,
     make_trade,
     run_with_proxies,
-    wait_for_condition,
 )
 
 
@@ -309,33 +308,6 @@ def test_query_that_gets_no_capacity_takes_one_answer(shared_localnet, key):
     assert not run_with_proxies(
         shared_localnet, key, [Proxy(), Proxy()], fetch_account, query_timeout_s=15
     ).is_confirmed
-
-
-@pytest.mark.parametrize("false_index", [None, 0, 1])
-def test_query_behind_a_backlog_waits_only_if_two_endpoints_differ(shared_localnet, key, monkeypatch, false_index):
-    monkeypatch.setattr("furrow.query.AGREEMENT_TIMEOUT_SHARE", 2)
-    monkeypatch.setattr("furrow.query.MAX_CAPACITY_WAIT_S", 0.01, raising=False)
-    asked_indexes = []
-
-    def make_proxy(index):
-        def edit_market(_path, body):
-            if "mark_price" in body:
-                asked_indexes.append(index)
-                body["mark_price"] = 7 if index == false_index else 8
-
-        return QueryProxy(edit_market)
-
-    async def fetch_market(client):
-        client._transport.query_capacity = capacity = asyncio.Semaphore(0)
-        query = asyncio.create_task(client.fetch_market(0))
-        if false_index is not None:
-            await wait_for_condition(lambda: len(asked_indexes) == 3 or query.done())
-            capacity.release()
-        return await query
-
-    proxies = [make_proxy(index) for index in range(5)]
-    state = run_with_proxies(shared_localnet, key, proxies, fetch_market, max_faulty_endpoints=2, failover_timeout_s=30)
-    assert (state.mark_price, state.is_confirmed) == (8, false_index is not None)
 
 
 def test_streams_share_the_search_for_their_start(shared_localnet, key, monkeypatch):

@@ -73,7 +73,7 @@ async def iterate_market_history(
     async def fetch_page() -> tuple[list[BlockEvents[E]], int]:
         cursor = "" if max_height is None else f"&cursor={max_height}"
         path = f"/v1/markets/{market}/{_ROUTES[event_type]}?events=false&limit={EVENTS_PER_PAGE}{cursor}"
-        summary = await context.queries.fetch_record(path, SUMMARY_CODEC.parse_json, is_internal=True)
+        summary = await context.queries.fetch_record(path, SUMMARY_CODEC.parse_json)
         confirmed_heights[:] = [block.height for block in summary.blocks if summary.is_confirmed]
         if summary.is_confirmed and not confirmed_heights and (summary.next_cursor or 0) < (max_height or 0):
             return [], summary.next_cursor or 0

@@ -229,8 +229,8 @@ class QueryRunner:
                 entry.is_confirmed = record.is_confirmed
         return record
 
-    async def fetch_record(self, path: str, parse: Callable[[Any], R], is_internal: bool = False) -> R:
-        return _require_value(await self.find_record(path, parse, is_internal=is_internal), path)
+    async def fetch_record(self, path: str, parse: Callable[[Any], R]) -> R:
+        return _require_value(await self.find_record(path, parse), path)
 
     async def fetch_value(self, path: str, parse: Callable[[Any], T], **options: bool) -> T:
         """Takes one endpoint's answer, which `parse` verifies, or which only describes that endpoint."""
@@ -252,7 +252,7 @@ class QueryRunner:
         async with self._block_time_lock:
             if height not in self._block_times_ms:
                 record = await self.find_record(
-                    f"/v1/blocks/{height}", parse_time, needs_history=False, is_immutable=True, is_internal=True
+                    f"/v1/blocks/{height}", parse_time, needs_history=False, is_immutable=True
                 )
                 if len(self._block_times_ms) >= MAX_QUERIED_BLOCK_TIMES:
                     self._block_times_ms.clear()
@@ -306,7 +306,7 @@ class QueryRunner:
     async def _fetch_min_fill_height(self, key: bytes) -> int:
         """Returns a lower bound on `last_fill_height`, which only grows: f + 1 endpoints report at least this value."""
         path = f"/v1/accounts/{key.hex()}"
-        query = Query(self._transport, self._verifier, path, _FILL_HEIGHT_CODEC.parse_json, is_internal=True)
+        query = Query(self._transport, self._verifier, path, _FILL_HEIGHT_CODEC.parse_json)
         answer = _require_value(await query.find_answer(allows_unconfirmed=True), path)
         answers = [answer] if query.poll.is_confirmed else list(query.poll.get_values().values()) or [answer]
         return sorted(entry.last_fill_height for entry in answers)[-self._transport.agreement_count :][0]

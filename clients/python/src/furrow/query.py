@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
-from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, suppress
 from typing import Any, Generic, TypeVar
 
 from furrow.codec import U64, Codec
@@ -11,7 +11,6 @@ from furrow.errors import UnavailableError
 from furrow.genesis import get_max_faulty_count
 from furrow.poll import Poll, StaleAnswerError
 from furrow.proofs import FINALITY_CODEC, ProofVerifier
-from furrow.tally import is_same_state
 from furrow.transport import COMMIT_INTERVAL_COUNT, ENDPOINT_ERRORS, HistoryUnavailableError, Transport
 
 T = TypeVar("T")
@@ -19,8 +18,6 @@ T = TypeVar("T")
 HEIGHT_CODEC: Codec[int] = Codec(U64)
 # After this long, a query mostly waits for endpoints, and no longer delays the start of another.
 MAX_CAPACITY_HOLD_S = 2.0
-# A query that may be unconfirmed, and has not started after this long, first compares only two endpoints.
-MAX_CAPACITY_WAIT_S = 1.0
 # After this share of `query_timeout_s`, a query that may be unconfirmed asks one endpoint, which needs less bandwidth.
 AGREEMENT_TIMEOUT_SHARE = 1 / 3
 
@@ -38,7 +35,6 @@ class Query(Generic[T]):
     """Without `needs_history`, `history_unavailable` counts as `not_found`.
 
     With `is_immutable`, a value never changes once it exists, so only `not_found` needs a current endpoint.
-    With `is_internal`, no program sees `is_confirmed`, so the query waits beyond MAX_CAPACITY_WAIT_S.
     """
 
     def __init__(
@@ -52,11 +48,9 @@ class Query(Generic[T]):
         needs_recent_commit: bool = True,
         is_immutable: bool = False,
         needs_agreement: bool = True,
-        is_internal: bool = False,
     ) -> None:
         self.poll: Poll[Any] = Poll(transport, self._fetch_answer, transport.agreement_count)
         self._needs_agreement = needs_agreement
-        self._is_internal = is_internal
         self._transport = transport
         self._verifier = verifier
         self._min_height = verifier.highest_height
@@ -87,35 +81,11 @@ class Query(Generic[T]):
             raise UnavailableError(message) from None
 
     async def _find_agreed_answer(self, allows_unconfirmed: bool) -> T | None:
-        has_fallback = allows_unconfirmed and not self._is_internal and self._transport.agreement_count > 2
-        async with AsyncExitStack() as stack:
-            try:
-                async with asyncio.timeout(MAX_CAPACITY_WAIT_S if has_fallback else None):
-                    await stack.enter_async_context(_hold_capacity(self._transport.query_capacity))
-            except TimeoutError:
-                if (claim := await self._find_uncontradicted_answer()) is not None:
-                    return claim
-                await stack.enter_async_context(_hold_capacity(self._transport.query_capacity))
+        async with _hold_capacity(self._transport.query_capacity):
             answer: T | None = await self.poll.find_agreement(allows_unconfirmed)
         if self._has_only_unconfirmed_halt():
             self.poll.is_confirmed, self.poll.confirmed_fields = False, ()
         return answer
-
-    async def _find_uncontradicted_answer(self) -> T | None:
-        """Returns the first endpoint's answer, unless either fails or the second gives one other answer twice."""
-        async with _hold_capacity(self._transport.pair_query_capacity):
-            first, second = self._transport.ranking.endpoints[:2]
-            first_task = asyncio.create_task(self._fetch_answer(first))
-            try:
-                comparison, answer = await self._fetch_answer(second), await first_task
-                if is_same_state(answer, comparison) or not is_same_state(comparison, await self._fetch_answer(second)):
-                    return answer
-            except ENDPOINT_ERRORS:
-                pass  # The poll records a failure that lasts.
-            finally:
-                first_task.cancel()
-                await asyncio.gather(first_task, return_exceptions=True)
-        return None
 
     def _has_only_unconfirmed_halt(self) -> bool:
         """True if all values are from stalled nodes, which are so few that they may merely be cut off."""

@@ -24,10 +24,6 @@ def _compute_key(answer: object) -> _AnswerKey:
     return tuple((name, sha256(repr(value).encode()).digest()) for name, value in members.items())
 
 
-def is_same_state(first: object, second: object) -> bool:
-    return _compute_key(first) == _compute_key(second)
-
-
 def _find_common_value(ranges: Collection[tuple[int, int]], range_count: int) -> int | None:
     """Returns a value within `range_count` of the inclusive `ranges`."""
     values = {low for low, _ in ranges}

@@ -139,7 +139,6 @@ class Transport:
         self.size_scale = LimitScale(min(self.confirmation_count, max(2, len(endpoints))))
         self.list_length_scale = LimitScale(self.agreement_count)  # Of MAX_LIST_LENGTH.
         self.query_capacity = asyncio.Semaphore(max(1, MAX_CONCURRENT_QUERY_REQUESTS // self.agreement_count))
-        self.pair_query_capacity = asyncio.Semaphore(MAX_CONCURRENT_QUERY_REQUESTS // 2)  # For two endpoints' answers.
         self.single_query_capacity = asyncio.Semaphore(MAX_CONCURRENT_QUERY_REQUESTS)  # For one endpoint's answer.
         self.receiving_counts: Counter[str] = Counter()  # Of the response bodies that are arriving, by endpoint.
         self.silent_endpoints: set[str] = set()  # Those without a status since their last timeout.
