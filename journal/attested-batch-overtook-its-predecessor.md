@@ -30,4 +30,4 @@ Omitting every unfetched batch needs no new field, but lets faulty authors get a
 **Tests.** `BatchesThatTheLeaderCannotFetchKeepTheirAuthorsOrder`, `BatchThatTheLeaderCannotFetchWaitsUntilItsPredecessorIsListed` and `DelayedPredecessorIsAwaitedUntilItsAuthorStopsOfferingIt`.
 
 **Cost.** One byte for each reported batch, and offers include listed batches. If an author crashes and one of its batches is lost, the successors expire unless clients resend them.
-With two bytes for each batch, `MinimalCensorshipTest` had a p99 of 3.6 to 3.7 s against its limit of 3.5, also with the new rules disabled. It now has 3.1 s, so that figure varies by 0.5 s with the message timing.
+With two bytes for each batch, `MinimalCensorshipTest` had a p99 of 3.6 to 3.7 s against its limit of 3.5, also with the new rules disabled. With one byte it has 3.1 s, so that figure varies by 0.5 s with the message timing.

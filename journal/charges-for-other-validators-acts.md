@@ -24,6 +24,9 @@ admission window then refused 22 of 415. That is overload by the [one-time balan
 copies gains nothing against colluders, who can sign useless requests instead. The misattribution case showed [a collapse of the window](slow-leader-collapsed-the-admission-window.md), which is fixed. Its refusals after the faulty leader's exit were not reproduced;
 that collapse is their likely cause, since starved processors also add latency.
 
+**A failed attempt.** At the refusals, the copied validator had about 1 MB of a backlog of 7 MB. Leaving warned authors out of its window until its own requests were 5 s old still refused 106 of 434 orders on three cores, with a p99 of
+10.7 s, so it was not kept. A cache of checked signatures was not built: the checkers take only 27% of the processor time in this case.
+
 **A reduced test workload.** Commit d421d04 cut the simulator's copier test from 1,500 to 600 requests after it failed. The 1,500-request case is restored beside it, with its seed and assertions, as
 `UnexecutedRequestsTest.CopiersGetNoRequestOfTheCopiedValidatorRefused`. It passes on 1185bd9, with no refusal and only the three copiers warned, so it is an ordinary test. The cause of the earlier failure was not established.
 

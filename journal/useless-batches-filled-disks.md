@@ -18,7 +18,11 @@ leader up to n checks before a proposal.
 history tells them apart. A minute of an idle chain is 208 kB, which is 6 kB for each of 33 faulty validators, and less than one request of 16 KiB. Smaller balances would lower the figure, but refuse the bursts of a busy validator after a restart.
 Likewise a refill of an idle chain's 0.3 GB a day among 33 would give an honest validator's clients 100 bytes a second.
 
-The case of one leader of four has a limit of 0.9 GB a day over 40 s. Five of six runs gave 0.52 to 0.56. The sixth gave 0.89: the difference is the 160 kB of one faulty term, so it can fail if the leader's first term starts late.
+The case of one leader of four has a limit of 0.9 GB a day over 40 s. Most runs give 0.51 to 0.57, and the others 0.85 to 0.93. In each of 36 traced starts, the leader committed exactly two useless blocks in 15 s, 160 kB together,
+and every validator saw its debt within 0.5 s. In 13 of them the random leader schedule put that one term's write after the start of the measurement.
+
+Two more voting rules were rejected on paper. Covering missing batches from the leader budget in advance lets restarted voters refuse an honest leader's burst. Refusing batches without an expiry
+would pass this case, but a faulty leader need only set one.
 
 **Tests.** `UnexecutedRequestsTest.FaultyLeaderStopsAddingUselessBatchesToTheChain` and `BudgetsTest.LeaderIsExhaustedOnlyByAQuorumOfReportsAboutAtMostFLeaders`. `test_unexecuted_requests.py` has the one-time cost, as an expected failure.
 
