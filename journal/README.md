@@ -147,6 +147,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [compaction-deleted-repairs](compaction-deleted-repairs.md) | Compaction deleted the repair of a damaged archive |
 | [connection-eviction](connection-eviction.md) | Closed connections delayed new clients |
 | [cpp-client-response-limits](cpp-client-response-limits.md) | The C++ client could not receive a large result, and one endpoint could abort it |
+| [crash-loop-raised-no-alert](crash-loop-raised-no-alert.md) | A node that kept restarting raised no alert |
 | [damage-taken-for-torn-tail](damage-taken-for-torn-tail.md) | One bad bit deleted every later record |
 | [default-order-id-collision](default-order-id-collision.md) | Concurrent commands drew the same client order id |
 | [deferred-request-order](deferred-request-order.md) | Deferred requests left a connection's order |
@@ -182,6 +183,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [liquidation-backlog](liquidation-backlog.md) | Small positions delayed liquidations in another market |
 | [localnet-resume](localnet-resume.md) | A resumed localnet refused its own options, and discarded edits |
 | [losses-that-trading-permits](losses-that-trading-permits.md) | Two losses that no trading rule prevents |
+| [market-maker-cancelled-own-quotes](market-maker-cancelled-own-quotes.md) | The example market maker cancelled its new quotes |
 | [missed-alerts](missed-alerts.md) | Two alerts did not fire |
 | [old-state-after-a-heal](old-state-after-a-heal.md) | A node served old state after a heal, or after a pause during a halt |
 | [operator-input-mismatches](operator-input-mismatches.md) | A proxy URL, an upgraded genesis and extreme settings |
@@ -190,9 +192,10 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [order-lookup-budget](order-lookup-budget.md) | An order's status failed although the history was complete |
 | [orphaned-process-group](orphaned-process-group.md) | Commits during a quorum loss in one soak came from the harness |
 | [overload-test-limits](overload-test-limits.md) | Two limits of the overload tests were not met |
-| [oversized-batch-blocked-sync](oversized-batch-blocked-sync.md) | Sync could not carry everything that a chain can hold |
 | [oversized-batch](oversized-batch.md) | A certified batch that nobody served |
+| [oversized-batch-blocked-sync](oversized-batch-blocked-sync.md) | Sync could not carry everything that a chain can hold |
 | [packet-loss-backlog](packet-loss-backlog.md) | Ten seconds without a commit after packet loss |
+| [partition-during-a-snapshot-download](partition-during-a-snapshot-download.md) | A partition during a snapshot download delayed the rejoin by a minute |
 | [pinned-blocks](pinned-blocks.md) | A pin limit that only a commit freed |
 | [pruned-heights-reported-as-lost](pruned-heights-reported-as-lost.md) | A restarted node reported the heights that it had pruned as lost |
 | [publisher-clock-step](publisher-clock-step.md) | `publish-prices` kept a corrected clock step |
@@ -201,6 +204,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [python-changing-state](python-changing-state.md) | Queries of changing state were slow, and unsafe for their callers |
 | [python-concurrent-queries](python-concurrent-queries.md) | Concurrent Python queries all timed out |
 | [python-dropped-cancel](python-dropped-cancel.md) | The Python client dropped a cancel after one refusal |
+| [python-dropped-revocation](python-dropped-revocation.md) | A refused key revocation was not resent |
 | [python-false-endpoint-hides-events](python-false-endpoint-hides-events.md) | One false endpoint hid fills, or hung a Python stream or query |
 | [python-false-halt](python-false-halt.md) | The Python client inferred a halt wrongly, in both directions |
 | [python-false-snapshot-height](python-false-snapshot-height.md) | A confirmed answer had one endpoint's height |
@@ -224,7 +228,9 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [reference-model-coverage](reference-model-coverage.md) | The comparison with the reference model missed rules |
 | [repeated-pruning](repeated-pruning.md) | Pruning twice removed more than pruning once |
 | [replay-result-order](replay-result-order.md) | `replay` reported a reordering that the chain did not have |
+| [replay-truncated-sweeps](replay-truncated-sweeps.md) | A replay lost fills to the work limit |
 | [reported-commit-had-damaged-copy](reported-commit-had-damaged-copy.md) | A node reported a commit whose only stored copy was damaged |
+| [resend-refused-by-a-lagging-node](resend-refused-by-a-lagging-node.md) | A node that lacked a block refused its requests, or called them unknown |
 | [resent-skipped-request-was-overtaken](resent-skipped-request-was-overtaken.md) | A resent request was overtaken by its successor |
 | [results-damaged-everywhere](results-damaged-everywhere.md) | Results that are damaged everywhere were not recomputed |
 | [resumed-streams](resumed-streams.md) | Resumed streams never became live |
@@ -254,6 +260,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [undecided-requests-blocked-cancels](undecided-requests-blocked-cancels.md) | Undecided requests blocked cancels, and cancels blocked orders |
 | [undone-clock-step-blocked-an-account](undone-clock-step-blocked-an-account.md) | An undone clock step blocked an account |
 | [unequal-clock-steps](unequal-clock-steps.md) | A clock correction that split the validators |
+| [unexplained-segmentation-faults](unexplained-segmentation-faults.md) | Six unexplained segmentation faults |
 | [unfillable-premium](unfillable-premium.md) | An order that could not fill set the funding rate |
 | [unknown-after-restart](unknown-after-restart.md) | A stored request was unknown just after a restart |
 | [unpruned-index-runs](unpruned-index-runs.md) | Index runs of pruned heights stayed on disk |
