@@ -28,3 +28,11 @@ Each time a seller took $19,000 in the next gap. To the chain, a real move besid
 
 The condition is removed. A frozen feed is an ordinary fault and its harm is money. The other case needs honest reports that stay over half the maintenance margin apart. Its harm is a pause and a lower funding rate, and version 3 had both.
 The three `FrozenOracle*` tests pass, and `MovesThatAFaultyOracleCausesPayForNoDispute` is expected to fail.
+
+Three further rules were considered and not built:
+
+| Rule | Why it fails |
+|---|---|
+| Refund only a dispute whose report pointed towards the move | The faulty oracle chooses the direction of both |
+| Credit no move that returns to a recent price, or limit the refunds in an hour | Real prices return too. An honest oracle then loses its refund in a volatile market, where a gap is likeliest |
+| Credit no move to the oracle whose report is the new median | In a real move beside a frozen feed, that is an honest oracle |

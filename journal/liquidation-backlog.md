@@ -33,7 +33,39 @@ Let one hedge be long in the victim's market and short in that of the small posi
 The first mark price can therefore lead the second by at most the hedge's margin. The second cannot pass the bankruptcy price of the small positions before all are closed, and a block closes a bounded number.
 A victim that fails beyond both distances thus waits for a time proportional to their number. The marks wait too, so the delay creates no bad debt.
 
-Three partial remedies were considered and not built. A separate step for one market is defeated by one such hedge. Giving each account a bounded turn before any gets a second helps only a victim that fails in the same step, and the small accounts can choose to fail one step earlier.
+Two partial remedies were considered and not built. Giving each account a bounded turn before any gets a second helps only a victim that fails in the same step, and the small accounts can choose to fail one step earlier.
 Deleveraging instead of taking small bids would let one small bid close honest positions while the book behind it is deep.
 
 `LiquidationTest.SmallPositionsInOtherMarketsDelayLiquidationByLessThanThreeSeconds` fails under version 3. A block can deleverage four times as many accounts as before.
+
+## Two more rules that failed
+
+The commit "exchange: prototype two rules against liquidation backlogs" has both, and the test behind this table. The next commit removes them.
+
+- *Separate steps:* during a pass, the markets that no failing account holds take their own steps.
+- *Full budget:* each block gets the budget of 250 ms, however short it is.
+
+At a 100th of the default budget, a long in the second market is liquidated against 14,000 bids of $10. The victim has $100,000 in the first. A hedge with $20,150 of equity is long in the first and short in the second.
+Blocks take 10 ms and both prices fall by 9%, unless the row differs. The delays are in block time.
+
+| The victim fails | Current rules | Separate steps | Full budget |
+|---|---|---|---|
+| In the step of the backlog | 5.5 s | 5.5 s | 0.25 s |
+| The same, with blocks of 250 ms | 6.3 s | 6.5 s | 6.3 s |
+| In a later step | 7.0 s | 0.02 s | 0.32 s |
+| The same, and the other long has $20 in the victim's market | 7.0 s | 5.5 s | 0.32 s |
+| In a later step of a 30% fall | 7.4 s | 0.02 s, and **the hedge loses all its equity** | 0.33 s |
+
+Separate steps take a solvent account's money, and a position of $20 defeats them.
+
+The full budget moves the wait to all other requests. These are three alternating runs of the original case, with four validators on four cores of a shared machine, over loopback.
+The delay starts at the receipt of the last oracle report, so it omits the execution of that block.
+
+| | Current rules | Full budget |
+|---|---|---|
+| The liquidations' delay | 1.9 s in each run, or 69 to 81 blocks | 0.2 to 0.4 s, or 3 blocks |
+| The same, while a client repeats a cancel-all | 2.7, 1.9 and 2.0 s | 0.5, 0.3 and 0.3 s |
+| That client's highest latency | 714, 106 and 149 ms | 1,923, 724 and 619 ms |
+
+It is the only rule so far that meets the case's 12 blocks, but only because the blocks get longer. A trader could then use small positions to delay everybody's cancels and the oracles' reports, and a block's work
+would no longer be proportional to its time. A late liquidation creates no bad debt, so it is the smaller harm. The delay would also remain proportional to the backlog. Neither rule was adopted.

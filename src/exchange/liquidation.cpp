@@ -18,10 +18,6 @@ constexpr std::int64_t kCachedPositionsPerUnit = 16;
 // The account's other orders can no longer fill, and the timed cancels remove them.
 constexpr std::uint32_t kMaxCancelCount = 16;
 
-// The prototypes of journal/liquidation-backlog.md.
-const bool kHasFullBudget = std::getenv("FURROW_FULL_BUDGET") != nullptr;
-const bool kHasSeparateSteps = std::getenv("FURROW_SEPARATE_STEPS") != nullptr;
-
 // One block's steps, passes and closings of expired markets.
 class Liquidator {
  public:
@@ -40,8 +36,6 @@ class Liquidator {
       markets.apply_funding(time_ms, block_.events);
       scan_.cursor = Portfolios::kFirstSlot;
     }
-    if (kHasFullBudget) scan_.budget = kEventCost * block_.limits.max_liquidation_steps_per_second;
-    if (kHasSeparateSteps && scan_.cursor != kNoSlot) step_unaffected_markets();
     close_expired_markets();
     // Funding precedes all fills of its block, so it waits for the next one.
     while (finish_pass() && has_budget() && !is_funding_due() && check_waiting_accounts()) {
@@ -94,25 +88,6 @@ class Liquidator {
     }
     scan_.cursor = kNoSlot;
     return true;
-  }
-
-  // Steps the markets that no account of the backlog holds, and liquidates the accounts that this affects.
-  void step_unaffected_markets() {
-    std::vector<MarketId> markets = state_.markets.list_lagging_markets();
-    std::vector<AccountId> other_ids;
-    for (AccountId id; id.value < state_.accounts.get_count(kNewestLayer) && !markets.empty(); ++id.value) {
-      if (has_margin(id)) {
-        other_ids.push_back(id);
-      } else {
-        std::erase_if(markets, [&](MarketId market) { return state_.positions.get_size(id, market) != 0; });
-      }
-    }
-    if (markets.empty()) return;
-    scan_.budget -= state_.markets.move_mark_prices(state_.markets.compute_step_fraction(), block_.events, markets);
-    exposure_.reset();
-    for (const AccountId id : other_ids) {
-      while (!has_margin(id)) liquidate_account(id);
-    }
   }
 
   void close_expired_markets() {

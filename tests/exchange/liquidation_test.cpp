@@ -368,36 +368,6 @@ TEST_F(LiquidationTest, SmallPositionsInOtherMarketsDelayLiquidationByLessThanTh
   EXPECT_LT(get_size(kLargeAccount), kLots);
 }
 
-// Prints the measurements of journal/liquidation-backlog.md, at a 100th of the default budget.
-TEST_F(LiquidationTest, DISABLED_MeasureBacklogOfSmallBids) {
-  config_.limits.max_liquidation_steps_per_second /= 100;
-  for (const auto& [interval_ms, price, has_shared_market, dollars] : {std::tuple{10, 91'000U, false, 10'100},
-                                                                       {250, 91'000U, false, 10'100},
-                                                                       {10, 91'000U, false, 13'000},
-                                                                       {10, 91'000U, true, 13'000},
-                                                                       {10, 70'000U, false, 13'000}}) {
-    block_interval_ms_ = interval_ms;
-    start_with_dollars({dollars, 1'000'000, 16'200, 100'000, 20'200});
-    execute_trade(4, 1, kLots, 0);
-    execute_trade(1, 4, kLots, 1);
-    execute_trade(2, 1, 1'600'000, 1);
-    execute_trade(0, 1);
-    if (has_shared_market) execute_trade(2, 1, 200);
-    for (std::uint64_t id = 0; id < 14'000; ++id)
-      add_request(3, {set_market(1, make_order(id, Side::buy, 92'000, 110))});
-    execute_block();
-    ASSERT_EQ(get_account(3).open_order_count, 14'000);
-    for (const std::uint16_t market : {0, 1}) add_oracle_prices({price, price}, market);
-    const UnixTimeMs start_ms = block_.time_ms;
-    while (get_size(0) == kLots) execute_block();
-    const UnixTimeMs delay_ms = block_.time_ms - start_ms;
-    while (get_market(1).mark_price.value != price) execute_block();
-    std::cout << "interval_ms=" << interval_ms << " price=" << price << " has_shared_market=" << has_shared_market
-              << " dollars=" << dollars << " delay_ms=" << delay_ms << " hedge_size=" << get_size(4)
-              << " hedge_equity=" << get_account(4).equity / kDollar << '\n';
-  }
-}
-
 TEST_F(LiquidationTest, OneLotBidsBeyondBlockBudgetForceNoDeleveraging) {
   config_.resource_prices.min_notional_micros = 0;
   start_with_dollars({1'000'000, 10'100, 10'100, 100'000});
