@@ -213,8 +213,84 @@ def test_refused_cancel_beside_a_schedule_is_resent_behind_a_later_schedule(shar
     assert (account.open_order_count, account.cancel_all_deadline_ms) == (0, deadline_ms)
 
 
+def refuse_cancel_before_schedule(localnet, client, key, signer_indexes, is_same_session=True):
+    """Returns the account and the later deadline. Signer 0 is the owner, and a third signer sends another cancel."""
+    keys = [key, *(furrow.generate_key().as_trade_key(key.public_key) for _ in range(2))]
+    client.execute_actions(BID, *(furrow.AddTradeKey(entry.public_key) for entry in keys[1:])).raise_for_rejection()
+    first_key, second_key, *other_keys = (keys[index] for index in signer_indexes)
+    cancel, deadline_ms = furrow.CancelOrder(1), time.time_ns() // 10**6 + 600_000
+
+    async def run_scenario(other):
+        requests = [
+            (other if is_same_session else client).sign_actions(cancel, furrow.ScheduleCancelAll(0), key=first_key),
+            other.sign_actions(furrow.ScheduleCancelAll(deadline_ms), key=second_key),
+            *(other.sign_actions(furrow.CancelOrder(2), key=entry) for entry in other_keys),
+        ]
+        assert is_same_session or requests[0].encoded
+        futures = [await other.submit_request(request) for request in requests]
+        await asyncio.gather(*futures[1:])
+        proxy.actions = []
+        await asyncio.gather(futures[0], return_exceptions=True)
+        return await other.fetch_account()
+
+    proxy = ScriptedProxy(client, [cancel])
+    return run_with_proxies(localnet, key, [proxy], run_scenario), deadline_ms
+
+
+@pytest.mark.parametrize(
+    ("signer_indexes", "is_same_session"), [((0, 1), True), ((1, 2), True), ((1, 1, 2), True), ((0, 0), False)], ids=str
+)
+def test_refused_request_does_not_replace_a_later_schedule(
+    shared_localnet, client, key, signer_indexes, is_same_session
+):
+    account, deadline_ms = refuse_cancel_before_schedule(shared_localnet, client, key, signer_indexes, is_same_session)
+    assert account.cancel_all_deadline_ms == deadline_ms
+
+
+@pytest.mark.parametrize(
+    "signer_indexes",
+    [
+        (1, 0),
+        (1, 1),
+        pytest.param(
+            (0, 1), marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would replace the schedule")
+        ),
+    ],
+    ids=str,
+)
+def test_refused_cancel_beside_a_schedule_is_resent_with_trade_keys(shared_localnet, client, key, signer_indexes):
+    account, deadline_ms = refuse_cancel_before_schedule(shared_localnet, client, key, signer_indexes)
+    assert (account.open_order_count, account.cancel_all_deadline_ms) == (0, deadline_ms)
+
+
+@pytest.mark.parametrize("is_same_key", [False, True])
+def test_refused_revocation_is_resent_unless_its_key_was_added_again(shared_localnet, client, key, is_same_key):
+    revocation = furrow.RevokeTradeKey(furrow.generate_key().public_key)
+    addition = furrow.AddTradeKey(revocation.trade_key if is_same_key else furrow.generate_key().public_key)
+    if not is_same_key:
+        client.execute_actions(BID, furrow.AddTradeKey(revocation.trade_key)).raise_for_rejection()
+
+    async def run_scenario(other):
+        calls = other.execute_actions(revocation, furrow.CancelOrder(1)), other.execute_actions(addition)
+        await asyncio.gather(*calls, return_exceptions=True)
+        return await other.fetch_account()
+
+    proxies = [ScriptedProxy(client, [revocation]), Proxy(), Proxy()]
+    account = run_with_proxies(shared_localnet, key, proxies, run_scenario, request_lifetime_s=8)
+    assert (account.open_order_count, account.trade_keys) == (0, [addition.trade_key])
+
+
+def test_batch_executes_in_order_if_only_the_last_request_id_was_read(client):
+    expiry_ms = time.time_ns() // 10**6 + 50_000
+    first = client.sign_actions(furrow.CancelAll(), BID, expiry_ms=expiry_ms)
+    second = client.sign_actions(replace(BID, client_order_id=2), expiry_ms=expiry_ms)
+    assert second.request_id
+    for request in (first, second):
+        client.submit_request(request).result(TIMEOUT_S).raise_for_rejection()
+
+
 def mark_exported_case(exception_type, reason):
-    """A request whose bytes were read before its submission is numbered in the order of those reads."""
+    """A request whose bytes were read before its submission is numbered in the order of the calls to sign_actions."""
     exported = pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=exception_type, reason=reason))
     return pytest.mark.parametrize("is_exported", [False, exported], ids=["private", "exported"])
 

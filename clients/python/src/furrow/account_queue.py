@@ -20,8 +20,9 @@ from furrow.actions import (
     contains_order,
     is_cancel_only,
 )
-from furrow.nonces import is_ordered_nonce
-from furrow.requests import Refused, list_client_order_ids
+from furrow.keys import KEY_BYTES
+from furrow.nonces import is_earlier_in_session, is_ordered_nonce
+from furrow.requests import Refused, Request, list_client_order_ids
 from furrow.submission import Submission
 
 # The timeouts double with each consecutive timeout, up to this factor.
@@ -32,21 +33,40 @@ def _are_dependent(first_ids: set[int] | None, second_ids: set[int] | None) -> b
     return first_ids is None or second_ids is None or not first_ids.isdisjoint(second_ids)
 
 
+def _get_signer(request: Request) -> bytes:
+    return request.encoded[:KEY_BYTES]
+
+
+def _is_schedule_rejected(request: Request, schedule_nonces: dict[bytes, int], later_signers: set[bytes]) -> bool:
+    """True if the chain rejects the schedule in `request` after the ordered ones with `schedule_nonces`, by signer.
+
+    The owner's schedule number applies to every key. A trade key's applies only to itself, and another one resets it.
+    """
+    signers = {request.account_key, _get_signer(request)}
+    if not later_signers <= signers:
+        signers = {request.account_key}
+    return any(is_earlier_in_session(request.nonce, schedule_nonces.get(signer, 0)) for signer in signers)
+
+
 def _find_overtaken(candidates: list[Submission], successors: list[Submission]) -> dict[int, Submission]:
     """Returns, by index, each of `candidates` that depends on one of `successors` with a higher index."""
     if not candidates or not successors:
         return {}
     successor_indexes = {submission.index for submission in successors}
     overtaken, has_successor, has_later_schedule, has_ordered_successor = {}, False, False, False
-    has_later_addition = has_ordered_schedule = False
+    added_keys: set[bytes] = set()
+    later_signers: set[bytes] = set()
+    schedule_nonces: dict[bytes, int] = {}
     later_order_ids: set[int] | None = set()
     for submission in sorted(candidates + successors, key=lambda entry: -entry.index):
         order_ids = list_client_order_ids(submission.actions)
         has_schedule = ScheduleCancelAll in map(type, submission.actions)
         if submission.index in successor_indexes:
             has_successor, has_later_schedule = True, has_later_schedule or has_schedule
-            has_ordered_schedule |= has_schedule and is_ordered_nonce(submission.request.nonce)
-            has_later_addition |= AddTradeKey in map(type, submission.actions)
+            later_signers.add(signer := _get_signer(submission.request))
+            if has_schedule and is_ordered_nonce(submission.request.nonce):
+                schedule_nonces.setdefault(signer, submission.request.nonce)
+            added_keys.update(action.trade_key for action in submission.actions if type(action) is AddTradeKey)
             if is_ordered_nonce(submission.request.nonce) and not is_cancel_only(submission.actions):
                 has_ordered_successor = True
             if order_ids is None or later_order_ids is None:
@@ -54,10 +74,12 @@ def _find_overtaken(candidates: list[Submission], successors: list[Submission]) 
             else:
                 later_order_ids |= order_ids
         elif is_cancel_only(action for action in submission.actions if type(action) is not RevokeTradeKey):
-            # After an ordered schedule, the chain rejects an earlier one and still executes the cancels beside it.
-            has_safe_cancel = has_ordered_schedule and contains_cancel(submission.actions)
+            revoked_keys = {action.trade_key for action in submission.actions if type(action) is RevokeTradeKey}
+            # The chain executes the cancels and revocations beside a rejected schedule.
+            is_rejected = _is_schedule_rejected(submission.request, schedule_nonces, later_signers)
+            has_safe_cancel = is_rejected and (contains_cancel(submission.actions) or bool(revoked_keys))
             is_obsolete = has_schedule and has_later_schedule and not has_safe_cancel
-            if is_obsolete or (has_later_addition and not is_cancel_only(submission.actions)):
+            if is_obsolete or not revoked_keys.isdisjoint(added_keys):
                 overtaken[submission.index] = submission
         elif has_successor and (_are_dependent(order_ids, later_order_ids) or (has_ordered_successor and order_ids)):
             overtaken[submission.index] = submission
