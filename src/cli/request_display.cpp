@@ -164,11 +164,12 @@ Error explain_failure(const Chain& chain, const RefusingEndpoints& refusals, Err
   return error;
 }
 
-// The refusal of an unsent order is final at once. The check takes at most a small part of the wait that it saves.
+// The refusal of an unsent order is final at once. A silent endpoint delays the order by the check's timeout.
 void fail_on_outage(const load::Cluster& cluster, Duration lifetime) {
   constexpr int kTimeoutDivisor = 12;
-  if (const auto code =
-          client::find_stall_refusal(cluster.get_chain(), cluster.endpoints, lifetime / kTimeoutDivisor)) {
+  constexpr Duration kMaxTimeout = 250ms;
+  const Duration timeout = std::min(lifetime / kTimeoutDivisor, kMaxTimeout);
+  if (const auto code = client::find_stall_refusal(cluster.get_chain(), cluster.endpoints, timeout)) {
     fail_command(
         ExitCode::request_rejected,
         make_error("the order was refused: {}; retry after 500 ms; it was not sent", enum_to_string(*code, "")));

@@ -132,6 +132,22 @@ def test_committed_withdrawal_succeeds_with_a_full_standard_output(shared_localn
     assert re.search(r"request [0-9a-f]{48}.*committed", result.stderr, re.DOTALL)
 
 
+def test_outage_check_does_not_delay_the_failover_of_an_order_with_a_long_lifetime(shared_localnet, key_file):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(TIMEOUT_S)
+        endpoints = ",".join([f"http://127.0.0.1:{listener.getsockname()[1]}", *list_endpoints(shared_localnet)])
+        options = ("--key", key_file, "--localnet", shared_localnet.directory, "--endpoints", endpoints)
+        with subprocess.Popen(make_command(*ORDER, *options, "--lifetime-ms", 55_000)) as process:
+            with listener.accept()[0] as connection, connection.makefile("rb") as stream:
+                connection.settimeout(TIMEOUT_S)
+                start_time = time.monotonic()
+                http_request = stream.read()
+                elapsed_s = time.monotonic() - start_time
+            assert process.wait(TIMEOUT_S) == 0
+    assert http_request.startswith(b"GET /v1/status")
+    assert elapsed_s < 3
+
+
 def test_blocked_standard_output_does_not_delay_a_failover(shared_localnet, start_proxy, key_file, client):
     class AcceptingProxy(Proxy):
         async def forward_client_frame(self, frame, upstream, socket):

@@ -1,0 +1,8 @@
+# The outage check delayed an order's failover
+
+An independent, model-run test found that `furrow order place` waited up to 4.8 s at a silent endpoint before it sent the order.
+The timeout of [the outage check](python-refused-request-executes.md) was a twelfth of the order's lifetime, so it grew with `--lifetime-ms`.
+
+It is now at most 250 ms, as for the default lifetime. `test_outage_check_does_not_delay_the_failover_of_an_order_with_a_long_lifetime` measures 4.6 s without the fix.
+
+The cost: if the statuses of an outage take over 250 ms in total, the order is sent, and its refusal is reported only after the expiry.
