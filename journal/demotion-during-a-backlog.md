@@ -4,10 +4,20 @@ Status: the first case is open, and the others are no bugs. All three were leads
 
 ## An honest leader is demoted while a needed voter has a backlog
 
-One of four validators stalls its executor for 20 s. In the last second, a faulty one starts to withhold its votes. The terms that then fail demote their honest leaders in about two thirds of the seeds.
+One of four validators stalls its executor for 20 s. In the last second, a faulty one starts to withhold its votes. The terms that then fail demote their honest leaders in about two thirds of the seeds (8 of 20 with the recovery timer).
 
-Two of the four do not vote then, which is more than f, and the promise excludes a backlog. The voter could announce its backlog, so that the others extend their timers or demote nobody. That was not built:
-a faulty validator can make the same announcement, which lengthens each [stalled term](runs-of-stalling-leaders.md) or spares its leader. Requiring more than f announcements would not cover this case.
+Two of the four do not vote then, which is more than f, and the promise excludes a backlog.
+
+I tried letting the voter announce its backlog, and one announcement [exempt the term](runs-of-stalling-leaders.md#a-recovery-timer-whose-terms-demote-nobody), on top of the since reverted recovery timer: a validator that is far behind sent an early suspicion, and one of those sufficed instead of f + 1.
+
+| Simulated | Kept rule | One announcement exempts |
+|---|---|---|
+| Seeds of 20 that demote an honest leader | 8 | 0 |
+| Five of 16 censor, and one of them always announces: are they demoted? | Yes | Never |
+| The same, with inflated round trips: median and p99 of the orders | 26 and 1,106 ms | 644 and 1,634 ms |
+
+That breaks a promise within its assumptions for a case outside them. No count of announcements does better: this case has one, and f liars can make f. A quota of announcements per validator was not built. A backlog can outlast any quota, and each unit of it
+gives colluders one more stall without a demotion.
 
 Expected failure: `StrategyTest.VotesWithheldDuringAnotherVotersBacklogCanDemoteAnHonestLeader`.
 

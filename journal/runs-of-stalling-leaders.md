@@ -1,6 +1,6 @@
 # Three stalling leaders in a row
 
-Status: fixed where a minority inflates the timers, and open where the honest validators are far apart. Of three earlier attempts, two broke another promise, and one slowed the recovery from ordinary faults.
+Status: open. Four fixes were tried. Two broke another promise, and two slowed the recovery from ordinary faults.
 
 ## Problem
 
@@ -42,9 +42,11 @@ only the first leader of a run is. I chose the latter, so silent leaders stayed 
 
 Starting the recovery one term later would keep most demotions, but by the timer's formula leaves 4.8 s on loopback, and over 5 s after large blocks. Skipping the next turn of a leader whose demotion is not yet certified has the same ambiguity. Neither was built.
 
-## The fix: a recovery timer whose terms demote nobody
+## A recovery timer whose terms demote nobody
 
-The shorter timers failed because one timer both ended a term and demoted its leader. The [recovery timer](../docs/consensus.md#the-recovery-timer) only ends it. It runs for 2 s after a view change, and only if the farthest
+Commit 59320a7 has the fourth attempt and its tests. It was [reverted](#why-it-was-reverted).
+
+The shorter timers failed because one timer both ended a term and demoted its leader. The recovery timer only ends it. It runs for 2 s after a view change, and only if the farthest
 peer is far beyond the measured rounds, so a plain LAN and a network of evenly spread sites behave as before.
 
 | Stalling leaders in a row | Validators | Longest time without an order commit, with proposals 530 ms late | 140 ms late, within the recovery timer |
@@ -84,12 +86,29 @@ In the opposite case, liars can now waste the 2 s, at the price of one demotion 
 | Withhold votes and proposals | 2.2 s | 4.1 s | 2 | 3 |
 | Withhold votes, and delay proposals and QCs | 2.2 s | 3.9 s | 2 | 4 |
 
+### Why it was reverted
+
+An independent, model-run test on real processes used a quorum that is normally nearby and suddenly needs distant validators.
+
+| Fault | Without the recovery timer (46010b8) | With it |
+|---|---|---|
+| Nearby liars stall or withhold votes: runs with over 5 s without a commit | None | 4 of 9 |
+| A nearby validator's fsync stalls: time without a commit | 2.2 s | 4.1 s |
+
+`find_early_expiry_time` kept the round time from before the fault for 2 s, so it ended one honest leader's term after another. Its allowance also omitted the transfer time.
+The last two rows under "Cost" had shown this, and I had misjudged it as an attack only. The timer thus moved the violation of the 5 s bound to another case, and slowed the recovery from an ordinary fault.
+It also broke the documented rule that an honest leader is timed out only by timers that allow for withheld votes.
+
+Two remedies were not built, for lack of time: ending the period once a QC needs a distant vote, and a backoff after each early expiry. Both need a test against colluders. A faulty leader chooses the votes of its QC, so it could end
+the period. Each stalling leader causes an early expiry, so a run of them would lengthen its own timer.
+
 ## What remains
+
+With 33 of 100 faulty, three given terms all have faulty leaders with a probability of at most 3.6%, and colluders can wait for such a run. They are then demoted, so they can do it about 11 times
+in a demotion period of 40,000 terms. With `max_round_trip_ms` at 25, a stalled term lasts about 0.5 s, and ten in a row have a probability below 0.002%.
+Random runs meet it too, all with round trips of 200 ms: about one mixed seed in 1,000 with ten validators. In one, a leader had the first and the third of three failed terms. In others, two faulty leaders sufficed,
+because restarted validators that the quorum needed were still abstaining.
+`StrategyTest.ThreeStallingLeadersInARowExceedTheResumeTimeout` expects the failure.
 
 If every honest quorum has long round trips, an honest leader needs the long timer, and a faulty one can use it. At 200 ms, a commit takes three round trips and a view change one. A faulty leader that behaves until its third QC is due
 thus costs 0.8 s under any timer, and six of them exceed 5 s. The view timer also allows for withheld batches, so three do, or two while restarted validators abstain (seed 3005800). Seed 2600100 with 31 validators and those round trips still fails too.
-`StrategyTest.ThreeStallingLeadersInARowExceedTheResumeTimeoutOnAWideAreaNetwork` expects the failure.
-
-With 33 of 100 faulty, three given terms all have faulty leaders with a probability of at most 3.6%, and colluders can wait for such a run. They are then demoted, so they can do it about 11 times
-in a demotion period of 40,000 terms. On a LAN, the recovery timer ends a term after at most about 0.4 s, so a run must have six or seven leaders to outlast it: at most 0.13%.
-A quorum of early suspicions needs every honest validator while f faulty ones send none, so one distant honest validator makes the network a wide-area one in this sense.

@@ -42,10 +42,34 @@ Tests: the `ClockTest` cases with `OnlyOneRunningValidator` or `IfAValidatorIsDo
 Cost: while the quorum needs faulty validators, and no honest voter has seen a block certified with its own time since its start, they can hold block time back for up to the timeout. They can also make honest validators follow a wrong step of at most the timeout. They could already halt the chain then.
 A lasting correction of 12 to 300 s in the third row's situation now refuses orders until the timeout, as it does when no validator restarts.
 
+## A lasting correction of 12 to 40 s: a rejected fix
+
+**Found by** checking why the known issue began at 12 s, although a block executes an order from a clock that is up to 57 s ahead.
+
+**Cause.** Each gateway took blocks that were over 12 s old for an error of its own clock, and refused every request, so that its clients would fail over. After a correction of all clocks, all did.
+
+**Attempt.** Consensus tells the gateway when a quorum reports a step. The limit is then 40 s, which leaves the 20 s of the clients' cancels, and covers a mix-up of UTC with GPS time or TAI. A validator whose clock steps alone still reports `clock_skew`.
+So does a follower, which hears no reports.
+
+**Test.** A process test sent deposits throughout a correction of all clocks by 37 s. It failed without the change, and was dropped with it.
+
+**Cost.** Until the timeout, a delayed request can execute up to 40 s after its expiry by the corrected clocks. If the step is wrong, the validators stay ready while they refuse the short-lived requests of clients with correct clocks.
+
+**Rejected** in a code review, before its testing was complete. Expiry is judged by block time, so after a correction of 37 s, an accepted order with a lifetime of 3 s stays executable for 40 s. A faulty validator or a short partition could execute it
+that late, although an order must execute within 3 s or never. A refusal costs only time. The attempt also counted reports of a step without comparing their sizes.
+
 ## Open cases
 
-| Case | Why it stays | Expected failure in `ClockTest` |
-|---|---|---|
-| More than f validators restart together during a step, while faulty ones stay connected and do not vote. Nothing commits until the step ends. | The restarted validators have the same inputs as if the reporters lied and the others were slow. | `AStepThatOnlyOneHonestValidatorHasSeenExceedsTheResumeTimeoutIfAConnectedOneIsSilent` |
-| After a lasting correction of all clocks by over 12 s, blocks commit but orders are refused until the timeout. From 8 s on, followers refuse queries. | Until the timeout it equals a step that will be undone, which must not move block time. | `OrdersExceedTheResumeTimeoutAfterALargeCorrectionOfAllClocks` |
-| A step of at most 8 s is followed. If it is undone, orders with a lifetime of 3 s expire for up to 5 s. | Until it is undone, it equals a correction. Ignoring a correction of 6 to 8 s would make every follower refuse queries for 300 s, and any ignored one lets orders execute that long after their expiry. | `AnUndoneStepBelowTheThresholdLeavesBlockTimeAhead` |
+Each has an expected failure in `ClockTest`. The proofs compare two runs in which the deciding validators have the same inputs.
+
+**A lasting correction of over 12 s refuses orders until the timeout** (`OrdersExceedTheResumeTimeoutAfterALargeCorrectionOfAllClocks`). Until then, the run equals one in which the step is undone just before the timeout. That one
+must leave block time intact, and block time never goes back, so neither may follow the step. A block executes only expiries within `max_request_lifetime_ms` of its time, which bounds the replay filter and the proofs of expiry. So no rule commits
+orders beyond a step of 57 s, or default cancels beyond 40 s. Between the two, a client could place orders that it cannot cancel. Below 40 s it is a trade-off, described above. From 8 s on, followers refuse queries.
+
+**More than f validators restart together during a step, while faulty ones stay connected and do not vote** (`AStepThatOnlyOneHonestValidatorHasSeenExceedsTheResumeTimeoutIfAConnectedOneIsSilent`). Of four, A and B have restarted, C reports
+an earlier time, and D is silent. If C is honest, only blocks with C's time both commit and survive an undone step. If C lies and D is merely slow, A and B see the same, and following C lets one liar hold block time back, so that orders stop or execute after their expiry.
+That is the first rule under "Rejected" above. A clock reading on disk would separate the runs after a restart of the process, but not after a reboot or with a new disk. It was not built.
+
+**An undone step of at most 8 s leaves block time ahead** (`AnUndoneStepBelowTheThresholdLeavesBlockTimeAhead`). Up to 2 s is the permitted skew, by which any leader can advance block time.
+From 2 to 8 s it is a trade, not a proof. An undone step expires 3 s orders once, for at most 5 s. Ignoring it would instead extend every order's lifetime by the step for 300 s after each lasting correction of that size, which is the
+commoner fault, and would extend the previous case to those steps.

@@ -30,7 +30,7 @@ Result<void> verify_quorum(const Chain& chain, const crypto::Verifier& verifier,
 
 Height TimeoutCertificate::get_highest_qc_height() const {
   Height highest;
-  for (const TimeoutSignature& entry : signatures) highest = std::max(highest, entry.data.get_highest_qc_height());
+  for (const TimeoutSignature& entry : signatures) highest = std::max(highest, entry.highest_qc_height);
   return highest;
 }
 
@@ -40,8 +40,8 @@ Hash hash_proposal(const Chain& chain, Height height, const Hash& block_id) {
 
 Hash hash_vote(const Chain& chain, const VoteData& data) { return hash_values(Domain::vote, chain.get_id(), data); }
 
-Hash hash_timeout(const Chain& chain, Term term, Height highest_qc_height, ExemptionMask exemption_mask) {
-  return hash_values(Domain::timeout, chain.get_id(), term, make_timeout_data(highest_qc_height, exemption_mask));
+Hash hash_timeout(const Chain& chain, Term term, Height highest_qc_height) {
+  return hash_values(Domain::timeout, chain.get_id(), term, highest_qc_height);
 }
 
 Hash hash_hand_over(const Chain& chain, Term term, PeerIndex successor) {
@@ -67,8 +67,7 @@ Result<void> verify_certificate(const Chain& chain, const crypto::Verifier& veri
   std::vector<Hash> digests;
   digests.reserve(chain.get_quorum_size());
   return verify_quorum(chain, verifier, certificate.signatures, [&](const TimeoutSignature& entry) -> const Hash& {
-    return digests.emplace_back(
-        hash_timeout(chain, certificate.term, entry.data.get_highest_qc_height(), entry.data.get_exemption_mask()));
+    return digests.emplace_back(hash_timeout(chain, certificate.term, entry.highest_qc_height));
   });
 }
 

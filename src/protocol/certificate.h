@@ -48,31 +48,11 @@ struct QuorumCertificate {
   }
 };
 
-// The terms whose timeouts demote no leader. Bit i is for the i-th term before the one that times out, and the highest
-// bit also for all earlier terms.
-using ExemptionMask = std::uint16_t;
-inline constexpr unsigned kExemptionBitCount = 15;
-
-// What a timeout signs besides its term. With an empty mask, it has the encoding of a Height, as in stored
-// certificates.
-struct TimeoutData {
-  static constexpr unsigned kHeightBitCount = 48;
-  std::uint64_t bits = 0;
-  FURROW_RECORD(TimeoutData, bits)
-
-  [[nodiscard]] Height get_highest_qc_height() const { return {bits % (std::uint64_t{1} << kHeightBitCount)}; }
-  [[nodiscard]] ExemptionMask get_exemption_mask() const { return static_cast<ExemptionMask>(bits >> kHeightBitCount); }
-};
-
-[[nodiscard]] inline TimeoutData make_timeout_data(Height highest_qc_height, ExemptionMask exemption_mask = 0) {
-  return {highest_qc_height.value | std::uint64_t{exemption_mask} << TimeoutData::kHeightBitCount};
-}
-
 struct TimeoutSignature {
   PeerIndex signer = 0;
-  TimeoutData data;
+  Height highest_qc_height;
   Signature signature;
-  FURROW_RECORD(TimeoutSignature, signer, data, signature)
+  FURROW_RECORD(TimeoutSignature, signer, highest_qc_height, signature)
 };
 
 // Exactly a quorum of timeouts for `term`, in ascending signer order. It opens the next term.
@@ -87,8 +67,7 @@ struct TimeoutCertificate {
 // The digests that validators sign.
 [[nodiscard]] Hash hash_proposal(const Chain& chain, Height height, const Hash& block_id);
 [[nodiscard]] Hash hash_vote(const Chain& chain, const VoteData& data);
-[[nodiscard]] Hash hash_timeout(const Chain& chain, Term term, Height highest_qc_height,
-                                ExemptionMask exemption_mask = 0);
+[[nodiscard]] Hash hash_timeout(const Chain& chain, Term term, Height highest_qc_height);
 [[nodiscard]] Hash hash_hand_over(const Chain& chain, Term term, PeerIndex successor);
 
 [[nodiscard]] QuorumCertificate make_genesis_certificate(const Chain& chain);

@@ -78,9 +78,8 @@ void ConsensusLiar::hand_over_accomplice_term(Term term) {
 }
 
 bool ConsensusLiar::affects_next_leader(const Proposal& proposal) const {
-  return consensus::find_successor(*proposal.block) ||
-         schedule_.find_handed_over_term(proposal.certificates.highest_qc.data) >
-             context_.chain.get_term(proposal.block->height);
+  return proposal.block->successor || schedule_.find_handed_over_term(proposal.certificates.highest_qc.data) >
+                                          context_.chain.get_term(proposal.block->height);
 }
 
 // As a successor it proposes nothing. As a leader it names any validator, or the one that the next leader chose, which

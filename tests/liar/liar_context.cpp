@@ -78,8 +78,7 @@ void LiarContext::sign_message(PeerMessage& message) const {
 }
 
 void LiarContext::sign_timeout(Timeout& timeout) const {
-  const Hash digest =
-      hash_timeout(chain, timeout.term, timeout.certificates.highest_qc.data.height, timeout.exemption_mask);
+  const Hash digest = hash_timeout(chain, timeout.term, timeout.certificates.highest_qc.data.height);
   timeout.signature = signer.sign_message(digest.get_view());
 }
 

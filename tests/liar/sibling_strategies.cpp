@@ -51,7 +51,7 @@ class JunkSiblings final : public FixedStrategy {
     const std::vector<Batch> batches = make_batches();
     BlockContent block = *proposal.block;
     ++block.time_ms;
-    if (consensus::find_successor(block)) block.successor.reset();
+    block.successor.reset();
     block.batches.clear();
     std::ranges::transform(batches, std::back_inserter(block.batches), make_batch_reference);
     log_step("sibling", block.height);

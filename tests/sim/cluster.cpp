@@ -154,11 +154,11 @@ void Cluster::expect_convergence() {
   liveness_checker_.expect_new_order(hosts);
 }
 
-void Cluster::expect_stable_service(Duration duration, const std::function<bool()>& should_stop) {
+void Cluster::expect_stable_service(Duration duration) {
   simulator_.write_trace("stable phase of {} ms", duration / 1ms);
   ++statistics_.stable_phases;
   demotion_checker_.start_checking();
-  liveness_checker_.expect_continuous_commits(list_honest_hosts(), duration, should_stop);
+  liveness_checker_.expect_continuous_commits(list_honest_hosts(), duration);
   demotion_checker_.stop_checking();
 }
 

@@ -66,9 +66,8 @@ class Cluster {
   void expect_convergence();
 
   // Call after expect_convergence(). Requires that for `duration` every order sent to an honest host commits, that no
-  // gap between their commits exceeds kResumeTimeout, and that no honest validator is demoted. Once `should_stop`
-  // holds, it continues for at most kResumeTimeout.
-  void expect_stable_service(Duration duration, const std::function<bool()>& should_stop = {});
+  // gap between their commits exceeds kResumeTimeout, and that no honest validator is demoted.
+  void expect_stable_service(Duration duration);
   void expect_progress(std::string_view description, Duration timeout, const std::function<bool()>& condition);
 
  private:

@@ -33,12 +33,10 @@ void LivenessChecker::expect_new_order(const std::vector<Host*>& hosts) {
   });
 }
 
-void LivenessChecker::expect_continuous_commits(const std::vector<Host*>& hosts, Duration duration,
-                                                const std::function<bool()>& should_stop) {
-  MonotonicTime end_time = simulator_.get_time() + duration;
+void LivenessChecker::expect_continuous_commits(const std::vector<Host*>& hosts, Duration duration) {
+  const MonotonicTime end_time = simulator_.get_time() + duration;
   probes_.clear();
   const auto has_order_committed = [&] {
-    if (should_stop && should_stop()) end_time = std::min(end_time, simulator_.get_time() + kResumeTimeout);
     if (simulator_.get_time() < end_time) submit_probe(hosts);
     std::erase_if(probes_, [&](const Probe& probe) { return check_failed_probe(probe); });
     const std::optional<Duration> latency = remove_committed_probes();

@@ -17,8 +17,7 @@ class LivenessChecker {
   // Requires that one of `hosts` accepts a new order and reports it committed in time.
   void expect_new_order(const std::vector<Host*>& hosts);
   // Sends orders for `duration`. Requires that all commit, each in time after the previous one.
-  void expect_continuous_commits(const std::vector<Host*>& hosts, Duration duration,
-                                 const std::function<bool()>& should_stop);
+  void expect_continuous_commits(const std::vector<Host*>& hosts, Duration duration);
 
  private:
   struct Probe {

@@ -75,8 +75,8 @@ Certificates ScriptedCluster::open_term(Term term, const QuorumCertificate& high
   TimeoutCertificate certificate{term - 1};
   const Hash digest = hash_timeout(cluster_.get_chain(), certificate.term, highest_qc.data.height);
   for (const PeerIndex signer : std::span{peer_indexes_}.first(cluster_.get_chain().get_quorum_size())) {
-    certificate.signatures.push_back({signer, make_timeout_data(highest_qc.data.height),
-                                      cluster_.get_signer(signer).sign_message(digest.get_view())});
+    certificate.signatures.push_back(
+        {signer, highest_qc.data.height, cluster_.get_signer(signer).sign_message(digest.get_view())});
   }
   return {highest_qc, std::nullopt, std::move(certificate)};
 }

@@ -1,8 +1,6 @@
 // The adversary's fixed strategies. Cluster::expect_stable_service checks order gaps, refusals and demotions.
 #include <gtest/gtest-spi.h>
 
-#include <numeric>
-
 #include "sim/running_cluster.h"
 
 namespace furrow::sim {
@@ -19,14 +17,6 @@ void expect_stable_service(RunningCluster& run, Duration duration = 10s) {
 
 std::int64_t get_target_count(RunningCluster& run, std::string_view name, std::string_view labels = {}) {
   return run.cluster.list_honest_hosts().front()->get_metrics().get_counter(name, "", std::string{labels}).get();
-}
-
-// Of seven validators, 5 and 6 become distant.
-void set_distant_round_trips(RunningCluster& run) {
-  for (HostIndex host = 0; host < 7; ++host) {
-    for (const HostIndex distant : {5, 6}) run.cluster.get_network().set_round_trip(host, distant, 240ms);
-  }
-  run.simulator.run_for(3s);
 }
 
 TEST(StrategyTest, AnOversizedBatchGetsNoVote) {
@@ -77,61 +67,19 @@ TEST(StrategyTest, SiblingsStopGrowingTheDiskOnceTheirLeadersBudgetIsUsed) {
   EXPECT_LT(disk.get_used_bytes(), used_bytes + kMebibyte);
 }
 
-// The first f validators inflate their round trips, and stall once they lead `run_length` terms in a row.
-void run_stalling_leaders(ClusterOptions options, std::size_t run_length, std::uint32_t proposal_delay_ms) {
-  std::vector<PeerIndex> liars((options.validator_count - 1) / 3);
-  std::iota(liars.begin(), liars.end(), PeerIndex{0});
-  options.liar_heartbeat_delay = 250ms;
-  RunningCluster run{
-      options,
-      1,
-      100ms,
-      liars,
-      {.strategy = {{.strategy = stalled_run, .run_length = run_length}}, .proposal_delay_ms = proposal_delay_ms}};
-  run.simulator.run_for(3s);
-  run.adversary.start_fixed_strategy();
-  const std::int64_t initial_count = get_target_count(run, "consensus_view_changes_total");
-  const auto has_run_ended = [&] {
-    return std::cmp_greater_equal(get_target_count(run, "consensus_view_changes_total") - initial_count, run_length);
+// Expected to fail: a known issue. Each faulty term lasts as long as a distant honest quorum could need.
+TEST(StrategyTest, ThreeStallingLeadersInARowExceedTheResumeTimeout) {
+  const auto run_cluster = [] {
+    RunningCluster run{{.validator_count = 10, .liar_heartbeat_delay = 250ms},
+                       1,
+                       100ms,
+                       {0, 1, 2},
+                       {.strategy = {{.strategy = stalled_run, .run_length = 3}}, .proposal_delay_ms = 530}};
+    run.simulator.run_for(3s);
+    run.adversary.start_fixed_strategy();
+    run.cluster.expect_stable_service(10min);
   };
-  run.cluster.expect_stable_service(10min, has_run_ended);
-  EXPECT_TRUE(run.simulator.get_violation() || has_run_ended());
-  fmt::print("longest time without an order commit: {} ms\n", run.cluster.get_statistics().max_order_gap_ms);
-}
-
-// With the shorter delay, two blocks of each term are certified before the recovery timer expires.
-TEST(StrategyTest, OrdersCommitAmongThreeStallingLeadersInARow) {
-  for (const std::uint32_t delay_ms : {530, 140}) run_stalling_leaders({.validator_count = 10}, 3, delay_ms);
-}
-
-// Expected to fail: a known issue. Each faulty term lasts as long as the distant honest quorum could need.
-TEST(StrategyTest, ThreeStallingLeadersInARowExceedTheResumeTimeoutOnAWideAreaNetwork) {
-  EXPECT_NONFATAL_FAILURE(
-      run_stalling_leaders({.validator_count = 10, .links = {.site_round_trips = {{200ms}}}}, 3, 400),
-      "on a stable network");
-}
-
-// Two honest validators are distant. Two nearby faulty ones vote until one of them has stalled, so the recovery timer
-// is too short for the next leaders. If only validator 2 hears their early suspicions, it alone times out early.
-TEST(StrategyTest, TheRecoveryTimerDemotesNoHonestLeaderThatNeedsDistantVotes) {
-  for (const bool is_selective : {false, true}) {
-    std::int64_t early_timeout_count = 0;
-    for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-      SCOPED_TRACE(seed);
-      RunningCluster run{{.validator_count = 7}, seed, 100ms, {0, 1}};
-      set_distant_round_trips(run);
-      run.cluster.get_network().set_filter([&](HostIndex sender, HostIndex receiver, const PeerMessage& message) {
-        const auto* timeout = find_message<ConsensusPeerMessage, Timeout>(message);
-        if (timeout != nullptr) run.adversary.set_strategy({liar::Behavior::selective_votes});
-        const auto* suspicion = find_message<ConsensusPeerMessage, Suspicion>(message);
-        return !is_selective || sender > 1 || receiver == 2 || suspicion == nullptr || !suspicion->is_early;
-      });
-      run.adversary.set_strategy({liar::Behavior::withheld_proposals});
-      run.cluster.expect_stable_service(10s);
-      early_timeout_count += get_target_count(run, "consensus_timeouts_total", "reason=\"recovery_timer_expired\"");
-    }
-    EXPECT_GT(early_timeout_count, 0);
-  }
+  EXPECT_NONFATAL_FAILURE(run_cluster(), "on a stable network");
 }
 
 // Expected to fail in some seed: a known issue. The other validators cannot tell the needed voter's backlog from a
@@ -163,7 +111,10 @@ TEST(StrategyTest, BatchesWithheldFromDistantVotersDemoteNoHonestLeader) {
   for (std::uint64_t seed = 1; seed <= 25; ++seed) {
     SCOPED_TRACE(seed);
     RunningCluster run{{.validator_count = 7}, seed, 100ms, {0, 1}, {.invented_batch_count = 16}};
-    set_distant_round_trips(run);
+    for (HostIndex host = 0; host < 7; ++host) {
+      for (const HostIndex distant : {5, 6}) run.cluster.get_network().set_round_trip(host, distant, 240ms);
+    }
+    run.simulator.run_for(3s);
     run.adversary.set_strategy({selective_votes, withheld_batches, replayed_orders, withheld_payloads});
     run.cluster.expect_stable_service(20s);
   }

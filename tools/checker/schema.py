@@ -140,7 +140,7 @@ RECORDS = {
     "CommitRecord": "blocks:CommittedBlockRecord[] certificate:QuorumCertificate",
     "CommitReference": "block_offset:u64 block_size:u32 safety_offset:u64 safety_size:u32 "
     "invalid_signature_indexes:u32[]",
-    "TimeoutSignature": "signer:u16 data:u64 signature:bytes64",
+    "TimeoutSignature": "signer:u16 highest_qc_height:u64 signature:bytes64",
     "TimeoutCertificate": "term:u64 signatures:TimeoutSignature[]",
     "SafetyRecord": "last_proposed_height:u64 last_voted_height:u64 locked_height:u64 first_signing_term:u64 "
     "highest_qc:QuorumCertificate commit_qc:QuorumCertificate? highest_tc:TimeoutCertificate? "

@@ -83,9 +83,8 @@ class SafetyRules {
   [[nodiscard]] Result<Vote, VoteRefusal> sign_vote(const VerifiedProposal& proposal, const Ancestry& ancestry,
                                                     const std::optional<ExecutionHeader>& header, UnixTimeMs now_ms);
 
-  // Abstains for the rest of the current term, whose leader is not to be demoted if `is_exempt`. Requires
-  // !is_recovering().
-  [[nodiscard]] Timeout sign_timeout(bool is_exempt = false);
+  // Abstains for the rest of the current term. Requires !is_recovering().
+  [[nodiscard]] Timeout sign_timeout();
   // Safety does not depend on it, so it needs no durable record.
   [[nodiscard]] HandOver sign_hand_over(Term term, PeerIndex successor) const;
 

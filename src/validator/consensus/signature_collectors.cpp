@@ -22,9 +22,7 @@ std::optional<TimeoutCertificate> TimeoutCollector::add_timeout(PeerIndex signer
   if (timeout.term < term_) return std::nullopt;
   if (timeout.term > term_) signatures_.clear();
   term_ = timeout.term;
-  const TimeoutSignature entry{signer,
-                               make_timeout_data(timeout.certificates.highest_qc.data.height, timeout.exemption_mask),
-                               timeout.signature};
+  const TimeoutSignature entry{signer, timeout.certificates.highest_qc.data.height, timeout.signature};
   if (!signatures_.try_emplace(signer, entry).second || signatures_.size() != chain_.get_quorum_size()) {
     return std::nullopt;
   }

@@ -1,7 +1,5 @@
 #include "consensus/view_timer.h"
 
-#include <utility>
-
 #include "consensus/safety_rules.h"
 
 namespace furrow::consensus {
@@ -18,14 +16,6 @@ constexpr int kFetchSlowdownFactor = 4;
 // heal.
 constexpr int kMaxGrowthStepCount = 8;
 
-// One round trip for the vote, and one to fetch a batch that a faulty author withheld.
-Duration compute_allowance(Duration pacing_delay, Duration round_time) {
-  return std::max(pacing_delay, 2 * round_time) + kHeightSlack;
-}
-
-// Two round trips let a voter fetch a block and its batches that the previous leader withheld.
-Duration compute_base_reserve(Duration round_time) { return kReserveSlack + 2 * round_time; }
-
 }  // namespace
 
 void ViewTimer::start_term(MonotonicTime now) {
@@ -36,12 +26,9 @@ void ViewTimer::start_term(MonotonicTime now) {
   height_ = {now};
   overrun_ = {};
   max_overrun_ = {};
-  early_overrun_ = {};
 }
 
-void ViewTimer::start_term_after_view_change(MonotonicTime now, bool is_exempt) {
-  // Faulty validators can end honest leaders' terms in that period, so each period must cost them a demotion.
-  if (!is_exempt && std::exchange(may_start_recovery_period_, false)) recovery_end_time_ = now + kRecoveryPeriod;
+void ViewTimer::start_term_after_view_change(MonotonicTime now) {
   if (now >= get_expiry_time()) {
     // Up to f expired terms in a row can be faulty leaders, and two a needed voter's restart. More show that the
     // reserve is too small.
@@ -58,7 +45,6 @@ void ViewTimer::start_term_after_certificate(MonotonicTime now) {
   start_next_height(now);
   // The network is fast again, and a large reserve would only help faulty leaders.
   if (max_overrun_ < get_base_reserve()) growth_step_count_ = 0;
-  recovery_end_time_ = {};
   start_term(now);
 }
 
@@ -66,8 +52,6 @@ void ViewTimer::start_next_height(MonotonicTime now) {
   end_local_wait(now);
   overrun_ = std::clamp(overrun_ + (now - get_allowance_end_time()), Duration{}, get_reserve() + catch_up_reserve_);
   max_overrun_ = std::max(max_overrun_, overrun_);
-  early_overrun_ = std::clamp(early_overrun_ + (now - get_early_allowance_end_time()), Duration{},
-                              compute_base_reserve(rounds_.get_round_time()));
   height_ = {now};
 }
 
@@ -101,33 +85,22 @@ void ViewTimer::end_local_wait(MonotonicTime now) {
   height_.local_wait_start_time.reset();
 }
 
-Duration ViewTimer::get_pacing_delay() const {
-  return height_.work_start_time ? std::clamp(*height_.work_start_time - height_.start_time,
-                                              chain_.get_min_block_interval(), chain_.get_block_interval())
-                                 : chain_.get_block_interval();
-}
-
-Duration ViewTimer::get_local_wait() const {
-  return height_.local_wait_start_time ? kMaxLocalWait : height_.local_wait;
+// One round trip for the vote, and one to fetch a batch that a faulty author withheld.
+Duration ViewTimer::get_allowance(Duration pacing_delay) const {
+  return std::max(pacing_delay, 2 * rounds_.get_round_bound()) + kHeightSlack;
 }
 
 MonotonicTime ViewTimer::get_allowance_end_time() const {
-  return height_.start_time + compute_allowance(get_pacing_delay(), rounds_.get_round_bound()) +
-         height_.transfer_allowance + get_local_wait();
+  const Duration pacing_delay = height_.work_start_time
+                                    ? std::clamp(*height_.work_start_time - height_.start_time,
+                                                 chain_.get_min_block_interval(), chain_.get_block_interval())
+                                    : chain_.get_block_interval();
+  return height_.start_time + get_allowance(pacing_delay) + height_.transfer_allowance +
+         (height_.local_wait_start_time ? kMaxLocalWait : height_.local_wait);
 }
 
-MonotonicTime ViewTimer::get_early_allowance_end_time() const {
-  return height_.start_time + compute_allowance(get_pacing_delay(), rounds_.get_round_time()) + get_local_wait();
-}
-
-std::optional<MonotonicTime> ViewTimer::find_early_expiry_time() const {
-  const Duration round_time = rounds_.get_round_time();
-  if (rounds_.get_round_bound() <= compute_allowance({}, round_time)) return std::nullopt;
-  const MonotonicTime time = get_early_allowance_end_time() + compute_base_reserve(round_time) - early_overrun_;
-  return time < recovery_end_time_ ? std::optional{time} : std::nullopt;
-}
-
-Duration ViewTimer::get_base_reserve() const { return compute_base_reserve(rounds_.get_round_bound()); }
+// Two round trips let a voter fetch a block and its batches that the previous leader withheld.
+Duration ViewTimer::get_base_reserve() const { return kReserveSlack + 2 * rounds_.get_round_bound(); }
 
 Duration ViewTimer::get_reserve() const { return get_base_reserve() + get_base_reserve() * growth_step_count_ / 2; }
 
@@ -135,9 +108,7 @@ MonotonicTime ViewTimer::get_expiry_time() const {
   return get_allowance_end_time() + get_reserve() + catch_up_reserve_ - overrun_;
 }
 
-Duration ViewTimer::get_idle_timeout() const {
-  return compute_allowance(chain_.get_block_interval(), rounds_.get_round_bound()) + get_reserve();
-}
+Duration ViewTimer::get_idle_timeout() const { return get_allowance(chain_.get_block_interval()) + get_reserve(); }
 
 Duration ViewTimer::get_longest_idle_timeout() const {
   const Duration own_bound = rounds_.get_round_bound();

@@ -37,8 +37,8 @@ QuorumCertificate TestNetwork::certify_vote(const VoteData& data) const {
 TimeoutCertificate TestNetwork::certify_timeout(Term term, Height highest_qc_height) const {
   TimeoutCertificate certificate{term};
   for (PeerIndex signer = 0; certificate.signatures.size() < chain.get_quorum_size(); ++signer) {
-    certificate.signatures.push_back({signer, make_timeout_data(highest_qc_height),
-                                      sign_digest(signer, hash_timeout(chain, term, highest_qc_height))});
+    certificate.signatures.push_back(
+        {signer, highest_qc_height, sign_digest(signer, hash_timeout(chain, term, highest_qc_height))});
   }
   return certificate;
 }

@@ -52,33 +52,6 @@ TEST_F(ViewTimerTest, InflatedRoundTripsCountUpToALimit) {
   EXPECT_EQ(get_remaining_time(), limit);
 }
 
-TEST_F(ViewTimerTest, RecoveryTimerRunsOnlyAfterAViewChangeAndIfAPeerIsFarBeyondTheQuorum) {
-  measure_round_trips(33, 250ms);
-  EXPECT_EQ(timer.find_early_expiry_time(), std::nullopt);
-  expire_terms(1);
-  timer.set_work_pending(now);
-  EXPECT_EQ(timer.find_early_expiry_time(), now + 45ms + 204ms);
-  measure_round_trips(33, 44ms);
-  EXPECT_EQ(timer.find_early_expiry_time(), std::nullopt);
-  measure_round_trips(50, 250ms);
-  EXPECT_EQ(timer.find_early_expiry_time(), std::nullopt);
-}
-
-TEST_F(ViewTimerTest, RecoveryPeriodNeedsACommitAndATermThatIsNotExemptAndEndsWithACompleteTerm) {
-  measure_round_trips(33, 250ms);
-  expire_terms(1);
-  now += ViewTimer::kRecoveryPeriod;
-  timer.start_term_after_view_change(now);
-  EXPECT_EQ(timer.find_early_expiry_time(), std::nullopt);
-  timer.record_commit();
-  timer.start_term_after_view_change(now, true);
-  EXPECT_EQ(timer.find_early_expiry_time(), std::nullopt);
-  timer.start_term_after_view_change(now);
-  EXPECT_NE(timer.find_early_expiry_time(), std::nullopt);
-  timer.start_term_after_certificate(now);
-  EXPECT_EQ(timer.find_early_expiry_time(), std::nullopt);
-}
-
 TEST_F(ViewTimerTest, BoundsTheTermOfALeaderThatIsAlwaysAsLateAsPossible) {
   for (int height = 0; height < 4; ++height) {
     timer.set_work_pending(now);
