@@ -21,23 +21,14 @@ The follower's clock error moves the limit by the same amount. That cannot be av
 **Cost.** A follower cannot tell a halted chain from stale upstreams, so 3 s into a halt it refuses queries of the current state, as it does if its clock is over 3 s fast. It still serves history and streams with a cursor.
 
 **Regressions.** The independent, model-run review found that the spacing was never assigned, so a follower whose clock was 1.95 s fast refused half of its queries (`DoesNotCountTheTimeOfACommitAsLag`).
-At a round trip of 250 ms that clock still gets 1 query of 529 refused, and 13% on saturated cores, because skew and lag add up to over 3 s (`AnswersWhileItsLagAndItsClockSkewAreEachTolerated`). After a correction of all clocks by 10 s, which consensus ignores for 300 s, every follower refused for that long.
+At a round trip of 250 ms that clock still gets 1 query of 529 refused, and 13% on saturated cores, because skew and lag add up to over 3 s (the expected failure `AnswersWhileItsLagAndItsClockSkewAreEachTolerated`). After a correction of all clocks by 10 s, which consensus ignores for 300 s, every follower refused for that long.
 It now omits such a step once blocks have done so for 3 s (`CommitClockTest.OmitsAStep*`).
 
 No limit on the age fixes that sum: a lag of 1.5 s on a clock 1.95 s fast gives the same inputs as a lag of 3.45 s on a correct clock, which must be refused.
 A validator with a clock 1.9 s fast likewise refuses 3% of its queries at a round trip of 240 ms with 2% loss, in the pauses that retransmissions and link resets cause
-(`LaggingValidatorTest.AnswersWhileALateCertificateAndItsClockSkewAreEachTolerated`). With a correct clock it refuses none. Giving validators the follower's
+(the expected failure `LaggingValidatorTest.AnswersWhileALateCertificateAndItsClockSkewAreEachTolerated`). With a correct clock it refuses none. Giving validators the follower's
 allowance for the spacing was tried and dropped: 22 and 21 of 831 queries were refused, against 24 without it. Using only the time since the last commit was rejected, because that commit can
 have arrived late. Measuring the clock's error against a quorum's heartbeats would serve validators, and was not built.
 
-**The fix of those regressions** uses earlier commits, which the argument above left out: lag varies, and a clock's error does not.
-
-- `ChainTimeEstimator` keeps the lowest offset between the monotonic clock and a commit's time, and the node subtracts its clock's lead over that estimate, up to `max_clock_skew_ms`.
-  A lead of over 2.7 s counts as lag in full. A first version omitted the two round trips of a follower's download, so at 300 ms it still refused half of the queries.
-  A minimum over a recent window was rejected, because a lasting lag would become the baseline; the minimum rises only by 100 ppm, for drift.
-- A validator with a fast clock dates its own blocks by it, which erases the lead. So it also answers for 3 s after it executed a block whose commit certificate has its vote. That needs no system clock.
-
-The two expected failures gave the node one late block and no history, which no rule can tell from a lag of 3.45 s. They now first commit a block without lag, and
-`RefusesTheSameBlockAgeAfterATimelyCommit` is their control.
-
-A follower whose every commit since its start was up to 2.7 s later than its round trip explains takes up to 2 s of that for its clock's error, and answers as a follower with a tolerated slow clock always has.
+**A failed attempt** (commits 64e5298 and 018f486) took the lowest offset between the clock and any commit's time for the clock's lead, and subtracted it. That ended the refusals, but lag that exists from a node's start
+looks the same. In an independent, model-run test, a follower with a correct clock at a round trip of 600 ms then served a state that was 3.3 s old, against under 3 s before. A wrong answer is worse than a refusal, so it was reverted.

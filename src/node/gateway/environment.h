@@ -1,7 +1,6 @@
 #pragma once
 
 #include "common/clock.h"
-#include "gateway/chain_time_estimator.h"
 #include "gateway/commit_clock.h"
 #include "gateway/gateway.h"
 #include "gateway/lag_monitor.h"
@@ -38,7 +37,6 @@ struct Environment {
   JobQueue queries;
   JobQueue scans;
   CommitClock commit_clock;
-  ChainTimeEstimator chain_time{context.chain.get_genesis()};
   // Has the parts' advance() called soon. Each message from the validator does that too.
   std::function<void()> request_advance;
 
@@ -48,9 +46,6 @@ struct Environment {
   std::shared_ptr<const QuorumCertificate> certificate;  // It commits `state`. Null at height 0.
   // A moving average of the block time between heights, up to one block interval.
   UnixTimeMs block_spacing_ms = 0;
-  // When this validator executed the latest committed block whose certificate has its vote. That commit was later,
-  // whatever the clocks read.
-  std::optional<MonotonicTime> certified_execution_time;
   Height initial_stored_height;
   LagMonitor lag;
   QueryBarrier query_barrier;
@@ -147,12 +142,7 @@ struct Environment {
 
   // Whether a live chain would be too far ahead of `state`, which is not null.
   [[nodiscard]] bool may_exceed_max_lag(Instant now) const {
-    if (certified_execution_time && now.monotonic <= *certified_execution_time + get_max_unknown_lag() &&
-        !has_been_paused(now)) {
-      return false;
-    }
-    return chain_time.subtract_clock_lead(now.unix_ms, now) >
-               state->get_header().time_ms + static_cast<UnixTimeMs>(get_max_unknown_lag().count()) ||
+    return now.unix_ms > state->get_header().time_ms + static_cast<UnixTimeMs>(get_max_unknown_lag().count()) ||
            commit_clock.get_commit_age(now.monotonic) > get_max_unknown_lag();
   }
 
@@ -169,8 +159,7 @@ struct Environment {
   [[nodiscard]] std::optional<ErrorCode> get_state_refusal(bool allow_stalled = false) const {
     if (!is_open() || consensus.is_recovering) return ErrorCode::recovering;
     const Instant now = read_clocks();
-    const UnixTimeMs chain_time_ms = chain_time.subtract_clock_lead(commit_clock.estimate_chain_time_ms(now), now);
-    if (sync.is_syncing || is_follower_block_old(chain_time_ms)) return ErrorCode::syncing;
+    if (sync.is_syncing || is_follower_block_old(commit_clock.estimate_chain_time_ms(now))) return ErrorCode::syncing;
     if (may_precede_reported_result(now.monotonic)) return ErrorCode::syncing;
     if (!may_exceed_max_lag(now)) return std::nullopt;
     if (is_isolated()) return ErrorCode::no_quorum;

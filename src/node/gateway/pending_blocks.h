@@ -11,16 +11,7 @@ namespace furrow::gateway {
 // per shadow state, so execution's limit bounds it. For the I/O thread only.
 class PendingBlocks {
  public:
-  void add_block(Height height, const Hash& block_id, MonotonicTime now) {
-    recipients_.try_emplace({height, block_id});
-    execution_times_.try_emplace(height, now);
-  }
-
-  // When the first block at the uncommitted `height` was executed.
-  [[nodiscard]] std::optional<MonotonicTime> find_execution_time(Height height) const {
-    const auto entry = execution_times_.find(height);
-    return entry == execution_times_.end() ? std::nullopt : std::optional{entry->second};
-  }
+  void add_block(Height height, const Hash& block_id) { recipients_.try_emplace({height, block_id}); }
 
   // Returns false if the block is no longer pending, in which case the client must not be told of it.
   [[nodiscard]] bool add_recipient(Height height, const Hash& block_id, const SharedClient& client) {
@@ -39,7 +30,6 @@ class PendingBlocks {
   // Forgets the committed block, and retracts every other block at or below its height.
   void handle_commit(const ExecutionHeader& header) {
     recipients_.erase({header.height, header.block_id});
-    execution_times_.erase(execution_times_.begin(), execution_times_.upper_bound(header.height));
     while (!recipients_.empty() && recipients_.begin()->first.first <= header.height) {
       const auto [height, block_id] = recipients_.begin()->first;
       retract_block(height, block_id);
@@ -48,7 +38,6 @@ class PendingBlocks {
 
  private:
   std::map<std::pair<Height, Hash>, std::set<SharedClient>> recipients_;
-  std::map<Height, MonotonicTime> execution_times_;
 };
 
 }  // namespace furrow::gateway
