@@ -140,6 +140,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [clock-steps-and-restarts](clock-steps-and-restarts.md) | Validators that disagreed on block time |
 | [closed-standard-descriptors](closed-standard-descriptors.md) | The log overwrote a segment |
 | [command-failover](command-failover.md) | A cancel of `furrow order` never reached a working validator |
+| [command-outage-check-delay](command-outage-check-delay.md) | The outage check delayed an order's failover |
 | [command-outcomes](command-outcomes.md) | `furrow order` reported failures of requests that executed |
 | [command-stale-state](command-stale-state.md) | `account` and `order status` showed the state of an isolated validator |
 | [command-unconfirmed-state](command-unconfirmed-state.md) | The commands printed one endpoint's state |
@@ -205,6 +206,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [python-concurrent-queries](python-concurrent-queries.md) | Concurrent Python queries all timed out |
 | [python-dropped-cancel](python-dropped-cancel.md) | The Python client dropped a cancel after one refusal |
 | [python-dropped-revocation](python-dropped-revocation.md) | A refused key revocation was not resent |
+| [python-export-reordered-batch](python-export-reordered-batch.md) | Reading one request's id reordered a batch |
 | [python-false-endpoint-hides-events](python-false-endpoint-hides-events.md) | One false endpoint hid fills, or hung a Python stream or query |
 | [python-false-halt](python-false-halt.md) | The Python client inferred a halt wrongly, in both directions |
 | [python-false-snapshot-height](python-false-snapshot-height.md) | A confirmed answer had one endpoint's height |
@@ -214,6 +216,8 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [python-oracle-burst](python-oracle-burst.md) | The example oracle publisher left an older price on the chain |
 | [python-refused-request-executes](python-refused-request-executes.md) | The Python client reported requests as refused that then executed |
 | [python-request-order](python-request-order.md) | The Python client's requests took effect out of order |
+| [python-resent-schedule](python-resent-schedule.md) | A resent request cleared a trade key's later schedule |
+| [python-revocation-behind-addition](python-revocation-behind-addition.md) | A key rotation dropped the refused revocation |
 | [python-signal-and-fork-hangs](python-signal-and-fork-hangs.md) | `BlockingClient` hung in a signal handler and after a fork |
 | [python-slow-link-history](python-slow-link-history.md) | The Python client could not read fill history over a slow link |
 | [python-stale-queries](python-stale-queries.md) | Python queries returned an isolated validator's state, or another chain's |
@@ -266,6 +270,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [unpruned-index-runs](unpruned-index-runs.md) | Index runs of pruned heights stayed on disk |
 | [unserved-inline-batch](unserved-inline-batch.md) | A vote for batches that the mempool had refused |
 | [useless-batches-filled-disks](useless-batches-filled-disks.md) | A faulty leader's useless batches filled idle disks |
+| [validator-behind-delayed-links](validator-behind-delayed-links.md) | A validator behind delayed links presented an old state as current |
 | [validator-without-votes](validator-without-votes.md) | An honest validator cast no vote for 30 s |
 | [verify-after-pruning](verify-after-pruning.md) | An intact backup of a pruning node did not verify |
 | [verify-missed-damage](verify-missed-damage.md) | A damaged backup verified |
