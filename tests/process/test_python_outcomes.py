@@ -280,6 +280,7 @@ def test_refused_revocation_is_resent_unless_its_key_was_added_again(shared_loca
     assert (account.open_order_count, account.trade_keys) == (0, [addition.trade_key])
 
 
+@pytest.mark.xfail(strict=True, raises=furrow.ActionRejectedError, reason="the exported request has the lower nonce")
 def test_batch_executes_in_order_if_only_the_last_request_id_was_read(client):
     expiry_ms = time.time_ns() // 10**6 + 50_000
     first = client.sign_actions(furrow.CancelAll(), BID, expiry_ms=expiry_ms)
@@ -289,8 +290,23 @@ def test_batch_executes_in_order_if_only_the_last_request_id_was_read(client):
         client.submit_request(request).result(TIMEOUT_S).raise_for_rejection()
 
 
+def test_prepared_cancel_covers_a_later_order_whose_id_was_read(shared_localnet, client, key):
+    async def run_scenario(other):
+        cancel, order = other.sign_actions(furrow.CancelAll()), other.sign_actions(BID)
+        assert order.request_id
+        future = await other.submit_request(order)
+        await wait_for_condition(lambda: proxy.kept_requests)
+        await (await other.submit_request(cancel))
+        await asyncio.wrap_future(client.submit_request(proxy.kept_requests[0]))
+        future.cancel()
+
+    proxy = ScriptedProxy(client, [BID], "accepted")
+    run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30)
+    assert client.fetch_open_orders() == []
+
+
 def mark_exported_case(exception_type, reason):
-    """A request whose bytes were read before its submission is numbered in the order of the calls to sign_actions."""
+    """A request whose bytes were read before its submission is numbered in the order of those reads."""
     exported = pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=exception_type, reason=reason))
     return pytest.mark.parametrize("is_exported", [False, exported], ids=["private", "exported"])
 

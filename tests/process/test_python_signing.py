@@ -1,13 +1,11 @@
 """A request of `sign_actions` has only one signed form, whichever thread or process first needs it."""
 
-import itertools
 import os
 import pickle
 import time
 
 import furrow
 from furrow.deferred_request import DeferredRequest, prepare_submission
-from furrow.nonces import make_unordered_nonce
 from furrow.session import MAX_ODD_NONCE_EXPIRIES, Session
 
 CHAIN_ID = bytes(32)
@@ -68,18 +66,3 @@ def test_equal_cancels_with_one_expiry_get_distinct_ids_while_an_order_is_unsent
         session.end_submission(cancel)
         request_ids.add(cancel.request_id)
     assert len(request_ids) == cancel_count
-
-
-def test_nonces_follow_the_order_of_creation_for_any_order_of_exports():
-    for indexes in itertools.permutations(range(4)):
-        session = Session(CHAIN_ID, False)
-        requests = [make_request(furrow.Withdraw(7), session) for _ in indexes]
-        nonces = {index: make_unordered_nonce(requests[index].nonce) for index in indexes}
-        assert sorted(indexes, key=nonces.get) == sorted(indexes)
-
-
-def test_export_signs_no_later_request_and_none_of_another_session():
-    session = Session(CHAIN_ID, False)
-    requests = [make_request(furrow.Withdraw(7), entry) for entry in (None, session, session, session)]
-    assert requests[2].request_id
-    assert ["request_id" in vars(request) for request in requests] == [False, True, True, False]

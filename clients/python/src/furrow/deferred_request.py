@@ -13,23 +13,18 @@ from furrow.session import Session
 
 
 class DeferredRequest(Request):
-    """It is signed once: at its submission, at the first read of `request_id` or `encoded`, or before a fork.
-
-    Such a read first signs the session's earlier requests, which would otherwise get higher nonces.
-    """
+    """It is signed once: at its submission, at the first read of `request_id` or `encoded`, or before a fork."""
 
     def __init__(self, session: Session, key: Key, actions: Sequence[Action], expiry_ms: int) -> None:
         self._draft = RequestDraft(key, actions, expiry_ms, SESSION_TAG << 56)
-        self._session, self._index = session, next(session.draft_indexes)
+        self._session = session
         self.may_be_held, self.session_key = False, key
         _unsigned_requests[id(self)] = self
 
     def __getattr__(self, name: str) -> Any:
         if name not in ("request_id", "encoded"):
             raise AttributeError(f"a Request has no attribute {name!r}")
-        self._sign_earlier_drafts()
         self._sign_draft(self._session, is_submitted_at_once=False)
-        self._session.min_unsigned_draft_index = self._index + 1
         return vars(self)[name]
 
     def __eq__(self, other: object) -> bool:
@@ -49,15 +44,6 @@ class DeferredRequest(Request):
 
     def _is_signed(self) -> bool:
         return "request_id" in vars(self)
-
-    def _sign_earlier_drafts(self) -> None:
-        if self._index <= self._session.min_unsigned_draft_index:
-            return  # Keeps the export of a batch linear in its size.
-        for reference in _unsigned_requests.valuerefs():
-            if (request := reference()) is self:
-                break
-            if request is not None and request._session is self._session and request._index < self._index:
-                request._sign_draft(self._session, is_submitted_at_once=False)
 
     def _sign_draft(self, session: Session, is_submitted_at_once: bool) -> None:
         candidate = session.sign_draft(self._draft, is_submitted_at_once)

@@ -35,8 +35,6 @@ class Session:
 
     def __init__(self, chain_id: bytes, retries_refused_orders: bool) -> None:
         self.chain_id = chain_id
-        self.draft_indexes = itertools.count()  # In the order of the calls to `sign_actions`.
-        self.min_unsigned_draft_index = 0  # A lower bound.
         self._retries_refused_orders = retries_refused_orders
         self._cancel_all_counts: Counter[bytes] = Counter()  # By account key: those that overtook waiting requests.
         self._start_session()
