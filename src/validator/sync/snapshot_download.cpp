@@ -83,6 +83,7 @@ ResponseQuality SnapshotDownload::handle_response(AnsweredRequest answered) {
   if (response == nullptr || response->bytes.size() > kMaxSnapshotPieceBytes) return ResponseQuality::invalid;
   const auto piece = pieces_.find(request.chunk_index);
   if (request.height != height_ || piece == pieces_.end() || piece->second.source) return ResponseQuality::useful;
+  sources_.note_piece(answered.peer);
   piece->second.source = answered.peer;
   piece->second.size_bytes = response->bytes.size();
   Outbox& outbox = context_.component.outbox;
@@ -114,7 +115,6 @@ bool SnapshotDownload::finish_check(Height height, PieceIndex index, bool is_val
     piece->second = {};
     return false;
   }
-  sources_.note_piece(*piece->second.source);
   verified_bytes_ += piece->second.size_bytes;
   pieces_.erase(piece);
   progress_time_ = now;

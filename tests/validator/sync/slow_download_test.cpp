@@ -69,6 +69,26 @@ class SlowDownloadTest : public SyncFixture, public ::testing::WithParamInterfac
     server_options.storage = {.segment_bytes = 1, .snapshot_interval_blocks = 2, .retention_bytes = 1};
   }
 
+  void start_slow_download() {
+    prepare_snapshot_download();
+    slow_link_to_transfer_time(30s);
+    withhold_old_blocks();
+    start_server();
+    restart_client();
+    run_for(5s);
+    set_links(true);
+    wait_until([&] { return count_requests<SnapshotPieceRequest>() > 0; });
+  }
+
+  void disconnect_until_pins_expire() {
+    set_links(false);
+    for (const MonotonicTime heal_time = now + kMinPinLifetime + 2s; now < heal_time; run_for(kTick))
+      client->peer_messages.clear();
+    min_chunk_bytes = 0;
+    link_bytes_per_s = 100 * kMebibyte;
+    set_links(true);
+  }
+
   std::int64_t count_failed_attempts() { return client->metrics.get_counter("sync_failed_snapshots_total", "").get(); }
 
   bool is_greedy_requester_active = false;
@@ -109,20 +129,28 @@ TEST_P(SlowDownloadTest, EvictedDownloadFinishesOnAReservedPin) {
 }
 
 TEST_P(SlowDownloadTest, PinsThatExpireDuringAPartitionCauseNoWaitForAReservedPin) {
-  prepare_snapshot_download();
-  slow_link_to_transfer_time(30s);
-  withhold_old_blocks();
-  start_server();
-  restart_client();
-  run_for(5s);
-  set_links(true);
-  wait_until([&] { return count_requests<SnapshotPieceRequest>() > 0; });
-  set_links(false);
-  for (const MonotonicTime heal_time = now + kMinPinLifetime + 2s; now < heal_time; run_for(kTick))
-    client->peer_messages.clear();
-  min_chunk_bytes = 0;
+  start_slow_download();
+  disconnect_until_pins_expire();
+  run_for(10s);
+  EXPECT_EQ(count_failed_attempts(), 1);
+  EXPECT_EQ(count_restored_snapshots(), 1U) << get_status().progress;
+}
+
+TEST_P(SlowDownloadTest, ChunksThatAreCheckedAfterALinkLossCauseNoWaitForAReservedPin) {
+  int piece_count = 0;
+  const auto drop_first_chunk = [&](SyncPeerMessage& message) -> std::optional<Duration> {
+    if (find_response_body<SnapshotPieceResponse>(message) != nullptr && ++piece_count == 2) return std::nullopt;
+    return 0s;
+  };
+  for (PeerIndex peer = 1; peer < GetParam(); ++peer) behaviors[peer] = drop_first_chunk;
+  start_slow_download();
+  wait_until([&] { return !client->list_messages<SyncInput, SnapshotManifestChecked>().empty(); });
+  client->pause_component<ExecutionInput>();
+  const auto chunk_count = client->list_messages<SyncInput, SnapshotManifestChecked>().front().chunk_count;
   link_bytes_per_s = 100 * kMebibyte;
-  set_links(true);
+  wait_until([&] { return client->list_messages<ExecutionInput, RestoreSnapshotChunk>().size() + 1 == chunk_count; });
+  disconnect_until_pins_expire();
+  client->resume_components();
   run_for(10s);
   EXPECT_EQ(count_failed_attempts(), 1);
   EXPECT_EQ(count_restored_snapshots(), 1U) << get_status().progress;
