@@ -86,9 +86,10 @@ These cases of `OrderedRequestTest` are expected to fail:
 |---|---|
 | `NoPaymentTakesEffectAfterALaterRequestOfATradeKey` | The first design passed, and let a stolen key disable the owner's withdrawals and cancels. A thief can sign the same request as the honest client, so the chain rejects the withdrawal in both cases or in neither |
 | `LateCancelOfManyNewerOrdersOfAnotherProgramLeavesLaterOrdersOpen`, `SecondLateCancelWithoutAllowanceLeavesManyLaterOrdersOpen` | The fixes above do not reach them. A cancel never waits and its work is bounded, so cancelling too much is the safer error. An exact rule needs another index of all orders, by session and number, which was not built |
+| `LateCancelOfOneOrderLeavesALaterOrderWithTheSameIdOpen` | A cancel that names an open order is free, so one that left it open could be repeated without limit. No fix was tried |
 
-A late `cancel_order` also cancels a later order with the same id. A test expected that order to stay open, which was wrong: in the order sent, the cancel finds no order, is recorded, and rejects it.
-`CancelOfOneOrderCoversALaterOrderWithTheSameIdInBothArrivalOrders` replaces it. An earlier order with that id changes nothing, because it was gone when the later one was accepted.
+The last test was once removed as wrong, because a cancel that finds no order is recorded and rejects the later one in the order sent too (`CancelOfOneOrderCoversALaterOrderWithTheSameIdInBothArrivalOrders`).
+An independent, model-run test showed that this does not hold if the cancel was meant for an earlier order with that id. The test now has that case.
 
 ## Tests and cost
 

@@ -344,6 +344,19 @@ TEST_F(OrderedRequestTest, CancelOfOneOrderCoversALaterOrderWithTheSameIdInBothA
   } while (std::ranges::next_permutation(numbers).found);
 }
 
+// Expected failure: only bulk cancels exempt later orders.
+TEST_F(OrderedRequestTest, LateCancelOfOneOrderLeavesALaterOrderWithTheSameIdOpen) {
+  const auto count_open_orders = [&](const std::array<std::uint32_t, 4>& numbers) {
+    const std::vector<Action> actions{make_bid(1), CancelOrder{{1}}, CancelAll{}, make_bid(1)};
+    start_with_dollars({1'000});
+    for (const std::uint32_t number : numbers) execute_in_session(1, number, {actions[number]}, kOrderedSessionTag);
+    return get_account(0).open_order_count;
+  };
+  ASSERT_EQ(count_open_orders({0, 1, 2, 3}), 1);
+  const std::uint32_t later_order_count = count_open_orders({0, 2, 3, 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 1), "later_order_count");
+}
+
 TEST_F(OrderedRequestTest, ExemptOrderAdmitsNoUnboundedNumberOfFreeRequests) {
   start_with_dollars({100});
   block_interval_ms_ = 0;
