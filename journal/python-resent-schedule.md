@@ -8,3 +8,6 @@ trade key after it. The client now checks those conditions. All four cases of `t
 
 Otherwise the request ends as refused, with its cancels. One case of `test_refused_cancel_beside_a_schedule_is_resent_with_trade_keys` is expected to fail for that reason. Signing the cancels again was
 rejected: part of a request that is reported as refused would take effect.
+
+The next independent test sent the second trade key's request only after the resends had begun. The client had forgotten the later schedule by then, and did not check the commits that arrived during a retry delay.
+It now keeps each signer's last schedule, and checks before every attempt. `test_resends_of_a_schedule_end_once_another_trade_key_sends_a_request` fails without that. A copy that a validator already holds is not covered.

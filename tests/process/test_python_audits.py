@@ -192,6 +192,26 @@ def test_false_endpoint_cannot_omit_a_price(shared_localnet, client, key, market
     assert run_behind_proxy(shared_localnet, key, make_omitting_filter(height), read_events)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no query lists a market's status changes")
+def test_false_endpoint_cannot_omit_a_status_change(shared_localnet, client, key):
+    def report_price(price, key_file):
+        prices = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [furrow.OraclePrice(7, price)])
+        return client.execute_actions(prices, key=furrow.load_key(key_file)).raise_for_rejection().height
+
+    key_files = shared_localnet.description["oracle_key_files"]
+    for key_file in key_files:
+        report_price(100_000, key_file)
+    cursor = furrow.Cursor(report_price(150_000, key_files[0]))
+    update = next(update for update in client.stream_prices(7, cursor) if update.events)
+    if [type(event) for event in update.events] != [furrow.MarketStatusChanged]:
+        pytest.fail(f"expected only the start of a dispute, got {update.events}")
+
+    def read_events(other):
+        return collect_events_through(other.stream_prices(7, cursor), update.height)
+
+    assert run_behind_proxy(shared_localnet, key, make_omitting_filter(update.height), read_events)
+
+
 @pytest.mark.parametrize("book_interval_ms", [0, 200])
 def test_audits_accept_a_correct_endpoint_despite_a_false_one(
     shared_localnet, key, unused_keys, monkeypatch, caplog, book_interval_ms

@@ -263,6 +263,44 @@ def test_refused_cancel_beside_a_schedule_is_resent_with_trade_keys(shared_local
     assert (account.open_order_count, account.cancel_all_deadline_ms) == (0, deadline_ms)
 
 
+def test_resends_of_a_schedule_end_once_another_trade_key_sends_a_request(shared_localnet, client, key):
+    first_key, second_key = (furrow.generate_key().as_trade_key(key.public_key) for _ in range(2))
+    client.execute_actions(furrow.AddTradeKey(first_key.public_key), furrow.AddTradeKey(second_key.public_key))
+    cancel, deadline_ms = furrow.CancelOrder(1), time.time_ns() // 10**6 + 600_000
+
+    async def run_scenario(other):
+        future = await other.submit_request(other.sign_actions(cancel, furrow.ScheduleCancelAll(0), key=first_key))
+        await other.execute_actions(furrow.ScheduleCancelAll(deadline_ms), key=first_key)
+        send_count = len(proxy.kept_requests)
+        await wait_for_condition(lambda: len(proxy.kept_requests) > send_count + 1)
+        await other.execute_actions(furrow.CancelOrder(2), key=second_key)
+        proxy.actions = []
+        await asyncio.gather(future, return_exceptions=True)
+        return await other.fetch_account()
+
+    proxy = ScriptedProxy(client, [cancel])
+    assert run_with_proxies(shared_localnet, key, [proxy], run_scenario).cancel_all_deadline_ms == deadline_ms
+
+
+def test_cancel_beside_an_order_does_not_wait_for_the_status_after_an_outage(shared_localnet, client, key):
+    class SilentStatusProxy(ScriptedProxy):
+        async def handle_query(self, request):
+            if self.kept_requests and request.path == "/v1/status":
+                await asyncio.Event().wait()
+            return await super().handle_query(request)
+
+    async def run_scenario(other):
+        future = await other.submit_request(other.sign_actions(furrow.CancelOrder(2)))
+        await wait_for_condition(lambda: proxy.kept_requests)
+        proxy.actions = []
+        await future
+        calls = other.execute_actions(BID), other.execute_actions(furrow.CancelAll())
+        return (await asyncio.gather(*calls, return_exceptions=True))[1]
+
+    proxy = SilentStatusProxy(client, [furrow.CancelOrder(2)], "no_quorum")
+    assert isinstance(run_with_proxies(shared_localnet, key, [proxy], run_scenario), furrow.Result)
+
+
 @pytest.mark.parametrize("is_same_key", [False, True])
 def test_refused_revocation_is_resent_unless_its_key_was_added_again(shared_localnet, client, key, is_same_key):
     revocation = furrow.RevokeTradeKey(furrow.generate_key().public_key)
@@ -292,7 +330,8 @@ def test_batch_executes_in_order_if_only_the_last_request_id_was_read(client):
 
 def test_prepared_cancel_covers_a_later_order_whose_id_was_read(shared_localnet, client, key):
     async def run_scenario(other):
-        cancel, order = other.sign_actions(furrow.CancelAll()), other.sign_actions(BID)
+        cancel = other.sign_actions(furrow.CancelAll(), replace(BID, client_order_id=2))
+        order = other.sign_actions(BID)
         assert order.request_id
         future = await other.submit_request(order)
         await wait_for_condition(lambda: proxy.kept_requests)
@@ -302,7 +341,7 @@ def test_prepared_cancel_covers_a_later_order_whose_id_was_read(shared_localnet,
 
     proxy = ScriptedProxy(client, [BID], "accepted")
     run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30)
-    assert client.fetch_open_orders() == []
+    assert [order.client_order_id for order in client.fetch_open_orders()] == [2]
 
 
 def mark_exported_case(exception_type, reason):

@@ -133,6 +133,12 @@ class AccountQueue:
         if submission.index > oldest.index:
             self.early_commits.append(submission)
 
+    def prune_early_commits(self) -> None:
+        """Keeps each signer's last schedule, which a resend could replace after a request of another trade key."""
+        schedules = (entry for entry in self.early_commits if ScheduleCancelAll in map(type, entry.actions))
+        by_signer = {_get_signer(entry.request): entry for entry in sorted(schedules, key=lambda entry: entry.index)}
+        self.early_commits = deque(by_signer.values())
+
     def list_through_last_cancel(self, max_start_time: float) -> list[Submission]:
         """Returns the last cancel that was submitted by `max_start_time`, behind all of its predecessors."""
         entries = list(itertools.takewhile(lambda entry: entry.start_time <= max_start_time, self.submissions.values()))

@@ -1,5 +1,6 @@
 """The connection that carries requests and their results."""
 
+import asyncio
 import itertools
 from collections.abc import Callable
 from typing import cast
@@ -9,7 +10,7 @@ from furrow.actions import contains_order
 from furrow.connection import Connection
 from furrow.errors import ProtocolError
 from furrow.submission import OUTAGE_REFUSALS, Submission
-from furrow.transport import Transport
+from furrow.transport import ENDPOINT_ERRORS, Transport
 
 # With requests of at most 16 KiB, a frame stays below the validator's limit of 1 MiB.
 MAX_REQUESTS_PER_FRAME = 60
@@ -21,6 +22,8 @@ PING_DELAY_S = 0.05
 CONNECT_ROUND_TRIP_COUNT = 4
 # What a node without a quorum answers to a submission. Its status has no retry time.
 OUTAGE_RETRY_AFTER_MS = 500
+# Cancels wait behind the orders for which the status is queried.
+OUTAGE_CHECK_TIMEOUT_S = 0.25
 
 
 def _take_batch(submissions: dict[bytes, Submission]) -> list[Submission]:
@@ -80,8 +83,13 @@ class RequestConnection(Connection):
     async def prepare_output(self) -> None:
         """Withholds orders from a node whose status shows an outage: an unsent order's refusal is final at once."""
         while self._is_outage_likely() and self._list_refusable_ids():
-            code = (await self._transport.fetch_status(self.endpoint)).get("refusal")
-            self._has_outage_refusal = False
+            try:
+                async with asyncio.timeout(OUTAGE_CHECK_TIMEOUT_S):
+                    code = (await self._transport.fetch_status(self.endpoint)).get("refusal")
+            except ENDPOINT_ERRORS:
+                return  # The WebSocket may still work.
+            finally:
+                self._has_outage_refusal = False
             if code in OUTAGE_REFUSALS and (request_ids := self._list_refusable_ids()):
                 for request_id in request_ids:
                     del self._unsent_requests[request_id]

@@ -192,7 +192,7 @@ class Submitter:
         for submission in queue.list_overtaken_submissions():
             reason = "it was refused and a later request was accepted, so a resend would execute out of order"
             self._stop_sending(submission, reason, self._transport.agreement_count)
-        queue.early_commits.clear()
+        queue.prune_early_commits()
 
     def _stop_expiring_submission(self, submission: Submission) -> None:
         if submission.last_refusal and self._ends_retries(submission, submission.last_refusal):
@@ -239,6 +239,7 @@ class Submitter:
         return is_temporary and not self._settings.retry_refused_orders and contains_order(submission.actions)
 
     def _start_attempt(self, queue: AccountQueue) -> None:
+        self._stop_overtaken_submissions(queue)  # A later request can commit during the retry delay.
         now = time.monotonic()
         for submission in list(queue.submissions.values()):
             if now >= submission.deadline or (submission.has_left_client and self._is_near_expiry(submission)):
