@@ -137,8 +137,13 @@ Result<bool> prune_history(const History& history, const Options& options, const
   std::vector<SegmentDescription> pruned_segments;
   bool is_archive_due = false;
   while (const auto* segment = remaining.find_oldest_segment(is_candidate)) {
-    const bool is_too_large =
-        options.retention_bytes != 0 && count_retained_bytes(remaining, index_files) > options.retention_bytes;
+    // A segment from before the limit was set can be a large part of it, and stays until it is mostly beyond it.
+    const std::uint64_t size_bytes = segment->summary.size_bytes;
+    const std::uint64_t margin_bytes = std::max(2 * options.segment_bytes, options.retention_bytes / 8);
+    const std::uint64_t tolerated_bytes =
+        size_bytes > margin_bytes && !is_nearly_full(catalog, options) ? size_bytes - margin_bytes : 0;
+    const bool is_too_large = options.retention_bytes != 0 &&
+                              count_retained_bytes(remaining, index_files) - tolerated_bytes > options.retention_bytes;
     if (segment->needed_height > request.max_height) break;
     if (!is_too_large && !is_too_old(options, find_needed_time_ms(history, *segment), request.committed_time_ms)) break;
     is_archive_due = !segment->is_sealed();

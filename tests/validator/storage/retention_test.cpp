@@ -213,6 +213,27 @@ TEST_F(RetentionTest, ByteLimitBelowTheSegmentSizeKeepsMostOfTheLimit) {
   EXPECT_EQ(find_difference(list_last_blocks(40)), "");
 }
 
+TEST_F(RetentionTest, NewByteLimitKeepsALargeSegmentUntilItsHeightsAreBeyondTheLimit) {
+  const TestChain::Shape shape{.padding_bytes = 50'000};  // About 100 kB for each commit.
+  options.storage.segment_bytes = Options{}.segment_bytes;
+  options.storage.max_prezeroed_bytes_per_s = 0;
+  chain.append_commits(100, shape);
+  restart_node();
+  store_commits(chain.commits);
+  options.storage.retention_bytes = 10 * kMebibyte;
+  restart_node();
+  const auto store_more_commits = [&](std::size_t count) {
+    chain.append_commits(count, shape);
+    store_commits(std::span{chain.commits}.last(count));
+    node->run_for(3s);
+  };
+  store_more_commits(40);
+  EXPECT_EQ(find_difference(list_last_blocks(70)), "");
+  store_more_commits(100);
+  EXPECT_FALSE(node->get_history()->read_block({200}));
+  EXPECT_LE(node->metrics.get_gauge("storage_history_bytes", "").get(), options.storage.retention_bytes);
+}
+
 TEST_F(RetentionTest, PruningWaitsUntilARecoveredArchiveIsSealed) {
   options.storage.min_compaction_gain_percent = 10;
   restart_node();
