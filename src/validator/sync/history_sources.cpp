@@ -133,16 +133,24 @@ std::uint64_t HistorySources::count_missing_heights() const {
   return count_heights(subtract_height_ranges(gaps_, intersect_height_ranges(lost_ranges_, {.last = pruned_height_})));
 }
 
+// Confirmed heights come first. Older ones that `peer` will prune get up to half of the time, since it may be faulty.
+std::vector<HeightRange> HistorySources::list_due_claims(const Peer& peer) const {
+  if (confirmed_ranges_.empty()) return peer.claimed_ranges;
+  if (!peer.prunes_earlier || peer.debt >= kMaxDebt || confirmed_credit_ > Duration{}) return {};
+  return intersect_height_ranges(subtract_height_ranges(peer.claimed_ranges, confirmed_ranges_),
+                                 {.last = confirmed_ranges_.back().last});
+}
+
 std::optional<HistorySources::Step> HistorySources::choose_step(std::uint64_t max_height_count,
                                                                 NextDeadline& deadline) {
   Step step;
   for (const PeerIndex index : context_.links.get_connected_peers()) {
     const Peer& peer = peers_[index];
-    if (!confirmed_ranges_.empty() || peer.claimed_ranges.empty() || !deadline.poll_timer(peer.retry_time)) continue;
+    if (list_due_claims(peer).empty() || !deadline.poll_timer(peer.retry_time)) continue;
     if (!step.claimant || peer.debt < peers_[*step.claimant].debt) step.claimant = index;
   }
-  const std::vector<HeightRange>& claimed_ranges =
-      step.claimant ? peers_[*step.claimant].claimed_ranges : confirmed_ranges_;
+  const std::vector<HeightRange> claimed_ranges =
+      step.claimant ? list_due_claims(peers_[*step.claimant]) : confirmed_ranges_;
   if (claimed_ranges.empty()) return std::nullopt;
   std::vector<HeightRange> ranges = subtract_height_ranges(claimed_ranges, failed_ranges_);
   if (ranges.empty()) {
@@ -183,6 +191,7 @@ void HistorySources::finish_step(const Step& step, const StepOutcome& outcome, M
   needs_update_ = true;
   if (outcome.is_finished) known_gaps_ = subtract_height_ranges(known_gaps_, {step.heights});
   if (!outcome.is_finished) add_height_range(failed_ranges_, step.heights);
+  confirmed_credit_ = step.claimant ? outcome.duration : confirmed_credit_ - outcome.duration;
   if (!step.claimant) return;
   Peer& peer = peers_[*step.claimant];
   peer.debt = std::clamp(peer.debt + outcome.duration - compute_transfer_time(outcome.stored_bytes), Duration{},

@@ -70,6 +70,7 @@ class HistorySources {
   // The most connected peers that may be faulty.
   [[nodiscard]] std::size_t count_tolerated_peers() const;
   [[nodiscard]] std::vector<HeightRange> find_confirmed_ranges() const;
+  [[nodiscard]] std::vector<HeightRange> list_due_claims(const Peer& peer) const;
   [[nodiscard]] bool has_enough_answers(NextDeadline& deadline) const;
   void report_lost_ranges(std::vector<HeightRange> lost_ranges);
 
@@ -90,6 +91,8 @@ class HistorySources {
   Height pruned_height_;
   // The heights of failed steps, which are tried again after all others.
   std::vector<HeightRange> failed_ranges_;
+  // The time that steps of confirmed heights get before the next step with a claimant.
+  Duration confirmed_credit_{};
   bool is_waiting_ = false;
   bool is_step_running_ = false;
   bool needs_update_ = false;  // Of confirmed_ranges_, lost_ranges_ and is_waiting_.

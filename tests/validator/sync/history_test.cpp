@@ -320,6 +320,25 @@ TEST_P(ArchiveTest, OutageWithinThePeersRetentionLosesNoHeight) {
       commits, {}, [](const StoreBackfill& commit) { return commit.certificate->get_committed_height(); }));
 }
 
+TEST_P(ArchiveTest, HeightsOfASinglePruningHolderDoNotWaitForAllOthers) {
+  static constexpr Height kPrunedHeight{10};
+  client_index = GetParam();
+  server_options.storage.retention_age_s = 3600;
+  chain.append_commits(200, {.padding_bytes = 10'000});
+  behaviors[2] = behaviors[3] = [](SyncPeerMessage& message) {
+    if (auto* const gap = find_response_body<GapResponse>(message)) gap->gap_bytes = UINT64_MAX;
+    if (auto* const history = find_response_body<HistoryResponse>(message))
+      history->ranges = subtract_height_ranges(history->ranges, {HeightRange{.last = kPrunedHeight}});
+    return 0s;
+  };
+  link_bytes_per_s = 250'000;
+  catch_up_by_snapshot();
+  wait_until([&] { return find_difference({{0}, kPrunedHeight}).empty(); });
+  EXPECT_GT(get_status().missing_height_count, 100U);
+  wait_until_complete();
+  EXPECT_EQ(find_difference({{0}, chain.get_height()}), "");
+}
+
 INSTANTIATE_TEST_SUITE_P(Roles, ArchiveTest, ::testing::Values(0, 4));
 
 }  // namespace
