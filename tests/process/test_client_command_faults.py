@@ -296,6 +296,27 @@ def test_standby_endpoint_cannot_replace_an_unconfirmed_answer(shared_localnet, 
     assert (account["equity"], account["collateral"]) == (1, 10_000_000_000)
 
 
+@pytest.mark.parametrize("change_count", [1, 100])
+def test_account_gives_the_height_of_its_orders(shared_localnet, start_proxy, key_file, change_count):
+    changes = iter(range(change_count))
+
+    def place_order_after_query(_path, body):
+        if "open_order_count" in body and next(changes, None) is not None:
+            shared_localnet.run_client(*order, "--endpoints", list_endpoints(shared_localnet)[0])
+
+    order = ("order", "place", "--side", "buy", "--price", 990, "--quantity", "0.1", "--key", key_file)
+    shared_localnet.run_client(*order, "--endpoints", list_endpoints(shared_localnet)[0])
+    url, start_time = start_proxy(QueryProxy(place_order_after_query)), time.monotonic()
+    result = shared_localnet.run_client("account", "--json", "--key", key_file, "--endpoints", url)
+    account = json.loads(result.stdout)
+    if "order_heights" in account:
+        assert change_count > 1 or time.monotonic() - start_time > 2  # The timeout of the repeated queries.
+        assert account["order_heights"]["first"] > account["height"]
+        assert "open orders are from heights" in result.stderr
+    else:
+        assert len(account["orders"]) == account["open_order_count"] == 2
+
+
 def test_error_for_an_unknown_parameter_names_the_upgrade(shared_localnet, start_proxy, key_file):
     def reject_parameter(path, _body):
         return web.Response(text='unknown field "allow_stalled"', status=400) if "/accounts/" in path else None
