@@ -54,6 +54,9 @@ std::uint64_t draw_client_order_id() {
 }
 
 void place_order(const OrderArguments& arguments) {
+  // Reading a file can block until after a later command's cancel.
+  OrderArguments numbered_arguments = arguments;
+  numbered_arguments.request.nonce = client::allocate_machine_nonce();
   load::Cluster cluster = read_running_cluster(arguments.cluster);
   const exchange::ExchangeConfig& config = cluster.get_chain().get_genesis().exchange;
   exchange::PlaceOrder order{unwrap_option("--market", client::find_market(config, arguments.market))};
@@ -66,7 +69,7 @@ void place_order(const OrderArguments& arguments) {
   order.client_order_id = {arguments.client_order_id.value_or(draw_client_order_id())};
   order.time_in_force = parse_option<exchange::TimeInForce>("--time-in-force", arguments.time_in_force);
   order.is_reduce_only = arguments.is_reduce_only;
-  submit_for_account(cluster, arguments, order);
+  submit_for_account(cluster, numbered_arguments, order);
 }
 
 // One action cancels a limited number of orders, so it is repeated while that number falls.

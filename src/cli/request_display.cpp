@@ -204,17 +204,17 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
                                                 const std::optional<PublicKey>& owner) {
   const Duration lifetime =
       options.lifetime_ms ? 1ms * *options.lifetime_ms : client::get_default_lifetime(cluster.get_chain(), actions);
-  if (client::contains_order(actions) && !options.retry_refused_order) fail_on_outage(cluster, lifetime);
+  // The nonce precedes every wait for an endpoint, so a cancel covers the order of each earlier command.
+  const bool is_order = client::contains_order(actions);
+  const bool is_order_or_cancel = is_order || std::ranges::any_of(actions, exchange::is_cancel);
+  const std::uint64_t nonce =
+      options.nonce.value_or(is_order_or_cancel ? client::allocate_machine_nonce() : client::allocate_process_nonce());
+  if (is_order && !options.retry_refused_order) fail_on_outage(cluster, lifetime);
   std::optional<RequestDisplay> display;
   std::optional<InterruptionNotice> interruption_notice;
   std::vector<exchange::Event> events;
   client::RequestSequence sequence{.request_count = 1};
   sequence.make_submission = [&](std::size_t) {
-    // A cancel thus also covers the order of an earlier command that was interrupted.
-    const bool is_order_or_cancel =
-        client::contains_order(actions) || std::ranges::any_of(actions, exchange::is_cancel);
-    const std::uint64_t nonce = options.nonce.value_or(is_order_or_cancel ? client::allocate_machine_nonce()
-                                                                          : client::allocate_process_nonce());
     EncodedRequest request = client::sign_actions(cluster.get_chain(), signer, actions, lifetime, owner, nonce);
     display.emplace(cluster.get_chain(), options.print_json, request.id);
     interruption_notice.emplace(fmt::format("furrow: request {} was interrupted: it may have executed\n", request.id));

@@ -122,6 +122,20 @@ def test_cancel_all_covers_an_order_from_before_the_session_changed(
         client.submit_request(order).result().raise_for_rejection()
 
 
+def test_cancel_all_covers_an_earlier_command_that_waits_for_an_endpoint(shared_localnet, key_file):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(TIMEOUT_S)
+        endpoints = ",".join([f"http://127.0.0.1:{listener.getsockname()[1]}", *list_endpoints(shared_localnet)])
+        options = ("--key", key_file, "--localnet", shared_localnet.directory, "--endpoints", endpoints)
+        with subprocess.Popen(make_command(*ORDER, *options, "--lifetime-ms", 55_000)) as process, listener.accept()[0]:
+            process.send_signal(signal.SIGSTOP)
+            try:
+                shared_localnet.run_client("order", "cancel", "--all", "--key", key_file)
+            finally:
+                process.send_signal(signal.SIGCONT)
+    assert json.loads(shared_localnet.run_client("account", "--json", "--key", key_file).stdout)["orders"] == []
+
+
 def test_committed_withdrawal_succeeds_with_a_full_standard_output(shared_localnet, key_file):
     command = make_command(
         "order", "withdraw", "--amount", 1, "--key", key_file, "--localnet", shared_localnet.directory
