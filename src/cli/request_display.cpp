@@ -202,6 +202,7 @@ void add_request_options(CLI::App& command, RequestOptions& options) {
 std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const crypto::Signer& signer,
                                                 std::vector<exchange::Action> actions, const RequestOptions& options,
                                                 const std::optional<PublicKey>& owner) {
+  const Duration start_time = read_time_since_boot();
   const Duration lifetime =
       options.lifetime_ms ? 1ms * *options.lifetime_ms : client::get_default_lifetime(cluster.get_chain(), actions);
   // The nonce precedes every wait for an endpoint, so a cancel covers the order of each earlier command.
@@ -215,7 +216,15 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
   std::vector<exchange::Event> events;
   client::RequestSequence sequence{.request_count = 1};
   sequence.make_submission = [&](std::size_t) {
-    EncodedRequest request = client::sign_actions(cluster.get_chain(), signer, actions, lifetime, owner, nonce);
+    // An order's price ages while the command connects.
+    const Duration remaining_lifetime = is_order ? lifetime - (read_time_since_boot() - start_time) : lifetime;
+    if (remaining_lifetime < Duration{}) {
+      fail_command(ExitCode::request_rejected,
+                   make_error("the order expired without executing: connecting took over {} ms; it was not sent",
+                              lifetime / 1ms));
+    }
+    EncodedRequest request =
+        client::sign_actions(cluster.get_chain(), signer, actions, remaining_lifetime, owner, nonce);
     display.emplace(cluster.get_chain(), options.print_json, request.id);
     interruption_notice.emplace(fmt::format("furrow: request {} was interrupted: it may have executed\n", request.id));
     if (options.announces_request_id) print_diagnostic(fmt::format("sending request {}", request.id));

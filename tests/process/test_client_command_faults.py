@@ -245,6 +245,26 @@ def test_all_flag_that_is_not_true_cancels_nothing(shared_localnet, key_file, fl
     assert "--all" in result.stderr and "request" not in result.stderr
 
 
+def test_unanswered_host_name_blocks_neither_an_order_nor_a_query(shared_localnet, key_file, offset_files):
+    endpoints = ",".join(["http://unanswered.invalid:1", *list_endpoints(shared_localnet)])
+    options = ("--key", key_file, "--endpoints", endpoints)
+    assert "committed" in shared_localnet.run_client(*ORDER, *options, "--lifetime-ms", 11_000).stdout
+    assert "open orders: 1" in shared_localnet.run_client("account", *options).stdout
+
+
+def test_lifetime_of_an_order_includes_the_time_to_connect(shared_localnet, start_proxy, key_file):
+    class SlowHandshakeProxy(WithholdingProxy):
+        async def handle_socket(self, request):
+            await asyncio.sleep(0.3)
+            return await super().handle_socket(request)
+
+    proxy = SlowHandshakeProxy()
+    options = ("--key", key_file, "--endpoints", start_proxy(proxy), "--lifetime-ms", 250)
+    result = shared_localnet.run_client(*ORDER, *options, expected_exit_code=ExitCode.REQUEST_REJECTED)
+    assert not proxy.requests
+    assert "it was not sent" in result.stderr
+
+
 def test_unanswered_host_name_does_not_block_a_cancel(shared_localnet, key_file, offset_files):
     endpoints = ",".join(["http://unanswered.invalid:1", *list_endpoints(shared_localnet)])
     result = shared_localnet.run_client("order", "cancel", "--all", "--key", key_file, "--endpoints", endpoints)

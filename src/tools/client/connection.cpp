@@ -6,8 +6,8 @@
 #include <boost/beast/websocket/stream.hpp>
 #include <deque>
 #include <future>
-#include <thread>
 
+#include "client/host_lookup.h"
 #include "client/upgrade_stream.h"
 
 namespace furrow::client {
@@ -33,20 +33,8 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
         resolver_timer_{io_context},
         stream_{io_context} {}
 
-  // Asio resolves all names on one thread, where an unanswered one would delay every endpoint and the process's exit.
   void resolve_host() {
-    std::packaged_task<tcp::resolver::results_type()> task{[endpoint = endpoint_] {
-      asio::io_context io_context;
-      return tcp::resolver{io_context}.resolve(endpoint.host, endpoint.port);
-    }};
-    addresses_ = task.get_future();
-    beast::error_code address_error;
-    std::ignore = asio::ip::make_address(endpoint_.host, address_error);
-    if (address_error) {
-      std::thread{std::move(task)}.detach();
-    } else {
-      task();
-    }
+    addresses_ = start_host_lookup(endpoint_);
     poll_resolver();
   }
 

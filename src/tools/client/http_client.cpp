@@ -9,6 +9,8 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 
+#include "client/host_lookup.h"
+
 namespace furrow::client {
 namespace {
 
@@ -22,6 +24,7 @@ constexpr std::size_t kReadBytes = 16 * kKibibyte;
 // Received bytes extend the timeout, as far as a link of 160 kbit/s needs and up to a limit.
 constexpr Duration kExtensionPerByte = std::chrono::microseconds{50};
 constexpr int kMaxExtensionFactor = 5;
+constexpr std::string_view kLookupTimeoutMessage = "the lookup of the host name timed out";
 
 // Beast's own async_read limits neither the header nor its buffer.
 asio::awaitable<Response> read_response(boost::beast::tcp_stream& stream, Duration timeout) {
@@ -48,9 +51,11 @@ asio::awaitable<Response> read_response(boost::beast::tcp_stream& stream, Durati
   co_return parser.release();
 }
 
-asio::awaitable<Response> exchange_messages(const Endpoint& endpoint, const std::string& path, Duration timeout) {
+asio::awaitable<Response> exchange_messages(const Endpoint& endpoint,
+                                            std::future<asio::ip::tcp::resolver::results_type> lookup,
+                                            const std::string& path, Duration timeout) {
   const auto executor = co_await asio::this_coro::executor;
-  const auto addresses = asio::ip::tcp::resolver{executor}.resolve(endpoint.host, endpoint.port);
+  const auto addresses = lookup.get();
   boost::beast::tcp_stream stream{executor};
   stream.expires_after(timeout);
   co_await stream.async_connect(addresses, asio::use_awaitable);
@@ -64,20 +69,25 @@ asio::awaitable<Response> exchange_messages(const Endpoint& endpoint, const std:
 
 }  // namespace
 
-Result<json::Value> fetch_json(const Endpoint& endpoint, const std::string& path, Duration timeout) {
-  auto document = find_json(endpoint, path, timeout);
+Result<json::Value> fetch_json(const Endpoint& endpoint, const std::string& path, Duration timeout,
+                               Duration lookup_timeout) {
+  auto document = find_json(endpoint, path, timeout, lookup_timeout);
   if (!document) return document.error();
   if (!*document) return make_error("GET {}{}: HTTP 404 not_found", endpoint.get_url(), path);
   return **std::move(document);
 }
 
-Result<std::optional<json::Value>> find_json(const Endpoint& endpoint, const std::string& path, Duration timeout) {
-  asio::io_context io_context;
-  auto future = asio::co_spawn(io_context, exchange_messages(endpoint, path, timeout), asio::use_future);
-  io_context.run();
+Result<std::optional<json::Value>> find_json(const Endpoint& endpoint, const std::string& path, Duration timeout,
+                                             Duration lookup_timeout) {
   const auto locate_error = [&](std::string_view cause) {
     return make_error("GET {}{}: {:.300}", endpoint.get_url(), path, cause);
   };
+  auto lookup = start_host_lookup(endpoint);
+  if (lookup.wait_for(lookup_timeout) != std::future_status::ready) return locate_error(kLookupTimeoutMessage);
+  asio::io_context io_context;
+  auto future =
+      asio::co_spawn(io_context, exchange_messages(endpoint, std::move(lookup), path, timeout), asio::use_future);
+  io_context.run();
   try {
     Response response = future.get();
     if (response.result() == http::status::not_found) return std::optional<json::Value>{};
@@ -97,5 +107,7 @@ Result<std::optional<json::Value>> find_json(const Endpoint& endpoint, const std
     return locate_error(error.code().message());
   }
 }
+
+bool is_lookup_timeout(const Error& error) { return error.message.ends_with(kLookupTimeoutMessage); }
 
 }  // namespace furrow::client

@@ -6,16 +6,23 @@
 namespace furrow::client {
 
 inline constexpr std::chrono::seconds kDefaultHttpTimeout{5};
+// The system's resolver asks its third and last name server after 10 s.
+inline constexpr std::chrono::seconds kDefaultLookupTimeout{12};
 
 // Sends one GET and blocks until the response or the timeout, which a response that is still arriving extends. Any
 // status but 200 is an error that quotes the body. The result is the validator's word: it carries no proof. No redirect
-// is followed, and a body has at most 8 MiB.
+// is followed, and a body has at most 8 MiB. `timeout` starts once the host name is resolved.
 [[nodiscard]] Result<json::Value> fetch_json(const Endpoint& endpoint, const std::string& path,
-                                             Duration timeout = kDefaultHttpTimeout);
+                                             Duration timeout = kDefaultHttpTimeout,
+                                             Duration lookup_timeout = kDefaultLookupTimeout);
 
 // Like fetch_json, but returns nothing for the status 404.
 [[nodiscard]] Result<std::optional<json::Value>> find_json(const Endpoint& endpoint, const std::string& path,
-                                                           Duration timeout = kDefaultHttpTimeout);
+                                                           Duration timeout = kDefaultHttpTimeout,
+                                                           Duration lookup_timeout = kDefaultLookupTimeout);
+
+// Whether fetch_json or find_json has failed because of its `lookup_timeout`.
+[[nodiscard]] bool is_lookup_timeout(const Error& error);
 
 // Decodes the value at a JSON pointer, such as "/committed_height".
 template <typename T>

@@ -61,8 +61,9 @@ Result<std::optional<std::string>> compare_chain_ids(const Chain& chain, const E
                                    *chain_id, chain.get_id())};
 }
 
-Result<StateReport> query_endpoint(const Chain& chain, const Endpoint& endpoint, const std::string& path) {
-  const auto status = fetch_json(endpoint, "/v1/status", kStatusTimeout);
+Result<StateReport> query_endpoint(const Chain& chain, const Endpoint& endpoint, const std::string& path,
+                                   Duration lookup_timeout) {
+  const auto status = fetch_json(endpoint, "/v1/status", kStatusTimeout, lookup_timeout);
   const auto mismatch = compare_chain_ids(chain, endpoint, status);
   if (!mismatch) return mismatch.error();
   if (*mismatch) return Error{**mismatch};
@@ -99,10 +100,11 @@ std::size_t count_distinct_urls(std::span<const Endpoint> endpoints) {
 // Asks the first f + 1 endpoints, and then all of them in each further round.
 class StateQuery {
  public:
-  StateQuery(const Chain& chain, std::span<const Endpoint> endpoints, std::string path)
+  StateQuery(const Chain& chain, std::span<const Endpoint> endpoints, std::string path, Duration lookup_timeout)
       : chain_{chain},
         endpoints_{endpoints},
         path_{std::move(path)},
+        lookup_timeout_{lookup_timeout},
         required_count_{std::min<std::size_t>(chain.get_max_faulty_count() + 1, count_distinct_urls(endpoints))},
         tally_{required_count_} {}
 
@@ -129,13 +131,16 @@ class StateQuery {
     return std::optional{select_unconfirmed_answer()};
   }
 
+  [[nodiscard]] bool has_lookup_timed_out() const { return has_lookup_timed_out_; }
+
  private:
   void ask_endpoints(std::span<const Endpoint> endpoints) {
     std::vector<std::pair<std::string, std::future<std::pair<Result<StateReport>, Duration>>>> responses;
     for (const Endpoint& endpoint : endpoints) {
       if (silent_urls_.contains(endpoint.get_url())) continue;
       const auto ask_endpoint = [this, &endpoint, start_time = read_monotonic_time()] {
-        return std::pair{query_endpoint(chain_, endpoint, path_), Duration{read_monotonic_time() - start_time}};
+        return std::pair{query_endpoint(chain_, endpoint, path_, lookup_timeout_),
+                         Duration{read_monotonic_time() - start_time}};
       };
       responses.emplace_back(endpoint.get_url(), std::async(std::launch::async, ask_endpoint));
     }
@@ -145,6 +150,7 @@ class StateQuery {
       auto [report, duration] = response.get();
       if (!report) {
         last_error_ = report.error();
+        if (is_lookup_timeout(last_error_)) has_lookup_timed_out_ = true;
         if (duration >= kStatusTimeout) silent_urls_.insert(url);
       } else if (!report->is_current || report->height < min_height_) {
         last_error_ = make_error("{} may be behind the chain: its state at height {} is {} ms old", url, report->height,
@@ -221,6 +227,8 @@ class StateQuery {
   const Chain& chain_;
   std::span<const Endpoint> endpoints_;
   std::string path_;
+  Duration lookup_timeout_;
+  bool has_lookup_timed_out_ = false;
   std::size_t required_count_;
   AnswerTally tally_;
   Height min_height_;
@@ -242,7 +250,8 @@ std::optional<ErrorCode> find_stall_refusal(const Chain& chain, std::span<const 
   const MonotonicTime deadline = read_monotonic_time() + timeout;
   std::optional<ErrorCode> code;
   for (const Endpoint& endpoint : endpoints) {
-    const auto status = fetch_json(endpoint, "/v1/status", deadline - read_monotonic_time());
+    const Duration remaining_time = deadline - read_monotonic_time();
+    const auto status = fetch_json(endpoint, "/v1/status", remaining_time, remaining_time);
     if (read_monotonic_time() >= deadline) return std::nullopt;
     const auto node = read_record<NodeStatus>(status);
     const auto mismatch = compare_chain_ids(chain, endpoint, status);
@@ -255,7 +264,11 @@ std::optional<ErrorCode> find_stall_refusal(const Chain& chain, std::span<const 
 
 Result<std::optional<QueryAnswer>> query_state(const Chain& chain, std::span<const Endpoint> endpoints,
                                                const std::string& path) {
-  return StateQuery{chain, endpoints, path}.find_answer();
+  StateQuery query{chain, endpoints, path, kStatusTimeout};
+  auto answer = query.find_answer();
+  if (answer || !query.has_lookup_timed_out()) return answer;
+  // Every lookup is slow while this machine's first name server is down.
+  return StateQuery{chain, endpoints, path, kDefaultLookupTimeout}.find_answer();
 }
 
 }  // namespace furrow::client
