@@ -215,6 +215,30 @@ def test_order_is_reported_as_refused_only_after_its_expiry(
             assert isinstance(client.submit_request(requests[0]).exception(TIMEOUT_S), furrow.RequestExpiredError)
 
 
+@pytest.mark.parametrize("refusing_count", [1, 2])
+def test_refused_order_moves_to_an_endpoint_that_connects_later(
+    shared_localnet, start_proxy, key_file, client, refusing_count
+):
+    refusal_event = asyncio.Event()
+
+    class RefusingProxy(Proxy):
+        async def forward_client_frame(self, frame, upstream, socket):
+            for encoded in getattr(frame, "requests", ()):
+                request_id = decode_request(client.chain_id, encoded).request_id
+                await self.forward_server_frame(frames.RefusedFrame([request_id], "no_quorum", 100, ""), socket)
+                refusal_event.set()
+
+    class DistantProxy(Proxy):
+        async def handle_socket(self, request):
+            await refusal_event.wait()
+            await asyncio.sleep(0.2)
+            return await super().handle_socket(request)
+
+    urls = [start_proxy(DistantProxy()), *(start_proxy(RefusingProxy()) for _ in range(refusing_count))]
+    options = ("--key", key_file, "--endpoints", ",".join(urls), "--lifetime-ms", 20_000)
+    assert "committed" in shared_localnet.run_client(*ORDER, *options).stdout
+
+
 def test_endpoint_of_another_chain_does_not_make_a_sent_request_refused(
     shared_localnet, localnet, start_proxy, key_file
 ):

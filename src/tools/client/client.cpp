@@ -167,6 +167,11 @@ void Client::start_attempt(std::uint32_t route_key, MonotonicTime now) {
     route.failed_endpoints = {route.failed_endpoints.back()};
   route.endpoint = pool_.choose_endpoint(route_key, now, list_excluded());
   if (!route.endpoint) return;
+  if (std::ranges::count(oldest.refusing_endpoints, *route.endpoint) > 0 && !route.is_cancel_due() &&
+      awaits_first_connection(oldest, now)) {
+    route.endpoint.reset();  // check_routes repeats the attempt.
+    return;
+  }
   route.attempt_time = now;
   route.has_unsent_cancel = route.has_refused_cancel = false;
   for (OpenRequest& request : route.requests) {

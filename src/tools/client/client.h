@@ -118,6 +118,8 @@ class Client {
   [[nodiscard]] bool is_retried(const OpenRequest& request) const;
   // Whether `request` ends as refused instead of waiting for a later attempt.
   [[nodiscard]] bool fails_before_delay(const OpenRequest& request) const;
+  // Whether `request`, which further refusals would end, waits for an endpoint's first connection attempt.
+  [[nodiscard]] bool awaits_first_connection(const OpenRequest& request, MonotonicTime now) const;
   [[nodiscard]] bool is_decisive_refusal(const OpenRequest& request, ErrorCode code, MonotonicTime now) const;
 
   ProofVerifier& verifier_;

@@ -123,6 +123,13 @@ bool Client::fails_before_delay(const OpenRequest& request) const {
   return request.refusal && !is_about_request(*request.refusal) && !request.may_execute() && !is_retried(request);
 }
 
+// The endpoint may be paused, so the wait takes at most half of the request's lifetime.
+bool Client::awaits_first_connection(const OpenRequest& request, MonotonicTime now) const {
+  const Duration elapsed_time = now - request.start_time;
+  return !pool_.has_tried_all_endpoints() && elapsed_time < options_.response_timeout &&
+         get_expiry_ms(request.get_id()) > read_unix_time_ms() + elapsed_time / 1ms && fails_before_delay(request);
+}
+
 bool Client::is_decisive_refusal(const OpenRequest& request, ErrorCode code, MonotonicTime now) const {
   if (!is_about_request(code)) return !is_retried(request);
   if (code != ErrorCode::unknown_account || confirmation_count_ == 1) return true;
@@ -139,8 +146,8 @@ void Client::handle_refusal(OpenRequest& request, EndpointIndex endpoint, const 
   const bool is_new_report = is_decisive && insert_endpoint(request.refusing_endpoints, endpoint);
   request.record_refusal(code, frame.retry_after_ms);
   const bool is_confirmed = request.refusing_endpoints.size() >= agreement_count_;
-  const bool can_fail_over =
-      is_outage(code) && request.send_count < kMinOutageSendCount && pool_.has_usable_endpoint(now);
+  const bool can_fail_over = is_outage(code) && request.send_count < kMinOutageSendCount &&
+                             (pool_.has_usable_endpoint(now) || awaits_first_connection(request, now));
   if (is_confirmed && !can_fail_over && !request.may_execute()) {
     stop_refused_request(request, now);
   } else if (is_confirmed && is_new_report && is_about_request(code) && code != ErrorCode::expiry_too_soon) {
