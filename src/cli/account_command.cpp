@@ -73,6 +73,10 @@ AccountSnapshot fetch_account_snapshot(load::Cluster& cluster, const PublicKey& 
     client::QueryAnswer answer = query_or_fail(
         cluster, path, fmt::format("key {} has no account; deposit collateral, or add --owner for a trade key", key));
     std::ranges::rotate(cluster.endpoints, std::ranges::find(cluster.endpoints, answer.endpoint));
+    // A timeout in each query would give the account time to change.
+    std::ranges::stable_partition(cluster.endpoints, [&](const client::Endpoint& endpoint) {
+      return !answer.silent_urls.contains(endpoint.get_url());
+    });
     return answer;
   };
   client::QueryAnswer before = fetch_account();

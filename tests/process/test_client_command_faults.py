@@ -20,7 +20,7 @@ import furrow
 from furrow import frames
 from furrow.requests import REQUEST_BODY_CODEC
 from localnet import TIMEOUT_S, ExitCode, build_preload_environment, make_command, wait_until
-from python_client_support import Proxy, QueryProxy, decode_request, list_endpoints
+from python_client_support import Proxy, QueryProxy, decode_request, list_endpoints, wait_for_condition
 
 ORDER = ("order", "place", "--side", "buy", "--price", 990, "--quantity", 1)
 
@@ -373,6 +373,21 @@ def test_account_gives_the_height_of_its_orders(shared_localnet, start_proxy, ke
         assert "open orders are from heights" in result.stderr
     else:
         assert len(account["orders"]) == account["open_order_count"] == 2
+
+
+def test_account_waits_for_a_silent_endpoint_once(shared_localnet, start_proxy, key_file):
+    paths = []
+
+    class SilentProxy(Proxy):
+        async def handle_query(self, request):
+            paths.append(request.path)
+            await wait_for_condition(lambda: request.transport is None)
+
+    shared_localnet.run_client(*ORDER, "--key", key_file, "--endpoints", list_endpoints(shared_localnet)[0])
+    members = {"height": 1, "remaining_allowance": 1}  # The other endpoints thus agree in the first round.
+    endpoints = ",".join(map(start_proxy, [EditingProxy({}, members), SilentProxy(), EditingProxy({}, members)]))
+    assert "open orders: 1" in shared_localnet.run_client("account", "--key", key_file, "--endpoints", endpoints).stdout
+    assert paths == ["/v1/status"]
 
 
 def test_error_for_an_unknown_parameter_names_the_upgrade(shared_localnet, start_proxy, key_file):

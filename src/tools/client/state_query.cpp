@@ -133,6 +133,8 @@ class StateQuery {
 
   [[nodiscard]] bool has_lookup_timed_out() const { return has_lookup_timed_out_; }
 
+  [[nodiscard]] const std::set<std::string>& get_silent_urls() const { return silent_urls_; }
+
  private:
   void ask_endpoints(std::span<const Endpoint> endpoints) {
     std::vector<std::pair<std::string, std::future<std::pair<Result<StateReport>, Duration>>>> responses;
@@ -266,6 +268,7 @@ Result<std::optional<QueryAnswer>> query_state(const Chain& chain, std::span<con
                                                const std::string& path) {
   StateQuery query{chain, endpoints, path, kStatusTimeout};
   auto answer = query.find_answer();
+  if (answer && *answer) (*answer)->silent_urls = query.get_silent_urls();
   if (answer || !query.has_lookup_timed_out()) return answer;
   // Every lookup is slow while this machine's first name server is down.
   return StateQuery{chain, endpoints, path, kDefaultLookupTimeout}.find_answer();

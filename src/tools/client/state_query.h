@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "client/http_client.h"
 #include "protocol/client_frames.h"
 #include "protocol/genesis.h"
@@ -9,6 +11,7 @@ namespace furrow::client {
 struct QueryAnswer {
   Endpoint endpoint;
   json::Value document;
+  std::set<std::string> silent_urls;  // Of the endpoints that timed out during the query.
 };
 
 // Fails if the endpoint gives no status. Returns nothing if it serves `chain`, and otherwise names both chain ids.
