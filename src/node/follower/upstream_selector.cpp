@@ -34,7 +34,9 @@ std::optional<ErrorCode> UpstreamSelector::find_refusal() const {
 }
 
 bool UpstreamSelector::has_healthy_upstream(MonotonicTime now) const {
-  return std::ranges::any_of(upstreams_, [now](const Upstream& upstream) { return upstream.is_healthy(now); });
+  return std::ranges::any_of(upstreams_, [&](const Upstream& upstream) {
+    return upstream.penalty_end_time <= now && (!upstream.refusal || upstream.refusal == active_->refusal);
+  });
 }
 
 bool UpstreamSelector::select_upstream(NextDeadline& deadline) {

@@ -342,6 +342,16 @@ TEST_F(ForwarderTest, ForwardsOnlyTheHigherPrioritiesWhileEveryDiskIsNearlyFull)
   EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{2}, Bytes{3}));
 }
 
+TEST_F(ForwarderTest, LeavesAnUpstreamThatRefusesCancelsForOneWithANearlyFullDisk) {
+  for (const PeerIndex peer : {1, 2}) receive_message(peer, AdmissionReport{ErrorCode::disk_full});
+  submit_requests({{1}, {2}, {3}, {4}}, 10ms, RequestPriority::cancel);
+  answer_forwarding(2, Refusals(4, ErrorCode::disk_full));
+  driver.advance_time(1s);
+  commit_block();
+  submit_requests({{5}}, 10ms, RequestPriority::cancel);
+  EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{5}));
+}
+
 TEST_F(ForwarderTest, RefusesWhatExceedsOneMessage) {
   submit_requests(std::vector<Bytes>(ForwardedRequests::kMaxCount + 1, Bytes{1}));
   answer_forwarding(2, Refusals(ForwardedRequests::kMaxCount));

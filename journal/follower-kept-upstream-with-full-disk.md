@@ -1,0 +1,12 @@
+# A follower kept an upstream that refused every cancel
+
+**Found by** the independent, model-run operator test. All upstreams' disks were nearly full, and the active one had also used its reserve.
+The follower refused every cancel and price for 20 s, although its other upstreams admitted them.
+
+**Cause.** Both levels are reported as `disk_full`. The follower left a failing upstream only for one that reported no refusal.
+
+**Fix.** It also leaves for one that reports the same refusal. A second level in the report would not cover an upstream that lies or drops requests.
+
+**Test.** `ForwarderTest.LeavesAnUpstreamThatRefusesCancelsForOneWithANearlyFullDisk`.
+
+**Cost.** None. As for other refusals, the failover takes one review: 1 s and four requests.
