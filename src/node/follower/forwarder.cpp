@@ -334,7 +334,9 @@ class Forwarder final : public Component<MempoolInput> {
     // The retained requests precede all new ones, so an account's order holds whichever copy of a request executes.
     for (auto position = forwardings_.begin(); position != forwardings_.end();)
       position = forget_decided_requests(position);
-    for (auto& retained : forwardings_) send_forwarding(retained, deadline.get_now());
+    // Each resend has a new id, because the upstream's result for an earlier copy may still arrive.
+    for (auto& [former_id, forwarding] : std::exchange(forwardings_, {}))
+      send_forwarding(*forwardings_.emplace(next_forwarding_id_++, std::move(forwarding)).first, deadline.get_now());
     first_unreviewed_id_ = 0;
   }
 

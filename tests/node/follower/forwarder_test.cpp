@@ -210,6 +210,21 @@ TEST_F(ForwarderTest, RepeatsARefusedResendUnlessALaterRequestWasAdmitted) {
   EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{2}, Bytes{3}));
 }
 
+TEST_F(ForwarderTest, IgnoresAResultForACopyThatItSentOnAnEarlierLink) {
+  driver.deliver_message(LinkChanged{1, false});
+  submit_requests({{1}});
+  const std::uint64_t stale_id = take_forwardings(2).at(0).forwarding_id;
+  driver.deliver_message(LinkChanged{2, false});
+  receive_message(2, AdmissionReport{});
+  receive_message(2, ForwardingResult{stale_id, Refusals{ErrorCode::no_quorum}});
+  answer_forwarding(2, Refusals(1));
+  submit_requests({{2}});
+  answer_forwarding(2, Refusals(1));
+  driver.deliver_message(LinkChanged{2, false});
+  receive_message(1, AdmissionReport{});
+  EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{1}, Bytes{2}));
+}
+
 TEST_F(ForwarderTest, SendsAnEmptyMessageBeforeItsResends) {
   submit_requests({{1}});
   answer_forwarding(2, Refusals(1));
