@@ -74,6 +74,7 @@ class DirectoryVerifier {
     const std::string name = format_segment_name(segment.id);
     const auto reader = catalog_.open_segment(segment.id.number);
     const auto scan = reader ? reader->scan_records() : reader.error();
+    if (storage::holds_statements(segment.id.stream)) check_result(scan);
     if (!scan) return report_.damage.push_back({name, 0, segment.summary.size_bytes});
     if (scan->read_error) report_.errors.push_back(scan->read_error->message);
     verify_index(segment.id);
@@ -82,7 +83,7 @@ class DirectoryVerifier {
           begin < scan->torn_offset ||
           (segment.is_sealed() && segment.id.stream != storage::Stream::log && end <= segment.summary.size_bytes);
       (was_synced ? report_.damage : report_.torn_tails).push_back({name, begin, end});
-      if (was_synced) check_result(storage::check_damaged_record(*reader, begin));
+      if (was_synced) check_result(storage::check_damaged_record(*reader, segment.id.stream, {begin, end}));
     }
     has_torn_results_ |= segment.id.stream == storage::Stream::results && scan->torn_offset < scan->file_size;
     const std::uint64_t size_bytes = std::max(scan->used_size, segment.summary.size_bytes);
@@ -91,7 +92,8 @@ class DirectoryVerifier {
     const bool is_damage = segment.is_sealed() && (segment.id.stream != storage::Stream::archive ||
                                                    scan->intact_size < segment.summary.size_bytes);
     (is_damage ? report_.damage : report_.torn_tails).push_back({name, scan->intact_size, size_bytes});
-    if (is_damage) check_result(storage::check_damaged_record(*reader, scan->intact_size));
+    const storage::ByteRange indexed_tail{scan->intact_size, segment.summary.size_bytes};
+    if (is_damage) check_result(storage::check_damaged_record(*reader, segment.id.stream, indexed_tail));
   }
 
   // An index file that ends early is valid, because its write was interrupted.

@@ -17,17 +17,18 @@ Result<std::map<SegmentNumber, StatementSource>> list_sources(Catalog& catalog, 
   for (const SegmentDescription& segment : catalog.get_view()->list_segments()) {
     const SegmentNumber number = segment.id.number;
     if (segment.id.stream == Stream::log) sources[number] = {number};
-    if (segment.id.stream != Stream::log && segment.id.stream != Stream::archive) continue;
+    if (!holds_statements(segment.id.stream)) continue;
     const auto reader = catalog.open_segment(number);
     const auto scan = reader ? reader->scan_records() : reader.error();
     if (!scan) return scan.error();
     const std::uint64_t synced_size =
         segment.id.stream == Stream::archive && segment.is_sealed() ? segment.summary.size_bytes : scan->torn_offset;
     for (const ByteRange& range : scan->damaged_ranges) {
-      if (completeness && range.begin < synced_size) completeness = check_damaged_record(*reader, range.begin);
+      if (completeness && range.begin < synced_size)
+        completeness = check_damaged_record(*reader, segment.id.stream, range);
     }
     if (completeness && scan->intact_size < synced_size)
-      completeness = check_damaged_record(*reader, scan->intact_size);
+      completeness = check_damaged_record(*reader, segment.id.stream, {scan->intact_size, synced_size});
     for (const auto& [type, location] : scan->records) {
       if (type != kRecordType<ArchivedStatements>) continue;
       const auto archived = reader->read_record<ArchivedStatements>(location);
@@ -52,11 +53,20 @@ Result<std::vector<SignedStatement>> read_statements(Catalog& catalog, const Sta
 
 }  // namespace
 
-Result<void> check_damaged_record(const RecordReader& reader, std::uint64_t offset) {
-  if (!reader.has_record<SafetyRecord>(offset) && !reader.has_record<Equivocation>(offset) &&
-      !reader.has_record<ArchivedStatements>(offset))
-    return {};
-  return make_error("the signed statement at offset {} of {} is damaged", offset, reader.get_name());
+Result<void> check_damaged_record(const RecordReader& reader, Stream stream, ByteRange range) {
+  if (!holds_statements(stream)) return {};
+  for (std::uint64_t offset = range.begin; offset < range.end;) {
+    const auto frame = reader.read_frame(offset);
+    if (!frame) {
+      return make_error("bytes {} to {} of {} are damaged, and may have held a signed statement", offset, range.end,
+                        reader.get_name());
+    }
+    if (frame->type == kRecordType<SafetyRecord> || frame->type == kRecordType<Equivocation> ||
+        frame->type == kRecordType<ArchivedStatements>)
+      return make_error("the signed statement at offset {} of {} is damaged", offset, reader.get_name());
+    offset = get_end_offset(frame->location);
+  }
+  return {};
 }
 
 Result<std::vector<SignedStatement>> read_logged_statements(const RecordReader& reader, const FileScan& scan) {

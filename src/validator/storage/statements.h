@@ -7,8 +7,11 @@
 // Reads the votes and proposals that this validator signed, which are kept for audits.
 namespace furrow::storage {
 
-// Fails if the damaged record at `offset` held votes, proposals or evidence, which no download repairs.
-[[nodiscard]] Result<void> check_damaged_record(const RecordReader& reader, std::uint64_t offset);
+[[nodiscard]] inline bool holds_statements(Stream stream) { return stream == Stream::log || stream == Stream::archive; }
+
+// Fails if a record in the damaged `range` of a segment of `stream` may have held votes, proposals or evidence, which
+// no download repairs.
+[[nodiscard]] Result<void> check_damaged_record(const RecordReader& reader, Stream stream, ByteRange range);
 
 // The statements in the safety records that `scan` found in the log segment `reader`, in signing order.
 [[nodiscard]] Result<std::vector<SignedStatement>> read_logged_statements(const RecordReader& reader,

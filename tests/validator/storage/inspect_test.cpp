@@ -89,6 +89,24 @@ TEST_F(InspectTest, DamagedVoteIsInvalid) {
   EXPECT_THAT(lines, SizeIs(chain.list_blocks().size() - 1));
 }
 
+TEST_F(InspectTest, DamagedVoteIsInvalidWhereverTheDamageBegins) {
+  const auto intact_image = image;
+  const std::string name = list_file_names(image, ".log").front();
+  const auto records = open_image().history->get_catalog().get_directory().open_reader(name)->scan_records()->records;
+  const auto vote =
+      std::ranges::find(records.begin() + 1, records.end(), kRecordType<SafetyRecord>, &ScannedRecord::type);
+  ASSERT_NE(vote, records.end());
+  // In its frame, and in the payload of the preceding record.
+  for (const std::uint64_t offset : {vote->location.offset, vote->location.offset - 1}) {
+    image = intact_image;
+    image.at(name).at(offset) ^= 1U;
+    image.at(name).at(vote->location.offset + kFrameBytes) ^= 1U;
+    EXPECT_THAT(inspect::verify_directory(chain.network.chain, open_image()).errors,
+                ::testing::Contains(::testing::HasSubstr("signed statement")));
+    EXPECT_FALSE(inspect::export_statements(open_image(), inspect::kAllHeights, collect_line));
+  }
+}
+
 TEST_F(InspectTest, IndexFileIsInvalidIfDamagedButNotIfIncomplete) {
   const std::string name = list_file_names(image, ".index").front();
   for (Bytes& content = image.at(name); std::uint8_t& byte : std::span{content}.subspan(kFirstRecordOffset)) {
