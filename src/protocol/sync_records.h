@@ -103,7 +103,9 @@ struct HistoryResponse {
   BoundedVector<HeightRange, kMaxHistoryRanges> ranges;
   RetentionLimits retention;
   bool is_final = false;  // False while the peer may still execute or download more of the requested heights.
-  FURROW_RECORD(HistoryResponse, ranges, retention, is_final)
+  // The lowest limits that would keep all heights from the first of `ranges` on. Zero if the peer has no limit.
+  RetentionLimits required_retention;
+  FURROW_RECORD(HistoryResponse, ranges, retention, is_final, required_retention)
 };
 
 // Asks for the headers of the first blocks in `heights`. The response may extend past them to reach a certificate.

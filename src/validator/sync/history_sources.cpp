@@ -12,6 +12,15 @@ Duration compute_transfer_time(std::uint64_t size_bytes) {
   return std::chrono::milliseconds{size_bytes * 1000 / HistorySources::kMinBytesPerSecond};
 }
 
+// Whether the sender of `response` prunes its heights before a node with `limits` would.
+bool is_pruned_earlier(const HistoryResponse& response, const RetentionLimits& limits) {
+  if (!limits.is_longer_than(response.retention)) return false;
+  if (!response.retention.is_longer_than(limits)) return true;
+  // Each node has one higher limit, so the actual age and size decide.
+  return (limits.age_s == 0 || limits.age_s > response.required_retention.age_s) &&
+         (limits.size_bytes == 0 || limits.size_bytes > response.required_retention.size_bytes);
+}
+
 }  // namespace
 
 HistorySources::HistorySources(const DownloadContext& context, SyncRequestId first_request_id, bool needs_results)
@@ -41,7 +50,7 @@ void HistorySources::add_answer(PeerIndex peer, SyncRequestId request_id, const 
   if (request_id != request_id_ || !std::exchange(state.is_answer_awaited, false)) return;
   if (!are_ranges_normalized(response.ranges)) return;
   state.claimed_ranges = find_common_heights(response.ranges, gaps_);
-  state.prunes_earlier = retention_.is_longer_than(response.retention);
+  state.prunes_earlier = is_pruned_earlier(response, retention_);
   state.has_final_answer = response.is_final && response.ranges.size() < kMaxHistoryRanges;
   needs_update_ = true;
 }

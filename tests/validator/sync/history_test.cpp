@@ -88,6 +88,16 @@ TEST_F(HistoryTest, HeightsThatTheNodeHasPrunedAreLostOnlyOnceItHasNoRetentionLi
   }
 }
 
+TEST_F(HistoryTest, PeersSizeLimitCausesNoBackfillFarBeyondTheNodesAgeLimit) {
+  options.storage.retention_age_s = 5;
+  server_options.storage.retention_bytes = 1000 * kMebibyte;
+  chain.append_commits(300, {});
+  catch_up_by_snapshot();
+  wait_until_complete();
+  EXPECT_EQ(find_difference({{285}, {300}}), "");
+  EXPECT_LT(client->metrics.get_counter("sync_backfilled_blocks_total", "").get(), 100);
+}
+
 TEST_F(HistoryTest, LostResultsAreRecomputedBeforeASnapshotIsDownloaded) {
   options.storage.snapshot_interval_blocks = 10;
   chain.append_commits(5, {});
