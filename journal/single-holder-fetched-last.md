@@ -5,9 +5,9 @@
 
 **Cause.** The other upstreams' answers led to a snapshot. Backfill then ignored heights with few claimants until it had all others, although they were the oldest.
 
-**Fix.** Older heights of a peer with a shorter retention get up to half of the download time. The peer's debt limits what a false claim costs. Letting one upstream prevent the snapshot was rejected,
+**Fix.** Older heights of a peer with a shorter retention get up to half of the download time, in steps of at most 5 s. The peer's debt limits what a false claim costs. Letting one upstream prevent the snapshot was rejected,
 because a faulty one could then keep the follower behind.
 
-**Test.** `ArchiveTest.HeightsOfASinglePruningHolderDoNotWaitForAllOthers`.
+**Tests.** `HeightsOfASinglePruningHolderDoNotWaitForAllOthers` and `LargeBlocksOfASinglePruningHolderDelayTheOtherHeightsOnlyBriefly` of `ArchiveTest`.
 
 **Cost.** The other heights can take twice as long, and about 5 s longer for each false claimant. A holder that falls 5 s behind 256 KiB/s is still asked last.

@@ -180,6 +180,7 @@ std::optional<HistorySources::Step> HistorySources::choose_step(std::uint64_t ma
   step.heights = is_oldest_first ? HeightRange{range.after, range.after + height_count}
                                  : HeightRange{range.last - height_count, range.last};
   is_step_running_ = true;
+  delays_confirmed_heights_ = step.claimant && !confirmed_ranges_.empty();
   return step;
 }
 
@@ -192,6 +193,7 @@ std::vector<PeerIndex> HistorySources::list_peers(HeightRange heights) const {
 }
 
 Duration HistorySources::get_step_timeout(PeerIndex claimant, std::uint64_t verified_bytes) const {
+  if (delays_confirmed_heights_) return kMaxDebt;
   return std::max(kMaxDebt, peers_[claimant].debt) + compute_transfer_time(verified_bytes);
 }
 

@@ -93,6 +93,7 @@ class HistorySources {
   std::vector<HeightRange> failed_ranges_;
   // The time that steps of confirmed heights get before the next step with a claimant.
   Duration confirmed_credit_{};
+  bool delays_confirmed_heights_ = false;  // Of the last chosen step.
   bool is_waiting_ = false;
   bool is_step_running_ = false;
   bool needs_update_ = false;  // Of confirmed_ranges_, lost_ranges_ and is_waiting_.

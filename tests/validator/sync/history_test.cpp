@@ -310,7 +310,17 @@ TEST_F(LargeClusterHistoryTest, OnlyHolderIsFoundAmongFalseClaims) {
 }
 
 // The parameter is the client's index: that of a validator, or of a follower.
-class ArchiveTest : public HistoryTest, public ::testing::WithParamInterface<PeerIndex> {};
+class ArchiveTest : public HistoryTest, public ::testing::WithParamInterface<PeerIndex> {
+ protected:
+  static constexpr Height kPrunedHeight{10};
+
+  static std::optional<Duration> deny_pruned_heights(SyncPeerMessage& message) {
+    if (auto* const gap = find_response_body<GapResponse>(message)) gap->gap_bytes = UINT64_MAX;
+    if (auto* const history = find_response_body<HistoryResponse>(message))
+      history->ranges = subtract_height_ranges(history->ranges, {HeightRange{.last = kPrunedHeight}});
+    return 0s;
+  }
+};
 
 TEST_P(ArchiveTest, OutageWithinThePeersRetentionLosesNoHeight) {
   client_index = GetParam();
@@ -330,17 +340,24 @@ TEST_P(ArchiveTest, OutageWithinThePeersRetentionLosesNoHeight) {
       commits, {}, [](const StoreBackfill& commit) { return commit.certificate->get_committed_height(); }));
 }
 
+TEST_P(ArchiveTest, LargeBlocksOfASinglePruningHolderDelayTheOtherHeightsOnlyBriefly) {
+  client_index = GetParam();
+  server_options.storage.retention_age_s = 3600;
+  chain.append_commits(kPrunedHeight.value, {.batch_count = 8, .padding_bytes = 100'000});
+  chain.append_commits(100, {});
+  behaviors[2] = behaviors[3] = deny_pruned_heights;
+  link_bytes_per_s = 400'000;
+  catch_up_by_snapshot();
+  run_for(2 * HistorySources::kMaxDebt);
+  EXPECT_EQ(find_difference({kPrunedHeight, chain.get_height()}), "");
+  wait_for_backfill();
+}
+
 TEST_P(ArchiveTest, HeightsOfASinglePruningHolderDoNotWaitForAllOthers) {
-  static constexpr Height kPrunedHeight{10};
   client_index = GetParam();
   server_options.storage.retention_age_s = 3600;
   chain.append_commits(200, {.padding_bytes = 10'000});
-  behaviors[2] = behaviors[3] = [](SyncPeerMessage& message) {
-    if (auto* const gap = find_response_body<GapResponse>(message)) gap->gap_bytes = UINT64_MAX;
-    if (auto* const history = find_response_body<HistoryResponse>(message))
-      history->ranges = subtract_height_ranges(history->ranges, {HeightRange{.last = kPrunedHeight}});
-    return 0s;
-  };
+  behaviors[2] = behaviors[3] = deny_pruned_heights;
   link_bytes_per_s = 250'000;
   catch_up_by_snapshot();
   wait_until([&] { return find_difference({{0}, kPrunedHeight}).empty(); });
