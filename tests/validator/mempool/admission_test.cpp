@@ -270,6 +270,24 @@ TEST_F(AdmissionWindowTest, LostProbeRefusesOrdersOnlyUntilItsResendIsAnswered) 
   EXPECT_EQ(run_load(1, 60, 1s).refused_count, 0U);
 }
 
+TEST_F(AdmissionWindowTest, LostProbeRefusesNoResendOfAFollower) {
+  constexpr PeerIndex kFollower = 7;
+  const auto forward_order = [&] {
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000);
+    driver.deliver_message(SubmitRequests{.entries = {{.request = {id, Bytes(200)}}}, .follower = kFollower});
+    return take_sent<ForwardingResult>().back().message.refusals.at(0);
+  };
+  driver.deliver_message(LinkChanged{kFollower, true});
+  drops_probes = true;
+  ASSERT_EQ(submit_request(), std::nullopt);
+  driver.advance_time(1200ms);
+  ASSERT_EQ(submit_request(), ErrorCode::overloaded);
+  driver.deliver_message(SubmitRequests{.follower = kFollower});
+  EXPECT_EQ(forward_order(), std::nullopt);
+  driver.advance_time(300ms);
+  EXPECT_EQ(forward_order(), ErrorCode::overloaded);
+}
+
 TEST_F(AdmissionWindowTest, ProbeAllowsForASlowStartOfSeveralRoundTrips) {
   driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 250ms)});
   drops_probes = true;

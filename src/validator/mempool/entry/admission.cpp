@@ -10,6 +10,8 @@ constexpr std::array kQuotaShares{0.85, 0.92, 0.98};
 // The same two for the orders of small clients.
 constexpr double kSmallClientWindowScale = 1.05;
 constexpr double kSmallClientQuotaShare = 0.89;
+// A follower's resends arrive within this time of its restart.
+constexpr Duration kResendPeriod = std::chrono::milliseconds{250};
 
 double get_quota_share(const SubmitRequests::Entry& entry) {
   return std::max(kQuotaShares.at(static_cast<std::size_t>(entry.priority)),
@@ -52,7 +54,10 @@ std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& e
   if (refusal == ErrorCode::overloaded) window_.record_submission(entry.request.bytes.size(), false, now);
   if (refusal) return refusal;
   if (!signer_limiter_.is_within_limit(entry, follower, now)) return ErrorCode::rate_limited;
-  const bool is_admitted = take_window_space(entry, now);
+  // A short quorum loss looks like a saturated uplink. A resent cancel would then overtake the refused order before it.
+  const auto found = follower ? followers_.find(*follower) : followers_.end();
+  const bool is_resend = found != followers_.end() && now < found->second.resend_end_time;
+  const bool is_admitted = (is_resend && window_.fits_backlog(1)) || take_window_space(entry, now);
   window_.record_submission(entry.request.bytes.size(), is_admitted, now);
   if (!is_admitted) return ErrorCode::overloaded;
   signer_limiter_.record_admission(entry, follower);
@@ -102,8 +107,11 @@ std::optional<ErrorCode> Admission::persist_refusal(PeerIndex peer, std::optiona
   return refusal ? refusal : follower.persistent_refusal;
 }
 
-void Admission::restart_forwarding(PeerIndex follower) {
-  if (const auto found = followers_.find(follower); found != followers_.end()) found->second.persistent_refusal.reset();
+void Admission::restart_forwarding(PeerIndex follower, MonotonicTime now) {
+  const auto found = followers_.find(follower);
+  if (found == followers_.end()) return;
+  found->second.persistent_refusal.reset();
+  found->second.resend_end_time = now + kResendPeriod;
 }
 
 void Admission::update_follower_link(LinkChanged change) {

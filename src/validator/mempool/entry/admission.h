@@ -35,7 +35,7 @@ class Admission {
   void handle_resumption(MonotonicTime now) { resume_end_time_ = now + kResumeTimeout; }
   void update_follower_link(LinkChanged change);
   // The follower's next requests start with its oldest undecided one.
-  void restart_forwarding(PeerIndex follower);
+  void restart_forwarding(PeerIndex follower, MonotonicTime now);
 
   // Whether answers should wait for the next health, which shows either a certificate or a reason to refuse.
   [[nodiscard]] bool is_health_uncertain(MonotonicTime now) const {
@@ -53,6 +53,7 @@ class Admission {
     // A refusal for the chain's health applies until restart_forwarding(). The follower may resend the refused requests
     // elsewhere, so the later ones that are already in transit must not overtake them.
     std::optional<ErrorCode> persistent_refusal;
+    MonotonicTime resend_end_time = MonotonicTime::min();
   };
 
   [[nodiscard]] std::optional<ErrorCode> persist_refusal(PeerIndex peer, std::optional<ErrorCode> refusal);

@@ -28,7 +28,7 @@ void EntryValidator::update_admission(Instant now) {
 }
 
 void EntryValidator::answer_submission(SubmitRequests& submission, MonotonicTime now) {
-  if (submission.follower && submission.entries.empty()) admission_.restart_forwarding(*submission.follower);
+  if (submission.follower && submission.entries.empty()) admission_.restart_forwarding(*submission.follower, now);
   std::vector<std::optional<ErrorCode>> refusals;
   refusals.reserve(submission.entries.size());
   for (SubmitRequests::Entry& entry : submission.entries) {
