@@ -215,6 +215,7 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
   std::optional<InterruptionNotice> interruption_notice;
   std::vector<exchange::Event> events;
   client::RequestSequence sequence{.request_count = 1};
+  sequence.max_extra_connect_wait = std::min(sequence.max_extra_connect_wait, lifetime / 30);
   sequence.make_submission = [&](std::size_t) {
     // An order's price ages while the command connects.
     const Duration remaining_lifetime = is_order ? lifetime - (read_time_since_boot() - start_time) : lifetime;

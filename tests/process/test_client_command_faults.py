@@ -289,6 +289,26 @@ def test_lifetime_of_an_order_includes_the_time_to_connect(shared_localnet, star
     assert "it was not sent" in result.stderr
 
 
+def test_paused_endpoint_takes_little_of_a_short_lifetime(shared_localnet, key_file):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        endpoints = ",".join([f"http://127.0.0.1:{listener.getsockname()[1]}", *list_endpoints(shared_localnet)])
+        options = ("--key", key_file, "--endpoints", endpoints, "--localnet", shared_localnet.directory)
+        command = make_command(*ORDER, *options, "--lifetime-ms", 100)
+        # A wait of 100 ms for the paused endpoint would stop every attempt, and a busy machine can stop some.
+        results = (subprocess.run(command, capture_output=True, timeout=TIMEOUT_S, check=False) for _ in range(10))
+        assert any(b"sending request" in result.stderr for result in results)
+
+
+def test_query_waits_for_slow_lookups_instead_of_trusting_one_endpoint(
+    shared_localnet, start_proxy, key_file, offset_files
+):
+    shared_localnet.run_client(*ORDER, "--key", key_file, "--id", 5)
+    names = [url.replace("127.0.0.1", "slow.invalid") for url in list_endpoints(shared_localnet)[1:3]]
+    endpoints = ",".join([*names, start_proxy(EditingProxy({}, {"status": "filled"}))])
+    result = shared_localnet.run_client("order", "status", "--key", key_file, "--id", 5, "--endpoints", endpoints)
+    assert "open" in result.stdout and "fewer than" not in result.stderr
+
+
 def test_unanswered_host_name_does_not_block_a_cancel(shared_localnet, key_file, offset_files):
     endpoints = ",".join(["http://unanswered.invalid:1", *list_endpoints(shared_localnet)])
     result = shared_localnet.run_client("order", "cancel", "--all", "--key", key_file, "--endpoints", endpoints)

@@ -12,8 +12,6 @@
 namespace furrow::client {
 namespace {
 
-// A command does not wait for the connection to a paused validator.
-constexpr std::chrono::milliseconds kMaxExtraConnectWait{100};
 constexpr Duration kOrderLifetime = std::chrono::seconds{3};
 constexpr Duration kRequestLifetime = std::chrono::seconds{20};
 constexpr int kMinLifetimeIntervalCount = 4;
@@ -117,7 +115,7 @@ Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options, con
   };
   options.confirms_refusal_by_expiry = true;
   Client client{verifier, std::move(options), std::move(handlers)};
-  result = client.connect_endpoints(kMaxExtraConnectWait);
+  result = client.connect_endpoints(sequence.max_extra_connect_wait);
   std::size_t next_index = 0;
   while (result && (next_index < sequence.request_count || client.get_open_request_count() > 0)) {
     if (next_index < sequence.request_count && client.get_open_request_count() < sequence.window_size) {

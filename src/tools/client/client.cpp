@@ -44,7 +44,8 @@ Client::Client(ProofVerifier& verifier, ClientOptions options, ClientHandlers ha
 Result<void> Client::connect_endpoints(std::optional<Duration> max_extra_wait) {
   while (!pool_.has_tried_all_endpoints() && !is_connected()) io_context_.run_one();
   const MonotonicTime deadline = max_extra_wait ? read_monotonic_time() + *max_extra_wait : MonotonicTime::max();
-  while (!pool_.has_tried_all_endpoints() && read_monotonic_time() < deadline) io_context_.run_one();
+  while (!pool_.has_tried_all_endpoints() && read_monotonic_time() < deadline)
+    io_context_.run_one_for(std::min<Duration>(deadline - read_monotonic_time(), kMaintenanceInterval));
   return pool_.check_connected();
 }
 

@@ -128,10 +128,12 @@ class StateQuery {
       delay = std::min(2 * delay, kRetryDelay);
     }
     if (answers_.empty()) return find_answer_of_halted_chain();
-    return std::optional{select_unconfirmed_answer()};
+    return select_unconfirmed_answer();
   }
 
-  [[nodiscard]] bool has_lookup_timed_out() const { return has_lookup_timed_out_; }
+  [[nodiscard]] bool needs_longer_lookups() const {
+    return has_lookup_timed_out_ && lookup_timeout_ < kDefaultLookupTimeout;
+  }
 
   [[nodiscard]] const std::set<std::string>& get_silent_urls() const { return silent_urls_; }
 
@@ -175,14 +177,15 @@ class StateQuery {
     return header ? header->height : Height{};
   }
 
-  [[nodiscard]] QueryAnswer select_unconfirmed_answer() const {
+  [[nodiscard]] Result<std::optional<QueryAnswer>> select_unconfirmed_answer() const {
+    if (needs_longer_lookups() && answers_.size() < 2 * required_count_ - 1) return make_failure();
     // Any false endpoint could win a selection by content, by omitting members or copying those of other answers.
     const QueryAnswer& answer = answers_.front();
     std::vector<std::string> names = tally_.list_unconfirmed_members(answer.document);
     names.emplace_back("height");
     log_message(LogLevel::warning, "fewer than {} endpoints confirm these values of {}: {:.300}", required_count_,
                 answer.endpoint.get_url(), json::format_compact(json::to_json(names)));
-    return answer;
+    return std::optional{answer};
   }
 
   // No quorum can commit without f + 1 validators, so that many stale ones show a halt and not their own isolation.
@@ -206,7 +209,7 @@ class StateQuery {
       return std::optional{QueryAnswer{report.endpoint, *std::move(document)}};
     }
     answers_ = {{report.endpoint, *report.document}};
-    return std::optional{select_unconfirmed_answer()};
+    return select_unconfirmed_answer();
   }
 
   // Returns the highest confirmed report. A higher one needs a proof of its height, as when the last commit before the
@@ -269,7 +272,7 @@ Result<std::optional<QueryAnswer>> query_state(const Chain& chain, std::span<con
   StateQuery query{chain, endpoints, path, kStatusTimeout};
   auto answer = query.find_answer();
   if (answer && *answer) (*answer)->silent_urls = query.get_silent_urls();
-  if (answer || !query.has_lookup_timed_out()) return answer;
+  if (answer || !query.needs_longer_lookups()) return answer;
   // Every lookup is slow while this machine's first name server is down.
   return StateQuery{chain, endpoints, path, kDefaultLookupTimeout}.find_answer();
 }

@@ -1,5 +1,5 @@
 // Preloaded into a `furrow` command. The files that REALTIME_OFFSET_FILE and BOOTTIME_OFFSET_FILE name advance those clocks by
-// their size in seconds, and the resolution of the name "unanswered.invalid" never ends.
+// their size in seconds, and the resolution of the name "unanswered.invalid" never ends. "slow.invalid" gives 127.0.0.1 after 2.5 s.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -22,5 +22,9 @@ int clock_gettime(clockid_t clock_id, struct timespec* time) {
 
 int getaddrinfo(const char* name, const char* service, const struct addrinfo* hints, struct addrinfo** result) {
   while (name && strcmp(name, "unanswered.invalid") == 0) pause();
+  if (name && strcmp(name, "slow.invalid") == 0) {
+    usleep(2500000);
+    name = "127.0.0.1";
+  }
   return ((__typeof__(getaddrinfo)*)dlsym(RTLD_NEXT, "getaddrinfo"))(name, service, hints, result);
 }
