@@ -7,5 +7,5 @@ It is now at most 250 ms, as for the default lifetime. `test_outage_check_does_n
 
 The cost: if the statuses of an outage take over 250 ms in total, the order is sent, and its refusal is reported only after the expiry.
 
-The Python client had the same mistake. After a `no_quorum`, a cancel beside an order waited for the status of its only endpoint, and ended as unknown after 52 s if that query got no answer. It now has the same limit,
-and a failed query no longer ends the WebSocket (`test_cancel_beside_an_order_does_not_wait_for_the_status_after_an_outage`).
+The Python client had the same mistake. After a `no_quorum`, a cancel beside an order waited for the status of its only endpoint, and ended as unknown after 52 s if that query got no answer. The same 250 ms sent orders into
+the outage of a distant endpoint (`test_no_order_is_sent_into_the_outage_of_a_distant_endpoint`), so its limit is 150 ms and four round trips. A failed query no longer ends the WebSocket (`test_cancel_beside_an_order_does_not_wait_for_the_status_after_an_outage`).

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import json
 import pickle
 import runpy
 import subprocess
@@ -301,6 +302,21 @@ def test_cancel_beside_an_order_does_not_wait_for_the_status_after_an_outage(sha
     assert isinstance(run_with_proxies(shared_localnet, key, [proxy], run_scenario), furrow.Result)
 
 
+def test_no_order_is_sent_into_the_outage_of_a_distant_endpoint(shared_localnet, client, key):
+    class DistantProxy(ScriptedProxy):
+        async def handle_query(self, request):
+            await asyncio.sleep(0.3)
+            response = await super().handle_query(request)
+            if request.path != "/v1/status":
+                return response
+            return web.json_response(json.loads(response.body) | {"refusal": "no_quorum"})
+
+    proxy = DistantProxy(client, [BID], "no_quorum")
+    with pytest.raises(furrow.RequestRefusedError):
+        run_with_proxies(shared_localnet, key, [proxy], lambda other: other.execute_actions(BID))
+    assert not proxy.kept_requests
+
+
 @pytest.mark.parametrize("is_same_key", [False, True])
 def test_refused_revocation_is_resent_unless_its_key_was_added_again(shared_localnet, client, key, is_same_key):
     revocation = furrow.RevokeTradeKey(furrow.generate_key().public_key)
@@ -328,9 +344,10 @@ def test_batch_executes_in_order_if_only_the_last_request_id_was_read(client):
         client.submit_request(request).result(TIMEOUT_S).raise_for_rejection()
 
 
-def test_prepared_cancel_covers_a_later_order_whose_id_was_read(shared_localnet, client, key):
+@pytest.mark.parametrize("quote_ids", [[], [2]], ids=["cancel", "requote"])
+def test_prepared_cancel_covers_a_later_order_whose_id_was_read(shared_localnet, client, key, quote_ids):
     async def run_scenario(other):
-        cancel = other.sign_actions(furrow.CancelAll(), replace(BID, client_order_id=2))
+        cancel = other.sign_actions(furrow.CancelAll(), *(replace(BID, client_order_id=id_) for id_ in quote_ids))
         order = other.sign_actions(BID)
         assert order.request_id
         future = await other.submit_request(order)
@@ -341,7 +358,7 @@ def test_prepared_cancel_covers_a_later_order_whose_id_was_read(shared_localnet,
 
     proxy = ScriptedProxy(client, [BID], "accepted")
     run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30)
-    assert [order.client_order_id for order in client.fetch_open_orders()] == [2]
+    assert [order.client_order_id for order in client.fetch_open_orders()] == quote_ids
 
 
 def mark_exported_case(exception_type, reason):

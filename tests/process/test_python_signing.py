@@ -66,3 +66,10 @@ def test_equal_cancels_with_one_expiry_get_distinct_ids_while_an_order_is_unsent
         session.end_submission(cancel)
         request_ids.add(cancel.request_id)
     assert len(request_ids) == cancel_count
+
+
+def test_export_signs_no_other_request():
+    session = Session(CHAIN_ID, False)
+    requests = [make_request(furrow.Withdraw(7), entry) for entry in (None, session, session, session)]
+    assert requests[2].request_id
+    assert ["request_id" in vars(request) for request in requests] == [False, False, True, False]

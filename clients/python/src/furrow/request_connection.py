@@ -22,8 +22,6 @@ PING_DELAY_S = 0.05
 CONNECT_ROUND_TRIP_COUNT = 4
 # What a node without a quorum answers to a submission. Its status has no retry time.
 OUTAGE_RETRY_AFTER_MS = 500
-# Cancels wait behind the orders for which the status is queried.
-OUTAGE_CHECK_TIMEOUT_S = 0.25
 
 
 def _take_batch(submissions: dict[bytes, Submission]) -> list[Submission]:
@@ -83,8 +81,9 @@ class RequestConnection(Connection):
     async def prepare_output(self) -> None:
         """Withholds orders from a node whose status shows an outage: an unsent order's refusal is final at once."""
         while self._is_outage_likely() and self._list_refusable_ids():
+            timeout_s = self._transport.get_response_timeout_s(self.endpoint, CONNECT_ROUND_TRIP_COUNT)
             try:
-                async with asyncio.timeout(OUTAGE_CHECK_TIMEOUT_S):
+                async with asyncio.timeout(timeout_s):  # Cancels wait behind the orders.
                     code = (await self._transport.fetch_status(self.endpoint)).get("refusal")
             except ENDPOINT_ERRORS:
                 return  # The WebSocket may still work.
