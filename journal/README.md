@@ -132,6 +132,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [age-of-a-segment](age-of-a-segment.md) | Age retention pruned the batches of a recent block |
 | [archive-follower-lost-available-history](archive-follower-lost-available-history.md) | An archive follower lost heights that its upstreams still had |
 | [attested-batch-overtook-its-predecessor](attested-batch-overtook-its-predecessor.md) | An attested batch was listed before its predecessor |
+| [backfill-beyond-own-retention](backfill-beyond-own-retention.md) | A node backfilled the history beyond its retention, and not that within it |
 | [bench-ignored-failures](bench-ignored-failures.md) | `bench` exited with 0 after failed checks |
 | [blocked-log-pipe](blocked-log-pipe.md) | A full log pipe froze a node that stayed ready |
 | [catch-up-assumed-short-round-trips](catch-up-assumed-short-round-trips.md) | Catch-up assumed short round trips |
@@ -139,10 +140,14 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [checker-summed-book-frames](checker-summed-book-frames.md) | The checker allowed summed book frames for a reader that kept up |
 | [clock-steps-and-restarts](clock-steps-and-restarts.md) | Validators that disagreed on block time |
 | [closed-standard-descriptors](closed-standard-descriptors.md) | The log overwrote a segment |
+| [command-account-mixed-heights](command-account-mixed-heights.md) | `furrow account` printed several heights as one |
 | [command-failover](command-failover.md) | A cancel of `furrow order` never reached a working validator |
+| [command-order-after-later-cancel](command-order-after-later-cancel.md) | An earlier command's order rested after `cancel --all` |
 | [command-outage-check-delay](command-outage-check-delay.md) | The outage check delayed an order's failover |
 | [command-outcomes](command-outcomes.md) | `furrow order` reported failures of requests that executed |
+| [command-refusal-by-nearest-endpoint](command-refusal-by-nearest-endpoint.md) | The nearest endpoint alone refused an order |
 | [command-stale-state](command-stale-state.md) | `account` and `order status` showed the state of an isolated validator |
+| [command-unanswered-host-name](command-unanswered-host-name.md) | An unanswered host name delayed an order by 10 s |
 | [command-unconfirmed-state](command-unconfirmed-state.md) | The commands printed one endpoint's state |
 | [compaction-backlog](compaction-backlog.md) | A restart abandoned the compaction backlog |
 | [compaction-deleted-repairs](compaction-deleted-repairs.md) | Compaction deleted the repair of a damaged archive |
@@ -169,7 +174,10 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [floods-refused-other-clients](floods-refused-other-clients.md) | A flood got a node's other clients refused |
 | [follower-acceptance-without-quorum](follower-acceptance-without-quorum.md) | A follower accepted orders that its upstream refused |
 | [follower-clock-step-suspended-upstreams](follower-clock-step-suspended-upstreams.md) | An undone clock step made a follower refuse every client |
+| [follower-kept-upstream-with-full-disk](follower-kept-upstream-with-full-disk.md) | A follower kept an upstream that refused every cancel |
+| [follower-resend-after-quorum-loss](follower-resend-after-quorum-loss.md) | A follower's resent cancel overtook an order after a short quorum loss |
 | [follower-resends-reordered-requests](follower-resends-reordered-requests.md) | A follower's resends executed after later requests |
+| [follower-stale-forwarding-result](follower-stale-forwarding-result.md) | A follower took an earlier copy's result for that of its resend |
 | [follower-stale-state](follower-stale-state.md) | A follower presented an old state as current |
 | [free-recorded-cancels](free-recorded-cancels.md) | Empty accounts filled the table of recorded cancels |
 | [full-disk-without-snapshot](full-disk-without-snapshot.md) | A retention limit did not recover a disk that filled before a snapshot |
@@ -186,6 +194,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [losses-that-trading-permits](losses-that-trading-permits.md) | Two losses that no trading rule prevents |
 | [market-maker-cancelled-own-quotes](market-maker-cancelled-own-quotes.md) | The example market maker cancelled its new quotes |
 | [missed-alerts](missed-alerts.md) | Two alerts did not fire |
+| [new-size-limit-pruned-too-much](new-size-limit-pruned-too-much.md) | A new size limit pruned results that it covers |
 | [old-state-after-a-heal](old-state-after-a-heal.md) | A node served old state after a heal, or after a pause during a halt |
 | [operator-input-mismatches](operator-input-mismatches.md) | A proxy URL, an upgraded genesis and extreme settings |
 | [order-after-its-cancel](order-after-its-cancel.md) | An order rested after its sender's later cancel |
@@ -193,8 +202,8 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [order-lookup-budget](order-lookup-budget.md) | An order's status failed although the history was complete |
 | [orphaned-process-group](orphaned-process-group.md) | Commits during a quorum loss in one soak came from the harness |
 | [overload-test-limits](overload-test-limits.md) | Two limits of the overload tests were not met |
-| [oversized-batch](oversized-batch.md) | A certified batch that nobody served |
 | [oversized-batch-blocked-sync](oversized-batch-blocked-sync.md) | Sync could not carry everything that a chain can hold |
+| [oversized-batch](oversized-batch.md) | A certified batch that nobody served |
 | [packet-loss-backlog](packet-loss-backlog.md) | Ten seconds without a commit after packet loss |
 | [partition-during-a-snapshot-download](partition-during-a-snapshot-download.md) | A partition during a snapshot download delayed the rejoin by a minute |
 | [pinned-blocks](pinned-blocks.md) | A pin limit that only a commit freed |
@@ -242,6 +251,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [runs-of-stalling-leaders](runs-of-stalling-leaders.md) | Three stalling leaders in a row |
 | [scrub-rate-below-setting](scrub-rate-below-setting.md) | The scan for damage ran far below its configured rate |
 | [short-spikes-exhaust-dispute-credit](short-spikes-exhaust-dispute-credit.md) | Two short spikes used up an oracle's dispute credit |
+| [single-holder-fetched-last](single-holder-fetched-last.md) | An archive fetched last what only one upstream held |
 | [skipped-request-after-its-successor](skipped-request-after-its-successor.md) | A skipped request executed after its successor |
 | [skipped-requests-refused-all-clients](skipped-requests-refused-all-clients.md) | One client's skipped requests got every order refused |
 | [slow-leader-collapsed-the-admission-window](slow-leader-collapsed-the-admission-window.md) | One slow leader collapsed the admission window |
@@ -274,6 +284,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [validator-without-votes](validator-without-votes.md) | An honest validator cast no vote for 30 s |
 | [verify-after-pruning](verify-after-pruning.md) | An intact backup of a pruning node did not verify |
 | [verify-missed-damage](verify-missed-damage.md) | A damaged backup verified |
+| [verify-missed-damaged-frames](verify-missed-damaged-frames.md) | A backup with destroyed votes verified |
 | [voting-reported-without-state](voting-reported-without-state.md) | `voting` was true on a validator without a state |
 | [web-page-missing-trades](web-page-missing-trades.md) | The web page was green while it was wrong |
 | [wrong-liquidation-price](wrong-liquidation-price.md) | A position was liquidated before its `liquidation_price` |
