@@ -34,9 +34,7 @@ std::optional<ErrorCode> UpstreamSelector::find_refusal() const {
 }
 
 bool UpstreamSelector::has_healthy_upstream(MonotonicTime now) const {
-  return std::ranges::any_of(upstreams_, [&](const Upstream& upstream) {
-    return upstream.penalty_end_time <= now && (!upstream.refusal || upstream.refusal == active_->refusal);
-  });
+  return std::ranges::any_of(upstreams_, [now](const Upstream& upstream) { return upstream.is_healthy(now); });
 }
 
 bool UpstreamSelector::select_upstream(NextDeadline& deadline) {
@@ -90,7 +88,12 @@ void UpstreamSelector::review_deliveries(MonotonicTime now) {
   if (now < next_review_time_ || request_count_ < kMinReviewedCount) return;
   if (failed_count_ > std::max<std::size_t>(1, request_count_ / kMaxFailedDivisor)) {
     active_->penalty_end_time = now + kPenaltyTime;
-    if (has_healthy_upstream(now)) {
+    // A report of disk_full does not show whether cancels are admitted, so only a total failure justifies that change.
+    const auto is_nearly_full = [this](const Upstream& upstream) {
+      return &upstream != active_ && upstream.refusal == ErrorCode::disk_full;
+    };
+    const bool may_be_full = active_->refusal && failed_count_ == request_count_;
+    if (has_healthy_upstream(now) || (may_be_full && std::ranges::any_of(upstreams_, is_nearly_full))) {
       release_active(fmt::format("it refused or delayed {} of {} requests", failed_count_, request_count_));
     }
   }

@@ -43,9 +43,9 @@ class UpstreamSelector {
 
     // A nearly full disk still admits the higher priorities.
     [[nodiscard]] bool admits_requests() const { return !refusal || refusal == ErrorCode::disk_full; }
+    [[nodiscard]] bool is_healthy(MonotonicTime now) const { return !refusal && penalty_end_time <= now; }
   };
 
-  // Whether an upstream without a penalty reports that it admits every priority that the active one does.
   [[nodiscard]] bool has_healthy_upstream(MonotonicTime now) const;
   void release_active(std::string_view reason);
   [[nodiscard]] const std::string& get_active_name() const {

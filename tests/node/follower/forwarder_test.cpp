@@ -367,6 +367,22 @@ TEST_F(ForwarderTest, LeavesAnUpstreamThatRefusesCancelsForOneWithANearlyFullDis
   EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{5}));
 }
 
+TEST_F(ForwarderTest, KeepsANearlyFullUpstreamThatDeliversSomeCancels) {
+  for (const PeerIndex peer : {1, 2}) receive_message(peer, AdmissionReport{ErrorCode::disk_full});
+  SubmitRequests submission;
+  for (std::uint8_t index = 0; index < 4; ++index) {
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000 + index);
+    submission.entries.push_back({.request = {id, Bytes{index}}, .priority = RequestPriority::cancel});
+  }
+  driver.deliver_message(submission);
+  answer_forwarding(2, Refusals(4));
+  driver.deliver_message(RequestsCommitted{.request_ids = {submission.entries[0].request.id}});
+  driver.advance_time(1s);
+  commit_block();
+  submit_requests({{5}}, 10ms, RequestPriority::cancel);
+  EXPECT_THAT(take_forwarded_requests(2), ElementsAre(Bytes{5}));
+}
+
 TEST_F(ForwarderTest, RefusesWhatExceedsOneMessage) {
   submit_requests(std::vector<Bytes>(ForwardedRequests::kMaxCount + 1, Bytes{1}));
   answer_forwarding(2, Refusals(ForwardedRequests::kMaxCount));
