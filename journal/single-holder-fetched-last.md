@@ -5,9 +5,13 @@
 
 **Cause.** The other upstreams' answers led to a snapshot. Backfill then ignored heights with few claimants until it had all others, although they were the oldest.
 
-**Fix.** Older heights of a peer with a shorter retention get up to half of the download time, in steps of at most 5 s. The peer's debt limits what a false claim costs. Letting one upstream prevent the snapshot was rejected,
+**Fix.** Older heights of a peer with a shorter retention get the first second and then half of the download time, in steps of at most 5 s. Each failed step quarters that peer's next one, down to none. Letting one upstream prevent the snapshot was rejected,
 because a faulty one could then keep the follower behind.
+
+At first those steps added to the peer's debt. The next independent test showed that on a link of 1 MB/s, one timeout then got an honest holder's heights reported as lost
+(`BlockThatExceedsAShortStepIsNotReportedAsLost`). And a long step of other heights earned the holder no time (`SinglePruningHolderGetsAsMuchTimeAsALongStepOfOtherHeights`).
+Sharing wall time failed, because the pacing of one step delays the next. The original script passes by chance if the holder connects first, since no snapshot is taken then.
 
 **Tests.** `HeightsOfASinglePruningHolderDoNotWaitForAllOthers` and `LargeBlocksOfASinglePruningHolderDelayTheOtherHeightsOnlyBriefly` of `ArchiveTest`.
 
-**Cost.** The other heights can take twice as long, and about 5 s longer for each false claimant. A holder that falls 5 s behind 256 KiB/s is still asked last.
+**Cost.** The other heights can take twice as long, and a claimant that serves nothing takes 15 s. A holder that cannot deliver one block in 5 s is still asked last.

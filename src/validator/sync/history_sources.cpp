@@ -7,6 +7,8 @@ namespace {
 
 // A step may last as long as its claimant's debt, so that a slow link gets ever more time. This bounds both.
 constexpr Duration kMaxRecordedDebt = std::chrono::minutes{5};
+// Steps of a pruning claimant go on until they have had this much more download time than confirmed heights.
+constexpr Duration kMaxConfirmedCredit = std::chrono::seconds{1};
 
 Duration compute_transfer_time(std::uint64_t size_bytes) {
   return std::chrono::milliseconds{size_bytes * 1000 / HistorySources::kMinBytesPerSecond};
@@ -58,7 +60,7 @@ void HistorySources::add_answer(PeerIndex peer, SyncRequestId request_id, const 
 // The debt stays, so that reconnecting gains nothing.
 void HistorySources::remove_peer(PeerIndex peer) {
   if (!context_.component.chain.is_validator(peer)) return;
-  peers_[peer] = {.debt = peers_[peer].debt};
+  peers_[peer] = {.debt = peers_[peer].debt, .short_step_heights = peers_[peer].short_step_heights};
   needs_update_ = true;
 }
 
@@ -142,10 +144,12 @@ std::uint64_t HistorySources::count_missing_heights() const {
   return count_heights(subtract_height_ranges(gaps_, intersect_height_ranges(lost_ranges_, {.last = pruned_height_})));
 }
 
-// Confirmed heights come first. Older ones that `peer` will prune get up to half of the time, since it may be faulty.
+// Confirmed heights come first. Older ones that `peer` will prune get half of the time, since it may be faulty.
 std::vector<HeightRange> HistorySources::list_due_claims(const Peer& peer) const {
   if (confirmed_ranges_.empty()) return peer.claimed_ranges;
-  if (!peer.prunes_earlier || peer.debt >= kMaxDebt || confirmed_credit_ > Duration{}) return {};
+  if (!peer.prunes_earlier || peer.debt >= kMaxDebt || peer.short_step_heights == 0 ||
+      confirmed_credit_ >= kMaxConfirmedCredit)
+    return {};
   return intersect_height_ranges(subtract_height_ranges(peer.claimed_ranges, confirmed_ranges_),
                                  {.last = confirmed_ranges_.back().last});
 }
@@ -153,11 +157,15 @@ std::vector<HeightRange> HistorySources::list_due_claims(const Peer& peer) const
 std::optional<HistorySources::Step> HistorySources::choose_step(std::uint64_t max_height_count,
                                                                 NextDeadline& deadline) {
   Step step;
+  const auto get_rank = [](const Peer& peer) { return std::pair{-peer.debt, peer.short_step_heights}; };
   for (const PeerIndex index : context_.links.get_connected_peers()) {
     const Peer& peer = peers_[index];
     if (list_due_claims(peer).empty() || !deadline.poll_timer(peer.retry_time)) continue;
-    if (!step.claimant || peer.debt < peers_[*step.claimant].debt) step.claimant = index;
+    if (!step.claimant || get_rank(peer) > get_rank(peers_[*step.claimant])) step.claimant = index;
   }
+  delays_confirmed_heights_ = step.claimant && !confirmed_ranges_.empty();
+  if (delays_confirmed_heights_)
+    max_height_count = std::min(max_height_count, peers_[*step.claimant].short_step_heights);
   const std::vector<HeightRange> claimed_ranges =
       step.claimant ? list_due_claims(peers_[*step.claimant]) : confirmed_ranges_;
   if (claimed_ranges.empty()) return std::nullopt;
@@ -180,7 +188,6 @@ std::optional<HistorySources::Step> HistorySources::choose_step(std::uint64_t ma
   step.heights = is_oldest_first ? HeightRange{range.after, range.after + height_count}
                                  : HeightRange{range.last - height_count, range.last};
   is_step_running_ = true;
-  delays_confirmed_heights_ = step.claimant && !confirmed_ranges_.empty();
   return step;
 }
 
@@ -201,8 +208,16 @@ void HistorySources::finish_step(const Step& step, const StepOutcome& outcome, M
   is_step_running_ = false;
   needs_update_ = true;
   if (outcome.is_finished) known_gaps_ = subtract_height_ranges(known_gaps_, {step.heights});
+  if (delays_confirmed_heights_) {
+    // The responses to an abandoned step still occupy the link.
+    confirmed_credit_ += (outcome.is_finished ? 1 : 2) * outcome.duration;
+    // Its fixed timeout can end a download at any rate, so it adds no debt.
+    std::uint64_t& height_count = peers_[*step.claimant].short_step_heights;
+    height_count = outcome.is_finished ? std::max(height_count, 2 * count_heights({step.heights})) : height_count / 4;
+    return;
+  }
+  confirmed_credit_ = confirmed_credit_ >= kMaxConfirmedCredit ? confirmed_credit_ - outcome.duration : Duration{};
   if (!outcome.is_finished) add_height_range(failed_ranges_, step.heights);
-  confirmed_credit_ = step.claimant ? outcome.duration : confirmed_credit_ - outcome.duration;
   if (!step.claimant) return;
   Peer& peer = peers_[*step.claimant];
   peer.debt = std::clamp(peer.debt + outcome.duration - compute_transfer_time(outcome.stored_bytes), Duration{},

@@ -64,6 +64,7 @@ class HistorySources {
     MonotonicTime request_time = MonotonicTime::min();
     MonotonicTime retry_time = MonotonicTime::min();
     Duration debt{};
+    std::uint64_t short_step_heights = 16;  // The limit of a step that delays confirmed heights.
   };
 
   void send_requests(NextDeadline& deadline);
@@ -91,7 +92,7 @@ class HistorySources {
   Height pruned_height_;
   // The heights of failed steps, which are tried again after all others.
   std::vector<HeightRange> failed_ranges_;
-  // The time that steps of confirmed heights get before the next step with a claimant.
+  // How much more download time the steps that delay confirmed heights have had than those heights.
   Duration confirmed_credit_{};
   bool delays_confirmed_heights_ = false;  // Of the last chosen step.
   bool is_waiting_ = false;

@@ -314,10 +314,11 @@ class ArchiveTest : public HistoryTest, public ::testing::WithParamInterface<Pee
  protected:
   static constexpr Height kPrunedHeight{10};
 
+  template <std::uint64_t LastHeight = kPrunedHeight.value>
   static std::optional<Duration> deny_pruned_heights(SyncPeerMessage& message) {
     if (auto* const gap = find_response_body<GapResponse>(message)) gap->gap_bytes = UINT64_MAX;
     if (auto* const history = find_response_body<HistoryResponse>(message))
-      history->ranges = subtract_height_ranges(history->ranges, {HeightRange{.last = kPrunedHeight}});
+      history->ranges = subtract_height_ranges(history->ranges, {HeightRange{.last = {LastHeight}}});
     return 0s;
   }
 };
@@ -345,19 +346,45 @@ TEST_P(ArchiveTest, LargeBlocksOfASinglePruningHolderDelayTheOtherHeightsOnlyBri
   server_options.storage.retention_age_s = 3600;
   chain.append_commits(kPrunedHeight.value, {.batch_count = 8, .padding_bytes = 100'000});
   chain.append_commits(100, {});
-  behaviors[2] = behaviors[3] = deny_pruned_heights;
+  behaviors[2] = behaviors[3] = deny_pruned_heights<>;
   link_bytes_per_s = 400'000;
   catch_up_by_snapshot();
   run_for(2 * HistorySources::kMaxDebt);
   EXPECT_EQ(find_difference({kPrunedHeight, chain.get_height()}), "");
+  EXPECT_FALSE(is_complete());
+  EXPECT_EQ(count_lost_heights(), 0);
   wait_for_backfill();
+}
+
+TEST_P(ArchiveTest, BlockThatExceedsAShortStepIsNotReportedAsLost) {
+  client_index = GetParam();
+  server_options.storage.retention_age_s = 3600;
+  chain.append_commit({.batch_count = 24, .padding_bytes = 100'000});
+  chain.append_commits(100, {});
+  behaviors[2] = behaviors[3] = deny_pruned_heights<>;
+  link_bytes_per_s = 350'000;
+  catch_up_by_snapshot();
+  wait_until([&] { return is_complete() || count_lost_heights() > 0; });
+  EXPECT_EQ(find_difference({{0}, chain.get_height()}), "");
+}
+
+TEST_P(ArchiveTest, SinglePruningHolderGetsAsMuchTimeAsALongStepOfOtherHeights) {
+  client_index = GetParam();
+  server_options.storage.retention_age_s = 3600;
+  options.sync.backfill_bytes_per_s = 200'000;
+  chain.append_commits(200, {});
+  chain.append_commits(100, {.padding_bytes = 20'000});
+  behaviors[2] = behaviors[3] = deny_pruned_heights<200>;
+  catch_up_by_snapshot();
+  wait_until([&] { return client->get_history()->read_block({200}).has_value(); });
+  EXPECT_FALSE(client->get_history()->read_block({300}));
 }
 
 TEST_P(ArchiveTest, HeightsOfASinglePruningHolderDoNotWaitForAllOthers) {
   client_index = GetParam();
   server_options.storage.retention_age_s = 3600;
   chain.append_commits(200, {.padding_bytes = 10'000});
-  behaviors[2] = behaviors[3] = deny_pruned_heights;
+  behaviors[2] = behaviors[3] = deny_pruned_heights<>;
   link_bytes_per_s = 250'000;
   catch_up_by_snapshot();
   wait_until([&] { return find_difference({{0}, kPrunedHeight}).empty(); });
