@@ -405,6 +405,24 @@ TEST(LaggingValidatorTest, RefusesStateQueriesWhileAllItsLinksDelayCommits) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(http_status, 503), "200");
 }
 
+// Expected to fail: a known issue. A peer's late answer is indistinguishable from its silence about an unknown id.
+TEST(LaggingFollowerTest, CallsNoCommittedRequestUnknownWhileItsPeerIsSlow) {
+  FakeValidator follower{{.upstreams = {kPeer}}, 10'000};
+  follower.deliver_message(LinkChanged{kPeer, true});
+  follower.set_block_time_to_now();
+  follower.commit_block({});
+  const RequestId request_id = follower.make_request().id;
+  const auto fetch_request_type = [&] {
+    return send_get(follower.get_gateway().get_listen_port(), fmt::format("/v1/requests/{}", request_id))
+        .get_field("/type");
+  };
+  follower.append_block({{request_id}});
+  const std::string request_type = fetch_request_type();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(request_type, "unknown"), "request_type");
+  follower.announce_commit();
+  EXPECT_EQ(fetch_request_type(), "committed");
+}
+
 TEST(LaggingFollowerTest, RefusesOnlyTheRequestsThatItsFastClockExpires) {
   using namespace std::chrono_literals;
   constexpr std::int64_t kClockSkewMs = 6'000;
