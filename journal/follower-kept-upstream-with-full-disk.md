@@ -5,8 +5,9 @@ The follower refused every cancel and price for 20 s, although its other upstrea
 
 **Cause.** Both levels are reported as `disk_full`. The follower left a failing upstream only for one that reported no refusal.
 
-**Fix.** If all requests of a review failed, it also leaves for one that reports the same refusal. At first a tenth sufficed, and the next independent test showed
-that one short delay then moved it to a full upstream (`KeepsANearlyFullUpstreamThatDeliversSomeCancels`). A second level in the report would not cover an upstream that lies or drops requests.
+**Fix.** It also leaves for one that reports the same refusal. An independent test showed that one short delay could then move it to a full upstream for the 10 s of the penalty. Requiring a total failure
+kept it on a delaying upstream, as the next test showed. Now a total failure only overrides the penalty, so it returns after one review. Cancels are refused until then, which is the expected failure in
+`LeavesADelayingNearlyFullUpstreamAndReturnsFromAFullOne`. A second level in the report would prevent that and was not tried; it would not cover an upstream that lies or drops requests.
 
 **Test.** `ForwarderTest.LeavesAnUpstreamThatRefusesCancelsForOneWithANearlyFullDisk`.
 

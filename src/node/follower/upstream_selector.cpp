@@ -88,12 +88,12 @@ void UpstreamSelector::review_deliveries(MonotonicTime now) {
   if (now < next_review_time_ || request_count_ < kMinReviewedCount) return;
   if (failed_count_ > std::max<std::size_t>(1, request_count_ / kMaxFailedDivisor)) {
     active_->penalty_end_time = now + kPenaltyTime;
-    // A report of disk_full does not show whether cancels are admitted, so only a total failure justifies that change.
-    const auto is_nearly_full = [this](const Upstream& upstream) {
-      return &upstream != active_ && upstream.refusal == ErrorCode::disk_full;
+    // A report of disk_full does not show whether cancels are admitted, so a total failure overrides a penalty.
+    const auto is_alternative = [&](const Upstream& upstream) {
+      return &upstream != active_ && upstream.refusal == ErrorCode::disk_full &&
+             (upstream.penalty_end_time <= now || failed_count_ == request_count_);
     };
-    const bool may_be_full = active_->refusal && failed_count_ == request_count_;
-    if (has_healthy_upstream(now) || (may_be_full && std::ranges::any_of(upstreams_, is_nearly_full))) {
+    if (has_healthy_upstream(now) || (active_->refusal && std::ranges::any_of(upstreams_, is_alternative))) {
       release_active(fmt::format("it refused or delayed {} of {} requests", failed_count_, request_count_));
     }
   }
