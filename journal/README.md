@@ -151,6 +151,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [command-unconfirmed-state](command-unconfirmed-state.md) | The commands printed one endpoint's state |
 | [compaction-backlog](compaction-backlog.md) | A restart abandoned the compaction backlog |
 | [compaction-deleted-repairs](compaction-deleted-repairs.md) | Compaction deleted the repair of a damaged archive |
+| [compaction-dropped-unread-votes](compaction-dropped-unread-votes.md) | Compaction dropped the votes that it could not read |
 | [connection-eviction](connection-eviction.md) | Closed connections delayed new clients |
 | [cpp-client-response-limits](cpp-client-response-limits.md) | The C++ client could not receive a large result, and one endpoint could abort it |
 | [crash-loop-raised-no-alert](crash-loop-raised-no-alert.md) | A node that kept restarting raised no alert |

@@ -174,6 +174,7 @@ Result<void> LogCompactor::copy_statements() {
   auto statements = scan ? read_logged_statements(*reader, *scan) : scan.error();
   if (!statements) return statements.error();
   step_read_bytes_ += scan->file_size;
+  FURROW_RETURN_IF_ERROR(check_statement_completeness(*reader, job_->source, *scan));
   archive_->append_record(ArchivedStatements{job_->source.id.number, std::move(*statements)});
   return {};
 }

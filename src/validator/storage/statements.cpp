@@ -21,14 +21,7 @@ Result<std::map<SegmentNumber, StatementSource>> list_sources(Catalog& catalog, 
     const auto reader = catalog.open_segment(number);
     const auto scan = reader ? reader->scan_records() : reader.error();
     if (!scan) return scan.error();
-    const std::uint64_t synced_size =
-        segment.id.stream == Stream::archive && segment.is_sealed() ? segment.summary.size_bytes : scan->torn_offset;
-    for (const ByteRange& range : scan->damaged_ranges) {
-      if (completeness && range.begin < synced_size)
-        completeness = check_damaged_record(*reader, segment.id.stream, range);
-    }
-    if (completeness && scan->intact_size < synced_size)
-      completeness = check_damaged_record(*reader, segment.id.stream, {scan->intact_size, synced_size});
+    if (completeness) completeness = check_statement_completeness(*reader, segment, *scan);
     for (const auto& [type, location] : scan->records) {
       if (type != kRecordType<ArchivedStatements>) continue;
       const auto archived = reader->read_record<ArchivedStatements>(location);
@@ -67,6 +60,17 @@ Result<void> check_damaged_record(const RecordReader& reader, Stream stream, Byt
     offset = get_end_offset(frame->location);
   }
   return {};
+}
+
+Result<void> check_statement_completeness(const RecordReader& reader, const SegmentDescription& segment,
+                                          const FileScan& scan) {
+  if (scan.read_error) return *scan.read_error;
+  const std::uint64_t synced_size =
+      segment.id.stream == Stream::archive && segment.is_sealed() ? segment.summary.size_bytes : scan.torn_offset;
+  for (const ByteRange& range : scan.damaged_ranges) {
+    if (range.begin < synced_size) FURROW_RETURN_IF_ERROR(check_damaged_record(reader, segment.id.stream, range));
+  }
+  return check_damaged_record(reader, segment.id.stream, {scan.intact_size, synced_size});
 }
 
 Result<std::vector<SignedStatement>> read_logged_statements(const RecordReader& reader, const FileScan& scan) {

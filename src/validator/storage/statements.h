@@ -13,6 +13,10 @@ namespace furrow::storage {
 // no download repairs.
 [[nodiscard]] Result<void> check_damaged_record(const RecordReader& reader, Stream stream, ByteRange range);
 
+// Fails if `scan` of `segment` may have missed an fsynced statement, because of damage or a failed read.
+[[nodiscard]] Result<void> check_statement_completeness(const RecordReader& reader, const SegmentDescription& segment,
+                                                        const FileScan& scan);
+
 // The statements in the safety records that `scan` found in the log segment `reader`, in signing order.
 [[nodiscard]] Result<std::vector<SignedStatement>> read_logged_statements(const RecordReader& reader,
                                                                           const FileScan& scan);

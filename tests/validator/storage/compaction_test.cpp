@@ -94,6 +94,48 @@ TEST_F(CompactionTest, TransientReadErrorInAnySegmentDeletesNothing) {
   }
 }
 
+class CompactedVoteTest : public CompactionTest {
+ protected:
+  CompactedVoteTest() {
+    chain.append_commits(40, {});
+    options.storage.min_compaction_gain_percent = 100;
+    restart_node();
+    store_and_compact(chain.commits);
+    options.storage.min_compaction_gain_percent = 10;
+    segment_name = list_file_names(disk.copy_image(), ".log").at(0);
+    const auto reader = *RecordReader::open(*disk.open_file_system(), segment_name, chain.network.chain.get_id());
+    std::vector<ScannedRecord> votes = reader.value().scan_records()->records;
+    std::erase_if(votes, [](const ScannedRecord& record) { return record.type != kRecordType<SafetyRecord>; });
+    vote_offset = votes.at(votes.size() / 2).location.offset + kFrameBytes;
+  }
+
+  void run_compaction() {
+    node->process_message<StorageInput>(chain.commits.back());
+    node->run_for(3s);
+    EXPECT_THAT(list_file_names(disk.copy_image(), ".archive"), Not(IsEmpty()));
+  }
+
+  std::string segment_name;
+  std::uint64_t vote_offset = 0;
+};
+
+TEST_F(CompactedVoteTest, TransientReadErrorLosesNoVote) {
+  restart_node();
+  disk.fail_reads(segment_name, vote_offset, vote_offset + 1);
+  run_compaction();
+  disk.restore_reads();
+  EXPECT_EQ(list_voted_heights(), list_block_heights(chain.get_height()));
+}
+
+TEST_F(CompactedVoteTest, DamagedVoteIsStillReported) {
+  auto image = disk.copy_image();
+  image.at(segment_name).at(vote_offset) ^= 1U;
+  restart_from_image(image);
+  run_compaction();
+  EXPECT_FALSE(for_each_statement(open_read_only().history->get_catalog(), [](const SignedStatement&) {}));
+  EXPECT_FALSE(inspect::verify_directory(chain.network.chain, open_read_only()).is_valid);
+}
+
 TEST_F(CompactionTest, KeepsTheRepairOfADamagedArchiveAfterARestart) {
   chain.append_commits(40, {});
   restart_node();
