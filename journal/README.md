@@ -210,6 +210,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [pinned-blocks](pinned-blocks.md) | A pin limit that only a commit freed |
 | [pruned-heights-reported-as-lost](pruned-heights-reported-as-lost.md) | A restarted node reported the heights that it had pruned as lost |
 | [publisher-clock-step](publisher-clock-step.md) | `publish-prices` kept a corrected clock step |
+| [publisher-pause](publisher-pause.md) | `publish-prices` dated old prices from the end of its own pause |
 | [python-account-stream-after-pruning](python-account-stream-after-pruning.md) | A new account's Python stream failed on a network that prunes |
 | [python-cancel-behind-paused-endpoints](python-cancel-behind-paused-endpoints.md) | A Python cancel expired behind paused endpoints |
 | [python-changing-state](python-changing-state.md) | Queries of changing state were slow, and unsafe for their callers |

@@ -1,4 +1,7 @@
-#include <iostream>
+#include <poll.h>
+#include <unistd.h>
+
+#include <climits>
 #include <map>
 
 #include "cli/account_options.h"
@@ -11,8 +14,9 @@ namespace furrow::cli {
 namespace {
 
 constexpr std::size_t kMaxLineBytes = kMebibyte;
-// An input that never pauses at the end of a line is published after this long.
+// An input that never pauses is published after this long.
 constexpr std::chrono::milliseconds kMaxMergeDuration{100};
+constexpr std::chrono::milliseconds kPollInterval{50};
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 using Prices = std::map<exchange::MarketId, exchange::Price>;
@@ -46,52 +50,94 @@ std::string format_price_text(const json::Value& value) {
   return json::format_compact(value);
 }
 
+// Returns whether a read of standard input will not block.
+bool wait_for_input(std::chrono::milliseconds timeout) {
+  pollfd descriptor{.fd = STDIN_FILENO, .events = POLLIN};
+  return TEMP_FAILURE_RETRY(::poll(&descriptor, 1, static_cast<int>(timeout.count()))) != 0;
+}
+
 // Reads lines such as {"M0-PERP": "1001.25"} from standard input. It reports each invalid line and skips it.
+// A line is dated from when the input was last seen empty before it, so a request or a pause cannot make it look newer.
 class PriceReader {
  public:
-  explicit PriceReader(const exchange::ExchangeConfig& config) : config_{config} {
-    std::ios::sync_with_stdio(false);  // Makes in_avail count the bytes in a pipe.
-  }
+  explicit PriceReader(const exchange::ExchangeConfig& config) : config_{config} {}
 
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
   [[nodiscard]] bool has_invalid_line() const { return has_invalid_line_; }
 
-  // Waits for a line and merges those that follow without a pause. Returns nothing at the end of the input.
-  std::optional<std::pair<UnixTimeMs, Prices>> read_prices() {
-    const bool has_backlog = has_input();
-    if (std::cin.peek() == EOF) return std::nullopt;
-    // A line that arrived during the previous request can be as old as that request, and must not look newer.
-    const Duration age = has_backlog ? read_time_since_boot() - read_time_ : Duration{};
-    const UnixTimeMs time_ms = read_unix_time_ms() - age / std::chrono::milliseconds{1};
-    // The chain ignores a time that does not exceed the oracle's previous one. But it has rejected a time that is this
-    // far ahead, from a clock that has since been corrected.
-    const bool is_previous_time_invalid = publish_time_ms_ > read_unix_time_ms() + config_.max_oracle_age_ms;
-    publish_time_ms_ = is_previous_time_invalid ? time_ms : std::max(publish_time_ms_ + 1, time_ms);
-    Prices prices;
-    const MonotonicTime deadline = read_monotonic_time() + kMaxMergeDuration;
-    while (has_input() && read_monotonic_time() < deadline) {
-      if (auto newer_prices = read_line()) {
-        newer_prices->merge(prices);
-        prices = *std::move(newer_prices);
-      } else {
-        print_diagnostic(fmt::format("line {}: {}", line_number_, newer_prices.error().message));
-        has_invalid_line_ = true;
-      }
+  // Waits for input and merges the lines that end without a pause. Returns their prices by publish time, oldest first.
+  std::vector<std::pair<UnixTimeMs, Prices>> read_prices() {
+    for (std::chrono::milliseconds timeout{};; timeout = kPollInterval) {
+      const Duration poll_time = read_time_since_boot();
+      if (wait_for_input(timeout)) break;
+      input_time_ = poll_time + 2 * kPollInterval;  // Unless the process is paused, the next poll has ended by then.
     }
-    read_time_ = read_time_since_boot();
-    return std::pair{publish_time_ms_, prices};
+    Duration read_time = read_time_since_boot();
+    const bool has_backlog = input_time_ < read_time;
+    input_time_ = std::min(input_time_, read_time);
+    const Duration deadline = read_time + kMaxMergeDuration;
+    for (std::size_t byte_count = read_input();; byte_count += read_input()) {
+      // A backlog may have filled a pipe. Its writer then holds another old line.
+      const auto timeout = has_backlog && byte_count >= PIPE_BUF ? kPollInterval : std::chrono::milliseconds{};
+      read_time = read_time_since_boot();
+      if (has_ended_ || read_time >= deadline || !wait_for_input(timeout)) break;
+    }
+    input_time_ = read_time;
+
+    std::vector<std::pair<UnixTimeMs, Prices>> updates;
+    for (auto& [time, prices] : std::exchange(prices_by_time_, {})) {
+      if (!prices.empty()) updates.emplace_back(advance_publish_time(time), std::move(prices));
+    }
+    return updates;
   }
 
  private:
-  static bool has_input() { return std::cin.good() && std::cin.rdbuf()->in_avail() > 0; }
+  UnixTimeMs advance_publish_time(Duration line_time) {
+    const UnixTimeMs now_ms = read_unix_time_ms();
+    const UnixTimeMs time_ms = now_ms - (read_time_since_boot() - line_time) / std::chrono::milliseconds{1};
+    // The chain ignores a time that does not exceed the oracle's previous one. But it has rejected a time that is this
+    // far ahead, from a clock that has since been corrected.
+    const bool is_previous_time_invalid = publish_time_ms_ > now_ms + config_.max_oracle_age_ms;
+    publish_time_ms_ = is_previous_time_invalid ? time_ms : std::max(publish_time_ms_ + 1, time_ms);
+    return publish_time_ms_;
+  }
 
-  Result<Prices> read_line() {
-    ++line_number_;
-    if (!std::cin.getline(buffer_.data(), std::ssize(buffer_))) {
-      std::cin.clear();
-      std::cin.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
-      return make_error("expected fewer than {} bytes", kMaxLineBytes);
+  // Returns the number of bytes that it read.
+  std::size_t read_input() {
+    const ssize_t byte_count = TEMP_FAILURE_RETRY(::read(STDIN_FILENO, buffer_.data(), buffer_.size()));
+    if (byte_count < 0) {
+      fail_command(ExitCode::failure,
+                   make_error("cannot read standard input: {}", std::generic_category().message(errno)));
     }
-    std::string_view line{buffer_.data(), static_cast<std::size_t>(std::cin.gcount() - (std::cin.eof() ? 0 : 1))};
+    for (const char character : std::span{buffer_}.first(byte_count)) {
+      if (line_.empty()) line_time_ = input_time_;
+      if (character == '\n') {
+        finish_line();
+      } else if (line_.size() < kMaxLineBytes) {
+        line_.push_back(character);
+      }
+    }
+    has_ended_ = byte_count == 0;
+    if (has_ended_) finish_line();
+    return byte_count;
+  }
+
+  void finish_line() {
+    ++line_number_;
+    const Result<Prices> prices = parse_line(std::exchange(line_, {}));
+    if (!prices) {
+      print_diagnostic(fmt::format("line {}: {}", line_number_, prices.error().message));
+      has_invalid_line_ = true;
+      return;
+    }
+    for (const auto& [market, price] : *prices) {
+      for (auto& [time, older_prices] : prices_by_time_) older_prices.erase(market);
+      prices_by_time_[line_time_][market] = price;
+    }
+  }
+
+  [[nodiscard]] Result<Prices> parse_line(std::string_view line) const {
+    if (line.size() >= kMaxLineBytes) return make_error("expected fewer than {} bytes", kMaxLineBytes);
     if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
     Prices prices;
     if (line.find_first_not_of(" \t\r") == std::string_view::npos) return prices;
@@ -107,9 +153,14 @@ class PriceReader {
 
   const exchange::ExchangeConfig& config_;
   std::string buffer_ = std::string(kMaxLineBytes, '\0');
+  std::string line_;
   std::uint64_t line_number_ = 0;
-  Duration read_time_ = read_time_since_boot();
+  // Times since boot. The unread input arrived after `input_time_`, and the start of `line_` after `line_time_`.
+  Duration input_time_ = read_time_since_boot();
+  Duration line_time_{};
+  std::map<Duration, Prices> prices_by_time_;
   UnixTimeMs publish_time_ms_ = 0;
+  bool has_ended_ = false;
   bool has_invalid_line_ = false;
 };
 
@@ -137,19 +188,21 @@ void publish_prices(const PublishArguments& arguments) {
   const auto send_prices = [&](UnixTimeMs publish_time_ms, const Prices& prices) {
     exchange::UpdateOraclePrices action{publish_time_ms};
     for (const auto& [market, price] : prices) action.prices.push_back({market, price});
-    if (!prices.empty()) submit_and_display(cluster, signer, {action}, arguments.request);
+    submit_and_display(cluster, signer, {action}, arguments.request);
   };
   if (!arguments.prices.empty()) return send_prices(read_unix_time_ms(), parse_arguments(config, arguments.prices));
 
   PriceReader reader{config};
   std::exception_ptr failure;
   bool has_prices = false;
-  while (const auto update = reader.read_prices()) {
-    has_prices = has_prices || !update->second.empty();
-    try {
-      std::apply(send_prices, *update);
-    } catch (const CLI::RuntimeError&) {
-      failure = std::current_exception();  // It is already printed, and the next line supersedes these prices.
+  while (!reader.has_ended()) {
+    for (const auto& [publish_time_ms, prices] : reader.read_prices()) {
+      has_prices = true;
+      try {
+        send_prices(publish_time_ms, prices);
+      } catch (const CLI::RuntimeError&) {
+        failure = std::current_exception();  // It is already printed, and the next line supersedes these prices.
+      }
     }
   }
   if (failure) std::rethrow_exception(failure);

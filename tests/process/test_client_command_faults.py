@@ -6,6 +6,7 @@ import fcntl
 import json
 import os
 import re
+import select
 import signal
 import socket
 import socketserver
@@ -18,6 +19,7 @@ from aiohttp import web
 
 import furrow
 from furrow import frames
+from furrow.keys import SIGNATURE_BYTES
 from furrow.requests import REQUEST_BODY_CODEC
 from localnet import TIMEOUT_S, ExitCode, build_preload_environment, make_command, wait_until
 from python_client_support import Proxy, QueryProxy, decode_request, list_endpoints, wait_for_condition
@@ -498,6 +500,56 @@ def test_publisher_recovers_from_a_corrected_clock_step(shared_localnet, offset_
         offset_files["REALTIME"].unlink()
         output = publisher.communicate('{"M7-PERP": 1001}\n', TIMEOUT_S)[0]
     assert json.loads(output.splitlines()[-1])["events"][0]["type"] == "oracle_prices_accepted"
+
+
+class PriceRecordingProxy(Proxy):
+    def __init__(self):
+        super().__init__()
+        self.updates = {}
+
+    async def forward_client_frame(self, frame, upstream, socket):
+        for request in getattr(frame, "requests", []):
+            (update,) = REQUEST_BODY_CODEC.decode_value(request[:-SIGNATURE_BYTES]).actions
+            self.updates[update.publish_time_ms] = [price.market for price in update.prices]
+        await super().forward_client_frame(frame, upstream, socket)
+
+
+@pytest.fixture
+def publisher(shared_localnet, start_proxy):
+    """A publish-prices process. Its `updates` are the markets of its requests by publish time."""
+    proxy = PriceRecordingProxy()
+    options = ("--key", shared_localnet.description["oracle_key_files"][0], "--endpoints", start_proxy(proxy))
+    command = make_command("order", "publish-prices", "--localnet", shared_localnet.directory, *options)
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as process:
+        process.updates = proxy.updates
+        yield process
+        process.kill()
+
+
+def test_publisher_dates_a_line_from_before_its_own_pause(publisher):
+    publisher.stdin.write(b'{"M6-PERP": 1000}\n')
+    assert select.select([publisher.stdout], [], [], TIMEOUT_S)[0], "the first line has no result"
+    time.sleep(0.2)  # It waits for input again.
+    publisher.send_signal(signal.SIGSTOP)
+    os.waitpid(publisher.pid, os.WUNTRACED)
+    publisher.stdin.write(b'{"M7-PERP": 1000}\n')
+    write_time_ms = time.time() * 1_000
+    time.sleep(1)
+    publisher.send_signal(signal.SIGCONT)
+    publisher.communicate(timeout=TIMEOUT_S)
+    assert list(publisher.updates.values()) == [[6], [7]]
+    assert max(publisher.updates) < write_time_ms + 500
+
+
+def test_publisher_sends_the_lines_before_an_incomplete_one(publisher):
+    publisher.stdin.write(b'{"M5-PERP": 1000}\n{"M6-')
+    assert select.select([publisher.stdout], [], [], TIMEOUT_S)[0], "the first line has no result"
+    time.sleep(1)
+    write_time_ms = time.time() * 1_000
+    publisher.communicate(b'PERP": 1000}\n{"M7-PERP": 1000}\n', TIMEOUT_S)
+    assert list(publisher.updates.values()) == [[5], [6], [7]]
+    _, interrupted_time_ms, last_time_ms = publisher.updates
+    assert interrupted_time_ms + 500 < min(write_time_ms, last_time_ms)
 
 
 class PageReversingProxy(Proxy):
