@@ -241,6 +241,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [read-errors](read-errors.md) | A failed read prevented a start, or made compaction delete good records |
 | [ready-without-history](ready-without-history.md) | A node was ready while it lacked its peers' history |
 | [reference-model-coverage](reference-model-coverage.md) | The comparison with the reference model missed rules |
+| [repair-dropped-downloaded-blocks](repair-dropped-downloaded-blocks.md) | The repair of an archived run dropped the downloaded blocks |
 | [repeated-pruning](repeated-pruning.md) | Pruning twice removed more than pruning once |
 | [replay-result-order](replay-result-order.md) | `replay` reported a reordering that the chain did not have |
 | [replay-truncated-sweeps](replay-truncated-sweeps.md) | A replay lost fills to the work limit |

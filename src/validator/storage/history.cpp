@@ -132,7 +132,10 @@ Result<ResultPages> History::read_result_pages(const LocatedEntry& located, Heig
   if (!reader) return reader.error();
   if (reader->has_record<ArchivedRun>(located.entry.location.offset)) {
     const auto run = read_run({located.segment, located.entry.location}, decoded_bytes);
-    return run ? decode_results(catalog_->get_directory().chain_id, **run, height) : run.error();
+    if (run) return decode_results(catalog_->get_directory().chain_id, **run, height);
+    // The same record holds the blocks.
+    catalog_->discard_entry({located.segment, {EntryKind::commit, located.entry.heights}}, run.error());
+    return run.error();
   }
   auto record = reader->read_record<ResultsRecord>(located.entry.location);
   if (!record) return record.error();

@@ -325,6 +325,31 @@ TEST_F(CompactionTest, DamagedArchiveIsNeverServedAndCountsAsMissing) {
   EXPECT_FALSE(inspect::verify_directory(chain.network.chain, open_read_only()).is_valid);
 }
 
+class DamagedRunTest : public CompactionTest {
+ protected:
+  DamagedRunTest() {
+    chain.append_commits(30, {});
+    restart_node();
+    store_and_compact(chain.commits);
+    auto image = disk.copy_image();
+    image.at(list_file_names(image, ".archive").front()).at(kFirstRecordOffset + kFrameBytes + 100) ^= 1U;
+    restart_from_image(image);
+  }
+};
+
+TEST_F(DamagedRunTest, ReadOfItsResultsAlsoMarksItsBlocksAsMissing) {
+  EXPECT_FALSE(node->get_history()->read_results({1}));
+  node->process_message<HistoryReaderInput>(FindMissingHistory{chain.list_blocks().back().committed.header});
+  EXPECT_THAT((node->list_messages<SyncInput, MissingHistoryFound>().back().block_gaps), SizeIs(1));
+}
+
+TEST_F(DamagedRunTest, DownloadReplacesItAlthoughNoReadHasFoundTheDamage) {
+  const StoreCommit& commit = chain.commits.front();
+  node->process_message<SnapshotWriterInput>(StoreBackfill{commit.blocks, commit.certificate});
+  restart_node();
+  EXPECT_EQ(find_difference(commit.blocks), "");
+}
+
 class LargeCertificateTest : public CompactionTest {
  protected:
   LargeCertificateTest() : CompactionTest{100} {}
