@@ -10,7 +10,7 @@ A snapshot every 5 s was rejected, because its replay still grows with the rate.
 
 **Test.** `SnapshotScheduleTest.HeavyLoadStartsSnapshotsBeforeTheEndOfThePeriod`, which replaces the test of the postponement.
 
-The remaining miss has no expected-failure test. The simulator charges no CPU time for the restore of a state, and its hosts share no cores. There, a restart of all after 2.5 s at 300,000 actions/s committed an order in 0.48 s.
+`RestartTest.LongReplayOnAllHostsExceedsTheResumeTimeout` is an expected failure for the replay, with slow hosts and the snapshot interval of the soak below. The restore has none: the simulator charges no CPU time for the restore of a state, and its hosts share no cores. There, a restart of all after 2.5 s at 300,000 actions/s committed an order in 0.48 s.
 
 **Cost.** None up to 50,000 actions a second. Above that, the snapshot writer can run continuously, at `snapshot_write_bytes_per_s` (32 MiB/s) and part of a core.
 

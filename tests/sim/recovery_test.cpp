@@ -1,6 +1,6 @@
 // Failures that other BFT nodes have had, on whole clusters. Every checker of the random runs is active.
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include <boost/describe/enum_to_string.hpp>
@@ -49,6 +49,27 @@ TEST_P(RecoveryTest, PowerLossAtEveryDiskOperationOfALeaderAndItsVoters) {
     for (const auto& host : run.cluster.get_hosts()) host->lose_power();
     run.expect_recovery();
   }
+}
+
+// The load takes half of each host's execution capacity.
+void restart_slow_hosts_after_load(std::uint64_t snapshot_interval_bytes) {
+  ClusterOptions options{.validator = {.storage = {.max_prezeroed_bytes_per_s = 0}},
+                         .costs = kFastMachineCosts,
+                         .max_block_bytes = Genesis{}.max_block_bytes};
+  options.validator.storage.snapshot_interval_bytes = snapshot_interval_bytes;
+  options.costs.action_cost = 100us;
+  RunningCluster run{options};
+  OpenLoopLoad load{run.cluster};
+  load.run_phase(5'000, 15s);
+  for (const auto& host : run.cluster.get_hosts()) host->crash_process();
+  run.expect_recovery();
+}
+
+// Expected to fail with the soak's snapshot interval: a known issue. No validator votes before its replay has ended.
+TEST(RestartTest, LongReplayOnAllHostsExceedsTheResumeTimeout) {
+  const std::uint64_t default_interval_bytes = storage::Options{}.snapshot_interval_bytes;
+  restart_slow_hosts_after_load(default_interval_bytes);
+  EXPECT_NONFATAL_FAILURE(restart_slow_hosts_after_load(8 * default_interval_bytes), "new order took over 5000 ms");
 }
 
 // With small segments, the power losses meet spare segments, compaction and derived commits.
