@@ -223,6 +223,16 @@ Result<std::pair<std::vector<CommittedBlock>, QuorumCertificate>> History::read_
   }
 }
 
+bool History::is_readable(EntryKind kind, HeightRange heights) const {
+  std::optional<LocatedEntry> readable_entry;
+  for (Height height = heights.after + 1; height <= heights.last; height = height + 1) {
+    if (readable_entry && load_entry(kind, height) == readable_entry) continue;
+    if (kind == EntryKind::commit ? !read_blocks_after(height - 1) : !read_results(height)) return false;
+    readable_entry = load_entry(kind, height);
+  }
+  return true;
+}
+
 std::optional<ExecutionHeader> History::find_base_header(Height height) const {
   const Catalog::View view = get_view();
   if (view->restored_header && view->restored_header->height == height) return view->restored_header;

@@ -52,6 +52,8 @@ class History final : public CommittedHistory {
   // The blocks above `after_height` of the commit that contains the next height, and its certificate.
   [[nodiscard]] Result<std::pair<std::vector<CommittedBlock>, QuorumCertificate>> read_blocks_after(
       Height after_height) const;
+  // Reads every copy that would serve one of `heights`, and discards the damaged ones. Copies can overlap.
+  [[nodiscard]] bool is_readable(EntryKind kind, HeightRange heights) const;
   // Adds to `*decoded_bytes` the size of each archived run that was not cached.
   [[nodiscard]] Result<SharedResults> read_block_results(const ExecutionHeader& header,
                                                          std::size_t* decoded_bytes = nullptr) const;

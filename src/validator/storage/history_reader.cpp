@@ -104,9 +104,13 @@ class HistoryReader final : public Component<HistoryReaderInput> {
       scrub_height_ = find_highest_height(history_->get_view()->get_ranges(EntryKind::commit), scrub_height_);
       return 0;
     }
-    scrub_height_ = located->entry.heights.after;
+    // A newer copy may serve the entry's first heights.
+    Height after_height = scrub_height_ - 1;
+    while (after_height > located->entry.heights.after &&
+           history_->load_entry(EntryKind::commit, after_height) == located)
+      after_height = after_height - 1;
     std::uint64_t read_bytes = located->entry.location.size;
-    if (const auto commit = history_->read_blocks_after(scrub_height_)) {
+    if (const auto commit = history_->read_blocks_after(after_height)) {
       read_bytes = std::max(read_bytes, kBlockRecordBytes * commit->first.size());
       for (const CommittedBlock& block : commit->first) {
         read_bytes += block.full_block.block->get_payload_bytes();
@@ -114,6 +118,8 @@ class HistoryReader final : public Component<HistoryReaderInput> {
         if (proven) read_bytes += proven->results->pages.bytes.size();
       }
     }
+    // Otherwise the next step reads the copy that has taken its place.
+    if (history_->load_entry(EntryKind::commit, scrub_height_) == located) scrub_height_ = after_height;
     return read_bytes;
   }
 

@@ -6,11 +6,6 @@
 namespace furrow::storage {
 namespace {
 
-bool is_readable(const History& history, const IndexEntry& entry) {
-  return entry.kind == EntryKind::commit ? history.read_blocks_after(entry.heights.after).has_value()
-                                         : history.read_results(entry.heights.last).has_value();
-}
-
 // Reads through a catalog of its own, which logs no failure because every height counts as pruned.
 History make_private_history(const Catalog& catalog, CatalogView view) {
   view.pruned_height = Height{UINT64_MAX};
@@ -29,7 +24,7 @@ bool restore_segment(Catalog& catalog, const SegmentDescription& segment) {
 
   const History history = make_private_history(catalog, std::move(view));
   history.get_catalog().restore_entries(segment.id.number, entries, index.has_value());
-  std::erase_if(entries, [&](const IndexEntry& entry) { return !is_readable(history, entry); });
+  std::erase_if(entries, [&](const IndexEntry& entry) { return !history.is_readable(entry.kind, entry.heights); });
   if (entries.empty()) return false;
   catalog.restore_entries(segment.id.number, entries, index.has_value());
   log_message(LogLevel::info, "{} entries of {} are readable again", entries.size(), format_segment_name(segment.id));
@@ -41,7 +36,8 @@ void discard_damaged_entries(Catalog& catalog, const SegmentDescription& archive
   view.set_segment(archive);
   const History history = make_private_history(catalog, std::move(view));
   for (const IndexEntry& entry : catalog.load_entries(archive).list_entries()) {
-    if (entry.kind != kind || intersect_height_ranges({entry.heights}, range).empty() || is_readable(history, entry))
+    if (entry.kind != kind || intersect_height_ranges({entry.heights}, range).empty() ||
+        history.is_readable(entry.kind, entry.heights))
       continue;
     catalog.discard_entry({archive.id.number, entry}, make_error("{} is damaged", format_segment_name(archive.id)));
   }

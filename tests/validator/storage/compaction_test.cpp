@@ -350,6 +350,41 @@ TEST_F(DamagedRunTest, DownloadReplacesItAlthoughNoReadHasFoundTheDamage) {
   EXPECT_EQ(find_difference(commit.blocks), "");
 }
 
+// Heights 3 to 8 are one downloaded run, which is damaged. A later segment holds heights 1 to 4.
+class OverlappedRunTest : public CompactionTest {
+ protected:
+  OverlappedRunTest() {
+    chain.append_commits(8, {});
+    const std::vector<ExecutedBlock> blocks = chain.list_blocks();
+    for (const auto& [begin_index, end_index] : {std::pair{2, 8}, std::pair{0, 4}}) {
+      restart_node();
+      node->process_message<SnapshotWriterInput>(StoreBackfill{
+          {blocks.begin() + begin_index, blocks.begin() + end_index}, chain.commits.at(end_index - 1).certificate});
+    }
+    auto image = disk.copy_image();
+    image.at(list_file_names(image, ".backfill").front()).at(kFirstRecordOffset + kFrameBytes + 100) ^= 1U;
+    restart_from_image(image);
+  }
+
+  // The first call starts the scrub.
+  std::uint64_t count_missing_blocks() {
+    node->process_message<HistoryReaderInput>(FindMissingHistory{chain.list_blocks().back().committed.header});
+    return count_heights(node->list_messages<SyncInput, MissingHistoryFound>().back().block_gaps);
+  }
+};
+
+TEST_F(OverlappedRunTest, ScrubFindsTheDamage) {
+  count_missing_blocks();
+  node->run_for(1s);
+  EXPECT_EQ(count_missing_blocks(), 4U);
+}
+
+TEST_F(OverlappedRunTest, ReadRetryDoesNotRestoreIt) {
+  EXPECT_FALSE(node->get_history()->read_block({5}));
+  node->run_for(6s);
+  EXPECT_EQ(count_missing_blocks(), 4U);
+}
+
 class LargeCertificateTest : public CompactionTest {
  protected:
   LargeCertificateTest() : CompactionTest{100} {}
