@@ -1,3 +1,5 @@
+#include <sys/resource.h>
+
 #include <gtest/gtest.h>
 
 #include <boost/asio/write.hpp>
@@ -201,6 +203,19 @@ TEST(LinkTest, EvictsUnauthenticatedConnectionsOfTheBusiestSource) {
   TlsSession session{tls_context, TlsRole::client, oldest.get_socket().native_handle()};
   EXPECT_EQ(session.continue_handshake(), TlsStatus::done);
   flood.back().read_until_closed();  // By the handshake timeout.
+}
+
+TEST(LinkTest, HandshakesTakeAQuarterOfALowOpenFileLimit) {
+  constexpr std::int64_t kLimit = 256 / 4 + 2 * 4;
+  rlimit original{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original), 0);
+  const rlimit lowered{256, original.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &lowered), 0);
+  TestNode node{{}};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original), 0);
+  std::list<RawSocket> flood;
+  while (std::ssize(flood) < kLimit + 10) flood.emplace_back(node.get_address());
+  EXPECT_TRUE(wait_until([&] { return node.get_counter("peer_handshake_evictions_total") == 10; }));
 }
 
 struct InvalidInput {
