@@ -33,14 +33,14 @@ def test_replay_keeps_the_row_order_and_the_preload_prices_a_stale_market(
     wait_until(lambda: node.fetch_json("/v1/status")["totals"]["resting_order_count"] == 2000, "all orders rest")
 
 
-def replay_sweeps(start_localnet, directory, taker_count, *arguments, **options):
+def replay_sweeps(start_localnet, directory, taker_count, *arguments, time_in_force="immediate_or_cancel", **options):
     """Each taker has 50 fills, which is `max_matches_per_order`. A request then has 800 units of work."""
     parameters_file, actions_file = directory / "parameters.json", directory / "actions.csv"
     parameters_file.write_text(json.dumps({"exchange": {"limits": {"max_matches_per_order": 50}}}))
     localnet = start_localnet("--parameters", parameters_file, "--min-block-interval-ms", 250, block_interval_ms=250)
     rows = ["account,action,order_id,side,price_ticks,quantity_lots,time_in_force"]
     rows += [f"maker{index // 255},place,{index},sell,100000,100,post_only" for index in range(50 * taker_count)]
-    rows += [f"taker,place,{index},buy,100000,5000,immediate_or_cancel" for index in range(taker_count)]
+    rows += [f"taker,place,{index},buy,100000,5000,{time_in_force}" for index in range(taker_count)]
     actions_file.write_text("\n".join(rows))
     return localnet.run_client("replay", actions_file, *arguments, **options)
 
@@ -52,3 +52,18 @@ def test_replay_writes_every_fill_of_consecutive_sweeps(start_localnet, tmp_path
 def test_replay_fails_if_the_work_limit_of_a_block_truncates_a_row(start_localnet, tmp_path):
     result = replay_sweeps(start_localnet, tmp_path, 400, "--deposit", 10**10, expected_exit_code=ExitCode.FAILURE)
     assert "truncated line" in result.stderr
+
+
+def test_work_limit_of_a_block_rejects_no_fill_or_kill_row(start_localnet, tmp_path):
+    result = replay_sweeps(start_localnet, tmp_path, 160, "--deposit", 10**10, time_in_force="fill_or_kill")
+    assert len(result.stdout.splitlines()) == 1 + 50 * 160
+
+
+def test_replay_fails_if_an_unfinished_cancel_all_rejects_a_row(start_localnet, tmp_path):
+    parameters_file, actions_file = tmp_path / "parameters.json", tmp_path / "actions.csv"
+    parameters_file.write_text(json.dumps({"exchange": {"limits": {"max_matches_per_order": 50}}}))
+    rows = [f"maker,place,{index},sell,100000,100" for index in range(1_001)]
+    rows.insert(-1, "maker,cancel_all")
+    actions_file.write_text("\n".join(["account,action,order_id,side,price_ticks,quantity_lots", *rows]))
+    localnet = start_localnet("--parameters", parameters_file)
+    assert "line 1003" in localnet.run_client("replay", actions_file, expected_exit_code=ExitCode.FAILURE).stderr

@@ -117,8 +117,11 @@ Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options, con
   Client client{verifier, std::move(options), std::move(handlers)};
   result = client.connect_endpoints(sequence.max_extra_connect_wait);
   std::size_t next_index = 0;
+  const auto get_window_size = [&] {
+    return sequence.needs_empty_window && sequence.needs_empty_window(next_index) ? 1 : sequence.window_size;
+  };
   while (result && (next_index < sequence.request_count || client.get_open_request_count() > 0)) {
-    if (next_index < sequence.request_count && client.get_open_request_count() < sequence.window_size) {
+    if (next_index < sequence.request_count && client.get_open_request_count() < get_window_size()) {
       Submission submission = sequence.make_submission(next_index);
       submission.tag = next_index++;
       client.submit_request(std::move(submission));

@@ -28,6 +28,8 @@ struct RequestSequence {
   std::size_t request_count = 0;
   // The most requests that await their outcome at once.
   std::size_t window_size = 1;
+  // Optional. Whether a request is sent only once all earlier ones have committed.
+  std::function<bool(std::size_t index)> needs_empty_window;
   // How long the first request waits for the other connections once one is open.
   Duration max_extra_connect_wait = std::chrono::milliseconds{100};
   // Called with the indexes in order, just before each request is sent. Sets every member but `tag`.

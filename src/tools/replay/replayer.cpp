@@ -45,6 +45,11 @@ bool can_take(const exchange::Action& action) {
                           : std::holds_alternative<exchange::ReplaceOrder>(action);
 }
 
+bool is_fill_or_kill(const ActionRow& row) {
+  const auto* order = std::get_if<exchange::PlaceOrder>(&row.action);
+  return order != nullptr && order->time_in_force == exchange::TimeInForce::fill_or_kill;
+}
+
 // Consecutive rows of one account share a request.
 std::vector<RowSpan> group_rows(RowSpan rows) {
   std::vector<RowSpan> groups;
@@ -72,6 +77,12 @@ Result<void> record_events(RowSpan rows, Height height, ByteView encoded_events,
                             fill->market, enum_to_string(fill->taker_side, ""), fill->price, fill->quantity,
                             fill->maker.client_order_id, fill->taker.client_order_id);
     } else if (const auto* reject = std::get_if<exchange::ActionRejected>(&event)) {
+      if (reject->reason == exchange::RejectReason::cancel_all_in_progress) {
+        return make_error(
+            "line {} was rejected because an earlier cancel_all exceeded the work limit of height {}; "
+            "replace that cancel_all with a cancel row for each order",
+            rows[action_index].line_number, height);
+      }
       ++result.reject_counts[enum_to_string(reject->reason, "")];
     } else if (const auto* remainder = std::get_if<exchange::RemainderCancelled>(&event)) {
       if (remainder->reason == exchange::CancelReason::match_limit && step_count < max_matches_per_order) {
@@ -148,6 +159,8 @@ Result<ReplayResult> replay_actions(load::Cluster& cluster, const std::vector<Ac
 
   const std::vector<RowSpan> groups = group_rows(rows);
   client::RequestSequence sequence{groups.size(), options.window_size};
+  // No event shows whether a fill_or_kill order lacked liquidity or work, so no earlier row may share its block.
+  sequence.needs_empty_window = [&](std::size_t index) { return std::ranges::any_of(groups[index], is_fill_or_kill); };
   sequence.make_submission = [&](std::size_t index) {
     std::vector<exchange::Action> actions;
     for (const ActionRow& row : groups[index]) actions.push_back(row.action);
