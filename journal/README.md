@@ -162,6 +162,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [demotion-during-a-backlog](demotion-during-a-backlog.md) | Colluders during a backlog, and as successors |
 | [dialing-by-name](dialing-by-name.md) | One peer's name or address delayed every link |
 | [downloaded-state-served-before-durable](downloaded-state-served-before-durable.md) | A downloaded state was served before it was durable |
+| [early-request-overtaken-on-its-connection](early-request-overtaken-on-its-connection.md) | A request with the longest lifetime was overtaken on its connection |
 | [empty-websocket-fragments](empty-websocket-fragments.md) | Empty WebSocket fragments were read without a limit |
 | [expired-batch-reordered-requests](expired-batch-reordered-requests.md) | An expired batch reordered the requests around it |
 | [extrapolated-history-size](extrapolated-history-size.md) | After heavy load, backfill omitted history within `retention_bytes` |
@@ -184,6 +185,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [full-disk-without-snapshot](full-disk-without-snapshot.md) | A retention limit did not recover a disk that filled before a snapshot |
 | [gap-blocked-older-backfill](gap-blocked-older-backfill.md) | One gap at the peers stopped the backfill of everything older |
 | [gap-exhausts-dispute-credit](gap-exhausts-dispute-credit.md) | A confirmed gap used up an honest oracle's dispute credit |
+| [handshakes-exhausted-descriptors](handshakes-exhausted-descriptors.md) | Idle connections to the peer port stopped a node with a low open file limit |
 | [hidden-commit-stalled-catch-up](hidden-commit-stalled-catch-up.md) | One sync answer stalled catch-up for 30 s |
 | [http-header-limit](http-header-limit.md) | An endless HTTP header exhausted the memory |
 | [input-aborts-gateway](input-aborts-gateway.md) | Client input reached assertions in Beast |
@@ -202,6 +204,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [order-commit-after-outage](order-commit-after-outage.md) | An order can commit long after its lifetime |
 | [order-lookup-budget](order-lookup-budget.md) | An order's status failed although the history was complete |
 | [orphaned-process-group](orphaned-process-group.md) | Commits during a quorum loss in one soak came from the harness |
+| [overlapping-copies-hid-damage](overlapping-copies-hid-damage.md) | A newer copy of a run's first height hid the run's damage |
 | [overload-test-limits](overload-test-limits.md) | Two limits of the overload tests were not met |
 | [oversized-batch-blocked-sync](oversized-batch-blocked-sync.md) | Sync could not carry everything that a chain can hold |
 | [oversized-batch](oversized-batch.md) | A certified batch that nobody served |
@@ -245,6 +248,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [repeated-pruning](repeated-pruning.md) | Pruning twice removed more than pruning once |
 | [replay-result-order](replay-result-order.md) | `replay` reported a reordering that the chain did not have |
 | [replay-truncated-sweeps](replay-truncated-sweeps.md) | A replay lost fills to the work limit |
+| [replay-undetected-work-limits](replay-undetected-work-limits.md) | `replay` omitted the fills of rows that a block's limits rejected |
 | [reported-commit-had-damaged-copy](reported-commit-had-damaged-copy.md) | A node reported a commit whose only stored copy was damaged |
 | [resend-refused-by-a-lagging-node](resend-refused-by-a-lagging-node.md) | A node that lacked a block refused its requests, or called them unknown |
 | [resent-skipped-request-was-overtaken](resent-skipped-request-was-overtaken.md) | A resent request was overtaken by its successor |

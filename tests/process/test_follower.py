@@ -1,13 +1,19 @@
 """A non-voting follower of validators that prune."""
 
+import asyncio
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+import aiohttp
 import pytest
 
+import furrow
 from follower_node import create_follower_key, list_validator_keys, start_follower
-from localnet import ExitCode, Localnet, Validator, run_furrow, wait_until
+from furrow import frames
+from localnet import TIMEOUT_S, ExitCode, Localnet, Validator, run_furrow, wait_until
+from python_client_support import create_funded_keys
 
 PRUNING_SETTINGS = ("storage.retention_age_s=5", "storage.segment_bytes=20000", "storage.snapshot_interval_blocks=10")
 UPSTREAM_INDEXES = (1, 2)
@@ -82,3 +88,31 @@ def test_invalid_follower_configuration_names_the_cause(network: FollowedNetwork
         "init", "--directory", tmp_path, "--upstream-key", "ab", expected_exit_code=ExitCode.USAGE_ERROR
     )
     assert "--upstream-key is ab" in result.stderr
+
+
+def test_request_with_the_longest_lifetime_is_not_overtaken_on_its_connection(network):
+    keys = create_funded_keys(network.localnet, 2)
+    follower = network.follower
+    follower.wait_until_ready(max(node.get_committed_height() for node in network.localnet.validators))
+    chain_id = bytes.fromhex(follower.fetch_json("/v1/status")["chain_id"])
+
+    async def submit_orders():
+        async with aiohttp.ClientSession() as session, session.ws_connect(f"{follower.api_url}/v1/ws") as socket:
+            now_ms, order = int(time.time() * 1_000), furrow.PlaceOrder(0, "buy", 99_000, 200, 1)
+            requests = [
+                furrow.sign_request(key, chain_id, [order], now_ms + lifetime_ms, 1)
+                for key, lifetime_ms in zip(keys, (60_000, 20_000), strict=True)
+            ]
+            frame = frames.SubmitFrame([request.encoded for request in requests], send_pending_results=False)
+            await socket.send_bytes(frames.CLIENT_FRAME_CODEC.encode_value(frame))
+            await socket.receive(TIMEOUT_S)
+            return requests
+
+    def fetch_order_id(request):
+        path = f"/v1/requests/{request.request_id.hex()}"
+        receipts = wait_until(lambda: (follower.try_fetch_json(path) or {}).get("receipts"), "the order commits")
+        (receipt,) = (receipt for receipt in receipts if receipt["request_id"] == request.request_id.hex())
+        return receipt["events"][0]["order_id"]
+
+    first_order_id, second_order_id = map(fetch_order_id, asyncio.run(submit_orders()))
+    assert first_order_id < second_order_id

@@ -248,6 +248,7 @@ class Forwarder final : public Component<MempoolInput> {
       if (entry.is_from_small_client) message.small_client_indexes.push_back(message.requests.size());
       message.funded_action_counts.push_back(entry.is_optimistic ? std::nullopt
                                                                  : std::optional{entry.funded_action_count});
+      message.connection_ids.push_back(entry.connection_id);
       message.requests.push_back(entry.request.bytes);
     }
     context_.outbox.send_to_peer(*get_answering_peer(), std::move(message));

@@ -27,6 +27,8 @@ std::vector<SubmitRequests::Entry> make_claimed_entries(const exchange::Exchange
     entries[index].is_optimistic = !message.funded_action_counts[index];
     entries[index].funded_action_count = message.funded_action_counts[index].value_or(0);
   }
+  for (std::size_t index = 0; index < std::min(entries.size(), message.connection_ids.size()); ++index)
+    entries[index].connection_id = message.connection_ids[index];
   return entries;
 }
 

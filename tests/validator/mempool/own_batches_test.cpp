@@ -47,11 +47,19 @@ class RequestOrderTest : public MempoolFixture {
   RequestOrderTest() : MempoolFixture{7, kDefaultMinBlockIntervalMs, kBroadcastOptions} {}
 
   // Returns the request.
-  Bytes submit_for_account(std::uint8_t account, UnixTimeMs lifetime_ms) {
+  Bytes submit_for_account(std::uint8_t account, UnixTimeMs lifetime_ms, std::uint32_t connection_id = 0) {
     const exchange::RequestBody body{.signer = {{account}}, .expiry_ms = driver.now.unix_ms + lifetime_ms};
-    EXPECT_EQ(submit_entry({{make_request_id({}, body.expiry_ms), encode(body)}}), std::nullopt);
+    EXPECT_EQ(
+        submit_entry({.request = {make_request_id({}, body.expiry_ms), encode(body)}, .connection_id = connection_id}),
+        std::nullopt);
     driver.advance_time(10ms);
     return encode(body);
+  }
+
+  void certify_block(UnixTimeMs time_ms) {
+    driver.deliver_message(ProposalScheduled{
+        .uncommitted_blocks = {Block{BlockContent{.height = {1}, .time_ms = time_ms}}, make_block(2, {})}});
+    driver.advance_time(100ms);
   }
 };
 
@@ -68,11 +76,6 @@ TEST_F(RequestOrderTest, BatchBetweenTwoLiveOnesDoesNotExpire) {
 }
 
 TEST_F(RequestOrderTest, RequestThatABlockCouldSkipAsTooEarlyDelaysOnlyItsAccount) {
-  const auto certify_block = [&](UnixTimeMs time_ms) {
-    driver.deliver_message(ProposalScheduled{
-        .uncommitted_blocks = {Block{BlockContent{.height = {1}, .time_ms = time_ms}}, make_block(2, {})}});
-    driver.advance_time(100ms);
-  };
   certify_block(driver.now.unix_ms);
   const Bytes early_request = submit_for_account(1, network.chain.get_genesis().max_request_lifetime_ms);
   const Bytes later_request = submit_for_account(1, 3'000);
@@ -80,6 +83,18 @@ TEST_F(RequestOrderTest, RequestThatABlockCouldSkipAsTooEarlyDelaysOnlyItsAccoun
   EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests, encode(other_request));
   certify_block(driver.now.unix_ms);
   EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests, encode(early_request, later_request));
+}
+
+TEST_F(RequestOrderTest, EarlyRequestKeepsTheOrderOfItsConnectionAndOfTheAccountsBehindIt) {
+  certify_block(driver.now.unix_ms);
+  const Bytes early_request = submit_for_account(1, network.chain.get_genesis().max_request_lifetime_ms, 1);
+  const Bytes connection_successor = submit_for_account(2, 3'000, 1);
+  const Bytes account_successor = submit_for_account(2, 3'000, 2);
+  const Bytes other_request = submit_for_account(3, 3'000, 3);
+  EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests, encode(other_request));
+  certify_block(driver.now.unix_ms);
+  EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests,
+            encode(early_request, connection_successor, account_successor));
 }
 
 TEST_F(RequestOrderTest, RequestFromAnUndoneClockStepDoesNotBlockItsAccount) {

@@ -33,7 +33,8 @@ void EntryValidator::answer_submission(SubmitRequests& submission, MonotonicTime
   refusals.reserve(submission.entries.size());
   for (SubmitRequests::Entry& entry : submission.entries) {
     refusals.push_back(entry.refusal ? entry.refusal : admission_.admit_request(entry, submission.follower, now));
-    if (!refusals.back() && !early_requests_.try_hold_request(entry.request))
+    if (!refusals.back() &&
+        !early_requests_.try_hold_request(entry.request, {submission.follower, entry.connection_id}))
       add_request(std::move(entry.request), now);
   }
   Outbox& outbox = view_.context.outbox;
