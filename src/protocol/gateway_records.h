@@ -37,6 +37,19 @@ struct ReceiptRefusal {
   FURROW_RECORD(ReceiptRefusal)
 };
 
-using GatewayPeerMessage = std::variant<ReceiptRequest, ReceiptResponse, ReceiptRefusal>;
+// Asks for a HeightResponse with this `poll_id`.
+struct HeightRequest {
+  std::uint64_t poll_id = 0;
+  FURROW_RECORD(HeightRequest, poll_id)
+};
+
+struct HeightResponse {
+  std::uint64_t poll_id = 0;
+  // The highest commit of which the sender knows. Absent if the sender is not current.
+  std::optional<Height> committed_height;
+  FURROW_RECORD(HeightResponse, poll_id, committed_height)
+};
+
+using GatewayPeerMessage = std::variant<ReceiptRequest, ReceiptResponse, ReceiptRefusal, HeightRequest, HeightResponse>;
 
 }  // namespace furrow

@@ -89,10 +89,14 @@ TEST_F(DelayedAnswerTest, StatusIsUnknownOnlyIfTheUpstreamHasNoResult) {
   const auto fetch_status = [&] {
     return send_get(port, fmt::format("/v1/requests/{}", request_id)).get_field("/type");
   };
-  EXPECT_EQ(fetch_status(), "unknown");
+  auto status = std::async(std::launch::async, fetch_status);
+  std::ignore = follower.receive_peer_message<ReceiptRequest>();
+  const std::uint64_t poll_id = follower.receive_peer_message<HeightRequest>().poll_id;
+  follower.deliver_message(FromGatewayPeer{kPeer, HeightResponse{poll_id, Height{1}}});
+  EXPECT_EQ(status.get(), "unknown");
   std::ignore = follower.take_peer_messages();
   const Height height = follower.append_block({{request_id}}).height;
-  auto status = std::async(std::launch::async, fetch_status);
+  status = std::async(std::launch::async, fetch_status);
   std::ignore = follower.receive_peer_message<ReceiptRequest>();
   follower.deliver_message(FromGatewayPeer{kPeer, follower.make_receipt_response(height)});
   EXPECT_EQ(status.get(), "committed");

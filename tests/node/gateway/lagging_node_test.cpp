@@ -405,7 +405,6 @@ TEST(LaggingValidatorTest, RefusesStateQueriesWhileAllItsLinksDelayCommits) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(http_status, 503), "200");
 }
 
-// Expected to fail: a known issue. A peer's late answer is indistinguishable from its silence about an unknown id.
 TEST(LaggingFollowerTest, CallsNoCommittedRequestUnknownWhileItsPeerIsSlow) {
   FakeValidator follower{{.upstreams = {kPeer}}, 10'000};
   follower.deliver_message(LinkChanged{kPeer, true});
@@ -417,8 +416,7 @@ TEST(LaggingFollowerTest, CallsNoCommittedRequestUnknownWhileItsPeerIsSlow) {
         .get_field("/type");
   };
   follower.append_block({{request_id}});
-  const std::string request_type = fetch_request_type();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(request_type, "unknown"), "request_type");
+  EXPECT_EQ(fetch_request_type(), "refused");
   follower.announce_commit();
   EXPECT_EQ(fetch_request_type(), "committed");
 }
@@ -523,6 +521,14 @@ TEST_F(ReceiptServerTest, RefusesWhileItIsBehindAndFetchesNothingForPeers) {
   validator.deliver_message(SyncStatus{.is_syncing = true});
   request_receipt(validator.make_request().id);
   EXPECT_THAT(validator.take_peer_messages(), ElementsAre(ReceiptRefusal{}));
+}
+
+TEST_F(ReceiptServerTest, ReportsTheHighestKnownCommitOnlyWhileItIsCurrent) {
+  validator.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = true, .committed_height = {5}});
+  validator.deliver_message(FromGatewayPeer{kPeer, HeightRequest{1}});
+  validator.deliver_message(SyncStatus{.is_syncing = true});
+  validator.deliver_message(FromGatewayPeer{kPeer, HeightRequest{2}});
+  EXPECT_THAT(validator.take_peer_messages(), ElementsAre(HeightResponse{1, Height{5}}, HeightResponse{2}));
 }
 
 TEST_F(ReceiptServerTest, ForgetsTheRequestsOfAnEarlierLink) {

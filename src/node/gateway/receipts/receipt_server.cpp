@@ -87,6 +87,12 @@ void ReceiptServer::handle_request(PeerIndex peer, const ReceiptRequest& request
   lookups_.start_lookups(requester.client, std::move(replies.lookups));
 }
 
+void ReceiptServer::handle_height_request(PeerIndex peer, HeightRequest request) const {
+  HeightResponse response{request.poll_id};
+  if (!environment_.get_state_refusal(true)) response.committed_height = environment_.lag.get_chain_height();
+  environment_.context.outbox.send_to_peer(peer, response);
+}
+
 void ReceiptServer::handle_link_change(LinkChanged change) {
   if (const auto known = peers_.find(change.peer); known != peers_.end()) known->second.client.reset();
 }

@@ -7,6 +7,7 @@
 #include "common/deadline.h"
 #include "gateway/committed_frames.h"
 #include "gateway/pending_blocks.h"
+#include "gateway/receipts/height_poller.h"
 #include "gateway/requests/admission_policy.h"
 #include "gateway/requests/proven_requests.h"
 #include "gateway/requests/replies.h"
@@ -28,7 +29,7 @@ class RequestTracker {
   void watch_request(const SharedClient& client, const RequestId& request_id, UnixTimeMs now_ms,
                      ClientReplies& replies);
   void watch_requests(const SharedClient& client, std::span<const RequestId> request_ids, UnixTimeMs now_ms);
-  // Reports the present status.
+  // Reports the present status, or refuses if this node cannot establish that the request is still undecided.
   void report_status(const SharedClient& client, const RequestId& request_id, UnixTimeMs now_ms);
 
   // If the request is decided or this node's mempool may hold it, arranges its answer and returns true.
@@ -38,10 +39,12 @@ class RequestTracker {
   void handle_admission(std::span<const RequestId> request_ids, const RequestsAdmitted& admitted, MonotonicTime now);
 
   // Answers with `refusal`. Without one, it answers from the history, or else with `unknown`. If only a peer may have
-  // the request's result, that answer is delayed while the peer is asked, and a result replaces it.
+  // the request's result, that answer is delayed while the peer is asked, and a result replaces it. An answer without
+  // `refusal` then also waits for a poll of the peers' heights.
   void answer_unless_committed(const SharedClient& client, const RequestId& request_id,
                                std::optional<RefusedFrame> refusal, ClientReplies& replies);
   void send_delayed_answers(NextDeadline& deadline);
+  [[nodiscard]] HeightPoller& get_height_poller() { return height_poller_; }
 
   void handle_shadow_block(const ShadowExecuted& block, MonotonicTime now);
   void handle_committed_block(const ProvenResults& block, MonotonicTime now);
@@ -78,6 +81,7 @@ class RequestTracker {
     SharedClient client;
     RequestId request_id;
     std::optional<RefusedFrame> refusal;
+    bool is_status_query = false;
     Reservation reservation{client->get_share(), Resource::fetched_watches, 1};
   };
 
@@ -109,6 +113,12 @@ class RequestTracker {
 
   [[nodiscard]] std::optional<DecidedRequest> find_decision(const RequestId& request_id) const;
   [[nodiscard]] bool may_lack_result(const RequestId& request_id, MonotonicTime now) const;
+  [[nodiscard]] bool can_delay_answer(const SharedClient& client, const RequestId& request_id) const;
+  [[nodiscard]] Duration get_answer_delay() const;
+  void delay_answer(DelayedAnswer answer);
+  // Returns null if a final status has replaced `answer`.
+  [[nodiscard]] Waiter* find_waiter(const DelayedAnswer& answer);
+  void release_answer(DelayedAnswer answer, MonotonicTime now, Replies& replies);
   void add_answer(const RequestId& request_id, std::optional<RefusedFrame> refusal, ClientReplies& replies) const;
   // The request is not in this node's mempool, so only watchers and delayed answers need it.
   void remove_answered_waiters(Requests::iterator tracked, MonotonicTime now);
@@ -134,6 +144,8 @@ class RequestTracker {
   Expiries expiries_;  // One entry for each of requests_.
   ProvenRequests proven_requests_;
   std::deque<DelayedAnswer> delayed_answers_;
+  HeightPoller height_poller_{environment_};
+  std::map<std::uint64_t, std::vector<DelayedAnswer>> answers_by_poll_id_;
   bool is_fetching_ = false;
   std::vector<RequestId> ids_to_fetch_;
 };

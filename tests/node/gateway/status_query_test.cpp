@@ -1,0 +1,124 @@
+#include <future>
+
+#include "gateway_test_fixture.h"
+
+namespace furrow::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::array<PeerIndex, 3> kPeers{1, 2, 3};
+
+// A node at height 1 with links to kPeers, of which one may be faulty.
+class StatusQueryTest : public testing::Test {
+ protected:
+  explicit StatusQueryTest(Options options = {.upstreams = {kPeers.begin(), kPeers.end()}})
+      : node{std::move(options), 10'000} {
+    for (const PeerIndex peer : kPeers) node.deliver_message(LinkChanged{peer, true});
+    node.set_block_time_to_now();
+    node.commit_block({});
+  }
+
+  // Returns the response's error code, or else its frame type.
+  [[nodiscard]] std::string fetch_status() const {
+    const TestResponse response =
+        send_get(node.get_gateway().get_listen_port(), fmt::format("/v1/requests/{}", request.id));
+    return response.get_field(response.status == 503 ? "/code" : "/type");
+  }
+
+  // Returns once the query's poll has been sent to all of kPeers.
+  void start_query() {
+    status = std::async(std::launch::async, [this] { return fetch_status(); });
+    for (std::size_t request_count = 0; request_count < kPeers.size();) {
+      ASSERT_EQ(status.wait_for(1ms), std::future_status::timeout) << status.get();
+      for (const GatewayPeerMessage& message : node.take_peer_messages()) {
+        if (!std::holds_alternative<HeightRequest>(message)) continue;
+        poll_id = std::get<HeightRequest>(message).poll_id;
+        ++request_count;
+      }
+    }
+  }
+
+  void report_height(PeerIndex peer, std::optional<Height> height) {
+    node.deliver_message(FromGatewayPeer{peer, HeightResponse{poll_id, height}});
+  }
+
+  FakeValidator node;
+  EncodedRequest request = node.make_request();
+  std::future<std::string> status;
+  std::uint64_t poll_id = 0;
+};
+
+TEST_F(StatusQueryTest, OneFalseLowHeightHidesNoCommit) {
+  start_query();
+  for (const PeerIndex peer : {1, 1}) report_height(peer, Height{1});
+  report_height(2, Height{2});
+  node.commit_block({{request.id}});
+  EXPECT_EQ(status.get(), "committed");
+}
+
+TEST_F(StatusQueryTest, OneFalseHighHeightCausesNoRefusal) {
+  start_query();
+  report_height(1, Height{1'000});
+  for (const PeerIndex peer : {2, 3}) report_height(peer, Height{2});
+  node.commit_block({});
+  EXPECT_EQ(status.get(), "unknown");
+}
+
+TEST_F(StatusQueryTest, ResponsesToAnEarlierPollAreIgnored) {
+  start_query();
+  for (const PeerIndex peer : {1, 2}) report_height(peer, Height{1});
+  EXPECT_EQ(status.get(), "unknown");
+  const HeightResponse earlier_response{poll_id, Height{1}};
+  start_query();
+  for (const PeerIndex peer : kPeers) node.deliver_message(FromGatewayPeer{peer, earlier_response});
+  node.commit_block({{request.id}});
+  EXPECT_EQ(status.get(), "committed");
+}
+
+TEST_F(StatusQueryTest, OneHeightSufficesIfTheOtherPeersAreBehindOrDisconnected) {
+  start_query();
+  report_height(1, Height{1});
+  report_height(2, std::nullopt);
+  node.deliver_message(LinkChanged{3, false});
+  EXPECT_EQ(status.get(), "unknown");
+}
+
+TEST_F(StatusQueryTest, RefusesWithoutACurrentPeer) {
+  start_query();
+  for (const PeerIndex peer : kPeers) report_height(peer, std::nullopt);
+  EXPECT_EQ(status.get(), "syncing");
+  for (const PeerIndex peer : kPeers) node.deliver_message(LinkChanged{peer, false});
+  EXPECT_EQ(fetch_status(), "no_quorum");
+}
+
+TEST_F(StatusQueryTest, QueryOfAnUnconfirmedSubmissionWaitsAndLeavesItsSubmitterTheResult) {
+  node.set_admission_unconfirmed();
+  TestWebSocket submitter{node.get_gateway().get_listen_port()};
+  submitter.send_frame(SubmitFrame{{request.bytes}});
+  std::ignore = node.receive_peer_message<ReceiptRequest>();
+  start_query();
+  for (const PeerIndex peer : kPeers) report_height(peer, Height{1});
+  EXPECT_EQ(status.get(), "unknown");
+  start_query();
+  node.commit_block({{request.id}});
+  EXPECT_EQ(status.get(), "committed");
+  EXPECT_THAT(submitter.receive_frame<CommittedFrame>().request_ids, ElementsAre(request.id));
+}
+
+class ValidatorStatusQueryTest : public StatusQueryTest {
+ protected:
+  ValidatorStatusQueryTest() : StatusQueryTest{Options{}} {}
+};
+
+TEST_F(ValidatorStatusQueryTest, PollsOnlyIfItsLinksAreSlow) {
+  EXPECT_EQ(fetch_status(), "unknown");
+  EXPECT_TRUE(node.take_peer_messages().empty());
+  node.deliver_message(RoundTripsMeasured{std::vector<Duration>(4, 260ms)});
+  start_query();
+  node.commit_block({{request.id}});
+  EXPECT_EQ(status.get(), "committed");
+}
+
+}  // namespace
+}  // namespace furrow::gateway
