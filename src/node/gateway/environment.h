@@ -53,6 +53,7 @@ struct Environment {
   SyncStatus sync;
   std::set<PeerIndex> linked_validators;
   Duration median_round_trip{};
+  std::size_t delayed_link_count = 0;  // As in RoundTripsMeasured.
   std::optional<ErrorCode> admission_refusal = ErrorCode::recovering;
   MonotonicTime startup_end_time;
   // After a pause or an isolation, sync has learned the height of the chain by then.
@@ -149,6 +150,23 @@ struct Environment {
            commit_clock.get_commit_age(now.monotonic) > get_max_unknown_lag();
   }
 
+  // Whether delayed links can hide that a validator's `state`, which is not null, is too far behind. Over them,
+  // certificates arrive without a gap and the peers' heights as late as their blocks. A delayed link therefore counts
+  // as none, so a faulty peer gains nothing over closing its link.
+  [[nodiscard]] bool may_links_hide_lag(Instant now, bool allow_stalled) const {
+    if (is_follower() || delayed_link_count == 0) return false;
+    const Chain& chain = context.chain;
+    const std::size_t timely_count =
+        1 + linked_validators.size() - std::min(delayed_link_count, linked_validators.size());
+    if (chain.get_validator_count() - timely_count >= chain.get_quorum_size()) {
+      // Only the block's age limits the lag, and this node's clock may be slow.
+      now.unix_ms += get_genesis().max_clock_skew_ms;
+      return may_exceed_max_lag(now);
+    }
+    if (allow_stalled && delayed_link_count <= chain.get_max_faulty_count()) return false;
+    return timely_count < chain.get_quorum_size() && may_exceed_max_lag(now);
+  }
+
   // Whether a follower's `state`, which is not null, can be get_max_unknown_lag() behind the chain. Its upstreams can
   // all be late or faulty, so only a certified time shows that it is not. The next block commits four heights after
   // that time.
@@ -164,6 +182,7 @@ struct Environment {
     const Instant now = read_clocks();
     if (sync.is_syncing || is_follower_block_old(commit_clock.estimate_chain_time_ms(now))) return ErrorCode::syncing;
     if (may_precede_reported_result(now.monotonic)) return ErrorCode::syncing;
+    if (may_links_hide_lag(now, allow_stalled)) return ErrorCode::syncing;
     if (!may_exceed_max_lag(now)) return std::nullopt;
     if (is_isolated()) return ErrorCode::no_quorum;
     if (is_follower_commit_overdue(now.monotonic)) return ErrorCode::syncing;

@@ -27,6 +27,8 @@ struct LinkChanged {
 // Entries for this validator and for links that are down are zero.
 struct RoundTripsMeasured {
   std::vector<Duration> round_trips;
+  // The links to validators that are up but may deliver their messages seconds late. A change is reported at once.
+  std::size_t delayed_link_count = 0;
 };
 
 // From execution to consensus, mempool and sync, for each committed block in order, however it arrived. It is also sent

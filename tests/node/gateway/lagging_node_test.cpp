@@ -393,16 +393,58 @@ TEST(LaggingValidatorTest, AnswersWhileALateCertificateAndItsClockSkewAreEachTol
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(response.status, 200) << response.body, "consensus_stalled");
 }
 
-// Expected to fail: a known issue. Commits that arrive late but without a gap keep the chain's health `healthy`.
+void report_links(FakeValidator& validator, PeerIndex link_count, std::size_t delayed_link_count) {
+  for (PeerIndex peer = 1; peer <= link_count; ++peer) validator.deliver_message(LinkChanged{peer, true});
+  const bool has_quorum = link_count + 1U >= validator.get_chain().get_quorum_size();
+  validator.deliver_message(ConsensusStatus{.is_recovering = false,
+                                            .is_voting = true,
+                                            .has_quorum_links = has_quorum,
+                                            .health = has_quorum ? ChainHealth::healthy : ChainHealth::no_quorum});
+  validator.deliver_message(RoundTripsMeasured{.delayed_link_count = delayed_link_count});
+}
+
+// Commits that arrive late but without a gap keep the chain's health `healthy`.
 TEST(LaggingValidatorTest, RefusesStateQueriesWhileAllItsLinksDelayCommits) {
   FakeValidator validator{{}};
+  const std::uint16_t port = validator.get_gateway().get_listen_port();
+  report_links(validator, 3, 3);
   UnixTimeMs block_time_ms = validator.commit_block({}).time_ms;
   for (const UnixTimeMs age_ms : {5'200, 5'100, 5'000}) {
     validator.advance_block_time(read_unix_time_ms() - age_ms - block_time_ms);
     block_time_ms = validator.commit_block({}).time_ms;
   }
-  const unsigned http_status = send_get(validator.get_gateway().get_listen_port(), "/v1/markets").status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(http_status, 503), "200");
+  EXPECT_EQ(send_get(port, "/v1/markets").status, 503);
+  EXPECT_EQ(send_get(port, fmt::format("/v1/requests/{}", validator.make_request().id)).status, 503);
+  report_links(validator, 3, 0);
+  EXPECT_EQ(send_get(port, "/v1/markets").status, 200);
+}
+
+TEST(LaggingValidatorTest, CountsADelayedLinkAsNoLink) {
+  struct TestCase {
+    PeerIndex link_count;
+    std::size_t delayed_link_count;
+    UnixTimeMs block_age_ms;
+    unsigned expected_status;
+    unsigned expected_allow_stalled_status;
+  };
+  // The maximum lag is 42 s at this block interval.
+  for (const TestCase& test_case : std::vector<TestCase>{{3, 1, 50'000, 200, 200},
+                                                         {3, 2, 50'000, 503, 503},
+                                                         {2, 1, 50'000, 503, 200},
+                                                         {1, 1, 50'000, 503, 503},
+                                                         {3, 3, 40'001, 503, 503},
+                                                         {3, 3, 20'000, 200, 200}}) {
+    SCOPED_TRACE(fmt::format("{} of {} links are delayed, block_age_ms is {}", test_case.delayed_link_count,
+                             test_case.link_count, test_case.block_age_ms));
+    FakeValidator validator{{}, 10'000};
+    const std::uint16_t port = validator.get_gateway().get_listen_port();
+    report_links(validator, test_case.link_count, test_case.delayed_link_count);
+    const UnixTimeMs block_time_ms = validator.commit_block({}).time_ms;
+    validator.advance_block_time(read_unix_time_ms() - test_case.block_age_ms - (block_time_ms + 1));
+    validator.commit_block({});
+    EXPECT_EQ(send_get(port, "/v1/markets").status, test_case.expected_status);
+    EXPECT_EQ(send_get(port, "/v1/markets?allow_stalled=true").status, test_case.expected_allow_stalled_status);
+  }
 }
 
 TEST(LaggingFollowerTest, CallsNoCommittedRequestUnknownWhileItsPeerIsSlow) {
