@@ -63,7 +63,7 @@ class Forwarder final : public Component<MempoolInput> {
                           [&](FromPeer<MempoolPeerMessage>& input) { handle_peer_message(input, now.monotonic); },
                           [&](LinkChanged& change) {
                             if (change.peer == refusing_peer_) refusing_peer_.reset();
-                            upstreams_.set_refusal(change.peer, ErrorCode::no_quorum);
+                            upstreams_.set_refusal(change.peer, {ErrorCode::no_quorum});
                           },
                           [&](BlockCommitted& commit) { handle_commit(commit.header, now); },
                           [&](RequestsCommitted& committed) {
@@ -265,7 +265,7 @@ class Forwarder final : public Component<MempoolInput> {
 
   void handle_admission_report(PeerIndex peer, const AdmissionReport& report) {
     const bool was_active = peer == upstreams_.get_active_peer();
-    upstreams_.set_refusal(peer, is_permanent(report.refusal) ? ErrorCode::no_quorum : report.refusal);
+    upstreams_.set_refusal(peer, is_permanent(report.refusal) ? AdmissionReport{ErrorCode::no_quorum} : report);
     if (was_active && !upstreams_.get_active_peer()) refusing_peer_ = peer;
   }
 

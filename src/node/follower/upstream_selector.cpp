@@ -59,10 +59,11 @@ bool UpstreamSelector::select_upstream(NextDeadline& deadline) {
   return true;
 }
 
-void UpstreamSelector::set_refusal(PeerIndex peer, std::optional<ErrorCode> refusal) {
+void UpstreamSelector::set_refusal(PeerIndex peer, const AdmissionReport& report) {
   const auto upstream = std::ranges::find(upstreams_, peer, &Upstream::peer);
   if (upstream == upstreams_.end()) return;
-  upstream->refusal = refusal;
+  upstream->refusal = report.refusal;
+  upstream->is_disk_reserve_exhausted = report.is_disk_reserve_exhausted;
   if (&*upstream == active_ && !upstream->admits_requests()) release_active("it is unreachable or refuses orders");
 }
 
@@ -75,7 +76,8 @@ void UpstreamSelector::suspend_active(Duration duration, ErrorCode code, std::st
 
 void UpstreamSelector::end_suspensions(ErrorCode code) {
   for (Upstream& upstream : upstreams_) {
-    if (upstream.suspension_code == code) upstream = {upstream.peer, upstream.refusal};
+    if (upstream.suspension_code == code)
+      upstream = {upstream.peer, upstream.refusal, upstream.is_disk_reserve_exhausted};
   }
 }
 
@@ -88,9 +90,9 @@ void UpstreamSelector::review_deliveries(MonotonicTime now) {
   if (now < next_review_time_ || request_count_ < kMinReviewedCount) return;
   if (failed_count_ > std::max<std::size_t>(1, request_count_ / kMaxFailedDivisor)) {
     active_->penalty_end_time = now + kPenaltyTime;
-    // A report of disk_full does not show whether cancels are admitted, so a total failure overrides a penalty.
+    // An upstream can drop or refuse the cancels that it reports to admit, so a total failure overrides a penalty.
     const auto is_alternative = [&](const Upstream& upstream) {
-      return &upstream != active_ && upstream.refusal == ErrorCode::disk_full &&
+      return &upstream != active_ && upstream.refusal && upstream.admits_requests() &&
              (upstream.penalty_end_time <= now || failed_count_ == request_count_);
     };
     if (has_healthy_upstream(now) || (active_->refusal && std::ranges::any_of(upstreams_, is_alternative))) {

@@ -24,7 +24,7 @@ class UpstreamSelector {
 
   // Each of the following can leave no upstream active. The last three require one.
 
-  void set_refusal(PeerIndex peer, std::optional<ErrorCode> refusal);
+  void set_refusal(PeerIndex peer, const AdmissionReport& report);
   // The upstream is not used for `duration`, during which clients hear `code` if there is no other.
   void suspend_active(Duration duration, ErrorCode code, std::string_view reason, MonotonicTime now);
   // Of `request_count` requests sent to the active upstream, `failed_count` were refused or did not commit in time.
@@ -36,13 +36,16 @@ class UpstreamSelector {
   struct Upstream {
     PeerIndex peer = 0;
     std::optional<ErrorCode> refusal = ErrorCode::no_quorum;
+    bool is_disk_reserve_exhausted = false;
     MonotonicTime suspension_end_time = MonotonicTime::min();
     ErrorCode suspension_code = ErrorCode::no_quorum;
     // Until then it is used only if no other upstream is better.
     MonotonicTime penalty_end_time = MonotonicTime::min();
 
     // A nearly full disk still admits the higher priorities.
-    [[nodiscard]] bool admits_requests() const { return !refusal || refusal == ErrorCode::disk_full; }
+    [[nodiscard]] bool admits_requests() const {
+      return !refusal || (refusal == ErrorCode::disk_full && !is_disk_reserve_exhausted);
+    }
     [[nodiscard]] bool is_healthy(MonotonicTime now) const { return !refusal && penalty_end_time <= now; }
   };
 

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -87,6 +86,18 @@ class ForwarderTest : public testing::Test {
       commit_block(std::move(delivered_ids), commit_delay_ms);
     }
     return peer;
+  }
+  void delay_three_of_four_cancels() {
+    SubmitRequests submission;
+    for (std::uint8_t index = 0; index < 4; ++index) {
+      const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000 + index);
+      submission.entries.push_back({.request = {id, Bytes{index}}, .priority = RequestPriority::cancel});
+    }
+    driver.deliver_message(submission);
+    answer_forwarding(2, Refusals(4));
+    driver.deliver_message(RequestsCommitted{.request_ids = {submission.entries[0].request.id}});
+    driver.advance_time(1s);
+    commit_block();
   }
 
   TestNetwork network{4};
@@ -368,28 +379,40 @@ TEST_F(ForwarderTest, LeavesAnUpstreamThatRefusesCancelsForOneWithANearlyFullDis
   EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{5}));
 }
 
-// The last check is expected to fail: a known issue. The other upstream may refuse every cancel.
+TEST_F(ForwarderTest, KeepsADelayingNearlyFullUpstreamIfTheOtherIsFull) {
+  receive_message(1, AdmissionReport{.refusal = ErrorCode::disk_full, .is_disk_reserve_exhausted = true});
+  receive_message(2, AdmissionReport{ErrorCode::disk_full});
+  delay_three_of_four_cancels();
+  submit_requests({{5}}, 10ms, RequestPriority::cancel);
+  answer_forwarding(2, Refusals(1));
+  EXPECT_EQ(take_refusals(), Refusals(5));
+}
+
+TEST_F(ForwarderTest, UsesNoUpstreamWhileItReportsAFullDisk) {
+  const AdmissionReport full_report{.refusal = ErrorCode::disk_full, .is_disk_reserve_exhausted = true};
+  for (const PeerIndex peer : {1, 2}) receive_message(peer, AdmissionReport{ErrorCode::disk_full});
+  receive_message(2, full_report);
+  submit_requests({{1}}, 10ms, RequestPriority::cancel);
+  answer_forwarding(1, Refusals(1));
+  receive_message(1, full_report);
+  submit_requests({{2}}, 10ms, RequestPriority::cancel);
+  EXPECT_THAT(take_refusals(), ElementsAre(std::nullopt, ErrorCode::disk_full));
+  receive_message(2, AdmissionReport{ErrorCode::disk_full});
+  submit_requests({{3}}, 10ms, RequestPriority::cancel);
+  EXPECT_THAT(take_forwarded_requests(2), ElementsAre(Bytes{1}, Bytes{3}));
+}
+
+// Validator 1 falsely reports that it admits cancels.
 TEST_F(ForwarderTest, LeavesADelayingNearlyFullUpstreamAndReturnsFromAFullOne) {
   for (const PeerIndex peer : {1, 2}) receive_message(peer, AdmissionReport{ErrorCode::disk_full});
-  SubmitRequests submission;
-  for (std::uint8_t index = 0; index < 4; ++index) {
-    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000 + index);
-    submission.entries.push_back({.request = {id, Bytes{index}}, .priority = RequestPriority::cancel});
-  }
-  driver.deliver_message(submission);
-  answer_forwarding(2, Refusals(4));
-  driver.deliver_message(RequestsCommitted{.request_ids = {submission.entries[0].request.id}});
-  driver.advance_time(1s);
-  commit_block();
+  delay_three_of_four_cancels();
   answer_forwarding(1, Refusals(3, ErrorCode::disk_full));
   submit_requests({{5}}, 10ms, RequestPriority::cancel);
   answer_forwarding(1, {ErrorCode::disk_full});
-  const bool is_refused = take_refusals().back().has_value();
   driver.advance_time(1s);
   commit_block();
   submit_requests({{6}}, 10ms, RequestPriority::cancel);
   EXPECT_THAT(take_forwarded_requests(2), ::testing::Contains(Bytes{6}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_refused), "is_refused");
 }
 
 TEST_F(ForwarderTest, RefusesWhatExceedsOneMessage) {

@@ -49,6 +49,16 @@ TEST_F(AdmissionTest, FollowersRequestsInTransitDoNotOvertakeARefusedOne) {
   EXPECT_EQ(forward_request(), ErrorCode::no_quorum);
 }
 
+TEST_F(AdmissionTest, ReportsBothDiskLevelsToAFollower) {
+  driver.deliver_message(LinkChanged{7, true});
+  for (const bool is_reserve_exhausted : {false, true, false}) {
+    std::ignore = take_sent<AdmissionReport>();
+    driver.deliver_message(DiskStatus{.is_nearly_full = true, .is_reserve_exhausted = is_reserve_exhausted});
+    EXPECT_EQ(take_sent<AdmissionReport>().at(0).message,
+              (AdmissionReport{ErrorCode::disk_full, is_reserve_exhausted}));
+  }
+}
+
 TEST_F(AdmissionTest, AfterAPauseSubmissionsBrieflyWaitForTheLinks) {
   for (const bool is_quorum_restored : {true, false}) {
     driver.now.monotonic += 20s;

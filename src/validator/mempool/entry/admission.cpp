@@ -18,11 +18,6 @@ double get_quota_share(const SubmitRequests::Entry& entry) {
                   entry.is_from_small_client ? kSmallClientQuotaShare : 0);
 }
 
-// Overload starts and ends many times a second, so a follower learns of it only from each request's refusal.
-AdmissionReport make_report(std::optional<ErrorCode> refusal) {
-  return {refusal == ErrorCode::overloaded ? std::nullopt : refusal};
-}
-
 }  // namespace
 
 bool Admission::is_within_peer_quotas(double share, MonotonicTime now) const {
@@ -91,9 +86,14 @@ void Admission::report_change(NextDeadline& deadline) {
   for (auto& [peer, follower] : followers_) report_to_follower(peer, follower, make_report(refusal));
 }
 
+// Overload starts and ends many times a second, so a follower learns of it only from each request's refusal.
+AdmissionReport Admission::make_report(std::optional<ErrorCode> refusal) const {
+  return {refusal == ErrorCode::overloaded ? std::nullopt : refusal,
+          refusal == ErrorCode::disk_full && disk_.is_reserve_exhausted};
+}
+
 void Admission::report_to_follower(PeerIndex peer, Follower& follower, AdmissionReport report) const {
-  if (std::exchange(follower.reported_refusal, report.refusal) != report.refusal)
-    view_.context.outbox.send_to_peer(peer, report);
+  if (std::exchange(follower.last_report, report) != report) view_.context.outbox.send_to_peer(peer, report);
 }
 
 std::optional<ErrorCode> Admission::persist_refusal(PeerIndex peer, std::optional<ErrorCode> refusal) {
@@ -119,7 +119,7 @@ void Admission::update_follower_link(LinkChanged change) {
   followers_[change.peer].persistent_refusal = ErrorCode::no_quorum;
   if (!change.is_up) return;
   const AdmissionReport report = make_report(reported_refusal_);
-  followers_[change.peer].reported_refusal = report.refusal;
+  followers_[change.peer].last_report = report;
   view_.context.outbox.send_to_peer(change.peer, report);
 }
 

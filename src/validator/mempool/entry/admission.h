@@ -49,7 +49,7 @@ class Admission {
 
  private:
   struct Follower {
-    std::optional<ErrorCode> reported_refusal;
+    AdmissionReport last_report;
     // A refusal for the chain's health applies until restart_forwarding(). The follower may resend the refused requests
     // elsewhere, so the later ones that are already in transit must not overtake them.
     std::optional<ErrorCode> persistent_refusal;
@@ -57,6 +57,7 @@ class Admission {
   };
 
   [[nodiscard]] std::optional<ErrorCode> persist_refusal(PeerIndex peer, std::optional<ErrorCode> refusal);
+  [[nodiscard]] AdmissionReport make_report(std::optional<ErrorCode> refusal) const;
   void report_to_follower(PeerIndex peer, Follower& follower, AdmissionReport report) const;
   // The refusals that no reserve overrides.
   [[nodiscard]] std::optional<ErrorCode> find_refusal(const SubmitRequests::Entry& entry, MonotonicTime now) const;
