@@ -63,9 +63,6 @@ struct Environment {
   MonotonicTime last_message_time;  // From any part of the validator.
 
   [[nodiscard]] const Genesis& get_genesis() const { return context.chain.get_genesis(); }
-  [[nodiscard]] Duration get_max_round_trip() const {
-    return std::chrono::milliseconds{get_genesis().max_round_trip_ms};
-  }
   [[nodiscard]] bool is_follower() const { return !context.chain.is_validator(context.self); }
   [[nodiscard]] bool is_open() const { return state && results; }
   [[nodiscard]] Height get_committed_height() const { return state ? state->get_header().height : Height{}; }

@@ -111,10 +111,10 @@ class ValidatorStatusQueryTest : public StatusQueryTest {
   ValidatorStatusQueryTest() : StatusQueryTest{Options{}} {}
 };
 
-TEST_F(ValidatorStatusQueryTest, PollsOnlyIfItsLinksAreSlow) {
-  EXPECT_EQ(fetch_status(), "unknown");
-  EXPECT_TRUE(node.take_peer_messages().empty());
-  node.deliver_message(RoundTripsMeasured{std::vector<Duration>(4, 260ms)});
+TEST_F(ValidatorStatusQueryTest, PollsAlthoughItKnowsOfNoLag) {
+  start_query();
+  for (const PeerIndex peer : {1, 2}) report_height(peer, Height{1});
+  EXPECT_EQ(status.get(), "unknown");
   start_query();
   node.commit_block({{request.id}});
   EXPECT_EQ(status.get(), "committed");
