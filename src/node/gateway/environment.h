@@ -164,6 +164,13 @@ struct Environment {
     return timely_count < chain.get_quorum_size() && may_exceed_max_lag(now);
   }
 
+  // Whether the known lag and the time that the certificate took to arrive can add up to get_max_unknown_lag().
+  [[nodiscard]] bool may_known_lag_exceed_limit(MonotonicTime now) const {
+    // A smoothed round trip is at least a quarter of the latest sample.
+    const Duration max_link_delay = 4 * median_round_trip;
+    return !is_follower() && now >= lag.get_deadline(std::max(kStaleLag, get_max_unknown_lag() - max_link_delay));
+  }
+
   // Whether a follower's `state`, which is not null, can be get_max_unknown_lag() behind the chain. Its upstreams can
   // all be late or faulty, so only a certified time shows that it is not. The next block commits four heights after
   // that time.
@@ -182,7 +189,8 @@ struct Environment {
     if (may_links_hide_lag(now, allow_stalled)) return ErrorCode::syncing;
     if (!may_exceed_max_lag(now)) return std::nullopt;
     if (is_isolated()) return ErrorCode::no_quorum;
-    if (is_follower_commit_overdue(now.monotonic)) return ErrorCode::syncing;
+    if (is_follower_commit_overdue(now.monotonic) || may_known_lag_exceed_limit(now.monotonic))
+      return ErrorCode::syncing;
     if (has_been_paused(now) || now.monotonic < resumption_end_time) return ErrorCode::syncing;
     if (allow_stalled || is_follower() || consensus.health == ChainHealth::healthy) return std::nullopt;
     if (!consensus.has_quorum_links) return ErrorCode::no_quorum;

@@ -419,6 +419,21 @@ TEST(LaggingValidatorTest, RefusesStateQueriesWhileAllItsLinksDelayCommits) {
   EXPECT_EQ(send_get(port, "/v1/markets").status, 200);
 }
 
+TEST(LaggingValidatorTest, AddsTheDelayOfItsLinksToAKnownLag) {
+  using namespace std::chrono_literals;
+  FakeValidator validator{{}, 10'000};
+  const std::uint16_t port = validator.get_gateway().get_listen_port();
+  const UnixTimeMs block_time_ms = validator.commit_block({}).time_ms;
+  validator.advance_block_time(read_unix_time_ms() - 50'000 - block_time_ms);
+  validator.commit_block({});
+  validator.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = true, .committed_height = {3}});
+  std::this_thread::sleep_for(Environment::kStaleLag);
+  validator.deliver_message(RoundTripsMeasured{{0ms, 250ms, 250ms, 11s}});
+  EXPECT_EQ(send_get(port, "/v1/markets").status, 200);
+  validator.deliver_message(RoundTripsMeasured{{0ms, 250ms, 11s, 11s}});
+  EXPECT_EQ(send_get(port, "/v1/markets").status, 503);
+}
+
 TEST(LaggingValidatorTest, CountsADelayedLinkAsNoLink) {
   struct TestCase {
     PeerIndex link_count;
