@@ -3,12 +3,17 @@
 **Found by** the independent, model-run operator test. All upstreams' disks were nearly full, and the active one had also used its reserve.
 The follower refused every cancel and price for 20 s, although its other upstreams admitted them.
 
-**Cause.** Both levels are reported as `disk_full`. The follower left a failing upstream only for one that reported no refusal.
+**Cause.** Both levels were reported as `disk_full`. The follower left a failing upstream only for one that reported no refusal.
 
-**Fix.** It also leaves for one that reports the same refusal. An independent test showed that one short delay could then move it to a full upstream for the 10 s of the penalty. Requiring a total failure
-kept it on a delaying upstream, as the next test showed. Now a total failure only overrides the penalty, so it returns after one review. Cancels are refused until then, which is the expected failure in
-`LeavesADelayingNearlyFullUpstreamAndReturnsFromAFullOne`. A second level in the report would prevent that and was not tried; it would not cover an upstream that lies or drops requests.
+**Fix.** `AdmissionReport` tells the two levels apart, and a follower does not use an upstream whose reserve is exhausted. In the first reproduction it now refuses none of 80 cancels, against 6 with the last attempt below.
+After a delay of 0.7 s at the only upstream that admits them, it refuses none of 400, against up to 17.
 
-**Test.** `ForwarderTest.LeavesAnUpstreamThatRefusesCancelsForOneWithANearlyFullDisk`.
+**Failed attempts.** Leaving for any upstream with the same report let one short delay move the follower to a full upstream for the 10 s of the penalty. Requiring a total failure
+kept it on a delaying upstream. Letting a total failure override the penalty still refused cancels for about 2 s. That override remains, because the report does not cover an upstream that lies or drops requests.
 
-**Cost.** The failover takes up to two reviews, of 1 s and four requests each. If all upstreams are full, it repeats after each review.
+**Tests.** `ForwarderTest.KeepsADelayingNearlyFullUpstreamIfTheOtherIsFull`, `UsesNoUpstreamWhileItReportsAFullDisk` and `AdmissionTest.ReportsBothDiskLevelsToAFollower`. For a false report,
+`ForwarderTest.LeavesAnUpstreamThatRefusesCancelsForOneWithANearlyFullDisk` and `LeavesADelayingNearlyFullUpstreamAndReturnsFromAFullOne`.
+
+**Cost.** One byte in the report.
+
+**Limits.** A false report costs up to two reviews, of 1 s and four requests each. While the link to the only upstream that admits cancels is down, they are refused: for 1.2 s when that link stalled for 2 s.

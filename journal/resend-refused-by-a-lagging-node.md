@@ -15,4 +15,5 @@ So had three sources of `unknown`: a status query, an expired resend while order
 **Cost.** At a follower or a lagging validator, those answers take 100 ms and three round trips longer.
 
 **Limit.** A node that no peer answers in that time still refuses. It cannot tell a resend from a new order, which it must refuse promptly.
-In an independent, model-run test on saturated cores, a follower at a round trip of 200 ms refused no resend of 126, against 4 of 76 before. It still answered 17 of 133 immediate status queries with `unknown`, against all before.
+In an independent, model-run test on saturated cores, a follower at a round trip of 200 ms refused no resend of 126, against 4 of 76 before. It still answered 17 of 133 immediate status queries with `unknown`, against all before;
+[a later fix](unknown-after-a-timeout.md) ended that.

@@ -165,10 +165,11 @@ struct Environment {
   }
 
   // Whether the known lag and the time that the certificate took to arrive can add up to get_max_unknown_lag().
-  [[nodiscard]] bool may_known_lag_exceed_limit(MonotonicTime now) const {
-    // A smoothed round trip is at least a quarter of the latest sample.
-    const Duration max_link_delay = 4 * median_round_trip;
-    return !is_follower() && now >= lag.get_deadline(std::max(kStaleLag, get_max_unknown_lag() - max_link_delay));
+  [[nodiscard]] bool may_known_lag_exceed_limit(Instant now) const {
+    // A rising round trip is up to four times its smoothed value. A block that seems recent halves that margin, but
+    // does not remove it, because this node's clock may be slow.
+    const Duration link_delay = (may_exceed_max_lag(now) ? 4 : 2) * median_round_trip;
+    return !is_follower() && now.monotonic >= lag.get_deadline(std::max(kStaleLag, get_max_unknown_lag() - link_delay));
   }
 
   // Whether a follower's `state`, which is not null, can be get_max_unknown_lag() behind the chain. Its upstreams can
@@ -186,11 +187,10 @@ struct Environment {
     const Instant now = read_clocks();
     if (sync.is_syncing || is_follower_block_old(commit_clock.estimate_chain_time_ms(now))) return ErrorCode::syncing;
     if (may_precede_reported_result(now.monotonic)) return ErrorCode::syncing;
-    if (may_links_hide_lag(now, allow_stalled)) return ErrorCode::syncing;
+    if (may_links_hide_lag(now, allow_stalled) || may_known_lag_exceed_limit(now)) return ErrorCode::syncing;
     if (!may_exceed_max_lag(now)) return std::nullopt;
     if (is_isolated()) return ErrorCode::no_quorum;
-    if (is_follower_commit_overdue(now.monotonic) || may_known_lag_exceed_limit(now.monotonic))
-      return ErrorCode::syncing;
+    if (is_follower_commit_overdue(now.monotonic)) return ErrorCode::syncing;
     if (has_been_paused(now) || now.monotonic < resumption_end_time) return ErrorCode::syncing;
     if (allow_stalled || is_follower() || consensus.health == ChainHealth::healthy) return std::nullopt;
     if (!consensus.has_quorum_links) return ErrorCode::no_quorum;

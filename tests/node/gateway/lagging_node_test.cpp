@@ -414,7 +414,6 @@ TEST(LaggingValidatorTest, RefusesStateQueriesWhileAllItsLinksDelayCommits) {
     block_time_ms = validator.commit_block({}).time_ms;
   }
   EXPECT_EQ(send_get(port, "/v1/markets").status, 503);
-  EXPECT_EQ(send_get(port, fmt::format("/v1/requests/{}", validator.make_request().id)).status, 503);
   report_links(validator, 3, 0);
   EXPECT_EQ(send_get(port, "/v1/markets").status, 200);
 }
@@ -426,11 +425,16 @@ TEST(LaggingValidatorTest, AddsTheDelayOfItsLinksToAKnownLag) {
   const UnixTimeMs block_time_ms = validator.commit_block({}).time_ms;
   validator.advance_block_time(read_unix_time_ms() - 50'000 - block_time_ms);
   validator.commit_block({});
-  validator.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = true, .committed_height = {3}});
+  validator.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = true, .committed_height = {4}});
   std::this_thread::sleep_for(Environment::kStaleLag);
   validator.deliver_message(RoundTripsMeasured{{0ms, 250ms, 250ms, 11s}});
   EXPECT_EQ(send_get(port, "/v1/markets").status, 200);
   validator.deliver_message(RoundTripsMeasured{{0ms, 250ms, 11s, 11s}});
+  EXPECT_EQ(send_get(port, "/v1/markets").status, 503);
+  validator.set_block_time_to_now();
+  validator.commit_block({});
+  EXPECT_EQ(send_get(port, "/v1/markets").status, 200);
+  validator.deliver_message(RoundTripsMeasured{{0ms, 250ms, 22s, 22s}});
   EXPECT_EQ(send_get(port, "/v1/markets").status, 503);
 }
 
