@@ -9,7 +9,8 @@ if its own submission was unconfirmed, or if it was a validator that knew of no 
 
 **Rejected.** A negative answer for each id: it needs f + 1 peers to watch every id that a client invents, whereas one poll serves all waiting queries.
 
-**An insufficient version** polled at a validator only if it knew of a lag or had measured long round trips. With sudden delays it still answered 73 of 200 queries with `unknown`.
+**Insufficient versions.** The first polled at a validator only if it knew of a lag or had measured long round trips. With sudden delays it still answered 73 of 200 queries with `unknown`.
+The second polled too early: a follower beside its upstreams, which were 125 ms from the other validators, answered 17 of 200 so, against 58 before. A poll now starts after `max_round_trip_ms`.
 
 Four validators and a follower on one shared machine, with a packet-level link emulator, one run each. 200 requests were queried as soon as another validator had reported them committed.
 
@@ -23,9 +24,9 @@ Four validators and a follower on one shared machine, with a packet-level link e
 
 None of those queries was refused, nor any for 200 ids that were never sent.
 
-**Cost.** Two new peer messages, at most ten a second to each peer. At a validator, `unknown` takes a round trip and up to 100 ms instead of no time. At a follower it takes 0.1 s on a local network, as before,
+**Cost.** Two new peer messages, at most ten a second to each peer. At a validator, `unknown` takes a round trip and 250 to 350 ms instead of no time. At a follower it takes that instead of 0.1 s on a local network,
 and 2.0 s instead of 0.85 s at a round trip of 250 ms. A node that cannot confirm its state, such as a follower of a halted chain, answers 503. An expired resend can wait 3 s longer for `unknown`.
 
-**Limit.** A commit of which none of the f + 1 peers knows yet is still missed. That lasts for the delay of one message between validators, or up to 3 s if those peers are themselves behind slow links.
+**Limit.** A commit of which none of the f + 1 peers knows yet is still missed. That can last up to 3 s if all of them are themselves behind slow links.
 
 **Tests.** `LaggingFollowerTest.CallsNoCommittedRequestUnknownWhileItsPeerIsSlow`, `StatusQueryTest` and `ValidatorStatusQueryTest`.

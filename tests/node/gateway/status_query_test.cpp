@@ -1,5 +1,6 @@
 #include <future>
 
+#include "common/clock.h"
 #include "gateway_test_fixture.h"
 
 namespace furrow::gateway {
@@ -53,6 +54,15 @@ TEST_F(StatusQueryTest, OneFalseLowHeightHidesNoCommit) {
   start_query();
   for (const PeerIndex peer : {1, 1}) report_height(peer, Height{1});
   report_height(2, Height{2});
+  node.commit_block({{request.id}});
+  EXPECT_EQ(status.get(), "committed");
+}
+
+TEST_F(StatusQueryTest, PollsOnlyOnceADistantCommitHasReachedItsPeers) {
+  const std::chrono::milliseconds max_round_trip{node.get_chain().get_genesis().max_round_trip_ms};
+  const MonotonicTime start_time = read_monotonic_time();
+  start_query();
+  EXPECT_GE(read_monotonic_time() - start_time, max_round_trip);
   node.commit_block({{request.id}});
   EXPECT_EQ(status.get(), "committed");
 }

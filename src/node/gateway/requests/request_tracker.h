@@ -115,7 +115,7 @@ class RequestTracker {
   [[nodiscard]] bool may_lack_result(const RequestId& request_id, MonotonicTime now) const;
   [[nodiscard]] bool can_delay_answer(const SharedClient& client, const RequestId& request_id) const;
   [[nodiscard]] Duration get_answer_delay() const;
-  void delay_answer(DelayedAnswer answer);
+  void delay_answer(DelayedAnswer answer, bool should_fetch);
   // Returns null if a final status has replaced `answer`.
   [[nodiscard]] Waiter* find_waiter(const DelayedAnswer& answer);
   void release_answer(DelayedAnswer answer, MonotonicTime now, Replies& replies);
@@ -143,7 +143,8 @@ class RequestTracker {
   Requests requests_;
   Expiries expiries_;  // One entry for each of requests_.
   ProvenRequests proven_requests_;
-  std::deque<DelayedAnswer> delayed_answers_;
+  std::deque<DelayedAnswer> delayed_refusals_;
+  std::deque<DelayedAnswer> delayed_answers_;  // Each joins a poll at its `send_time`.
   HeightPoller height_poller_{environment_};
   std::map<std::uint64_t, std::vector<DelayedAnswer>> answers_by_poll_id_;
   bool is_fetching_ = false;
