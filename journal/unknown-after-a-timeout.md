@@ -22,7 +22,7 @@ Four validators and a follower on one shared machine, with a packet-level link e
 | Validator, 400 ms each way in one second of three | 84 | 0 |
 | Validator, round trip of 800 ms | 200 | 0 |
 
-None of those queries was refused, nor any for 200 ids that were never sent.
+None of those queries was refused. Of 200 ids that were never sent, up to 32 got `syncing` with the packet loss, and at most one otherwise.
 
 **Cost.** Two new peer messages, at most ten a second to each peer. At a validator, `unknown` takes a round trip and 250 to 350 ms instead of no time. At a follower it takes that instead of 0.1 s on a local network,
 and 2.0 s instead of 0.85 s at a round trip of 250 ms. A node that cannot confirm its state, such as a follower of a halted chain, answers 503. An expired resend can wait 3 s longer for `unknown`.
