@@ -172,14 +172,7 @@ def test_fill_is_never_yielded_after_an_omission(shared_localnet, client, key, u
     assert len(read_trades_with_a_gap(shared_localnet, key, heights, heights[1])) == 2
 
 
-NO_AUDIT_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no query lists all markets' price events")
-
-
-@pytest.mark.parametrize(
-    ("market", "price"),
-    [(7, 100_100), pytest.param(None, 100_200, marks=NO_AUDIT_MARK)],
-    ids=["one_market", "all_markets"],
-)
+@pytest.mark.parametrize(("market", "price"), [(7, 100_100), (None, 100_200)], ids=["one_market", "all_markets"])
 def test_false_endpoint_cannot_omit_a_price(shared_localnet, client, key, market, price):
     prices = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [furrow.OraclePrice(7, price)])
     oracle_keys = map(furrow.load_key, shared_localnet.description["oracle_key_files"])
@@ -192,7 +185,6 @@ def test_false_endpoint_cannot_omit_a_price(shared_localnet, client, key, market
     assert run_behind_proxy(shared_localnet, key, make_omitting_filter(height), read_events)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no query lists a market's status changes")
 def test_false_endpoint_cannot_omit_a_status_change(shared_localnet, client, key):
     def report_price(price, key_file):
         prices = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [furrow.OraclePrice(7, price)])

@@ -50,6 +50,10 @@ class AuditedSubscription(Subscription[T]):
     def get_max_update_delay_s(self) -> float:
         return MAX_UPDATE_DELAY_S
 
+    def make_audit_error(self, channel: Channel) -> ProtocolError:
+        """Returns the cause that ends `channel` after f + 1 endpoints have contradicted the audited content."""
+        return ProtocolError(f"the other endpoints contradict its {channel.request.stream}")
+
     def request_audit(self) -> bool:
         """Returns whether an audit starts soon enough for an update to wait for it."""
         if self._transport.agreement_count == 1 or self._context.audited_stream_count > MAX_CONCURRENT_AUDITS:
@@ -62,7 +66,7 @@ class AuditedSubscription(Subscription[T]):
         delay_s = INITIAL_RETRY_DELAY_S
         while True:
             body = await self._transport.fetch_json(endpoint, path) or {}
-            if HEIGHT_CODEC.parse_json(body.get("height")) >= min_height:
+            if HEIGHT_CODEC.parse_json(body.get("height", body.get("committed_height"))) >= min_height:
                 return body
             await asyncio.sleep(delay_s)
             delay_s *= 2
@@ -103,7 +107,7 @@ class AuditedSubscription(Subscription[T]):
                 return
             is_consistent = poll.result() if poll.done() else None
             if is_consistent is False:
-                channel.end_channel(ProtocolError(f"the other endpoints contradict its {channel.request.stream}"))
+                channel.end_channel(self.make_audit_error(channel))
             else:
                 self.release_update()
         finally:
@@ -112,11 +116,14 @@ class AuditedSubscription(Subscription[T]):
             poll.cancel()
             await asyncio.gather(poll, return_exceptions=True)
 
-    async def _poll_endpoints(self) -> bool:
+    async def _poll_endpoints(self) -> bool | None:
+        """Returns None if too few endpoints have answered."""
+
         async def fetch_verdict(endpoint: str) -> bool | None:
             return await self.compare_endpoint(endpoint) or None  # None always needs f + 1 endpoints.
 
         endpoint_count = max(MIN_AUDIT_ENDPOINTS, MAX_AUDIT_REQUESTS // self._context.audited_stream_count)
         poll = Poll(self._transport, fetch_verdict, min(endpoint_count, self._transport.agreement_count))
         # A comparison can be overdue because it waits for the stream.
-        return bool(await poll.find_agreement(allows_unconfirmed=True, demotes_overdue=False))
+        verdict = await poll.find_agreement(allows_unconfirmed=True, demotes_overdue=False)
+        return bool(verdict) if poll.is_confirmed else None

@@ -36,7 +36,7 @@ from furrow.session import Session
 from furrow.settings import Settings
 from furrow.stream_connection import StreamConnectionPool
 from furrow.stream_reader import Stream
-from furrow.streams import AccountSubscription, Cursor, PriceSubscription, StreamUpdate, TradeSubscription
+from furrow.streams import AccountSubscription, Cursor, StreamUpdate, TradeSubscription
 from furrow.submission import UpdateCallback, Waiter
 from furrow.submitter import Submitter
 from furrow.subscription import StreamContext
@@ -256,9 +256,7 @@ class Client:
         self, market: Market | str | int | None = None, cursor: Cursor | None = None, *, include_pending: bool = False
     ) -> Stream[StreamUpdate]:
         """Like `stream_trades`, for the MarkPriceUpdated, FundingApplied and MarketStatusChanged events."""
-        if market is None:
-            return Stream(PriceSubscription(self._streams, None, cursor, include_pending))
-        index = self._resolve_market_index(market)
+        index = None if market is None else self._resolve_market_index(market)
         return Stream(MarketPriceSubscription(self._streams, index, cursor, include_pending))
 
     def stream_book(self, market: Market | str | int) -> Stream[Book]:

@@ -1,15 +1,20 @@
-"""The trade and price streams of one market, in which no sequence number shows an omission."""
+"""The price streams and the trade stream of one market, in which no sequence number shows an omission."""
 
+from abc import abstractmethod
+from array import array
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import replace
 
 from furrow import frames
 from furrow.audit import AuditedSubscription
-from furrow.errors import StreamError
-from furrow.events import Event
+from furrow.errors import ProtocolError, StreamError
+from furrow.events import Event, MarkPriceUpdated
 from furrow.market_history import SUMMARY_CODEC
 from furrow.queries import PAGE_LIMIT
+from furrow.stream_connection import Channel
 from furrow.stream_reader import compute_age_s
+from furrow.stream_replay import replay_stream
 from furrow.streams import (
     CommittedEvents,
     Cursor,
@@ -26,15 +31,18 @@ MAX_WAITING_AGE_S = 2.75
 
 
 class _AuditedMarketSubscription(MarketSubscription, AuditedSubscription[StreamUpdate]):
-    """An audit compares the heights of the blocks with events, for at most the latest PAGE_LIMIT events."""
+    """An audit compares the number of events at each height, for at most the latest PAGE_LIMIT blocks with events."""
 
-    history_routes: tuple[str, ...]
+    content_name: str
 
-    def __init__(self, context: StreamContext, market: int, cursor: Cursor | None, include_pending: bool) -> None:
+    def __init__(
+        self, context: StreamContext, market: int | None, cursor: Cursor | None, include_pending: bool
+    ) -> None:
         super().__init__(context, market, cursor, include_pending)
         self._start_sequence = self._cursor.last_sequence
         self._unaudited_height = 0  # The lowest one, or 0 before the first frame.
-        self._event_counts: dict[int, int] = {}  # By unaudited height.
+        self._event_ids: dict[int, array[int]] = {}  # By unaudited height.
+        self._replay_heights: dict[str, int] = {}  # By endpoint, the lowest height that it has not confirmed.
         self._yielded_height = self._yielded_time_ms = 0
         self._audit_height = 0
         # Updates without events, which wait for the next audit and for the current one.
@@ -51,18 +59,39 @@ class _AuditedMarketSubscription(MarketSubscription, AuditedSubscription[StreamU
         self._waiting_update = None
         super().handle_disconnect()
 
-    def handle_omission(self, height: int) -> None:
-        """A later event than those of `height` has already been yielded."""
+    @abstractmethod
+    def compute_event_id(self, sequence: int, event: Event) -> int:
+        """Returns an unsigned 64-bit value that does not depend on which other events the proof has."""
+
+    def handle_omission(self, height: int, events: list[Event]) -> None:
+        """A later event than `events` has already been yielded."""
+        message = f"an endpoint omitted the {self.content_name} of height {height} from the stream"
+        self.end_subscription(StreamError(f"{message}, first {events[0]}"))
+        raise ResubscribeError
 
     def select_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
         selected = self.select_market_events(height, events)
-        if selected and height >= self._unaudited_height and height not in self._event_counts:
-            if self._start_sequence < selected[-1][0] <= self._cursor.last_sequence:
-                self.handle_omission(height)
-            self._event_counts[height] = len(selected)
-            if len(self._event_counts) > PAGE_LIMIT:
-                self._discard_heights(next(iter(self._event_counts)))
+        if selected and height >= self._unaudited_height:
+            self._record_events(height, selected)
+            if len(self._event_ids) > PAGE_LIMIT:
+                self._discard_heights(min(self._event_ids))
         return selected
+
+    def _record_events(self, height: int, selected: list[tuple[int, Event]]) -> None:
+        """A proof can lack pages, so a block that is read again can have further events at any position."""
+        event_ids = array("Q", (self.compute_event_id(*entry) for entry in selected))
+        recorded_ids = self._event_ids.setdefault(height, array("Q"))
+        is_extension = event_ids[: len(recorded_ids)] == recorded_ids
+        unmatched_counts, late_events = Counter(recorded_ids), []
+        for event_id, (sequence, event) in zip(event_ids, selected, strict=True):
+            if unmatched_counts.get(event_id):
+                unmatched_counts[event_id] -= 1
+                continue
+            recorded_ids.append(event_id)
+            if sequence > self._start_sequence and (sequence <= self._cursor.last_sequence or not is_extension):
+                late_events.append(event)
+        if late_events:
+            self.handle_omission(height, late_events)
 
     def add_update(self, update: StreamUpdate, size_bytes: int) -> None:
         if not isinstance(update, CommittedEvents):
@@ -84,22 +113,39 @@ class _AuditedMarketSubscription(MarketSubscription, AuditedSubscription[StreamU
         return 0 < self._unaudited_height <= self._audit_height
 
     async def compare_endpoint(self, endpoint: str) -> bool:
-        for route in self.history_routes:
-            if not await self._compare_history(endpoint, route):
-                return False
-        return True
-
-    async def _compare_history(self, endpoint: str, route: str) -> bool:
-        limit = min(PAGE_LIMIT, 1 + sum(self._event_counts.values()))
-        path = f"/v1/markets/{self._market}/{route}?events=false&limit={limit}&cursor={self._audit_height}"
+        if endpoint == self.endpoint and self._channel is not None and self._covers_unaudited_heights(self._channel):
+            return True
         try:
-            page = SUMMARY_CODEC.parse_json(await self.fetch_state(endpoint, path, self._audit_height))
+            is_consistent = await self.compare_history(endpoint)
         except HistoryUnavailableError:
             return True
-        heights = {block.height for block in page.blocks if block.height >= self._unaudited_height}
-        is_consistent = heights <= self._event_counts.keys()
         self._is_disputed |= not is_consistent
         return is_consistent
+
+    async def compare_history(self, endpoint: str) -> bool:
+        """Reads the same stream from `endpoint`. After an audit without a result, the next one continues the read."""
+
+        def compare_frame(frame: frames.StreamFrame) -> bool | None:
+            is_audited = self._unaudited_height <= frame.height <= self._audit_height
+            if is_audited and len(frame.events) > len(self._event_ids.get(frame.height, ())):
+                return False
+            self._replay_heights[endpoint] = min(frame.height, self._audit_height) + 1
+            return True if frame.height >= self._audit_height else None
+
+        from_height = max(self._unaudited_height, self._replay_heights.get(endpoint, 0))
+        if from_height > self._audit_height:
+            return True
+        if self._transport.get_claimed_height(endpoint) < self._audit_height:
+            # A subscription that has caught up reports further heights without events only every 2 s.
+            await self.fetch_state(endpoint, "/v1/status", self._audit_height)
+        return await replay_stream(self._transport, endpoint, self._stream, from_height, compare_frame)
+
+    def make_audit_error(self, channel: Channel) -> ProtocolError:
+        """The omission can be that of a previous endpoint, unless `channel` has delivered all audited heights."""
+        return super().make_audit_error(channel) if self._covers_unaudited_heights(channel) else ResubscribeError()
+
+    def _covers_unaudited_heights(self, channel: Channel) -> bool:
+        return (channel.request.from_height or 0) <= self._unaudited_height
 
     def release_update(self) -> None:
         if self._is_audit_overdue and self._waiting_update is not None:
@@ -115,8 +161,8 @@ class _AuditedMarketSubscription(MarketSubscription, AuditedSubscription[StreamU
 
     def _discard_heights(self, max_height: int) -> None:
         self._unaudited_height = max(self._unaudited_height, max_height + 1)
-        while self._event_counts and (height := next(iter(self._event_counts))) <= max_height:
-            del self._event_counts[height]
+        for height in [height for height in self._event_ids if height <= max_height]:
+            del self._event_ids[height]
 
     def _yield_update(self, update: CommittedEvents, size_bytes: int) -> None:
         if update.events or update.height > self._yielded_height:
@@ -125,14 +171,50 @@ class _AuditedMarketSubscription(MarketSubscription, AuditedSubscription[StreamU
 
 
 class MarketTradeSubscription(_AuditedMarketSubscription, TradeSubscription):
-    history_routes = ("trades",)
+    content_name = "fills"
 
-    def handle_omission(self, height: int) -> None:
-        self.end_subscription(StreamError(f"an endpoint omitted the fills of height {height} from the stream"))
-        raise ResubscribeError
+    def compute_event_id(self, sequence: int, event: Event) -> int:
+        return sequence
+
+    async def compare_history(self, endpoint: str) -> bool:
+        """Compares the heights of the latest PAGE_LIMIT fills, and reads fills only if their number is in doubt."""
+        limit = 1 + sum(len(ids) for height, ids in self._event_ids.items() if height <= self._audit_height)
+        parameters = f"events=false&limit={min(PAGE_LIMIT, limit)}&cursor={self._audit_height}"
+        body = await self.fetch_state(endpoint, f"/v1/markets/{self._market}/trades?{parameters}", self._audit_height)
+        page = SUMMARY_CODEC.parse_json(body)
+        heights = [block.height for block in page.blocks if block.height >= self._unaudited_height]
+        if any(height not in self._event_ids for height in heights):
+            return False
+        # A page that reaches an older block shows that the audited ones have fewer than `limit` fills.
+        if not heights or len(heights) < len(page.blocks) or limit > PAGE_LIMIT:
+            return True
+        return await super().compare_history(endpoint)
 
 
 class MarketPriceSubscription(_AuditedMarketSubscription, PriceSubscription):
-    """An omission before a yielded event ends no stream, because later prices supersede it."""
+    content_name = "price events"
 
-    history_routes = ("mark-prices", "funding")
+    def __init__(
+        self, context: StreamContext, market: int | None, cursor: Cursor | None, include_pending: bool
+    ) -> None:
+        super().__init__(context, market, cursor, include_pending)
+        self._mark_price_heights: dict[int, int] = {}  # By market, of the last yielded MarkPriceUpdated.
+
+    def compute_event_id(self, sequence: int, event: Event) -> int:
+        return abs(hash(repr(event)))
+
+    def add_update(self, update: StreamUpdate, size_bytes: int) -> None:
+        if isinstance(update, CommittedEvents):
+            markets = (event.market for event in update.events if isinstance(event, MarkPriceUpdated))
+            self._mark_price_heights.update(dict.fromkeys(markets, update.height))
+        super().add_update(update, size_bytes)
+
+    def handle_omission(self, height: int, events: list[Event]) -> None:
+        """A mark price that a yielded one has superseded ends no stream."""
+        required_events = [
+            event
+            for event in events
+            if not isinstance(event, MarkPriceUpdated) or self._mark_price_heights.get(event.market, 0) <= height
+        ]
+        if required_events:
+            super().handle_omission(height, required_events)

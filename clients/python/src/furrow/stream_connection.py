@@ -23,6 +23,16 @@ BOOK_INTERVAL_STEP_MS = 10
 BOOKS_PER_INTERVAL_STEP = 40
 
 
+def check_frame_heights(frame: frames.StreamFrame, next_height: int | None) -> None:
+    if frame.from_height != next_height or frame.height < frame.from_height:
+        raise ProtocolError(f"expected a frame from height {next_height}, got {frame.from_height} to {frame.height}")
+
+
+def make_unsubscribed_error(frame: frames.UnsubscribedFrame) -> Exception:
+    error_type = HistoryUnavailableError if frame.code == "history_unavailable" else ConnectionError
+    return error_type(f"the validator ended the stream with {frame.code}: {frame.message:.200}")
+
+
 @dataclass(slots=True)
 class Channel:
     """One subscription on one connection. `on_frame` raises ProtocolError to end it."""
@@ -125,8 +135,7 @@ class StreamConnection(Connection):
 
     def _handle_unsubscribed(self, frame: frames.UnsubscribedFrame) -> None:
         if channel := self._channels.pop(frame.stream, None):
-            error_type = HistoryUnavailableError if frame.code == "history_unavailable" else ConnectionError
-            channel.end_channel(error_type(f"the validator ended the stream with {frame.code}: {frame.message:.200}"))
+            channel.end_channel(make_unsubscribed_error(frame))
         elif frame.code in (None, "not_found"):  # Any other code has crossed the `unsubscribe`, whose answer follows.
             self._closing_streams.discard(frame.stream)
 

@@ -15,7 +15,7 @@ from furrow.limit_scale import LimitScale
 from furrow.monitor import PROBE_INTERVAL_S, ChainMonitor
 from furrow.proofs import ProofVerifier
 from furrow.queries import QueryRunner
-from furrow.stream_connection import Channel, StreamConnection, StreamConnectionPool
+from furrow.stream_connection import Channel, StreamConnection, StreamConnectionPool, check_frame_heights
 from furrow.transport import RETRY_DELAY_S, HistoryUnavailableError, Transport
 
 # An idle stream gets a frame about every 2 s of block time. The rest is a margin.
@@ -221,9 +221,7 @@ class Subscription(ABC, Generic[T]):
 
     def _check_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
         if isinstance(frame, frames.StreamFrame):
-            if frame.from_height != self._next_height or frame.height < frame.from_height:
-                heights = f"{frame.from_height} to {frame.height}"
-                raise ProtocolError(f"expected a frame from height {self._next_height}, got {heights}")
+            check_frame_heights(frame, self._next_height)
             if isinstance(frame.stream, frames.BookStream):
                 self._check_proven_height(frame.height - (MAX_UNPROVEN_BOOK_HEIGHTS if frame.book_changes else 0))
             elif frame.proof is None:
