@@ -101,6 +101,36 @@ def test_false_endpoint_cannot_falsify_a_number_in_state_that_changes_in_every_b
     assert fetch_changing_account(shared_localnet, key).collateral == client.fetch_account().collateral
 
 
+@pytest.mark.parametrize("has_recovered", [False, True])
+def test_stalled_state_is_not_returned_after_a_concurrent_status_change(shared_localnet, client, key, has_recovered):
+    class StalledProxy(QueryProxy):
+        """While its first answer of stalled state is in flight, it fails another call or reports its recovery."""
+
+        user = None
+        has_answered = False
+
+        async def handle_query(self, request):
+            response = await super().handle_query(request)
+            if "allow_stalled" in request.query and not self.has_answered:
+                self.has_answered = True
+                if has_recovered:
+                    await self.user._transport.fetch_status(self.url)
+                else:
+                    self.user._transport.record_failure(self.url, ConnectionError("no_quorum"))
+            return response
+
+    def freeze_state(path, body):
+        if not proxy.has_answered:
+            body.update({"last_commit_age_ms": 12_000} if path == "/v1/status" else {"collateral": 1})
+
+    def fetch_account(other):
+        proxy.user = other
+        return other.fetch_account()
+
+    account = run_with_proxies(shared_localnet, key, [proxy := StalledProxy(freeze_state)], fetch_account)
+    assert account.collateral == client.fetch_account().collateral
+
+
 @pytest.mark.parametrize("honest_endpoint_count", [0, 3])
 def test_state_of_an_isolated_validator_is_not_returned(shared_localnet, client, key, honest_endpoint_count):
     def freeze_state(path, body):

@@ -8,9 +8,9 @@ from typing import Any, Generic, TypeVar
 
 import aiohttp
 
-from furrow.errors import ProtocolError, UnavailableError
+from furrow.errors import UnavailableError
 from furrow.tally import Tally
-from furrow.transport import ENDPOINT_ERRORS, RETRY_DELAY_S, HistoryUnavailableError, Transport
+from furrow.transport import ENDPOINT_ERRORS, RETRY_DELAY_S, HistoryUnavailableError, StaleAnswerError, Transport
 
 # A connection, the check of the chain id, the query, and its repetition for `not_found`.
 QUERY_ROUND_TRIP_COUNT = 4
@@ -22,10 +22,6 @@ MIN_QUESTION_COUNT = 12
 MIN_FAILED_ROUND_COUNT = 5
 
 T = TypeVar("T")
-
-
-class StaleAnswerError(ProtocolError):
-    """The endpoint's state may be older than the chain's, possibly by only milliseconds."""
 
 
 class Poll(Generic[T]):

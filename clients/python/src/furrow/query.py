@@ -9,9 +9,15 @@ from typing import Any, Generic, TypeVar
 from furrow.codec import U64, Codec
 from furrow.errors import UnavailableError
 from furrow.genesis import get_max_faulty_count
-from furrow.poll import Poll, StaleAnswerError
+from furrow.poll import Poll
 from furrow.proofs import FINALITY_CODEC, ProofVerifier
-from furrow.transport import COMMIT_INTERVAL_COUNT, ENDPOINT_ERRORS, HistoryUnavailableError, Transport
+from furrow.transport import (
+    COMMIT_INTERVAL_COUNT,
+    ENDPOINT_ERRORS,
+    HistoryUnavailableError,
+    StaleAnswerError,
+    Transport,
+)
 
 T = TypeVar("T")
 

@@ -60,6 +60,10 @@ class HistoryUnavailableError(ProtocolError):
     """The endpoint lacks the blocks that the answer needs."""
 
 
+class StaleAnswerError(ProtocolError):
+    """The endpoint's state may be older than the chain's, possibly by only milliseconds."""
+
+
 @dataclass(slots=True)
 class _NodeProgress:
     time_ms: U64
@@ -229,8 +233,18 @@ class Transport:
         With `silence_timeout_s`, the caller must limit the total time, which is otherwise `failover_timeout_s`.
         """
         await self._refresh_status(endpoint)
-        if self.is_stalled(endpoint) and path.startswith(("/v1/accounts/", "/v1/orders/", "/v1/markets")):
-            path += ("&" if "?" in path else "?") + "allow_stalled=true"
+        if not (self.is_stalled(endpoint) and path.startswith(("/v1/accounts/", "/v1/orders/", "/v1/markets"))):
+            return await self._fetch_limited_object(endpoint, path, silence_timeout_s)
+        path += ("&" if "?" in path else "?") + "allow_stalled=true"
+        body = await self._fetch_limited_object(endpoint, path, silence_timeout_s)
+        # The caller judges `body` by `is_stalled`, and a concurrent call can have removed or replaced the status.
+        if endpoint not in self._checked_endpoints:
+            await self.fetch_status(endpoint)
+        if not self.is_stalled(endpoint):
+            raise StaleAnswerError("the node was stalled at the start of the query")
+        return body
+
+    async def _fetch_limited_object(self, endpoint: str, path: str, silence_timeout_s: float | None) -> Any:
         if "proofs=true" not in path:
             return await self._fetch_object(endpoint, path, MAX_STATE_RESPONSE_BYTES, silence_timeout_s)
         size_scale = self.size_scale.get_scale()
