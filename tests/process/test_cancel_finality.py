@@ -129,9 +129,6 @@ def test_cancel_command_covers_the_order_of_an_interrupted_command(localnet: Loc
         run_behind_proxy(localnet, key, proxy, interrupt_and_cancel).raise_for_rejection()
 
 
-NO_COPY_MARK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a copy could cancel its own orders")
-
-
 @pytest.mark.parametrize(
     ("signer", "quotes"),
     [
@@ -140,7 +137,7 @@ NO_COPY_MARK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reas
         ("own_nonce", []),
         ("exported", []),
         pytest.param("same_client", [make_bid(2)], id="with_orders"),
-        pytest.param("exported", [make_bid(2)], marks=NO_COPY_MARK, id="exported_with_orders"),
+        pytest.param("exported", [make_bid(2)], id="exported_with_orders"),
     ],
 )
 def test_cancel_that_was_signed_in_advance_covers_an_order_that_is_sent_before_it(

@@ -428,6 +428,50 @@ def test_cancel_covers_an_order_that_was_signed_later_but_submitted_earlier(shar
     assert client.fetch_open_orders() == []
 
 
+def export_requote_before_order(client, order_ids):
+    requote = client.sign_actions(furrow.CancelAllInMarket(0), replace(BID, client_order_id=2))
+    orders = (replace(BID, client_order_id=order_id, market=order_id // 10) for order_id in order_ids)
+    pickle.dumps(requests := [requote, client.sign_actions(*orders)])
+    return requests
+
+
+def test_exported_requote_cancels_only_the_overtaken_orders_in_its_scope(shared_localnet, client, key):
+    async def run_scenario(other):
+        assert other.sign_actions(WITHDRAWAL).encoded  # While it is unsent, no later request is ordered.
+        requote, order = export_requote_before_order(other, [1, 2, 3, 10])
+        order_future, requote_future = [await other.submit_request(request) for request in (order, requote)]
+        await asyncio.wrap_future(client.submit_request(requote))
+        await other.execute_actions(replace(BID, client_order_id=3))
+        await asyncio.wrap_future(client.submit_request(order))
+        proxy.actions = []
+        await asyncio.gather(order_future, requote_future)
+        return [order.client_order_id for order in await other.fetch_open_orders()]
+
+    proxy = ScriptedProxy(client, [BID, furrow.CancelAllInMarket(0)], "accepted")
+    assert run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30) == [2, 3, 10]
+
+
+def test_exported_requote_that_overtakes_nothing_leaves_the_order_ids_usable(shared_localnet, key):
+    async def run_scenario(client):
+        requote, order = export_requote_before_order(client, [1])
+        await asyncio.gather(*[await client.submit_request(request) for request in (order, requote)])
+        (await client.execute_actions(BID)).raise_for_rejection()
+        return [order.client_order_id for order in await client.fetch_open_orders()]
+
+    assert run_with_proxies(shared_localnet, key, [Proxy()], run_scenario, order_lifetime_s=30) == [1, 2]
+
+
+def test_resubmitted_requote_cancels_no_order_in_flight(shared_localnet, key):
+    async def run_scenario(client):
+        result = await client.execute_actions(furrow.CancelAll(), replace(BID, client_order_id=2))
+        await wait_for_condition(lambda: time.time() > result.time_ms / 1000 + 1.1)
+        requests = client.sign_actions(BID), result.request
+        await asyncio.gather(*[await client.submit_request(request) for request in requests])
+        return [order.client_order_id for order in await client.fetch_open_orders()]
+
+    assert run_with_proxies(shared_localnet, key, [Proxy()], run_scenario, order_lifetime_s=30) == [1, 2]
+
+
 @mark_exported_case(AssertionError, "the result waits for a copy that needs allowance")
 def test_cancel_that_was_signed_in_advance_does_not_wait_for_allowance(shared_localnet, client, key, is_exported):
     class NoAllowanceProxy(ScriptedProxy):

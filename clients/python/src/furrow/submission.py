@@ -58,6 +58,7 @@ class Submission:
     start_time: float
     deadline: float
     has_other_copy: bool  # It was accepted or submitted earlier, which no later refusal undoes.
+    is_resubmission: bool = False  # The initial value of `has_other_copy`.
     waiters: list[Waiter] = field(default_factory=list)
     callbacks: list[UpdateCallback] = field(default_factory=list)
     send_time: float = 0.0
@@ -127,6 +128,9 @@ class Submission:
         retry_after_s = None if remedy else round(max(0.0, refusal.retry_after_s - elapsed_s), 3)
         message = self.describe_failure(f"{reason} ({remedy or f'retry after {retry_after_s} s'})")
         return RequestRefusedError(message, self.request, refusal.code, retry_after_s)
+
+    def get_outcome(self) -> Result | FurrowError | None:
+        return self._outcome
 
     def set_outcome(self, outcome: Result | FurrowError) -> None:
         self.retract_pending_result()

@@ -79,10 +79,7 @@ class Submitter:
             self._cancel_copier.clear_sessions()
         if (submission := self._submissions.get(request.request_id)) is None:
             submission = self._add_submission(request)
-            for copy in self._cancel_copier.sign_copies(submission, self._submissions.values()):
-                if copy.request_id not in self._submissions:
-                    submission.undecided_copy_count += 1
-                    self._add_submission(copy).original = submission
+            self._add_copies(submission, self._cancel_copier.sign_copies(submission, self._submissions.values()))
         if on_update is not None:
             submission.callbacks.append(on_update)
         submission.waiters.append(waiter)
@@ -97,11 +94,17 @@ class Submitter:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
+    def _add_copies(self, submission: Submission, copies: list[Request]) -> None:
+        for copy in copies:
+            if copy.request_id not in self._submissions:
+                submission.undecided_copy_count += 1
+                self._add_submission(copy).original = submission
+
     def _add_submission(self, request: Request) -> Submission:
         now = time.monotonic()
         deadline = now + self._settings.outcome_timeout_s
         submission = Submission(request, next(self._submission_indexes), now, deadline, request.may_be_held)
-        request.may_be_held = True
+        submission.is_resubmission, request.may_be_held = request.may_be_held, True
         submission.deadline += max(0.0, submission.get_remaining_lifetime_s())
         self._submissions[request.request_id] = submission
         self._schedule_fences.record_submission(submission)
@@ -158,6 +161,7 @@ class Submitter:
         del self._submissions[submission.request.request_id]
         self._session.record_outcome(submission.request)
         submission.awaits_fence = False
+        self._add_copies(submission, self._cancel_copier.sign_order_cancels(submission, outcome))
         submission.set_outcome(outcome)
         if submission.is_schedule_fence:
             original = self._schedule_fences.remove_fence(submission)
