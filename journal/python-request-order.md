@@ -27,13 +27,21 @@ These fixes left four cases in programs that call `sign_actions` ahead of time, 
 Nothing can depend on bytes that nobody has read, so a first read of the id or the bytes signs earlier, and a request never has two ids. A fork signs all waiting requests, or two processes could each
 execute their own version. The cost is that a burst which was prepared in advance pays for its signatures while it is submitted.
 
+## An exported cancel-all beside orders
+
+Such a requote got no copy, because the copy would cancel the requote's own orders. An order that was signed after it, submitted before it and delayed therefore rested after its result.
+When the requote commits, the client now signs a `CancelOrder` for each such order in its scope that has not executed before it, and the result waits for those. Sending them with the requote was rejected:
+without any fault they would find no order, and the recorded cancels would reject the next order with the same id. Ids that a later order reuses are left out, and so is a resubmitted requote that had executed long before.
+
+The case `exported_with_orders` in `test_cancel_finality.py`, and `test_exported_requote_cancels_only_the_overtaken_orders_in_its_scope`, fail without the fix. It costs one more commit, only after such a reordering.
+
 ## What remains
 
 No fix is possible for requests whose id was read before they were submitted. Let a program export an order and a cancel-all. It may submit them in either order, and the network may deliver them in either order.
 The chain sees the same bytes in the same sequence for "cancel, then order" and for "order, delayed behind the cancel", and must place the order in one case and reject it in the other.
 A further request that states the order can itself be delayed, and needs allowance. Signing again is unsafe, because the first id would report a rejection for an order that executed.
 
-The cases `exported` of three tests in `test_python_outcomes.py`, and `exported_with_orders` in `test_cancel_finality.py`, are expected to fail. Their other cases failed before this change.
+The cases `exported` of three tests in `test_python_outcomes.py` are expected to fail. Their other cases failed before this change.
 
 ## Tests
 

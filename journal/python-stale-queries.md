@@ -15,3 +15,13 @@ one more round trip. A client that reaches at most `f` validators cannot read st
 
 A check every 250 ms missed a localnet that was replaced faster. A query that opens a connection now checks the chain id too, which costs it one
 round trip (`test_chain_id_is_checked_again_for_a_new_connection`).
+
+## Lagging followers, and a race
+
+A lead said that `f + 1` lagging followers could confirm a state without the client's own results. It did not reproduce. Three followers were ranked first, while they were paused, or their upstream was paused or killed.
+In 539 rounds of a fill and eight queries, the client rejected 2,529 answers by their height and returned none. With that check removed, the first round failed. A new client, which has no results,
+got state that was at most 1.6 s old. `test_queries_reflect_earlier_results_despite_lagging_followers` keeps the case.
+
+That search found a race. A query asked a stalled validator with `allow_stalled=true`, and judged the answer by the latest status. If a concurrent failure had removed that status, or the node had recovered meanwhile,
+the old state counted as current. The client now fetches a missing status, and discards the answer unless the node is still stalled. Both cases of
+`test_stalled_state_is_not_returned_after_a_concurrent_status_change` fail without the fix. It costs a round trip in those cases.

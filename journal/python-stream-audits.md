@@ -26,10 +26,8 @@ in a conflated frame that spans that height are skipped, or correct endpoints wo
 ## Tests, and what remains
 
 In `test_python_audits.py`, `test_false_endpoint_cannot_add_a_level_to_a_streamed_book` and `test_false_endpoint_cannot_omit_a_fill_of_one_market` fail
-without the fix. Audits detect most false content only after it was yielded, and only if it lasts. Three tests are expected to fail: a false book change is
-yielded, a fill is yielded before an earlier omission shows, and the price stream of all markets has no audit, because no query lists its events.
-One market's price stream now has the same audit as its trades (`test_false_endpoint_cannot_omit_a_price`), so no endpoint can freeze its price.
-No query lists status changes, so a block with only those can still be omitted (`test_false_endpoint_cannot_omit_a_status_change`, expected to fail). No fix was tried.
+without the fix. Audits detect most false content only after it was yielded, and only if it lasts. Two tests are expected to fail: a false book change is
+yielded, and a fill is yielded before an earlier omission shows. [python-price-stream-audits.md](python-price-stream-audits.md) covers price streams.
 
 Holding each fill until its audit was built and dropped. With 16 streams on 100 validators that shared three cores, the median fill came 64 to 75 ms after its taker's result instead of
 -11 to 11 ms, in three runs without any fault. That more than doubles a 47 ms latency, and beyond 16 streams the audits are seconds apart. No cheaper check exists: a stream with an omitted block is identical

@@ -122,6 +122,18 @@ def test_trade_stream_continues_if_the_audited_history_is_pruned(shared_localnet
     assert run_with_proxies(shared_localnet, key, proxies, lambda client: anext(client.stream_trades(0))).events == []
 
 
+def test_audit_waits_for_an_endpoint_that_is_below_its_cursor(shared_localnet, key, caplog):
+    responses = [web.Response(status=404)]
+
+    def report_missing_once(path, _body):
+        return responses.pop() if "/trades" in path and responses else None
+
+    proxies = [Proxy(), QueryProxy(report_missing_once)]
+    run_with_proxies(shared_localnet, key, proxies, lambda client: anext(client.stream_trades(0)))
+    assert not responses
+    assert "ProtocolError" not in caplog.text
+
+
 def test_idle_stream_yields_while_its_audit_waits_for_an_endpoint(shared_localnet, key, monkeypatch):
     monkeypatch.setattr(audit, "MAX_UPDATE_DELAY_S", 0.1)
 

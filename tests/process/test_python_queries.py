@@ -2,7 +2,10 @@
 
 import asyncio
 import json
+import os
+import signal
 import subprocess
+import time
 
 import pytest
 from aiohttp import web
@@ -14,11 +17,13 @@ from python_client_support import (
     Proxy,
     QueryProxy,
     create_funded_keys,
+    decode_request,
     list_endpoints,
     make_example_command,
     make_trade,
     run_behind_proxy,
     run_with_proxies,
+    wait_for_condition,
 )
 
 STATE_MARKET, EXAMPLE_MARKET, CURSOR_MARKET, SLOW_MARKET, ARCHIVE_MARKET, ORACLE_MARKET = range(6)
@@ -251,6 +256,40 @@ def test_page_that_arrives_for_longer_than_the_failover_timeout_is_read(shared_l
 
     block = run_with_proxies(shared_localnet, key, [SlowProxy()], lambda other: anext(other.iterate_fills()))
     assert block.fills == result.events[:1]
+
+
+@pytest.mark.parametrize("is_paused", [True, False], ids=["paused_process", "incomplete_line"])
+def test_oracle_publisher_dates_a_line_from_before_its_delay(shared_localnet, key, is_paused):
+    publish_times_ms = {}
+
+    class RecordingProxy(Proxy):
+        async def forward_client_frame(self, frame, upstream, socket):
+            for encoded in getattr(frame, "requests", ()):
+                (action,) = decode_request(bytes(32), encoded).actions
+                publish_times_ms[action.prices[0].price] = action.publish_time_ms
+
+    async def run_publisher(_client):
+        key_file = shared_localnet.description["oracle_key_files"][0]
+        command = make_example_command("oracle_publisher.py", shared_localnet, key_file)
+        command[2] = proxy.url
+        with subprocess.Popen(command, env=EXAMPLE_ENVIRONMENT, stdin=subprocess.PIPE, bufsize=0) as publisher:
+            try:
+                publisher.stdin.write(b'{"M0-PERP": 1000}\n')
+                await wait_for_condition(lambda: publish_times_ms)
+                if is_paused:
+                    publisher.send_signal(signal.SIGSTOP)
+                    os.waitpid(publisher.pid, os.WUNTRACED)
+                publisher.stdin.write(b'{"M0-PERP": 1001}' + b"\n" * is_paused)
+                await asyncio.sleep(1)
+                resume_time_ms = time.time_ns() // 10**6
+                publisher.send_signal(signal.SIGCONT)
+                publisher.stdin.write(b"\n")
+                await wait_for_condition(lambda: 100_100 in publish_times_ms)
+                assert publish_times_ms[100_100] < resume_time_ms - 500
+            finally:
+                publisher.kill()
+
+    run_with_proxies(shared_localnet, key, [proxy := RecordingProxy()], run_publisher)
 
 
 def test_oracle_publisher_publishes_the_last_line_of_a_burst(shared_localnet, client):

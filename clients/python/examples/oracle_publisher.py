@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import select
 import sys
 import time
 from collections.abc import Iterator
@@ -12,17 +13,46 @@ from decimal import Decimal
 import furrow
 
 MAX_LINE_BYTES = 1 << 20
+MAX_READS_PER_BATCH = 32
+POLL_INTERVAL_S = 0.05
 
 
-def read_line_batches() -> Iterator[list[bytes]]:
-    """Yields all lines that have arrived, so that a burst becomes one request."""
-    remainder = b""
-    while chunk := os.read(sys.stdin.fileno(), MAX_LINE_BYTES):
-        *lines, remainder = (remainder + chunk).split(b"\n")
+def wait_for_input(timeout_s: float) -> bool:
+    return bool(select.select([sys.stdin], [], [], timeout_s)[0])
+
+
+def read_chunks() -> Iterator[tuple[float, bytes]]:
+    """Yields all input that has arrived, dated from when it was last seen empty, so a pause cannot make it newer."""
+    poll_time = time.time()
+    while True:
+        start_time = time.time()
+        if not wait_for_input(POLL_INTERVAL_S):
+            poll_time = start_time
+            continue
+        now = time.time()
+        input_time, chunks = min(now, poll_time + 2 * POLL_INTERVAL_S), []
+        while chunk := os.read(sys.stdin.fileno(), MAX_LINE_BYTES):
+            chunks.append(chunk)
+            poll_time = time.time()
+            # A backlog may have filled a pipe, whose writer then holds another old line.
+            if len(chunks) == MAX_READS_PER_BATCH or not wait_for_input(POLL_INTERVAL_S if input_time < now else 0):
+                break
+        yield input_time, b"".join(chunks)
+        if not chunk:
+            return
+
+
+def read_line_batches() -> Iterator[list[tuple[float, bytes]]]:
+    """Yields all lines that have arrived, each with the time of its first byte."""
+    line_time, remainder = 0.0, b""
+    for input_time, chunk in read_chunks():
+        first_line, *other_lines = (remainder + chunk).split(b"\n")
+        lines = [(line_time if remainder else input_time, first_line), *((input_time, line) for line in other_lines)]
+        line_time, remainder = lines.pop()
         yield lines
         if len(remainder) > MAX_LINE_BYTES:
             raise SystemExit(f"a line exceeds {MAX_LINE_BYTES} bytes")
-    yield [remainder]
+    yield [(line_time, remainder)]
 
 
 class Publisher:
@@ -46,19 +76,26 @@ class Publisher:
             self.report_failure(f"skipped the line {line[:100]!r}: {error}")
             return []
 
-    def allocate_publish_time_ms(self) -> int:
+    def allocate_publish_time_ms(self, line_time: float) -> int:
         """The chain ignores a report unless its time is above that of the oracle's stored report."""
         time.sleep(0.001)
-        now_ms = time.time_ns() // 1_000_000
+        now_ms, time_ms = time.time_ns() // 1_000_000, int(1000 * line_time)
         # The chain has rejected a time that is this far ahead, as after a step of the clock.
         is_too_far_ahead = self.publish_time_ms > now_ms + self.client.genesis.exchange.max_oracle_age_ms
-        self.publish_time_ms = now_ms if is_too_far_ahead else max(now_ms, self.publish_time_ms + 1)
+        self.publish_time_ms = time_ms if is_too_far_ahead else max(time_ms, self.publish_time_ms + 1)
         return self.publish_time_ms
 
-    def publish_prices(self, lines: list[bytes]) -> None:
+    def publish_prices(self, lines: list[tuple[float, bytes]]) -> None:
         """Does not wait, because a line that waited through an outage would be published as a current price."""
-        if prices := {price.market: price for line in lines if line.strip() for price in self.parse_line(line)}:
-            action = furrow.UpdateOraclePrices(self.allocate_publish_time_ms(), list(prices.values()))
+        latest_prices = {
+            price.market: (line_time, price)
+            for line_time, line in lines
+            if line.strip()
+            for price in self.parse_line(line)
+        }
+        for publish_time in sorted({line_time for line_time, _ in latest_prices.values()}):
+            prices = [price for line_time, price in latest_prices.values() if line_time == publish_time]
+            action = furrow.UpdateOraclePrices(self.allocate_publish_time_ms(publish_time), prices)
             future = self.client.submit_request(self.client.sign_actions(action))
             self.futures.add(future)
             future.add_done_callback(self.print_outcome)

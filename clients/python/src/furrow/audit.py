@@ -65,8 +65,8 @@ class AuditedSubscription(Subscription[T]):
         """Waits until `endpoint` answers from `min_height` or above."""
         delay_s = INITIAL_RETRY_DELAY_S
         while True:
-            body = await self._transport.fetch_json(endpoint, path) or {}
-            if HEIGHT_CODEC.parse_json(body.get("height", body.get("committed_height"))) >= min_height:
+            body = await self._transport.fetch_json(endpoint, path)  # A cursor above its height is `not_found`.
+            if body and HEIGHT_CODEC.parse_json(body.get("height", body.get("committed_height"))) >= min_height:
                 return body
             await asyncio.sleep(delay_s)
             delay_s *= 2
