@@ -33,10 +33,11 @@ Holding each fill until its audit was built and dropped. With 16 streams on 100 
 -11 to 11 ms, in three runs without any fault. That more than doubles a 47 ms latency, and beyond 16 streams the audits are seconds apart. No cheaper check exists: a stream with an omitted block is identical
 to a correct stream of a market without that fill, until another endpoint or the block's other results are read. The stream of all markets has no such gap.
 
-The independent, model-run client test kept a false bid by changing it by one lot in every conflated frame, whose prices the audit ignored. A quantity that
-matches neither end of the frame is now a difference if two consecutive audits find it. One audit cannot decide, because correct frames hide such quantities too.
-The second one starts at once: after a regular interval, the false bid lasted up to 9 s.
-`test_second_audit_detects_a_false_level_in_conflated_frames` fails without the fix.
+The independent, model-run client test kept a false bid by changing it by one lot in every conflated frame, whose prices the audit ignored. The first fix counted a quantity that matched neither end of the frame
+if two consecutive audits found it. That missed a level whose true quantity kept changing, and accused a correct endpoint whenever a quantity recurred, which occasionally failed
+`test_audits_accept_a_correct_endpoint_despite_a_false_one[200]`. The audit now [replays](python-price-stream-audits.md) the other endpoint's changes up to the end of the frame, and compares exactly.
+That costs a temporary connection for each comparison whose books differ within a frame. `test_audit_compares_a_conflated_frame_at_its_last_height` and
+`test_audit_detects_a_false_quantity_of_a_level_that_keeps_changing` fail without it.
 
 The same test found that a silent standby raised an idle trade stream's `age_s` to 3.1 s, the documented sign of a failure, because each update waited 0.5 s
 for its audit. The wait now ends at an age of 2.75 s; the maximum in three runs was 2.76 s. `test_update_waits_for_its_audit_only_until_the_maximum_age` fails

@@ -73,36 +73,37 @@ def test_false_book_change_is_never_yielded(shared_localnet, key):
     ).bids
 
 
-async def audit_conflated_frames(streamed_quantities, state_quantities):
-    """Returns the verdict of one audit for each of `state_quantities`, whose height is within a conflated frame.
+async def audit_conflated_frame(state_quantity, final_quantity):
+    """Returns the verdict on a frame of heights 2 to 4 that changes one bid from 100 to 101.
 
-    That frame changes one bid from the first to the second of `streamed_quantities`.
+    The other endpoint has `state_quantity` at height 3, `final_quantity` at height 4, and a further change after it.
     """
-    subscription, verdicts = BookSubscription(mock.MagicMock(audited_stream_count=1), 0), []
-    subscription.fetch_state = mock.AsyncMock()
-    change = frames.BookChange("buy", 7, streamed_quantities[1] - streamed_quantities[0])
-    for quantity in state_quantities:
-        subscription._book = furrow.Book(1, {7: streamed_quantities[0]}, {})
-        subscription.begin_audit()
-        subscription._record_audited_frame(mock.Mock(from_height=2, height=4, book_changes=[change]), 1)
-        snapshot = mock.Mock(height=3, bids=[furrow.BookLevel(7, quantity, 1)] if quantity else [], asks=[])
-        with mock.patch("furrow.book.BOOK_CODEC", **{"parse_json.return_value": snapshot}):
-            verdicts.append(await subscription.compare_endpoint("endpoint"))
-        subscription.end_audit(verdicts[-1])
-    return verdicts
+
+    async def replay_heights(_endpoint, _stream, from_height, to_height, accept_frame):
+        assert (from_height, to_height) == (4, 4)
+        height, change = (4, final_quantity - state_quantity) if final_quantity != state_quantity else (5, 1)
+        return accept_frame(mock.Mock(height=height, book_changes=[frames.BookChange("buy", 7, change)]))
+
+    subscription = BookSubscription(mock.MagicMock(audited_stream_count=1), 0)
+    subscription.fetch_state, subscription.replay_heights = mock.AsyncMock(), replay_heights
+    subscription._book = furrow.Book(1, {7: 100}, {})
+    subscription.begin_audit()
+    frame = mock.Mock(from_height=2, height=4, book_changes=[frames.BookChange("buy", 7, 1)])
+    subscription._record_audited_frame(frame, 1)
+    snapshot = mock.Mock(height=3, bids=[furrow.BookLevel(7, state_quantity, 1)] if state_quantity else [], asks=[])
+    with mock.patch("furrow.book.BOOK_CODEC", **{"parse_json.return_value": snapshot}):
+        return await subscription.compare_endpoint("endpoint")
 
 
-@pytest.mark.parametrize(
-    ("state_quantities", "is_consistent"),
-    [((0, 0), False), ((5, 5), False), ((100, 100), True), ((101, 101), True), ((5, 6), True)],
-)
-def test_second_audit_detects_a_false_level_in_conflated_frames(state_quantities, is_consistent):
-    assert asyncio.run(audit_conflated_frames((100, 101), state_quantities)) == [True, is_consistent]
+@pytest.mark.parametrize("state_quantity", [0, 5, 6, 100, 101])
+@pytest.mark.parametrize("final_quantity", [0, 5, 100, 101])
+def test_audit_compares_a_conflated_frame_at_its_last_height(state_quantity, final_quantity):
+    is_consistent = state_quantity == 100 or final_quantity == 101  # The first confirms the book before the frame.
+    assert asyncio.run(audit_conflated_frame(state_quantity, final_quantity)) == is_consistent
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a conflated frame omits the intermediate quantities")
 def test_audit_detects_a_false_quantity_of_a_level_that_keeps_changing():
-    assert not all(asyncio.run(audit_conflated_frames((100, 101), range(1, 10))))
+    assert not any(asyncio.run(audit_conflated_frame(quantity, quantity + 1)) for quantity in range(1, 10))
 
 
 def test_false_endpoint_cannot_omit_a_fill_of_one_market(shared_localnet, client, key, unused_keys):

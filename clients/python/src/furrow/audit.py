@@ -2,13 +2,16 @@
 
 import asyncio
 from abc import abstractmethod
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, TypeVar
 
+from furrow import frames
 from furrow.errors import ProtocolError
 from furrow.poll import INITIAL_RETRY_DELAY_S, Poll
 from furrow.query import HEIGHT_CODEC
 from furrow.stream_connection import Channel
+from furrow.stream_replay import replay_stream
 from furrow.subscription import MAX_CONCURRENT_AUDITS, StreamContext, Subscription, run_until_first_exit
 
 # The streams of one client share about this many requests per `audit_interval_s`.
@@ -70,6 +73,26 @@ class AuditedSubscription(Subscription[T]):
                 return body
             await asyncio.sleep(delay_s)
             delay_s *= 2
+
+    async def replay_heights(
+        self,
+        endpoint: str,
+        stream: frames.Stream,
+        from_height: int,
+        to_height: int,
+        accept_frame: Callable[[frames.StreamFrame], bool],
+    ) -> bool:
+        """Returns whether `accept_frame` accepts every frame that covers these heights in the history of `endpoint`."""
+
+        def handle_frame(frame: frames.StreamFrame) -> bool | None:
+            if not accept_frame(frame):
+                return False
+            return True if frame.height >= to_height else None
+
+        if self._transport.get_claimed_height(endpoint) < to_height:
+            # A subscription that has caught up can conflate frames, and reports idle heights only every 2 s.
+            await self.fetch_state(endpoint, "/v1/status", to_height)
+        return await replay_stream(self._transport, endpoint, stream, from_height, handle_frame)
 
     async def run_subscription(self) -> None:
         if self._transport.agreement_count == 1:

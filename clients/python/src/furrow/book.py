@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections import Counter
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from furrow import frames
@@ -14,13 +15,15 @@ from furrow.queries import BOOK_CODEC, BookSnapshot
 from furrow.stream_connection import FINALITY_INTERVAL_MS
 from furrow.stream_reader import compute_age_s
 from furrow.subscription import StreamContext
+from furrow.transport import HistoryUnavailableError, StaleAnswerError
 
 MAX_BOOK_LEVELS = 1 << 18
 # An audit compares this many of the best levels of each side.
 AUDIT_DEPTH = 100
 # An audit that needs more frames than this ends without a result.
 MAX_AUDITED_BYTES = 4 << 20
-_Level = tuple[Side, int, int]  # With the price and the quantity.
+# An endpoint's snapshot is not compared if it needs more changes than this to reach the height of a frame.
+MAX_REPLAYED_CHANGES = 1 << 16
 _SIDES: tuple[Side, ...] = ("buy", "sell")
 
 
@@ -71,34 +74,21 @@ def _apply_changes(book: Book, frame: frames.StreamFrame, is_shared: bool) -> Bo
 def _is_side_consistent(
     side: Side,
     book: Book,
-    later_frames: list[frames.StreamFrame],
+    book_frames: list[frames.StreamFrame],
     snapshot: BookSnapshot,
-    previous_levels: set[_Level],
-    intermediate_levels: set[_Level],
+    snapshot_changes: list[frames.BookChange],
 ) -> bool:
-    """Advances `book` to the height of `snapshot`, and compares the prices that the snapshot covers.
-
-    A level of `snapshot` that can only have existed within a conflated frame is added to `intermediate_levels`. It is
-    a difference if it is also in `previous_levels`, those of the previous audit.
-    """
+    """Compares `book` after `book_frames` with `snapshot` after `snapshot_changes`, at the prices that it covers."""
     quantities, levels = (book.bids, snapshot.bids) if side == "buy" else (book.asks, snapshot.asks)
     prices = range(1 << 32)
     if len(levels) >= AUDIT_DEPTH:
         prices = prices[levels[-1].price :] if side == "buy" else prices[: levels[-1].price + 1]
     differences = Counter({price: quantities[price] for price in filter(prices.__contains__, quantities)})
-    snapshot_quantities = {level.price: level.quantity for level in levels}
-    differences.subtract(snapshot_quantities)
-    for frame in later_frames:
-        for change in frame.book_changes if frame.from_height <= snapshot.height else ():
-            if change.side != side or change.price not in prices:
-                continue
-            if frame.height <= snapshot.height:
-                differences[change.price] += change.quantity_change
-            elif differences.pop(change.price, 0) not in (0, -change.quantity_change):
-                level = side, change.price, snapshot_quantities.get(change.price, 0)
-                intermediate_levels.add(level)
-                if level in previous_levels:
-                    return False
+    differences.subtract({level.price: level.quantity for level in levels})
+    for sign, changes in [(-1, snapshot_changes), *((1, frame.book_changes) for frame in book_frames)]:
+        for change in changes:
+            if change.side == side and change.price in prices:
+                differences[change.price] += sign * change.quantity_change
     return not any(differences.values())
 
 
@@ -117,7 +107,6 @@ class BookSubscription(AuditedSubscription[Book]):
         self._audited_book: Book | None = None
         self._audited_frames: list[frames.StreamFrame] = []
         self._audited_bytes = 0
-        self._intermediate_levels: tuple[set[_Level], set[_Level]] = set(), set()  # Of the previous and this audit.
         self._has_new_frame = asyncio.Event()
 
     async def make_subscribe_frame(self) -> frames.SubscribeFrame:
@@ -154,15 +143,34 @@ class BookSubscription(AuditedSubscription[Book]):
         assert book is not None
         path = f"/v1/markets/{self._stream.market}/book?depth={AUDIT_DEPTH}"
         snapshot = BOOK_CODEC.parse_json(await self.fetch_state(endpoint, path, book.height))
-        while not all(
-            _is_side_consistent(side, book, later_frames, snapshot, *self._intermediate_levels) for side in _SIDES
-        ):
+        while True:
+            book_frames = [frame for frame in later_frames if frame.height <= snapshot.height]
+            if all(_is_side_consistent(side, book, book_frames, snapshot, []) for side in _SIDES):
+                return True
             self._is_disputed = True
-            if (later_frames[-1].height if later_frames else book.height) >= snapshot.height:
+            if (book_frames[-1].height if book_frames else book.height) == snapshot.height:
                 return False
+            if len(later_frames) > len(book_frames):
+                break
             self._has_new_frame.clear()
             await self._has_new_frame.wait()
-        return True
+        # The next frame can conflate changes before and after `snapshot`, so both advance to its height.
+        book_frames.append(later_frames[len(book_frames)])
+        changes = await self._fetch_changes(endpoint, snapshot.height + 1, book_frames[-1].height)
+        return all(_is_side_consistent(side, book, book_frames, snapshot, changes) for side in _SIDES)
+
+    async def _fetch_changes(self, endpoint: str, from_height: int, to_height: int) -> list[frames.BookChange]:
+        changes: list[frames.BookChange] = []
+
+        def add_changes(frame: frames.StreamFrame) -> bool:
+            if frame.height <= to_height:  # Frames from the history are not conflated.
+                changes.extend(frame.book_changes)
+            return len(changes) <= MAX_REPLAYED_CHANGES
+
+        with suppress(HistoryUnavailableError):
+            if await self.replay_heights(endpoint, self._stream, from_height, to_height, add_changes):
+                return changes
+        raise StaleAnswerError(f"cannot advance the book of height {from_height - 1} to height {to_height}")
 
     def release_update(self) -> None:
         if self._is_waiting_for_audit and self._book is not None:
@@ -171,10 +179,6 @@ class BookSubscription(AuditedSubscription[Book]):
 
     def end_audit(self, is_consistent: bool | None) -> None:
         self._audited_book, self._audited_frames, self._audited_bytes = None, [], 0
-        previous_levels, levels = self._intermediate_levels
-        self._intermediate_levels = levels, set()
-        if levels and not previous_levels:  # At most every second audit starts early.
-            self.request_audit()
 
     def _record_audited_frame(self, frame: frames.StreamFrame, size_bytes: int) -> None:
         if self._audited_book is not None and self._audited_bytes <= MAX_AUDITED_BYTES:

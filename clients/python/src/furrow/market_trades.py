@@ -14,7 +14,6 @@ from furrow.market_history import SUMMARY_CODEC
 from furrow.queries import PAGE_LIMIT
 from furrow.stream_connection import Channel
 from furrow.stream_reader import compute_age_s
-from furrow.stream_replay import replay_stream
 from furrow.streams import (
     CommittedEvents,
     Cursor,
@@ -125,20 +124,17 @@ class _AuditedMarketSubscription(MarketSubscription, AuditedSubscription[StreamU
     async def compare_history(self, endpoint: str) -> bool:
         """Reads the same stream from `endpoint`. After an audit without a result, the next one continues the read."""
 
-        def compare_frame(frame: frames.StreamFrame) -> bool | None:
+        def compare_frame(frame: frames.StreamFrame) -> bool:
             is_audited = self._unaudited_height <= frame.height <= self._audit_height
             if is_audited and len(frame.events) > len(self._event_ids.get(frame.height, ())):
                 return False
             self._replay_heights[endpoint] = min(frame.height, self._audit_height) + 1
-            return True if frame.height >= self._audit_height else None
+            return True
 
         from_height = max(self._unaudited_height, self._replay_heights.get(endpoint, 0))
         if from_height > self._audit_height:
             return True
-        if self._transport.get_claimed_height(endpoint) < self._audit_height:
-            # A subscription that has caught up reports further heights without events only every 2 s.
-            await self.fetch_state(endpoint, "/v1/status", self._audit_height)
-        return await replay_stream(self._transport, endpoint, self._stream, from_height, compare_frame)
+        return await self.replay_heights(endpoint, self._stream, from_height, self._audit_height, compare_frame)
 
     def make_audit_error(self, channel: Channel) -> ProtocolError:
         """The omission can be that of a previous endpoint, unless `channel` has delivered all audited heights."""
