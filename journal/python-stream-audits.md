@@ -34,10 +34,10 @@ Holding each fill until its audit was built and dropped. With 16 streams on 100 
 to a correct stream of a market without that fill, until another endpoint or the block's other results are read. The stream of all markets has no such gap.
 
 The independent, model-run client test kept a false bid by changing it by one lot in every conflated frame, whose prices the audit ignored. The first fix counted a quantity that matched neither end of the frame
-if two consecutive audits found it. That missed a level whose true quantity kept changing, and accused a correct endpoint whenever a quantity recurred, which occasionally failed
+if two consecutive audits found it. That missed a level whose true quantity kept changing, and accused a correct endpoint whenever a quantity recurred, which on a loaded machine failed 26 of 100 runs of
 `test_audits_accept_a_correct_endpoint_despite_a_false_one[200]`. The audit now [replays](python-price-stream-audits.md) the other endpoint's changes up to the end of the frame, and compares exactly.
 That costs a temporary connection for each comparison whose books differ within a frame. `test_audit_compares_a_conflated_frame_at_its_last_height` and
-`test_audit_detects_a_false_quantity_of_a_level_that_keeps_changing` fail without it.
+`test_audit_detects_a_false_quantity_of_a_level_that_keeps_changing` fail without it. `test_audits_accept_a_correct_endpoint_despite_a_false_one` also timed out in 2 of 96 overloaded runs, because an overdue order had demoted its false endpoint; it now fixes the ranking.
 
 The same test found that a silent standby raised an idle trade stream's `age_s` to 3.1 s, the documented sign of a failure, because each update waited 0.5 s
 for its audit. The wait now ends at an age of 2.75 s; the maximum in three runs was 2.76 s. `test_update_waits_for_its_audit_only_until_the_maximum_age` fails

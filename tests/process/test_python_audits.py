@@ -11,6 +11,7 @@ from aiohttp import web
 import furrow
 from furrow import audit, frames, market_trades, stream_connection
 from furrow.book import BookSubscription
+from furrow.endpoints import EndpointRanking
 from localnet import TIMEOUT_S
 from python_client_support import (
     Proxy,
@@ -223,6 +224,8 @@ def test_audits_accept_a_correct_endpoint_despite_a_false_one(
 ):
     monkeypatch.setattr(stream_connection, "BOOKS_PER_INTERVAL_STEP", 1)
     monkeypatch.setattr(stream_connection, "BOOK_INTERVAL_STEP_MS", book_interval_ms)
+    # On a loaded machine, an overdue order would demote the false endpoint, which no audit would then ask.
+    monkeypatch.setattr(EndpointRanking, "demote_endpoint", lambda _ranking, _endpoint: None)
     taker, audit_paths = unused_keys.pop(), []
 
     def contradict_streams(path, body):
