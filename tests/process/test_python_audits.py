@@ -224,8 +224,9 @@ def test_audits_accept_a_correct_endpoint_despite_a_false_one(
 ):
     monkeypatch.setattr(stream_connection, "BOOKS_PER_INTERVAL_STEP", 1)
     monkeypatch.setattr(stream_connection, "BOOK_INTERVAL_STEP_MS", book_interval_ms)
-    # On a loaded machine, an overdue order would demote the false endpoint, which no audit would then ask.
-    monkeypatch.setattr(EndpointRanking, "demote_endpoint", lambda _ranking, _endpoint: None)
+    # On a loaded machine, delays could lower the false endpoint's rank, and no audit would then ask it.
+    for method_name in ("demote_endpoint", "promote_if_faster"):
+        monkeypatch.setattr(EndpointRanking, method_name, lambda _ranking, _endpoint: None)
     taker, audit_paths = unused_keys.pop(), []
 
     def contradict_streams(path, body):

@@ -556,6 +556,24 @@ def test_market_maker_keeps_quotes_that_another_endpoint_accepts(shared_localnet
     run_with_proxies(shared_localnet, key, proxies, run_scenario, order_lifetime_s=30)
 
 
+def test_market_maker_repeats_its_last_cancel_after_the_expiry(shared_localnet, client, key):
+    example = runpy.run_path(PACKAGE_DIRECTORY / "examples/market_maker.py")
+    client.execute_actions(BID).raise_for_rejection()
+
+    async def run_scenario(other):
+        arguments = argparse.Namespace(market=0, half_spread="0.50", quantity="0.1")
+        maker = example["MarketMaker"](other, await other.fetch_account(), arguments)
+        recorder, cancel = map(asyncio.create_task, (maker.record_fills(), maker.cancel_quotes()))
+        await wait_for_condition(lambda: cancel.done() or len({entry.request_id for entry in proxy.kept_requests}) > 1)
+        proxy.actions = []
+        await cancel
+        recorder.cancel()
+        assert await other.fetch_open_orders() == []
+
+    proxy = ScriptedProxy(client, [furrow.CancelAll()], "no_quorum")
+    run_with_proxies(shared_localnet, key, [proxy], run_scenario, request_lifetime_s=3, max_faulty_endpoints=0)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only another node can disprove a refusal")
 def test_order_that_the_only_endpoint_refuses_cannot_execute(shared_localnet, client, key):
     proxies = [ScriptedProxy(client, [BID])]

@@ -98,9 +98,20 @@ class MarketMaker:
         if isinstance(error, furrow.RequestRefusedError):
             await asyncio.sleep(min(error.retry_after_s or 0, MAX_PAUSE_S))
 
+    async def commit_cancel_all(self) -> furrow.Result:
+        """Signs a new request whenever one fails, as in an outage that outlasts it, unless waiting cannot help."""
+        while True:
+            try:
+                return await self.client.execute_actions(furrow.CancelAll())
+            except furrow.RequestError as error:
+                if isinstance(error, furrow.RequestRefusedError) and error.retry_after_s is None:
+                    raise
+                print(f"{error}; the quotes may still rest, so the cancel is repeated", file=sys.stderr)
+                await asyncio.sleep(REFUSAL_CHECK_INTERVAL_S)
+
     async def cancel_quotes(self) -> None:
         """Returns once every fill before the cancel is recorded."""
-        result = (await self.client.execute_actions(furrow.CancelAll())).raise_for_rejection()
+        result = (await self.commit_cancel_all()).raise_for_rejection()
         last_sequence = furrow.get_sequence(result.events[-1], self.account_id) or 0
         async with self.cursor_changed:
             await self.cursor_changed.wait_for(lambda: self.cursor.last_sequence >= last_sequence)
