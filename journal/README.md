@@ -196,6 +196,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [localnet-resume](localnet-resume.md) | A resumed localnet refused its own options, and discarded edits |
 | [losses-that-trading-permits](losses-that-trading-permits.md) | Two losses that no trading rule prevents |
 | [market-maker-cancelled-own-quotes](market-maker-cancelled-own-quotes.md) | The example market maker cancelled its new quotes |
+| [market-maker-stop-during-outage](market-maker-stop-during-outage.md) | The example market maker left its quotes when it was stopped during an outage |
 | [missed-alerts](missed-alerts.md) | Two alerts did not fire |
 | [new-size-limit-pruned-too-much](new-size-limit-pruned-too-much.md) | A new size limit pruned results that it covers |
 | [old-state-after-a-heal](old-state-after-a-heal.md) | A node served old state after a heal, or after a pause during a halt |
@@ -228,6 +229,8 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [python-history-reported-as-pruned](python-history-reported-as-pruned.md) | The Python client reported history as pruned that a validator had |
 | [python-large-results](python-large-results.md) | A large receipt stopped the Python client's streams and history |
 | [python-oracle-burst](python-oracle-burst.md) | The example oracle publisher left an older price on the chain |
+| [python-oracle-pause](python-oracle-pause.md) | The example oracle publisher dated old prices as current after a pause |
+| [python-price-stream-audits](python-price-stream-audits.md) | A false endpoint omitted status changes, prices or part of a block |
 | [python-refused-request-executes](python-refused-request-executes.md) | The Python client reported requests as refused that then executed |
 | [python-request-order](python-request-order.md) | The Python client's requests took effect out of order |
 | [python-resent-schedule](python-resent-schedule.md) | A resent request cleared a trade key's later schedule |
@@ -283,6 +286,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [unequal-clock-steps](unequal-clock-steps.md) | A clock correction that split the validators |
 | [unexplained-segmentation-faults](unexplained-segmentation-faults.md) | Six unexplained segmentation faults |
 | [unfillable-premium](unfillable-premium.md) | An order that could not fill set the funding rate |
+| [unknown-after-a-timeout](unknown-after-a-timeout.md) | A node with slow peers called a committed request unknown |
 | [unknown-after-restart](unknown-after-restart.md) | A stored request was unknown just after a restart |
 | [unpruned-index-runs](unpruned-index-runs.md) | Index runs of pruned heights stayed on disk |
 | [unserved-inline-batch](unserved-inline-batch.md) | A vote for batches that the mempool had refused |

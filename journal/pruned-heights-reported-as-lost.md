@@ -1,12 +1,25 @@
-# A restarted node reported the heights that it had pruned as lost
+# A replaced disk reported the network's pruned heights as lost
 
-**Found by** the independent, model-run operator test. After a burst, deferred compaction shrank the history below `retention_bytes`, and a plain restart raised `FurrowHistoryLost`.
+Status: fixed. Found by the independent, model-run operator test.
 
-**Cause.** A start forgets what was pruned, so that a raised limit downloads it again. No peer had it.
+## How it showed
 
-**Fix.** The node still asks its peers, but heights up to the pruning marker that none serves are neither missing nor lost. Without any limit they are, because that node should be an archive.
-A later operator test restarted a node that had recovered from a full disk with under 2 GiB free. Its peers had the pruned heights, but the download pauses at that level, so it stayed `backfilling`. They now count as missing only while there is space.
+With equal `retention_bytes` everywhere, a replaced disk held all that its peers had. It still counted 2,483 heights as missing and lost after 11 minutes, which fires `FurrowHistoryLost`.
 
-**Test.** `HistoryTest.HeightsThatTheNodeHasPrunedAreLostOnlyOnceItHasNoRetentionLimit` and `RetentionTest.PrunedHeightsAreNotMissingWhileTheDiskHasNoSpaceToDownloadThem`.
+## Cause
 
-**Cost.** None.
+A new disk has no pruning marker. Downloaded history is smaller than the peers' copies, so the node had not reached its own limit either.
+
+## Fix
+
+`HistoryResponse` names the last height that the peer lacks because of its limits. Heights that more than f peers with no lower limit have pruned are not counted, and the node reports them onwards in the same way. This changes no download.
+
+Ignoring every leading gap under a size limit was rejected, because it would hide a real loss. The height is not stored: if all nodes restart while at most f have a marker, the alarm returns until they prune.
+
+## Tests
+
+`PrunedGapTest.IsNotLostIfMoreThanFPeersWithNoLowerLimitHavePrunedIt`.
+
+## Cost
+
+Eight bytes for each answer.

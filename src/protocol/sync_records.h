@@ -105,7 +105,8 @@ struct HistoryResponse {
   bool is_final = false;  // False while the peer may still execute or download more of the requested heights.
   // The lowest limits that would keep all heights from the first of `ranges` on. Zero if the peer has no limit.
   RetentionLimits required_retention;
-  FURROW_RECORD(HistoryResponse, ranges, retention, is_final, required_retention)
+  Height pruned_height;  // The last height that the peer lacks because of `retention`.
+  FURROW_RECORD(HistoryResponse, ranges, retention, is_final, required_retention, pruned_height)
 };
 
 // Asks for the headers of the first blocks in `heights`. The response may extend past them to reach a certificate.

@@ -53,6 +53,9 @@ void HistorySources::add_answer(PeerIndex peer, SyncRequestId request_id, const 
   if (!are_ranges_normalized(response.ranges)) return;
   state.claimed_ranges = find_common_heights(response.ranges, gaps_);
   state.prunes_earlier = is_pruned_earlier(response, retention_);
+  state.pruned_height = retention_.is_longer_than(response.retention) || retention_ == RetentionLimits{}
+                            ? Height{}
+                            : response.pruned_height;
   state.has_final_answer = response.is_final && response.ranges.size() < kMaxHistoryRanges;
   needs_update_ = true;
 }
@@ -70,6 +73,7 @@ void HistorySources::advance(NextDeadline& deadline) {
   if (std::exchange(had_enough_answers_, has_answers) == has_answers && !needs_update_) return;
   needs_update_ = false;
   confirmed_ranges_ = find_confirmed_ranges();
+  if (has_answers) peer_pruned_height_ = std::max(peer_pruned_height_, find_confirmed_pruned_height());
   std::vector<HeightRange> unclaimed_ranges = subtract_height_ranges(gaps_, confirmed_ranges_);
   for (const Peer& peer : peers_) {
     if (peer.debt < kMaxDebt) unclaimed_ranges = subtract_height_ranges(unclaimed_ranges, peer.claimed_ranges);
@@ -121,6 +125,14 @@ std::vector<HeightRange> HistorySources::find_confirmed_ranges() const {
   return ranges;
 }
 
+Height HistorySources::find_confirmed_pruned_height() const {
+  if (gaps_.empty()) return {};
+  std::vector<Height> heights(peers_.size());
+  std::ranges::transform(peers_, heights.begin(), &Peer::pruned_height);
+  std::ranges::sort(heights, std::greater{});
+  return std::min(heights[count_tolerated_peers()], gaps_.back().last);
+}
+
 bool HistorySources::has_enough_answers(NextDeadline& deadline) const {
   const auto answer_count = static_cast<std::size_t>(std::ranges::count_if(peers_, &Peer::has_final_answer));
   if (answer_count == peers_.size() - (is_validator_ ? 1 : 0)) return true;
@@ -129,7 +141,7 @@ bool HistorySources::has_enough_answers(NextDeadline& deadline) const {
 }
 
 void HistorySources::report_lost_ranges(std::vector<HeightRange> lost_ranges) {
-  const auto unpruned_ranges = subtract_height_ranges(lost_ranges, {HeightRange{.last = pruned_height_}});
+  const auto unpruned_ranges = subtract_height_ranges(lost_ranges, {HeightRange{.last = get_pruned_height()}});
   for (const HeightRange& range : subtract_height_ranges(unpruned_ranges, lost_ranges_)) {
     log_message(LogLevel::warning,
                 "sync: the history lacks heights {} to {}, and none of {} connected validators serves them; only a "
@@ -141,7 +153,8 @@ void HistorySources::report_lost_ranges(std::vector<HeightRange> lost_ranges) {
 }
 
 std::uint64_t HistorySources::count_missing_heights() const {
-  return count_heights(subtract_height_ranges(gaps_, intersect_height_ranges(lost_ranges_, {.last = pruned_height_})));
+  return count_heights(
+      subtract_height_ranges(gaps_, intersect_height_ranges(lost_ranges_, {.last = get_pruned_height()})));
 }
 
 // Confirmed heights come first. Older ones that `peer` will prune get half of the time, since it may be faulty.

@@ -49,8 +49,9 @@ class HistorySources {
   void finish_step(const Step& step, const StepOutcome& outcome, MonotonicTime now);
 
   [[nodiscard]] const std::vector<HeightRange>& get_gaps() const { return gaps_; }
-  // Heights up to `height` that no peer serves count as neither missing nor lost.
   void set_pruned_height(Height height) { pruned_height_ = height; }
+  // Heights up to this one that no peer serves count as neither missing nor lost.
+  [[nodiscard]] Height get_pruned_height() const { return std::max(pruned_height_, peer_pruned_height_); }
   [[nodiscard]] std::uint64_t count_missing_heights() const;
   // Whether a peer has, or may have, some of the gaps.
   [[nodiscard]] bool is_waiting() const { return !gaps_.empty() && is_waiting_; }
@@ -59,6 +60,7 @@ class HistorySources {
   struct Peer {
     std::vector<HeightRange> claimed_ranges;  // Within gaps_.
     bool prunes_earlier = false;
+    Height pruned_height;  // Zero if this node's limits can keep more than the peer's.
     bool is_answer_awaited = false;
     bool has_final_answer = false;
     MonotonicTime request_time = MonotonicTime::min();
@@ -71,6 +73,7 @@ class HistorySources {
   // The most connected peers that may be faulty.
   [[nodiscard]] std::size_t count_tolerated_peers() const;
   [[nodiscard]] std::vector<HeightRange> find_confirmed_ranges() const;
+  [[nodiscard]] Height find_confirmed_pruned_height() const;
   [[nodiscard]] std::vector<HeightRange> list_due_claims(const Peer& peer) const;
   [[nodiscard]] bool has_enough_answers(NextDeadline& deadline) const;
   void report_lost_ranges(std::vector<HeightRange> lost_ranges);
@@ -90,6 +93,7 @@ class HistorySources {
   std::vector<HeightRange> confirmed_ranges_;
   std::vector<HeightRange> lost_ranges_;
   Height pruned_height_;
+  Height peer_pruned_height_;  // The highest that more peers than can be faulty have pruned.
   // The heights of failed steps, which are tried again after all others.
   std::vector<HeightRange> failed_ranges_;
   // How much more download time the steps that delay confirmed heights have had than those heights.

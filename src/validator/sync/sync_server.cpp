@@ -56,6 +56,7 @@ void SyncServer::handle_served(HistoryServed served, MonotonicTime now) {
     if (!history->ranges.empty()) leases_.set_lease(peer, history->ranges.front().after, now);
     // A validator asks this node's sources itself, and two validators must not wait for each other.
     if (is_backfilling_ && !chain_.is_validator(peer)) history->is_final = false;
+    history->pruned_height = pruned_height_;
   }
   finish_read(std::move(served.response), served.read_bytes, now);
 }

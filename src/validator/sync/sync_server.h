@@ -23,6 +23,7 @@ class SyncServer {
   void handle_message(PeerIndex peer, ServingQueue::Message message);
   void handle_renewal(PeerIndex peer, SnapshotRenewal renewal, MonotonicTime now);
   void set_backfilling(bool is_backfilling) { is_backfilling_ = is_backfilling; }
+  void set_pruned_height(Height height) { pruned_height_ = height; }
   void handle_served(HistoryServed served, MonotonicTime now);
   void handle_chunk(SnapshotChunkRead read, MonotonicTime now);
   void remove_peer(PeerIndex peer);
@@ -58,6 +59,7 @@ class SyncServer {
   std::optional<PendingRead> pending_read_;
 
   bool is_storage_open_ = false;
+  Height pruned_height_;
   bool is_backfilling_ = true;
   std::shared_ptr<const QuorumCertificate> certificate_;
   Height executed_height_;

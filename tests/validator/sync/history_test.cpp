@@ -243,6 +243,35 @@ TEST_F(HistoryTest, FalseClaimDelaysCompletionOnceAndBriefly) {
   EXPECT_EQ(get_status().missing_height_count, 20U);
 }
 
+struct PrunedGap {
+  std::uint64_t retention_bytes = 0;
+  std::size_t pruning_peer_count = 0;
+  std::int64_t expected_lost_count = 0;
+};
+
+class PrunedGapTest : public HistoryTest, public testing::WithParamInterface<PrunedGap> {};
+
+TEST_P(PrunedGapTest, IsNotLostIfMoreThanFPeersWithNoLowerLimitHavePrunedIt) {
+  server_options.storage.retention_bytes = 100 * kMebibyte;
+  options.storage.retention_bytes = GetParam().retention_bytes;
+  chain.append_commits(20, {});
+  for (PeerIndex peer = 1; peer <= 3; ++peer) {
+    behaviors[peer] = [peer](SyncPeerMessage& message) {
+      auto* const history = find_response_body<HistoryResponse>(message);
+      if (history != nullptr && peer <= GetParam().pruning_peer_count) history->pruned_height = {15};
+      return deny_history(message);
+    };
+  }
+  catch_up_by_snapshot();
+  wait_until_complete();
+  EXPECT_EQ(count_lost_heights(), GetParam().expected_lost_count);
+  EXPECT_EQ(static_cast<std::int64_t>(get_status().missing_height_count), GetParam().expected_lost_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Limits, PrunedGapTest,
+                         testing::Values(PrunedGap{100 * kMebibyte, 2, 5}, PrunedGap{100 * kMebibyte, 1, 20},
+                                         PrunedGap{200 * kMebibyte, 3, 20}, PrunedGap{0, 3, 20}));
+
 TEST_F(HistoryTest, GapAtAllPeersDoesNotBlockOlderHeights) {
   server_options.storage = {.segment_bytes = 1, .snapshot_interval_blocks = 2, .min_compaction_gain_percent = 100};
   chain.append_commits(60, {});
