@@ -466,6 +466,19 @@ TEST(LaggingValidatorTest, CountsADelayedLinkAsNoLink) {
   }
 }
 
+// Expected to fail: a known issue. The faulty peer's link seems timely, so the validator trusts its own clock.
+TEST(LaggingValidatorTest, SlowClockAndAFaultyPeerHideNoLagBehindDelayedLinks) {
+  constexpr UnixTimeMs kMaxLagMs = 42'000;  // At this block interval.
+  FakeValidator validator{{}, 10'000};
+  report_links(validator, 3, 2);
+  const UnixTimeMs true_time_ms = read_unix_time_ms() + validator.get_chain().get_genesis().max_clock_skew_ms;
+  const UnixTimeMs block_time_ms = validator.commit_block({}).time_ms;
+  validator.advance_block_time(true_time_ms - (kMaxLagMs + 100) - block_time_ms);
+  validator.commit_block({});
+  const unsigned http_status = send_get(validator.get_gateway().get_listen_port(), "/v1/markets").status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(http_status, 503), "200");
+}
+
 TEST(LaggingFollowerTest, CallsNoCommittedRequestUnknownWhileItsPeerIsSlow) {
   FakeValidator follower{{.upstreams = {kPeer}}, 10'000};
   follower.deliver_message(LinkChanged{kPeer, true});

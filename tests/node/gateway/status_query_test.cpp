@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <future>
 
 #include "common/clock.h"
@@ -73,6 +75,17 @@ TEST_F(StatusQueryTest, OneFalseHighHeightCausesNoRefusal) {
   for (const PeerIndex peer : {2, 3}) report_height(peer, Height{2});
   node.commit_block({});
   EXPECT_EQ(status.get(), "unknown");
+}
+
+// Expected to fail: a known issue. The one peer that knows of the request's block looks like a false high height.
+TEST_F(StatusQueryTest, CommitThatOnlyOnePeerKnowsIsNotUnknown) {
+  start_query();
+  report_height(3, Height{2});
+  for (const PeerIndex peer : {1, 2}) report_height(peer, Height{1});
+  const std::string early_status = status.get();
+  node.commit_block({{request.id}});
+  ASSERT_EQ(fetch_status(), "committed");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(early_status, "unknown"), "early_status");
 }
 
 TEST_F(StatusQueryTest, ResponsesToAnEarlierPollAreIgnored) {
