@@ -412,7 +412,8 @@ TEST_F(ForwarderTest, LeavesADelayingNearlyFullUpstreamAndReturnsFromAFullOne) {
   driver.advance_time(1s);
   commit_block();
   submit_requests({{6}}, 10ms, RequestPriority::cancel);
-  EXPECT_THAT(take_forwarded_requests(2), ::testing::Contains(Bytes{6}));
+  // Cancels 1 to 3 are undecided, because validator 2 may hold them. Cancel 5 was refused.
+  EXPECT_THAT(take_forwarded_requests(2), ElementsAre(Bytes{1}, Bytes{2}, Bytes{3}, Bytes{6}));
 }
 
 TEST_F(ForwarderTest, RefusesWhatExceedsOneMessage) {
