@@ -15,13 +15,27 @@ struct OrderOrigin {
   std::uint32_t session_id : 30 = 0;
   std::uint32_t is_signed_by_owner : 1 = 0;
   std::uint32_t was_visited : 1 = 0;  // By a late cancel-all.
+};
 
-  // `max_number` is the ordered number of the cancel's key.
-  [[nodiscard]] bool follows_cancel(SessionNonce nonce, std::uint32_t max_number, bool is_cancel_by_owner) const {
-    return session_id == nonce.session_id && nonce.request_number < ordered_number && ordered_number <= max_number &&
-           (is_signed_by_owner != 0 || !is_cancel_by_owner);
+// An ordered cancel that executes after a later request of its session.
+struct LateCancel {
+  std::uint32_t session_id = 0;
+  std::uint32_t request_number = 0;
+  std::uint32_t ordered_number = 0;  // Of the cancel's key.
+  bool is_signed_by_owner = false;
+
+  [[nodiscard]] bool exempts_order(OrderOrigin origin) const {
+    return origin.session_id == session_id && request_number < origin.ordered_number &&
+           origin.ordered_number <= ordered_number && (origin.is_signed_by_owner != 0 || !is_signed_by_owner);
   }
 };
+
+// Returns nothing unless `nonce` is ordered and below `ordered_number`.
+[[nodiscard]] inline std::optional<LateCancel> make_late_cancel(SessionNonce nonce, std::uint32_t ordered_number,
+                                                                bool is_signed_by_owner) {
+  if (!nonce.is_ordered || nonce.request_number >= ordered_number) return std::nullopt;
+  return LateCancel{nonce.session_id, nonce.request_number, ordered_number, is_signed_by_owner};
+}
 
 // The origin of the order in each slot. A released slot keeps its value until it is reused.
 class OrderOrigins {

@@ -36,22 +36,26 @@ template <typename Source>
          (is_request_log_congested ? std::min(paid_lifetime_ms / kSecondMs, kMaxLifetimeCost) : 0);
 }
 
-// Returns whether a cancel-all of `request` would only visit a few exempt orders again.
+template <typename Source>
+[[nodiscard]] std::optional<LateCancel> find_late_cancel(const State& state, const Source& source, AccountId id,
+                                                         const RequestBody& request) {
+  const SessionNonce nonce = parse_session_nonce(request.nonce).value_or(SessionNonce{});
+  if (!nonce.is_ordered || std::ranges::none_of(request.actions, is_cancel)) return std::nullopt;
+  const PublicKey* trade_key = is_signed_by_owner(request) ? nullptr : &request.signer;
+  const OrderedNumbers numbers = state.cancel_barriers.get_ordered_numbers(source, id, nonce.session_id, trade_key);
+  return make_late_cancel(nonce, numbers.request_number, trade_key == nullptr);
+}
+
+// Returns whether a cancel-all would only visit a few exempt orders again.
 template <typename Source>
 [[nodiscard]] bool is_redundant_cancel(const State& state, const Source& source, AccountId id,
-                                       const RequestBody& request, std::optional<MarketId> market) {
-  const SessionNonce nonce = parse_session_nonce(request.nonce).value_or(SessionNonce{});
-  if (!nonce.is_ordered) return false;
-  const PublicKey* trade_key = is_signed_by_owner(request) ? nullptr : &request.signer;
-  const std::uint32_t ordered_number =
-      state.cancel_barriers.get_ordered_numbers(source, id, nonce.session_id, trade_key).request_number;
-  if (ordered_number <= nonce.request_number) return false;
+                                       const std::optional<LateCancel>& late_cancel, std::optional<MarketId> market) {
+  if (!late_cancel) return false;
   bool is_redundant = false;
   std::uint32_t visit_count = 0;
   state.orders.visit_cancel_scope(source, id, market, {}, [&](Slot slot) {
     const OrderOrigin origin = state.order_origins.get_origin(source, slot);
-    is_redundant = ++visit_count < kVisitsPerAction && origin.was_visited != 0 &&
-                   origin.follows_cancel(nonce, ordered_number, trade_key == nullptr);
+    is_redundant = ++visit_count < kVisitsPerAction && origin.was_visited != 0 && late_cancel->exempts_order(origin);
     return is_redundant;
   });
   return is_redundant;
@@ -65,21 +69,24 @@ template <typename Source>
   boost::container::static_vector<Slot, kMaxActionsPerRequest> slots;
   bool cancels_all = false;
   bool revokes_key = false;
+  const std::optional<LateCancel> late_cancel = find_late_cancel(state, source, id, request);
   for (const Action& action : request.actions) {
     Slot slot = kNoSlot;
     if (const auto* cancel = std::get_if<CancelOrder>(&action)) {
       slot = state.orders.find_by_client_id(source, id, cancel->client_order_id);
+      if (slot != kNoSlot && late_cancel && late_cancel->exempts_order(state.order_origins.get_origin(source, slot)))
+        continue;
     } else if (const auto* cancel_by_id = std::get_if<CancelOrderById>(&action)) {
       slot = state.orders.find_own_order(source, id, cancel_by_id->order_id);
     } else if (const auto* in_market = std::get_if<CancelAllInMarket>(&action)) {
       if (!is_version3 && in_market->market < state.config.get_end_market() &&
-          !is_redundant_cancel(state, source, id, request, in_market->market))
+          !is_redundant_cancel(state, source, id, late_cancel, in_market->market))
         slot = state.orders.find_oldest_market_order(source, id, in_market->market);
     } else if (const auto* revocation = std::get_if<RevokeTradeKey>(&action)) {
       revokes_key |= is_signed_by_owner(request) && state.accounts.has_trade_key(source, id, revocation->trade_key);
     } else if (std::holds_alternative<CancelAll>(action)) {
       cancels_all = state.accounts.get_account(source, id).order_count != 0 &&
-                    !is_redundant_cancel(state, source, id, request, {});
+                    !is_redundant_cancel(state, source, id, late_cancel, {});
     } else if (!is_cancel(action)) {
       return false;
     }

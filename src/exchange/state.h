@@ -148,6 +148,10 @@ struct ActionContext {
   [[nodiscard]] bool is_late() const {
     return session_nonce && session_nonce->request_number < ordered_numbers.request_number;
   }
+  [[nodiscard]] std::optional<LateCancel> find_late_cancel() const {
+    return make_late_cancel(session_nonce.value_or(SessionNonce{}), ordered_numbers.request_number,
+                            trade_key == nullptr);
+  }
   [[nodiscard]] OrderOrigin make_order_origin() const {
     return {ordered_numbers.request_number, session_nonce.value_or(SessionNonce{}).session_id, trade_key == nullptr};
   }
