@@ -73,7 +73,32 @@ A late cancel-all covered the later orders too if its scope exceeded its work li
 and marks the rest as a market's cancel-all does. That needs no new state.
 
 A second late cancel-all did the same if the account had less than one action for each later order. An action now pays for 32 visits. Below that, a cancel with nothing to cancel is not free, so it waits for allowance as it would have in the order sent.
-`LateCancelBeyondItsWorkLimitLeavesLaterOrdersOpen` and `SecondLateCancelWithoutAllowanceLeavesLaterOrdersOpen` fail without the fixes.
+`LateCancelBeyondItsWorkLimitLeavesLaterOrdersOpen` and `SecondLateCancelWithoutAllowanceLeavesLaterOrdersOpen` fail without the fixes. [Scans](late-cancel-work.md) have replaced those visits and marks.
+
+## A late cancel of one order
+
+An independent, model-run test sent an order, its `cancel_order`, a cancel-all and a second order with the same id. The delayed `cancel_order` removed the second order, because only cancel-alls exempted later orders.
+One definition of an exempt order now serves all three actions. A cancel that names one takes allowance, so it cannot be repeated for free. It needs no barrier, because the later request's covers every earlier order.
+
+| Outcome of that cancel | Verdict |
+|---|---|
+| `cancel_recorded` | It promises that no order with the id rests |
+| `unknown_order` or `already_cancelled` | Programs take these to mean that no order has the id |
+| `duplicate_client_order_id` | Chosen. It says that another order has the id, and clients of 0.3.0 decode it |
+
+The cost: a cancel that was meant for the order sent after it, and that arrives after that order, is rejected too. The chain sees the same requests if the cancel's own order is delayed with it, so no rule separates the two cases.
+`SecondArrivalOfACancelAndALaterOrderWithTheSameIdIsRejected` therefore replaces the test that required such a cancel to succeed.
+`LateCancelOfOneOrderLeavesALaterOrderWithTheSameIdOpen` and `CancelOfOneOrderIsFinalAndRemovesNoLaterOrderInAnyArrivalOrder` fail without the fix.
+
+The other late actions are unchanged:
+
+| Action | Why |
+|---|---|
+| `replace_order`, orders, payments, `add_trade_key` | They are rejected |
+| `schedule_cancel_all` | It is rejected after a later schedule. Otherwise its deadline covers later orders in the order sent too |
+| `cancel_order_by_id` | Order ids are never reused |
+| `cancel_order` without an open order | It is recorded, and rejects a later order with its id until its expiry, as promised. That order's sender gets the rejection |
+| `revoke_trade_key` | It can undo a later `add_trade_key` of the same key. Its result says so, and a rejected revocation would be the worse error |
 
 ## What remains
 
@@ -85,11 +110,10 @@ These cases of `OrderedRequestTest` are expected to fail:
 | Test | Why it stays |
 |---|---|
 | `NoPaymentTakesEffectAfterALaterRequestOfATradeKey` | The first design passed, and let a stolen key disable the owner's withdrawals and cancels. A thief can sign the same request as the honest client, so the chain rejects the withdrawal in both cases or in neither |
-| `LateCancelOfManyNewerOrdersOfAnotherProgramLeavesLaterOrdersOpen`, `SecondLateCancelWithoutAllowanceLeavesManyLaterOrdersOpen` | The fixes above do not reach them. A cancel never waits and its work is bounded, so cancelling too much is the safer error. An exact rule needs another index of all orders, by session and number, which was not built |
-| `LateCancelOfOneOrderLeavesALaterOrderWithTheSameIdOpen` | A cancel that names an open order is free, so one that left it open could be repeated without limit. No fix was tried |
+| `ThirtyThirdLateCancelWithoutAllowanceLeavesLaterOrdersOpen` | A cancel never waits, and [cannot be free without limit](late-cancel-work.md#what-remains) |
 
-The last test was once removed as wrong, because a cancel that finds no order is recorded and rejects the later one in the order sent too (`CancelOfOneOrderCoversALaterOrderWithTheSameIdInBothArrivalOrders`).
-An independent, model-run test showed that this does not hold if the cancel was meant for an earlier order with that id. The test now has that case.
+Two more rules for the first were considered. Counting a trade key's number for one request lifetime lets a thief renew it, and so block withdrawals until the revocation.
+Accepting only numbers just above the session's last one fails too, because a thief can count up, and lost requests leave gaps.
 
 ## Tests and cost
 

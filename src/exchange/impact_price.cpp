@@ -54,15 +54,16 @@ class ImpactPriceSearch {
     for (Slot slot = level.first_order;
          slot != kNoSlot && !is_new(slot) && lots < max_lots && order_count_ < kMaxOrderCount;
          slot = books_.get_next_order(slot), ++order_count_) {
-      if (try_add_fill(get_order(slot))) lots += get_order(slot).resting_lots;
+      if (try_add_fill(slot)) lots += get_order(slot).resting_lots;
     }
     return lots;
   }
 
   // Returns whether the order's account could fill all of it together with its lots that count already.
-  [[nodiscard]] bool try_add_fill(const Order& order) {
+  [[nodiscard]] bool try_add_fill(Slot slot) {
+    const Order& order = get_order(slot);
     const Account& account = state_.accounts.get_account(kNewestLayer, order.account);
-    if (block_.find_pending_cancel(order)) return false;
+    if (block_.find_pending_cancel(slot)) return false;
     const LotValues values = state_.markets.get_lot_values(kNewestLayer, market_);
     FillTerms& counted = counted_fills_[order.account.value];
     const Int128 lots = order.resting_lots;

@@ -23,22 +23,14 @@ class MarketCancels {
 
   [[nodiscard]] bool is_covered(const Order& order) const { return find_covering_slot(order) != kNoSlot; }
 
-  // All members are 0 if no order is covered.
-  [[nodiscard]] Record get_record(AccountId account, MarketId market) const {
-    return records_.get(index_.find_slot(kNewestLayer, 0, {account.value, market.value}));
-  }
-
-  // Covers the account's orders in `market` up to `max_id`, or all without it, and returns their number. Visits only
-  // those that are newly covered.
-  std::uint32_t cover_orders(const Orders& orders, AccountId account, MarketId market, OrderId last_order_id,
-                             std::optional<OrderId> max_id = {}) {
+  // Covers the account's orders in `market`, and returns their number. Visits only those that are newly covered.
+  std::uint32_t cover_orders(const Orders& orders, AccountId account, MarketId market, OrderId last_order_id) {
     Slot slot = index_.find_slot(kNewestLayer, 0, {account.value, market.value});
     const Record old_record = records_.get(slot);
     const std::uint64_t order_count =
-        old_record.order_count + orders.count_market_orders(account, market, old_record.last_covered_id + 1, max_id);
+        old_record.order_count + orders.count_market_orders(account, market, old_record.last_covered_id + 1);
     if (order_count == 0) return 0;
-    const Record record{account, market.value, std::max(old_record.last_covered_id, max_id.value_or(last_order_id)),
-                        order_count};
+    const Record record{account, market.value, last_order_id, order_count};
     if (slot == kNoSlot) {
       slot = records_.allocate_slot();
       index_.insert_entry(0, record.make_entry(slot));

@@ -6,7 +6,7 @@
 
 namespace furrow::exchange {
 
-// One action pays for this many repeated visits of orders by late cancel-alls.
+// A late cancel-all visits at most this many exempt orders.
 inline constexpr std::uint32_t kVisitsPerAction = 32;
 
 // A resting order was sent after all requests of session `session_id` whose numbers are below `ordered_number`.
@@ -14,7 +14,7 @@ struct OrderOrigin {
   std::uint32_t ordered_number = 0;
   std::uint32_t session_id : 30 = 0;
   std::uint32_t is_signed_by_owner : 1 = 0;
-  std::uint32_t was_visited : 1 = 0;  // By a late cancel-all.
+  std::uint32_t has_paid_cancel : 1 = 0;  // Its placement pays for one late cancel-all that removes no order.
 };
 
 // An ordered cancel that executes after a later request of its session.
@@ -49,8 +49,7 @@ class OrderOrigins {
   }
 
   void set_origin(Slot slot, OrderOrigin origin) {
-    const auto is_unset = [](OrderOrigin other) { return other.ordered_number == 0 && other.was_visited == 0; };
-    if (is_unset(origin) && is_unset(get_origin(slot))) return;
+    if (origin.ordered_number == 0 && get_origin(slot).ordered_number == 0) return;
     if (is_empty()) origins_.mutate(kNoSlot).ordered_number = 1;
     origins_.mutate(slot) = origin;
   }

@@ -96,11 +96,9 @@ std::vector<Slot> Orders::list_market_orders(AccountId account, MarketId market,
   return slots;
 }
 
-std::uint32_t Orders::count_market_orders(AccountId account, MarketId market, OrderId first_id,
-                                          std::optional<OrderId> last_id) const {
+std::uint32_t Orders::count_market_orders(AccountId account, MarketId market, OrderId first_id) const {
   std::uint32_t count = 0;
-  visit_cancel_scope(kNewestLayer, account, market, first_id, [&](Slot slot) {
-    if (last_id && orders_.get(slot).id > *last_id) return false;
+  visit_cancel_scope(kNewestLayer, account, market, first_id.value, [&](Slot /*slot*/) {
     ++count;
     return true;
   });

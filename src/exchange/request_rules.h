@@ -46,16 +46,17 @@ template <typename Source>
   return make_late_cancel(nonce, numbers.request_number, trade_key == nullptr);
 }
 
-// Returns whether a cancel-all would only visit a few exempt orders again.
+// Returns whether a cancel-all would only visit a few exempt orders, none of which can pay for it.
 template <typename Source>
 [[nodiscard]] bool is_redundant_cancel(const State& state, const Source& source, AccountId id,
                                        const std::optional<LateCancel>& late_cancel, std::optional<MarketId> market) {
   if (!late_cancel) return false;
   bool is_redundant = false;
   std::uint32_t visit_count = 0;
-  state.orders.visit_cancel_scope(source, id, market, {}, [&](Slot slot) {
+  state.orders.visit_cancel_scope(source, id, market, 0, [&](Slot slot) {
     const OrderOrigin origin = state.order_origins.get_origin(source, slot);
-    is_redundant = ++visit_count < kVisitsPerAction && origin.was_visited != 0 && late_cancel->exempts_order(origin);
+    is_redundant =
+        ++visit_count < kVisitsPerAction && origin.has_paid_cancel != 0 && late_cancel->exempts_order(origin);
     return is_redundant;
   });
   return is_redundant;

@@ -3,6 +3,7 @@
 #include "exchange/allowance.h"
 #include "exchange/block_options.h"
 #include "exchange/cancel_barriers.h"
+#include "exchange/cancel_scans.h"
 #include "exchange/deposit_ids.h"
 #include "exchange/market_cancels.h"
 #include "exchange/order_origins.h"
@@ -51,7 +52,8 @@ struct State {
         market_extensions{store, config},
         waiting_accounts{store},
         market_cancels{store, config.limits},
-        order_origins{store, config.limits} {}
+        order_origins{store, config.limits},
+        cancel_scans{store, config.limits, orders, order_origins} {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -79,6 +81,7 @@ struct State {
   WaitingAccounts waiting_accounts;
   MarketCancels market_cancels;
   OrderOrigins order_origins;
+  CancelScans cancel_scans;
 };
 
 // What the rules work on while a block executes.
@@ -96,10 +99,11 @@ struct BlockContext {
   [[nodiscard]] Allowance compute_allowance(const Account& account) const {
     return {state.amounts, account, state.portfolios.compute_risk(account).equity, globals.time_ms};
   }
-  // Returns a reason if `order` only awaits its removal by the timed cancels.
-  [[nodiscard]] std::optional<CancelReason> find_pending_cancel(const Order& order) const {
+  // Returns a reason if the order in `slot` only awaits its removal by the timed cancels.
+  [[nodiscard]] std::optional<CancelReason> find_pending_cancel(Slot slot) const {
+    const Order& order = state.orders.get_order(kNewestLayer, slot);
     if (state.accounts.get_account(kNewestLayer, order.account).is_cancelling_all(globals.time_ms) ||
-        state.market_cancels.is_covered(order)) {
+        state.market_cancels.is_covered(order) || state.cancel_scans.is_covered(slot)) {
       return CancelReason::cancel_all;
     }
     return order.is_expired(globals.time_ms) ? std::optional{CancelReason::expired} : std::nullopt;

@@ -448,17 +448,16 @@ TEST_F(OrderedRequestTest, NoEarlierOrderFillsAfterALateCancelBeyondItsWorkLimit
               ElementsAre(testing::Field(&Fill::price, Price{98'000})));
 }
 
-// Expected failure: the orders beyond the work limit are marked by a range of order ids.
 TEST_F(OrderedRequestTest, LateCancelOfManyNewerOrdersOfAnotherProgramLeavesLaterOrdersOpen) {
   config_.limits.max_matches_per_order = 1;
   start_with_dollars({1'000});
+  block_interval_ms_ = 1;  // The cancel arrives within barrier_lifetime_ms.
   execute_ordered(2, {make_bid(0)});
   for (std::uint32_t id = 1; id < 30; ++id) execute_request(0, {make_bid(id)});
   ASSERT_EQ(get_account(0).open_order_count, 30);
   execute_ordered(1, {CancelAll{}});
   execute_block();
-  const std::uint32_t later_order_count = get_account(0).open_order_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 1), "later_order_count");
+  EXPECT_EQ(get_account(0).open_order_count, 1);
 }
 
 TEST_F(OrderedRequestTest, SecondLateCancelWithoutAllowanceLeavesLaterOrdersOpen) {
@@ -475,7 +474,6 @@ TEST_F(OrderedRequestTest, SecondLateCancelWithoutAllowanceLeavesLaterOrdersOpen
   EXPECT_EQ(get_account(0).open_order_count, 0);
 }
 
-// Expected failure: the cancel must not wait, and nothing pays for the visits.
 TEST_F(OrderedRequestTest, SecondLateCancelWithoutAllowanceLeavesManyLaterOrdersOpen) {
   start_with_dollars({100});
   block_interval_ms_ = 0;
@@ -484,8 +482,57 @@ TEST_F(OrderedRequestTest, SecondLateCancelWithoutAllowanceLeavesManyLaterOrders
   execute_ordered(1, {CancelAll{}});
   ASSERT_EQ(get_account(0).open_order_count, 32);
   execute_ordered(2, {CancelAll{}});
+  EXPECT_EQ(get_account(0).open_order_count, 32);
+}
+
+// Expected failure: the cancel must not wait, and nothing else limits its free repetitions.
+TEST_F(OrderedRequestTest, ThirtyThirdLateCancelWithoutAllowanceLeavesLaterOrdersOpen) {
+  start_with_dollars({100});
+  block_interval_ms_ = 0;
+  for (std::uint32_t id = 0; id < 40; ++id) execute_ordered(100 + id, {make_bid(id)});
+  for (std::uint32_t count = get_account(0).remaining_allowance; count > 0; --count) add_request(0, {Withdraw{1}});
+  for (std::uint32_t number = 1; number <= 32; ++number) execute_ordered(number, {CancelAll{}});
+  ASSERT_EQ(get_account(0).open_order_count, 40);
+  execute_ordered(33, {CancelAll{}});
   const std::uint32_t later_order_count = get_account(0).open_order_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 32), "later_order_count");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 40), "later_order_count");
+}
+
+TEST_F(OrderedRequestTest, VisitsOfLateCancelsAreBoundedByTheirActionsAndTheCancelBudget) {
+  config_.limits.max_bulk_cancels_per_second = 400;
+  for (const Action& cancel : std::vector<Action>{CancelAll{}, CancelAllInMarket{{0}}}) {
+    start_with_dollars({10'000});
+    for (std::uint32_t id = 0; id < 500; ++id) execute_ordered(2 + id, {make_bid(id)});
+    const std::uint64_t initial_count = chain_->get_work_counts().order_count;
+    execute_ordered(1, std::vector<Action>(16, cancel));
+    EXPECT_EQ(chain_->get_work_counts().order_count - initial_count, 16 * 32);
+    execute_block();
+    EXPECT_EQ(chain_->get_work_counts().order_count - initial_count, (16 * 32) + 100);
+    for (int count = 0; count < 10; ++count) execute_block();
+    EXPECT_EQ(chain_->get_work_counts().order_count - initial_count, (16 * 32) + 500);
+    EXPECT_EQ(get_account(0).open_order_count, 500);
+  }
+}
+
+// The second cancel covers an order that the scan has passed, and that lies behind over 32 exempt ones.
+TEST_F(OrderedRequestTest, LateCancelsStayFinalAndExactDuringAScanAndAcrossASnapshot) {
+  config_.limits.max_bulk_cancels_per_second = 200;
+  for (const int idle_block_count : {0, 1, 10}) {
+    start_with_dollars({10'000, 10'000});
+    execute_ordered(1, {make_order(999, Side::buy, 99'500, 200)});
+    execute_ordered(3, {make_order(81, Side::buy, 99'500, 200)});
+    for (std::uint32_t id = 0; id < 200; ++id) execute_ordered(5 + id, {make_bid(2ULL * id)});
+    execute_ordered(2, {CancelAll{}});
+    execute_ordered(4, {CancelAll{}});
+    chain_ = chain_->restore_snapshot(2);
+    EXPECT_THAT(list_rejections(execute_request(0, {make_bid(1'000), ReplaceOrder{{81}, {99'600}, {200}}})),
+                ElementsAre(RejectReason::unknown_order));
+    ASSERT_EQ(get_account(0).open_order_count, 203);
+    for (int count = 0; count < idle_block_count; ++count) execute_block();
+    EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::sell, 99'500, 200)})), 0);
+    EXPECT_EQ(get_account(0).open_order_count, 201);
+    EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::sell, 99'000, 200)})), 200);
+  }
 }
 
 TEST_F(OrderedRequestTest, NoOrderOfAnotherKeyTakesEffectAfterALaterOneOfATradeKey) {

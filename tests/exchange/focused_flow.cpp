@@ -30,6 +30,11 @@ FocusedFlow::FocusedFlow(std::uint64_t seed, FlowFocus focus)
     config_.resource_prices.collateral_per_action_rate_micros = draw_element({0U, 500'000U});
   }
   if (focus == FlowFocus::work_limits) limits.max_actions_per_second = draw_element({200U, 500'000U});
+  if (focus == FlowFocus::late_cancels) {
+    limits.max_bulk_cancels_per_second = draw_element({7U, 60U, 1'000U});
+    limits.max_actions_per_second = draw_element({60U, 500'000U});
+    limits.max_orders_per_account = 200;
+  }
   if (focus == FlowFocus::hedges && draw_flag(0.7)) {
     prices_ = {19, 29};
     price_scale_ = 1;
@@ -88,6 +93,33 @@ void FocusedFlow::add_session_request() {
   for (int count = draw_flag(0.02) ? 20 : 0; count > 0; --count)
     request.actions.emplace_back(make_order({0}, Side::buy, -95, 1));
   if (draw_flag(0.005)) request.actions.assign(40, Withdraw{kDollar});  // Reaches the limit of a debit.
+  block_.requests.push_back(std::move(request));
+}
+
+void FocusedFlow::add_late_cancel_request() {
+  RequestBody request{.signer = draw_owner_key()};
+  const PublicKey trade_key = make_key(kFirstTradeKey + (draw_flag(0.1) ? 1 : 0));
+  if (draw_flag(0.1)) block_.requests.push_back({.signer = request.signer, .actions = {AddTradeKey{trade_key}}});
+  if (draw_flag(request.signer == make_key(0) ? 0.1 : 0.9)) request.owner = std::exchange(request.signer, trade_key);
+  const std::uint64_t counter = (draw_flag(0.1) ? 1ULL << 32U : 0) + 1'000 + block_.height.value;
+  const Side side = draw_element({Side::buy, Side::sell});
+  if (draw_flag(0.4)) {
+    request.nonce = make_session_nonce(counter - draw_element({2U, 5U, 20U, 1'000U}), kOrderedSessionTag);
+    request.actions = {draw_element<Action>({CancelAll{}, CancelAllInMarket{draw_market()}})};
+    block_.requests.insert(block_.requests.end(), draw_flag(0.05) ? 70 : 1, request);
+    return;
+  }
+  request.nonce = make_session_nonce(counter, kOrderedSessionTag);
+  const auto draw_id = [&] { return ClientOrderId{draw_integer(0, 999)}; };
+  for (std::uint64_t count = draw_integer(0, 40); count > 0; --count) {
+    PlaceOrder order = make_order(draw_market(), side, -5, 1);
+    order.client_order_id = draw_id();
+    if (draw_flag(0.05)) order.good_till_ms = block_.time_ms + 1'000;
+    request.actions.emplace_back(order);
+  }
+  request.actions.emplace_back(CancelOrder{draw_id()});
+  request.actions.emplace_back(ReplaceOrder{draw_id(), offset_price(prices_[0], 0), {2}});
+  if (draw_flag(0.3)) request.actions.emplace_back(make_order(draw_market(), side, 5, 3));
   block_.requests.push_back(std::move(request));
 }
 
@@ -163,6 +195,9 @@ TestBlock FocusedFlow::generate_block(OrderId /*last_order_id*/) {
       break;
     case FlowFocus::work_limits:
       for (std::uint64_t count = draw_flag(0.04) ? 30 : 1; count > 0; --count) add_work_request();
+      break;
+    case FlowFocus::late_cancels:
+      for (std::uint64_t count = draw_integer(0, 4); count > 0; --count) add_late_cancel_request();
       break;
     case FlowFocus::hedges:
       if (draw_flag(0.1)) move_prices_by_gap();

@@ -6,10 +6,11 @@
 namespace furrow::exchange {
 
 enum class FlowFocus : std::uint8_t {
-  sessions,     // Reordered requests of several keys, full record tables and cancel capital.
-  work_limits,  // Exhausted pools, reduce-only makers and marked orders.
-  hedges,       // Accounts that await a gain between the steps of a gap.
-  disputes,     // Oracle reports around each threshold, cooldowns and move credits.
+  sessions,      // Reordered requests of several keys, full record tables and cancel capital.
+  work_limits,   // Exhausted pools, reduce-only makers and marked orders.
+  hedges,        // Accounts that await a gain between the steps of a gap.
+  disputes,      // Oracle reports around each threshold, cooldowns and move credits.
+  late_cancels,  // Scans of large scopes, and cancels that join them.
 };
 
 // Seeded blocks for one group of rules whose preconditions RandomFlow rarely meets. It has the same interface.
@@ -30,6 +31,7 @@ class FocusedFlow : public SeededRandom {
   void add_deposit(const PublicKey& key, Amount dollars);
   void add_report(const PublicKey& oracle_key, int offset_permille);
   void add_session_request();
+  void add_late_cancel_request();
   void add_losing_trades();
   void add_work_request();
   void add_hedge();

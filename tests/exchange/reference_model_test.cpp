@@ -251,6 +251,7 @@ void expect_agreement(FlowFocus focus) {
 
 TEST(ReferenceModelTest, AgreesOnSessions) { expect_agreement(FlowFocus::sessions); }
 TEST(ReferenceModelTest, AgreesOnWorkLimits) { expect_agreement(FlowFocus::work_limits); }
+TEST(ReferenceModelTest, AgreesOnLateCancels) { expect_agreement(FlowFocus::late_cancels); }
 TEST(ReferenceModelTest, AgreesOnHedges) { expect_agreement(FlowFocus::hedges); }
 TEST(ReferenceModelTest, AgreesOnDisputes) { expect_agreement(FlowFocus::disputes); }
 

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "reference_model.h"
 
 namespace furrow::exchange {
@@ -219,56 +221,86 @@ std::uint32_t ReferenceModel::cancel_covered_orders(AccountId id, MarketId marke
   return static_cast<std::uint32_t>(order_ids.size());
 }
 
-std::vector<OrderId> ReferenceModel::list_cancel_scope(AccountId id, std::optional<MarketId> market) const {
-  std::vector<OrderId> order_ids;
+std::map<std::uint64_t, OrderId> ReferenceModel::list_cancel_scope(AccountId id, std::optional<MarketId> market) const {
+  std::map<std::uint64_t, OrderId> order_ids;
   for (const auto& [order_id, order] : orders_) {
-    if (order.account == id && order.market == market.value_or(order.market)) order_ids.push_back(order_id);
+    if (order.account == id && order.market == market.value_or(order.market))
+      order_ids[market ? order_id.value : order.client_order_id.value] = order_id;
   }
   return order_ids;
 }
 
+bool ReferenceModel::follows_cancel(const ModelOrder& order, const ModelLateCancel& cancel) {
+  return cancel.nonce < order.ordered_nonce && order.ordered_nonce <= cancel.ordered_nonce &&
+         (order.is_signed_by_owner || !cancel.is_signed_by_owner);
+}
+
 bool ReferenceModel::is_later_order(const ModelOrder& order) const {
-  return request_->nonce >> 56U == 0xC6 && get_session_nonce() < order.ordered_nonce &&
-         order.ordered_nonce <= ordered_nonce_ && (order.is_signed_by_owner || !is_signed_by_owner());
+  return request_->nonce >> 56U == 0xC6 &&
+         follows_cancel(order, {get_session_nonce(), ordered_nonce_, is_signed_by_owner()});
+}
+
+bool ReferenceModel::is_covered_by_scan(OrderId order_id, std::optional<MarketId> market) const {
+  const ModelOrder& order = orders_.at(order_id);
+  const auto scan = scans_.find({order.account, market});
+  return scan != scans_.end() && std::ranges::any_of(scan->second.cancels, [&](const ModelLateCancel& cancel) {
+           return order_id <= cancel.last_order_id && !follows_cancel(order, cancel);
+         });
+}
+
+bool ReferenceModel::is_covered(OrderId order_id) const {
+  return covered_order_ids_.contains(order_id) || is_covered_by_scan(order_id, std::nullopt) ||
+         is_covered_by_scan(order_id, orders_.at(order_id).market);
 }
 
 bool ReferenceModel::is_redundant_cancel(AccountId id, std::optional<MarketId> market) const {
-  const std::vector<OrderId> order_ids = list_cancel_scope(id, market);
-  return order_ids.size() < 32 && std::ranges::all_of(
-                                      order_ids,
-                                      [&](OrderId order_id) {
-                                        return orders_.at(order_id).was_visited && is_later_order(orders_.at(order_id));
-                                      });
+  const auto order_ids = list_cancel_scope(id, market);
+  const auto is_redundant = [&](OrderId order_id) {
+    return orders_.at(order_id).has_paid_cancel && is_later_order(orders_.at(order_id));
+  };
+  return order_ids.size() < 32 && std::ranges::all_of(order_ids | std::views::values, is_redundant);
 }
 
 std::optional<std::uint32_t> ReferenceModel::try_cancel_earlier_orders(AccountId id, std::optional<MarketId> market,
                                                                        std::size_t max_count) {
-  std::vector<OrderId> visited_ids = list_cancel_scope(id, market);
-  if (visited_ids.empty()) return std::nullopt;
-  const auto is_marked = [&](OrderId order_id) { return covered_order_ids_.contains(order_id); };
-  const std::size_t marked_count = std::erase_if(visited_ids, [&, oldest_id = visited_ids.front()](OrderId order_id) {
-    return market && is_marked(order_id) && order_id != oldest_id;
-  });
-  std::vector<OrderId> order_ids = visited_ids;
-  const std::size_t exempt_count = std::erase_if(order_ids, [&](OrderId order_id) {
-    return is_later_order(orders_.at(order_id)) && !is_expired(orders_.at(order_id)) && !is_marked(order_id);
-  });
-  const std::size_t cost =
-      std::ranges::count_if(visited_ids, [&](OrderId order_id) { return orders_.at(order_id).was_visited; }) / 32;
-  if (exempt_count == 0 || is_cancelling(id) || cost > get_available_actions(id)) return std::nullopt;
-  if (cost > 0) charge_actions(id, cost);
-  for (const OrderId order_id : visited_ids) orders_.at(order_id).was_visited = true;
+  if (request_->nonce >> 56U != 0xC6 || !is_late() || is_cancelling(id)) return std::nullopt;
+  const auto order_ids = list_cancel_scope(id, market);
+  std::vector<ModelOrder*> exempt_orders;
   std::map<ClientOrderId, OrderId> removed_ids;
-  for (; !order_ids.empty() && removed_ids.size() < max_count; order_ids.pop_back())
-    removed_ids[orders_.at(order_ids.back()).client_order_id] = order_ids.back();
-  for (const auto& [client_order_id, order_id] : removed_ids) cancel_order(order_id, CancelReason::cancel_all);
-  charge_work(cancel_pool_, id, removed_ids.size());
-  for (const OrderId order_id : order_ids) {
-    for (const OrderId other_id : list_cancel_scope(id, orders_.at(order_id).market)) {
-      if (other_id <= order_id) covered_order_ids_.insert(other_id);
+  for (const auto& [key, order_id] : order_ids) {
+    if (exempt_orders.size() == 32 || removed_ids.size() == max_count) break;
+    ModelOrder& order = orders_.at(order_id);
+    if (is_later_order(order) && !is_expired(order) && !is_covered(order_id)) {
+      exempt_orders.push_back(&order);
+    } else {
+      removed_ids[order.client_order_id] = order_id;
     }
   }
-  return marked_count + order_ids.size();
+  const bool is_complete = exempt_orders.size() + removed_ids.size() == order_ids.size();
+  if (!is_complete && scans_.size() == config_.limits.max_orders) return std::nullopt;
+  const auto payer = std::ranges::find(exempt_orders, false, &ModelOrder::has_paid_cancel);
+  if (removed_ids.empty() && payer != exempt_orders.end()) {
+    (*payer)->has_paid_cancel = true;
+  } else if (removed_ids.empty() && exempt_orders.size() == 32) {
+    if (get_available_actions(id) == 0) return std::nullopt;
+    charge_actions(id, 1);
+  }
+  for (const auto& [client_order_id, order_id] : removed_ids) cancel_order(order_id, CancelReason::cancel_all);
+  charge_work(cancel_pool_, id, removed_ids.size());
+  if (is_complete) return 0;
+  ModelScan& scan = scans_[{id, market}];
+  scan.is_repeated = scan.next_key != 0;
+  ModelLateCancel cancel{get_session_nonce(), ordered_nonce_, is_signed_by_owner(), last_order_id_};
+  for (ModelLateCancel& other : scan.cancels) {
+    if (other.nonce >> 32U == cancel.nonce >> 32U) {
+      other.nonce = cancel.nonce = std::max(other.nonce, cancel.nonce);
+      other.ordered_nonce = cancel.ordered_nonce = std::max(other.ordered_nonce, cancel.ordered_nonce);
+    } else {
+      other.nonce = other.ordered_nonce = 0;
+    }
+  }
+  scan.cancels.push_back(cancel);
+  return list_account_orders(id).size() - exempt_orders.size();
 }
 
 void ReferenceModel::cancel_in_bulk(AccountId id, CancelReason reason) {
@@ -282,7 +314,7 @@ void ReferenceModel::cancel_within_budget(AccountId id, CancelReason reason, std
   std::size_t count = 0;
   for (const auto& [client_order_id, order_id] : list_account_orders(id)) {
     ++count;
-    if (count > max_count || (count > free_count && cancel_budget_ == 0 && (free_count == 0 || !is_late()))) break;
+    if (count > max_count || (count > free_count && cancel_budget_ == 0)) break;
     if (count > free_count && cancel_budget_ > 0) --cancel_budget_;
     cancel_order(order_id, reason);
   }

@@ -139,6 +139,7 @@ struct CancelRecorded {
 };
 
 // The outcome of CancelAll. The remaining orders can no longer fill, and later blocks report their cancellation.
+// For a late cancel that exempts orders, their count is an upper bound.
 struct CancelAllAccepted {
   static constexpr std::string_view kName = "cancel_all_accepted";
   ActionIndex action_index = 0;

@@ -6,6 +6,7 @@ from heapq import heappop, heappush, nsmallest
 
 from ..codec import Record
 from .barriers import RESERVED_BARRIER_COUNT, Barriers, get_order_scope
+from .scans import ALL_MARKETS, LateCancel, Scan, list_scope
 from .state import CANCEL_REASON, EVENT, SIGNS, Account, Event, Market, Order
 from .work import Work
 
@@ -32,6 +33,8 @@ class Book(Barriers, Work):
         self.record_budget = 0
         self.cancel_cursor = self.market_cancel_cursor = 0
         self.covered_ids: dict[tuple[int, int], set[int]] = {}  # By account id and market.
+        self.scans: dict[tuple[int, int], Scan] = {}  # By account id and market, or ALL_MARKETS.
+        self.last_scan_key = (-1, ALL_MARKETS)
         self.reduce_only_orders: dict[tuple[int, int], list[Order]] = {}  # By account id and market.
         self.unfinished_cancel_alls: dict[int, Account] = {}  # By account id.
         self.recorded_cancels: dict[tuple[Account, int], tuple[int, int]] = {}  # The expiry and a serial number.
@@ -96,8 +99,14 @@ class Book(Barriers, Work):
     def list_reduce_only_orders(self, account: Account, market: Market) -> list[Order]:
         return list(self.reduce_only_orders.get((account.id, market.index), ()))[:MAX_REDUCE_ONLY_ORDER_COUNT]
 
+    def is_covered(self, order: Order) -> bool:
+        if order.is_covered or not self.scans:
+            return order.is_covered
+        scans = (self.scans.get((order.account.id, scope)) for scope in (ALL_MARKETS, order.market.index))
+        return any(scan and scan.covers_order(order) for scan in scans)
+
     def check_fillable(self, order: Order) -> str | None:
-        if self.is_cancelling(order.account) or order.is_covered:
+        if self.is_cancelling(order.account) or self.is_covered(order):
             return "cancel_all"
         if self.is_expired(order):
             return "expired"
@@ -155,39 +164,49 @@ class Book(Barriers, Work):
         self.set_unfinished_cancel_all(account, bool(account.orders))
         return len(client_order_ids)
 
+    def make_late_cancel(self) -> LateCancel:
+        return LateCancel(self.request_nonce, self.ordered_nonce, self.is_signed_by_owner)
+
     def is_later_order(self, order: Order) -> bool:
-        return (
-            self.is_ordered
-            and self.request_nonce < order.ordered_nonce <= self.ordered_nonce
-            and (order.is_signed_by_owner or not self.is_signed_by_owner)
-        )
+        return self.is_ordered and self.make_late_cancel().exempts_order(order)
 
     def is_redundant_cancel(self, orders: Collection[Order]) -> bool:
         return len(orders) < VISITS_PER_ACTION and all(
-            order.was_visited and self.is_later_order(order) for order in orders
+            order.has_paid_cancel and self.is_later_order(order) for order in orders
         )
 
-    def try_cancel_earlier_orders(self, account: Account, orders: Collection[Order], max_count: int) -> int | None:
-        """Returns how many of them await their removal, or None if no order is exempt."""
-        earlier_orders = [
-            order
-            for order in orders
-            if not self.is_later_order(order) or self.check_fillable(order) in ("cancel_all", "expired")
-        ]
-        cost = sum(order.was_visited for order in orders) // VISITS_PER_ACTION
-        if len(earlier_orders) == len(orders) or (cost and not self.charge_actions(account, cost)):
+    def try_pay_for_late_cancel(self, account: Account, exempt_orders: list[Order]) -> bool:
+        for order in exempt_orders:
+            if not order.has_paid_cancel:
+                order.has_paid_cancel = True
+                return True
+        return len(exempt_orders) < VISITS_PER_ACTION or self.charge_actions(account, 1)
+
+    def try_cancel_earlier_orders(self, account: Account, scope: int, max_count: int) -> int | None:
+        """Returns an upper bound on those that await their removal, or None if the cancel covers its whole scope."""
+        if not self.is_ordered or not self.is_late() or self.is_cancelling(account):
             return None
-        earlier_orders.sort(key=lambda order: -order.id)
-        removed_orders = sorted(earlier_orders[:max_count], key=lambda order: order.client_order_id)
-        max_ids = {order.market.index: order.id for order in reversed(earlier_orders[max_count:])}
-        for order in orders:
-            order.was_visited = True
-            if order.id <= max_ids.get(order.market.index, 0):
-                self.mark_order(order)
-        for order in removed_orders:
+        exempt_orders: list[Order] = []
+        earlier_orders: list[Order] = []
+        needs_scan = False
+        for _, order in list_scope(account, scope):
+            if needs_scan := len(exempt_orders) == VISITS_PER_ACTION or len(earlier_orders) == max_count:
+                break
+            is_exempt = self.is_later_order(order) and not self.is_covered(order) and not self.is_expired(order)
+            (exempt_orders if is_exempt else earlier_orders).append(order)
+        if needs_scan and len(self.scans) == self.limits["max_orders"]:
+            return None
+        if not earlier_orders and not self.try_pay_for_late_cancel(account, exempt_orders):
+            return None
+        for order in sorted(earlier_orders, key=lambda order: order.client_order_id):
             self.cancel_open_order(order, "cancel_all")
-        self.charge_work(self.cancel_pool, account, len(removed_orders))
-        return len(earlier_orders) - len(removed_orders)
+        self.charge_work(self.cancel_pool, account, len(earlier_orders))
+        if not needs_scan:
+            return 0
+        self.scans.setdefault((account.id, scope), Scan(account)).add_cancel(
+            self.make_late_cancel(), self.last_order_id
+        )
+        return len(account.orders) - len(exempt_orders)
 
     def mark_order(self, order: Order) -> None:
         order.is_covered = True
@@ -196,7 +215,7 @@ class Book(Barriers, Work):
     def cancel_in_bulk(self, account: Account, reason: str) -> None:
         free_count = self.limits["max_matches_per_order"]
         work_limit = self.compute_work_limit(self.cancel_pool, account)
-        max_count = work_limit if self.is_late() else min(free_count + self.cancel_budget, work_limit)
+        max_count = min(free_count + self.cancel_budget, work_limit)
         cancelled_count = self.cancel_first_orders(account, reason, max_count)
         self.charge_work(self.cancel_pool, account, cancelled_count)
         self.cancel_budget -= min(self.cancel_budget, max(0, cancelled_count - free_count))
@@ -210,10 +229,8 @@ class Book(Barriers, Work):
     def cover_orders(self, account: Account, market_index: int, orders: list[Order]) -> int:
         """Returns how many of them await their removal."""
         max_count = min(self.max_steps, self.compute_work_limit(self.cancel_pool, account))
-        oldest_id = min((order.id for order in orders), default=0)
-        visited_orders = [order for order in orders if not order.is_covered or order.id == oldest_id]
-        if (count := self.try_cancel_earlier_orders(account, visited_orders, max_count)) is not None:
-            return count + len(orders) - len(visited_orders)
+        if (count := self.try_cancel_earlier_orders(account, market_index, max_count)) is not None:
+            return count
         for order in orders:
             self.mark_order(order)
         count = self.cancel_covered_orders((account.id, market_index), max_count)
@@ -240,7 +257,7 @@ class Book(Barriers, Work):
 
     def cancel_all(self, account: Account, action_index: int) -> None:
         work_limit = self.compute_work_limit(self.cancel_pool, account)
-        remaining_count = self.try_cancel_earlier_orders(account, account.orders.values(), work_limit)
+        remaining_count = self.try_cancel_earlier_orders(account, ALL_MARKETS, work_limit)
         if account.cancel_all_deadline_ms <= self.now_ms:
             account.cancel_all_deadline_ms = 0
         if remaining_count is None:
@@ -275,6 +292,24 @@ class Book(Barriers, Work):
             self.cancel_cursor = account_id + 1
             self.cancel_budget -= max(1, self.cancel_first_orders(account, "cancel_all", max_count))
 
+    def run_scans(self) -> None:
+        visit_budget = self.cancel_budget
+        while visit_budget and self.scans:
+            _, self.last_scan_key = min((key <= self.last_scan_key, key) for key in self.scans)
+            scan, max_count = self.scans[self.last_scan_key], min(CANCELS_PER_TURN, visit_budget)
+            entries = [entry for entry in list_scope(scan.account, self.last_scan_key[1]) if entry[0] >= scan.next_key]
+            visit_budget -= max(1, min(max_count, len(entries)))
+            for _, order in entries[:max_count]:
+                if scan.covers_order(order):
+                    self.cancel_open_order(order, "cancel_all")
+                    self.cancel_budget -= 1
+            if len(entries) > max_count:
+                scan.next_key = entries[max_count][0]
+            elif scan.is_repeated:
+                scan.next_key, scan.is_repeated = 0, False
+            else:
+                del self.scans[self.last_scan_key]
+
     def run_timed_cancels(self) -> None:
         self.remove_expired_barriers(self.cancel_budget)
         self.run_cancel_alls()
@@ -282,6 +317,7 @@ class Book(Barriers, Work):
             _, turn = min((turn[0] < self.market_cancel_cursor, turn) for turn in self.covered_ids)
             self.market_cancel_cursor = turn[0] + 1
             self.cancel_budget -= self.cancel_covered_orders(turn, min(CANCELS_PER_TURN, self.cancel_budget))
+        self.run_scans()
         while self.cancel_budget and self.order_expiries and self.order_expiries[0][0] <= self.now_ms:
             if order := self.orders.get(heappop(self.order_expiries)[1]):
                 self.cancel_open_order(order, "expired")

@@ -158,7 +158,7 @@ class Orders(Matching):
         if reason := self.check_cancel_all(account):
             return reason
         old = account.orders.get(client_order_id)
-        if old is None or self.is_expired(old) or old.is_covered:
+        if old is None or self.is_expired(old) or self.is_covered(old):
             return "unknown_order"
         if self.is_overtaken(account, old.market.index, client_order_id):
             return "already_cancelled"

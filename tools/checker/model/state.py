@@ -56,7 +56,7 @@ class Order:
     is_covered: bool = False  # By an unfinished cancel_all_in_market.
     ordered_nonce: int = 0  # Of the request that placed it.
     is_signed_by_owner: bool = False
-    was_visited: bool = False
+    has_paid_cancel: bool = False
 
     def get_effective_price(self) -> int:
         market = self.market
