@@ -1,0 +1,49 @@
+# Late cancel-alls made a block take seconds
+
+Status: current.
+
+## Problem
+
+A [late cancel-all](order-after-its-cancel.md) visited its whole scope to find the orders that were sent before it. A model-run reading of the code noted that the block's work did not include those visits.
+Each took about 200 ns, and a full allowance paid for 16 million. So an account with $1.1 million could stop execution for 3 s with one request.
+
+The visits also caused two wrong answers. A cancel without the allowance for them covered the later orders too. So did one beyond its work limit, because it marked a range of order ids.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Take the visits from a pool of the block | Other accounts could empty it, and the cancel would then cover the later orders. Not built |
+| Index all orders by session and number | The key exceeds an index entry's 96 bits, and each order would pay for it. Not built |
+| Store the cancel as a condition, and scan the scope in later blocks | Chosen |
+
+## Fix
+
+A late cancel-all stops after 32 exempt orders. Its [scan](../docs/exchange-rules.md#late-cancel-alls) makes the other earlier orders unfillable at once, and the timed cancels remove them.
+A second cancel joins the scan without restarting it, or repeated cancels could keep unfillable orders in the book. Visits have their own budget, so they take nothing from expiries or liquidations.
+
+These are the execution times of one block, in one process on a shared machine with a load of 45 to 80 on 32 cores. All orders are exempt.
+
+| Accounts | Orders of each | Late cancel-alls of each | Before | After |
+|---|---|---|---|---|
+| 1 | 1,000,000 | 16 | 4.0, 3.7 and 3.4 s | Under 1 ms in all three |
+| 4 | 1,000,000 | 16 | 12.1 s | Under 1 ms |
+| 1,000 | 1,000 | 48 | 0.88 s, and later orders are cancelled | 0.18 s |
+| 2,300 | 250 | 256 | 2.2 s, and later orders are cancelled | 2.0, 2.9 and 2.0 s |
+
+The last row is a block of nearly `max_block_actions`, at 3 to 5 µs for each action. The time is now proportional to the actions, whatever the size of their scopes.
+
+The cost: earlier orders behind 32 later ones keep their margin and ids until the scan reaches them, at up to 200,000 visits a second for all accounts. `remaining_order_count` is then only an upper bound.
+A scan takes 56 bytes, and while one exists, each step of matching makes two more index lookups.
+If several trade keys share a session, a second late cancel can make one key's later order fillable again that another key's first cancel had covered. An order that the owner's cancel covers stays covered.
+
+## What remains
+
+A cancel is free while its scope has an order, so one that removes none needs a limit. The first 32 exempt orders each pay for one, and then each takes an action. Without allowance, the next covers the later orders too.
+Making it wait could delay the cancel of an earlier order beyond those 32, and cancels of open orders never wait. `OrderedRequestTest.ThirtyThirdLateCancelWithoutAllowanceLeavesLaterOrdersOpen` is expected to fail.
+
+## Tests
+
+These cases of `OrderedRequestTest` fail without the fix: `VisitsOfLateCancelsAreBoundedByTheirActionsAndTheCancelBudget`, `LateCancelsStayFinalAndExactDuringAScanAndAcrossASnapshot`,
+`SecondLateCancelWithoutAllowanceLeavesManyLaterOrdersOpen` and `LateCancelOfManyNewerOrdersOfAnotherProgramLeavesLaterOrdersOpen`. The last had also let its session's record expire in its set-up.
+`ReferenceModelTest.AgreesOnLateCancels` compares scans with the model, across forks and snapshots. It found that the first version did not rebuild their index.
