@@ -192,6 +192,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [invented-watches](invented-watches.md) | Invented watches stopped the fetching of other clients' receipts |
 | [isolated-validator-state](isolated-validator-state.md) | An isolated validator presented an old state as current |
 | [large-messages](large-messages.md) | Large results exhausted the memory, or could not be sent |
+| [late-cancel-work](late-cancel-work.md) | Late cancel-alls made a block take seconds |
 | [liquidation-backlog](liquidation-backlog.md) | Small positions delayed liquidations in another market |
 | [localnet-resume](localnet-resume.md) | A resumed localnet refused its own options, and discarded edits |
 | [losses-that-trading-permits](losses-that-trading-permits.md) | Two losses that no trading rule prevents |
