@@ -11,16 +11,10 @@ Otherwise the request ended as refused, with its cancels. Signing the cancels ag
 The next independent test sent the second trade key's request only after the resends had begun. The client had forgotten the later schedule by then, and did not check the commits that arrived during a retry delay.
 It now keeps each signer's last schedule, and checks before every attempt. `test_resends_of_a_schedule_end_once_another_trade_key_sends_a_request` fails without that. A copy that a validator already holds is not covered.
 
-## The fence
+## A reverted fence
 
-An ordered request raises the session's schedule number even if its schedule is rejected. So if the owner key signed the refused request, the client signs a *fence*: the next number, and one schedule with the invalid deadline 1.
-Once that has committed, it resends the request, whose cancels execute and whose schedule is rejected. A fence that repeats the later deadline was rejected: delayed, it could replace a still later one.
+An ordered request raises the session's schedule number even if its schedule is rejected. So if the owner key signed the refused request, the client signed a *fence*: the next number, and one schedule with the invalid deadline 1.
+Once that had committed, it resent the request, whose cancels executed and whose schedule was rejected. A fence that repeats the later deadline was rejected: delayed, it could replace a still later one.
 
-`test_refused_cancel_beside_a_schedule_is_resent_with_trade_keys[(0, 1)]` and `test_revocation_behind_a_refused_fence_undoes_no_later_request` fail without the fix. It costs one action of allowance and one commit.
-Like the other resends, it needs rules version 4 and a record for the session's barrier.
-
-Three cases still end as refused, and have no fix in the client:
-
-- A trade key signed the request, and another trade key a later one. Any request of that other key resets the fence's number, and can execute between the fence and the resend. The case `(1, 2)` is expected to fail.
-- The request is not ordered, or was restored from bytes. A fence would cover unsent requests, or has no key.
-- The request revokes a key that a later one adds. The chain rejects no revocation as late.
+The next independent, model-run test showed that the resend cancelled a trade key's order 5 s after that order's result, in 6 runs of 6: the chain exempts no trade key's order from the owner's late cancel.
+A reported refusal is less harmful, so the fence was reverted. It also did nothing for a request of a trade key, an unordered or restored one, or a revocation.

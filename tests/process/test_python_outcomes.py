@@ -253,10 +253,8 @@ def test_refused_request_does_not_replace_a_later_schedule(
     [
         (1, 0),
         (1, 1),
-        (0, 1),
-        (0, 1, 2),
         pytest.param(
-            (1, 2), marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would replace the schedule")
+            (0, 1), marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would replace the schedule")
         ),
     ],
     ids=str,
@@ -264,31 +262,6 @@ def test_refused_request_does_not_replace_a_later_schedule(
 def test_refused_cancel_beside_a_schedule_is_resent_with_trade_keys(shared_localnet, client, key, signer_indexes):
     account, deadline_ms = refuse_cancel_before_schedule(shared_localnet, client, key, signer_indexes)
     assert (account.open_order_count, account.cancel_all_deadline_ms) == (0, deadline_ms)
-
-
-@pytest.mark.parametrize("is_added_again", [False, True])
-def test_revocation_behind_a_refused_fence_undoes_no_later_request(shared_localnet, client, key, is_added_again):
-    trade_key, revoked_key = furrow.generate_key().as_trade_key(key.public_key), furrow.generate_key().public_key
-    client.execute_actions(furrow.AddTradeKey(trade_key.public_key), furrow.AddTradeKey(revoked_key))
-    revocation, fence = furrow.RevokeTradeKey(revoked_key), furrow.ScheduleCancelAll(1)
-    deadline_ms = time.time_ns() // 10**6 + 600_000
-
-    async def run_scenario(other):
-        future = await other.submit_request(other.sign_actions(revocation, furrow.ScheduleCancelAll(0)))
-        await other.execute_actions(furrow.ScheduleCancelAll(deadline_ms - 1), key=trade_key)
-        await wait_for_condition(lambda: future.done() or proxy.kept_requests[-1].actions == [fence])
-        assert not future.done()
-        await other.execute_actions(furrow.ScheduleCancelAll(deadline_ms), key=trade_key)
-        if is_added_again:
-            await other.execute_actions(furrow.AddTradeKey(revoked_key))
-        proxy.actions = []
-        return (await asyncio.gather(future, return_exceptions=True))[0], await other.fetch_account()
-
-    proxy = ScriptedProxy(client, [revocation, fence])
-    settings = {"max_faulty_endpoints": 0, "request_lifetime_s": 10 if is_added_again else 30}
-    outcome, account = run_with_proxies(shared_localnet, key, [proxy], run_scenario, **settings)
-    assert isinstance(outcome, furrow.RequestExpiredError if is_added_again else furrow.Result)
-    assert (account.cancel_all_deadline_ms, revoked_key in account.trade_keys) == (deadline_ms, is_added_again)
 
 
 def test_resends_of_a_schedule_end_once_another_trade_key_sends_a_request(shared_localnet, client, key):

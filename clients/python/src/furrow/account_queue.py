@@ -19,8 +19,6 @@ from furrow.actions import (
     contains_cancel,
     contains_order,
     is_cancel_only,
-    is_cancel_or_revocation_only,
-    list_trade_keys,
 )
 from furrow.keys import KEY_BYTES
 from furrow.nonces import is_earlier_in_session, is_ordered_nonce
@@ -37,11 +35,6 @@ def _are_dependent(first_ids: set[int] | None, second_ids: set[int] | None) -> b
 
 def _get_signer(request: Request) -> bytes:
     return request.encoded[:KEY_BYTES]
-
-
-def _can_set_schedule(submission: Submission) -> bool:
-    is_rejected = submission.is_schedule_fence or submission.has_committed_fence
-    return not is_rejected and ScheduleCancelAll in map(type, submission.actions)
 
 
 def _is_schedule_rejected(request: Request, schedule_nonces: dict[bytes, int], later_signers: set[bytes]) -> bool:
@@ -67,21 +60,21 @@ def _find_overtaken(candidates: list[Submission], successors: list[Submission]) 
     later_order_ids: set[int] | None = set()
     for submission in sorted(candidates + successors, key=lambda entry: -entry.index):
         order_ids = list_client_order_ids(submission.actions)
-        has_schedule = _can_set_schedule(submission)
+        has_schedule = ScheduleCancelAll in map(type, submission.actions)
         if submission.index in successor_indexes:
             has_successor, has_later_schedule = True, has_later_schedule or has_schedule
             later_signers.add(signer := _get_signer(submission.request))
             if has_schedule and is_ordered_nonce(submission.request.nonce):
                 schedule_nonces.setdefault(signer, submission.request.nonce)
-            added_keys |= list_trade_keys(submission.actions, AddTradeKey)
+            added_keys.update(action.trade_key for action in submission.actions if type(action) is AddTradeKey)
             if is_ordered_nonce(submission.request.nonce) and not is_cancel_only(submission.actions):
                 has_ordered_successor = True
             if order_ids is None or later_order_ids is None:
                 later_order_ids = None
             else:
                 later_order_ids |= order_ids
-        elif is_cancel_or_revocation_only(submission.actions):
-            revoked_keys = list_trade_keys(submission.actions, RevokeTradeKey)
+        elif is_cancel_only(action for action in submission.actions if type(action) is not RevokeTradeKey):
+            revoked_keys = {action.trade_key for action in submission.actions if type(action) is RevokeTradeKey}
             # The chain executes the cancels and revocations beside a rejected schedule.
             is_rejected = _is_schedule_rejected(submission.request, schedule_nonces, later_signers)
             has_safe_cancel = is_rejected and (contains_cancel(submission.actions) or bool(revoked_keys))
@@ -128,14 +121,6 @@ class AccountQueue:
         """True if the delay before the next attempt would hold back a cancel only because of other requests."""
         return self.has_unsent_cancel and not self.has_refused_cancel
 
-    def insert_submission(self, submission: Submission) -> None:
-        """Keeps `submissions` in the order of their indexes."""
-        entries = reversed(self.submissions.values())
-        successors = list(itertools.takewhile(lambda entry: entry.index > submission.index, entries))
-        self.submissions[submission.request.request_id] = submission
-        for successor in reversed(successors):
-            self.submissions.move_to_end(successor.request.request_id)
-
     def remove_submission(self, request_id: bytes) -> None:
         del self.submissions[request_id]
         self.unanswered_ids.discard(request_id)
@@ -145,12 +130,12 @@ class AccountQueue:
         oldest = self.get_oldest_submission()
         while self.early_commits and self.early_commits[0].index < oldest.index:
             self.early_commits.popleft()
-        if submission.index > oldest.index and not submission.is_schedule_fence:
+        if submission.index > oldest.index:
             self.early_commits.append(submission)
 
     def prune_early_commits(self) -> None:
         """Keeps each signer's last schedule, which a resend could replace after a request of another trade key."""
-        schedules = (entry for entry in self.early_commits if _can_set_schedule(entry))
+        schedules = (entry for entry in self.early_commits if ScheduleCancelAll in map(type, entry.actions))
         by_signer = {_get_signer(entry.request): entry for entry in sorted(schedules, key=lambda entry: entry.index)}
         self.early_commits = deque(by_signer.values())
 

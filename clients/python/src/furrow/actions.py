@@ -129,15 +129,6 @@ def contains_order(actions: Iterable[Action]) -> bool:
     return any(isinstance(action, (PlaceOrder, ReplaceOrder)) for action in actions)
 
 
-def is_cancel_or_revocation_only(actions: Iterable[Action]) -> bool:
-    return is_cancel_only(action for action in actions if type(action) is not RevokeTradeKey)
-
-
-def list_trade_keys(actions: Iterable[Action], action_type: type[AddTradeKey] | type[RevokeTradeKey]) -> set[bytes]:
-    key_actions = (action for action in actions if isinstance(action, (AddTradeKey, RevokeTradeKey)))
-    return {action.trade_key for action in key_actions if type(action) is action_type}
-
-
 def contains_cancel(actions: Iterable[Action]) -> bool:
     return any(isinstance(action, (CancelOrder, CancelOrderById, CancelAll, CancelAllInMarket)) for action in actions)
 

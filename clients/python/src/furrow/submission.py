@@ -77,9 +77,6 @@ class Submission:
     # A cancel's outcome waits for those of its copies, each of which has it as its `original`.
     original: "Submission | None" = None
     undecided_copy_count: int = 0
-    is_schedule_fence: bool = False
-    awaits_fence: bool = False  # It is resent once its fence commits.
-    has_committed_fence: bool = False  # The chain rejects its ScheduleCancelAll.
     _outcome: Result | FurrowError | None = None
     pending_block_id: bytes | None = None
     _actions: list[Action] | None = None

@@ -23,7 +23,6 @@ from furrow.monitor import ChainMonitor
 from furrow.proofs import EventProof, ProofVerifier
 from furrow.request_connection import RequestConnection
 from furrow.requests import Accepted, PendingEvents, Refused, Request, Result
-from furrow.schedule_fences import ScheduleFences
 from furrow.session import Session
 from furrow.submission import (
     IMMEDIATE_REFUSALS,
@@ -61,7 +60,6 @@ class Submitter:
         self._session = session
         self._commit_latency = LatencyEstimator()
         self._cancel_copier = CancelCopier(verifier.chain_id)
-        self._schedule_fences = ScheduleFences(verifier.chain_id)
         # Each submission is in the queue of its account until its lifetime ends, and in `_watched` afterwards.
         self._submissions: dict[bytes, Submission] = {}
         self._queues: dict[bytes, AccountQueue] = {}
@@ -107,16 +105,10 @@ class Submitter:
         submission.is_resubmission, request.may_be_held = request.may_be_held, True
         submission.deadline += max(0.0, submission.get_remaining_lifetime_s())
         self._submissions[request.request_id] = submission
-        self._schedule_fences.record_submission(submission)
-        self._enqueue_submission(submission)
-        return submission
-
-    def _enqueue_submission(self, submission: Submission) -> None:
-        request = submission.request
         if (queue := self._queues.get(request.account_key)) is None:
             queue = self._queues[request.account_key] = AccountQueue(endpoint=self._choose_best_endpoint())
-        queue.insert_submission(submission)
-        submission.send_time = time.monotonic()
+        queue.submissions[request.request_id] = submission
+        submission.send_time = now
         if queue.endpoint is not None and not queue.declined:
             queue.unanswered_ids.add(request.request_id)
             self._open_connection(queue.endpoint).send_request(submission)
@@ -126,6 +118,7 @@ class Submitter:
                 self._start_attempt(queue)
         if self._timer is None:
             self._schedule_timer(was_delayed=False)
+        return submission
 
     def _open_connection(self, endpoint: str) -> RequestConnection:
         if (connection := self._connections.get(endpoint)) is None:
@@ -160,15 +153,8 @@ class Submitter:
         self._remove_from_queue(submission)
         del self._submissions[submission.request.request_id]
         self._session.record_outcome(submission.request)
-        submission.awaits_fence = False
         self._add_copies(submission, self._cancel_copier.sign_order_cancels(submission, outcome))
         submission.set_outcome(outcome)
-        if submission.is_schedule_fence:
-            original = self._schedule_fences.remove_fence(submission)
-            if isinstance(outcome, Result) and original.awaits_fence and original.refusal_reason is None:
-                original.has_committed_fence = True
-                self._remove_from_queue(original)
-                self._enqueue_submission(original)
 
     def _end_as_unknown(self, submission: Submission, reason: str) -> None:
         self._end_submission(submission, OutcomeUnknownError(submission.describe_failure(reason), submission.request))
@@ -208,12 +194,6 @@ class Submitter:
 
     def _stop_overtaken_submissions(self, queue: AccountQueue) -> None:
         for submission in queue.list_overtaken_submissions():
-            successors = itertools.chain(queue.submissions.values(), queue.early_commits, self._watched.values())
-            if fence := self._schedule_fences.create_fence(submission, successors):
-                self._submissions[fence.request.request_id] = fence
-                queue.insert_submission(fence)  # The next attempt sends it.
-                self._start_watching(submission)
-                continue
             reason = "it was refused and a later request was accepted, so a resend would execute out of order"
             self._stop_sending(submission, reason, self._transport.agreement_count)
         queue.prune_early_commits()
