@@ -14,11 +14,13 @@ A new disk has no pruning marker. Downloaded history is smaller than the peers' 
 
 `HistoryResponse` names the last height that the peer lacks because of its limits. Heights that more than f peers with no lower limit have pruned are not counted, and the node reports them onwards in the same way. This changes no download.
 
-Ignoring every leading gap under a size limit was rejected, because it would hide a real loss. The height is not stored: if all nodes restart while at most f have a marker, the alarm returns until they prune.
+Ignoring every leading gap under a size limit was rejected, because it would hide a real loss.
+
+The next independent test broke the first version twice. Peers that had raised their limit still reported their old marker, which hid a real loss; they now report it only if their present limits exclude its heights. And a restored backup failed `inspect verify`; the node now stores the height as its own marker.
 
 ## Tests
 
-`PrunedGapTest.IsNotLostIfMoreThanFPeersWithNoLowerLimitHavePrunedIt`.
+`PrunedGapTest.IsNotLostIfMoreThanFPeersWithNoLowerLimitHavePrunedIt` and `HistoryTest.NodeReportsNoHeightsThatItPrunedUnderALowerLimit`.
 
 ## Cost
 

@@ -139,8 +139,13 @@ struct StoreBackfill {
   std::shared_ptr<const QuorumCertificate> certificate;
 };
 
+// From sync: the missing heights up to `height` count as pruned, because peers with no lower limits have pruned them.
+struct MarkPrunedHistory {
+  Height height;
+};
+
 // Input of the snapshot writer, which does all the writing that no vote or commit waits for.
-using SnapshotWriterInput =
-    std::variant<WriteSnapshot, SnapshotChunkRead, PrepareSpareSegment, SealSegment, PruneHistory, StoreBackfill>;
+using SnapshotWriterInput = std::variant<WriteSnapshot, SnapshotChunkRead, PrepareSpareSegment, SealSegment,
+                                         PruneHistory, StoreBackfill, MarkPrunedHistory>;
 
 }  // namespace furrow

@@ -43,7 +43,7 @@ class Backfill {
     return checked_.scope == scope && sources_.get_gaps().empty();
   }
   [[nodiscard]] std::uint64_t count_missing_heights() const { return sources_.count_missing_heights(); }
-  [[nodiscard]] Height get_pruned_height() const { return sources_.get_pruned_height(); }
+  [[nodiscard]] Height get_reported_pruned_height() const { return sources_.get_reported_pruned_height(); }
 
  private:
   // The extent of one FindMissingHistory.

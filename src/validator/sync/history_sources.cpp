@@ -125,6 +125,12 @@ std::vector<HeightRange> HistorySources::find_confirmed_ranges() const {
   return ranges;
 }
 
+Height HistorySources::get_reported_pruned_height() const {
+  // A gap below the marker is within the present limits, so lower ones have pruned it.
+  const bool is_marker_current = gaps_.empty() || gaps_.front().after >= pruned_height_;
+  return is_marker_current ? get_pruned_height() : peer_pruned_height_;
+}
+
 Height HistorySources::find_confirmed_pruned_height() const {
   if (gaps_.empty()) return {};
   std::vector<Height> heights(peers_.size());
@@ -147,6 +153,10 @@ void HistorySources::report_lost_ranges(std::vector<HeightRange> lost_ranges) {
                 "sync: the history lacks heights {} to {}, and none of {} connected validators serves them; only a "
                 "backup or a node that has not pruned them can restore them",
                 range.after + 1, range.last, context_.links.get_connected_peers().size());
+  }
+  if (const Height height = find_highest_height(lost_ranges, peer_pruned_height_); height > pruned_height_) {
+    pruned_height_ = height;
+    context_.component.outbox.send<SnapshotWriterInput>(MarkPrunedHistory{height});
   }
   lost_ranges_ = std::move(lost_ranges);
   lost_heights_.set(static_cast<std::int64_t>(count_heights(unpruned_ranges)));

@@ -50,8 +50,8 @@ class HistorySources {
 
   [[nodiscard]] const std::vector<HeightRange>& get_gaps() const { return gaps_; }
   void set_pruned_height(Height height) { pruned_height_ = height; }
-  // Heights up to this one that no peer serves count as neither missing nor lost.
-  [[nodiscard]] Height get_pruned_height() const { return std::max(pruned_height_, peer_pruned_height_); }
+  // For HistoryResponse::pruned_height.
+  [[nodiscard]] Height get_reported_pruned_height() const;
   [[nodiscard]] std::uint64_t count_missing_heights() const;
   // Whether a peer has, or may have, some of the gaps.
   [[nodiscard]] bool is_waiting() const { return !gaps_.empty() && is_waiting_; }
@@ -69,6 +69,8 @@ class HistorySources {
     std::uint64_t short_step_heights = 16;  // The limit of a step that delays confirmed heights.
   };
 
+  // Heights up to this one that no peer serves count as neither missing nor lost.
+  [[nodiscard]] Height get_pruned_height() const { return std::max(pruned_height_, peer_pruned_height_); }
   void send_requests(NextDeadline& deadline);
   // The most connected peers that may be faulty.
   [[nodiscard]] std::size_t count_tolerated_peers() const;

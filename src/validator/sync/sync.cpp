@@ -53,7 +53,7 @@ class Sync final : public Component<SyncInput> {
       backfill_.pause_download();
     }
     server_.set_backfilling(!backfill_.is_complete(restored_height_));
-    server_.set_pruned_height(backfill_.get_pruned_height());
+    server_.set_pruned_height(backfill_.get_reported_pruned_height());
   }
 
   void handle_input(FromPeer<SyncPeerMessage> input) {

@@ -266,11 +266,39 @@ TEST_P(PrunedGapTest, IsNotLostIfMoreThanFPeersWithNoLowerLimitHavePrunedIt) {
   wait_until_complete();
   EXPECT_EQ(count_lost_heights(), GetParam().expected_lost_count);
   EXPECT_EQ(static_cast<std::int64_t>(get_status().missing_height_count), GetParam().expected_lost_count);
+  run_for(2s);
+  const Height marked_height = client->list_messages<SyncInput, MissingHistoryFound>().back().pruned_height;
+  EXPECT_EQ(20 - static_cast<std::int64_t>(marked_height.value), GetParam().expected_lost_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Limits, PrunedGapTest,
                          testing::Values(PrunedGap{100 * kMebibyte, 2, 5}, PrunedGap{100 * kMebibyte, 1, 20},
                                          PrunedGap{200 * kMebibyte, 3, 20}, PrunedGap{0, 3, 20}));
+
+TEST_F(HistoryTest, NodeReportsNoHeightsThatItPrunedUnderALowerLimit) {
+  const auto restart_and_fetch_pruned_height = [&] {
+    connect_and_catch_up();
+    run_for(5s);
+    const SyncRequest request{1, HistoryRequest{std::vector{HeightRange{.last = chain.get_height()}}}};
+    client->process_message<SyncInput>(FromPeer<SyncPeerMessage>{1, request});
+    for (auto& [peer, message] : client->peer_messages) {
+      if (const auto* history = find_response_body<HistoryResponse>(message))
+        return std::optional{history->pruned_height};
+    }
+    return std::optional<Height>{};
+  };
+  options.storage = {.segment_bytes = 1, .snapshot_interval_blocks = 2, .min_compaction_gain_percent = 100};
+  options.storage.retention_age_s = 3;
+  connect_and_catch_up();
+  for (int index = 0; index < 60; ++index) {
+    commit_block();
+    apply_commit(*client, chain.commits.back());
+  }
+  run_for(5s);
+  EXPECT_GT(restart_and_fetch_pruned_height(), Height{});
+  options.storage.retention_age_s = 3'600;
+  EXPECT_EQ(restart_and_fetch_pruned_height(), Height{});
+}
 
 TEST_F(HistoryTest, GapAtAllPeersDoesNotBlockOlderHeights) {
   server_options.storage = {.segment_bytes = 1, .snapshot_interval_blocks = 2, .min_compaction_gain_percent = 100};
