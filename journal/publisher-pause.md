@@ -12,12 +12,14 @@ The command assumed that it wakes up when input arrives, and that any available 
 
 ## Fix
 
-It polls its input every 50 ms, and dates each line from when the input was last seen empty before the line's first byte. It reads only what is available. After a backlog that may have filled the pipe, it waits 50 ms for the line that the blocked writer holds. A delay inside the feed remains invisible, because lines carry no time.
+It polls its input every 50 ms, and dates each line from when the input was last seen empty before the line's first byte. It reads only what is available. A backlog may have blocked the feed, so it is read for a quarter of its age, up to 5 s, or until the input pauses for an eighth of that time. A delay inside the feed remains invisible, because lines carry no time.
+
+The next independent test broke the first version twice. It read a backlog for only 100 ms and dated the rest as current, and a read error dropped the lines before it. Reading until the input is empty was rejected, because a feed that never pauses would then never be current.
 
 ## Tests
 
-`test_publisher_dates_a_line_from_before_its_own_pause` and `test_publisher_sends_the_lines_before_an_incomplete_one` in `tests/process/test_client_command_faults.py`.
+`test_publisher_dates_*` and `test_publisher_sends_*` in `tests/process/test_client_command_faults.py`.
 
 ## Cost
 
-A backlog of 4 KiB or more is published 50 ms later.
+After a long pause or outage, a fast feed is current again up to 5 s later.

@@ -17,6 +17,8 @@ constexpr std::size_t kMaxLineBytes = kMebibyte;
 // An input that never pauses is published after this long.
 constexpr std::chrono::milliseconds kMaxMergeDuration{100};
 constexpr std::chrono::milliseconds kPollInterval{50};
+// A backlog is read for a quarter of its age, up to this long, or until the input pauses for an eighth of that time.
+constexpr std::chrono::seconds kMaxBacklogReadDuration{5};
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 using Prices = std::map<exchange::MarketId, exchange::Price>;
@@ -63,7 +65,8 @@ class PriceReader {
   explicit PriceReader(const exchange::ExchangeConfig& config) : config_{config} {}
 
   [[nodiscard]] bool has_ended() const { return has_ended_; }
-  [[nodiscard]] bool has_invalid_line() const { return has_invalid_line_; }
+  // Fails after an invalid line or a failed read.
+  [[nodiscard]] Result<void> get_status() const { return status_; }
 
   // Waits for input and merges the lines that end without a pause. Returns their prices by publish time, oldest first.
   std::vector<std::pair<UnixTimeMs, Prices>> read_prices() {
@@ -73,12 +76,13 @@ class PriceReader {
       input_time_ = poll_time + 2 * kPollInterval;  // Unless the process is paused, the next poll has ended by then.
     }
     Duration read_time = read_time_since_boot();
-    const bool has_backlog = input_time_ < read_time;
     input_time_ = std::min(input_time_, read_time);
-    const Duration deadline = read_time + kMaxMergeDuration;
+    const auto backlog_duration = std::chrono::ceil<std::chrono::milliseconds>(
+        std::min<Duration>((read_time - input_time_) / 4, kMaxBacklogReadDuration));
+    const Duration deadline = read_time + std::max(kMaxMergeDuration, backlog_duration);
     for (std::size_t byte_count = read_input();; byte_count += read_input()) {
-      // A backlog may have filled a pipe. Its writer then holds another old line.
-      const auto timeout = has_backlog && byte_count >= PIPE_BUF ? kPollInterval : std::chrono::milliseconds{};
+      // A backlog may have filled a pipe. Its writer then holds further old lines.
+      const auto timeout = byte_count >= PIPE_BUF ? backlog_duration / 8 : std::chrono::milliseconds{};
       read_time = read_time_since_boot();
       if (has_ended_ || read_time >= deadline || !wait_for_input(timeout)) break;
     }
@@ -106,8 +110,9 @@ class PriceReader {
   std::size_t read_input() {
     const ssize_t byte_count = TEMP_FAILURE_RETRY(::read(STDIN_FILENO, buffer_.data(), buffer_.size()));
     if (byte_count < 0) {
-      fail_command(ExitCode::failure,
-                   make_error("cannot read standard input: {}", std::generic_category().message(errno)));
+      status_ = make_error("cannot read standard input: {}", std::generic_category().message(errno));
+      has_ended_ = true;
+      return 0;
     }
     for (const char character : std::span{buffer_}.first(byte_count)) {
       if (line_.empty()) line_time_ = input_time_;
@@ -127,7 +132,7 @@ class PriceReader {
     const Result<Prices> prices = parse_line(std::exchange(line_, {}));
     if (!prices) {
       print_diagnostic(fmt::format("line {}: {}", line_number_, prices.error().message));
-      has_invalid_line_ = true;
+      status_ = make_error("some lines were invalid");
       return;
     }
     for (const auto& [market, price] : *prices) {
@@ -161,7 +166,7 @@ class PriceReader {
   std::map<Duration, Prices> prices_by_time_;
   UnixTimeMs publish_time_ms_ = 0;
   bool has_ended_ = false;
-  bool has_invalid_line_ = false;
+  Result<void> status_;
 };
 
 Prices parse_arguments(const exchange::ExchangeConfig& config, const std::vector<std::string>& arguments) {
@@ -206,7 +211,7 @@ void publish_prices(const PublishArguments& arguments) {
     }
   }
   if (failure) std::rethrow_exception(failure);
-  if (reader.has_invalid_line()) fail_command(ExitCode::failure, make_error("some lines were invalid"));
+  unwrap_or_fail(reader.get_status(), ExitCode::failure);
   if (!has_prices) fail_command(ExitCode::failure, make_error("standard input ended without a price"));
 }
 

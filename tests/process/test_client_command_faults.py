@@ -22,7 +22,15 @@ from furrow import frames
 from furrow.keys import SIGNATURE_BYTES
 from furrow.requests import REQUEST_BODY_CODEC
 from localnet import TIMEOUT_S, ExitCode, build_preload_environment, make_command, wait_until
-from python_client_support import Proxy, QueryProxy, decode_request, list_endpoints, wait_for_condition
+from python_client_support import (
+    EXAMPLE_ENVIRONMENT,
+    Proxy,
+    QueryProxy,
+    decode_request,
+    list_endpoints,
+    make_example_command,
+    wait_for_condition,
+)
 
 ORDER = ("order", "place", "--side", "buy", "--price", 990, "--quantity", 1)
 
@@ -515,12 +523,18 @@ class PriceRecordingProxy(Proxy):
 
 
 @pytest.fixture
-def publisher(shared_localnet, start_proxy):
+def publisher(request, shared_localnet, start_proxy):
     """A publish-prices process. Its `updates` are the markets of its requests by publish time."""
     proxy = PriceRecordingProxy()
-    options = ("--key", shared_localnet.description["oracle_key_files"][0], "--endpoints", start_proxy(proxy))
-    command = make_command("order", "publish-prices", "--localnet", shared_localnet.directory, *options)
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as process:
+    key_file, url = shared_localnet.description["oracle_key_files"][0], start_proxy(proxy)
+    options = ("--localnet", shared_localnet.directory, "--key", key_file, "--endpoints", url)
+    command = make_command("order", "publish-prices", *options)
+    if getattr(request, "param", None) == "example":
+        command = make_example_command("oracle_publisher.py", shared_localnet, key_file)
+        command[2] = url
+    with subprocess.Popen(
+        command, env=EXAMPLE_ENVIRONMENT, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
+    ) as process:
         process.updates = proxy.updates
         yield process
         process.kill()
@@ -550,6 +564,38 @@ def test_publisher_sends_the_lines_before_an_incomplete_one(publisher):
     assert list(publisher.updates.values()) == [[5], [6], [7]]
     _, interrupted_time_ms, last_time_ms = publisher.updates
     assert interrupted_time_ms + 500 < min(write_time_ms, last_time_ms)
+
+
+@pytest.mark.parametrize("publisher", ["command", "example"], indirect=True)
+def test_publisher_dates_a_long_backlog_from_before_its_own_pause(publisher):
+    publisher.stdin.write(b'{"M6-PERP": 1000}\n')
+    assert select.select([publisher.stdout], [], [], TIMEOUT_S)[0], "the first line has no result"
+    publisher.send_signal(signal.SIGSTOP)
+    os.waitpid(publisher.pid, os.WUNTRACED)
+    pause_time_ms = time.time() * 1_000
+    backlog = b'{"M6-PERP": 1000}\n' + b"\t" * 999 + b"\n"
+    threading.Timer(20, publisher.send_signal, [signal.SIGCONT]).start()
+    publisher.stdin.write(backlog * 3_000)
+    deadline = time.monotonic() + 0.2
+    while time.monotonic() < deadline:
+        publisher.stdin.write(backlog * 10)
+        time.sleep(0.001)
+    publisher.communicate(b'{"M7-PERP": 1000}\n', TIMEOUT_S)
+    assert 7 in publisher.updates[max(publisher.updates)]
+    assert max(publisher.updates) < pause_time_ms + 500
+
+
+def test_publisher_sends_the_lines_before_a_read_error(shared_localnet):
+    master, slave = os.openpty()
+    os.write(slave, b'{"M7-PERP": 1000}\n')
+    os.close(slave)
+    options = ("--key", shared_localnet.description["oracle_key_files"][0], "--localnet", shared_localnet.directory)
+    with os.fdopen(master) as feed:
+        command = make_command("order", "publish-prices", *options)
+        result = subprocess.run(command, stdin=feed, capture_output=True, text=True, timeout=TIMEOUT_S, check=False)
+    assert "committed" in result.stdout
+    assert "cannot read standard input" in result.stderr
+    assert result.returncode == ExitCode.FAILURE
 
 
 class PageReversingProxy(Proxy):

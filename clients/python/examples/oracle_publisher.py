@@ -13,7 +13,8 @@ from decimal import Decimal
 import furrow
 
 MAX_LINE_BYTES = 1 << 20
-MAX_READS_PER_BATCH = 32
+MAX_BATCH_BYTES = 1 << 27
+MAX_BACKLOG_READ_S = 5.0
 POLL_INTERVAL_S = 0.05
 
 
@@ -30,14 +31,16 @@ def read_chunks() -> Iterator[tuple[float, bytes]]:
             poll_time = start_time
             continue
         now = time.time()
-        input_time, chunks = min(now, poll_time + 2 * POLL_INTERVAL_S), []
+        input_time, batch = min(now, poll_time + 2 * POLL_INTERVAL_S), bytearray()
+        # A backlog may have blocked the feed, which then holds further old lines.
+        read_duration_s = min((now - input_time) / 4, MAX_BACKLOG_READ_S)
+        deadline = now + max(read_duration_s, 2 * POLL_INTERVAL_S)
         while chunk := os.read(sys.stdin.fileno(), MAX_LINE_BYTES):
-            chunks.append(chunk)
+            batch += chunk
             poll_time = time.time()
-            # A backlog may have filled a pipe, whose writer then holds another old line.
-            if len(chunks) == MAX_READS_PER_BATCH or not wait_for_input(POLL_INTERVAL_S if input_time < now else 0):
+            if poll_time >= deadline or len(batch) >= MAX_BATCH_BYTES or not wait_for_input(read_duration_s / 8):
                 break
-        yield input_time, b"".join(chunks)
+        yield input_time, bytes(batch)
         if not chunk:
             return
 
