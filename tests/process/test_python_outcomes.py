@@ -437,7 +437,6 @@ def test_exported_requote_that_overtakes_nothing_leaves_the_order_ids_usable(sha
 def test_resubmitted_requote_cancels_no_order_in_flight(shared_localnet, key):
     async def run_scenario(client):
         result = await client.execute_actions(furrow.CancelAll(), replace(BID, client_order_id=2))
-        await wait_for_condition(lambda: time.time() > result.time_ms / 1000 + 1.1)
         requests = client.sign_actions(BID), result.request
         await asyncio.gather(*[await client.submit_request(request) for request in requests])
         return [order.client_order_id for order in await client.fetch_open_orders()]

@@ -25,10 +25,10 @@ def _find_receipt_position(result: Result) -> tuple[int, int, int]:
     )
 
 
-def _has_executed_before_submission(submission: Submission, result: Result) -> bool:
-    """True if the request was submitted again only to learn its outcome."""
+def _may_have_executed_before_submission(submission: Submission, result: Result) -> bool:
+    """True if the request may have been submitted again only to learn its outcome."""
     submission_time = time.time() - (time.monotonic() - submission.start_time)
-    return submission.is_resubmission and result.time_ms / 1000 < submission_time - BLOCK_TIME_MARGIN_S
+    return submission.is_resubmission or result.time_ms / 1000 < submission_time - BLOCK_TIME_MARGIN_S
 
 
 def _can_execute_after(order: Submission, position: tuple[int, int, int]) -> bool:
@@ -74,7 +74,7 @@ class CancelCopier:
         uncovered_orders = self._uncovered_orders.pop(submission.request.request_id, None)
         if not uncovered_orders or not isinstance(outcome, Result):
             return []
-        if _has_executed_before_submission(submission, outcome):
+        if _may_have_executed_before_submission(submission, outcome):
             return []
         position = _find_receipt_position(outcome)
         orders = {order.index: order for group in uncovered_orders.values() for order in group}
