@@ -12,7 +12,7 @@ The command detected the work limit only by a truncated order. A `fill_or_kill` 
 
 ## Fix
 
-A request with a `fill_or_kill` row waits for all earlier commits, so it finds the block's work unused. `cancel_all_in_progress` fails the command. Estimating the used work was rejected, because rejected orders do not report theirs.
+A request with a `fill_or_kill` row waits for all earlier commits, so it finds the block's work unused. After an unfinished `cancel_all`, any `cancel_all_in_progress`, `match_limit` or `fill_or_kill_unfilled` fails the command. The first version checked only the first of these, and the next independent test lost other accounts' fills. Estimating the used work was rejected, because rejected orders do not report theirs.
 
 ## Tests
 

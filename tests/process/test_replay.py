@@ -6,6 +6,8 @@ import json
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from localnet import ExitCode, Localnet, wait_until
 
 
@@ -59,11 +61,17 @@ def test_work_limit_of_a_block_rejects_no_fill_or_kill_row(start_localnet, tmp_p
     assert len(result.stdout.splitlines()) == 1 + 50 * 160
 
 
-def test_replay_fails_if_an_unfinished_cancel_all_rejects_a_row(start_localnet, tmp_path):
+@pytest.mark.parametrize(
+    "last_row",
+    ["maker,place,1000,sell,100000,100", "taker,place,1,buy,100000,100", "taker,place,1,buy,100000,100,fill_or_kill"],
+)
+def test_replay_fails_if_an_unfinished_cancel_all_rejects_a_row(start_localnet, tmp_path, last_row):
     parameters_file, actions_file = tmp_path / "parameters.json", tmp_path / "actions.csv"
-    parameters_file.write_text(json.dumps({"exchange": {"limits": {"max_matches_per_order": 50}}}))
-    rows = [f"maker,place,{index},sell,100000,100" for index in range(1_001)]
-    rows.insert(-1, "maker,cancel_all")
-    actions_file.write_text("\n".join(["account,action,order_id,side,price_ticks,quantity_lots", *rows]))
+    parameters_file.write_text(
+        json.dumps({"exchange": {"limits": {"max_matches_per_order": 50, "max_bulk_cancels_per_second": 10}}})
+    )
+    rows = [f"maker,place,{index},sell,100000,100" for index in range(1_000)]
+    header = "account,action,order_id,side,price_ticks,quantity_lots,time_in_force"
+    actions_file.write_text("\n".join([header, *rows, "maker,cancel_all", last_row]))
     localnet = start_localnet("--parameters", parameters_file)
     assert "line 1003" in localnet.run_client("replay", actions_file, expected_exit_code=ExitCode.FAILURE).stderr

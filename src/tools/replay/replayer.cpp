@@ -65,24 +65,37 @@ std::vector<RowSpan> group_rows(RowSpan rows) {
   return groups;
 }
 
+// Until the orders of a cancel_all are removed, they block their account and use up the steps of takers.
+bool can_result_from_unfinished_cancel(const exchange::Event& event) {
+  if (const auto* reject = std::get_if<exchange::ActionRejected>(&event)) {
+    return reject->reason == exchange::RejectReason::cancel_all_in_progress ||
+           reject->reason == exchange::RejectReason::fill_or_kill_unfilled;
+  }
+  const auto* remainder = std::get_if<exchange::RemainderCancelled>(&event);
+  return remainder != nullptr && remainder->reason == exchange::CancelReason::match_limit;
+}
+
 Result<void> record_events(RowSpan rows, Height height, ByteView encoded_events, std::size_t max_matches_per_order,
                            ReplayResult& result, std::ostream& output) {
   std::size_t action_index = 0;
   std::size_t step_count = 0;  // Of that action.
   for (const exchange::Event& event : client::decode_events(encoded_events)) {
     if (action_index == rows.size()) break;
+    if (const auto* cancel = std::get_if<exchange::CancelAllAccepted>(&event);
+        cancel != nullptr && cancel->remaining_order_count != 0)
+      result.unfinished_cancel_line = rows[action_index].line_number;
+    if (result.unfinished_cancel_line != 0 && can_result_from_unfinished_cancel(event)) {
+      return make_error(
+          "line {} failed after the cancel_all in line {} exceeded a block's work limit; replace that with a cancel "
+          "row for each order",
+          rows[action_index].line_number, result.unfinished_cancel_line);
+    }
     if (const auto* fill = std::get_if<exchange::Fill>(&event)) {
       ++result.fill_count;
       output << fmt::format("{},{},{},{},{},{},{},{},{}\n", rows[action_index].line_number, height, fill->trade_id,
                             fill->market, enum_to_string(fill->taker_side, ""), fill->price, fill->quantity,
                             fill->maker.client_order_id, fill->taker.client_order_id);
     } else if (const auto* reject = std::get_if<exchange::ActionRejected>(&event)) {
-      if (reject->reason == exchange::RejectReason::cancel_all_in_progress) {
-        return make_error(
-            "line {} was rejected because an earlier cancel_all exceeded the work limit of height {}; "
-            "replace that cancel_all with a cancel row for each order",
-            rows[action_index].line_number, height);
-      }
       ++result.reject_counts[enum_to_string(reject->reason, "")];
     } else if (const auto* remainder = std::get_if<exchange::RemainderCancelled>(&event)) {
       if (remainder->reason == exchange::CancelReason::match_limit && step_count < max_matches_per_order) {
