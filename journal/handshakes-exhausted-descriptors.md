@@ -12,7 +12,7 @@ Only the gateway's connections were fitted to the limit. 256 unfinished handshak
 
 ## Fix
 
-`network.max_unauthenticated_connections` is lowered to a quarter of the limit. The gateway leaves at least twice that free under the default.
+Unfinished handshakes take at most a quarter of the limit, and the gateway leaves their descriptors free. The first version left out the two handshakes for each peer, and the gateway's reserve ignored the setting and the followers; the next independent test exhausted both.
 
 ## Tests
 
@@ -20,4 +20,4 @@ Only the gateway's connections were fitted to the limit. 256 unfinished handshak
 
 ## Cost
 
-None with a limit of 1,024 or more.
+None with the service's limit of 65,536.

@@ -22,6 +22,8 @@ struct Options {
   std::vector<AddressRange> trusted_proxies;
   // On a follower, the only validators that it dials.
   std::vector<PeerIndex> upstreams;
+  // The file descriptors that the peer listener can give to strangers and followers.
+  std::size_t extra_peer_descriptor_count = 0;
 
   // The history index is kept here, and grows only while the disk has more than index_min_free_bytes free.
   std::filesystem::path index_directory;

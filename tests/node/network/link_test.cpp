@@ -206,7 +206,7 @@ TEST(LinkTest, EvictsUnauthenticatedConnectionsOfTheBusiestSource) {
 }
 
 TEST(LinkTest, HandshakesTakeAQuarterOfALowOpenFileLimit) {
-  constexpr std::int64_t kLimit = 256 / 4 + 2 * 4;
+  constexpr std::int64_t kLimit = 256 / 4;
   rlimit original{};
   ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original), 0);
   const rlimit lowered{256, original.rlim_max};
