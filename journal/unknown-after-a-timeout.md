@@ -24,9 +24,11 @@ Four validators and a follower on one shared machine, with a packet-level link e
 
 None of those queries was refused. Of 200 ids that were never sent, up to 32 got `syncing` with the packet loss, and at most one otherwise.
 
+The next independent test found four faults, which are fixed. A validator without links, or with one peer of six, still answered `unknown` for 3 s. A request that a peer had proven became `unknown` after 25 s without links. And other clients' watches got every query refused, because they shared one limit.
+
 **Cost.** Two new peer messages, at most ten a second to each peer. At a validator, `unknown` takes a round trip and 250 to 350 ms instead of no time. At a follower it takes that instead of 0.1 s on a local network,
 and 2.0 s instead of 0.85 s at a round trip of 250 ms. A node that cannot confirm its state, such as a follower of a halted chain, answers 503. An expired resend can wait 3 s longer for `unknown`.
 
-**Limit.** A commit of which none of the f + 1 peers knows yet is still missed. That can last up to 3 s if all of them are themselves behind slow links.
+**Limit.** A commit of which none of the f + 1 peers knows yet is still missed. That can last up to 3 s if all of them are themselves behind slow links, or if a follower is cut off together with its remaining upstreams.
 
 **Tests.** `LaggingFollowerTest.CallsNoCommittedRequestUnknownWhileItsPeerIsSlow`, `StatusQueryTest` and `ValidatorStatusQueryTest`.

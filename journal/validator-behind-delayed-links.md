@@ -23,6 +23,8 @@ Four validators on one shared machine, with a packet-level link emulator, one or
 
 No query was answered `syncing` at a round trip of 240 to 250 ms with a clock 1.95 s off, 2% loss, 5,000 orders/s, or one or two validators down, nor with one link delayed by 5 s.
 
+The next independent test saw a lag of 4.3 s with a `max_round_trip_ms` of 2,000, so that parameter now counts for at most 350 ms.
+
 **Cost.** Round trips of over 1.25 s to more than f validators get some queries refused although the state is under 3 s behind. At a round trip of 250 ms, a known lag is refused from 2 or 2.5 s instead of 3 s.
 
 **Limit.** While over f validators, itself included, seem timely, a validator judges its block's age by its own clock. Faulty peers can seem timely, so with them a slow clock hides up to 2 s more.

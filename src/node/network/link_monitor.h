@@ -29,6 +29,8 @@ class LinkMonitor {
   static constexpr int kLaneTimeoutTicks = 60;
   // What queues and retransmissions may add to a heartbeat's round trip before the link counts as delayed.
   static constexpr std::chrono::seconds kDelayTolerance{1};
+  // A longer `max_round_trip` would let a link that is not delayed hide a lag of 3 s.
+  static constexpr std::chrono::milliseconds kMaxToleratedRoundTrip{350};
 
   // Returns an error if the link is dead.
   [[nodiscard]] Result<void> advance_tick(const PerLane<LaneActivity>& activity);
@@ -42,7 +44,8 @@ class LinkMonitor {
   // Whether the peer may have sent its latest heartbeat earlier than `max_round_trip` and kDelayTolerance explain.
   // Unlike get_round_trip(), it follows a rising delay at once.
   [[nodiscard]] bool is_delayed(Duration max_round_trip) const {
-    return max_heartbeat_age_ > kMaxHeartbeatTicks * kTickInterval + max_round_trip + kDelayTolerance;
+    return max_heartbeat_age_ > kMaxHeartbeatTicks * kTickInterval +
+                                    std::min<Duration>(max_round_trip, kMaxToleratedRoundTrip) + kDelayTolerance;
   }
 
  private:

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <future>
+#include <list>
 
 #include "common/clock.h"
 #include "gateway_test_fixture.h"
@@ -129,6 +130,28 @@ TEST_F(StatusQueryTest, QueryOfAnUnconfirmedSubmissionWaitsAndLeavesItsSubmitter
   EXPECT_THAT(submitter.receive_frame<CommittedFrame>().request_ids, ElementsAre(request.id));
 }
 
+TEST_F(StatusQueryTest, RequestThatAPeerHasProvenIsNeverUnknown) {
+  node.deliver_message(SyncStatus{.is_syncing = true});
+  start_query();
+  node.deliver_message(FromGatewayPeer{1, node.make_receipt_response(node.append_block({{request.id}}).height)});
+  ASSERT_EQ(status.get(), "committed");
+  for (const PeerIndex peer : kPeers) node.deliver_message(LinkChanged{peer, false});
+  EXPECT_EQ(fetch_status(), "no_quorum");
+}
+
+TEST_F(StatusQueryTest, WatchesGetNoQueryRefused) {
+  std::list<TestWebSocket> watchers;
+  for (int watcher_index = 0; watcher_index < 40; ++watcher_index) {
+    WatchFrame frame;
+    while (frame.request_ids.size() < 100) frame.request_ids.push_back(node.make_request().id);
+    watchers.emplace_back(node.get_gateway().get_listen_port()).send_frame(frame);
+    watchers.back().expect_no_frame();
+  }
+  start_query();
+  for (const PeerIndex peer : kPeers) report_height(peer, Height{1});
+  EXPECT_EQ(status.get(), "unknown");
+}
+
 class ValidatorStatusQueryTest : public StatusQueryTest {
  protected:
   ValidatorStatusQueryTest() : StatusQueryTest{Options{}} {}
@@ -141,6 +164,12 @@ TEST_F(ValidatorStatusQueryTest, PollsAlthoughItKnowsOfNoLag) {
   start_query();
   node.commit_block({{request.id}});
   EXPECT_EQ(status.get(), "committed");
+}
+
+TEST_F(ValidatorStatusQueryTest, RefusesAsSoonAsItHasNoLink) {
+  for (const PeerIndex peer : kPeers) node.deliver_message(LinkChanged{peer, false});
+  node.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = false});
+  EXPECT_EQ(fetch_status(), "no_quorum");
 }
 
 }  // namespace

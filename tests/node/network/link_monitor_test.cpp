@@ -68,6 +68,7 @@ TEST_F(LinkMonitorTest, ALinkIsDelayedWhileItsLatestHeartbeatMayBeOld) {
   EXPECT_FALSE(monitor_.is_delayed(2 * kMaxRoundTrip));
   receive_echo(milliseconds{4'000}, milliseconds{1'000});
   EXPECT_TRUE(monitor_.is_delayed(kMaxRoundTrip));
+  EXPECT_TRUE(monitor_.is_delayed(8 * kMaxRoundTrip));
   receive_echo(kMaxRoundTrip, {});
   EXPECT_FALSE(monitor_.is_delayed(kMaxRoundTrip));
 }

@@ -295,6 +295,7 @@ TEST_F(HistoryTest, NodeReportsNoHeightsThatItPrunedUnderALowerLimit) {
     apply_commit(*client, chain.commits.back());
   }
   run_for(5s);
+  behaviors[1] = behaviors[2] = behaviors[3] = deny_history;
   EXPECT_GT(restart_and_fetch_pruned_height(), Height{});
   options.storage.retention_age_s = 3'600;
   EXPECT_EQ(restart_and_fetch_pruned_height(), Height{});

@@ -40,8 +40,10 @@ bool HeightPoller::has_reached_heights(const Poll& poll) const {
   const Height committed_height = environment_.get_committed_height();
   const auto reached_count = static_cast<std::size_t>(
       std::ranges::count_if(poll.peer_heights, [&](const auto& entry) { return entry.second <= committed_height; }));
-  const std::size_t max_required_count = environment_.context.chain.get_max_faulty_count() + 1;
-  return reached_count >= std::clamp<std::size_t>(poll.peer_heights.size(), 1, max_required_count);
+  const std::size_t max_faulty_count = environment_.context.chain.get_max_faulty_count();
+  // A quorum can commit without a validator and fewer than f of its peers.
+  const std::size_t min_required_count = environment_.is_follower() ? 1 : max_faulty_count;
+  return reached_count >= std::clamp(poll.peer_heights.size(), min_required_count, max_faulty_count + 1);
 }
 
 std::vector<HeightPoller::PollResult> HeightPoller::advance(NextDeadline& deadline) {

@@ -10,7 +10,8 @@ namespace furrow::gateway {
 // Finds out whether this node's state includes the commits of which its peers know. For the I/O thread only.
 //
 // A poll asks every linked validator for its height. It succeeds once the state has reached the heights of f + 1 of
-// them, or of all if fewer take part. A peer that reports no height or loses its link first does not take part.
+// them, or of all if fewer take part; a validator needs at least f. A peer that reports no height or loses its link
+// first does not take part.
 class HeightPoller {
  public:
   static constexpr Duration kMinPollInterval = std::chrono::milliseconds{100};

@@ -82,7 +82,8 @@ class RequestTracker {
     RequestId request_id;
     std::optional<RefusedFrame> refusal;
     bool is_status_query = false;
-    Reservation reservation{client->get_share(), Resource::fetched_watches, 1};
+    Reservation query_reservation{client->get_share(), Resource::status_queries, is_status_query ? 1U : 0U};
+    Reservation fetch_reservation{client->get_share(), Resource::fetched_watches};
   };
 
   using Expiries = std::multimap<UnixTimeMs, RequestId>;

@@ -26,6 +26,7 @@ enum class Resource : std::uint8_t {
   optimistic_bytes,
   tracked_requests,
   fetched_watches,
+  status_queries,
   lookup_requests,
   queued_jobs,
   queued_scans,
