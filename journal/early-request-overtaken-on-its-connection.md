@@ -21,3 +21,8 @@ Its connection's later requests wait too, and so do the successors of those. The
 ## Cost
 
 Four bytes for each forwarded request. Accounts that share a connection wait for each other's early requests, for two rounds plus the clock's lead.
+
+## What remains
+
+On an idle chain, the same test's next cancel took 357 to 388 ms instead of 17 ms, and some orders with a lifetime of 400 ms expired. A held request starts no proposal.
+No fix was built: a message that asks for an empty block would let a faulty validator run an idle chain at full speed. `RequestOrderTest.RequestBehindOneWithTheLongestLifetimeDoesNotWaitForAnIdleBlock` is expected to fail.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "mempool_fixture.h"
 
 namespace furrow::mempool {
@@ -95,6 +97,15 @@ TEST_F(RequestOrderTest, EarlyRequestKeepsTheOrderOfItsConnectionAndOfTheAccount
   certify_block(driver.now.unix_ms);
   EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests,
             encode(early_request, connection_successor, account_successor));
+}
+
+// Expected to fail: a known issue. A held request starts no proposal, so an idle chain certifies no block for it.
+TEST_F(RequestOrderTest, RequestBehindOneWithTheLongestLifetimeDoesNotWaitForAnIdleBlock) {
+  certify_block(driver.now.unix_ms);
+  submit_for_account(1, network.chain.get_genesis().max_request_lifetime_ms);
+  submit_for_account(1, 400);
+  const std::size_t batch_count = count_batches_after(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(batch_count, 0U), "batch_count");
 }
 
 TEST_F(RequestOrderTest, RequestFromAnUndoneClockStepDoesNotBlockItsAccount) {
