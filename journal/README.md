@@ -268,6 +268,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [slow-leader-collapsed-the-admission-window](slow-leader-collapsed-the-admission-window.md) | One slow leader collapsed the admission window |
 | [slow-links-expired-accepted-orders](slow-links-expired-accepted-orders.md) | Accepted orders expired in bulk behind slow links |
 | [slow-receipt-peer](slow-receipt-peer.md) | A slow peer kept serving receipts, and large receipts were not served |
+| [snapshot-discarded-replayed-blocks](snapshot-discarded-replayed-blocks.md) | A snapshot below the end of the stored log stopped the catch-up |
 | [snapshot-download-skipped-lost-results](snapshot-download-skipped-lost-results.md) | A snapshot download skipped the replay that lost results needed |
 | [solvent-hedges](solvent-hedges.md) | Solvent hedges were liquidated, and drew on the fund |
 | [sparse-index-abort](sparse-index-abort.md) | A sparse index could abort every validator |

@@ -121,6 +121,12 @@ void CatchUp::advance_snapshot_download(NextDeadline& deadline) {
   } else if (*is_finished) {
     gap_poll_.set_snapshot_bytes(snapshot_download_->get_verified_bytes());
     gap_poll_.clear_answers();
+    // A restore discards the blocks that await execution, also those above it. Execution ignores a repeated one.
+    applied_height_ = executed_height_;
+    block_download_.reset();
+    for (; !unstored_commits_.empty() && unstored_commits_.back().height > applied_height_;
+         unstored_commits_.pop_back())
+      unstored_bytes_ -= unstored_commits_.back().window_bytes;
   } else {
     return;
   }

@@ -6,7 +6,8 @@
 namespace furrow {
 
 TestNode::TestNode(const TestNetwork& network, PeerIndex self, std::shared_ptr<storage::FileSystem> file_system,
-                   const validator::Options& options, Parts parts, MonotonicTime start_time)
+                   const validator::Options& options, Parts parts, MonotonicTime start_time,
+                   std::optional<std::size_t> paused_index)
     : context_{network.chain,
                self,
                network.signers.front(),
@@ -37,6 +38,7 @@ TestNode::TestNode(const TestNetwork& network, PeerIndex self, std::shared_ptr<s
         mp_transform<std::type_identity, mp_list<ExecutionInput, BatchCheckerInput, HasherInput, SyncInput>>>(
         start_component);
   }
+  paused_index_ = paused_index;
   run_until(now_);
 }
 

@@ -16,7 +16,8 @@ class TestNode final : public Outbox {
 
   // A failure to open storage is reported in `stop_error`.
   TestNode(const TestNetwork& network, PeerIndex self, std::shared_ptr<storage::FileSystem> file_system,
-           const validator::Options& options, Parts parts, MonotonicTime start_time = {});
+           const validator::Options& options, Parts parts, MonotonicTime start_time = {},
+           std::optional<std::size_t> paused_index = {});
 
   // Queues a message for the next run_until().
   void send_envelope(Envelope envelope) override;

@@ -138,6 +138,26 @@ TEST_F(CatchUpTest, CommitsThatExecutionHasAreDownloadedOnlyIfItDropsThem) {
   EXPECT_EQ(get_client_height(), chain.get_height());
 }
 
+TEST_F(CatchUpTest, SnapshotBelowTheEndOfTheStoredLogDoesNotEndTheReplay) {
+  chain.append_commits(20, {});
+  connect_and_catch_up();
+  chain.append_commit({});
+  apply_commit(*client, chain.commits.back());
+  options.sync.snapshot_sync_gap_bytes = 1;
+  set_links(false);
+  client.reset();
+  disk.crash_process();
+  client.emplace(chain.network, client_index, disk.open_file_system(), options, TestNode::Parts::storage_sync_execution,
+                 now, boost::mp11::mp_find<Envelope, HistoryReaderInput>::value);
+  set_links(true);
+  wait_until([&] { return count_requests<SnapshotPieceRequest>() > 0; });
+  // The read of the log now ends, and its blocks wait in execution until the snapshot replaces them.
+  client->pause_component<HasherInput>();
+  wait_until([&] { return count_restored_snapshots() == 1; });
+  client->resume_components();
+  EXPECT_LT(wait_until([&] { return get_client_height() == chain.get_height(); }), 1s);
+}
+
 TEST_F(CatchUpTest, StalledDiskLimitsExecutedBlocksAndRestoredSnapshots) {
   options.sync.window_bytes = 100'000;
   options.sync.snapshot_sync_gap_bytes = 40'000;
