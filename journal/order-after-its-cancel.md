@@ -77,18 +77,11 @@ A second late cancel-all did the same if the account had less than one action fo
 
 ## A late cancel of one order
 
-An independent, model-run test sent an order, its `cancel_order`, a cancel-all and a second order with the same id. The delayed `cancel_order` removed the second order, because only cancel-alls exempted later orders.
-One definition of an exempt order now serves all three actions. A cancel that names one takes allowance, so it cannot be repeated for free. It needs no barrier, because the later request's covers every earlier order.
+An independent, model-run test sent an order, its `cancel_order`, a cancel-all and a second order with the same id. The delayed `cancel_order` removes the second order, because only cancel-alls exempt later orders.
 
-| Outcome of that cancel | Verdict |
-|---|---|
-| `cancel_recorded` | It promises that no order with the id rests |
-| `unknown_order` or `already_cancelled` | Programs take these to mean that no order has the id |
-| `duplicate_client_order_id` | Chosen. It says that another order has the id, and clients of 0.3.0 decode it |
-
-The cost: a cancel that was meant for the order sent after it, and that arrives after that order, is rejected too. The chain sees the same requests if the cancel's own order is delayed with it, so no rule separates the two cases.
-`SecondArrivalOfACancelAndALaterOrderWithTheSameIdIsRejected` therefore replaces the test that required such a cancel to succeed.
-`LateCancelOfOneOrderLeavesALaterOrderWithTheSameIdOpen` and `CancelOfOneOrderIsFinalAndRemovesNoLaterOrderInAnyArrivalOrder` fail without the fix.
+A fix failed. Commit 0bf138b rejected a late `cancel_order` that named a later order, as `duplicate_client_order_id`. The independent, model-run retest then delayed a cancel that was sent before its own order:
+the cancel was rejected and the order filled, although a cancel that precedes its order must reject it. The chain sees the same requests in both cases if the first order is delayed too, so no rule separates them.
+Cancelling too much is the safer error, so the rule was removed. `CancelOfOneOrderCoversALaterOrderWithTheSameIdInBothArrivalOrders` fails with it.
 
 The other late actions are unchanged:
 
@@ -110,6 +103,7 @@ These cases of `OrderedRequestTest` are expected to fail:
 | Test | Why it stays |
 |---|---|
 | `NoPaymentTakesEffectAfterALaterRequestOfATradeKey` | The first design passed, and let a stolen key disable the owner's withdrawals and cancels. A thief can sign the same request as the honest client, so the chain rejects the withdrawal in both cases or in neither |
+| `LateCancelOfOneOrderLeavesALaterOrderWithTheSameIdOpen` | Its [fix](#a-late-cancel-of-one-order) let a cancelled order fill |
 | `ThirtyThirdLateCancelWithoutAllowanceLeavesLaterOrdersOpen` | A cancel never waits, and [cannot be free without limit](late-cancel-work.md#what-remains) |
 
 Two more rules for the first were considered. Counting a trade key's number for one request lifetime lets a thief renew it, and so block withdrawals until the revocation.

@@ -75,8 +75,6 @@ template <typename Source>
     Slot slot = kNoSlot;
     if (const auto* cancel = std::get_if<CancelOrder>(&action)) {
       slot = state.orders.find_by_client_id(source, id, cancel->client_order_id);
-      if (slot != kNoSlot && late_cancel && late_cancel->exempts_order(state.order_origins.get_origin(source, slot)))
-        continue;
     } else if (const auto* cancel_by_id = std::get_if<CancelOrderById>(&action)) {
       slot = state.orders.find_own_order(source, id, cancel_by_id->order_id);
     } else if (const auto* in_market = std::get_if<CancelAllInMarket>(&action)) {

@@ -72,8 +72,7 @@ bool ReferenceModel::releases_resources(AccountId id, const RequestBody& request
     const auto is_older = [&](const auto& other) {
       return other.second < ids.second && orders_.at(other.second).market == market;
     };
-    return (has_action(CancelOrder{ids.first}) && !is_later_order(orders_.at(ids.second))) ||
-           has_action(CancelOrderById{ids.second}) ||
+    return has_action(CancelOrder{ids.first}) || has_action(CancelOrderById{ids.second}) ||
            (has_action(CancelAllInMarket{market}) && std::ranges::none_of(orders, is_older) &&
             !is_redundant_cancel(id, market));
   });

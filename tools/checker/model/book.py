@@ -121,8 +121,6 @@ class Book(Barriers, Work):
 
     def cancel_order(self, account: Account, action_index: int, client_order_id: int) -> str | None:
         if order := account.orders.get(client_order_id):
-            if self.is_later_order(order):
-                return "duplicate_client_order_id"
             return self.cancel_order_by_id(account, action_index, order.id)
         if not self.can_back_record(account, account.recorded_cancel_count, len(self.recorded_cancels)):
             return "account_order_limit"

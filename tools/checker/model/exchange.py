@@ -102,7 +102,7 @@ class Exchange(Collateral, Orders, Liquidation):
                 return False
             if name in ("CancelOrder", "CancelOrderById"):
                 order = (account.orders if name == "CancelOrder" else self.orders).get(fields[0])
-                if order and order.account is account and not (name == "CancelOrder" and self.is_later_order(order)):
+                if order and order.account is account:
                     released.add(order)
             elif name == "CancelAllInMarket" and not self.is_version3:
                 orders = [order for order in account.orders.values() if order.market.index == fields[0]]
