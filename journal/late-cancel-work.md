@@ -33,17 +33,34 @@ These are the execution times of one block, in one process on a shared machine w
 
 The last row is a block of nearly `max_block_actions`, at 3 to 5 µs for each action. The time is now proportional to the actions, whatever the size of their scopes.
 
-The cost: earlier orders behind 32 later ones keep their margin and ids until the scan reaches them, at up to 200,000 visits a second for all accounts. `remaining_order_count` is then only an upper bound.
-A scan takes 56 bytes, and while one exists, each step of matching makes two more index lookups.
-If several trade keys share a session, a second late cancel can make one key's later order fillable again that another key's first cancel had covered. An order that the owner's cancel covers stays covered.
+The cost: earlier orders behind 32 later ones keep their margin until the scan reaches them, at up to 200,000 visits a second for all accounts. `remaining_order_count` is then only an upper bound.
+A scan takes 80 bytes. While one exists, each step of matching and each resting order of an ordered session makes two more index lookups.
+
+## Regressions of the first version
+
+The independent, model-run retest found four bugs in commit 589665f.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A quote after a late cancel-all was rejected as a duplicate | The covered order kept its id | An accepted order replaces a covered or marked one with its id. Removing that one first would let a rejected action change the book |
+| Another account kept a cancelled order's margin reserved for 20 s | Each scope had a turn, so an account with 400 markets took 400 of 401 | Accounts take turns, and each rotates its scopes with a cursor of 4 bytes. Always taking its first scope would let a renewed scan starve the others |
+| A covered order filled after another trade key's late cancel | The scan kept the highest ordered number, which widened the exemption | The range of exempt numbers only narrows |
+| A revoked key's false number made the owner's late cancel remove a later order | The first cancel's number applied to newer orders | The orders after the first cancel have their own range |
+
+A single narrowing range would cover the orders that one client places between two late cancels. So the second range takes a cancel's upper bound only if an order exceeds it.
+A list of all cancels would be exact, but needs its own capacity, a fallback when that is full, and a budget for its removal. It was not built.
 
 ## What remains
 
 A cancel is free while its scope has an order, so one that removes none needs a limit. The first 32 exempt orders each pay for one, and then each takes an action. Without allowance, the next covers the later orders too.
 Making it wait could delay the cancel of an earlier order beyond those 32, and cancels of open orders never wait. `OrderedRequestTest.ThirtyThirdLateCancelWithoutAllowanceLeavesLaterOrdersOpen` is expected to fail.
 
+Two ranges are exact for two cancels. From the third in one scan, later orders can be cancelled too if two trade keys share the session, or if a stolen key's false number was not the first to join.
+`CancelScanTest.ThirdCancelInAScanOfTwoTradeKeysLeavesLaterOrdersOpen` is expected to fail. A trader with many accounts still gets a turn for each, as with the other timed cancels.
+
 ## Tests
 
 These cases of `OrderedRequestTest` fail without the fix: `VisitsOfLateCancelsAreBoundedByTheirActionsAndTheCancelBudget`, `LateCancelsStayFinalAndExactDuringAScanAndAcrossASnapshot`,
 `SecondLateCancelWithoutAllowanceLeavesManyLaterOrdersOpen` and `LateCancelOfManyNewerOrdersOfAnotherProgramLeavesLaterOrdersOpen`. The last had also let its session's record expire in its set-up.
 `ReferenceModelTest.AgreesOnLateCancels` compares scans with the model, across forks and snapshots. It found that the first version did not rebuild their index.
+`CancelScanTest` has a case for each regression.

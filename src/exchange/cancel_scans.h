@@ -9,6 +9,17 @@ namespace furrow::exchange {
 // cancels scan the scope to remove them.
 class CancelScans {
  public:
+  // The bounds of LateCancel. A range never widens, so a covered order stays covered.
+  struct ExemptRange {
+    std::uint32_t request_number;
+    std::uint32_t ordered_number;
+
+    void intersect_range(ExemptRange other) {
+      request_number = std::max(request_number, other.request_number);
+      ordered_number = std::min(ordered_number, other.ordered_number);
+    }
+  };
+
   struct Record {
     AccountId account;
     std::uint32_t scope;  // 0 for all orders, or 1 + the market.
@@ -16,10 +27,14 @@ class CancelScans {
     // Up to these ids, it covers exempt orders too: those of any key, and those of trade keys.
     OrderId last_unconditional_id;
     OrderId last_owner_cancel_id;
-    std::uint64_t next_key;  // For Orders::visit_cancel_scope().
+    OrderId last_initial_id;    // The last order id at the first cancel of `session_id`.
+    std::uint64_t next_key;     // For Orders::visit_cancel_scope().
+    ExemptRange initial_range;  // For the orders up to last_initial_id.
+    ExemptRange newer_range;
     std::uint32_t session_id;
-    std::uint32_t request_number;
-    std::uint32_t ordered_number;
+    // The highest ordered numbers of the session's orders after last_initial_id, by their signer.
+    std::uint32_t max_owner_number;
+    std::uint32_t max_trade_key_number;  // Only of those after last_owner_cancel_id.
     std::uint32_t remaining_pass_count;  // 0 in a released slot.
 
     [[nodiscard]] bool is_used() const { return remaining_pass_count != 0; }
@@ -36,18 +51,16 @@ class CancelScans {
   // Covers the orders up to `last_order_id` that `cancel` does not exempt. The table is not full.
   void add_cancel(AccountId account, std::optional<MarketId> market, LateCancel cancel, OrderId last_order_id);
 
-  // Visits up to `max_count` orders of the next scan in cyclic order, and appends the covered ones to `covered_slots`
-  // for the caller to remove. Returns the number of visits. `max_count` is not 0.
+  // Call it for each order that starts to rest.
+  void record_placement(const Order& order, OrderOrigin origin);
+
+  // Visits up to `max_count` orders of the next account's next scan, both in cyclic order, and appends the covered ones
+  // to `covered_slots` for the caller to remove. Returns the number of visits. `max_count` is not 0.
   std::uint32_t advance_next_scan(std::uint32_t max_count, std::vector<Slot>& covered_slots);
 
   void rebuild_index();
 
  private:
-  struct Cursor {
-    AccountId account;
-    std::uint32_t scope;
-  };
-
   [[nodiscard]] Slot find_slot(AccountId account, std::optional<MarketId> market) const;
   [[nodiscard]] bool has_covering_record(Slot order_slot) const;
 
@@ -55,7 +68,8 @@ class CancelScans {
   const OrderOrigins& origins_;
   std::uint32_t capacity_;
   HashedPool<Record> records_;
-  state::HashedTable<Cursor> cursor_;
+  state::HashedTable<AccountId> cursor_;
+  state::HashedTable<std::uint32_t> scope_cursors_;  // By account id.
   Forest index_;
 };
 

@@ -99,11 +99,16 @@ struct BlockContext {
   [[nodiscard]] Allowance compute_allowance(const Account& account) const {
     return {state.amounts, account, state.portfolios.compute_risk(account).equity, globals.time_ms};
   }
+  // Returns whether a market's unfinished cancel-all or a scan covers the order in `slot`.
+  [[nodiscard]] bool is_order_covered(Slot slot) const {
+    return state.market_cancels.is_covered(state.orders.get_order(kNewestLayer, slot)) ||
+           state.cancel_scans.is_covered(slot);
+  }
   // Returns a reason if the order in `slot` only awaits its removal by the timed cancels.
   [[nodiscard]] std::optional<CancelReason> find_pending_cancel(Slot slot) const {
     const Order& order = state.orders.get_order(kNewestLayer, slot);
     if (state.accounts.get_account(kNewestLayer, order.account).is_cancelling_all(globals.time_ms) ||
-        state.market_cancels.is_covered(order) || state.cancel_scans.is_covered(slot)) {
+        is_order_covered(slot)) {
       return CancelReason::cancel_all;
     }
     return order.is_expired(globals.time_ms) ? std::optional{CancelReason::expired} : std::nullopt;

@@ -506,6 +506,141 @@ TEST_F(OrderedRequestTest, LateCancelsStayFinalAndExactDuringAScanAndAcrossASnap
   }
 }
 
+// No scan advances while block_interval_ms_ is 0.
+class CancelScanTest : public OrderedRequestTest {
+ protected:
+  void start_with_trade_keys() {
+    block_interval_ms_ = 0;
+    trade_key_.reset();
+    start_with_dollars({10'000, 10'000});
+    execute_request(0, {AddTradeKey{make_key(8)}, AddTradeKey{make_key(9)}});
+  }
+  [[nodiscard]] static std::vector<Action> make_bids(std::uint64_t first_id, std::uint32_t count,
+                                                     std::uint16_t market = 0) {
+    std::vector<Action> actions;
+    actions.reserve(count);
+    for (std::uint32_t index = 0; index < count; ++index) actions.emplace_back(make_bid(first_id + index, market));
+    return actions;
+  }
+  void execute_with_key(std::optional<PublicKey> trade_key, std::uint32_t request_number, std::vector<Action> actions) {
+    trade_key_ = trade_key;
+    execute_ordered(request_number, std::move(actions));
+  }
+  void advance_scans() {
+    block_.time_ms += 250;
+    execute_block();
+  }
+};
+
+// Each large order takes most of the account's margin, and the account is at its order limit.
+TEST_F(CancelScanTest, AcceptedOrderReplacesACoveredOrderWithItsId) {
+  config_.limits.max_orders_per_account = 33;
+  for (const Side side : {Side::buy, Side::sell}) {
+    start_with_trade_keys();
+    execute_ordered(1, {make_order(100, Side::buy, 99'900, 800'000)});
+    execute_ordered(3, make_bids(0, 32));
+    execute_ordered(2, {CancelAll{}});
+    EXPECT_THAT(list_rejections(execute_request(0, {make_order(100, side, 99'800, 1), make_bid(0)})),
+                ElementsAre(RejectReason::below_min_notional, RejectReason::duplicate_client_order_id));
+    ASSERT_EQ(get_account(0).open_order_count, 33);
+    const auto events = execute_request(0, {make_order(100, side, 99'800, 800'000, TimeInForce::post_only)});
+    EXPECT_THAT(list_rejections(events), IsEmpty());
+    EXPECT_THAT(list_cancel_reasons<OrderCancelled>(events), ElementsAre(CancelReason::cancel_all));
+    advance_scans();
+    EXPECT_EQ(get_account(0).open_order_count, 33);
+  }
+}
+
+TEST_F(CancelScanTest, AcceptedOrderReplacesAMarkedOrderWithItsId) {
+  config_.limits.max_matches_per_order = 1;
+  start_with_trade_keys();
+  execute_request(0, make_bids(0, 20));
+  EXPECT_THAT(list_rejections(execute_request(0, {CancelAllInMarket{{0}}, make_bid(19)})), IsEmpty());
+  ASSERT_EQ(get_account(0).open_order_count, 4);
+  advance_scans();
+  EXPECT_EQ(get_account(0).open_order_count, 1);
+}
+
+// A block has two turns. Account 0 has three scans: it renews the second, and the third covers an order.
+TEST_F(CancelScanTest, AccountsTakeEqualTurnsAndNoScopeStarves) {
+  config_.limits.max_bulk_cancels_per_second = 4 * 256;
+  start_with_trade_keys();
+  execute_ordered(3, make_bids(0, 200));
+  execute_ordered(4, make_bids(200, 200, 1));
+  execute_ordered(1, {CancelAll{}});
+  execute_request(0, {make_bid(999, 1)});
+  execute_ordered(2, {CancelAllInMarket{{0}}, CancelAllInMarket{{1}}});
+  for (const auto& [number, actions] : std::vector<std::pair<std::uint32_t, std::vector<Action>>>{
+           {1, {make_bid(999)}}, {3, make_bids(0, 32)}, {2, {CancelAll{}}}}) {
+    add_request(1, actions);
+    block_.requests.back().nonce = make_session_nonce(number, kOrderedSessionTag);
+    execute_block();
+  }
+  ASSERT_EQ(get_account(1).open_order_count, 33);
+  advance_scans();
+  EXPECT_EQ(get_account(1).open_order_count, 32);
+  ASSERT_EQ(get_account(0).open_order_count, 401);
+  block_interval_ms_ = 250;
+  for (int count = 0; count < 5; ++count) execute_ordered(2, {CancelAllInMarket{{0}}});
+  EXPECT_EQ(get_account(0).open_order_count, 400);
+}
+
+TEST_F(CancelScanTest, CoveredOrderStaysUnfillableAfterTheCancelOfAnotherKey) {
+  for (const bool is_placed_during_scan : {false, true}) {
+    start_with_trade_keys();
+    execute_ordered(4, make_bids(0, 33));
+    if (is_placed_during_scan) execute_ordered(1, {CancelAll{}});
+    execute_with_key(make_key(9), 5, {make_order(100, Side::buy, 99'900, 200)});
+    execute_with_key(make_key(8), 2, {CancelAll{}});
+    execute_with_key(make_key(9), 3, {CancelAll{}});
+    ASSERT_EQ(get_account(0).open_order_count, 34);
+    EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::sell, 99'900, 200)})), 0);
+    advance_scans();
+    EXPECT_EQ(get_account(0).open_order_count, 33);
+  }
+}
+
+TEST_F(CancelScanTest, OrdersBetweenTheCancelsOfTheOwnerAndOneTradeKeyStayOpen) {
+  start_with_trade_keys();
+  execute_ordered(10, make_bids(0, 33));
+  execute_ordered(1, {CancelAll{}});
+  execute_with_key(make_key(9), 11, {make_bid(100)});
+  execute_with_key(std::nullopt, 2, {CancelAll{}});
+  for (std::uint32_t index = 0; index < 5; ++index) {
+    execute_with_key(make_key(9), 12 + index, {make_bid(101 + index)});
+    execute_ordered(3 + index, {CancelAll{}});
+  }
+  advance_scans();
+  EXPECT_EQ(get_account(0).open_order_count, 38);
+}
+
+TEST_F(CancelScanTest, FalseNumberOfTheFirstCancelCoversNoNewerOrder) {
+  start_with_trade_keys();
+  execute_with_key(make_key(9), UINT32_MAX, make_bids(100, 33));
+  execute_ordered(UINT32_MAX - 1, {CancelAll{}});
+  execute_with_key(std::nullopt, 2, {RevokeTradeKey{make_key(9)}});
+  execute_ordered(4, make_bids(0, 32));
+  execute_ordered(3, {CancelAll{}});
+  advance_scans();
+  EXPECT_EQ(get_account(0).open_order_count, 32);
+}
+
+// Expected failure: a scan has one range for all orders after its first cancel, and the second cancel narrows it.
+TEST_F(CancelScanTest, ThirdCancelInAScanOfTwoTradeKeysLeavesLaterOrdersOpen) {
+  start_with_trade_keys();
+  execute_ordered(4, make_bids(0, 33));
+  execute_ordered(1, {CancelAll{}});
+  execute_with_key(make_key(9), 5, {make_bid(100)});
+  execute_with_key(make_key(8), 2, {CancelAll{}});
+  execute_with_key(make_key(9), 6, {make_bid(101)});
+  execute_ordered(3, {CancelAll{}});
+  ASSERT_EQ(get_account(0).open_order_count, 35);
+  advance_scans();
+  const std::uint32_t later_order_count = get_account(0).open_order_count;
+  ASSERT_LE(later_order_count, 34);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(later_order_count, 34), "later_order_count");
+}
+
 TEST_F(OrderedRequestTest, NoOrderOfAnotherKeyTakesEffectAfterALaterOneOfATradeKey) {
   for (const std::optional<PublicKey>& earlier_key : {std::optional<PublicKey>{}, std::optional{make_key(8)}}) {
     start_with_dollars({1'000});

@@ -290,13 +290,20 @@ std::optional<std::uint32_t> ReferenceModel::try_cancel_earlier_orders(AccountId
   if (is_complete) return 0;
   ModelScan& scan = scans_[{id, market}];
   scan.is_repeated = scan.next_key != 0;
-  ModelLateCancel cancel{get_session_nonce(), ordered_nonce_, is_signed_by_owner(), last_order_id_};
-  for (ModelLateCancel& other : scan.cancels) {
-    if (other.nonce >> 32U == cancel.nonce >> 32U) {
-      other.nonce = cancel.nonce = std::max(other.nonce, cancel.nonce);
-      other.ordered_nonce = cancel.ordered_nonce = std::max(other.ordered_nonce, cancel.ordered_nonce);
-    } else {
-      other.nonce = other.ordered_nonce = 0;
+  const ModelLateCancel cancel{get_session_nonce(), ordered_nonce_, is_signed_by_owner(), last_order_id_};
+  if (scan.cancels.empty() || scan.cancels.back().nonce >> 32U != cancel.nonce >> 32U) {
+    std::erase_if(scan.cancels, [](const ModelLateCancel& other) { return other.is_extended; });
+    scan.newer_orders.clear();
+  } else {
+    const std::uint64_t max_nonce = cancel.nonce | UINT32_MAX;
+    if (cancel.is_signed_by_owner)
+      std::erase_if(scan.newer_orders, [](const ModelOrder& order) { return !order.is_signed_by_owner; });
+    const bool is_bound_exceeded = std::ranges::any_of(scan.newer_orders, [&](const ModelOrder& order) {
+      return ordered_nonce_ < order.ordered_nonce && order.ordered_nonce <= max_nonce;
+    });
+    scan.cancels.push_back({cancel.nonce, is_bound_exceeded ? ordered_nonce_ : max_nonce, false, {}, true});
+    for (ModelLateCancel& other : scan.cancels) {
+      if (other.is_extended) other.last_order_id = last_order_id_;
     }
   }
   scan.cancels.push_back(cancel);

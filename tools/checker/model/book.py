@@ -34,7 +34,8 @@ class Book(Barriers, Work):
         self.cancel_cursor = self.market_cancel_cursor = 0
         self.covered_ids: dict[tuple[int, int], set[int]] = {}  # By account id and market.
         self.scans: dict[tuple[int, int], Scan] = {}  # By account id and market, or ALL_MARKETS.
-        self.last_scan_key = (-1, ALL_MARKETS)
+        self.scan_cursor = 0
+        self.scope_cursors: dict[int, int] = {}  # By account id.
         self.reduce_only_orders: dict[tuple[int, int], list[Order]] = {}  # By account id and market.
         self.unfinished_cancel_alls: dict[int, Account] = {}  # By account id.
         self.recorded_cancels: dict[tuple[Account, int], tuple[int, int]] = {}  # The expiry and a serial number.
@@ -63,7 +64,13 @@ class Book(Barriers, Work):
             0 if self.has_free_records(shared_count) else barrier_count - RESERVED_BARRIER_COUNT,
         )
 
+    def list_scans(self, order: Order) -> list[Scan]:
+        scopes = (ALL_MARKETS, order.market.index) if self.scans else ()
+        return [scan for scope in scopes if (scan := self.scans.get((order.account.id, scope)))]
+
     def insert_order(self, order: Order) -> None:
+        for scan in self.list_scans(order):
+            scan.record_placement(order)
         market, key = order.market, SIGNS[order.side] * order.price
         level = market.levels.get(key)
         if level is None:
@@ -102,8 +109,7 @@ class Book(Barriers, Work):
     def is_covered(self, order: Order) -> bool:
         if order.is_covered or not self.scans:
             return order.is_covered
-        scans = (self.scans.get((order.account.id, scope)) for scope in (ALL_MARKETS, order.market.index))
-        return any(scan and scan.covers_order(order) for scan in scans)
+        return any(scan.covers_order(order) for scan in self.list_scans(order))
 
     def check_fillable(self, order: Order) -> str | None:
         if self.is_cancelling(order.account) or self.is_covered(order):
@@ -293,9 +299,12 @@ class Book(Barriers, Work):
     def run_scans(self) -> None:
         visit_budget = self.cancel_budget
         while visit_budget and self.scans:
-            _, self.last_scan_key = min((key <= self.last_scan_key, key) for key in self.scans)
-            scan, max_count = self.scans[self.last_scan_key], min(CANCELS_PER_TURN, visit_budget)
-            entries = [entry for entry in list_scope(scan.account, self.last_scan_key[1]) if entry[0] >= scan.next_key]
+            _, account_id = min((key[0] < self.scan_cursor, key[0]) for key in self.scans)
+            scope_cursor = self.scope_cursors.get(account_id, ALL_MARKETS)
+            _, scope = min((key[1] < scope_cursor, key[1]) for key in self.scans if key[0] == account_id)
+            self.scan_cursor, self.scope_cursors[account_id] = account_id + 1, scope + 1
+            scan, max_count = self.scans[account_id, scope], min(CANCELS_PER_TURN, visit_budget)
+            entries = [entry for entry in list_scope(scan.account, scope) if entry[0] >= scan.next_key]
             visit_budget -= max(1, min(max_count, len(entries)))
             for _, order in entries[:max_count]:
                 if scan.covers_order(order):
@@ -306,7 +315,7 @@ class Book(Barriers, Work):
             elif scan.is_repeated:
                 scan.next_key, scan.is_repeated = 0, False
             else:
-                del self.scans[self.last_scan_key]
+                del self.scans[account_id, scope]
 
     def run_timed_cancels(self) -> None:
         self.remove_expired_barriers(self.cancel_budget)

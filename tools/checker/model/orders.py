@@ -127,23 +127,27 @@ class Orders(Matching):
         can_rest = time_in_force in (GOOD_TILL_CANCEL, POST_ONLY)
         if can_rest and (reason := self.check_cancel_all(account)):
             return reason
-        if client_order_id in account.orders:
+        old = account.orders.get(client_order_id)
+        if old and not self.is_covered(old):
             return "duplicate_client_order_id"
         if account.recorded_cancel_count and (account, client_order_id) in self.recorded_cancels:
             return "already_cancelled"
-        if can_rest and (reason := self.check_order_limits(len(account.orders), len(self.orders))):
+        account_count, exchange_count = len(account.orders) - bool(old), len(self.orders) - bool(old)
+        if can_rest and (reason := self.check_order_limits(account_count, exchange_count)):
             return reason
-        if can_rest and not self.valuator.has_equity(account, (len(account.orders) + 1) * self.equity_per_order):
+        if can_rest and not self.valuator.has_equity(account, (account_count + 1) * self.equity_per_order):
             return "insufficient_margin"
         market, is_post_only = self.markets[market_index], time_in_force == POST_ONLY
         order = Order(
             account, 0, client_order_id, market, side, price, quantity, 0, is_post_only, is_reduce_only, good_till_ms
         )
         order.ordered_nonce, order.is_signed_by_owner = self.ordered_nonce, self.is_signed_by_owner
-        if reason := self.admit_order(order, can_rest, 0):
+        if reason := self.admit_order(order, can_rest, old.open_quantity * old.margin_per_lot if old else 0):
             return reason
         if time_in_force == FILL_OR_KILL and (reason := self.check_fill_or_kill(order)):
             return reason
+        if old and old.id in self.orders:
+            self.cancel_open_order(old, "cancel_all")
         self.submit_order(order, can_rest)
         quantities = (order.filled_quantity, order.open_quantity)
         self.events.append((EVENT["OrderPlaced"], action_index) + describe_order(order) + quantities)
