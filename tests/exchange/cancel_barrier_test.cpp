@@ -592,7 +592,10 @@ TEST_F(CancelScanTest, CoveredOrderStaysUnfillableAfterTheCancelOfAnotherKey) {
     if (is_placed_during_scan) execute_ordered(1, {CancelAll{}});
     execute_with_key(make_key(9), 5, {make_order(100, Side::buy, 99'900, 200)});
     execute_with_key(make_key(8), 2, {CancelAll{}});
-    execute_with_key(make_key(9), 3, {CancelAll{}});
+    trade_key_ = make_key(9);
+    ASSERT_THAT(execute_in_session(1, 6, {ReplaceOrder{{100}, {99'900}, {200}}}, kOrderedSessionTag),
+                ElementsAre(RejectReason::unknown_order));
+    execute_ordered(3, {CancelAll{}});
     ASSERT_EQ(get_account(0).open_order_count, 34);
     EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::sell, 99'900, 200)})), 0);
     advance_scans();

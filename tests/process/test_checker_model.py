@@ -11,6 +11,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from nacl.bindings import crypto_core_ed25519_add, crypto_scalarmult_ed25519_base_noclamp
+import pytest
 from nacl.signing import SigningKey
 
 from localnet import TIMEOUT_S, Localnet
@@ -189,28 +190,33 @@ def test_model_agrees_on_late_requests_of_several_keys(start_localnet: Callable[
     assert observer.fetch_json("/v1/status")["totals"]["last_order_id"] > 0
 
 
-def test_model_agrees_on_scans_of_late_cancels(start_localnet: Callable[..., Localnet], tmp_path: Path) -> None:
+@pytest.mark.parametrize(("account_count", "trade_key_count", "id_bit_count"), [(1, 1, 32), (2, 2, 10)])
+def test_model_agrees_on_scans_of_late_cancels(
+    start_localnet: Callable[..., Localnet], tmp_path: Path, account_count: int, trade_key_count: int, id_bit_count: int
+) -> None:
     parameters_file = tmp_path / "parameters.json"
     limits = {"max_matches_per_order": 1, "max_bulk_cancels_per_second": 2_000}
     parameters_file.write_text(json.dumps({"exchange": {"limits": limits}}))
     localnet = start_localnet("--parameters", parameters_file, market_count=MARKET_COUNT)
     trader, observer = RandomTrader(localnet, seed=1), localnet.validators[0]
-    owner, trade_key, choice = trader.owners[0], trader.trade_keys[0], trader.random.choice
-    trader.send_request(
-        trader.bridge_key, [{"type": "Deposit", "recipient": bytes(owner.verify_key), "amount": 10**12}]
-    )
+    owners, trade_keys = trader.owners[:account_count], trader.trade_keys[:trade_key_count]
+    choice = trader.random.choice
+    deposits = [{"type": "Deposit", "recipient": bytes(owner.verify_key), "amount": 10**12} for owner in owners]
+    trader.send_request(trader.bridge_key, deposits)
+    key_additions = [{"type": "AddTradeKey", "trade_key": bytes(key.verify_key)} for key in trade_keys]
     for index in range(600):
+        owner = owners[index // 4 % account_count]
         if index % 4 == 0:
             observer.wait_until_ready(observer.get_committed_height() + 1)
-            trader.send_request(owner, [{"type": "AddTradeKey", "trade_key": bytes(trade_key.verify_key)}])
+            trader.send_request(owner, key_additions)
         fields = {"market": choice((0, 0, 1)), "side": "buy", "time_in_force": 0, "is_reduce_only": False}
         order = trader.make_action("PlaceOrder") | fields | {"good_till_ms": 0}
-        actions = [order | {"client_order_id": trader.random.getrandbits(32)} for _ in range(20)]
+        actions = [order | {"client_order_id": trader.random.getrandbits(id_bit_count)} for _ in range(20)]
         number = (index // 100 % 2 << 32) + 100 + index
         if index % 7 == 0:
             actions = [trader.make_action(choice(("CancelAll", "CancelAllInMarket"))) | fields]
             number -= choice((10, 30))
-        trader.send_request(choice((owner, trade_key)), actions, owner, number)
+        trader.send_request(choice((owner, *trade_keys)), actions, owner, number)
 
     summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
     assert dict(summary.examples) == {}
