@@ -12,9 +12,10 @@ The command assumed that it wakes up when input arrives, and that any available 
 
 ## Fix
 
-It polls its input every 50 ms, and dates each line from when the input was last seen empty before the line's first byte. It reads only what is available. A backlog may have blocked the feed, so it is read for a quarter of its age, up to 5 s, or until the input pauses for an eighth of that time. A delay inside the feed remains invisible, because lines carry no time.
+It polls its input every 50 ms, and dates each line from when the input was last seen empty before the line's first byte. It reads only what is available. A backlog of 5 s and 4 KiB may have blocked the feed, so the lines of the next 5 s keep its date. A delay inside the feed remains invisible, because lines carry no time.
 
 The next independent test broke the first version twice. It read a backlog for only 100 ms and dated the rest as current, and a read error dropped the lines before it. Reading until the input is empty was rejected, because a feed that never pauses would then never be current.
+The second version read for up to 5 s before it published, and a further test saw a market stay at its old price for that long after an outage.
 
 ## Tests
 
@@ -22,4 +23,4 @@ The next independent test broke the first version twice. It read a backlog for o
 
 ## Cost
 
-After a long pause or outage, a fast feed is current again up to 5 s later.
+After a pause of about `max_oracle_age_ms` or more, a market stays stale for 5 s longer.

@@ -17,8 +17,9 @@ constexpr std::size_t kMaxLineBytes = kMebibyte;
 // An input that never pauses is published after this long.
 constexpr std::chrono::milliseconds kMaxMergeDuration{100};
 constexpr std::chrono::milliseconds kPollInterval{50};
-// A backlog is read for a quarter of its age, up to this long, or until the input pauses for an eighth of that time.
-constexpr std::chrono::seconds kMaxBacklogReadDuration{5};
+// A backlog of this age may have blocked the feed, which then holds further old lines. They keep its date for this
+// long.
+constexpr std::chrono::seconds kCatchUpDuration{5};
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 using Prices = std::map<exchange::MarketId, exchange::Price>;
@@ -73,20 +74,21 @@ class PriceReader {
     for (std::chrono::milliseconds timeout{};; timeout = kPollInterval) {
       const Duration poll_time = read_time_since_boot();
       if (wait_for_input(timeout)) break;
-      input_time_ = poll_time + 2 * kPollInterval;  // Unless the process is paused, the next poll has ended by then.
+      // Unless the process is paused, the next poll has ended by then.
+      if (poll_time >= catch_up_end_time_) input_time_ = poll_time + 2 * kPollInterval;
     }
-    Duration read_time = read_time_since_boot();
-    input_time_ = std::min(input_time_, read_time);
-    const auto backlog_duration = std::chrono::ceil<std::chrono::milliseconds>(
-        std::min<Duration>((read_time - input_time_) / 4, kMaxBacklogReadDuration));
-    const Duration deadline = read_time + std::max(kMaxMergeDuration, backlog_duration);
-    for (std::size_t byte_count = read_input();; byte_count += read_input()) {
-      // A backlog may have filled a pipe. Its writer then holds further old lines.
-      const auto timeout = byte_count >= PIPE_BUF ? backlog_duration / 8 : std::chrono::milliseconds{};
+    const Duration start_time = read_time_since_boot();
+    input_time_ = std::min(input_time_, start_time);
+    std::size_t byte_count = 0;
+    Duration read_time = start_time;
+    for (bool has_input = true; has_input;) {
+      byte_count += read_input();
       read_time = read_time_since_boot();
-      if (has_ended_ || read_time >= deadline || !wait_for_input(timeout)) break;
+      has_input = !has_ended_ && read_time < start_time + kMaxMergeDuration && wait_for_input({});
     }
-    input_time_ = read_time;
+    const bool is_new_backlog = start_time >= std::max(input_time_, catch_up_end_time_) + kCatchUpDuration;
+    if (is_new_backlog && byte_count >= PIPE_BUF) catch_up_end_time_ = read_time + kCatchUpDuration;
+    if (read_time >= catch_up_end_time_) input_time_ = read_time;
 
     std::vector<std::pair<UnixTimeMs, Prices>> updates;
     for (auto& [time, prices] : std::exchange(prices_by_time_, {})) {
@@ -163,6 +165,7 @@ class PriceReader {
   // Times since boot. The unread input arrived after `input_time_`, and the start of `line_` after `line_time_`.
   Duration input_time_ = read_time_since_boot();
   Duration line_time_{};
+  Duration catch_up_end_time_{};
   std::map<Duration, Prices> prices_by_time_;
   UnixTimeMs publish_time_ms_ = 0;
   bool has_ended_ = false;

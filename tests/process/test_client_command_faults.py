@@ -574,7 +574,7 @@ def test_publisher_dates_a_long_backlog_from_before_its_own_pause(publisher):
     os.waitpid(publisher.pid, os.WUNTRACED)
     pause_time_ms = time.time() * 1_000
     backlog = b'{"M6-PERP": 1000}\n' + b"\t" * 999 + b"\n"
-    threading.Timer(20, publisher.send_signal, [signal.SIGCONT]).start()
+    threading.Timer(6, publisher.send_signal, [signal.SIGCONT]).start()
     publisher.stdin.write(backlog * 3_000)
     deadline = time.monotonic() + 0.2
     while time.monotonic() < deadline:

@@ -13,8 +13,8 @@ from decimal import Decimal
 import furrow
 
 MAX_LINE_BYTES = 1 << 20
-MAX_BATCH_BYTES = 1 << 27
-MAX_BACKLOG_READ_S = 5.0
+# A backlog of this age may have blocked the feed, whose further old lines keep its date for this long.
+CATCH_UP_S = 5.0
 POLL_INTERVAL_S = 0.05
 
 
@@ -24,22 +24,23 @@ def wait_for_input(timeout_s: float) -> bool:
 
 def read_chunks() -> Iterator[tuple[float, bytes]]:
     """Yields all input that has arrived, dated from when it was last seen empty, so a pause cannot make it newer."""
-    poll_time = time.time()
+    poll_time, catch_up_end_time = time.time(), 0.0
     while True:
         start_time = time.time()
         if not wait_for_input(POLL_INTERVAL_S):
-            poll_time = start_time
+            if time.monotonic() >= catch_up_end_time:
+                poll_time = start_time
             continue
         now = time.time()
         input_time, batch = min(now, poll_time + 2 * POLL_INTERVAL_S), bytearray()
-        # A backlog may have blocked the feed, which then holds further old lines.
-        read_duration_s = min((now - input_time) / 4, MAX_BACKLOG_READ_S)
-        deadline = now + max(read_duration_s, 2 * POLL_INTERVAL_S)
         while chunk := os.read(sys.stdin.fileno(), MAX_LINE_BYTES):
             batch += chunk
-            poll_time = time.time()
-            if poll_time >= deadline or len(batch) >= MAX_BATCH_BYTES or not wait_for_input(read_duration_s / 8):
+            if len(batch) >= MAX_LINE_BYTES or not wait_for_input(0):
                 break
+        if min(now - input_time, time.monotonic() - catch_up_end_time) >= CATCH_UP_S and len(batch) >= select.PIPE_BUF:
+            catch_up_end_time = time.monotonic() + CATCH_UP_S
+        if time.monotonic() >= catch_up_end_time:
+            poll_time = now
         yield input_time, bytes(batch)
         if not chunk:
             return
