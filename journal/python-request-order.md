@@ -31,7 +31,8 @@ execute their own version. The cost is that a burst which was prepared in advanc
 
 Such a requote got no copy, because the copy would cancel the requote's own orders. An order that was signed after it, submitted before it and delayed therefore rested after its result.
 When the requote commits, the client now signs a `CancelOrder` for each such order in its scope that has not executed before it, and the result waits for those. Sending them with the requote was rejected:
-without any fault they would find no order, and the recorded cancels would reject the next order with the same id. Ids that a later order reuses are left out, and so is a requote that is resubmitted or had executed over 1 s before. The first version required both, and the next independent test saw it cancel a later order after a quick resubmission.
+without any fault they would find no order, and the recorded cancels would reject the next order with the same id. Ids that a later order reuses are left out, and so is a requote whose height the client had verified before, or a resubmitted one that had executed over 1 s before.
+Independent tests broke two earlier rules: the second condition alone cancelled a later order after a quick resubmission, and skipping every resubmission missed copied requests.
 
 The case `exported_with_orders` in `test_cancel_finality.py`, and `test_exported_requote_cancels_only_the_overtaken_orders_in_its_scope`, fail without the fix. It costs one more commit, only after such a reordering.
 

@@ -408,10 +408,13 @@ def export_requote_before_order(client, order_ids):
     return requests
 
 
-def test_exported_requote_cancels_only_the_overtaken_orders_in_its_scope(shared_localnet, client, key):
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_exported_requote_cancels_only_the_overtaken_orders_in_its_scope(shared_localnet, client, key, is_copied):
     async def run_scenario(other):
         assert other.sign_actions(WITHDRAWAL).encoded  # While it is unsent, no later request is ordered.
         requote, order = export_requote_before_order(other, [1, 2, 3, 10])
+        if is_copied:
+            requote = furrow.Request(requote.request_id, requote.encoded)
         order_future, requote_future = [await other.submit_request(request) for request in (order, requote)]
         await asyncio.wrap_future(client.submit_request(requote))
         await other.execute_actions(replace(BID, client_order_id=3))

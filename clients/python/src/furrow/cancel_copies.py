@@ -27,8 +27,10 @@ def _find_receipt_position(result: Result) -> tuple[int, int, int]:
 
 def _may_have_executed_before_submission(submission: Submission, result: Result) -> bool:
     """True if the request may have been submitted again only to learn its outcome."""
+    if result.height <= submission.start_height:
+        return True
     submission_time = time.time() - (time.monotonic() - submission.start_time)
-    return submission.is_resubmission or result.time_ms / 1000 < submission_time - BLOCK_TIME_MARGIN_S
+    return submission.is_resubmission and result.time_ms / 1000 < submission_time - BLOCK_TIME_MARGIN_S
 
 
 def _can_execute_after(order: Submission, position: tuple[int, int, int]) -> bool:

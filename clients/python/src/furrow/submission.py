@@ -59,6 +59,7 @@ class Submission:
     deadline: float
     has_other_copy: bool  # It was accepted or submitted earlier, which no later refusal undoes.
     is_resubmission: bool = False  # The initial value of `has_other_copy`.
+    start_height: int = 0  # The highest height that was proven before the submission.
     waiters: list[Waiter] = field(default_factory=list)
     callbacks: list[UpdateCallback] = field(default_factory=list)
     send_time: float = 0.0

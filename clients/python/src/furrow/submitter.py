@@ -103,6 +103,7 @@ class Submitter:
         deadline = now + self._settings.outcome_timeout_s
         submission = Submission(request, next(self._submission_indexes), now, deadline, request.may_be_held)
         submission.is_resubmission, request.may_be_held = request.may_be_held, True
+        submission.start_height = self._verifier.highest_height
         submission.deadline += max(0.0, submission.get_remaining_lifetime_s())
         self._submissions[request.request_id] = submission
         if (queue := self._queues.get(request.account_key)) is None:
