@@ -12,11 +12,11 @@ The command detected the work limit only by a truncated order. A `fill_or_kill` 
 
 ## Fix
 
-A request with a `fill_or_kill` row waits for all earlier commits, so it finds the block's work unused. After an unfinished `cancel_all`, any `cancel_all_in_progress`, `match_limit` or `fill_or_kill_unfilled` fails the command. The first version checked only the first of these, and the next independent test lost other accounts' fills. Estimating the used work was rejected, because rejected orders do not report theirs.
+A request with a `fill_or_kill` row waits for all earlier commits, so it finds the block's work unused. A large `cancel_all` is repeated until it has finished. If a smaller one is unfinished, any rejection that it may have caused fails the command. Two earlier versions only detected such rejections, and further independent tests showed both lost fills and false failures. Estimating the used work was rejected, because rejected orders do not report theirs.
 
 ## Tests
 
-`test_work_limit_of_a_block_rejects_no_fill_or_kill_row` and `test_replay_fails_if_an_unfinished_cancel_all_rejects_a_row`.
+`test_work_limit_of_a_block_rejects_no_fill_or_kill_row` and `test_cancel_all_beyond_the_work_limit_affects_no_later_row`.
 
 ## Cost
 

@@ -62,16 +62,24 @@ def test_work_limit_of_a_block_rejects_no_fill_or_kill_row(start_localnet, tmp_p
 
 
 @pytest.mark.parametrize(
-    "last_row",
-    ["maker,place,1000,sell,100000,100", "taker,place,1,buy,100000,100", "taker,place,1,buy,100000,100,fill_or_kill"],
+    "last_rows",
+    [
+        ["maker,place,1000,sell,100000,100", "taker,place,1,buy,100000,100"],
+        ["other,place,1000,sell,100001,100", "taker,place,1,buy,100001,100"],
+        ["other,place,1000,sell,100001,100", "taker,place,1,buy,100001,100,fill_or_kill"],
+        ["other,place,1000,buy,100000,100,post_only", "taker,place,1,sell,100000,100"],
+    ],
 )
-def test_replay_fails_if_an_unfinished_cancel_all_rejects_a_row(start_localnet, tmp_path, last_row):
+def test_cancel_all_beyond_the_work_limit_affects_no_later_row(start_localnet, tmp_path, last_rows):
     parameters_file, actions_file = tmp_path / "parameters.json", tmp_path / "actions.csv"
     parameters_file.write_text(
         json.dumps({"exchange": {"limits": {"max_matches_per_order": 50, "max_bulk_cancels_per_second": 10}}})
     )
     rows = [f"maker,place,{index},sell,100000,100" for index in range(1_000)]
     header = "account,action,order_id,side,price_ticks,quantity_lots,time_in_force"
-    actions_file.write_text("\n".join([header, *rows, "maker,cancel_all", last_row]))
+    actions_file.write_text(
+        "\n".join([header, *rows, "maker,cancel_all", *last_rows, "taker,place,2,buy,100000,100,fill_or_kill"])
+    )
     localnet = start_localnet("--parameters", parameters_file)
-    assert "line 1003" in localnet.run_client("replay", actions_file, expected_exit_code=ExitCode.FAILURE).stderr
+    fills = csv.DictReader(io.StringIO(localnet.run_client("replay", actions_file).stdout))
+    assert [fill["maker_order_id"] for fill in fills] == ["1000"]

@@ -1,5 +1,7 @@
 #include "replay/replayer.h"
 
+#include <set>
+
 #include "client/blocking_client.h"
 #include "common/log.h"
 #include "load/price_feed.h"
@@ -50,13 +52,14 @@ bool is_fill_or_kill(const ActionRow& row) {
   return order != nullptr && order->time_in_force == exchange::TimeInForce::fill_or_kill;
 }
 
-// Consecutive rows of one account share a request.
+// Consecutive rows of one account share a request, which a cancel_all ends.
 std::vector<RowSpan> group_rows(RowSpan rows) {
   std::vector<RowSpan> groups;
   while (!rows.empty()) {
     const RowSpan candidates = rows.first(std::min(rows.size(), exchange::kMaxActionsPerRequest - 1));
     auto end = candidates.begin();
     for (std::size_t taker_count = 0; end != candidates.end() && end->account == rows[0].account; ++end) {
+      if (end != candidates.begin() && std::holds_alternative<exchange::CancelAll>(std::prev(end)->action)) break;
       if (can_take(end->action) && ++taker_count > kMaxTakersPerRequest) break;
     }
     groups.emplace_back(candidates.begin(), end);
@@ -65,10 +68,48 @@ std::vector<RowSpan> group_rows(RowSpan rows) {
   return groups;
 }
 
+// Returns the end index of each group with a cancel_all after over `max_order_count` orders, and of the last group.
+std::set<std::size_t> list_segment_ends(const std::vector<RowSpan>& groups, std::size_t max_order_count) {
+  std::set<std::size_t> end_indexes{groups.size()};
+  std::map<std::string, std::size_t> order_counts;
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    std::size_t& order_count = order_counts[groups[index][0].account];
+    for (const ActionRow& row : groups[index]) {
+      if (std::holds_alternative<exchange::PlaceOrder>(row.action)) ++order_count;
+      if (std::holds_alternative<exchange::CancelAll>(row.action) && std::exchange(order_count, 0) > max_order_count)
+        end_indexes.insert(index + 1);
+    }
+  }
+  return end_indexes;
+}
+
+bool is_unfinished_cancel(const exchange::Event& event) {
+  const auto* cancel = std::get_if<exchange::CancelAllAccepted>(&event);
+  return cancel != nullptr && cancel->remaining_order_count != 0;
+}
+
+// Repeats a cancel_all until the account of `signer` has no order.
+Result<void> finish_cancel_all(load::Cluster& cluster, const client::ClientOptions& options,
+                               const crypto::Signer& signer) {
+  bool has_orders = true;
+  client::RequestSequence sequence{1};
+  sequence.make_submission = [&](std::size_t /*index*/) {
+    return client::Submission{
+        client::sign_actions(cluster.get_chain(), signer, {exchange::CancelAll{}}, kRequestLifetime)};
+  };
+  sequence.on_committed = [&](std::size_t /*index*/, const client::Outcome& outcome) {
+    has_orders = std::ranges::any_of(client::decode_events(outcome.encoded_events), is_unfinished_cancel);
+    return Result<void>{};
+  };
+  while (has_orders) FURROW_RETURN_IF_ERROR(client::commit_requests(*cluster.verifier, options, sequence));
+  return {};
+}
+
 // Until the orders of a cancel_all are removed, they block their account and use up the steps of takers.
 bool can_result_from_unfinished_cancel(const exchange::Event& event) {
   if (const auto* reject = std::get_if<exchange::ActionRejected>(&event)) {
     return reject->reason == exchange::RejectReason::cancel_all_in_progress ||
+           reject->reason == exchange::RejectReason::post_only_would_cross ||
            reject->reason == exchange::RejectReason::fill_or_kill_unfilled;
   }
   const auto* remainder = std::get_if<exchange::RemainderCancelled>(&event);
@@ -81,13 +122,12 @@ Result<void> record_events(RowSpan rows, Height height, ByteView encoded_events,
   std::size_t step_count = 0;  // Of that action.
   for (const exchange::Event& event : client::decode_events(encoded_events)) {
     if (action_index == rows.size()) break;
-    if (const auto* cancel = std::get_if<exchange::CancelAllAccepted>(&event);
-        cancel != nullptr && cancel->remaining_order_count != 0)
+    if (result.unfinished_cancel_line == 0 && is_unfinished_cancel(event))
       result.unfinished_cancel_line = rows[action_index].line_number;
     if (result.unfinished_cancel_line != 0 && can_result_from_unfinished_cancel(event)) {
       return make_error(
-          "line {} failed after the cancel_all in line {} exceeded a block's work limit; replace that with a cancel "
-          "row for each order",
+          "line {} failed after the cancel_all in line {} exceeded a block's work limit; replay on a fresh cluster "
+          "with a smaller --window",
           rows[action_index].line_number, result.unfinished_cancel_line);
     }
     if (const auto* fill = std::get_if<exchange::Fill>(&event)) {
@@ -140,6 +180,10 @@ class ResultRecorder {
     return {};
   }
 
+  void note_finished_cancel(std::size_t line_number) {
+    if (result_.unfinished_cancel_line == line_number) result_.unfinished_cancel_line = 0;
+  }
+
  private:
   using ChainPosition = std::pair<Height, decltype(client::Outcome::receipt_position)>;
 
@@ -171,24 +215,37 @@ Result<ReplayResult> replay_actions(load::Cluster& cluster, const std::vector<Ac
   FURROW_RETURN_IF_ERROR(feed.start_publishing());
 
   const std::vector<RowSpan> groups = group_rows(rows);
-  client::RequestSequence sequence{groups.size(), options.window_size};
+  std::size_t begin_index = 0;  // Of the segment that is being sent.
+  client::RequestSequence sequence{.window_size = options.window_size};
   // No event shows whether a fill_or_kill order lacked liquidity or work, so no earlier row may share its block.
-  sequence.needs_empty_window = [&](std::size_t index) { return std::ranges::any_of(groups[index], is_fill_or_kill); };
+  sequence.needs_empty_window = [&](std::size_t index) {
+    return std::ranges::any_of(groups[begin_index + index], is_fill_or_kill);
+  };
   sequence.make_submission = [&](std::size_t index) {
     std::vector<exchange::Action> actions;
-    for (const ActionRow& row : groups[index]) actions.push_back(row.action);
+    for (const ActionRow& row : groups[begin_index + index]) actions.push_back(row.action);
     actions.emplace_back(kPhaseMarker);
-    const crypto::Signer& signer = signers.at(groups[index][0].account);
+    const crypto::Signer& signer = signers.at(groups[begin_index + index][0].account);
     return client::Submission{client::sign_actions(cluster.get_chain(), signer, std::move(actions), kRequestLifetime)};
   };
-  ResultRecorder recorder{groups, cluster.get_chain().get_genesis().exchange.limits.max_matches_per_order,
-                          fills_output};
-  sequence.on_committed = std::bind_front(&ResultRecorder::add_result, &recorder);
+  const std::size_t max_matches_per_order = cluster.get_chain().get_genesis().exchange.limits.max_matches_per_order;
+  ResultRecorder recorder{groups, max_matches_per_order, fills_output};
+  sequence.on_committed = [&](std::size_t index, const client::Outcome& outcome) {
+    return recorder.add_result(begin_index + index, outcome);
+  };
   fills_output << "line,height,trade_id,market,taker_side,price_ticks,quantity_lots,maker_order_id,taker_order_id\n";
   const client::ClientOptions client_options{
       .endpoints = cluster.endpoints,
       .retry_policy = options.window_size == 1 ? client::RetryPolicy::all : client::RetryPolicy::none};
-  FURROW_RETURN_IF_ERROR(client::commit_requests(*cluster.verifier, client_options, sequence));
+  for (const std::size_t end_index : list_segment_ends(groups, max_matches_per_order)) {
+    sequence.request_count = end_index - begin_index;
+    FURROW_RETURN_IF_ERROR(client::commit_requests(*cluster.verifier, client_options, sequence));
+    begin_index = end_index;
+    if (end_index == groups.size()) break;
+    const ActionRow& last_row = groups[end_index - 1].back();
+    FURROW_RETURN_IF_ERROR(finish_cancel_all(cluster, client_options, signers.at(last_row.account)));
+    recorder.note_finished_cancel(last_row.line_number);
+  }
   if (!fills_output.flush()) return make_error("cannot write the fills");
   return recorder.get_result();
 }

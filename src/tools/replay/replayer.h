@@ -12,7 +12,7 @@ struct ReplayOptions {
 
 struct ReplayResult {
   std::size_t fill_count = 0;
-  std::size_t unfinished_cancel_line = 0;            // Of the last cancel_all that left orders to later blocks.
+  std::size_t unfinished_cancel_line = 0;            // Of the first cancel_all whose orders may still be in the book.
   std::map<std::string, std::size_t> reject_counts;  // By reason.
 };
 
