@@ -178,6 +178,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [follower-clock-step-suspended-upstreams](follower-clock-step-suspended-upstreams.md) | An undone clock step made a follower refuse every client |
 | [follower-kept-upstream-with-full-disk](follower-kept-upstream-with-full-disk.md) | A follower kept an upstream that refused every cancel |
 | [follower-resend-after-quorum-loss](follower-resend-after-quorum-loss.md) | A follower's resent cancel overtook an order after a short quorum loss |
+| [follower-resends-exceed-the-window](follower-resends-exceed-the-window.md) | A follower's resends exceeded the admission window, and were reordered |
 | [follower-resends-reordered-requests](follower-resends-reordered-requests.md) | A follower's resends executed after later requests |
 | [follower-stale-forwarding-result](follower-stale-forwarding-result.md) | A follower took an earlier copy's result for that of its resend |
 | [follower-stale-state](follower-stale-state.md) | A follower presented an old state as current |

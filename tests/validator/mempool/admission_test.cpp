@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "mempool/entry/admission.h"
 
 #include "mempool/entry/submission_queue.h"
@@ -296,6 +298,24 @@ TEST_F(AdmissionWindowTest, LostProbeRefusesNoResendOfAFollower) {
   EXPECT_EQ(forward_order(), std::nullopt);
   driver.advance_time(300ms);
   EXPECT_EQ(forward_order(), ErrorCode::overloaded);
+}
+
+// Expected to fail: a known issue. The follower's former upstream may still hold the refused order.
+TEST_F(AdmissionWindowTest, ResentCancelDoesNotOvertakeAResentOrderInAFullWindow) {
+  constexpr PeerIndex kFollower = 7;
+  const auto resend_request = [&](RequestPriority priority) {
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000);
+    driver.deliver_message(
+        SubmitRequests{.entries = {{.request = {id, Bytes(200)}, .priority = priority}}, .follower = kFollower});
+    return take_sent<ForwardingResult>().back().message.refusals.at(0);
+  };
+  driver.deliver_message(LinkChanged{kFollower, true});
+  driver.deliver_message(SubmitRequests{.follower = kFollower});
+  std::optional<ErrorCode> order_refusal;
+  while (!order_refusal) order_refusal = resend_request(RequestPriority::normal);
+  ASSERT_EQ(order_refusal, ErrorCode::overloaded);
+  const bool is_cancel_admitted = !resend_request(RequestPriority::cancel);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_cancel_admitted), "is_cancel_admitted");
 }
 
 TEST_F(AdmissionWindowTest, ProbeAllowsForASlowStartOfSeveralRoundTrips) {
