@@ -18,6 +18,8 @@ Ignoring every leading gap under a size limit was rejected, because it would hid
 
 The next independent test broke the first version twice. Peers that had raised their limit still reported their old marker, which hid a real loss; they now report it only if their present limits exclude its heights. And a restored backup failed `inspect verify`; the node now stores the height as its own marker.
 
+A further test hid the same loss behind peers with little free space, which omit their pruned gaps; those now report no marker. It also found a remaining false alarm. A node cannot tell a marker that it took from its peers from one of a lower limit, so it does not report that one after a restart. `HistoryTest.RestartedNodeStillReportsTheHeightsThatItsPeersHadPruned` is expected to fail.
+
 ## Tests
 
 `PrunedGapTest.IsNotLostIfMoreThanFPeersWithNoLowerLimitHavePrunedIt` and `HistoryTest.NodeReportsNoHeightsThatItPrunedUnderALowerLimit`.

@@ -31,4 +31,6 @@ and 2.0 s instead of 0.85 s at a round trip of 250 ms. A node that cannot confir
 
 **Limit.** A commit of which none of the f + 1 peers knows yet is still missed. That can last up to 3 s if all of them are themselves behind slow links, or if a follower is cut off together with its remaining upstreams.
 
+A further test saw `unknown` for about 10 ms after a pause. It also saw it after 25 s for the resend of a proven request at a follower without links, which keeps no fetched proof and must not refuse a committed request. Neither is fixed.
+
 **Tests.** `LaggingFollowerTest.CallsNoCommittedRequestUnknownWhileItsPeerIsSlow`, `StatusQueryTest` and `ValidatorStatusQueryTest`.

@@ -17,7 +17,7 @@ void Backfill::handle_missing_history(const MissingHistoryFound& found, Monotoni
   FURROW_ASSERT(pending_check_ && !download_, "{} gaps answer no check", found.gaps.size());
   checked_ = *std::exchange(pending_check_, {});
   next_poll_time_ = now + kPollInterval;
-  sources_.set_pruned_height(found.pruned_height);
+  sources_.set_pruned_height(found.pruned_height, found.is_disk_short || !checked_.scope.empty());
   sources_.set_gaps(checked_.scope.empty() ? found.gaps : find_common_heights(found.gaps, checked_.scope), now);
   if (checked_.scope.empty()) block_sources_.set_gaps(found.block_gaps, now);
   can_start_step_ = !found.is_disk_short && !sources_.get_gaps().empty();

@@ -127,7 +127,7 @@ std::vector<HeightRange> HistorySources::find_confirmed_ranges() const {
 
 Height HistorySources::get_reported_pruned_height() const {
   // A gap below the marker is within the present limits, so lower ones have pruned it.
-  const bool is_marker_current = gaps_.empty() || gaps_.front().after >= pruned_height_;
+  const bool is_marker_current = !are_pruned_gaps_omitted_ && (gaps_.empty() || gaps_.front().after >= pruned_height_);
   return is_marker_current ? get_pruned_height() : peer_pruned_height_;
 }
 

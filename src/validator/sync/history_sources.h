@@ -49,7 +49,11 @@ class HistorySources {
   void finish_step(const Step& step, const StepOutcome& outcome, MonotonicTime now);
 
   [[nodiscard]] const std::vector<HeightRange>& get_gaps() const { return gaps_; }
-  void set_pruned_height(Height height) { pruned_height_ = height; }
+  // With `are_gaps_omitted`, set_gaps() lacks the gaps up to `height`.
+  void set_pruned_height(Height height, bool are_gaps_omitted) {
+    pruned_height_ = height;
+    are_pruned_gaps_omitted_ = are_gaps_omitted;
+  }
   // For HistoryResponse::pruned_height.
   [[nodiscard]] Height get_reported_pruned_height() const;
   [[nodiscard]] std::uint64_t count_missing_heights() const;
@@ -101,6 +105,7 @@ class HistorySources {
   // How much more download time the steps that delay confirmed heights have had than those heights.
   Duration confirmed_credit_{};
   bool delays_confirmed_heights_ = false;  // Of the last chosen step.
+  bool are_pruned_gaps_omitted_ = false;
   bool is_waiting_ = false;
   bool is_step_running_ = false;
   bool needs_update_ = false;  // Of confirmed_ranges_, lost_ranges_ and is_waiting_.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "sync/backfill.h"
 #include "sync/catch_up.h"
 #include "sync_fixture.h"
@@ -28,6 +30,17 @@ class HistoryTest : public SyncFixture {
     server_disk.restore_image(image);
     server.emplace(chain.network, 0, server_disk.open_file_system(), server_options,
                    TestNode::Parts::storage_sync_execution, now);
+  }
+
+  std::optional<Height> restart_and_fetch_pruned_height() {
+    connect_and_catch_up();
+    run_for(5s);
+    const SyncRequest request{1, HistoryRequest{std::vector{HeightRange{.last = chain.get_height()}}}};
+    client->process_message<SyncInput>(FromPeer<SyncPeerMessage>{1, request});
+    for (auto& [peer, message] : client->peer_messages) {
+      if (const auto* history = find_response_body<HistoryResponse>(message)) return history->pruned_height;
+    }
+    return std::nullopt;
   }
 
   void catch_up_by_snapshot() {
@@ -276,17 +289,6 @@ INSTANTIATE_TEST_SUITE_P(Limits, PrunedGapTest,
                                          PrunedGap{200 * kMebibyte, 3, 20}, PrunedGap{0, 3, 20}));
 
 TEST_F(HistoryTest, NodeReportsNoHeightsThatItPrunedUnderALowerLimit) {
-  const auto restart_and_fetch_pruned_height = [&] {
-    connect_and_catch_up();
-    run_for(5s);
-    const SyncRequest request{1, HistoryRequest{std::vector{HeightRange{.last = chain.get_height()}}}};
-    client->process_message<SyncInput>(FromPeer<SyncPeerMessage>{1, request});
-    for (auto& [peer, message] : client->peer_messages) {
-      if (const auto* history = find_response_body<HistoryResponse>(message))
-        return std::optional{history->pruned_height};
-    }
-    return std::optional<Height>{};
-  };
   options.storage = {.segment_bytes = 1, .snapshot_interval_blocks = 2, .min_compaction_gain_percent = 100};
   options.storage.retention_age_s = 3;
   connect_and_catch_up();
@@ -299,6 +301,23 @@ TEST_F(HistoryTest, NodeReportsNoHeightsThatItPrunedUnderALowerLimit) {
   EXPECT_GT(restart_and_fetch_pruned_height(), Height{});
   options.storage.retention_age_s = 3'600;
   EXPECT_EQ(restart_and_fetch_pruned_height(), Height{});
+  disk.set_capacity(3 * options.storage.nearly_full_free_bytes / 2);
+  EXPECT_EQ(restart_and_fetch_pruned_height(), Height{});
+}
+
+// Expected to fail: a known issue. The marker does not record the limits under which its heights were pruned.
+TEST_F(HistoryTest, RestartedNodeStillReportsTheHeightsThatItsPeersHadPruned) {
+  server_options.storage.retention_bytes = options.storage.retention_bytes = 100 * kMebibyte;
+  chain.append_commits(20, {});
+  behaviors[1] = behaviors[2] = behaviors[3] = [](SyncPeerMessage& message) {
+    if (auto* const history = find_response_body<HistoryResponse>(message)) history->pruned_height = {20};
+    return deny_history(message);
+  };
+  catch_up_by_snapshot();
+  ASSERT_EQ(restart_and_fetch_pruned_height(), Height{20});
+  behaviors[1] = behaviors[2] = behaviors[3] = deny_history;
+  const std::optional<Height> pruned_height = restart_and_fetch_pruned_height();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(pruned_height, Height{20}), "pruned_height");
 }
 
 TEST_F(HistoryTest, GapAtAllPeersDoesNotBlockOlderHeights) {
