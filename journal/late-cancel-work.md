@@ -58,6 +58,17 @@ Making it wait could delay the cancel of an earlier order beyond those 32, and c
 Two ranges are exact for two cancels. From the third in one scan, later orders can be cancelled too if two trade keys share the session, or if a stolen key's false number was not the first to join.
 `CancelScanTest.ThirdCancelInAScanOfTwoTradeKeysLeavesLaterOrdersOpen` is expected to fail. A trader with many accounts still gets a turn for each, as with the other timed cancels.
 
+A further independent, model-run test found four places where a covered order still counted as open:
+
+| Find | Outcome |
+|---|---|
+| A `cancel_order` of its id was not recorded, so the next order with that id filled | Fixed: `CancelScanTest.CancelOfACoveredOrderIsRecorded` |
+| It truncates a later reduce-only order | Open, with no attempt |
+| Its margin makes a `fill_or_kill` order with its id fail | Open, with no attempt |
+| 400 or 800 accounts with scans kept its margin reserved for 20 or 39 s | Open. Turns for each account only raised the cost of that |
+
+The open ones have expected failures in `CancelScanTest`. The scans stay, because without them one account can stop execution for seconds.
+
 ## Tests
 
 These cases of `OrderedRequestTest` fail without the fix: `VisitsOfLateCancelsAreBoundedByTheirActionsAndTheCancelBudget`, `LateCancelsStayFinalAndExactDuringAScanAndAcrossASnapshot`,

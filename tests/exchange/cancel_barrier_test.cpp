@@ -526,6 +526,14 @@ class CancelScanTest : public OrderedRequestTest {
     trade_key_ = trade_key;
     execute_ordered(request_number, std::move(actions));
   }
+  void place_covered_order(const Action& order, std::uint32_t account = 0) {
+    for (const auto& [number, actions] : std::vector<std::pair<std::uint32_t, std::vector<Action>>>{
+             {1, {order}}, {3, make_bids(0, 32)}, {2, {CancelAll{}}}}) {
+      add_request(account, actions);
+      block_.requests.back().nonce = make_session_nonce(number, kOrderedSessionTag);
+      execute_block();
+    }
+  }
   void advance_scans() {
     block_.time_ms += 250;
     execute_block();
@@ -551,6 +559,50 @@ TEST_F(CancelScanTest, AcceptedOrderReplacesACoveredOrderWithItsId) {
   }
 }
 
+TEST_F(CancelScanTest, CancelOfACoveredOrderIsRecorded) {
+  start_with_trade_keys();
+  place_covered_order(make_bid(100));
+  execute_request(0, {CancelOrder{{100}}});
+  EXPECT_EQ(get_account(0).open_order_count, 32);
+  EXPECT_THAT(list_rejections(execute_request(0, {make_bid(100)})), ElementsAre(RejectReason::already_cancelled));
+}
+
+// Expected failure: the covered order still counts against the position.
+TEST_F(CancelScanTest, CoveredOrderDoesNotLimitALaterReduceOnlyOrder) {
+  start_with_trade_keys();
+  execute_request(0, {make_order(500, Side::buy, 100'000, 1'000)});
+  ASSERT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::sell, 100'000, 1'000)})), 1'000);
+  place_covered_order(make_reduce_only(make_order(100, Side::sell, 100'100, 1'000)));
+  const auto events = execute_request(0, {make_reduce_only(make_order(101, Side::sell, 100'100, 1'000))});
+  const auto rejection_count = std::ranges::count(list_rejections(events), RejectReason::reduce_only_would_increase);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rejection_count, 0), "rejection_count");
+}
+
+// Expected failure: the prediction of the match still counts the covered order's margin.
+TEST_F(CancelScanTest, FillOrKillOrderUsesTheMarginOfTheCoveredOrderWithItsId) {
+  start_with_trade_keys();
+  place_covered_order(make_order(100, Side::buy, 99'900, 800'000));
+  execute_request(1, {make_order(1, Side::sell, 100'000, 600'000)});
+  const auto count_bought_lots = [&](TimeInForce time_in_force) {
+    return count_filled_lots(execute_request(0, {make_order(100, Side::buy, 100'000, 600'000, time_in_force)}));
+  };
+  const auto filled_lots = count_bought_lots(TimeInForce::fill_or_kill);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(filled_lots, 600'000), "filled_lots");
+  EXPECT_EQ(count_bought_lots(TimeInForce::immediate_or_cancel), 600'000);
+}
+
+// Expected failure: a block has one turn here, and each account with a scan takes one.
+TEST_F(CancelScanTest, ScansOfOtherAccountsDoNotDelayTheReleaseOfMargin) {
+  config_.limits.max_bulk_cancels_per_second = 4 * 128;
+  start_with_trade_keys();
+  execute_ordered(3, make_bids(0, 200));
+  execute_ordered(2, {CancelAll{}});
+  place_covered_order(make_bid(999), 1);
+  advance_scans();
+  const auto order_count = get_account(1).open_order_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(order_count, 32), "33");
+}
+
 TEST_F(CancelScanTest, AcceptedOrderReplacesAMarkedOrderWithItsId) {
   config_.limits.max_matches_per_order = 1;
   start_with_trade_keys();
@@ -570,12 +622,7 @@ TEST_F(CancelScanTest, AccountsTakeEqualTurnsAndNoScopeStarves) {
   execute_ordered(1, {CancelAll{}});
   execute_request(0, {make_bid(999, 1)});
   execute_ordered(2, {CancelAllInMarket{{0}}, CancelAllInMarket{{1}}});
-  for (const auto& [number, actions] : std::vector<std::pair<std::uint32_t, std::vector<Action>>>{
-           {1, {make_bid(999)}}, {3, make_bids(0, 32)}, {2, {CancelAll{}}}}) {
-    add_request(1, actions);
-    block_.requests.back().nonce = make_session_nonce(number, kOrderedSessionTag);
-    execute_block();
-  }
+  place_covered_order(make_bid(999), 1);
   ASSERT_EQ(get_account(1).open_order_count, 33);
   advance_scans();
   EXPECT_EQ(get_account(1).open_order_count, 32);

@@ -126,12 +126,18 @@ class Book(Barriers, Work):
         return "exchange_order_limit" if exchange_count >= self.limits["max_orders"] else None
 
     def cancel_order(self, account: Account, action_index: int, client_order_id: int) -> str | None:
-        if order := account.orders.get(client_order_id):
+        order = account.orders.get(client_order_id)
+        if order and not self.is_covered(order):
             return self.cancel_order_by_id(account, action_index, order.id)
-        if not self.can_back_record(account, account.recorded_cancel_count, len(self.recorded_cancels)):
-            return "account_order_limit"
-        if reason := self.check_order_limits(account.recorded_cancel_count, len(self.recorded_cancels)):
-            return reason
+        counts = account.recorded_cancel_count, len(self.recorded_cancels)
+        if (
+            reason := self.check_order_limits(*counts)
+            if self.can_back_record(account, *counts)
+            else "account_order_limit"
+        ):
+            return self.cancel_order_by_id(account, action_index, order.id) if order else reason
+        if order:
+            self.cancel_open_order(order, "cancel_all")
         key = (account, client_order_id)
         expiry_ms = min(self.request_expiry_ms, MAX_TIME_MS)
         if key in self.recorded_cancels:
