@@ -52,35 +52,33 @@ bool is_fill_or_kill(const ActionRow& row) {
   return order != nullptr && order->time_in_force == exchange::TimeInForce::fill_or_kill;
 }
 
-// Consecutive rows of one account share a request, which a cancel_all ends.
-std::vector<RowSpan> group_rows(RowSpan rows) {
+// Returns the line number of each cancel_all that follows over `max_order_count` orders of its account.
+std::set<std::size_t> list_large_cancel_lines(RowSpan rows, std::size_t max_order_count) {
+  std::set<std::size_t> line_numbers;
+  std::map<std::string, std::size_t> order_counts;
+  for (const ActionRow& row : rows) {
+    std::size_t& order_count = order_counts[row.account];
+    if (std::holds_alternative<exchange::PlaceOrder>(row.action)) ++order_count;
+    if (std::holds_alternative<exchange::CancelAll>(row.action) && std::exchange(order_count, 0) > max_order_count)
+      line_numbers.insert(row.line_number);
+  }
+  return line_numbers;
+}
+
+// Consecutive rows of one account share a request, which each of `last_lines` ends.
+std::vector<RowSpan> group_rows(RowSpan rows, const std::set<std::size_t>& last_lines) {
   std::vector<RowSpan> groups;
   while (!rows.empty()) {
     const RowSpan candidates = rows.first(std::min(rows.size(), exchange::kMaxActionsPerRequest - 1));
     auto end = candidates.begin();
     for (std::size_t taker_count = 0; end != candidates.end() && end->account == rows[0].account; ++end) {
-      if (end != candidates.begin() && std::holds_alternative<exchange::CancelAll>(std::prev(end)->action)) break;
+      if (end != candidates.begin() && last_lines.contains(std::prev(end)->line_number)) break;
       if (can_take(end->action) && ++taker_count > kMaxTakersPerRequest) break;
     }
     groups.emplace_back(candidates.begin(), end);
     rows = rows.subspan(groups.back().size());
   }
   return groups;
-}
-
-// Returns the end index of each group with a cancel_all after over `max_order_count` orders, and of the last group.
-std::set<std::size_t> list_segment_ends(const std::vector<RowSpan>& groups, std::size_t max_order_count) {
-  std::set<std::size_t> end_indexes{groups.size()};
-  std::map<std::string, std::size_t> order_counts;
-  for (std::size_t index = 0; index < groups.size(); ++index) {
-    std::size_t& order_count = order_counts[groups[index][0].account];
-    for (const ActionRow& row : groups[index]) {
-      if (std::holds_alternative<exchange::PlaceOrder>(row.action)) ++order_count;
-      if (std::holds_alternative<exchange::CancelAll>(row.action) && std::exchange(order_count, 0) > max_order_count)
-        end_indexes.insert(index + 1);
-    }
-  }
-  return end_indexes;
 }
 
 bool is_unfinished_cancel(const exchange::Event& event) {
@@ -214,7 +212,9 @@ Result<ReplayResult> replay_actions(load::Cluster& cluster, const std::vector<Ac
       cluster, compute_median_prices(rows, cluster.get_chain().get_genesis().exchange.get_end_market()), {}};
   FURROW_RETURN_IF_ERROR(feed.start_publishing());
 
-  const std::vector<RowSpan> groups = group_rows(rows);
+  const std::size_t max_matches_per_order = cluster.get_chain().get_genesis().exchange.limits.max_matches_per_order;
+  const std::set<std::size_t> cancel_lines = list_large_cancel_lines(rows, max_matches_per_order);
+  const std::vector<RowSpan> groups = group_rows(rows, cancel_lines);
   std::size_t begin_index = 0;  // Of the segment that is being sent.
   client::RequestSequence sequence{.window_size = options.window_size};
   // No event shows whether a fill_or_kill order lacked liquidity or work, so no earlier row may share its block.
@@ -228,7 +228,6 @@ Result<ReplayResult> replay_actions(load::Cluster& cluster, const std::vector<Ac
     const crypto::Signer& signer = signers.at(groups[begin_index + index][0].account);
     return client::Submission{client::sign_actions(cluster.get_chain(), signer, std::move(actions), kRequestLifetime)};
   };
-  const std::size_t max_matches_per_order = cluster.get_chain().get_genesis().exchange.limits.max_matches_per_order;
   ResultRecorder recorder{groups, max_matches_per_order, fills_output};
   sequence.on_committed = [&](std::size_t index, const client::Outcome& outcome) {
     return recorder.add_result(begin_index + index, outcome);
@@ -237,12 +236,13 @@ Result<ReplayResult> replay_actions(load::Cluster& cluster, const std::vector<Ac
   const client::ClientOptions client_options{
       .endpoints = cluster.endpoints,
       .retry_policy = options.window_size == 1 ? client::RetryPolicy::all : client::RetryPolicy::none};
-  for (const std::size_t end_index : list_segment_ends(groups, max_matches_per_order)) {
+  for (std::size_t end_index = 1; end_index <= groups.size(); ++end_index) {
+    const ActionRow& last_row = groups[end_index - 1].back();
+    if (end_index < groups.size() && !cancel_lines.contains(last_row.line_number)) continue;
     sequence.request_count = end_index - begin_index;
     FURROW_RETURN_IF_ERROR(client::commit_requests(*cluster.verifier, client_options, sequence));
     begin_index = end_index;
     if (end_index == groups.size()) break;
-    const ActionRow& last_row = groups[end_index - 1].back();
     FURROW_RETURN_IF_ERROR(finish_cancel_all(cluster, client_options, signers.at(last_row.account)));
     recorder.note_finished_cancel(last_row.line_number);
   }
