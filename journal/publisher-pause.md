@@ -16,6 +16,9 @@ It polls its input every 50 ms, and dates each line from when the input was last
 
 The next independent test broke the first version twice. It read a backlog for only 100 ms and dated the rest as current, and a read error dropped the lines before it. Reading until the input is empty was rejected, because a feed that never pauses would then never be current.
 The second version read for up to 5 s before it published, and a further test saw a market stay at its old price for that long after an outage.
+In the third, repeated faults passed one date on until the market was stale, so each backlog now has its own.
+
+A feed that needs over 5 s to deliver its queued lines still gets the rest dated as current. That case of `test_publisher_dates_a_long_backlog_from_before_its_own_pause` is expected to fail.
 
 ## Tests
 

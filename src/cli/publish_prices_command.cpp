@@ -75,10 +75,10 @@ class PriceReader {
       const Duration poll_time = read_time_since_boot();
       if (wait_for_input(timeout)) break;
       // Unless the process is paused, the next poll has ended by then.
-      if (poll_time >= catch_up_end_time_) input_time_ = poll_time + 2 * kPollInterval;
+      empty_time_ = poll_time + 2 * kPollInterval;
     }
     const Duration start_time = read_time_since_boot();
-    input_time_ = std::min(input_time_, start_time);
+    if (start_time >= catch_up_end_time_) input_time_ = std::min(empty_time_, start_time);
     std::size_t byte_count = 0;
     Duration read_time = start_time;
     for (bool has_input = true; has_input;) {
@@ -86,9 +86,9 @@ class PriceReader {
       read_time = read_time_since_boot();
       has_input = !has_ended_ && read_time < start_time + kMaxMergeDuration && wait_for_input({});
     }
-    const bool is_new_backlog = start_time >= std::max(input_time_, catch_up_end_time_) + kCatchUpDuration;
+    const bool is_new_backlog = start_time >= empty_time_ + kCatchUpDuration;
     if (is_new_backlog && byte_count >= PIPE_BUF) catch_up_end_time_ = read_time + kCatchUpDuration;
-    if (read_time >= catch_up_end_time_) input_time_ = read_time;
+    empty_time_ = read_time;
 
     std::vector<std::pair<UnixTimeMs, Prices>> updates;
     for (auto& [time, prices] : std::exchange(prices_by_time_, {})) {
@@ -165,6 +165,7 @@ class PriceReader {
   // Times since boot. The unread input arrived after `input_time_`, and the start of `line_` after `line_time_`.
   Duration input_time_ = read_time_since_boot();
   Duration line_time_{};
+  Duration empty_time_ = input_time_;  // When the input was last read or seen empty.
   Duration catch_up_end_time_{};
   std::map<Duration, Prices> prices_by_time_;
   UnixTimeMs publish_time_ms_ = 0;

@@ -536,6 +536,7 @@ def publisher(request, shared_localnet, start_proxy):
         command, env=EXAMPLE_ENVIRONMENT, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
     ) as process:
         process.updates = proxy.updates
+        fcntl.fcntl(process.stdout, fcntl.F_SETPIPE_SZ, 1 << 20)  # The results are read only at the end.
         yield process
         process.kill()
 
@@ -566,8 +567,15 @@ def test_publisher_sends_the_lines_before_an_incomplete_one(publisher):
     assert interrupted_time_ms + 500 < min(write_time_ms, last_time_ms)
 
 
-@pytest.mark.parametrize("publisher", ["command", "example"], indirect=True)
-def test_publisher_dates_a_long_backlog_from_before_its_own_pause(publisher):
+SLOW_BACKLOG_MARK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="lines have no time")
+
+
+@pytest.mark.parametrize(
+    ("publisher", "duration_s"),
+    [("command", 0.2), ("example", 0.2), pytest.param("command", 7, marks=SLOW_BACKLOG_MARK)],
+    indirect=["publisher"],
+)
+def test_publisher_dates_a_long_backlog_from_before_its_own_pause(publisher, duration_s):
     publisher.stdin.write(b'{"M6-PERP": 1000}\n')
     assert select.select([publisher.stdout], [], [], TIMEOUT_S)[0], "the first line has no result"
     publisher.send_signal(signal.SIGSTOP)
@@ -576,13 +584,29 @@ def test_publisher_dates_a_long_backlog_from_before_its_own_pause(publisher):
     backlog = b'{"M6-PERP": 1000}\n' + b"\t" * 999 + b"\n"
     threading.Timer(6, publisher.send_signal, [signal.SIGCONT]).start()
     publisher.stdin.write(backlog * 3_000)
-    deadline = time.monotonic() + 0.2
+    deadline = time.monotonic() + duration_s
     while time.monotonic() < deadline:
         publisher.stdin.write(backlog * 10)
         time.sleep(0.001)
     publisher.communicate(b'{"M7-PERP": 1000}\n', TIMEOUT_S)
     assert 7 in publisher.updates[max(publisher.updates)]
-    assert max(publisher.updates) < pause_time_ms + 500
+    if (delay_ms := max(publisher.updates) - pause_time_ms) >= 500:
+        pytest.fail(f"the last line is dated {delay_ms} ms after the start of the pause")
+
+
+@pytest.mark.parametrize("publisher", ["command", "example"], indirect=True)
+def test_second_backlog_does_not_inherit_the_date_of_the_first(publisher):
+    publisher.stdin.write(b'{"M5-PERP": 1000}\n')
+    assert select.select([publisher.stdout], [], [], TIMEOUT_S)[0], "the first line has no result"
+    for market_index, pause_s in ((6, 6), (7, 11)):
+        publisher.send_signal(signal.SIGSTOP)
+        os.waitpid(publisher.pid, os.WUNTRACED)
+        publisher.stdin.write(b'{"M%d-PERP": 1000}' % market_index + b"\n" * 5_000)
+        time.sleep(pause_s)
+        publisher.send_signal(signal.SIGCONT)
+        wait_until(lambda index=market_index: [index] in list(publisher.updates.values()), "the backlog is published")
+    _, first_time_ms, second_time_ms = publisher.updates
+    assert second_time_ms > first_time_ms + 5_000
 
 
 def test_publisher_sends_the_lines_before_a_read_error(shared_localnet):

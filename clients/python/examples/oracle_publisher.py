@@ -24,23 +24,23 @@ def wait_for_input(timeout_s: float) -> bool:
 
 def read_chunks() -> Iterator[tuple[float, bytes]]:
     """Yields all input that has arrived, dated from when it was last seen empty, so a pause cannot make it newer."""
-    poll_time, catch_up_end_time = time.time(), 0.0
+    input_time = poll_time = time.time()
+    catch_up_end_time = 0.0
     while True:
         start_time = time.time()
         if not wait_for_input(POLL_INTERVAL_S):
-            if time.monotonic() >= catch_up_end_time:
-                poll_time = start_time
+            poll_time = start_time
             continue
-        now = time.time()
-        input_time, batch = min(now, poll_time + 2 * POLL_INTERVAL_S), bytearray()
+        now, batch = time.time(), bytearray()
+        if time.monotonic() >= catch_up_end_time:
+            input_time = min(now, poll_time + 2 * POLL_INTERVAL_S)
         while chunk := os.read(sys.stdin.fileno(), MAX_LINE_BYTES):
             batch += chunk
             if len(batch) >= MAX_LINE_BYTES or not wait_for_input(0):
                 break
-        if min(now - input_time, time.monotonic() - catch_up_end_time) >= CATCH_UP_S and len(batch) >= select.PIPE_BUF:
+        if now >= poll_time + CATCH_UP_S and len(batch) >= select.PIPE_BUF:
             catch_up_end_time = time.monotonic() + CATCH_UP_S
-        if time.monotonic() >= catch_up_end_time:
-            poll_time = now
+        poll_time = now
         yield input_time, bytes(batch)
         if not chunk:
             return
