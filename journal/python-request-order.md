@@ -33,6 +33,7 @@ Such a requote got no copy, because the copy would cancel the requote's own orde
 When the requote commits, the client now signs a `CancelOrder` for each such order in its scope that has not executed before it, and the result waits for those. Sending them with the requote was rejected:
 without any fault they would find no order, and the recorded cancels would reject the next order with the same id. Ids that a later order reuses are left out, and so is a requote whose height the client had verified before, or a resubmitted one that had executed over 1 s before.
 Independent tests broke two earlier rules: the second condition alone cancelled a later order after a quick resubmission, and skipping every resubmission missed copied requests.
+Two cases remain, and are known issues: a requote that another client has executed cancels orders in flight, and a copied one on a fast clock misses them. The rule stays, because without it every overtaken order rested.
 
 The case `exported_with_orders` in `test_cancel_finality.py`, and `test_exported_requote_cancels_only_the_overtaken_orders_in_its_scope`, fail without the fix. It costs one more commit, only after such a reordering.
 

@@ -437,6 +437,20 @@ def test_exported_requote_that_overtakes_nothing_leaves_the_order_ids_usable(sha
     assert run_with_proxies(shared_localnet, key, [Proxy()], run_scenario, order_lifetime_s=30) == [1, 2]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="this client has not verified that height")
+def test_requote_that_another_client_has_executed_cancels_no_order_in_flight(shared_localnet, client, key):
+    async def run_scenario(other):
+        requote, order = export_requote_before_order(other, [1])
+        # This blocks the event loop, so `other` verifies no height meanwhile.
+        client.submit_request(furrow.Request(requote.request_id, requote.encoded)).result()
+        await asyncio.gather(*[await other.submit_request(request) for request in (order, requote)])
+        return [order.client_order_id for order in await other.fetch_open_orders()]
+
+    order_ids = run_with_proxies(shared_localnet, key, [Proxy()], run_scenario, order_lifetime_s=30)
+    if order_ids != [1, 2]:
+        pytest.fail(f"the open orders are {order_ids}")
+
+
 def test_resubmitted_requote_cancels_no_order_in_flight(shared_localnet, key):
     async def run_scenario(client):
         result = await client.execute_actions(furrow.CancelAll(), replace(BID, client_order_id=2))
