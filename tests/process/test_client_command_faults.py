@@ -431,10 +431,13 @@ def test_error_for_an_unknown_parameter_names_the_upgrade(shared_localnet, start
 
 def test_false_endpoint_changes_no_value_of_a_halted_chain(shared_localnet, start_proxy, key_file):
     status = {"committed_time_ms": 1, "committed_height": 5}
+    # The real chain keeps committing, whereas a halted one has a single state.
+    account = json.loads(shared_localnet.run_client("account", "--json", "--key", key_file).stdout)
+    halted_members = {name: account[name] for name in ("height", "remaining_allowance")}
     proxies = [
-        EditingProxy(status | {"committed_height": 6}, {"collateral": 7}),
-        EditingProxy(status, {}),
-        EditingProxy(status, {}),
+        EditingProxy(status | {"committed_height": 6}, halted_members | {"collateral": 7}),
+        EditingProxy(status, halted_members),
+        EditingProxy(status, halted_members),
     ]
     endpoints = ",".join(start_proxy(proxy, index) for index, proxy in enumerate(proxies))
     result = shared_localnet.run_client("account", "--json", "--key", key_file, "--endpoints", endpoints)
