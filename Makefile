@@ -8,7 +8,7 @@ PYTEST_WORKERS ?= $(shell echo $$(($(JOBS) / 4)))
 PYTHON := /usr/bin/python3
 PROMTOOL := build/tools/promtool
 
-.PHONY: run build furrow package configure test test-native test-process lint tidy format clean
+.PHONY: run build furrow package configure test test-native test-process lint tidy schema format clean
 
 run: furrow
 	$(BUILD_DIRECTORY)/furrow demo
@@ -45,6 +45,11 @@ lint: tidy
 
 tidy: configure
 	JOBS=$(JOBS) scripts/tidy $(BUILD_DIRECTORY)
+
+schema: configure
+	cmake --build $(BUILD_DIRECTORY) --parallel $(JOBS) --target schema_test
+	FURROW_UPDATE_DOCS=1 $(BUILD_DIRECTORY)/tests/schema_test
+	$(PYTHON) -m tools.schema
 
 format:
 	scripts/lint --fix

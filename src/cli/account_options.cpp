@@ -27,12 +27,4 @@ PublicKey read_account_key(const AccountOptions& options) {
   return owner ? *owner : read_signer(options).get_public_key();
 }
 
-client::QueryAnswer query_or_fail(const load::Cluster& cluster, const std::string& path,
-                                  const std::string& absence_message) {
-  auto answer =
-      unwrap_or_fail(client::query_state(cluster.get_chain(), cluster.endpoints, path), ExitCode::resource_unavailable);
-  if (!answer) fail_command(ExitCode::failure, {absence_message});
-  return *std::move(answer);
-}
-
 }  // namespace furrow::cli

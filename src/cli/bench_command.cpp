@@ -22,6 +22,7 @@ struct BenchArguments {
   localnet::LocalnetOptions localnet;
   load::BenchmarkOptions benchmark;
   std::optional<std::uint32_t> account_count;
+  bool is_plain_flow = false;
   // These default to the realistic values, unless is_static is set.
   bool is_static = false;
   std::optional<double> idle_order_share;
@@ -42,6 +43,8 @@ void add_target_options(CLI::App& command, BenchArguments& arguments) {
   command.add_option("--validators", network.validator_count, "The number of validator processes");
   command.add_option("--directory", network.directory, "Where to keep the validators' files; temporary by default");
   command.add_option("--base-port", arguments.localnet.base_port, "The first port; 0 picks free ports");
+  command.add_option("--pin-cores", arguments.localnet.cores_per_validator,
+                     "Pin each validator to this many cores; 0 does not pin");
   add_genesis_options(command, network);
 }
 
@@ -62,6 +65,8 @@ void add_workload_options(CLI::App& command, BenchArguments& arguments) {
   command.add_flag("--preload-only", benchmark.preload_only, "Exit after the preload")->excludes(skip);
   command.add_option("--preload-window", benchmark.preload_window, "The actions in flight during the preload")
       ->check(CLI::Range(1, 100'000'000));
+  command.add_flag("--plain-flow", arguments.is_plain_flow,
+                   "Use no sessions, trade keys, post-only orders or replaces, like releases up to 0.4.0");
   command.add_flag("--static-workload", arguments.is_static,
                    "Default to constant prices, a steady rate, and no idle orders or leveraged accounts");
   command.add_option("--idle-order-share", arguments.idle_order_share,
@@ -150,6 +155,7 @@ void complete_arguments(BenchArguments& arguments) {
   workload::WorkloadOptions& workload = arguments.benchmark.workload;
   workload.account_count = arguments.account_count.value_or(
       std::clamp(workload.resting_order_count / 2, kMinDefaultAccountCount, kMaxDefaultAccountCount));
+  workload.is_client_flow = !arguments.is_plain_flow;
   load::LoadOptions& load = arguments.benchmark.load;
   if (!arguments.is_static) {
     workload = workload::make_realistic(workload);

@@ -10,7 +10,7 @@ namespace furrow::cli {
 
 // Adds --localnet and --endpoints.
 void add_endpoint_options(CLI::App& command, load::ClusterOptions& options);
-// Adds the endpoint options, --genesis and --bridge-key.
+// Adds the endpoint options, --genesis, --trusted-epoch and --bridge-key.
 void add_cluster_options(CLI::App& command, load::ClusterOptions& options);
 
 // Returns $FURROW_LOCALNET, or an empty string.

@@ -18,6 +18,8 @@ enum class ExitCode : std::uint8_t {
   state_divergence = 6,
   verification_failure = 7,  // A proof, a state hash or stored data is wrong.
   request_rejected = 8,
+  unconfirmed_answer = 9,  // A proof is too old, or too few endpoints agree on an answer that has none.
+  partial_fill = 10,       // A market order filled only a part of its quantity.
 };
 
 // Prepares the process, parses the arguments, runs the chosen subcommand and returns the exit code.
@@ -52,6 +54,8 @@ void add_demo_command(CLI::App& app);
 void add_order_command(CLI::App& app);
 void add_account_command(CLI::App& app);
 void add_markets_command(CLI::App& app);
+void add_history_commands(CLI::App& app);
+void add_governance_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_bench_command(CLI::App& app);
 void add_bench_report_command(CLI::App& app);

@@ -33,11 +33,14 @@ void print_table(const std::vector<Row>& rows) {
 std::string format_percentage(std::int32_t rate_ppm) { return format_signed_decimal(rate_ppm, 4) + "%"; }
 
 exchange::MarketConfig ExchangeFormat::get_market(exchange::MarketId market) const {
-  return market.value < config_.markets.size() ? config_.markets[market.value] : exchange::MarketConfig{"?"};
+  const auto has_market = [&](const exchange::ExchangeConfig& config) { return market < config.get_end_market(); };
+  if (!has_market(cluster_.get_config()) && !std::exchange(has_fetched_config_, true))
+    cluster_.fetch_config(has_market);
+  return has_market(cluster_.get_config()) ? cluster_.get_config().markets[market.value] : exchange::MarketConfig{"?"};
 }
 
 std::string ExchangeFormat::format_amount(exchange::Amount amount) const {
-  return format_signed_decimal(amount, config_.collateral_decimals);
+  return format_signed_decimal(amount, cluster_.get_config().collateral_decimals);
 }
 
 std::string ExchangeFormat::format_price(exchange::MarketId market, exchange::Price price) const {
@@ -56,6 +59,22 @@ std::string ExchangeFormat::format_order(exchange::MarketId market, exchange::Si
                                          exchange::Price price) const {
   return fmt::format("{} {} {} at {}", boost::describe::enum_to_string(side, ""), format_quantity(market, quantity),
                      get_symbol(market), format_price(market, price));
+}
+
+std::string ExchangeFormat::format_trigger_order(const exchange::TriggerOrderInfo& order) const {
+  using boost::describe::enum_to_string;
+  return fmt::format(
+      "{} at {}: {} {} {} {}{}{}", enum_to_string(order.kind, ""), format_price(order.market, order.trigger_price),
+      enum_to_string(order.side, ""),
+      order.quantity ? format_quantity(order.market, *order.quantity) : "the position in", get_symbol(order.market),
+      order.limit_price ? "at " + format_price(order.market, *order.limit_price)
+                        : "within " + format_percentage(order.max_slippage_ppm) + " of the mark price",
+      order.is_reduce_only ? ", reduce-only" : "",
+      order.entry_client_order_id ? fmt::format(", exit of order {}", *order.entry_client_order_id) : "");
+}
+
+std::string format_percentage(std::uint32_t ppm) {
+  return fmt::format("{}%", 100.0 * ppm / exchange::kPartsPerMillion);
 }
 
 }  // namespace furrow::cli

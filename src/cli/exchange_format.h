@@ -1,6 +1,8 @@
 #pragma once
 
 #include "exchange_api/config.h"
+#include "exchange_api/events.h"
+#include "load/cluster.h"
 
 namespace furrow::cli {
 
@@ -13,7 +15,7 @@ void print_table(const std::vector<Row>& rows);
 // Formats the chain's integers as decimals. A market that does not exist, as in unverified data, is shown as "?".
 class ExchangeFormat {
  public:
-  explicit ExchangeFormat(const exchange::ExchangeConfig& config) : config_{config} {}
+  explicit ExchangeFormat(const load::Cluster& cluster) : cluster_{cluster} {}
 
   [[nodiscard]] std::string get_symbol(exchange::MarketId market) const { return get_market(market).symbol; }
   [[nodiscard]] std::string format_amount(exchange::Amount amount) const;
@@ -23,11 +25,16 @@ class ExchangeFormat {
   // For example "buy 0.2500 M0-PERP at 999.50".
   [[nodiscard]] std::string format_order(exchange::MarketId market, exchange::Side side, exchange::Quantity quantity,
                                          exchange::Price price) const;
+  // For example "stop_loss at 950.00: sell 0.2500 M0-PERP within 1% of the mark price, reduce-only".
+  [[nodiscard]] std::string format_trigger_order(const exchange::TriggerOrderInfo& order) const;
 
  private:
   [[nodiscard]] exchange::MarketConfig get_market(exchange::MarketId market) const;
 
-  const exchange::ExchangeConfig& config_;
+  const load::Cluster& cluster_;
+  mutable bool has_fetched_config_ = false;
 };
+
+[[nodiscard]] std::string format_percentage(std::uint32_t ppm);
 
 }  // namespace furrow::cli

@@ -1,4 +1,8 @@
+#include <boost/algorithm/string/case_conv.hpp>
+#include <map>
+
 #include "cli/genesis_options.h"
+#include "client/decimal.h"
 #include "config/json_file.h"
 #include "config/peers_file.h"
 #include "network/address.h"
@@ -11,33 +15,77 @@ constexpr ExitCode kBadInput = ExitCode::configuration_error;
 struct GenesisArguments {
   localnet::TestNetworkOptions network;
   std::vector<std::string> descriptor_files;
-  std::string bridge_key;
+  std::vector<std::string> bridge_keys;
+  std::optional<std::uint16_t> bridge_threshold;
   std::vector<std::string> oracle_keys;
+  std::optional<std::string> max_open_interest;
   std::vector<std::string> hosts;
   std::uint16_t base_port = 7400;
 };
 
-void assemble_descriptors(const GenesisArguments& arguments) {
+// Returns the address with its host in lower case.
+Result<network::Address> parse_peer_address(const std::string& text) {
+  const auto address = network::parse_address(text);
+  if (!address) return address.error();
+  const bool is_unspecified = address->host.find_first_not_of("0.:") == std::string::npos;
+  if (is_unspecified || address->port == 0) {
+    return make_error("address is \"{}\"; expected a host and a port to which peers can connect", text);
+  }
+  return network::Address{boost::to_lower_copy(address->host), address->port};
+}
+
+config::PeersFile read_descriptors(const std::vector<std::string>& paths) {
   config::PeersFile peers;
-  for (const std::string& path : arguments.descriptor_files) {
+  std::map<std::string, std::string> paths_by_address;
+  for (const std::string& path : paths) {
     peers.validators.push_back(unwrap_or_fail(config::read_json_file<config::ValidatorDescriptor>(path), kBadInput));
-    const auto address = network::parse_address(peers.validators.back().address);
+    const auto address = parse_peer_address(peers.validators.back().address);
     if (!address) fail_command(kBadInput, config::locate_error(path, address.error()));
+    if (const auto [entry, is_new] = paths_by_address.emplace(network::format_address(*address), path); !is_new) {
+      fail_command(kBadInput, make_error("{} and {} both have the address {}", entry->second, path, entry->first));
+    }
   }
   // Every operator who assembles the same descriptors gets the same chain id, in whatever order they are listed.
   std::ranges::sort(peers.validators, {}, &config::ValidatorDescriptor::name);
+  return peers;
+}
 
-  Genesis genesis = localnet::add_default_markets(arguments.network.genesis, arguments.network.market_count);
-  if (!arguments.bridge_key.empty()) {
-    genesis.exchange.bridge_key = parse_public_key("--bridge-key", arguments.bridge_key);
+// Each option replaces the value of --parameters.
+void apply_exchange_options(const GenesisArguments& arguments, exchange::ExchangeConfig& config) {
+  if (!arguments.bridge_keys.empty()) {
+    if (arguments.bridge_keys.size() > 1 && !arguments.bridge_threshold)
+      fail_command(ExitCode::usage_error, make_error("several --bridge-key options require --bridge-threshold"));
+    config.bridge = {{}, static_cast<std::uint8_t>(arguments.bridge_threshold.value_or(1))};
+    for (const std::string& text : arguments.bridge_keys)
+      config.bridge->keys.push_back(parse_public_key("--bridge-key", text));
+    config.bridge_key = config.bridge->keys.front();
+    if (config.bridge == exchange::Bridge{{config.bridge_key}}) config.bridge.reset();
   }
-  if (genesis.exchange.bridge_key == PublicKey{}) {
+  if (config.bridge_key == PublicKey{} && !config.bridge) {
     fail_command(ExitCode::usage_error, make_error("--bridge-key is required: without it nobody can deposit"));
   }
+  if (!arguments.oracle_keys.empty()) config.oracle_keys.clear();
   for (const std::string& text : arguments.oracle_keys) {
-    genesis.exchange.oracle_keys.push_back(parse_public_key("--oracle-key", text));
+    config.oracle_keys.push_back(parse_public_key("--oracle-key", text));
   }
-  const Chain chain = unwrap_or_fail(config::write_chain_files(arguments.network.directory, genesis, peers), kBadInput);
+  if (!arguments.max_open_interest) return;
+  for (exchange::MarketConfig& market : config.markets) {
+    const auto lots =
+        client::parse_decimal(*arguments.max_open_interest, market.quantity_decimals, exchange::kMaxOpenInterest);
+    if (!lots) {
+      fail_command(ExitCode::usage_error,
+                   make_error("--max-open-interest for market {}: {}", market.symbol, lots.error().message));
+    }
+    market.max_open_interest = {*lots};
+  }
+}
+
+void assemble_descriptors(const GenesisArguments& arguments) {
+  const config::PeersFile peers = read_descriptors(arguments.descriptor_files);
+  Genesis genesis = localnet::add_default_markets(arguments.network.genesis, arguments.network.market_count);
+  apply_exchange_options(arguments, genesis.exchange);
+  const Chain chain = unwrap_or_fail(
+      config::write_chain_files(arguments.network.directory, genesis, peers, config::ChainKind::production), kBadInput);
   fmt::print("Wrote genesis.json and peers.json for {} validators to {}.\nchain_id: {}\n", chain.get_validator_count(),
              arguments.network.directory.string(), chain.get_id());
 }
@@ -66,6 +114,14 @@ void generate_test_network(const GenesisArguments& arguments) {
              addresses.size(), arguments.hosts.size(), options.directory.string());
 }
 
+// --markets cannot take precedence without dropping or inventing markets.
+void check_market_count(const localnet::TestNetworkOptions& options) {
+  const std::size_t listed_count = options.genesis.exchange.markets.size();
+  if (listed_count == 0 || listed_count == options.market_count) return;
+  fail_command(ExitCode::usage_error, make_error("--markets is {}, but --parameters lists {} markets; omit one of them",
+                                                 options.market_count, listed_count));
+}
+
 }  // namespace
 
 void add_genesis_command(CLI::App& app) {
@@ -75,9 +131,19 @@ void add_genesis_command(CLI::App& app) {
   command->add_option("--directory", arguments->network.directory, "The output directory")->required();
   CLI::Option* descriptors = command->add_option("descriptors", arguments->descriptor_files,
                                                  "Each operator's descriptor.json from `furrow init`");
-  command->add_option("--bridge-key", arguments->bridge_key, "The public key that signs deposits")->needs(descriptors);
+  CLI::Option* bridge_keys =
+      command->add_option("--bridge-key", arguments->bridge_keys, "A public key that signs deposits; repeatable")
+          ->allow_extra_args(false)
+          ->needs(descriptors);
+  command->add_option("--bridge-threshold", arguments->bridge_threshold, "How many bridge keys must sign a deposit")
+      ->check(CLI::Range(std::size_t{1}, exchange::kMaxBridgeKeyCount))
+      ->needs(bridge_keys);
   command->add_option("--oracle-key", arguments->oracle_keys, "A public key that signs prices; repeatable")
       ->allow_extra_args(false)
+      ->needs(descriptors);
+  command
+      ->add_option("--max-open-interest", arguments->max_open_interest,
+                   "Each market's limit on the sum of long positions, as a decimal quantity")
       ->needs(descriptors);
   CLI::Option* hosts = command
                            ->add_option("--hosts", arguments->hosts,
@@ -91,7 +157,8 @@ void add_genesis_command(CLI::App& app) {
       ->needs(hosts);
   add_genesis_options(*command, arguments->network);
   command->get_option("--set")->needs(hosts);
-  command->callback([arguments] {
+  command->callback([arguments, command] {
+    if (command->count("--markets") != 0) check_market_count(arguments->network);
     if (!arguments->hosts.empty()) return generate_test_network(*arguments);
     if (!arguments->descriptor_files.empty()) return assemble_descriptors(*arguments);
     fail_command(ExitCode::usage_error, make_error("genesis requires descriptor files or --hosts"));

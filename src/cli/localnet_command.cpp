@@ -32,6 +32,8 @@ void add_localnet_command(CLI::App& app) {
   command->add_option("--directory", options->network.directory, "Keys, configuration, logs and data")->required();
   command->add_option("--base-port", options->base_port,
                       "The first of three ports for each validator; 0 picks free ports");
+  command->add_option("--pin-cores", options->cores_per_validator,
+                      "Pin each validator to this many cores; 0 does not pin");
   add_genesis_options(*command, options->network);
   command->callback([options] { run_localnet(*options); });
 }

@@ -24,7 +24,9 @@ int main(int argc, char** argv) {
   add_order_command(app);
   add_account_command(app);
   add_markets_command(app);
+  add_history_commands(app);
   add_status_command(app);
+  add_governance_command(app);
   add_bench_command(app);
   add_bench_report_command(app);
   add_replay_command(app);

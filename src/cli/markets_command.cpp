@@ -1,47 +1,50 @@
-#include "cli/account_options.h"
 #include "cli/exchange_format.h"
-#include "exchange_api/queries.h"
+#include "cli/query_options.h"
 
 namespace furrow::cli {
 namespace {
 
-struct MarketsArguments {
-  load::ClusterOptions cluster;
-  bool print_json = false;
-};
-
-void show_markets(const MarketsArguments& arguments) {
-  const load::Cluster cluster = read_running_cluster(arguments.cluster);
-  const client::QueryAnswer answer = query_or_fail(cluster, "/v1/markets", "the validators list no markets");
-  if (arguments.print_json) return fmt::print("{}", json::format_indented(answer.document));
-  const auto height = unwrap_or_fail(client::read_field<Height>(answer.document, "/height"), ExitCode::failure);
-  const json::Value* markets = answer.document.get_object().if_contains("markets");
-  if (markets == nullptr || !markets->is_array()) {
-    fail_command(ExitCode::failure, make_error("{} gave no list of markets", answer.endpoint.get_url()));
+json::Array describe_markets(const exchange::ExchangeConfig& config, const std::vector<exchange::MarketInfo>& markets) {
+  json::Array entries;
+  for (const exchange::MarketInfo& market : markets) {
+    json::Object& entry = entries.emplace_back(json::to_json(market)).get_object();
+    const json::Value parameters = json::to_json(config.markets[market.market.value]);
+    entry.insert(parameters.get_object().begin(), parameters.get_object().end());
   }
-  const ExchangeFormat format{cluster.get_chain().get_genesis().exchange};
+  return entries;
+}
+
+void show_markets(const QueryOptions& options) {
+  const load::Cluster cluster = read_running_cluster(options.cluster);
+  const client::VerifiedAnswer answer = *query_or_fail(cluster, options, exchange::MarketQuery{});
+  const std::vector<exchange::MarketInfo>& markets = std::get<exchange::MarketAnswer>(answer.answer).markets;
+  const exchange::ExchangeConfig& config =
+      cluster.verifier->get_epochs()->find_chain(answer.header.height).get_genesis().exchange;
+  if (options.print_json) {
+    const json::Object members{{"markets", describe_markets(config, markets)}};
+    return fmt::print("{}", json::format_indented(make_verified_document(answer, members)));
+  }
+  const ExchangeFormat format{cluster};
   std::vector<Row> rows{
       {"market", "status", "mark price", "oracle price", "last funding", "accruing funding", "open interest"}};
-  for (const json::Value& entry : markets->get_array()) {
-    const auto state = decode_answer<exchange::MarketInfo>(entry);
+  for (const exchange::MarketInfo& state : markets) {
     rows.push_back({format.get_symbol(state.market), boost::describe::enum_to_string(state.status, ""),
                     format.format_price(state.market, state.mark_price),
                     format.format_price(state.market, state.oracle_price), format_percentage(state.funding_rate_ppm),
                     format_percentage(state.predicted_funding_rate_ppm),
                     format.format_quantity(state.market, state.open_interest)});
   }
-  fmt::print("at height {}, according to {}\n", height, answer.endpoint.get_url());
+  fmt::print("{}\n", describe_source(answer));
   print_table(rows);
 }
 
 }  // namespace
 
 void add_markets_command(CLI::App& app) {
-  const auto arguments = std::make_shared<MarketsArguments>();
+  const auto options = std::make_shared<QueryOptions>();
   CLI::App& command = *app.add_subcommand("markets", "Print each market's status, prices and funding rates");
-  add_cluster_options(command, arguments->cluster);
-  command.add_flag("--json", arguments->print_json, "Print one JSON object, in the chain's integer units");
-  command.callback([arguments] { show_markets(*arguments); });
+  add_query_options(command, *options);
+  command.callback([options] { show_markets(*options); });
 }
 
 }  // namespace furrow::cli

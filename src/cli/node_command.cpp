@@ -11,15 +11,20 @@ struct NodeArguments {
   std::vector<std::string> settings;
 };
 
+Result<node::NodeConfig> read_config(const NodeArguments& arguments) {
+  Result<node::NodeConfig> config = node::read_node_config(arguments.config_file);
+  if (!config) return config;
+  for (const std::string& assignment : arguments.settings)
+    FURROW_RETURN_IF_ERROR(node::apply_setting(*config, assignment));
+  if (!arguments.data_directory.empty()) config->data_directory = arguments.data_directory;
+  return config;
+}
+
 void run_node_command(const NodeArguments& arguments, const node::OutboxDecorator& decorate_outbox) {
   constexpr ExitCode kBadInput = ExitCode::configuration_error;
-  node::NodeConfig config = unwrap_or_fail(node::read_node_config(arguments.config_file), kBadInput);
-  for (const std::string& assignment : arguments.settings) {
-    unwrap_or_fail(node::apply_setting(config, assignment), kBadInput);
-  }
-  if (!arguments.data_directory.empty()) config.data_directory = arguments.data_directory;
+  const node::NodeConfig config = unwrap_or_fail(read_config(arguments), kBadInput);
   const node::NodeIdentity identity = unwrap_or_fail(node::read_node_identity(config), kBadInput);
-  const auto failure = node::run_node(config, identity, decorate_outbox);
+  const auto failure = node::run_node(config, identity, [&] { return read_config(arguments); }, decorate_outbox);
   if (failure && !*failure) return;
   ExitCode exit_code = ExitCode::resource_unavailable;
   if (failure)

@@ -1,10 +1,11 @@
 #include <random>
 
 #include "cli/account_options.h"
+#include "cli/exchange_format.h"
+#include "cli/query_options.h"
 #include "cli/request_display.h"
 #include "client/blocking_client.h"
 #include "client/decimal.h"
-#include "client/market_lookup.h"
 
 namespace furrow::cli {
 namespace {
@@ -17,15 +18,27 @@ struct OrderArguments {
   std::string side;
   std::string price;
   std::string quantity;
+  bool has_quantity = false;
+  std::string max_slippage = "0.01";
+  std::string trigger_price;
+  std::optional<std::string> limit_price;
+  std::optional<std::string> stop_loss_price;
+  std::optional<std::string> take_profit_price;
+  bool may_increase = false;
   std::string time_in_force = "good_till_cancel";
   bool is_reduce_only = false;
   std::optional<std::uint64_t> client_order_id;
   bool cancels_all = false;
+  bool cancels_trigger = false;
   std::string cancel_market;
   std::optional<std::uint64_t> deposit_id;
   std::string amount;
+  std::optional<std::string> destination;
+  std::optional<std::string> destination_text;
   std::string recipient;
+  bool creates_account = false;
   std::string trade_key;
+  std::uint32_t loss_limit_ppm = 0;
 };
 
 template <typename T>
@@ -53,29 +66,138 @@ std::uint64_t draw_client_order_id() {
   return std::uniform_int_distribution<std::uint64_t>{1ULL << 52U, (1ULL << 53U) - 1}(device);
 }
 
+exchange::Quantity parse_quantity(const exchange::MarketConfig& market, const OrderArguments& arguments) {
+  return {unwrap_option("--quantity", client::parse_decimal(arguments.quantity, market.quantity_decimals,
+                                                            exchange::kMaxOrderQuantity.value))};
+}
+
+exchange::Price parse_price(std::string_view name, const exchange::MarketConfig& market, const std::string& text) {
+  return {static_cast<std::uint32_t>(
+      unwrap_option(name, client::parse_decimal(text, market.price_decimals, exchange::kMaxPrice.value)))};
+}
+
+std::uint32_t parse_slippage(const OrderArguments& arguments) {
+  constexpr std::uint8_t kPpmDecimalCount = 6;
+  return unwrap_option("--max-slippage",
+                       client::parse_decimal(arguments.max_slippage, kPpmDecimalCount, exchange::kPartsPerMillion - 1));
+}
+
+// Returns `order` itself without --stop-loss and --take-profit.
+exchange::Action attach_exits(const load::Cluster& cluster, const OrderArguments& arguments,
+                              const exchange::PlaceOrder& order) {
+  const exchange::MarketConfig& market = cluster.get_config().markets[order.market.value];
+  exchange::PlaceBracketOrder bracket{order.market, order.side,     order.time_in_force,
+                                      order.price,  order.quantity, order.client_order_id};
+  const auto add_exit = [&](exchange::TriggerKind kind, std::string_view name,
+                            const std::optional<std::string>& price) {
+    if (!price) return;
+    bracket.exits.push_back(
+        {kind, parse_price(name, market, *price), {draw_client_order_id()}, std::nullopt, parse_slippage(arguments)});
+  };
+  add_exit(exchange::TriggerKind::stop_loss, "--stop-loss", arguments.stop_loss_price);
+  add_exit(exchange::TriggerKind::take_profit, "--take-profit", arguments.take_profit_price);
+  return bracket.exits.empty() ? exchange::Action{order} : bracket;
+}
+
 void place_order(const OrderArguments& arguments) {
-  // Reading a file can block until after a later command's cancel.
-  OrderArguments numbered_arguments = arguments;
-  numbered_arguments.request.nonce = client::allocate_machine_nonce();
   load::Cluster cluster = read_running_cluster(arguments.cluster);
-  const exchange::ExchangeConfig& config = cluster.get_chain().get_genesis().exchange;
-  exchange::PlaceOrder order{unwrap_option("--market", client::find_market(config, arguments.market))};
-  const exchange::MarketConfig& market = config.markets[order.market.value];
+  exchange::PlaceOrder order{unwrap_option("--market", cluster.find_market(arguments.market))};
+  const exchange::MarketConfig& market = cluster.get_config().markets[order.market.value];
   order.side = parse_option<exchange::Side>("--side", arguments.side);
-  order.price.value = unwrap_option(
-      "--price", client::parse_decimal(arguments.price, market.price_decimals, exchange::kMaxPrice.value));
-  order.quantity.value = unwrap_option("--quantity", client::parse_decimal(arguments.quantity, market.quantity_decimals,
-                                                                           exchange::kMaxOrderQuantity.value));
+  order.price = parse_price("--price", market, arguments.price);
+  order.quantity = parse_quantity(market, arguments);
   order.client_order_id = {arguments.client_order_id.value_or(draw_client_order_id())};
   order.time_in_force = parse_option<exchange::TimeInForce>("--time-in-force", arguments.time_in_force);
   order.is_reduce_only = arguments.is_reduce_only;
-  submit_for_account(cluster, numbered_arguments, order);
+  submit_for_account(cluster, arguments, attach_exits(cluster, arguments, order));
+}
+
+// Completes `order` as immediate-or-cancel within --max-slippage of the proven mark price, and fails unless it fills.
+void execute_market_order(load::Cluster& cluster, const OrderArguments& arguments, exchange::PlaceOrder order) {
+  const std::uint64_t slippage_ppm = parse_slippage(arguments);
+  const client::VerifiedAnswer answer = query_or_fail(cluster, {}, exchange::MarketQuery{order.market}).value();
+  const exchange::Price mark_price = std::get<exchange::MarketAnswer>(answer.answer).markets.at(0).mark_price;
+  const auto distance = static_cast<std::uint32_t>(mark_price.value * slippage_ppm / exchange::kPartsPerMillion);
+  order.price =
+      order.side == exchange::Side::buy ? std::min(mark_price + distance, exchange::kMaxPrice) : mark_price - distance;
+  order.client_order_id = {arguments.client_order_id.value_or(draw_client_order_id())};
+  order.time_in_force = exchange::TimeInForce::immediate_or_cancel;
+  for (const exchange::Event& event : submit_for_account(cluster, arguments, attach_exits(cluster, arguments, order))) {
+    const auto* remainder = std::get_if<exchange::RemainderCancelled>(&event);
+    if (remainder == nullptr) continue;
+    const ExchangeFormat format{cluster};
+    const exchange::Quantity filled_quantity = order.quantity - remainder->cancelled_quantity.value;
+    fail_command(filled_quantity.value == 0 ? ExitCode::request_rejected : ExitCode::partial_fill,
+                 make_error("the order to {} filled {}: {}",
+                            format.format_order(order.market, order.side, order.quantity, order.price),
+                            format.format_quantity(order.market, filled_quantity),
+                            remainder->reason == exchange::CancelReason::expired
+                                ? "the book has no further order within --max-slippage"
+                                : boost::describe::enum_to_string(remainder->reason, "")));
+  }
+}
+
+void place_market_order(const OrderArguments& arguments) {
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
+  const exchange::MarketId market = unwrap_option("--market", cluster.find_market(arguments.market));
+  execute_market_order(cluster, arguments,
+                       {.market = market,
+                        .side = parse_option<exchange::Side>("--side", arguments.side),
+                        .quantity = parse_quantity(cluster.get_config().markets[market.value], arguments),
+                        .is_reduce_only = arguments.is_reduce_only});
+}
+
+// Returns the account's proven position, and the height of that proof.
+std::pair<exchange::SignedQuantity, Height> query_position(const load::Cluster& cluster,
+                                                           const OrderArguments& arguments, exchange::MarketId market) {
+  const PublicKey key = read_account_key(arguments.account);
+  const client::VerifiedAnswer answer = query_or_fail(cluster, {}, exchange::AccountQuery{key}).value();
+  const std::optional<exchange::AccountInfo>& account = std::get<exchange::AccountAnswer>(answer.answer).account;
+  if (!account) fail_command(ExitCode::failure, make_error("key {} has no account; add --owner for a trade key", key));
+  const auto position = std::ranges::find(account->positions, market, &exchange::PositionInfo::market);
+  return {position == account->positions.end() ? 0 : position->size, answer.header.height};
+}
+
+template <exchange::TriggerKind Kind>
+void place_trigger_order(const OrderArguments& arguments) {
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
+  exchange::PlaceTriggerOrder order{.market = unwrap_option("--market", cluster.find_market(arguments.market)),
+                                    .kind = Kind,
+                                    .client_order_id = {arguments.client_order_id.value_or(draw_client_order_id())},
+                                    .max_slippage_ppm = parse_slippage(arguments),
+                                    .is_reduce_only = !arguments.may_increase};
+  const exchange::MarketConfig& market = cluster.get_config().markets[order.market.value];
+  order.trigger_price = parse_price("--trigger-price", market, arguments.trigger_price);
+  if (arguments.limit_price) order.limit_price = parse_price("--limit-price", market, *arguments.limit_price);
+  if (arguments.has_quantity) order.quantity = parse_quantity(market, arguments);
+  if (!arguments.side.empty()) {
+    order.side = parse_option<exchange::Side>("--side", arguments.side);
+  } else if (const auto [size, height] = query_position(cluster, arguments, order.market); size != 0) {
+    order.side = size > 0 ? exchange::Side::sell : exchange::Side::buy;
+  } else {
+    fail_command(ExitCode::failure,
+                 make_error("the account has no position in market {} at height {}", order.market, height));
+  }
+  submit_for_account(cluster, arguments, order);
+}
+
+void close_position(const OrderArguments& arguments) {
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
+  const exchange::MarketId market = unwrap_option("--market", cluster.find_market(arguments.market));
+  const auto [size, height] = query_position(cluster, arguments, market);
+  if (size == 0)
+    return print_diagnostic(fmt::format("the account has no position in market {} at height {}", market, height));
+  const exchange::Quantity quantity{static_cast<std::uint64_t>(std::abs(size))};
+  execute_market_order(cluster, arguments,
+                       {.market = market,
+                        .side = size > 0 ? exchange::Side::sell : exchange::Side::buy,
+                        .quantity = std::min(quantity, exchange::kMaxOrderQuantity),
+                        .is_reduce_only = true});
 }
 
 // One action cancels a limited number of orders, so it is repeated while that number falls.
 void cancel_market_orders(load::Cluster& cluster, const OrderArguments& arguments) {
-  const exchange::CancelAllInMarket action{unwrap_option(
-      "--market", client::find_market(cluster.get_chain().get_genesis().exchange, arguments.cancel_market))};
+  const exchange::CancelAllInMarket action{unwrap_option("--market", cluster.find_market(arguments.cancel_market))};
   for (auto remaining_count = std::numeric_limits<std::uint32_t>::max(); remaining_count > 0;) {
     const auto outcome =
         std::get<exchange::CancelAllInMarketAccepted>(submit_for_account(cluster, arguments, action).back());
@@ -87,28 +209,20 @@ void cancel_market_orders(load::Cluster& cluster, const OrderArguments& argument
   }
 }
 
-void cancel_all_orders(load::Cluster& cluster, const OrderArguments& arguments) {
-  if (!arguments.cancel_market.empty()) return cancel_market_orders(cluster, arguments);
-  submit_for_account(cluster, arguments, exchange::CancelAll{});
-}
-
 void cancel_order(const OrderArguments& arguments) {
   if (!arguments.client_order_id && !arguments.cancels_all) {
     fail_command(ExitCode::usage_error, make_error("--all is false; expected --id or --all"));
   }
   load::Cluster cluster = read_running_cluster(arguments.cluster);
   if (arguments.client_order_id) {
-    submit_for_account(cluster, arguments, exchange::CancelOrder{{*arguments.client_order_id}});
+    const exchange::ClientOrderId id{*arguments.client_order_id};
+    submit_for_account(
+        cluster, arguments,
+        arguments.cancels_trigger ? exchange::Action{exchange::CancelTriggerOrder{id}} : exchange::CancelOrder{id});
     return;
   }
-  // A cancel-all covers the orders in flight of its own session only.
-  const std::chrono::milliseconds max_lifetime{cluster.get_chain().get_genesis().max_request_lifetime_ms};
-  if (const auto nonce = client::find_previous_machine_nonce(max_lifetime)) {
-    OrderArguments previous_session_arguments = arguments;
-    previous_session_arguments.request.nonce = nonce;
-    cancel_all_orders(cluster, previous_session_arguments);
-  }
-  cancel_all_orders(cluster, arguments);
+  if (!arguments.cancel_market.empty()) return cancel_market_orders(cluster, arguments);
+  submit_for_account(cluster, arguments, exchange::CancelAll{});
 }
 
 template <typename Action>
@@ -117,23 +231,54 @@ void change_trade_key(const OrderArguments& arguments) {
   submit_for_account(cluster, arguments, Action{parse_public_key("--trade-key", arguments.trade_key)});
 }
 
+void set_loss_limit(const OrderArguments& arguments) {
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
+  submit_for_account(cluster, arguments, exchange::SetTradeKeyLossLimit{arguments.loss_limit_ppm});
+}
+
 exchange::Amount parse_amount(const load::Cluster& cluster, const OrderArguments& arguments) {
-  const std::uint8_t decimals = cluster.get_chain().get_genesis().exchange.collateral_decimals;
+  const std::uint8_t decimals = cluster.get_config().collateral_decimals;
   return static_cast<exchange::Amount>(
       unwrap_option("--amount", client::parse_decimal(arguments.amount, decimals, exchange::kMaxNetDeposits)));
 }
 
-template <typename Action>
-void debit_collateral(const OrderArguments& arguments) {
+void fund_insurance(const OrderArguments& arguments) {
   load::Cluster cluster = read_running_cluster(arguments.cluster);
-  submit_for_account(cluster, arguments, Action{parse_amount(cluster, arguments)});
+  submit_for_account(cluster, arguments, exchange::FundInsurance{parse_amount(cluster, arguments)});
+}
+
+Bytes parse_destination(const OrderArguments& arguments) {
+  const std::string_view name = arguments.destination ? "--destination" : "--destination-text";
+  Bytes destination;
+  if (arguments.destination) {
+    const std::string& text = *arguments.destination;
+    destination = parse_option<Bytes>(name, text.starts_with("0x") || text.starts_with("0X") ? text.substr(2) : text);
+  } else {
+    destination.assign(arguments.destination_text.value().begin(), arguments.destination_text.value().end());
+  }
+  if (destination.empty() || destination.size() > exchange::kMaxDestinationBytes) {
+    fail_command(ExitCode::usage_error, make_error("{} has {} bytes; expected 1 to {}", name, destination.size(),
+                                                   exchange::kMaxDestinationBytes));
+  }
+  return destination;
+}
+
+void withdraw_collateral(const OrderArguments& arguments) {
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
+  const exchange::Amount amount = parse_amount(cluster, arguments);
+  exchange::Action action = exchange::Withdraw{amount};
+  if (arguments.destination || arguments.destination_text)
+    action = exchange::WithdrawTo{amount, parse_destination(arguments)};
+  submit_for_account(cluster, arguments, action);
 }
 
 void transfer_collateral(const OrderArguments& arguments) {
   load::Cluster cluster = read_running_cluster(arguments.cluster);
-  submit_for_account(
-      cluster, arguments,
-      exchange::Transfer{parse_public_key("--recipient", arguments.recipient), parse_amount(cluster, arguments)});
+  const exchange::Transfer transfer{parse_public_key("--recipient", arguments.recipient),
+                                    parse_amount(cluster, arguments)};
+  exchange::Action action = exchange::TransferToExistingAccount{transfer.recipient, transfer.amount};
+  if (arguments.creates_account) action = transfer;
+  submit_for_account(cluster, arguments, action);
 }
 
 void deposit_collateral(const OrderArguments& arguments) {
@@ -141,7 +286,7 @@ void deposit_collateral(const OrderArguments& arguments) {
   if (!cluster.bridge_signer) {
     fail_command(ExitCode::usage_error, make_error("a deposit requires --bridge-key or --localnet"));
   }
-  if (!arguments.deposit_id && !cluster.get_chain().get_genesis().exchange.allows_deposit_without_id) {
+  if (!arguments.deposit_id && !cluster.get_config().allows_deposit_without_id) {
     fail_command(ExitCode::usage_error, make_error("--deposit-id is required, except on a test network"));
   }
   const exchange::Deposit deposit{arguments.account.key_file.empty()
@@ -175,13 +320,59 @@ void add_trading_actions(CLI::App& order, const std::shared_ptr<OrderArguments>&
                  "Resend the order until it expires while validators refuse it, as for its rate or without a quorum");
   place.add_option("--id", arguments->client_order_id, "The client order id; random by default");
 
+  CLI::App& market =
+      add_action(order, "market", "Trade at once, within a slippage limit", arguments, place_market_order);
+  market.add_option("--side", arguments->side, "buy or sell")->required();
+  market.add_option("--quantity", arguments->quantity, "A decimal quantity, such as 0.25")->required();
+  market.add_flag("--reduce-only", arguments->is_reduce_only, "Never increase the position");
+  for (CLI::App* command :
+       {&market, &add_action(order, "close", "Close a position with a market order", arguments, close_position)}) {
+    add_account_options(*command, arguments->account, true);
+    command->add_option("--market", arguments->market, "A market's symbol or index")->required();
+    command->add_option("--max-slippage", arguments->max_slippage,
+                        "The worst fill price's distance from the mark price, as a fraction of that");
+    command->add_option("--id", arguments->client_order_id, "The client order id; random by default");
+  }
+
+  place.add_option("--max-slippage", arguments->max_slippage, "That of --stop-loss and --take-profit, as a fraction");
+  for (CLI::App* entry : {&place, &market}) {
+    entry->add_option("--stop-loss", arguments->stop_loss_price, "Close the filled quantity at this adverse mark price")
+        ->excludes("--reduce-only");
+    entry->add_option("--take-profit", arguments->take_profit_price, "Close it at this favorable mark price")
+        ->excludes("--reduce-only");
+  }
+
   CLI::App& cancel = add_action(order, "cancel", "Cancel one order or all", arguments, cancel_order);
   add_account_options(cancel, arguments->account, true);
   CLI::App& target = *cancel.add_option_group("Orders")->require_option(1);
-  target.add_option("--id", arguments->client_order_id, "The client order id");
-  CLI::Option* all_flag = target.add_flag("--all", arguments->cancels_all, "Every open order");
+  cancel.add_flag("--trigger", arguments->cancels_trigger, "--id names a stop-loss or a take-profit")
+      ->needs(target.add_option("--id", arguments->client_order_id, "The client order id"));
+  CLI::Option* all_flag = target.add_flag("--all", arguments->cancels_all, "Every open order, but no trigger order");
   cancel.add_option("--market", arguments->cancel_market, "Limits --all to the market with this symbol or index")
       ->needs(all_flag);
+}
+
+void add_trigger_actions(CLI::App& order, const std::shared_ptr<OrderArguments>& arguments) {
+  using enum exchange::TriggerKind;
+  for (CLI::App* command :
+       {&add_action(order, "stop-loss", "Sell when the mark price falls to a price, or buy when it rises", arguments,
+                    place_trigger_order<stop_loss>),
+        &add_action(order, "take-profit", "Sell when the mark price rises to a price, or buy when it falls", arguments,
+                    place_trigger_order<take_profit>)}) {
+    add_account_options(*command, arguments->account, true);
+    command->add_option("--market", arguments->market, "A market's symbol or index")->required();
+    command->add_option("--trigger-price", arguments->trigger_price, "A decimal mark price")->required();
+    command->add_option("--side", arguments->side, "buy or sell; by default the side that closes the position");
+    command->add_option("--quantity", arguments->quantity, "A decimal quantity; by default the position when it fires")
+        ->each([arguments](const std::string& /*value*/) { arguments->has_quantity = true; });
+    command->add_option("--max-slippage", arguments->max_slippage,
+                        "The worst fill price's distance from the mark price when it fires, as a fraction of that");
+    command->add_option("--limit-price", arguments->limit_price, "Fire as a limit order, whose remainder rests")
+        ->excludes("--max-slippage");
+    command->add_flag("--may-increase", arguments->may_increase, "Allow it to open or increase a position")
+        ->needs("--side", "--quantity");
+    command->add_option("--id", arguments->client_order_id, "The client order id; random by default");
+  }
 }
 
 void add_collateral_actions(CLI::App& order, const std::shared_ptr<OrderArguments>& arguments) {
@@ -197,11 +388,15 @@ void add_collateral_actions(CLI::App& order, const std::shared_ptr<OrderArgument
   CLI::App& transfer =
       add_action(order, "transfer", "Move collateral to another account", arguments, transfer_collateral);
   transfer.add_option("--recipient", arguments->recipient, "The other owner's public key in hexadecimal")->required();
-  for (CLI::App* command :
-       {&transfer,
-        &add_action(order, "withdraw", "Withdraw collateral", arguments, debit_collateral<exchange::Withdraw>),
-        &add_action(order, "fund-insurance", "Give collateral to the insurance fund, irrevocably", arguments,
-                    debit_collateral<exchange::FundInsurance>)}) {
+  transfer.add_flag("--create-account", arguments->creates_account,
+                    "Create the recipient's account if it has none; a mistyped key can then lose the amount");
+  CLI::App& withdraw = add_action(order, "withdraw", "Withdraw collateral", arguments, withdraw_collateral);
+  withdraw.add_option("--destination-text", arguments->destination_text, "Where the bridge pays, as text")
+      ->excludes(withdraw.add_option("--destination", arguments->destination,
+                                     "The same in hexadecimal, up to 64 bytes; the owner's public key by default"));
+  for (CLI::App* command : {&transfer, &withdraw,
+                            &add_action(order, "fund-insurance", "Give collateral to the insurance fund, irrevocably",
+                                        arguments, fund_insurance)}) {
     command->add_option("--key", arguments->account.key_file, "The key file of the account's owner")->required();
     command->add_option("--amount", arguments->amount, "A decimal amount of collateral")->required();
   }
@@ -215,17 +410,23 @@ void add_order_command(CLI::App& app) {
       "order", "Send one request and print it as pending, then committed and verified; or look up an order");
   order.require_subcommand(1);
   add_trading_actions(order, arguments);
+  add_trigger_actions(order, arguments);
   add_collateral_actions(order, arguments);
   for (CLI::App* command :
-       {&add_action(
-            order, "add-trade-key",
-            "Let another key trade for the account; it cannot withdraw, but two orders can lose 99% of the account",
-            arguments, change_trade_key<exchange::AddTradeKey>),
+       {&add_action(order, "add-trade-key",
+                    "Let another key trade for the account; it cannot withdraw, and has a loss limit", arguments,
+                    change_trade_key<exchange::AddTradeKey>),
         &add_action(order, "revoke-trade-key", "End a trade key's access", arguments,
                     change_trade_key<exchange::RevokeTradeKey>)}) {
     command->add_option("--key", arguments->account.key_file, "The key file of the account's owner")->required();
     command->add_option("--trade-key", arguments->trade_key, "The trade key's public key in hexadecimal")->required();
   }
+  CLI::App& loss_limit = add_action(order, "set-loss-limit", "Set the trade keys' loss limit, and refill their budget",
+                                    arguments, set_loss_limit);
+  loss_limit.add_option("--key", arguments->account.key_file, "The key file of the account's owner")->required();
+  loss_limit.add_option("--ppm", arguments->loss_limit_ppm, "Millionths of the equity per day; 1000000 for no limit")
+      ->required()
+      ->check(CLI::Range(0U, exchange::kNoLossLimitPpm));
   add_publish_prices_command(order);
   add_order_status_command(order);
 }

@@ -1,13 +1,11 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include <climits>
 #include <map>
 
 #include "cli/account_options.h"
 #include "cli/request_display.h"
 #include "client/decimal.h"
-#include "client/market_lookup.h"
 #include "common/clock.h"
 
 namespace furrow::cli {
@@ -16,13 +14,18 @@ namespace {
 constexpr std::size_t kMaxLineBytes = kMebibyte;
 // An input that never pauses is published after this long.
 constexpr std::chrono::milliseconds kMaxMergeDuration{100};
-constexpr std::chrono::milliseconds kPollInterval{50};
-// A backlog of this age may have blocked the feed, which then holds further old lines. They keep its date for this
-// long.
-constexpr std::chrono::seconds kCatchUpDuration{5};
+// With kMaxActionsPerRequest, this keeps a request within kMaxRequestBytes.
+constexpr std::size_t kMaxPricesPerRequest = 1'500;
+// September 2001. A lower value is a time in seconds.
+constexpr UnixTimeMs kMinTimeMs = 1'000'000'000'000;
+constexpr std::string_view kExampleLine = R"({"time_ms": 1800000000000, "M0-PERP": "1001.25"})";
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
-using Prices = std::map<exchange::MarketId, exchange::Price>;
+struct DatedPrice {
+  UnixTimeMs time_ms = 0;
+  exchange::Price price;
+};
+using Prices = std::map<exchange::MarketId, DatedPrice>;
 
 struct PublishArguments {
   load::ClusterOptions cluster;
@@ -31,14 +34,14 @@ struct PublishArguments {
   std::vector<std::string> prices;
 };
 
-Result<void> add_price(const exchange::ExchangeConfig& config, std::string_view symbol, std::string_view text,
+Result<void> add_price(const load::Cluster& cluster, std::string_view symbol, std::string_view text, UnixTimeMs time_ms,
                        Prices& prices) {
-  const auto market = client::find_market(config, symbol);
+  const auto market = cluster.find_market(symbol);
   if (!market) return market.error();
-  const auto ticks =
-      client::parse_decimal(text, config.markets[market->value].price_decimals, exchange::kMaxPrice.value);
+  const auto ticks = client::parse_decimal(text, cluster.get_config().markets[market->value].price_decimals,
+                                           exchange::kMaxPrice.value);
   if (!ticks) return make_error("price of {}: {}", symbol, ticks.error().message);
-  prices[*market].value = *ticks;
+  prices[*market] = {time_ms, {static_cast<std::uint32_t>(*ticks)}};
   return {};
 }
 
@@ -53,71 +56,40 @@ std::string format_price_text(const json::Value& value) {
   return json::format_compact(value);
 }
 
-// Returns whether a read of standard input will not block.
+// Returns whether a read of standard input will not block. A negative `timeout` is infinite.
 bool wait_for_input(std::chrono::milliseconds timeout) {
   pollfd descriptor{.fd = STDIN_FILENO, .events = POLLIN};
   return TEMP_FAILURE_RETRY(::poll(&descriptor, 1, static_cast<int>(timeout.count()))) != 0;
 }
 
-// Reads lines such as {"M0-PERP": "1001.25"} from standard input. It reports each invalid line and skips it.
-// A line is dated from when the input was last seen empty before it, so a request or a pause cannot make it look newer.
+// Reads lines such as kExampleLine from standard input. It reports each invalid line and skips it.
 class PriceReader {
  public:
-  explicit PriceReader(const exchange::ExchangeConfig& config) : config_{config} {}
+  explicit PriceReader(const load::Cluster& cluster) : cluster_{cluster} {}
 
   [[nodiscard]] bool has_ended() const { return has_ended_; }
   // Fails after an invalid line or a failed read.
   [[nodiscard]] Result<void> get_status() const { return status_; }
 
-  // Waits for input and merges the lines that end without a pause. Returns their prices by publish time, oldest first.
-  std::vector<std::pair<UnixTimeMs, Prices>> read_prices() {
-    for (std::chrono::milliseconds timeout{};; timeout = kPollInterval) {
-      const Duration poll_time = read_time_since_boot();
-      if (wait_for_input(timeout)) break;
-      // Unless the process is paused, the next poll has ended by then.
-      empty_time_ = poll_time + 2 * kPollInterval;
-    }
-    const Duration start_time = read_time_since_boot();
-    if (start_time >= catch_up_end_time_) input_time_ = std::min(empty_time_, start_time);
-    std::size_t byte_count = 0;
-    Duration read_time = start_time;
-    for (bool has_input = true; has_input;) {
-      byte_count += read_input();
-      read_time = read_time_since_boot();
-      has_input = !has_ended_ && read_time < start_time + kMaxMergeDuration && wait_for_input({});
-    }
-    const bool is_new_backlog = start_time >= empty_time_ + kCatchUpDuration;
-    if (is_new_backlog && byte_count >= PIPE_BUF) catch_up_end_time_ = read_time + kCatchUpDuration;
-    empty_time_ = read_time;
-
-    std::vector<std::pair<UnixTimeMs, Prices>> updates;
-    for (auto& [time, prices] : std::exchange(prices_by_time_, {})) {
-      if (!prices.empty()) updates.emplace_back(advance_publish_time(time), std::move(prices));
-    }
-    return updates;
+  // Waits for input, and returns each market's latest price among the lines that end without a pause.
+  Prices read_prices() {
+    wait_for_input(std::chrono::milliseconds{-1});
+    const Duration deadline = read_time_since_boot() + kMaxMergeDuration;
+    do {
+      read_input();
+    } while (!has_ended_ && read_time_since_boot() < deadline && wait_for_input({}));
+    return std::exchange(prices_, {});
   }
 
  private:
-  UnixTimeMs advance_publish_time(Duration line_time) {
-    const UnixTimeMs now_ms = read_unix_time_ms();
-    const UnixTimeMs time_ms = now_ms - (read_time_since_boot() - line_time) / std::chrono::milliseconds{1};
-    // The chain ignores a time that does not exceed the oracle's previous one. But it has rejected a time that is this
-    // far ahead, from a clock that has since been corrected.
-    const bool is_previous_time_invalid = publish_time_ms_ > now_ms + config_.max_oracle_age_ms;
-    publish_time_ms_ = is_previous_time_invalid ? time_ms : std::max(publish_time_ms_ + 1, time_ms);
-    return publish_time_ms_;
-  }
-
-  // Returns the number of bytes that it read.
-  std::size_t read_input() {
+  void read_input() {
     const ssize_t byte_count = TEMP_FAILURE_RETRY(::read(STDIN_FILENO, buffer_.data(), buffer_.size()));
     if (byte_count < 0) {
       status_ = make_error("cannot read standard input: {}", std::generic_category().message(errno));
       has_ended_ = true;
-      return 0;
+      return;
     }
     for (const char character : std::span{buffer_}.first(byte_count)) {
-      if (line_.empty()) line_time_ = input_time_;
       if (character == '\n') {
         finish_line();
       } else if (line_.size() < kMaxLineBytes) {
@@ -126,7 +98,6 @@ class PriceReader {
     }
     has_ended_ = byte_count == 0;
     if (has_ended_) finish_line();
-    return byte_count;
   }
 
   void finish_line() {
@@ -138,9 +109,19 @@ class PriceReader {
       return;
     }
     for (const auto& [market, price] : *prices) {
-      for (auto& [time, older_prices] : prices_by_time_) older_prices.erase(market);
-      prices_by_time_[line_time_][market] = price;
+      if (price.time_ms >= prices_[market].time_ms) prices_[market] = price;
     }
+  }
+
+  // A time in the future would make the chain ignore the following lines.
+  [[nodiscard]] Result<UnixTimeMs> parse_time(const json::Object& members) const {
+    const json::Value* const value = members.if_contains("time_ms");
+    if (value == nullptr) return make_error("time_ms is missing; expected a line such as {}", kExampleLine);
+    const auto time_ms = json::from_json<UnixTimeMs>(*value);
+    const UnixTimeMs max_time_ms = read_unix_time_ms() + cluster_.get_chain().get_genesis().max_clock_skew_ms;
+    if (time_ms && *time_ms >= kMinTimeMs && *time_ms <= max_time_ms) return *time_ms;
+    return make_error("time_ms is {}; expected a Unix time in whole milliseconds, at most {}",
+                      json::format_compact(*value), max_time_ms);
   }
 
   [[nodiscard]] Result<Prices> parse_line(std::string_view line) const {
@@ -150,70 +131,83 @@ class PriceReader {
     if (line.find_first_not_of(" \t\r") == std::string_view::npos) return prices;
     const auto document = json::parse_text(line);
     if (!document || !document->is_object()) {
-      return make_error(R"(expected one JSON object per line in UTF-8, such as {{"M0-PERP": "1001.25"}})");
+      return make_error("expected one JSON object per line in UTF-8, such as {}", kExampleLine);
     }
+    const Result<UnixTimeMs> time_ms = parse_time(document->get_object());
+    if (!time_ms) return time_ms.error();
     for (const auto& member : document->get_object()) {
-      FURROW_RETURN_IF_ERROR(add_price(config_, member.key(), format_price_text(member.value()), prices));
+      if (member.key() == "time_ms") continue;
+      FURROW_RETURN_IF_ERROR(add_price(cluster_, member.key(), format_price_text(member.value()), *time_ms, prices));
     }
     return prices;
   }
 
-  const exchange::ExchangeConfig& config_;
+  const load::Cluster& cluster_;
   std::string buffer_ = std::string(kMaxLineBytes, '\0');
   std::string line_;
   std::uint64_t line_number_ = 0;
-  // Times since boot. The unread input arrived after `input_time_`, and the start of `line_` after `line_time_`.
-  Duration input_time_ = read_time_since_boot();
-  Duration line_time_{};
-  Duration empty_time_ = input_time_;  // When the input was last read or seen empty.
-  Duration catch_up_end_time_{};
-  std::map<Duration, Prices> prices_by_time_;
-  UnixTimeMs publish_time_ms_ = 0;
+  Prices prices_;
   bool has_ended_ = false;
   Result<void> status_;
 };
 
-Prices parse_arguments(const exchange::ExchangeConfig& config, const std::vector<std::string>& arguments) {
+Prices parse_arguments(const load::Cluster& cluster, const std::vector<std::string>& arguments) {
   Prices prices;
+  const UnixTimeMs time_ms = read_unix_time_ms();
   for (const std::string_view argument : arguments) {
     const std::size_t index = argument.rfind('=');
     if (index == std::string_view::npos) {
       fail_command(ExitCode::usage_error, make_error("expected SYMBOL=PRICE, got \"{}\"", argument));
     }
-    unwrap_or_fail(add_price(config, argument.substr(0, index), argument.substr(index + 1), prices),
+    unwrap_or_fail(add_price(cluster, argument.substr(0, index), argument.substr(index + 1), time_ms, prices),
                    ExitCode::usage_error);
   }
   return prices;
 }
 
+// Returns the actions of each request: one for each time.
+std::vector<std::vector<exchange::Action>> divide_into_requests(const Prices& prices) {
+  std::multimap<UnixTimeMs, exchange::OraclePrice> prices_by_time;
+  for (const auto& [market, dated] : prices) prices_by_time.insert({dated.time_ms, {market, dated.price}});
+  std::vector<std::vector<exchange::Action>> requests;
+  exchange::UpdateOraclePrices* update = nullptr;
+  for (std::size_t price_count = 0; const auto& [time_ms, price] : prices_by_time) {
+    if (price_count++ % kMaxPricesPerRequest == 0 || requests.back().size() == exchange::kMaxActionsPerRequest)
+      requests.emplace_back();
+    if (requests.back().empty() || update->publish_time_ms != time_ms)
+      update =
+          &requests.back().emplace_back().emplace<exchange::UpdateOraclePrices>(exchange::UpdateOraclePrices{time_ms});
+    update->prices.push_back(price);
+  }
+  return requests;
+}
+
 void publish_prices(const PublishArguments& arguments) {
   load::Cluster cluster = read_running_cluster(arguments.cluster);
-  const exchange::ExchangeConfig& config = cluster.get_chain().get_genesis().exchange;
   const crypto::Ed25519Signer signer = read_signer(arguments.account);
-  if (std::ranges::count(config.oracle_keys, signer.get_public_key()) == 0) {
-    fail_command(ExitCode::configuration_error,
-                 make_error("--key {} is not one of the genesis oracle_keys", arguments.account.key_file));
-  }
-  const auto send_prices = [&](UnixTimeMs publish_time_ms, const Prices& prices) {
-    exchange::UpdateOraclePrices action{publish_time_ms};
-    for (const auto& [market, price] : prices) action.prices.push_back({market, price});
-    submit_and_display(cluster, signer, {action}, arguments.request);
+  const auto has_key = [&](const exchange::ExchangeConfig& config) {
+    return std::ranges::count(config.oracle_keys, signer.get_public_key()) != 0;
   };
-  if (!arguments.prices.empty()) return send_prices(read_unix_time_ms(), parse_arguments(config, arguments.prices));
-
-  PriceReader reader{config};
+  if (!has_key(cluster.fetch_config(has_key))) {
+    fail_command(ExitCode::configuration_error,
+                 make_error("--key {} is not one of the genesis oracle_keys, or of the latest epoch's",
+                            arguments.account.key_file));
+  }
   std::exception_ptr failure;
   bool has_prices = false;
-  while (!reader.has_ended()) {
-    for (const auto& [publish_time_ms, prices] : reader.read_prices()) {
+  const auto send_prices = [&](const Prices& prices) {
+    for (const std::vector<exchange::Action>& actions : divide_into_requests(prices)) {
       has_prices = true;
       try {
-        send_prices(publish_time_ms, prices);
+        submit_and_display(cluster, signer, actions, arguments.request);
       } catch (const CLI::RuntimeError&) {
         failure = std::current_exception();  // It is already printed, and the next line supersedes these prices.
       }
     }
-  }
+  };
+  send_prices(parse_arguments(cluster, arguments.prices));
+  PriceReader reader{cluster};
+  while (arguments.prices.empty() && !reader.has_ended()) send_prices(reader.read_prices());
   if (failure) std::rethrow_exception(failure);
   unwrap_or_fail(reader.get_status(), ExitCode::failure);
   if (!has_prices) fail_command(ExitCode::failure, make_error("standard input ended without a price"));
@@ -227,8 +221,9 @@ void add_publish_prices_command(CLI::App& order_command) {
   add_cluster_options(command, arguments->cluster);
   add_request_options(command, arguments->request);
   command.add_option("--key", arguments->account.key_file, "The key file of an oracle")->required();
-  command.add_option("prices", arguments->prices,
-                     R"(SYMBOL=PRICE; without any, lines such as {"M0-PERP": "1001.25"} are read from standard input)");
+  command.add_option(
+      "prices", arguments->prices,
+      fmt::format("SYMBOL=PRICE; without any, lines such as {} are read from standard input", kExampleLine));
   command.callback([arguments] { publish_prices(*arguments); });
 }
 

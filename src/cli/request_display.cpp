@@ -6,7 +6,7 @@
 #include "cli/exchange_format.h"
 #include "cli/interruption_notice.h"
 #include "client/blocking_client.h"
-#include "client/state_query.h"
+#include "client/node_status.h"
 #include "common/clock.h"
 #include "common/log.h"
 
@@ -29,8 +29,8 @@ void write_status_text(const std::string& text) {
 // Writes on a thread of its own, so that a blocked output delays no resend. A request has at most five texts.
 class RequestDisplay {
  public:
-  RequestDisplay(const Chain& chain, bool print_json, const RequestId& request_id)
-      : chain_{chain}, format_{chain.get_genesis().exchange}, print_json_{print_json}, request_id_{request_id} {}
+  RequestDisplay(const load::Cluster& cluster, bool print_json, const RequestId& request_id)
+      : chain_{cluster.get_chain()}, format_{cluster}, print_json_{print_json}, request_id_{request_id} {}
   RequestDisplay(const RequestDisplay&) = delete;
   RequestDisplay& operator=(const RequestDisplay&) = delete;
   ~RequestDisplay() { writer_.join(); }
@@ -82,12 +82,32 @@ class RequestDisplay {
                        format_.format_order(event.market, event.side, event.cancelled_quantity, event.price));
   }
 
+  [[nodiscard]] std::string describe_event(const exchange::TriggerOrderPlaced& event) const {
+    return fmt::format("order {} placed: {}", event.order.client_order_id, format_.format_trigger_order(event.order));
+  }
+
+  [[nodiscard]] std::string describe_event(const exchange::TriggerOrderResized& event) const {
+    return fmt::format(
+        "order {} now covers {}", event.order.client_order_id,
+        format_.format_quantity(event.order.market, event.order.quantity.value_or(exchange::Quantity{})));
+  }
+
+  [[nodiscard]] std::string describe_event(const exchange::TriggerOrderCancelled& event) const {
+    return fmt::format("order {} cancelled ({}): {}", event.order.client_order_id, enum_to_string(event.reason, ""),
+                       format_.format_trigger_order(event.order));
+  }
+
   [[nodiscard]] std::string describe_event(const exchange::Fill& event) const {
     return fmt::format("fill: {}", format_.format_order(event.market, event.taker_side, event.quantity, event.price));
   }
 
   [[nodiscard]] std::string describe_event(const exchange::Deposited& event) const {
     return fmt::format("deposited {} to account {}", format_.format_amount(event.amount), event.account.id);
+  }
+
+  [[nodiscard]] static std::string describe_event(const exchange::DepositApproved& event) {
+    return fmt::format("deposit {} is not credited yet: {} of the bridge's keys approved it", event.deposit_id,
+                       event.approval_count);
   }
 
   [[nodiscard]] std::string describe_event(const exchange::Withdrawn& event) const {
@@ -104,10 +124,6 @@ class RequestDisplay {
 
   [[nodiscard]] static std::string describe_event(const exchange::OraclePricesAccepted& /*event*/) {
     return "prices accepted";
-  }
-
-  [[nodiscard]] static std::string describe_event(const exchange::CancelRecorded& event) {
-    return fmt::format("order {} is not open", event.client_order_id);
   }
 
   [[nodiscard]] static std::string describe_event(const exchange::CancelAllAccepted& event) {
@@ -133,7 +149,13 @@ class RequestDisplay {
     return fmt::format("trade key {} {}", event.trade_key, event.is_active ? "added" : "revoked");
   }
 
+  [[nodiscard]] static std::string describe_event(const exchange::TradeKeyLossLimitSet& event) {
+    if (event.loss_limit_ppm == exchange::kNoLossLimitPpm) return "trade keys have no loss limit";
+    return fmt::format("trade keys may lose {} of the equity per day", format_percentage(event.loss_limit_ppm));
+  }
+
   [[nodiscard]] static std::string describe_event(const exchange::ActionRejected& event) {
+    if (event.reason == exchange::RejectReason::unknown_order) return "the order is not open";
     return fmt::format("rejected: {}", enum_to_string(event.reason, ""));
   }
 
@@ -176,11 +198,30 @@ void fail_on_outage(const load::Cluster& cluster, Duration lifetime) {
   }
 }
 
+// A session of its own lets a no-op prove that a refused request never executes. A cancel is retried instead, and must
+// not depend on room in the session table. The bridge and the oracles have no account, and so no session.
+client::Submission sign_submission(const Chain& chain, const crypto::Signer& signer,
+                                   const std::vector<exchange::Action>& actions, Duration lifetime,
+                                   const std::optional<PublicKey>& owner) {
+  if (std::ranges::all_of(actions, client::is_cancel_or_revocation) ||
+      std::ranges::any_of(actions, exchange::is_system_action))
+    return {client::sign_actions(chain, signer, actions, lifetime, owner)};
+  return client::SessionSigner{chain, signer, owner}.sign_submission(actions, lifetime);
+}
+
 void fail_on_rejection(const std::vector<exchange::Event>& events) {
   for (const exchange::Event& event : events) {
     const auto* reject = std::get_if<exchange::ActionRejected>(&event);
-    if (reject == nullptr) continue;
+    // A cancel succeeds if its order is not open afterwards, so that it is safe to repeat.
+    if (reject == nullptr || reject->reason == exchange::RejectReason::unknown_order) continue;
     Error error = make_error("the action was rejected: {}", enum_to_string(reject->reason, ""));
+    if (reject->reason == exchange::RejectReason::unknown_recipient) {
+      error.message += "; no account has this key. Check --recipient, or pass --create-account";
+    }
+    if (reject->reason == exchange::RejectReason::is_trigger_order) error.message += "; add --trigger";
+    if (reject->reason == exchange::RejectReason::trigger_price_reached) {
+      error.message += "; it would fire at once. A long's stop-loss is below the price, and its take-profit above";
+    }
     if (reject->reason == exchange::RejectReason::market_stale) {
       error.message +=
           "; the market is paused, and takes only passive resting orders. If `furrow markets` shows it as "
@@ -205,11 +246,7 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
   const Duration start_time = read_time_since_boot();
   const Duration lifetime =
       options.lifetime_ms ? 1ms * *options.lifetime_ms : client::get_default_lifetime(cluster.get_chain(), actions);
-  // The nonce precedes every wait for an endpoint, so a cancel covers the order of each earlier command.
   const bool is_order = client::contains_order(actions);
-  const bool is_order_or_cancel = is_order || std::ranges::any_of(actions, exchange::is_cancel);
-  const std::uint64_t nonce =
-      options.nonce.value_or(is_order_or_cancel ? client::allocate_machine_nonce() : client::allocate_process_nonce());
   if (is_order && !options.retry_refused_order) fail_on_outage(cluster, lifetime);
   std::optional<RequestDisplay> display;
   std::optional<InterruptionNotice> interruption_notice;
@@ -224,12 +261,13 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
                    make_error("the order expired without executing: connecting took over {} ms; it was not sent",
                               lifetime / 1ms));
     }
-    EncodedRequest request =
-        client::sign_actions(cluster.get_chain(), signer, actions, remaining_lifetime, owner, nonce);
-    display.emplace(cluster.get_chain(), options.print_json, request.id);
+    client::Submission submission = sign_submission(cluster.get_chain(), signer, actions, remaining_lifetime, owner);
+    submission.send_pending_results = true;
+    const EncodedRequest& request = submission.request;
+    display.emplace(cluster, options.print_json, request.id);
     interruption_notice.emplace(fmt::format("furrow: request {} was interrupted: it may have executed\n", request.id));
     if (options.announces_request_id) print_diagnostic(fmt::format("sending request {}", request.id));
-    return client::Submission{.request = std::move(request), .send_pending_results = true};
+    return submission;
   };
   sequence.on_committed = [&](std::size_t, const client::Outcome& outcome) {
     events = client::decode_events(outcome.encoded_events);
@@ -246,10 +284,11 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
   handlers.on_refusal = [&](const client::Endpoint& endpoint, const RefusedFrame& frame) {
     refusals[frame.code] = endpoint;
   };
-  handlers.on_expiry_wait = [&](const client::Submission& submission, ErrorCode code) {
+  handlers.on_abandoned = [&](const client::Submission& submission, ErrorCode code) {
     display->queue_output([id = submission.request.id, code] {
       print_diagnostic(
-          fmt::format("validators answer {}; waiting for the expiry of request {}", enum_to_string(code, ""), id));
+          fmt::format("validators answer {}; waiting for the expiry of request {}, or a proof that it cannot execute",
+                      enum_to_string(code, ""), id));
     });
   };
   bool has_wrong_answer = false;

@@ -11,7 +11,6 @@ struct RequestOptions {
   bool retry_refused_order = false;
   // Writes the id to standard error before the request is sent, so that it is known however the process ends.
   bool announces_request_id = false;
-  std::optional<std::uint64_t> nonce;  // By default a new one.
 };
 
 // Adds --json and --lifetime-ms.

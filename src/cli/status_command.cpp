@@ -20,7 +20,7 @@ std::string describe_status(const Result<json::Value>& status) {
   if (!height || !state_hash || !peer_count || !refusal) return "the response is not a validator's status";
   const auto is_follower = client::read_field<bool>(status, "/is_follower");
   const auto is_syncing = client::read_field<bool>(status, "/syncing");
-  return fmt::format("height {}  state {:.16}  {} {}  {}{}", *height, *state_hash,
+  return fmt::format("height {}  state {:.16} (unverified)  {} {}  {}{}", *height, *state_hash,
                      is_follower && *is_follower ? "upstreams" : "peers", *peer_count,
                      *refusal ? fmt::format("refusing orders: {}", boost::describe::enum_to_string(**refusal, ""))
                               : "accepting orders",
@@ -40,6 +40,7 @@ void run_status(const StatusArguments& arguments) {
     const Result<json::Value> status = responses[index].get();
     failure_count += status ? 0 : 1;
     statuses[endpoints[index].get_url()] = status ? *status : json::Object{{"error", status.error().message}};
+    if (json::Object* members = statuses[endpoints[index].get_url()].if_object()) (*members)["is_verified"] = false;
     if (!arguments.print_json) fmt::print("{}  {}\n", endpoints[index].get_url(), describe_status(status));
   }
   if (arguments.print_json) fmt::print("{}", json::format_indented(statuses));

@@ -1,3 +1,4 @@
+#include "crypto/key_validation.h"
 #include "exchange/rules.h"
 
 namespace furrow::exchange {
@@ -8,8 +9,10 @@ Amount get_table_entry_fee(const BlockContext& block, std::uint64_t entry_count)
   return 4 * entry_count >= block.limits.max_accounts ? block.state.amounts.entry_fee : 0;
 }
 
-bool is_account_table_full(const BlockContext& block) {
-  return block.state.accounts.get_count(kNewestLayer) >= block.limits.max_accounts;
+Rejection check_new_account(const BlockContext& block, const PublicKey& owner_key) {
+  if (block.state.accounts.get_count(kNewestLayer) >= block.limits.max_accounts) return RejectReason::account_limit;
+  if (!crypto::can_sign_requests(owner_key)) return RejectReason::invalid_recipient;
+  return std::nullopt;
 }
 
 enum class CreditKind { deposit, transfer };
@@ -30,13 +33,8 @@ AccountHandle credit_account(BlockContext& block, const PublicKey& key, std::opt
 bool can_debit(BlockContext& block, AccountHandle handle, Int128 amount) {
   Portfolios& portfolios = block.state.portfolios;
   const Account& account = *handle.record;
-  const Int128 entry_count = std::max<std::int64_t>(
-      account.order_count,
-      account.recorded_cancel_count - block.get_free_record_count(block.state.orders.get_recorded_cancel_count()));
-  const Int128 capital =
-      std::max(entry_count * block.state.amounts.equity_per_order, block.compute_cancel_capital(handle.id));
-  return amount <= account.collateral &&
-         portfolios.has_free_equity(account, MarginLevel::initial, amount + account.order_margin) &&
+  const Int128 capital = Int128{account.count_funded_orders()} * block.state.amounts.equity_per_order;
+  return portfolios.has_free_equity(account, MarginLevel::initial, amount + account.order_margin) &&
          portfolios.has_free_equity(account, MarginLevel::none, amount + capital);
 }
 
@@ -66,7 +64,7 @@ Rejection credit_deposit(BlockContext& block, ActionIndex index, const Deposit& 
   }
   const std::optional<AccountId> id = state.accounts.find_by_owner_key(kNewestLayer, action.recipient);
   if (!id && action.amount < state.amounts.entry_fee) return RejectReason::deposit_below_entry_fee;
-  if (!id && is_account_table_full(block)) return RejectReason::account_limit;
+  if (const Rejection rejection = id ? Rejection{} : check_new_account(block, action.recipient)) return rejection;
   const Amount fee = id ? 0 : get_table_entry_fee(block, state.accounts.get_count(kNewestLayer));
   const AccountHandle account = credit_account(block, action.recipient, id, action.amount, CreditKind::deposit);
   block.globals.net_deposits += action.amount;
@@ -75,14 +73,35 @@ Rejection credit_deposit(BlockContext& block, ActionIndex index, const Deposit& 
   return std::nullopt;
 }
 
+// `destination` is nothing for the owner key.
+Rejection withdraw_collateral(BlockContext& block, const ActionContext& context, Amount amount,
+                              std::optional<ByteView> destination) {
+  const AccountHandle account = context.account;
+  WithdrawalRecorded record{.owner = block.state.accounts.get_owner_key(kNewestLayer, account.id),
+                            .amount = amount,
+                            .account_id = account.id};
+  if (!record.destination.try_assign(destination.value_or(record.owner.get_view())) ||
+      record.destination.get_view().empty())
+    return RejectReason::invalid_destination;
+  if (const Rejection rejection = check_debit(block, account, amount)) return rejection;
+  debit_account(block, account, amount);
+  block.globals.net_deposits -= amount;
+  const AccountStamp stamp = account.allocate_stamp();
+  block.events.emplace_back(Withdrawn{context.index, stamp, amount});
+  record.withdrawal_id = WithdrawalId{++block.globals.last_withdrawal_id.value};
+  record.account_sequence = stamp.sequence;
+  block.state.bridge_records.add_record(record);
+  return std::nullopt;
+}
+
 }  // namespace
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const Withdraw& action) {
-  if (const Rejection rejection = check_debit(block, context.account, action.amount)) return rejection;
-  debit_account(block, context.account, action.amount);
-  block.globals.net_deposits -= action.amount;
-  block.events.emplace_back(Withdrawn{context.index, context.account.allocate_stamp(), action.amount});
-  return std::nullopt;
+  return withdraw_collateral(block, context, action.amount, std::nullopt);
+}
+
+Rejection execute_action(BlockContext& block, const ActionContext& context, const WithdrawTo& action) {
+  return withdraw_collateral(block, context, action.amount, action.destination);
 }
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const Transfer& action) {
@@ -91,7 +110,8 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   if (recipient_id == account.id) return RejectReason::self_transfer;
   const Amount fee = recipient_id ? 0 : block.state.amounts.entry_fee;
   if (const Rejection rejection = check_debit(block, account, action.amount, fee)) return rejection;
-  if (!recipient_id && is_account_table_full(block)) return RejectReason::account_limit;
+  if (const Rejection rejection = recipient_id ? Rejection{} : check_new_account(block, action.recipient))
+    return rejection;
   pay_entry_fee(block, account, fee);
   debit_account(block, account, action.amount);
   const AccountHandle recipient =
@@ -99,6 +119,11 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   block.events.emplace_back(
       Transferred{context.index, account.allocate_stamp(), recipient.allocate_stamp(), action.amount});
   return std::nullopt;
+}
+
+Rejection execute_action(BlockContext& block, const ActionContext& context, const TransferToExistingAccount& action) {
+  if (!block.state.accounts.find_by_owner_key(kNewestLayer, action.recipient)) return RejectReason::unknown_recipient;
+  return execute_action(block, context, Transfer{action.recipient, action.amount});
 }
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const FundInsurance& action) {
@@ -130,25 +155,46 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   if (!accounts.has_trade_key(kNewestLayer, context.account.id, action.trade_key))
     return RejectReason::unknown_trade_key;
   accounts.remove_trade_key(context.account, action.trade_key);
-  record_revocation(block, context, action.trade_key);
   block.events.emplace_back(TradeKeyChanged{context.index, context.account.allocate_stamp(), action.trade_key, false});
+  return std::nullopt;
+}
+
+Rejection execute_action(BlockContext& block, const ActionContext& context, const SetTradeKeyLossLimit& action) {
+  if (action.loss_limit_ppm > kNoLossLimitPpm) return RejectReason::invalid_amount;
+  context.account->trade_key_loss_limit_ppm = action.loss_limit_ppm;
+  context.account->trade_key_loss = 0;
+  block.events.emplace_back(
+      TradeKeyLossLimitSet{context.account.allocate_stamp(), context.index, action.loss_limit_ppm});
   return std::nullopt;
 }
 
 Rejection execute_system_action(BlockContext& block, const PublicKey& signer, ActionIndex index,
                                 const Deposit& action) {
   const ExchangeConfig& config = block.state.config;
-  if (signer != config.bridge_key || !config.allows_deposit_without_id) return RejectReason::unauthorized;
+  if (!config.is_bridge_key(signer) || !config.allows_deposit_without_id || config.get_bridge_threshold() > 1)
+    return RejectReason::unauthorized;
   return credit_deposit(block, index, action);
 }
 
 Rejection execute_system_action(BlockContext& block, const PublicKey& signer, ActionIndex index,
                                 const DepositOnce& action) {
-  if (signer != block.state.config.bridge_key) return RejectReason::unauthorized;
+  const std::span<const PublicKey> keys = block.state.config.get_bridge_keys();
+  const auto key_index = static_cast<std::size_t>(std::ranges::find(keys, signer) - keys.begin());
+  if (key_index == keys.size()) return RejectReason::unauthorized;
   if (block.state.deposit_ids.is_duplicate(action.deposit_id)) return RejectReason::duplicate_deposit;
-  const Rejection rejection = credit_deposit(block, index, {action.recipient, action.amount});
-  if (!rejection) block.state.deposit_ids.add_id(action.deposit_id);
-  return rejection;
+  DepositApprovals& approvals = block.state.deposit_approvals;
+  if (const std::uint8_t count = approvals.count_approvals(key_index, keys.size(), action);
+      count < block.state.config.get_bridge_threshold()) {
+    approvals.add_approval(key_index, action);
+    block.events.emplace_back(DepositApproved{index, action.deposit_id, count});
+    return std::nullopt;
+  }
+  if (const Rejection rejection = credit_deposit(block, index, {action.recipient, action.amount})) return rejection;
+  block.state.deposit_ids.add_id(action.deposit_id);
+  const AccountStamp stamp = std::get<Deposited>(block.events.back()).account;
+  block.state.bridge_records.add_record(
+      DepositRecorded{action.deposit_id, action.recipient, action.amount, stamp.id, stamp.sequence});
+  return std::nullopt;
 }
 
 Rejection execute_system_action(BlockContext& block, const PublicKey& signer, ActionIndex index,

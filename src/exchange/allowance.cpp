@@ -16,8 +16,10 @@ Allowance::Allowance(const ResourceAmounts& amounts, const Account& account, Int
       std::min(std::max(kInitialPoints + kPeriodsPerMinute + compute_savings(earnings), kMinCapacity), max_capacity);
   const std::int64_t refilled_points = refill_ * std::uint32_t{period_ - account.allowance_period};
   points_ = std::min(std::max<std::int64_t>(capacity_ - account.allowance_points, 0) + refilled_points, capacity_);
-  holds_for_higher_equity_ =
-      account.allowance_points <= (period_ == account.allowance_period ? capacity_ : refilled_points);
+  overdraft_points_ = std::max<std::int64_t>(static_cast<std::int64_t>(account.overdraft_points) - refilled_points, 0);
+  holds_for_higher_equity_ = period_ == account.allowance_period
+                                 ? account.allowance_points <= capacity_
+                                 : account.allowance_points <= refilled_points && overdraft_points_ == 0;
 }
 
 std::int64_t Allowance::compute_earnings(const ResourceAmounts& amounts, Int128 equity) {
@@ -40,9 +42,13 @@ void Allowance::apply_credit(const ResourceAmounts& amounts, Account& account,
   store_points(account, old_points + (deposit == 0 ? 0 : compute_savings(compute_earnings(amounts, deposit))));
 }
 
-std::uint32_t Allowance::compute_wait_ms(std::size_t action_count) const {
-  const std::int64_t missing_points = (static_cast<std::int64_t>(action_count) * kPointsPerAction) - points_;
-  if (missing_points <= 0) return 0;
+std::uint32_t Allowance::compute_wait_ms(std::size_t action_count, Access access) const {
+  if (can_pay(action_count, access)) return 0;
+  const auto convert_to_points = [](std::size_t count) { return static_cast<std::int64_t>(count) * kPointsPerAction; };
+  const std::int64_t missing_points = access == Access::bucket
+                                          ? convert_to_points(action_count) - points_
+                                          : convert_to_points(action_count - count_bucket_actions(points_, access)) +
+                                                overdraft_points_ - convert_to_points(kOverdraftActionCount);
   if (refill_ == 0) return kInfiniteWaitMs;
   return static_cast<std::uint32_t>(
       std::min<std::int64_t>(divide_rounding_up(missing_points, refill_) * kPeriodMs, kInfiniteWaitMs));

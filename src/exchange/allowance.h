@@ -2,6 +2,7 @@
 
 #include "exchange/accounts.h"
 #include "exchange/resource_amounts.h"
+#include "exchange_api/actions.h"
 
 namespace furrow::exchange {
 
@@ -9,8 +10,20 @@ namespace furrow::exchange {
 //
 // The account stores the points that are missing from the capacity. If a lower bound of its equity refills them all,
 // then so does the equity, and most requests need no valuation of the positions.
+//
+// Cancels can take what the bucket lacks from an overdraft. That refills separately, so it delays no order.
 class Allowance {
  public:
+  static constexpr std::uint32_t kOverdraftActionCount = 64;
+
+  // What a request may pay with.
+  enum class Access : std::uint8_t {
+    bucket,
+    bucket_and_overdraft,
+    // A client sends a no-op for a refused order. If that took the bucket's last actions, each retry would be refused.
+    surplus_and_overdraft,
+  };
+
   // The allowance of `account` after its refill at `time_ms`.
   Allowance(const ResourceAmounts& amounts, const Account& account, Int128 equity, UnixTimeMs time_ms);
 
@@ -21,12 +34,28 @@ class Allowance {
   [[nodiscard]] std::uint32_t count_actions_per_minute() const {
     return convert_to_actions(kPeriodsPerMinute * refill_);
   }
+  // See RequestAdmission::funded_action_count.
+  [[nodiscard]] std::uint32_t count_funded_actions() const {
+    return std::min(count_available_actions(), count_actions_per_minute());
+  }
+  [[nodiscard]] bool can_pay(std::size_t action_count, Access access) const {
+    return action_count <= count_bucket_actions(points_, access) + count_overdraft_actions(overdraft_points_, access);
+  }
+  [[nodiscard]] bool can_pay_without_overdraft(std::size_t action_count, Access access) const {
+    return action_count <= count_bucket_actions(points_, access);
+  }
+  // Returns whether can_pay() is true after a complete refill.
+  [[nodiscard]] bool can_pay_when_full(std::size_t action_count, Access access) const {
+    return action_count <= count_bucket_actions(capacity_, access) + count_overdraft_actions(0, access);
+  }
   // Returns the time to earn what is missing for `action_count` actions, or kInfiniteWaitMs for never.
-  [[nodiscard]] std::uint32_t compute_wait_ms(std::size_t action_count) const;
+  [[nodiscard]] std::uint32_t compute_wait_ms(std::size_t action_count, Access access) const;
 
-  // `action_count` is at most count_available_actions().
-  void charge_actions(Account& account, std::size_t action_count) const {
-    store_points(account, points_ - (static_cast<std::int64_t>(action_count) * kPointsPerAction));
+  // Requires can_pay().
+  void charge_actions(Account& account, std::size_t action_count, Access access = Access::bucket) const {
+    const std::size_t bucket_count = std::min<std::size_t>(action_count, count_bucket_actions(points_, access));
+    store_points(account, points_ - (static_cast<std::int64_t>(bucket_count) * kPointsPerAction));
+    account.overdraft_points += (action_count - bucket_count) * kPointsPerAction;
   }
   // Gives a credited account the points that it had before, or those of a new account, plus what `deposit` would have
   // saved up.
@@ -43,6 +72,14 @@ class Allowance {
   [[nodiscard]] static std::uint32_t convert_to_actions(std::int64_t points) {
     return static_cast<std::uint32_t>(points / kPointsPerAction);
   }
+  [[nodiscard]] static std::uint32_t count_bucket_actions(std::int64_t points, Access access) {
+    const std::uint32_t count = convert_to_actions(points);
+    return count -
+           (access == Access::surplus_and_overdraft ? std::min<std::uint32_t>(count, kMaxActionsPerRequest) : 0);
+  }
+  [[nodiscard]] static std::uint32_t count_overdraft_actions(std::int64_t used_points, Access access) {
+    return access == Access::bucket ? 0 : convert_to_actions((kOverdraftActionCount * kPointsPerAction) - used_points);
+  }
   // Returns points per period.
   [[nodiscard]] static std::int64_t compute_earnings(const ResourceAmounts& amounts, Int128 equity);
   // Returns the capacity that `earnings` add.
@@ -50,11 +87,13 @@ class Allowance {
   void store_points(Account& account, std::int64_t points) const {
     account.allowance_period = period_;
     account.allowance_points = static_cast<std::int32_t>(std::max<std::int64_t>(capacity_ - points, 0));
+    account.overdraft_points = overdraft_points_;
   }
 
   std::int64_t refill_ = 0;  // Per period.
   std::int64_t capacity_ = 0;
   std::int64_t points_ = 0;
+  std::int64_t overdraft_points_ = 0;  // In use.
   std::uint32_t period_;
   bool holds_for_higher_equity_ = false;
 };

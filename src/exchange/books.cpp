@@ -6,6 +6,7 @@ namespace furrow::exchange {
 namespace {
 
 constexpr std::size_t kRebuildTaskCount = 3;
+constexpr std::size_t kRebuildPrefetchDistance = 32;
 
 // `entries` are the orders of one side, by price and then by id.
 std::vector<Books::Level> compute_levels(const HashedPool<Order>& orders, std::span<const TreeEntry> entries) {
@@ -29,40 +30,54 @@ std::vector<Books::Level> compute_levels(const HashedPool<Order>& orders, std::s
 
 }  // namespace
 
-Books::Books(state::Store& store, const ExchangeConfig& config)
-    : levels_{store, config.limits.max_orders},
-      links_{store, config.limits.max_orders + 1},
-      best_levels_{store, 2 * config.markets.size()},
-      levels_by_price_{store, static_cast<std::uint32_t>(2 * config.markets.size()), config.limits.max_orders} {}
+Books::Books(state::Store& store, const ExchangeConfig& config, const state::DerivedTable<OrderLinks>& links,
+             const SeededHasher& hasher)
+    : hasher_{hasher},
+      levels_{store, get_order_capacity(config.limits)},
+      links_{links},
+      best_levels_{store, 2 * kMaxMarketCount},
+      level_index_{store, get_order_capacity(config.limits)},
+      ranks_{store, 2 * kMaxMarketCount, get_order_capacity(config.limits), hasher} {}
+
+Slot Books::add_level(Key key, const Level& level) {
+  const Slot slot = levels_.add_record(level);
+  levels_.prefetch_next_allocation();
+  level_index_.insert_slot(hash_key(key), slot);
+  ranks_.insert_rank(key);
+  return slot;
+}
 
 void Books::append_order(Slot order, MarketId market, Side side, Price price, Quantity quantity) {
-  const TreeIndex side_index = get_side_index(market, side);
-  Slot level_slot = levels_by_price_.find_slot(kNewestLayer, side_index, make_level_entry(side, price));
+  const Key key = make_key({market, side, price});
+  Slot level_slot = find_level(kNewestLayer, key);
   if (level_slot == kNoSlot) {
-    level_slot = levels_.add_record({.price = price, .first_order = order});
-    levels_.prefetch_next_allocation();
-    levels_by_price_.insert_entry(side_index, make_level_entry(side, price, level_slot));
+    level_slot = add_level(key, {.price = price, .first_order = order});
     const Level& best_level = get_best_level(market, side);
-    if (best_level.order_count == 0 || make_level_entry(side, price) < make_level_entry(side, best_level.price)) {
-      best_levels_.mutate(side_index) = level_slot;
-    }
+    if (best_level.order_count == 0 || key.rank < get_price_rank(side, best_level.price))
+      best_levels_.mutate(key.set_index) = level_slot;
   }
   Level& level = levels_.mutate(level_slot);
   if (level.last_order != kNoSlot) links_.mutate(level.last_order).next_order = order;
-  links_.mutate(order) = {level.last_order, kNoSlot, level_slot};
+  OrderLinks& links = links_.mutate(order);
+  links.previous_order = level.last_order;
+  links.next_order = kNoSlot;
+  links.level = level_slot;
   level.last_order = order;
   level.quantity.value += quantity.value;
   ++level.order_count;
 }
 
 void Books::remove_order(Slot order, MarketId market, Side side, Quantity quantity) {
-  const auto [previous_order, next_order, level_slot] = links_.get(order);
+  const Slot previous_order = links_.get(order).previous_order;
+  const Slot next_order = links_.get(order).next_order;
+  const Slot level_slot = links_.get(order).level;
   Level& level = levels_.mutate(level_slot);
   if (--level.order_count == 0) {
-    const TreeIndex side_index = get_side_index(market, side);
-    levels_by_price_.erase_entry(side_index, make_level_entry(side, level.price));
+    const Key key = make_key({market, side, level.price});
+    level_index_.erase_slot(hash_key(key), level_slot);
+    ranks_.erase_rank(key);
     levels_.release_slot(level_slot);
-    if (best_levels_.get(side_index) == level_slot) update_best_level(side_index);
+    if (best_levels_.get(key.set_index) == level_slot) update_best_level(key);
     return;
   }
   level.quantity.value -= quantity.value;
@@ -70,17 +85,20 @@ void Books::remove_order(Slot order, MarketId market, Side side, Quantity quanti
   (next_order == kNoSlot ? level.last_order : links_.mutate(next_order).previous_order) = previous_order;
 }
 
-void Books::update_best_level(TreeIndex side_index) {
-  const auto entry = levels_by_price_.find_first_entry(side_index);
-  best_levels_.mutate(side_index) = entry ? entry->get_slot() : kNoSlot;
+void Books::update_best_level(Key first_key) {
+  Slot& best_level = best_levels_.mutate(first_key.set_index) = kNoSlot;
+  visit_level_slots(kNewestLayer, first_key, [&](Slot slot) {
+    best_level = slot;
+    return false;
+  });
 }
 
 std::vector<BookLevel> Books::list_levels(const state::View& view, MarketId market, Side side,
                                           std::size_t depth) const {
   std::vector<BookLevel> levels;
-  levels_by_price_.visit_entries(view, get_side_index(market, side), {0, 0}, [&](TreeEntry entry) {
+  visit_level_slots(view, {get_side_index(market, side), 0}, [&](Slot slot) {
     if (levels.size() == depth) return false;
-    const Level& level = view.get(levels_, entry.get_slot());
+    const Level& level = view.get(levels_, slot);
     levels.push_back({level.price, level.quantity, level.order_count});
     return true;
   });
@@ -95,12 +113,30 @@ void Books::prefetch_best_levels(const PrefetchBatch<MarketId>& markets) const {
   }
 }
 
+void Books::prefetch_first_levels(MarketId market, Side side, std::size_t count) const {
+  const Key first_key = make_key({market, side, get_best_level(market, side).price});
+  PrefetchBatch<std::uint32_t> hashes;
+  ranks_.visit_ranks(kNewestLayer, first_key, [&](std::uint32_t rank) {
+    hashes.push_back(hash_key({first_key.set_index, rank}));
+    return hashes.size() < count;
+  });
+  level_index_.prefetch_buckets(hashes);
+  prefetch_reads(levels_, hashes, [&](std::uint32_t hash) { return level_index_.predict_slot(hash); });
+}
+
 void Books::prefetch_appends(const PrefetchBatch<LevelKey>& keys) const {
-  PrefetchBatch<Forest::Search> searches;
-  for (const LevelKey& key : keys) searches.push_back(make_search(key));
-  levels_by_price_.prefetch_searches(searches);
-  prefetch_writes(levels_, searches, &Forest::Search::slot);
-  prefetch_writes(links_, searches, [&](const Forest::Search& search) { return levels_.get(search.slot).last_order; });
+  PrefetchBatch<std::uint32_t> hashes;
+  for (const LevelKey& key : keys) hashes.push_back(hash_key(make_key(key)));
+  level_index_.prefetch_buckets(hashes);
+  PrefetchBatch<Slot> slots;
+  for (const std::uint32_t hash : hashes) slots.push_back(level_index_.predict_slot(hash));
+  prefetch_writes(levels_, slots);
+  PrefetchBatch<Key> new_keys;
+  for (std::size_t index = 0; index < keys.size(); ++index) {
+    if (slots[index] == kNoSlot) new_keys.push_back(make_key(keys[index]));
+  }
+  ranks_.prefetch_segments(new_keys);
+  prefetch_writes(links_, slots, [&](Slot slot) { return levels_.get(slot).last_order; });
 }
 
 void Books::prefetch_removals(const PrefetchBatch<Slot>& orders, const PrefetchBatch<LevelKey>& keys) const {
@@ -110,45 +146,60 @@ void Books::prefetch_removals(const PrefetchBatch<Slot>& orders, const PrefetchB
   prefetch_writes(levels_, links, &OrderLinks::level);
   prefetch_writes(links_, links, &OrderLinks::previous_order);
   prefetch_writes(links_, links, &OrderLinks::next_order);
-  PrefetchBatch<Forest::Search> emptied_levels;
+  PrefetchBatch<Key> emptied_keys;
   for (std::size_t index = 0; index < links.size(); ++index) {
-    if (links[index].previous_order == links[index].next_order) emptied_levels.push_back(make_search(keys[index]));
+    if (links[index].previous_order == links[index].next_order) emptied_keys.push_back(make_key(keys[index]));
   }
-  levels_by_price_.prefetch_searches(emptied_levels);
+  for (const Key key : emptied_keys) level_index_.prefetch_bucket(hash_key(key));
+  ranks_.prefetch_segments(emptied_keys);
+}
+
+std::vector<Slot> Books::load_levels(TreeIndex side_index, const std::vector<Level>& levels) {
+  const auto get_key = [&](std::size_t index) {
+    const Price price = levels[std::min(index, levels.size() - 1)].price;
+    return Key{side_index, get_price_rank(static_cast<Side>(side_index % 2), price)};
+  };
+  std::vector<Slot> slots(levels.size());
+  for (std::size_t index = 0; index < levels.size(); ++index) {
+    level_index_.prefetch_bucket(hash_key(get_key(index + kRebuildPrefetchDistance)));
+    slots[index] = add_level(get_key(index), levels[index]);
+  }
+  update_best_level({side_index, 0});
+  return slots;
 }
 
 // `levels` is the result of compute_levels() for `entries`.
-void Books::load_side(TreeIndex side_index, const std::vector<Level>& levels, std::span<const TreeEntry> entries) {
-  constexpr std::size_t kPrefetchDistance = 32;
-  const auto side = static_cast<Side>(side_index % 2);
-  std::size_t index = 0;
-  for (const Level& level : levels) {
-    const Slot level_slot = levels_.add_record(level);
-    levels_by_price_.insert_entry(side_index, make_level_entry(side, level.price, level_slot));
+void Books::load_queues(const std::vector<Level>& levels, std::span<const Slot> level_slots,
+                        std::span<const TreeEntry> entries) {
+  for (std::size_t level_index = 0, index = 0; level_index < levels.size(); ++level_index) {
+    const Level& level = levels[level_index];
     for (const std::size_t end = index + level.order_count; index < end; ++index) {
-      links_.prefetch_for_write(entries[std::min(index + kPrefetchDistance, entries.size() - 1)].get_slot());
+      links_.prefetch_for_write(entries[std::min(index + kRebuildPrefetchDistance, entries.size() - 1)].get_slot());
       const Slot order = entries[index].get_slot();
-      links_.mutate(order) = {order == level.first_order ? kNoSlot : entries[index - 1].get_slot(),
-                              order == level.last_order ? kNoSlot : entries[index + 1].get_slot(), level_slot};
+      OrderLinks& links = links_.mutate(order);
+      links.previous_order = order == level.first_order ? kNoSlot : entries[index - 1].get_slot();
+      links.next_order = order == level.last_order ? kNoSlot : entries[index + 1].get_slot();
+      links.level = level_slots[level_index];
     }
   }
-  update_best_level(side_index);
 }
 
-// Each task sorts and sums a share of the sides. All sides are in the same tables, so one task writes at a time.
+// Each task sorts, sums and links a share of the sides. Their levels share tables, so one task adds them at a time.
 std::vector<std::function<void()>> Books::list_rebuild_tasks(const HashedPool<Order>& orders) {
   const auto rebuild_sides = [this, &orders, mutex = std::make_shared<std::mutex>()](std::size_t task_index) {
     const auto enumerate = [&](const auto& add) {
       orders.visit_records([&](Slot slot, const Order& order) {
         const TreeIndex side_index = get_side_index(order.get_market(), order.get_side());
-        if (side_index % kRebuildTaskCount == task_index)
+        if (side_index % kRebuildTaskCount == task_index && order.is_detached == 0)
           add(side_index, TreeEntry{order.price.value, order.id.value, slot});
       });
     };
     visit_sorted_entries(enumerate, [&](TreeIndex side_index, std::span<const TreeEntry> entries) {
       const std::vector<Level> levels = compute_levels(orders, entries);
-      const std::lock_guard lock{*mutex};
-      load_side(side_index, levels, entries);
+      std::unique_lock lock{*mutex};
+      const std::vector<Slot> level_slots = load_levels(side_index, levels);
+      lock.unlock();
+      load_queues(levels, level_slots, entries);
     });
   };
   std::vector<std::function<void()>> tasks(kRebuildTaskCount);

@@ -1,7 +1,8 @@
 #pragma once
 
-#include "exchange/forest.h"
 #include "exchange/order.h"
+#include "exchange/order_links.h"
+#include "exchange/rank_sets.h"
 #include "exchange_api/config.h"
 #include "exchange_api/queries.h"
 
@@ -10,6 +11,11 @@ namespace furrow::exchange {
 // Numbers the sides of all books.
 [[nodiscard]] constexpr TreeIndex get_side_index(MarketId market, Side side) {
   return (2U * market.value) + static_cast<std::uint32_t>(side);
+}
+
+// The best price of either side has the lowest rank. The function is its own inverse.
+[[nodiscard]] constexpr std::uint32_t get_price_rank(Side side, Price price) {
+  return side == Side::buy ? kMaxPrice.value - price.value : price.value;
 }
 
 struct LevelKey {
@@ -29,7 +35,8 @@ class Books {
     Slot last_order;
   };
 
-  Books(state::Store& store, const ExchangeConfig& config);
+  Books(state::Store& store, const ExchangeConfig& config, const state::DerivedTable<OrderLinks>& links,
+        const SeededHasher& hasher);
 
   // Adds `order` to the end of its level's queue.
   void append_order(Slot order, MarketId market, Side side, Price price, Quantity quantity);
@@ -43,15 +50,20 @@ class Books {
     return levels_.get(best_levels_.get(get_side_index(market, side)));
   }
 
-  // Each returns a neighbor of `order` in its level, or kNoSlot.
-  [[nodiscard]] Slot get_previous_order(Slot order) const { return links_.get(order).previous_order; }
+  // Returns whether an order on `side` at `price` would meet an order of this book.
+  [[nodiscard]] bool is_crossed_by(MarketId market, Side side, Price price) const {
+    const Price best_price = get_best_level(market, get_opposite_side(side)).price;
+    return best_price.value != 0 && !is_more_aggressive(side, best_price, price);
+  }
+
+  // Returns kNoSlot for the last order of a level.
   [[nodiscard]] Slot get_next_order(Slot order) const { return links_.get(order).next_order; }
 
   // Calls visit(order slot) in price-time priority until it returns false.
   template <typename Visitor>
   void visit_orders(MarketId market, Side side, Visitor&& visit) const {
-    levels_by_price_.visit_entries(kNewestLayer, get_side_index(market, side), {0, 0}, [&](TreeEntry entry) {
-      Slot order = levels_.get(entry.get_slot()).first_order;
+    visit_levels({market, side, get_best_level(market, side).price}, [&](const Level& level) {
+      Slot order = level.first_order;
       while (order != kNoSlot && visit(order)) order = links_.get(order).next_order;
       return order == kNoSlot;
     });
@@ -60,9 +72,7 @@ class Books {
   // Calls visit(level) from `first_level` towards worse prices until it returns false.
   template <typename Visitor>
   void visit_levels(const LevelKey& first_level, Visitor&& visit) const {
-    const Forest::Search search = make_search(first_level);
-    levels_by_price_.visit_entries(kNewestLayer, search.tree, search.key,
-                                   [&](TreeEntry entry) { return visit(levels_.get(entry.get_slot())); });
+    visit_level_slots(kNewestLayer, make_key(first_level), [&](Slot slot) { return visit(levels_.get(slot)); });
   }
 
   [[nodiscard]] std::vector<BookLevel> list_levels(const state::View& view, MarketId market, Side side,
@@ -70,35 +80,53 @@ class Books {
 
   // For get_best_level() of both sides.
   void prefetch_best_levels(const PrefetchBatch<MarketId>& markets) const;
+  // For visit_levels() from the best level.
+  void prefetch_first_levels(MarketId market, Side side, std::size_t count) const;
   void prefetch_appends(const PrefetchBatch<LevelKey>& keys) const;
   // keys[index] is the level of orders[index].
   void prefetch_removals(const PrefetchBatch<Slot>& orders, const PrefetchBatch<LevelKey>& keys) const;
   void prefetch_links(const PrefetchBatch<Slot>& orders) const { prefetch_writes(links_, orders); }
 
-  // The tasks fill empty books, and can run concurrently. `orders` outlives them.
+  // The tasks fill empty books with the orders that are not detached, and can run concurrently. `orders` outlives them.
   [[nodiscard]] std::vector<std::function<void()>> list_rebuild_tasks(const HashedPool<Order>& orders);
 
  private:
-  struct OrderLinks {
-    Slot previous_order;
-    Slot next_order;
-    Slot level;
-  };
+  using Key = RankSets::Key;
+  static constexpr std::uint32_t kSideMultiplier = 0x9E37'79B1;  // Odd.
 
-  // The best price of either side has the lowest key.
-  [[nodiscard]] static TreeEntry make_level_entry(Side side, Price price, Slot level = kNoSlot) {
-    return {0, side == Side::buy ? kMaxPrice.value - price.value : price.value, level};
+  [[nodiscard]] static Key make_key(const LevelKey& key) {
+    return {get_side_index(key.market, key.side), get_price_rank(key.side, key.price)};
   }
-  [[nodiscard]] static Forest::Search make_search(const LevelKey& key) {
-    return {make_level_entry(key.side, key.price), get_side_index(key.market, key.side)};
+  // A level does not store its side. The hashes of one rank differ in their low bits for all sides, which identifies
+  // it.
+  [[nodiscard]] std::uint32_t hash_key(Key key) const {
+    return hasher_.hash_pair(key.rank, 0) ^ (key.set_index * kSideMultiplier);
   }
-  void update_best_level(TreeIndex side_index);
-  void load_side(TreeIndex side_index, const std::vector<Level>& levels, std::span<const TreeEntry> entries);
+  template <typename Source>
+  [[nodiscard]] Slot find_level(const Source& source, Key key) const {
+    const std::uint32_t price = get_price_rank(static_cast<Side>(key.set_index % 2), Price{key.rank});
+    return level_index_.find_slot(source, hash_key(key),
+                                  [&](Slot slot) { return source.get(levels_, slot).price.value == price; });
+  }
+  template <typename Source, typename Visitor>
+  void visit_level_slots(const Source& source, Key first_key, const Visitor& visit) const {
+    ranks_.visit_ranks(source, first_key,
+                       [&](std::uint32_t rank) { return visit(find_level(source, {first_key.set_index, rank})); });
+  }
+  Slot add_level(Key key, const Level& level);
+  // No level precedes `first_key`.
+  void update_best_level(Key first_key);
+  // Returns the slots of the levels.
+  [[nodiscard]] std::vector<Slot> load_levels(TreeIndex side_index, const std::vector<Level>& levels);
+  void load_queues(const std::vector<Level>& levels, std::span<const Slot> level_slots,
+                   std::span<const TreeEntry> entries);
 
+  SeededHasher hasher_;
   DerivedPool<Level> levels_;
   state::DerivedTable<OrderLinks> links_;  // By order slot.
   state::DerivedTable<Slot> best_levels_;  // By side index.
-  Forest levels_by_price_;                 // One tree per side index.
+  HashIndex level_index_;
+  RankSets ranks_;  // Of the levels, by side index.
 };
 
 }  // namespace furrow::exchange

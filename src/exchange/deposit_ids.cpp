@@ -10,7 +10,7 @@ TreeEntry make_entry(std::uint64_t id) { return {0, id, kNoSlot + 1}; }
 
 bool DepositIds::is_duplicate(std::uint64_t id) const {
   const Header& header = header_.get(0);
-  if (header.added_count > ring_.get_capacity() && id <= header.max_evicted_id) return true;
+  if (header.has_floor != 0 && id <= header.max_evicted_id) return true;
   return index_.find_slot(kNewestLayer, 0, make_entry(id)) != kNoSlot;
 }
 
@@ -19,6 +19,7 @@ void DepositIds::add_id(std::uint64_t id) {
   std::uint64_t& element = ring_.mutate(header.added_count % ring_.get_capacity());
   if (header.added_count >= ring_.get_capacity()) {
     header.max_evicted_id = std::max(header.max_evicted_id, element);
+    header.has_floor = 1;
     index_.erase_entry(0, make_entry(element));
   }
   element = id;
@@ -27,10 +28,10 @@ void DepositIds::add_id(std::uint64_t id) {
 }
 
 std::vector<std::uint64_t> DepositIds::list_ids() const {
-  const auto [added_count, max_evicted_id] = header_.get(0);
+  const auto [added_count, max_evicted_id, has_floor] = header_.get(0);
   const std::uint64_t evicted_count = added_count - std::min(added_count, ring_.get_capacity());
   std::vector<std::uint64_t> ids;
-  if (evicted_count != 0) ids.push_back(max_evicted_id);
+  if (has_floor != 0) ids.push_back(max_evicted_id);
   for (std::uint64_t number = evicted_count; number < added_count; ++number)
     ids.push_back(ring_.get(number % ring_.get_capacity()));
   return ids;

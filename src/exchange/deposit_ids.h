@@ -15,6 +15,9 @@ class DepositIds {
   // `id` is not a duplicate.
   void add_id(std::uint64_t id);
 
+  // Replaces the bound, which an evicted id can raise again.
+  void set_floor(std::uint64_t id) { header_.mutate(0) = {header_.get(0).added_count, id, 1}; }
+
   void rebuild_index();
   // The highest evicted id, if any, and then the ring from its oldest id. Adding them reproduces is_duplicate().
   [[nodiscard]] std::vector<std::uint64_t> list_ids() const;
@@ -23,6 +26,7 @@ class DepositIds {
   struct Header {
     std::uint64_t added_count;
     std::uint64_t max_evicted_id;
+    std::uint64_t has_floor;  // Whether max_evicted_id counts.
   };
 
   state::HashedTable<Header> header_;

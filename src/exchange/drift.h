@@ -18,7 +18,7 @@ class DriftTracker {
   static constexpr Drift kEpochDrift = kUnitDrift / 512;
   static constexpr Drift kMaxError = 2 * kEpochDrift;
 
-  DriftTracker(state::Store& store, std::size_t market_count) : epoch_{store, 1}, origins_{store, market_count} {}
+  explicit DriftTracker(state::Store& store) : epoch_{store, 1}, origins_{store, kMaxMarketCount} {}
 
   // At least kUnitDrift, so a value that was cached at drift 0 is invalid.
   template <typename Source>

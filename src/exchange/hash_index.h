@@ -4,6 +4,10 @@
 #include <bit>
 #include <random>
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 #include "common/bytes.h"
 #include "exchange/pool.h"
 
@@ -41,128 +45,129 @@ class SeededHasher {
   std::array<std::uint64_t, 4> secrets_{};
 };
 
-struct BucketLink {
-  Slot next_in_bucket;
-};
+// Unlike operator==, this never compiles to a library call.
+[[nodiscard]] inline bool are_keys_equal(const PublicKey& left, const PublicKey& right) {
+  const auto left_words = std::bit_cast<std::array<std::uint64_t, 4>>(left.bytes);
+  const auto right_words = std::bit_cast<std::array<std::uint64_t, 4>>(right.bytes);
+  return ((left_words[0] ^ right_words[0]) | (left_words[1] ^ right_words[1]) | (left_words[2] ^ right_words[2]) |
+          (left_words[3] ^ right_words[3])) == 0;
+}
 
-// A derived index from hashes to slots, with separate chaining. It grows by linear hashing: an insertion splits at
-// most `buckets_per_slot` buckets, so there is no pause to rehash. The chains run through Link::next_in_bucket, so that
-// they can share a cache line with a slot's other data.
-template <typename Link = BucketLink>
+// A derived index from hashes to slots. A bucket is one cache line of hashes and slots, so a lookup reads only the
+// record that it finds. It grows by linear hashing: an insertion splits at most one bucket, so there is no pause.
 class HashIndex {
  public:
-  HashIndex(state::Store& store, std::uint32_t max_slot, std::uint32_t buckets_per_slot = 1)
-      : buckets_per_slot_{buckets_per_slot},
-        header_{store, 1},
-        buckets_{store, (buckets_per_slot * max_slot) + 1},
-        links_{store, max_slot + 1} {}
-
-  // By slot.
-  [[nodiscard]] const state::DerivedTable<Link>& get_links() const { return links_; }
+  HashIndex(state::Store& store, std::uint32_t max_slot_count);
 
   // Fills an empty index. enumerate(add) calls add(hash, slot) for each of `slot_count` slots.
   template <typename Enumerator>
   void load_slots(std::uint32_t slot_count, const Enumerator& enumerate) {
     if (slot_count == 0) return;
-    header_.mutate(0) = {slot_count, buckets_per_slot_ * slot_count};
-    PrefetchBatch<std::pair<std::uint32_t, Slot>> batch;
+    header_.mutate(0) = make_header(slot_count, compute_last_bucket(slot_count));
+    PrefetchBatch<Entry> batch;
     const auto push_batch = [&] {
-      for (const auto& [hash, slot] : batch) push_slot(hash, slot);
+      for (const Entry entry : batch) push_entry(entry);
       batch.clear();
     };
     enumerate([&](std::uint32_t hash, Slot slot) {
-      buckets_.prefetch_for_write(get_bucket_index(kNewestLayer, hash));
-      batch.emplace_back(hash, slot);
+      prefetch_bucket(hash);
+      batch.push_back({hash | kUsedFlag, slot});
       if (batch.size() == kPrefetchActionCount) push_batch();
     });
     push_batch();
   }
 
-  // get_hash(slot) returns the hash of `slot` or of any slot in the index.
-  template <typename HashFunction>
-  void insert_slot(Slot slot, const HashFunction& get_hash) {
-    Header& header = header_.mutate(0);
-    for (++header.slot_count; header.last_bucket < buckets_per_slot_ * header.slot_count;) {
-      const std::uint32_t new_bucket = ++header.last_bucket;
-      Slot moved_slot = std::exchange(buckets_.mutate(new_bucket - std::bit_floor(new_bucket)), kNoSlot);
-      while (moved_slot != kNoSlot) {
-        const Slot next_slot = links_.get(moved_slot).next_in_bucket;
-        push_slot(get_hash(moved_slot), moved_slot);
-        moved_slot = next_slot;
-      }
-    }
-    push_slot(get_hash(slot), slot);
-  }
-
+  void insert_slot(std::uint32_t hash, Slot slot);
   // `slot` is in the index and has `hash`.
-  void erase_slot(std::uint32_t hash, Slot slot) {
-    --header_.mutate(0).slot_count;
-    const std::uint32_t bucket = get_bucket_index(kNewestLayer, hash);
-    Slot previous_slot = kNoSlot;
-    for (Slot other = buckets_.get(bucket); other != slot; other = links_.get(other).next_in_bucket)
-      previous_slot = other;
-    const Slot next_slot = links_.get(slot).next_in_bucket;
-    (previous_slot == kNoSlot ? buckets_.mutate(bucket) : links_.mutate(previous_slot).next_in_bucket) = next_slot;
-  }
+  void erase_slot(std::uint32_t hash, Slot slot);
 
-  // Returns a slot in the bucket of `hash` that satisfies is_match(slot), or kNoSlot.
+  // Returns a slot with `hash` that satisfies is_match(slot), or kNoSlot.
   template <typename Source, typename Predicate>
   [[nodiscard]] Slot find_slot(const Source& source, std::uint32_t hash, const Predicate& is_match) const {
-    Slot slot = source.get(buckets_, get_bucket_index(source, hash));
-    while (slot != kNoSlot && !is_match(slot)) slot = source.get(links_, slot).next_in_bucket;
-    return slot;
+    Slot overflow_slot = kNoSlot;
+    do {
+      const Bucket& bucket = overflow_slot == kNoSlot ? source.get(buckets_, get_bucket_index(source, hash))
+                                                      : source.get(overflow_buckets_, overflow_slot);
+      for (unsigned matches = bucket.match_tag(hash | kUsedFlag); matches != 0; matches &= matches - 1) {
+        if (const Slot slot = bucket.slots[std::countr_zero(matches)]; is_match(slot)) return slot;
+      }
+      overflow_slot = bucket.get_overflow_slot();
+    } while (overflow_slot != kNoSlot);
+    return kNoSlot;
   }
 
-  // Follows the chain of each hashes[index] until is_match(index, slot), and returns those slots, or kNoSlot. It calls
-  // prefetch_slots(slots) before is_match() sees them.
-  template <typename Prefetch, typename Predicate>
-  PrefetchBatch<Slot> prefetch_lookups(const PrefetchBatch<std::uint32_t>& hashes, const Prefetch& prefetch_slots,
-                                       const Predicate& is_match) const {
-    PrefetchBatch<Slot> results(hashes.size(), kNoSlot);
-    PrefetchBatch<Slot> slots;
-    PrefetchBatch<std::uint32_t> indexes;
-    for (const std::uint32_t hash : hashes) {
-      indexes.push_back(slots.size());
-      slots.push_back(get_bucket_index(kNewestLayer, hash));
-    }
-    prefetch_writes(buckets_, slots);
-    for (Slot& slot : slots) slot = buckets_.get(slot);
-    while (!slots.empty()) {
-      prefetch_writes(links_, slots);
-      prefetch_slots(slots);
-      std::size_t count = 0;
-      for (std::size_t position = 0; position < slots.size(); ++position) {
-        const std::uint32_t index = indexes[position];
-        const Slot slot = results[index] = slots[position];
-        indexes[count] = index;
-        slots[count] = links_.get(slot).next_in_bucket;
-        count += slot == kNoSlot || is_match(index, slot) ? 0 : 1;
-      }
-      slots.resize(count);
-    }
-    return results;
+  void prefetch_bucket(std::uint32_t hash) const { buckets_.prefetch_for_write(get_bucket_index(kNewestLayer, hash)); }
+  // A prefetch that misses the TLB stalls like a load. Only in a short loop without branches do many of them overlap.
+  void prefetch_buckets(const PrefetchBatch<std::uint32_t>& hashes) const {
+    for (const std::uint32_t hash : hashes) prefetch_bucket(hash);
+  }
+  // Returns the probable result of find_slot(), for a prefetch. It has no unpredictable branch.
+  [[nodiscard]] Slot predict_slot(std::uint32_t hash) const {
+    const Bucket& bucket = buckets_.get(get_bucket_index(kNewestLayer, hash));
+    const unsigned matches = bucket.match_tag(hash | kUsedFlag);
+    overflow_buckets_.prefetch_for_write(bucket.get_overflow_slot());
+    return bucket.slots[std::countr_zero(matches | (1U << (kBucketSize - 1)))] * static_cast<Slot>(matches != 0);
   }
 
  private:
+  static constexpr std::uint32_t kBucketSize = 7;
+  // A tag is 0 in an unused entry, a hash with kUsedFlag, or kOverflowTag.
+  static constexpr std::uint32_t kUsedFlag = 1U << 31U;
+  static constexpr std::uint32_t kOverflowTag = 1;
+
   struct Header {
     std::uint32_t slot_count;
     std::uint32_t last_bucket;
+    std::uint32_t hash_mask;
   };
 
+  struct Entry {
+    std::uint32_t tag;
+    Slot slot;
+  };
+
+  // The last entry of a full bucket can link an overflow bucket.
+  struct Bucket {
+    std::array<std::uint32_t, kBucketSize> tags;
+    std::array<Slot, kBucketSize> slots;
+
+    [[nodiscard]] Slot get_overflow_slot() const {
+      return slots.back() * static_cast<Slot>(tags.back() == kOverflowTag);
+    }
+    // Returns one bit for each entry that has `tag`.
+    [[nodiscard]] unsigned match_tag(std::uint32_t tag) const {
+#ifdef __SSE2__
+      const auto* const vectors = reinterpret_cast<const __m128i_u*>(this);
+      const __m128i pattern = _mm_set1_epi32(static_cast<int>(tag));
+      const __m128i words = _mm_packs_epi32(_mm_cmpeq_epi32(_mm_loadu_si128(vectors), pattern),
+                                            _mm_cmpeq_epi32(_mm_loadu_si128(vectors + 1), pattern));
+      return static_cast<unsigned>(_mm_movemask_epi8(_mm_packs_epi16(words, words))) & ((1U << kBucketSize) - 1);
+#else
+      unsigned matches = 0;
+      for (unsigned index = 0; index < kBucketSize; ++index) matches |= unsigned{tags[index] == tag} << index;
+      return matches;
+#endif
+    }
+  };
+  static_assert(state::DerivedTable<Bucket>::kUnitSize == state::kCacheLineSize);
+
+  // A bucket has 2.5 entries on average.
+  [[nodiscard]] static std::uint32_t compute_last_bucket(std::uint32_t slot_count) { return 2 * slot_count / 5; }
+  [[nodiscard]] static Header make_header(std::uint32_t slot_count, std::uint32_t last_bucket) {
+    return {slot_count, last_bucket, std::bit_ceil(last_bucket + 1) - 1};
+  }
   template <typename Source>
   [[nodiscard]] std::uint32_t get_bucket_index(const Source& source, std::uint32_t hash) const {
-    const std::uint32_t last_bucket = source.get(header_, 0).last_bucket;
-    const std::uint32_t mask = (1U << std::bit_width(last_bucket)) - 1;
-    return (hash & mask) <= last_bucket ? hash & mask : hash & (mask >> 1U);
+    const Header& header = source.get(header_, 0);
+    return hash & (header.hash_mask >> static_cast<unsigned>((hash & header.hash_mask) > header.last_bucket));
   }
-  void push_slot(std::uint32_t hash, Slot slot) {
-    links_.mutate(slot).next_in_bucket = std::exchange(buckets_.mutate(get_bucket_index(kNewestLayer, hash)), slot);
-  }
+  void push_entry(Entry entry);
+  // Empties a bucket and its overflow buckets, and pushes their entries again, except that of `erased_slot`.
+  void rehash_bucket(std::uint32_t bucket_index, Slot erased_slot);
 
-  std::uint32_t buckets_per_slot_;
   state::DerivedTable<Header> header_;
-  state::DerivedTable<Slot> buckets_;
-  state::DerivedTable<Link> links_;
+  state::DerivedTable<Bucket> buckets_;
+  DerivedPool<Bucket> overflow_buckets_;
 };
 
 }  // namespace furrow::exchange

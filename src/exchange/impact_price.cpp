@@ -1,6 +1,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "exchange/fill_check.h"
+#include "exchange/loss_budget.h"
 #include "exchange/rules.h"
 
 namespace furrow::exchange {
@@ -26,34 +27,38 @@ class ImpactPriceSearch {
     std::optional<Price> impact_price;
     books_.visit_levels({market_, side_, books_.get_best_level(market_, side_).price}, [&](const Books::Level& level) {
       if (!is_more_aggressive(side_, level.price, oracle_price) || order_count_ == kMaxOrderCount) return false;
-      const Int128 lots = block_.is_version3() ? count_resting_lots(level) : count_fillable_lots(level);
+      const Int128 lots = count_fillable_lots(level);
       if (lots == 0) return true;
       missing_notional_ -= lots * level.price.value;
       if (++level_count == kMaxLevelCount || missing_notional_ <= 0) impact_price = level.price;
       return !impact_price;
     });
+    for (const Slot slot : skipped_slots_) state_.orders.detach_order(slot);
     state_.work.level_count += level_count;
     return impact_price;
   }
 
  private:
+  struct CountedFills {
+    FillTerms terms;
+    Int128 trade_key_loss = 0;
+  };
+
   [[nodiscard]] const Order& get_order(Slot slot) const { return state_.orders.get_order(kNewestLayer, slot); }
   // An order of this block may be cancelled before any taker can reach it, so it does not count.
   [[nodiscard]] bool is_new(Slot slot) const { return get_order(slot).id > block_.globals.previous_block_order_id; }
-
-  [[nodiscard]] Int128 count_resting_lots(const Books::Level& level) const {
-    std::uint64_t lots = level.quantity.value;
-    for (Slot slot = level.last_order; is_new(slot); slot = books_.get_previous_order(slot))
-      lots -= get_order(slot).resting_lots;
-    return lots;
-  }
 
   [[nodiscard]] Int128 count_fillable_lots(const Books::Level& level) {
     const Int128 max_lots = divide_rounding_up(missing_notional_, level.price.value);
     Int128 lots = 0;
     for (Slot slot = level.first_order;
          slot != kNoSlot && !is_new(slot) && lots < max_lots && order_count_ < kMaxOrderCount;
-         slot = books_.get_next_order(slot), ++order_count_) {
+         slot = books_.get_next_order(slot)) {
+      if (block_.find_pending_cancel(slot)) {
+        skipped_slots_.push_back(slot);
+        continue;
+      }
+      ++order_count_;
       if (try_add_fill(slot)) lots += get_order(slot).resting_lots;
     }
     return lots;
@@ -63,19 +68,27 @@ class ImpactPriceSearch {
   [[nodiscard]] bool try_add_fill(Slot slot) {
     const Order& order = get_order(slot);
     const Account& account = state_.accounts.get_account(kNewestLayer, order.account);
-    if (block_.find_pending_cancel(slot)) return false;
     const LotValues values = state_.markets.get_lot_values(kNewestLayer, market_);
-    FillTerms& counted = counted_fills_[order.account.value];
+    auto& [counted, counted_key_loss] = counted_fills_[order.account.value];
     const Int128 lots = order.resting_lots;
-    const Int128 loss = (lots * get_sign(side_) * (order.price.value - values.mark_price)) +
-                        apply_rate(lots * order.price.value, state_.config.markets[market_.value].maker_fee_ppm);
-    const FillTerms terms{side_, counted.quantity + order.get_resting_quantity().value, counted.loss + loss, 0,
-                          block_.compute_cancel_capital(order.account)};
+    const Int128 price_loss = lots * get_sign(side_) * (order.price.value - values.mark_price);
+    const Int128 fee = apply_rate(lots * order.price.value, state_.config.markets[market_.value].maker_fee_ppm);
+    const FillTerms terms{side_, counted.quantity + order.get_resting_quantity().value,
+                          counted.loss + price_loss + fee};
     const auto get_size = [&] { return state_.positions.get_size(order.account, market_); };
     if (order.is_reduce_only != 0 && terms.quantity > compute_reducible_quantity(get_size(), side_)) return false;
     if (!state_.portfolios.has_free_equity(account, MarginLevel::initial, terms.compute_max_cost(values)) &&
         !PartyRisk{state_.portfolios.compute_risk(account), get_size()}.can_fill(terms, values)) {
       return false;
+    }
+    if (order.is_from_trade_key != 0 && has_loss_limit(account)) {
+      const LossBudget budget{account, state_.portfolios.compute_risk(account).equity, block_.globals.time_ms};
+      const FillTerms own_terms{side_, order.get_resting_quantity(), price_loss + fee, 0, fee};
+      const Int128 key_loss =
+          counted_key_loss +
+          compute_budgeted_loss(account, own_terms, 0, state_.config.markets[market_.value], values.mark_price);
+      if (key_loss > budget.get_remaining_amount()) return false;
+      counted_key_loss = key_loss;
     }
     counted = terms;
     return true;
@@ -88,7 +101,8 @@ class ImpactPriceSearch {
   Side side_;
   Int128 missing_notional_;
   std::uint32_t order_count_ = 0;
-  boost::unordered_flat_map<std::uint32_t, FillTerms> counted_fills_;  // By account id.
+  std::vector<Slot> skipped_slots_;
+  boost::unordered_flat_map<std::uint32_t, CountedFills> counted_fills_;  // By account id.
 };
 
 }  // namespace

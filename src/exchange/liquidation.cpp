@@ -11,7 +11,7 @@ namespace {
 constexpr std::uint64_t kEventsPerLiquidationStep = 4;
 // In the units of MarginScan::budget. Both costs are measured in journal/stepped-marks.md.
 constexpr std::int64_t kEventCost = 128;
-// From rules version 4 on, the events that touch no book cost less. See journal/liquidation-backlog.md.
+// The events that touch no book cost less. See journal/bugs/liquidation-backlog.md.
 constexpr std::int64_t kDeleverageFillCost = 48;
 constexpr std::int64_t kAccountLiquidatedCost = 16;
 constexpr std::int64_t kCachedPositionsPerUnit = 16;
@@ -40,7 +40,7 @@ class Liquidator {
     // Funding precedes all fills of its block, so it waits for the next one.
     while (finish_pass() && has_budget() && !is_funding_due() && check_waiting_accounts()) {
       const StepFraction fraction = markets.compute_step_fraction();
-      if (!block_.is_version3()) state_.waiting_accounts.clear_for_step(fraction.numerator != fraction.denominator);
+      state_.waiting_accounts.clear_for_step(fraction.numerator != fraction.denominator);
       exposure_.reset();
       const std::int64_t market_count = markets.move_mark_prices(fraction, block_.events);
       if (market_count == 0) return;
@@ -66,7 +66,7 @@ class Liquidator {
   }
 
   // has_budget() charges kEventCost for each event.
-  void lower_event_cost(std::int64_t cost) { scan_.budget += block_.is_version3() ? 0 : kEventCost - cost; }
+  void lower_event_cost(std::int64_t cost) { scan_.budget += kEventCost - cost; }
   // Also charges the events since the last call.
   [[nodiscard]] bool has_budget() {
     const std::int64_t event_count = std::ssize(block_.events);
@@ -110,7 +110,7 @@ class Liquidator {
   // Returns whether the pass moves past an account that is below its maintenance margin.
   [[nodiscard]] bool try_start_waiting(AccountId id) {
     const auto [survives_any_step, is_solvent] = get_exposure(id).compute_outlook(compute_equity(id));
-    const bool is_listed = !block_.is_version3() && (survives_any_step || is_solvent) &&
+    const bool is_listed = (survives_any_step || is_solvent) &&
                            state_.waiting_accounts.try_add_account(id, state_.portfolios.get_visit_cost(scan_.cursor));
     return is_listed || survives_any_step;
   }
@@ -149,7 +149,7 @@ class Liquidator {
     liquidate_position(position);
     exposure.update_position(position.get_market());
     const std::int64_t cost = state_.portfolios.get_visit_cost(get_account(id).portfolio);
-    scan_.budget -= block_.is_version3() ? cost : divide_rounding_up(cost, kCachedPositionsPerUnit);
+    scan_.budget -= divide_rounding_up(cost, kCachedPositionsPerUnit);
   }
 
   // Returns the lots whose closing covers the account's shortfall at the worst price and with the fee.
@@ -179,14 +179,11 @@ class Liquidator {
   }
 
   void cancel_first_orders(AccountHandle account) {
-    if (block_.is_version3()) {
-      cancel_all_orders(block_, account, CancelReason::liquidation, kMaxCancelCount);
-      return;
-    }
+    block_.mark_orders_cancelled(account);
     // The cancel budget pays for them, so that orders do not lengthen a backlog.
     std::uint32_t& budget = block_.globals.bulk_cancel_budget;
     const std::uint32_t count =
-        cancel_all_orders(block_, account, CancelReason::liquidation, std::min(kMaxCancelCount, budget));
+        remove_cancelled_orders(block_, account.id, CancelReason::liquidation, std::min(kMaxCancelCount, budget));
     budget -= count;
     scan_.budget += kEventCost * count;
   }
@@ -196,15 +193,33 @@ class Liquidator {
     const AccountHandle account = state_.accounts.mutate_account(position.account);
     const AccountRisk risk = state_.portfolios.compute_risk(*account.record);
     cancel_first_orders(account);
-    const std::int32_t fee_ppm = state_.config.markets[position.market_index].liquidation_fee_ppm;
-    const Int128 fee = apply_rate(close_lots(position), fee_ppm);
-    const Int128 insurance_payment = -std::min(state_.portfolios.compute_risk(*account.record).equity, fee);
-    account->collateral += insurance_payment;
-    block_.globals.insurance_fund_change -= insurance_payment;
+    const std::size_t first_event_index = block_.events.size();
+    close_lots(position);
+    const Int128 equity = state_.portfolios.compute_risk(*account.record).equity;
+    const Int128 fee = assign_fees(position.get_market(), first_event_index, std::max<Int128>(equity, 0));
+    const Int128 insurance_payment = std::max<Int128>(-equity, 0);
+    account->collateral += insurance_payment - fee;
+    block_.globals.insurance_fund_change += fee - insurance_payment;
     block_.events.emplace_back(AccountLiquidated{account.allocate_stamp(), saturate_amount(risk.equity),
                                                  saturate_amount(risk.maintenance_margin),
                                                  saturate_amount(insurance_payment)});
     lower_event_cost(kAccountLiquidatedCost);
+  }
+
+  // Writes the liquidation fee, up to `max_fee` in all, into the fills on the book from `first_event_index` on. Returns
+  // the sum.
+  [[nodiscard]] Int128 assign_fees(MarketId market, std::size_t first_event_index, Int128 max_fee) {
+    Int128 notional = 0;
+    Int128 total_fee = 0;
+    for (Event& event : std::span{block_.events}.subspan(first_event_index)) {
+      auto* fill = std::get_if<Fill>(&event);
+      if (fill == nullptr || fill->kind != FillKind::liquidation) continue;
+      notional += Int128{fill->quantity.value} * fill->price.value;
+      const Int128 new_total =
+          std::min(apply_rate(notional, state_.config.markets[market.value].liquidation_fee_ppm), max_fee);
+      fill->taker.fee = saturate_amount(new_total - std::exchange(total_fee, new_total));
+    }
+    return total_fee;
   }
 
   // One liquidation has too few cache misses to overlap them, so this also covers the next accounts of the pass.
@@ -232,28 +247,22 @@ class Liquidator {
     prefetch_fills(state_, prefetched_takers_);
   }
 
-  // Closes lots on the book and then by deleveraging, unless the budget ends. Returns the notional that the book took.
-  [[nodiscard]] Int128 close_lots(const Position& position) {
+  // Closes lots on the book and then by deleveraging, unless the budget ends.
+  void close_lots(const Position& position) {
     const LotValues values = state_.markets.get_lot_values(kNewestLayer, position.get_market());
-    const Books& books = state_.orders.get_books();
     const std::int64_t lot_loss = -values.get_gain(position.size);
     Taker taker = make_taker(position, compute_closed_quantity(position, values));
     taker.limit_price = compute_close_price(position, taker, lot_loss + values.get_tolerance());
     prefetch_liquidations(position);
-    Int128 notional = 0;
     do {
-      if (!is_crossing(books, taker.market, taker.side, taker.limit_price)) {
+      if (!has_crossing_order(block_, taker.market, taker.side, taker.limit_price)) {
         deleverage_counterparty(taker, compute_close_price(position, taker, lot_loss));
         continue;
       }
       const std::size_t first_event_index = block_.events.size();
-      const Price price = books.get_best_level(taker.market, position.get_side()).price;
-      const Quantity old_quantity = taker.remaining_quantity;
       match_taker(block_, taker, 1);
       review_parties(block_, taker, first_event_index);
-      notional += Int128{old_quantity.value - taker.remaining_quantity.value} * price.value;
     } while (taker.remaining_quantity.value != 0 && has_budget());
-    return notional;
   }
 
   // Returns the price up to `max_distance` from the mark price at which the taker's remaining lots are paid for.

@@ -1,46 +1,84 @@
 #pragma once
 
-#include "exchange/arithmetic.h"
-#include "exchange_api/events.h"
+// What follows from a market's records and its parameters.
+
+#include "exchange/records.h"
+#include "exchange_api/config.h"
+#include "exchange_api/queries.h"
 
 namespace furrow::exchange {
 
-// The part of a market's state that orders and fills read.
-struct Market {
-  std::int64_t funding_index;
-  std::uint64_t open_interest;
-  Price mark_price;
-  Price oracle_price;
-  std::uint16_t is_stale;
-  std::uint16_t is_disputed;
-  std::uint32_t stale_seconds;
+[[nodiscard]] inline MarketStatus get_initial_status(const ExchangeConfig& config) {
+  return config.is_initial_price_tradable || config.oracle_keys.empty() ? MarketStatus::active : MarketStatus::stale;
+}
 
-  bool operator==(const Market&) const = default;
-};
-
-// What one lot of a market is worth and needs as margin. Each `size` is that of a position.
-struct LotValues {
-  std::int64_t mark_price;
-  std::int64_t oracle_price;
-  std::int64_t initial_margin;  // Without the lag.
-  std::int64_t maintenance_margin;
-  std::int64_t funding_index;
-  Amount min_position_margin;
-
-  [[nodiscard]] std::int64_t get_distance() const { return oracle_price - mark_price; }
-  // These return what one lot will gain, and lose if anything, when the mark price reaches the oracle price.
-  [[nodiscard]] std::int64_t get_gain(SignedQuantity size) const { return size > 0 ? get_distance() : -get_distance(); }
-  [[nodiscard]] std::int64_t get_lag(SignedQuantity size) const { return std::max<std::int64_t>(-get_gain(size), 0); }
-  [[nodiscard]] std::int64_t get_tolerance() const { return maintenance_margin / 4; }
-  [[nodiscard]] std::int64_t get_max_step() const { return divide_rounding_up(maintenance_margin, 2); }
-
-  [[nodiscard]] Int128 compute_initial_margin(SignedQuantity size) const {
-    if (size == 0) return 0;
-    return std::max(Int128{get_magnitude(size)} * (initial_margin + get_lag(size)), Int128{2} * min_position_margin);
+// Completes a stored record whose prices have never changed. The functions below take the result.
+[[nodiscard]] inline Market apply_initial_price(const ExchangeConfig& config, MarketId id, Market market) {
+  if (market.mark_price.value == 0) {
+    market.mark_price = market.oracle_price = config.markets[id.value].initial_price;
+    market.is_stale = get_initial_status(config) == MarketStatus::stale ? 1 : 0;
   }
-  [[nodiscard]] Int128 compute_maintenance_margin(SignedQuantity size) const {
-    return size == 0 ? 0 : std::max<Int128>(Int128{get_magnitude(size)} * maintenance_margin, min_position_margin);
-  }
-};
+  return market;
+}
+
+[[nodiscard]] inline LotValues make_lot_values(const MarketConfig& config, const Market& market,
+                                               Amount min_position_margin) {
+  constexpr std::uint32_t kStaleRampSeconds = 3'600;
+  const std::uint64_t mark_price = market.mark_price.value;
+  const auto compute_margin = [&](std::uint64_t rate_ppm) {
+    return static_cast<std::int64_t>(((mark_price * rate_ppm) + kPartsPerMillion - 1) / kPartsPerMillion);
+  };
+  const auto stale_margin =
+      static_cast<std::int64_t>(mark_price * std::min(market.stale_seconds, kStaleRampSeconds) / kStaleRampSeconds);
+  return {market.mark_price.value,
+          market.oracle_price.value,
+          compute_margin(config.initial_margin_ppm) + stale_margin,
+          compute_margin(config.maintenance_margin_ppm),
+          market.funding_index,
+          min_position_margin};
+}
+
+[[nodiscard]] inline MarketStatus compute_market_status(const MarketConfig& config, const Market& market) {
+  if (market.is_delisted != 0) return MarketStatus::delisted;
+  if (market.is_halted != 0) return MarketStatus::halted;
+  if (market.is_stale != 0) return MarketStatus::stale;
+  const LotValues values = make_lot_values(config, market, 0);
+  if (std::abs(values.get_distance()) > values.get_tolerance()) return MarketStatus::mark_lagging;
+  return market.is_disputed != 0 ? MarketStatus::disputed : MarketStatus::active;
+}
+
+// Returns a reason if the operators' changes exclude a new order.
+[[nodiscard]] inline std::optional<RejectReason> check_market_restrictions(const Market& market, bool is_reduce_only) {
+  if (market.is_delisted != 0 || (market.delisting_time_ms != 0 && !is_reduce_only))
+    return RejectReason::market_delisted;
+  if (market.is_halted != 0) return RejectReason::market_halted;
+  return std::nullopt;
+}
+
+[[nodiscard]] inline MarketInfo make_market_info(const ExchangeConfig& config, MarketId id, const Market& market,
+                                                 const MarketDetails& details) {
+  return {id,
+          market.mark_price,
+          market.is_stale != 0,
+          details.funding_rate_ppm,
+          market.funding_index,
+          Quantity{market.open_interest},
+          compute_market_status(config.markets[id.value], market),
+          market.oracle_price,
+          details.compute_funding_rate(market),
+          market.delisting_time_ms};
+}
+
+// Calls visit(id) for each market whose turn is after `previous_time_ms` and not after `time_ms`. Each market has one
+// turn in every `period_ms`, and the turns are evenly spaced.
+template <typename Visitor>
+void visit_due_markets(const ExchangeConfig& config, UnixTimeMs period_ms, UnixTimeMs previous_time_ms,
+                       UnixTimeMs time_ms, const Visitor& visit) {
+  const std::uint64_t market_count = config.markets.size();
+  const std::uint64_t first_turn = previous_time_ms * market_count / period_ms;
+  const std::uint64_t end_turn = std::min(time_ms * market_count / period_ms, first_turn + market_count);
+  for (std::uint64_t turn = first_turn; turn < end_turn; ++turn)
+    visit(MarketId{static_cast<std::uint16_t>(turn % market_count)});
+}
 
 }  // namespace furrow::exchange

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "exchange/arithmetic.h"
+#include "exchange_api/config.h"
 #include "state/table.h"
 
 namespace furrow::exchange {
@@ -11,8 +12,7 @@ namespace furrow::exchange {
 // A hashed bit set of markets, so that a block visits only the markets that have work.
 class MarketSet {
  public:
-  MarketSet(state::Store& store, std::size_t market_count)
-      : words_{store, divide_rounding_up(market_count, kWordBits)} {}
+  explicit MarketSet(state::Store& store) : words_{store, divide_rounding_up(kMaxMarketCount, kWordBits)} {}
 
   [[nodiscard]] bool has_id(MarketId id) const { return (words_.get(id.value / kWordBits) & get_bit(id)) != 0; }
   void insert_id(MarketId id) { words_.mutate(id.value / kWordBits) |= get_bit(id); }

@@ -1,93 +1,73 @@
 #pragma once
 
-#include "exchange/block_options.h"
 #include "exchange_api/config.h"
 #include "state/table.h"
 
 namespace furrow::exchange {
 
-// What rules version 4 adds to an oracle's report. Times are block times.
-struct ReportHistory {
+// One oracle's latest report of one market, and its dispute. All times but the first are block times.
+struct OracleReport {
+  UnixTimeMs publish_time_ms;
   UnixTimeMs receive_time_ms;
-  UnixTimeMs near_time_ms;              // Of the last report that was not far when it was stored.
-  UnixTimeMs claim_time_ms;             // Of the last claim, which is a far report that asks for a new answer.
-  UnixTimeMs previous_cooldown_end_ms;  // Before the last dispute.
-  Price claimed_price;                  // 0 after a report that is not far.
-  std::uint16_t is_claim_new;
-  std::uint8_t has_free_dispute;  // A move of the oracle price has paid for the next dispute.
-  std::uint8_t is_dispute_free;   // Likewise for the open dispute.
-};
+  UnixTimeMs start_time_ms;  // Of the last dispute, or of a later report that was not far when it was stored.
+  UnixTimeMs claim_time_ms;  // Of the last claim, which is a far report that asks for a new answer.
+  UnixTimeMs cooldown_end_ms;
+  Price price;                           // 0 until the first report.
+  Price claimed_price;                   // 0 after a report that is not far.
+  Price disputed_price;                  // The oracle price at the start of the open dispute; 0 without one.
+  Price anchor_price;                    // The oracle's report at the market's last move.
+  std::uint32_t refundable_cooldown_ms;  // What the last dispute added, until a move pays for it.
+  std::uint32_t has_free_dispute;        // A move pays for the next dispute that ends.
 
-// Each oracle's latest price for each market, and what a majority of them say (oracle_reports.cpp).
-//
-// The first report of a gap is public before a majority has confirmed it. So a report that is more than the maintenance
-// margin from the oracle price opens a dispute, which pauses the market until the other oracles have answered it
-// (oracle_disputes.cpp).
+  [[nodiscard]] bool has_dispute() const { return disputed_price.value != 0; }
+};
+static_assert(sizeof(OracleReport) == state::kCacheLineSize);
+
+// The price on which the oracles agree (oracle_reports.cpp), and their disputes (oracle_disputes.cpp).
 class OracleReports {
  public:
   struct Agreement {
     Price price;
-    UnixTimeMs valid_until_ms = 0;
+    UnixTimeMs valid_until_ms = 0;  // 0 until the oracles first agree.
   };
 
-  // The last three arguments outlive this object.
-  OracleReports(state::Store& store, const ExchangeConfig& config, const BlockOptions& options,
-                state::HashedTable<ReportHistory>& histories);
+  // `config` outlives this object.
+  OracleReports(state::Store& store, const ExchangeConfig& config);
 
-  // Returns false, without a change, unless the report is newer than the oracle's last one for that market.
+  // Returns false, without a change, if the report is older than the oracle's last one for that market.
   bool add_report(MarketId market, std::size_t oracle_index, Price price, UnixTimeMs publish_time_ms);
-
-  // Returns the median of the current reports if a majority of all oracles agree with it. Otherwise returns
-  // `agreement`, whose validity ends if a majority contradicts it.
+  // Moves the price only as far as a majority of the current reports has moved.
   [[nodiscard]] Agreement update_agreement(MarketId market, Agreement agreement, UnixTimeMs time_ms) const;
 
-  // Follows add_report(), and compares the report with `agreement`.
+  // Follows add_report(), and opens a dispute if the report is far from `agreement`.
   void record_claim(MarketId market, std::size_t oracle_index, const Agreement& agreement, UnixTimeMs time_ms);
   // Follows update_agreement(). Opens and ends disputes, and returns whether any is open.
   [[nodiscard]] bool update_disputes(MarketId market, Price old_price, Price price, UnixTimeMs time_ms);
-  // The same for rules version 3, in any block.
-  [[nodiscard]] bool settle_disputes(MarketId market, const Agreement& agreement, UnixTimeMs time_ms);
+
+  // Follows a change of the oracle keys from `old_keys`. The remaining keys keep their reports.
+  void move_reports(MarketId market, std::span<const PublicKey> old_keys);
 
  private:
-  struct Report {
-    UnixTimeMs publish_time_ms;
-    std::int64_t price;  // 0 until the first report.
-    // The oracle price at the start of the last dispute, or after the last credited move (0 in rules version 3).
-    Price disputed_price;
-    std::uint32_t is_dispute_open;
-    UnixTimeMs dispute_time_ms;  // The start of the open dispute, or else the end of the cooldown.
-
-    [[nodiscard]] bool agrees_with(std::int64_t reference_price) const;
-    [[nodiscard]] bool can_open_dispute(UnixTimeMs time_ms) const;
-  };
-
-  [[nodiscard]] bool is_current(const Report& report, UnixTimeMs time_ms) const {
-    return report.price != 0 && report.publish_time_ms + max_age_ms_ >= time_ms;
+  [[nodiscard]] std::size_t get_oracle_count() const { return config_->oracle_keys.size(); }
+  [[nodiscard]] std::size_t get_majority_count() const { return (get_oracle_count() / 2) + 1; }
+  [[nodiscard]] const OracleReport& get_report(MarketId market, std::size_t oracle_index) const {
+    return reports_.get((market.value * kMaxOracleCount) + oracle_index);
   }
-  // Each returns until when a majority of `reports`, which start with the newest, agrees on `price` or on the mean of
-  // any two reports; 0 if none does. With `inner_price`, those two enclose it and agree with their mean.
-  [[nodiscard]] UnixTimeMs compute_validity(std::span<const Report> reports, std::int64_t price) const;
-  [[nodiscard]] UnixTimeMs compute_best_validity(std::span<const Report> reports,
-                                                 std::optional<Price> inner_price = {}) const;
-  [[nodiscard]] bool exceeds_margin(MarketId market, std::int64_t distance, Price oracle_price) const;
-  [[nodiscard]] bool is_far(MarketId market, const Report& report, Price price) const {
-    return exceeds_margin(market, report.price - price.value, price);
+  [[nodiscard]] OracleReport& mutate_report(MarketId market, std::size_t oracle_index) {
+    return reports_.mutate((market.value * kMaxOracleCount) + oracle_index);
   }
-  [[nodiscard]] bool is_confirmed(MarketId market, const Report& report, Price price) const {
-    return exceeds_margin(market, 2 * (std::int64_t{report.disputed_price.value} - price.value), price);
+  [[nodiscard]] bool is_current(const OracleReport& report, UnixTimeMs time_ms) const {
+    return report.price.value != 0 && report.publish_time_ms + config_->max_oracle_age_ms >= time_ms;
   }
-  [[nodiscard]] bool is_evaded(MarketId market, std::size_t report_index, Price disputed_price, UnixTimeMs start_ms,
-                               Price price) const;
-  [[nodiscard]] bool is_answered(MarketId market, const ReportHistory& history, Price price) const;
-  void credit_price_move(MarketId market, std::size_t report_index, Price price, UnixTimeMs time_ms);
+  // Returns whether `price` is over `percent` of the dispute threshold from `reference_price`.
+  [[nodiscard]] bool exceeds_dispute_threshold(MarketId market, Price price, Price reference_price,
+                                               std::int64_t percent = 100) const;
+  [[nodiscard]] bool is_answered(MarketId market, std::size_t oracle_index, Price price) const;
+  [[nodiscard]] bool is_settled(MarketId market, const OracleReport& report, Price price, UnixTimeMs time_ms) const;
+  void credit_move(MarketId market, UnixTimeMs time_ms);
 
   const ExchangeConfig* config_;
-  const BlockOptions* options_;
-  std::size_t oracle_count_;
-  std::size_t majority_count_;
-  UnixTimeMs max_age_ms_;
-  state::HashedTable<Report> reports_;
-  state::HashedTable<ReportHistory>* histories_;
+  state::HashedTable<OracleReport> reports_;
 };
 
 }  // namespace furrow::exchange

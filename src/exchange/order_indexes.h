@@ -1,151 +1,120 @@
 #pragma once
 
-#include "exchange/order_change.h"
+// Derived indexes of the resting orders.
 
-// Indexes that follow OrderChange records. Each reads and writes only its own tables.
+#include "exchange/forest.h"
+#include "exchange/hash_index.h"
+#include "exchange/order.h"
+
 namespace furrow::exchange {
-
-// The resting orders by account and client order id.
-class ClientIdIndex {
- public:
-  ClientIdIndex(state::Store& store, const ExchangeLimits& limits)
-      : forest_{store, count_account_trees(limits.max_accounts), limits.max_orders, kHintCount} {}
-
-  void apply_change(const OrderChange& change);
-
-  // Returns kNoSlot if there is no such order.
-  template <typename Source>
-  [[nodiscard]] Slot find_slot(const Source& source, ClientOrderKey key) const {
-    return forest_.find_slot(source, get_account_tree(key.account), make_entry(key));
-  }
-  // Calls visit(slot) for the account's orders by client order id, from `first_key` until it returns false.
-  template <typename Source, typename Visitor>
-  void visit_slots(const Source& source, ClientOrderKey first_key, Visitor&& visit) const {
-    forest_.visit_entries(source, get_account_tree(first_key.account), make_entry(first_key), [&](TreeEntry entry) {
-      return entry.get_group() == first_key.account.value && visit(entry.get_slot());
-    });
-  }
-
-  // The slot of each result is find_slot() of its key.
-  PrefetchBatch<Forest::Search> prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const;
-  void prefetch_changes(std::span<const OrderChange> changes) const;
-  void rebuild_index(const HashedPool<Order>& orders);
-
- private:
-  // On several threads, a key's update follows its lookup by thousands of actions.
-  static constexpr std::size_t kHintCount = 1U << 14U;
-
-  [[nodiscard]] static TreeEntry make_entry(ClientOrderKey key, Slot slot = kNoSlot) {
-    return {key.account.value, key.id.value, slot};
-  }
-
-  Forest forest_;
-};
 
 // Resting orders by account, market and the low bits of the order id.
 class MarketIndex {
  public:
   MarketIndex(state::Store& store, const ExchangeLimits& limits)
-      : forest_{store, count_account_trees(limits.max_accounts), limits.max_orders} {}
+      : forest_{store, count_account_trees(limits.max_accounts), get_order_capacity(limits)} {}
 
-  void apply_change(const OrderChange& change);
-
-  // Calls visit(slot) for the account's orders in `market` by order id, from `first_id` until it returns false.
-  template <typename Source, typename Visitor>
-  void visit_slots(const Source& source, AccountId account, MarketId market, OrderId first_id, Visitor&& visit) const {
-    const TreeEntry first_key =
-        make_entry({.number = first_id.value, .market_index = market.value, .account = account});
-    forest_.visit_entries(source, get_account_tree(account), first_key, [&](TreeEntry entry) {
-      return entry.get_group() == account.value && entry.get_rank() >> kOrderIdBitCount == market.value &&
-             visit(entry.get_slot());
-    });
+  void insert_order(const Order& order, Slot slot) {
+    forest_.insert_entry(get_account_tree(order.account), make_entry(order, slot));
   }
-  // Returns the first `max_count` of them, which is not 0.
+  void erase_order(const Order& order) { forest_.erase_entry(get_account_tree(order.account), make_entry(order)); }
+
+  // Returns the account's first `max_count` orders in `market` from `first_id` on, by order id.
   template <typename Source>
-  [[nodiscard]] std::vector<Slot> list_slots(const Source& source, AccountId account, MarketId market,
+  [[nodiscard]] std::vector<Slot> list_slots(const Source& source, AccountId account, MarketId market, OrderId first_id,
                                              std::size_t max_count) const {
+    const TreeEntry first_key = make_entry({.id = first_id, .account = account, .market_index = market.value});
     std::vector<Slot> slots;
-    visit_slots(source, account, market, {}, [&](Slot slot) {
-      slots.push_back(slot);
-      return slots.size() < max_count;
+    forest_.visit_entries(source, get_account_tree(account), first_key, [&](TreeEntry entry) {
+      const bool is_listed = slots.size() < max_count && entry.get_group() == account.value &&
+                             entry.get_rank() >> kOrderIdBitCount == market.value;
+      if (is_listed) slots.push_back(entry.get_slot());
+      return is_listed;
     });
     return slots;
   }
 
-  void prefetch_changes(std::span<const OrderChange> changes) const;
-  void rebuild_index(const HashedPool<Order>& orders, bool is_for_reduce_only_orders);
+  void prefetch_entries(const HashedPool<Order>& orders, const PrefetchBatch<Slot>& slots) const;
+  void load_closing_orders(const HashedPool<Order>& orders);
 
  private:
   static constexpr unsigned kOrderIdBitCount = 52;
+  static constexpr std::uint64_t kOrderIdMask = (1ULL << kOrderIdBitCount) - 1;
   static_assert(kMaxMarketCount <= 1ULL << (64 - kOrderIdBitCount));
 
-  [[nodiscard]] static TreeEntry make_entry(const OrderChange& change) {
-    const std::uint64_t id_bits = change.number & ((1ULL << kOrderIdBitCount) - 1);
-    return {change.account.value, (std::uint64_t{change.market_index} << kOrderIdBitCount) | id_bits, change.slot};
+  [[nodiscard]] static TreeEntry make_entry(const Order& order, Slot slot = kNoSlot) {
+    const std::uint64_t id_bits = order.id.value & kOrderIdMask;
+    return {order.account.value, (std::uint64_t{order.market_index} << kOrderIdBitCount) | id_bits, slot};
   }
 
   Forest forest_;
 };
 
-// The resting orders by order id, or the recorded cancels by key, and either by expiry time and number.
-class ExpiryIndex {
+// The resting orders by order id. Ids count up, so a new order's slot goes into a ring at its id modulo the ring's
+// size, and sets a bit there. Only an order that still rests when its part of the ring is reused enters a hash index.
+class OrderIdIndex {
  public:
-  ExpiryIndex(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher,
-              std::uint32_t buckets_per_slot)
-      : hasher_{hasher},
-        index_{store, limits.max_orders, buckets_per_slot},
-        links_{index_.get_links()},
-        expiry_queue_{store, 1, limits.max_orders} {}
+  OrderIdIndex(state::Store& store, const HashedPool<Order>& orders, const ExchangeLimits& limits,
+               const SeededHasher& hasher);
 
-  void apply_change(const OrderChange& change);
-
-  // Returns the slot of `key` that satisfies is_match(slot), or kNoSlot.
-  template <typename Source, typename Key, typename Predicate>
-  [[nodiscard]] Slot find_slot(const Source& source, Key key, const Predicate& is_match) const {
-    const std::uint32_t hash = hash_key(key);
-    return index_.find_slot(source, hash,
-                            [&](Slot slot) { return source.get(links_, slot).hash == hash && is_match(slot); });
+  // `id` is the highest so far.
+  void insert_order(OrderId id, Slot slot) {
+    if (id.value >= first_ring_id_.get(0) + ring_size_) advance_ring(id);
+    ring_.prefetch_for_write(get_ring_index(id + kIdsPerWord));
+    ring_.mutate(get_ring_index(id)) = slot;
+    resting_bits_.mutate(get_word_index(id)) |= get_bit(id);
   }
-  // Returns the first `max_count` slots that expire before `end_ms`.
-  [[nodiscard]] std::vector<Slot> list_expired_slots(UnixTimeMs end_ms, std::size_t max_count) const;
-
-  // Returns kNoSlot for each key that is certainly absent.
-  [[nodiscard]] PrefetchBatch<Slot> prefetch_lookups(const PrefetchBatch<ClientOrderKey>& keys) const;
-  void prefetch_changes(std::span<const OrderChange> changes) const;
-
-  template <typename Record>
-  void rebuild_index(const HashedPool<Record>& records) {
-    index_.load_slots(records.get_used_count(), [&](const auto& add) {
-      records.visit_records([&](Slot slot, const Record& record) {
-        add(links_.mutate(slot).hash = hash_change(make_change(record, slot)), slot);
-      });
-    });
-    expiry_queue_.load_entries([&](const auto& add) {
-      records.visit_records([&](Slot slot, const Record& record) {
-        if (const OrderChange change = make_change(record, slot); change.has_expiry())
-          add(0, change.make_queue_entry());
-      });
-    });
+  void erase_order(OrderId id, Slot slot) {
+    if (!is_in_ring(kNewestLayer, id)) return index_.erase_slot(hash_id(id), slot);
+    resting_bits_.mutate(get_word_index(id)) &= ~get_bit(id);
   }
+
+  // Returns kNoSlot if there is no such order.
+  template <typename Source>
+  [[nodiscard]] Slot find_slot(const Source& source, OrderId id) const {
+    const auto is_match = [&](Slot slot) {
+      const Order& order = source.get(orders_, slot);
+      return order.is_used() && order.id == id;
+    };
+    if (!is_in_ring(source, id)) return index_.find_slot(source, hash_id(id), is_match);
+    const Slot slot = source.get(ring_, get_ring_index(id));
+    return is_match(slot) ? slot : kNoSlot;
+  }
+
+  void prefetch_erasure(OrderId id) const {
+    is_in_ring(kNewestLayer, id) ? resting_bits_.prefetch_for_write(get_word_index(id))
+                                 : index_.prefetch_bucket(hash_id(id));
+  }
+  void prefetch_lookup(OrderId id) const {
+    is_in_ring(kNewestLayer, id) ? ring_.prefetch_for_read(get_ring_index(id)) : index_.prefetch_bucket(hash_id(id));
+  }
+  // Returns the probable result of find_slot(), without reading an order.
+  [[nodiscard]] Slot predict_slot(OrderId id) const {
+    return is_in_ring(kNewestLayer, id) ? ring_.get(get_ring_index(id)) : index_.predict_slot(hash_id(id));
+  }
+  void rebuild_index();
 
  private:
-  struct Link {
-    Slot next_in_bucket;
-    std::uint32_t hash;
-  };
+  static constexpr std::uint64_t kIdsPerWord = 64;
 
-  [[nodiscard]] std::uint32_t hash_key(OrderId id) const { return hasher_.hash_sequence_number(id.value); }
-  [[nodiscard]] std::uint32_t hash_key(ClientOrderKey key) const {
-    return hasher_.hash_pair(key.account.value, key.id.value);
+  template <typename Source>
+  [[nodiscard]] bool is_in_ring(const Source& source, OrderId id) const {
+    return id.value >= source.get(first_ring_id_, 0);
   }
-  [[nodiscard]] std::uint32_t hash_change(const OrderChange& change) const {
-    return change.is_recorded_cancel ? hash_key(change.get_key()) : hash_key(OrderId{change.number});
-  }
+  [[nodiscard]] std::uint32_t hash_id(OrderId id) const { return hasher_.hash_sequence_number(id.value); }
+  [[nodiscard]] std::uint64_t get_ring_index(OrderId id) const { return id.value & (ring_size_ - 1); }
+  [[nodiscard]] std::uint64_t get_word_index(OrderId id) const { return get_ring_index(id) / kIdsPerWord; }
+  [[nodiscard]] static std::uint64_t get_bit(OrderId id) { return std::uint64_t{1} << (id.value % kIdsPerWord); }
+  // Moves the ring's oldest orders into index_, until `id` fits.
+  void advance_ring(OrderId id);
 
   SeededHasher hasher_;
-  HashIndex<Link> index_;
-  state::DerivedTable<Link> links_;
-  Forest expiry_queue_;
+  HashedPool<Order> orders_;
+  std::uint64_t ring_size_;  // A power of two, at least kIdsPerWord.
+  state::DerivedTable<Slot> ring_;
+  state::DerivedTable<std::uint64_t> resting_bits_;   // One for each element of ring_.
+  state::DerivedTable<std::uint64_t> first_ring_id_;  // The orders with lower ids are in index_.
+  HashIndex index_;
 };
 
 }  // namespace furrow::exchange

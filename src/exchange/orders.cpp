@@ -1,6 +1,7 @@
 #include "exchange/orders.h"
 
 #include "common/assert.h"
+#include "exchange/provable_tables.h"
 
 namespace furrow::exchange {
 namespace {
@@ -11,12 +12,17 @@ constexpr std::uint32_t kFreeSlotHintCount = 1U << 16U;
 }  // namespace
 
 Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher)
-    : orders_{store, config.limits.max_orders},
+    : hasher_{hasher},
+      orders_{store, get_order_capacity(config.limits), kOrderTable.first_page, kOrderPoolTable.first_page},
+      links_{store, get_order_capacity(config.limits) + 1},
       free_slot_hints_{store, kFreeSlotHintCount},
-      recorded_cancel_count_{store, 1},
-      books_{store, config},
-      reduce_only_index_{store, config.limits},
-      indexes_{std::make_unique<DeferredIndexes>(store, orders_, config.limits, hasher)} {}
+      books_{store, config, links_, hasher},
+      detached_orders_{store, config, links_, hasher},
+      closing_order_index_{store, config.limits},
+      client_ids_{store, get_order_capacity(config.limits)},
+      order_ids_{store, orders_, config.limits, hasher},
+      account_orders_{store, orders_, links_, config.limits},
+      expiry_queue_{store, orders_, links_, get_order_capacity(config.limits)} {}
 
 Slot Orders::add_unindexed_order(AccountHandle account, const Order& order) {
   FURROW_ASSERT(order.is_used() && order.resting_lots != 0, "order_id={} has no price or no quantity", order.id.value);
@@ -28,8 +34,11 @@ Slot Orders::add_unindexed_order(AccountHandle account, const Order& order) {
 Slot Orders::add_order(AccountHandle account, const Order& order) {
   const Slot slot = add_unindexed_order(account, order);
   books_.append_order(slot, order.get_market(), order.get_side(), order.price, order.get_resting_quantity());
-  indexes_->add_change(make_change(order, slot));
-  if (order.is_reduce_only != 0) reduce_only_index_.apply_change(make_change(order, slot));
+  client_ids_.insert_slot(hash_client_id(account.id, order.client_order_id), slot);
+  order_ids_.insert_order(order.id, slot);
+  account_orders_.insert_order(account.id, slot);
+  if (order.good_till_ms != 0) expiry_queue_.insert_order(order, slot);
+  if (order.is_closing()) closing_order_index_.insert_order(order, slot);
   return slot;
 }
 
@@ -37,85 +46,106 @@ void Orders::reduce_order(AccountHandle account, Slot slot, Quantity reduction, 
   Order& order = orders_.mutate(slot);
   FURROW_ASSERT(reduction < order.get_resting_quantity(), "reduction={} resting_quantity={}", reduction.value,
                 order.get_resting_quantity().value);
-  order.resting_lots -= reduction.value;
+  const std::uint64_t closing_lots = order.closing_lots;
+  const std::uint64_t resting_lots = order.resting_lots - reduction.value;
+  set_lots(account, slot, resting_lots,
+           is_fill ? closing_lots - std::min(closing_lots, reduction.value) : std::min(closing_lots, resting_lots));
   if (is_fill) order.filled_lots += reduction.value;
-  account->order_margin -= static_cast<Amount>(reduction.value * order.margin_per_lot);
+  if (order.is_detached != 0) return detached_orders_.reduce_order(slot, reduction);
   books_.reduce_order(slot, reduction);
 }
 
-void Orders::remove_order(AccountHandle account, Slot slot) {
+void Orders::detach_order(Slot slot) {
+  Order& order = orders_.mutate(slot);
+  books_.remove_order(slot, order.get_market(), order.get_side(), order.get_resting_quantity());
+  order.is_detached = 1;
+  detached_orders_.insert_order(order, slot);
+}
+
+std::vector<BookLevel> Orders::list_levels(const state::View& view, MarketId market, Side side,
+                                           std::size_t depth) const {
+  std::vector<BookLevel> levels = books_.list_levels(view, market, side, depth);
+  const std::vector<BookLevel> detached_levels = detached_orders_.get_levels().list_levels(view, market, side, depth);
+  if (detached_levels.empty()) return levels;
+  std::vector<BookLevel> merged_levels;
+  const auto get_rank = [&](const BookLevel& level) { return get_price_rank(side, level.price); };
+  std::ranges::merge(levels, detached_levels, std::back_inserter(merged_levels), {}, get_rank, get_rank);
+  levels.clear();
+  for (const BookLevel& level : merged_levels) {
+    if (!levels.empty() && levels.back().price == level.price) {
+      levels.back().quantity.value += level.quantity.value;
+      levels.back().order_count += level.order_count;
+    } else if (levels.size() < depth) {
+      levels.push_back(level);
+    }
+  }
+  return levels;
+}
+
+void Orders::set_closing_lots(AccountHandle account, Slot slot, std::uint64_t closing_lots) {
+  set_lots(account, slot, orders_.get(slot).resting_lots, closing_lots);
+}
+
+void Orders::set_lots(AccountHandle account, Slot slot, std::uint64_t resting_lots, std::uint64_t closing_lots) {
+  Order& order = orders_.mutate(slot);
+  const Int128 old_margin = order.get_margin();
+  const bool was_closing = order.is_closing();
+  order.resting_lots = resting_lots;
+  order.closing_lots = closing_lots;
+  account->order_margin += static_cast<Amount>(order.get_margin() - old_margin);
+  if (order.is_closing() && !was_closing) closing_order_index_.insert_order(order, slot);
+  if (!order.is_closing() && was_closing) closing_order_index_.erase_order(order);
+}
+
+void Orders::remove_order(AccountHandle account, Slot slot, bool is_live) {
   const Order& order = orders_.get(slot);
   FURROW_ASSERT(order.is_used() && order.account == account.id, "slot={} has no order of account={}", slot,
                 account.id.value);
   --account->order_count;
-  account->order_margin -= static_cast<Amount>(order.get_margin());
-  books_.remove_order(slot, order.get_market(), order.get_side(), order.get_resting_quantity());
-  indexes_->add_change(make_change(order, slot, true));
-  if (order.is_reduce_only != 0) reduce_only_index_.apply_change(make_change(order, slot, true));
+  if (is_live) account->order_margin -= static_cast<Amount>(order.get_margin());
+  if (order.is_detached != 0) {
+    detached_orders_.erase_order(order, slot);
+  } else {
+    books_.remove_order(slot, order.get_market(), order.get_side(), order.get_resting_quantity());
+  }
+  client_ids_.erase_slot(hash_client_id(account.id, order.client_order_id), slot);
+  order_ids_.erase_order(order.id, slot);
+  account_orders_.erase_order(order, slot);
+  if (order.good_till_ms != 0) expiry_queue_.erase_order(order, slot);
+  if (order.is_closing()) closing_order_index_.erase_order(order);
   free_slot_hints_.mutate(orders_.get_free_count() % kFreeSlotHintCount) = slot;
   orders_.release_slot(slot);
 }
 
-UnixTimeMs Orders::record_cancel(AccountHandle account, ClientOrderId id, UnixTimeMs expiry_ms, std::uint64_t number) {
-  if (has_recorded_cancel(account.id, id)) {
-    const RecordedCancels& cancels = indexes_->get_recorded_cancels();
-    const Slot slot = cancels.find_slot({account.id, id});
-    expiry_ms = std::max(expiry_ms, cancels.records.get(slot).expiry_ms);
-    indexes_->add_change(make_change(cancels.records.get(slot), slot, true));
-  } else {
-    ++account->recorded_cancel_count;
-    ++recorded_cancel_count_.mutate(0);
-  }
-  indexes_->add_change(make_change(RecordedCancel{id, expiry_ms, number, account.id}, kNoSlot));
-  return expiry_ms;
-}
-
-void Orders::remove_expired_cancels(Accounts& accounts, UnixTimeMs time_ms, std::uint32_t& budget) {
-  const RecordedCancels& cancels = indexes_->get_recorded_cancels();
-  const std::vector<Slot> slots = cancels.index.list_expired_slots(time_ms, budget);
-  budget -= slots.size();
-  for_each_batch(std::span{slots}, [&](std::span<const Slot> batch) {
-    prefetch_reads(cancels.records, batch);
-    PrefetchBatch<AccountId> ids;
-    for (const Slot slot : batch) ids.push_back(cancels.records.get(slot).account);
-    accounts.prefetch_accounts_for_write(ids);
-    for (const Slot slot : batch) indexes_->add_change(make_change(cancels.records.get(slot), slot, true));
-    for (const AccountId id : ids) --accounts.mutate_account(id)->recorded_cancel_count;
-    recorded_cancel_count_.mutate(0) -= batch.size();
+Amount Orders::sum_margins(std::span<const Slot> slots) const {
+  Int128 margin = 0;
+  for_each_batch(slots, [&](std::span<const Slot> batch) {
+    prefetch_reads(orders_, batch);
+    for (const Slot slot : batch) margin += orders_.get(slot).get_margin();
   });
-}
-
-std::vector<Slot> Orders::list_reduce_only_orders(AccountId account, MarketId market) const {
-  return reduce_only_index_.list_slots(kNewestLayer, account, market, kMaxReduceOnlyOrdersPerPosition);
-}
-
-std::vector<Slot> Orders::list_market_orders(AccountId account, MarketId market, std::size_t max_count) const {
-  std::vector<Slot> slots =
-      indexes_->get_market_index(kNewestLayer).list_slots(kNewestLayer, account, market, max_count);
-  std::ranges::sort(slots, {}, [&](Slot slot) { return orders_.get(slot).client_order_id; });
-  return slots;
-}
-
-std::uint32_t Orders::count_market_orders(AccountId account, MarketId market, OrderId first_id) const {
-  std::uint32_t count = 0;
-  visit_cancel_scope(kNewestLayer, account, market, first_id.value, [&](Slot /*slot*/) {
-    ++count;
-    return true;
-  });
-  return count;
+  return static_cast<Amount>(margin);
 }
 
 std::vector<std::function<void()>> Orders::list_rebuild_tasks() {
-  std::vector<std::function<void()>> tasks{[this] { indexes_->get_client_ids(kNewestLayer).rebuild_index(orders_); },
-                                           [this] { indexes_->get_order_ids(kNewestLayer).rebuild_index(orders_); }};
-  std::ranges::move(books_.list_rebuild_tasks(orders_), std::back_inserter(tasks));
-  tasks.emplace_back([this] { indexes_->get_market_index(kNewestLayer).rebuild_index(orders_, false); });
-  tasks.emplace_back([this] { reduce_only_index_.rebuild_index(orders_, true); });
+  // Once the layer has written each unit of the links, tasks can write different members of them concurrently.
+  for (Slot slot = 1, last_slot = orders_.get_used_count() + orders_.get_free_count(); slot <= last_slot; ++slot)
+    std::ignore = links_.mutate(slot);
+  std::vector<std::function<void()>> tasks = books_.list_rebuild_tasks(orders_);
+  tasks.emplace_back([this] { account_orders_.rebuild_index(); });
   tasks.emplace_back([this] {
-    RecordedCancels& cancels = indexes_->get_recorded_cancels();
-    cancels.index.rebuild_index(cancels.records);
-    recorded_cancel_count_.mutate(0) = cancels.records.get_used_count();
+    visit_orders([&](Slot slot, const Order& order) {
+      if (order.is_detached != 0) detached_orders_.insert_order(order, slot);
+    });
   });
+  tasks.emplace_back([this] { order_ids_.rebuild_index(); });
+  tasks.emplace_back([this] {
+    client_ids_.load_slots(orders_.get_used_count(), [&](const auto& add) {
+      visit_orders(
+          [&](Slot slot, const Order& order) { add(hash_client_id(order.account, order.client_order_id), slot); });
+    });
+  });
+  tasks.emplace_back([this] { expiry_queue_.rebuild_index(); });
+  tasks.emplace_back([this] { closing_order_index_.load_closing_orders(orders_); });
   return tasks;
 }
 
@@ -129,13 +159,20 @@ void Orders::prefetch_free_slots(std::size_t count) const {
   books_.prefetch_links(slots);
 }
 
-void Orders::prefetch_removals(const PrefetchBatch<Slot>& slots) const {
+void Orders::prefetch_removals(const PrefetchBatch<Slot>& slots, bool were_found_by_client_id) const {
   prefetch_writes(orders_, slots);
+  prefetch_writes(links_, slots);
   PrefetchBatch<LevelKey> levels;
+  PrefetchBatch<std::uint32_t> hashes;
   for (const Slot slot : slots) {
     const Order& order = orders_.get(slot);
     levels.push_back({order.get_market(), order.get_side(), order.price});
+    if (!were_found_by_client_id) hashes.push_back(hash_client_id(order.account, order.client_order_id));
   }
+  prefetch_client_ids(hashes);
+  for (const Slot slot : slots) order_ids_.prefetch_erasure(orders_.get(slot).id);
+  account_orders_.prefetch_erasures(slots);
+  expiry_queue_.prefetch_erasures(slots);
   books_.prefetch_removals(slots, levels);
 }
 

@@ -4,13 +4,10 @@
 #include <cstring>
 
 #include "exchange/prefetch_batch.h"
+#include "exchange/records.h"
 #include "state/table.h"
 
 namespace furrow::exchange {
-
-// The index of a record in a Pool.
-using Slot = std::uint32_t;
-inline constexpr Slot kNoSlot = 0;
 
 // Read methods take a `source`: either a state::View, or this object for the store's newest layer. A view
 // returns copies and this object returns references, so methods that pass a record on return decltype(auto).
@@ -27,10 +24,14 @@ template <template <state::TableRecord> typename Table, state::TableRecord T>
 class Pool : public Table<T> {
  public:
   Pool(state::Store& store, std::uint64_t capacity) : Table<T>{store, capacity + 1}, header_{store, 1} {}
+  // For a hashed pool at fixed pages.
+  Pool(state::Store& store, std::uint64_t capacity, state::PageIndex first_page,
+       std::optional<state::PageIndex> header_page = {})
+      : Table<T>{store, capacity + 1, first_page}, header_{store, 1, header_page} {}
 
   // The caller overwrites the whole record.
   [[nodiscard]] Slot allocate_slot() {
-    Header& header = header_.mutate(0);
+    PoolHeader& header = header_.mutate(0);
     ++header.used_count;
     const Slot slot = header.first_free_slot;
     if (slot == kNoSlot) return ++header.last_slot;
@@ -47,7 +48,7 @@ class Pool : public Table<T> {
   }
 
   void release_slot(Slot slot) {
-    Header& header = header_.mutate(0);
+    PoolHeader& header = header_.mutate(0);
     void* const record = &this->mutate(slot);
     std::memset(record, 0, sizeof(T));
     std::memcpy(record, &header.first_free_slot, sizeof(Slot));
@@ -69,13 +70,7 @@ class Pool : public Table<T> {
   [[nodiscard]] std::uint32_t get_free_count() const { return header_.get(0).last_slot - header_.get(0).used_count; }
 
  private:
-  struct Header {
-    Slot last_slot;  // The highest slot that was ever allocated.
-    Slot first_free_slot;
-    std::uint32_t used_count;
-  };
-
-  Table<Header> header_;
+  Table<PoolHeader> header_;
 };
 
 template <typename T>

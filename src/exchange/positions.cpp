@@ -1,9 +1,9 @@
 #include "exchange/positions.h"
 
+#include "exchange/provable_tables.h"
+
 namespace furrow::exchange {
 namespace {
-
-constexpr std::size_t kHintsPerMarket = 256;
 
 // The limit is checked when an order is placed, and each order that was resting then can still open one position.
 std::uint32_t get_position_capacity(const ExchangeLimits& limits) { return limits.max_positions + limits.max_orders; }
@@ -41,20 +41,19 @@ PositionChange compute_change(const Position& old_position, const Trade& trade, 
 
 }  // namespace
 
-Positions::Positions(state::Store& store, const ExchangeConfig& config)
-    : positions_{store, get_position_capacity(config.limits)},
+Positions::Positions(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher)
+    : hasher_{hasher},
+      positions_{store, get_position_capacity(config.limits), kPositionTable.first_page},
+      index_{store, get_position_capacity(config.limits)},
       account_index_{store, count_account_trees(config.limits.max_accounts), get_position_capacity(config.limits)},
       links_{store, get_position_capacity(config.limits) + 1},
-      last_slots_{store, 2 * config.markets.size()},
-      hints_{kHintsPerMarket * config.markets.size()} {}
+      last_slots_{store, 2 * kMaxMarketCount} {}
 
 Slot Positions::find_slot(AccountId account, MarketId market) const {
-  Slot slot = hints_.find_slot(hash_key(account, market));
-  const Position& position = positions_.get(slot);
-  if (position.is_used() && position.account == account && position.get_market() == market) return slot;
-  slot = account_index_.find_slot(kNewestLayer, get_account_tree(account), {account.value, market.value});
-  hints_.store_slot(hash_key(account, market), slot);
-  return slot;
+  return index_.find_slot(kNewestLayer, hash_key(account, market), [&](Slot slot) {
+    const Position& position = positions_.get(slot);
+    return position.account == account && position.get_market() == market;
+  });
 }
 
 PositionChange Positions::apply_trade(const Trade& trade, const LotValues& values) {
@@ -71,11 +70,13 @@ void Positions::store_position(Slot slot, const PositionChange& change) {
   if (slot == kNoSlot) {
     slot = positions_.allocate_slot();
     positions_.prefetch_next_allocation();
+    index_.insert_slot(hash_key(position.account, position.get_market()), slot);
     account_index_.insert_entry(get_account_tree(position.account), make_account_entry(position, slot));
   } else if (is_renewed || position.size == 0) {
     remove_from_list(get_list_index(old_position), slot);
   }
   if (position.size == 0) {
+    index_.erase_slot(hash_key(position.account, position.get_market()), slot);
     account_index_.erase_entry(get_account_tree(position.account), make_account_entry(position, slot));
     positions_.release_slot(slot);
     return;
@@ -97,6 +98,10 @@ void Positions::remove_from_list(TreeIndex side_index, Slot slot) {
 }
 
 void Positions::rebuild_indexes() {
+  index_.load_slots(get_count(), [&](const auto& add) {
+    positions_.visit_records(
+        [&](Slot slot, const Position& position) { add(hash_key(position.account, position.get_market()), slot); });
+  });
   account_index_.load_account_entries(positions_, make_account_entry);
   const auto enumerate = [&](const auto& add) {
     positions_.visit_records([&](Slot slot, const Position& position) {
@@ -111,19 +116,16 @@ void Positions::rebuild_indexes() {
 }
 
 void Positions::prefetch_trades(const PrefetchBatch<Trade>& trades) const {
-  for (const Trade& trade : trades) hints_.prefetch_hint(hash_key(trade.account, trade.market));
+  for (const Trade& trade : trades) index_.prefetch_bucket(hash_key(trade.account, trade.market));
   PrefetchBatch<Slot> slots;
-  PrefetchBatch<Forest::Search> searches;
+  PrefetchBatch<Forest::Search> new_entries;
   for (const Trade& trade : trades) {
-    if (slots.emplace_back(hints_.find_slot(hash_key(trade.account, trade.market))) == kNoSlot)
-      searches.push_back({{trade.account.value, trade.market.value}, get_account_tree(trade.account)});
-  }
-  account_index_.prefetch_searches(searches);
-  for (auto search = searches.begin(); Slot & slot : slots) {
-    if (slot == kNoSlot) slot = (search++)->slot;
+    if (slots.emplace_back(index_.predict_slot(hash_key(trade.account, trade.market))) == kNoSlot)
+      new_entries.push_back({{trade.account.value, trade.market.value}, get_account_tree(trade.account)});
   }
   prefetch_writes(links_, slots);
   prefetch_writes(positions_, slots);
+  account_index_.prefetch_searches(new_entries);
   for (const Slot slot : slots) {
     links_.prefetch_for_write(links_.get(slot).previous);
     links_.prefetch_for_write(links_.get(slot).next);

@@ -1,32 +1,10 @@
 #pragma once
 
 #include "exchange/accounts.h"
+#include "exchange/hash_index.h"
 #include "exchange/markets.h"
 
 namespace furrow::exchange {
-
-struct Position {
-  Int128 cost;          // Of the open lots; never negative.
-  SignedQuantity size;  // 0 in a released slot.
-  std::int64_t funding_index;
-  AccountId account;
-  std::uint32_t market_index;
-  std::uint64_t base_lots;  // The least |size| since the last renewal, which is a fill that opens or doubles it.
-  TradeId renewal_trade_id;
-  UnixTimeMs increase_time_ms;  // Of the last fill that opened any lots.
-
-  [[nodiscard]] bool is_used() const { return size != 0; }
-  [[nodiscard]] MarketId get_market() const { return MarketId{static_cast<std::uint16_t>(market_index)}; }
-  // The side of the trades that increase the position.
-  [[nodiscard]] Side get_side() const { return size > 0 ? Side::buy : Side::sell; }
-  [[nodiscard]] Int128 get_signed_cost() const { return size > 0 ? cost : -cost; }
-  [[nodiscard]] Int128 compute_unrealized_profit(const LotValues& values) const {
-    return (Int128{size} * values.mark_price) - get_signed_cost();
-  }
-  [[nodiscard]] Int128 compute_unsettled_funding(const LotValues& values) const {
-    return apply_rate(size, values.funding_index - funding_index);
-  }
-};
 
 // Returns how many lots a position of `size` can trade on `side` before it is 0.
 [[nodiscard]] constexpr Quantity compute_reducible_quantity(SignedQuantity size, Side side) {
@@ -54,7 +32,7 @@ struct PositionChange {
 // The open positions, indexed by account, and in each market by their last renewal.
 class Positions {
  public:
-  Positions(state::Store& store, const ExchangeConfig& config);
+  Positions(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher);
 
   [[nodiscard]] std::uint32_t get_count() const { return positions_.get_used_count(); }
   // The result has size 0 if there is no such position.
@@ -71,8 +49,13 @@ class Positions {
   // Calls visit(position) by market.
   template <typename Source, typename Visitor>
   void visit_positions(const Source& source, AccountId account, Visitor&& visit) const {
+    visit_position_slots(source, account, [&](Slot /*slot*/, const Position& position) { visit(position); });
+  }
+  // Likewise with visit(slot, position).
+  template <typename Source, typename Visitor>
+  void visit_position_slots(const Source& source, AccountId account, const Visitor& visit) const {
     account_index_.visit_group(source, get_account_tree(account), account.value,
-                               [&](Slot slot) { visit(source.get(positions_, slot)); });
+                               [&](Slot slot) { visit(slot, source.get(positions_, slot)); });
   }
   // Returns the position on `side` with the latest renewal. The market has open interest.
   [[nodiscard]] const Position& get_newest_position(MarketId market, Side side) const {
@@ -97,19 +80,19 @@ class Positions {
     Slot next;
   };
 
-  // A collision only costs a search, so this needs no secret.
-  [[nodiscard]] static std::uint32_t hash_key(AccountId account, MarketId market) {
-    return (account.value * 0x9E37'79B1U) + market.value;
+  [[nodiscard]] std::uint32_t hash_key(AccountId account, MarketId market) const {
+    return hasher_.hash_pair(account.value, market.value);
   }
   [[nodiscard]] Slot find_slot(AccountId account, MarketId market) const;
   void append_to_list(TreeIndex side_index, Slot slot);
   void remove_from_list(TreeIndex side_index, Slot slot);
 
+  SeededHasher hasher_;
   HashedPool<Position> positions_;
+  HashIndex index_;  // By account and market.
   Forest account_index_;
   state::DerivedTable<Links> links_;      // By slot.
   state::DerivedTable<Slot> last_slots_;  // By side index.
-  mutable SlotHints hints_;               // Only the store's thread uses them.
 };
 
 }  // namespace furrow::exchange

@@ -26,22 +26,13 @@ void for_each_batch(std::span<T> elements, const Visitor& visit) {
 }
 
 // get_index(element) is the index of a record in `table`.
-template <typename Table, typename Range, typename Projection>
-void prefetch_handles(const Table& table, const Range& elements, Projection get_index) {
-  if constexpr (requires { table.prefetch_handle(0); }) {
-    for (const auto& element : elements) table.prefetch_handle(std::invoke(get_index, element));
-  }
-}
-
 template <typename Table, typename Range, typename Projection = std::identity>
 void prefetch_reads(const Table& table, const Range& elements, Projection get_index = {}) {
-  prefetch_handles(table, elements, get_index);
   for (const auto& element : elements) table.prefetch_for_read(std::invoke(get_index, element));
 }
 
 template <typename Table, typename Range, typename Projection = std::identity>
 void prefetch_writes(const Table& table, const Range& elements, Projection get_index = {}) {
-  prefetch_handles(table, elements, get_index);
   for (const auto& element : elements) table.prefetch_for_write(std::invoke(get_index, element));
 }
 

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "exchange/resolved_request.h"
 #include "exchange/state.h"
 
 namespace furrow::exchange {

@@ -1,108 +1,166 @@
-#include "exchange/order_reader.h"
+#include "exchange/account_info.h"
 #include "exchange/request_rules.h"
 #include "exchange/rules.h"
 
 namespace furrow::exchange {
 namespace {
 
-class ViewReader final : public OrderReader {
+class ViewReader final : public ExchangeReader {
  public:
   ViewReader(std::shared_ptr<const State> state, state::View view)
-      : OrderReader{state->accounts, state->orders, state->config.markets.size(), std::move(view)},
-        state_{std::move(state)},
-        globals_{view_.get(state_->globals, 0)} {}
+      : state_{std::move(state)},
+        view_{std::move(view)},
+        globals_{view_.get(state_->globals, 0)},
+        contents_{state_->stored_config.read_contents(view_)},
+        config_{contents_->config} {}
 
   [[nodiscard]] RequestAdmission check_request(const RequestBody& request, UnixTimeMs time_ms,
                                                std::uint32_t pending_cost) const override {
-    if (request.actions.size() > kMaxActionsPerRequest) return {RejectReason::too_many_actions};
-    if (is_system_request(state_->config, request)) return {.funded_action_count = UINT32_MAX};
+    if (get_payload_actions(request).size() > kMaxActionsPerRequest) return {RejectReason::too_many_actions};
+    if (is_system_request(config_, request)) return {.funded_action_count = UINT32_MAX};
     const std::optional<AccountId> id = find_account_id(get_account_key(request));
     if (!id) return {RejectReason::unknown_account};
     if (!is_authorized(*state_, view_, *id, request)) return {RejectReason::unauthorized};
+    bool needs_session_record = false;
+    if (const Sequence* const sequence = find_sequence(request)) {
+      const Sessions::Session session = state_->sessions.find_session(view_, {*id, request.signer, request.nonce});
+      if (session.current_number >= sequence->number) return {.account = id, .is_superseded = true};
+      needs_session_record = !session.has_record();
+    }
+    if (needs_session_record && !state_->sessions.can_add_record(view_, *id))
+      return {.account = id, .is_session_table_full = true};
     const bool is_free = releases_resources(*state_, view_, *id, request);
     time_ms = std::max(time_ms, globals_.time_ms);
     const Account& account = state_->accounts.get_account(view_, *id);
     const Int128 min_equity = state_->portfolios.estimate_surplus(view_, account, MarginLevel::none);
     Allowance allowance{state_->amounts, account, min_equity, time_ms};
-    const std::uint32_t wait_ms = compute_allowance_wait_ms(*id, request, is_free, time_ms, pending_cost, allowance);
+    const Payment payment{compute_allowance_cost(*state_, view_, request, time_ms, needs_session_record),
+                          get_allowance_access(request), is_free};
+    const std::uint32_t wait_ms = compute_allowance_wait_ms(*id, payment, time_ms, pending_cost, allowance);
     return {wait_ms == 0 ? Rejection{} : RejectReason::rate_limited, id, wait_ms, is_free,
-            std::min(allowance.count_available_actions(), allowance.count_actions_per_minute())};
+            allowance.count_funded_actions()};
+  }
+
+  [[nodiscard]] std::optional<AccountId> find_account_id(const PublicKey& key) const override {
+    return state_->accounts.find_by_owner_key(view_, key);
   }
 
   [[nodiscard]] std::optional<AccountInfo> find_account(AccountId id) const override {
     if (!has_account(id)) return std::nullopt;
-    const Account& account = state_->accounts.get_account(view_, id);
-    const AccountRisk risk = compute_risk(id, account);
-    const Allowance allowance{state_->amounts, account, risk.equity, globals_.time_ms};
-    AccountInfo info = describe_account(id);
-    state_->positions.visit_positions(
-        view_, id, [&](const Position& position) { info.positions.push_back(describe_position(position, risk)); });
-    info.equity = saturate_amount(risk.equity);
-    info.initial_margin = saturate_amount(risk.initial_margin);
-    info.maintenance_margin = saturate_amount(risk.maintenance_margin);
-    info.last_fill_height = state_->portfolios.get_portfolio(view_, account.portfolio).last_fill_height;
-    info.remaining_allowance = allowance.count_available_actions();
-    info.allowance_capacity = allowance.count_capacity_actions();
-    info.allowance_per_minute = allowance.count_actions_per_minute();
-    return info;
+    const Account account = state_->accounts.get_account(view_, id);
+    AccountRecords records{id, state_->accounts.get_owner_key(view_, id), account,
+                           state_->portfolios.get_portfolio(view_, account.portfolio),
+                           state_->accounts.list_trade_keys(view_, id)};
+    state_->positions.visit_positions(view_, id, [&](const Position& position) {
+      records.positions.push_back({position, state_->markets.get_lot_values(view_, config_, position.get_market())});
+    });
+    state_->trigger_orders.visit_account_orders(
+        view_, id, [&](Slot slot) { records.trigger_orders.push_back(state_->trigger_orders.get_order(view_, slot)); });
+    return make_account_info(config_, std::move(records), globals_.time_ms);
+  }
+
+  [[nodiscard]] bool has_open_orders(AccountId account) const override {
+    return has_account(account) && state_->accounts.get_account(view_, account).order_count != 0;
+  }
+
+  [[nodiscard]] OrderPage list_open_orders(AccountId account, ClientOrderId cursor, std::size_t limit) const override {
+    OrderPage page;
+    if (!has_account(account)) return page;
+    state_->orders.visit_account_orders(view_, account, cursor, [&](Slot slot) {
+      const OrderInfo order = *describe_slot(slot);
+      if (page.orders.size() == limit) {
+        page.next_cursor = order.client_order_id;
+        return false;
+      }
+      page.orders.push_back(order);
+      return true;
+    });
+    return page;
+  }
+
+  [[nodiscard]] std::optional<OrderInfo> find_order(OrderId order_id) const override {
+    return describe_slot(state_->orders.find_by_id(view_, order_id));
+  }
+
+  [[nodiscard]] std::optional<OrderInfo> find_client_order(AccountId account, ClientOrderId id) const override {
+    if (!has_account(account)) return std::nullopt;
+    return describe_slot(state_->orders.find_by_client_id(view_, account, id));
+  }
+
+  [[nodiscard]] std::optional<BookInfo> find_book(MarketId market, std::size_t depth) const override {
+    if (market >= config_.get_end_market()) return std::nullopt;
+    return BookInfo{state_->orders.list_levels(view_, market, Side::buy, depth),
+                    state_->orders.list_levels(view_, market, Side::sell, depth)};
   }
 
   [[nodiscard]] std::vector<MarketInfo> list_markets() const override {
     std::vector<MarketInfo> markets;
-    for (MarketId id{0}; id < state_->config.get_end_market(); ++id.value)
-      markets.push_back(state_->markets.describe_market(view_, id));
+    for (MarketId id{0}; id < config_.get_end_market(); ++id.value)
+      markets.push_back(state_->markets.describe_market(view_, config_, id));
     return markets;
   }
 
+  [[nodiscard]] const ExchangeConfig* find_config() const override { return &config_; }
+
   [[nodiscard]] ExchangeTotals get_totals() const override {
-    const Int128 fund = state_->get_insurance_fund(globals_);
-    return {.account_count = state_->accounts.get_count(view_),
-            .resting_order_count = state_->orders.get_count(view_),
-            .last_order_id = globals_.last_order_id,
-            .last_trade_id = globals_.last_trade_id,
-            .net_deposits = saturate_amount(globals_.net_deposits),
-            .insurance_fund = saturate_amount(std::max<Int128>(fund, 0)),
-            .funding_balance = saturate_amount(globals_.funding_balance),
-            .uncovered_deficit = saturate_amount(std::max<Int128>(-fund, 0))};
+    return make_totals(config_, globals_, state_->accounts.get_count(view_), state_->orders.get_count(view_));
+  }
+
+  [[nodiscard]] Result<std::vector<state::PageIndex>, ProofRefusal> list_proof_pages(
+      const StateQuery& query) const override {
+    if (globals_.height == Height{}) return ProofRefusal::unsupported_rules;
+    auto pages = select_proof_pages(*state_, config_, view_, query);
+    if (!pages) return ProofRefusal::not_found;
+    return *std::move(pages);
+  }
+
+  [[nodiscard]] Height get_book_height(MarketId market) const override {
+    return market < config_.get_end_market() ? view_.get(state_->book_headers, market.value).height : Height{};
   }
 
  private:
-  // Returns 0 if the allowance suffices for `request` now. `allowance` is a lower bound, and becomes exact if that does
+  struct Payment {
+    std::size_t cost;
+    Allowance::Access access;
+    bool is_free;
+  };
+
+  // Returns 0 if the allowance suffices for `payment` now. `allowance` is a lower bound, and becomes exact if that does
   // not suffice.
-  [[nodiscard]] std::uint32_t compute_allowance_wait_ms(AccountId id, const RequestBody& request, bool is_free,
-                                                        UnixTimeMs time_ms, std::uint32_t pending_cost,
-                                                        Allowance& allowance) const {
+  [[nodiscard]] std::uint32_t compute_allowance_wait_ms(AccountId id, const Payment& payment, UnixTimeMs time_ms,
+                                                        std::uint32_t pending_cost, Allowance& allowance) const {
     const Account& account = state_->accounts.get_account(view_, id);
-    const std::size_t cost = compute_allowance_cost(request, time_ms, globals_.is_request_log_congested != 0);
-    if (allowance.count_available_actions() >= cost + pending_cost) return 0;
+    const auto [cost, access, is_free] = payment;
+    if (allowance.can_pay(cost + pending_cost, access)) return 0;
     // Pending requests may release the same resources, so they may exceed the open orders only by a few actions.
-    if (is_free && pending_cost <= account.order_count + kMaxActionsPerRequest) return 0;
+    if (is_free && pending_cost <= account.order_count + account.trigger_order_count + kMaxActionsPerRequest) return 0;
     allowance = {state_->amounts, account, compute_risk(id, account).equity, time_ms};
-    const std::uint32_t wait_ms =
-        cost > allowance.count_capacity_actions() ? kInfiniteWaitMs : allowance.compute_wait_ms(cost + pending_cost);
+    const std::uint32_t wait_ms = allowance.can_pay_when_full(cost, access)
+                                      ? allowance.compute_wait_ms(cost + pending_cost, access)
+                                      : kInfiniteWaitMs;
     return is_free ? std::min<std::uint32_t>(wait_ms, kPeriodMs) : wait_ms;
   }
 
   [[nodiscard]] AccountRisk compute_risk(AccountId id, const Account& account) const {
     AccountRisk risk{account.collateral};
     state_->positions.visit_positions(view_, id, [&](const Position& position) {
-      risk.add_position(position, state_->markets.get_lot_values(view_, position.get_market()));
+      risk.add_position(position, state_->markets.get_lot_values(view_, config_, position.get_market()));
     });
     return risk;
   }
 
-  [[nodiscard]] PositionInfo describe_position(const Position& position, const AccountRisk& risk) const {
-    const LotValues values = state_->markets.get_lot_values(view_, position.get_market());
-    PositionInfo info{position.get_market(), position.size, saturate_amount(position.get_signed_cost()),
-                      saturate_amount(position.compute_unrealized_profit(values)),
-                      saturate_amount(position.compute_unsettled_funding(values))};
-    info.liquidation_price =
-        find_liquidation_price(state_->config.markets[position.market_index], risk, position.size, values);
-    return info;
+  [[nodiscard]] bool has_account(AccountId id) const { return id.value < state_->accounts.get_count(view_); }
+
+  [[nodiscard]] std::optional<OrderInfo> describe_slot(Slot slot) const {
+    if (slot == kNoSlot) return std::nullopt;
+    return describe_order(state_->orders.get_order(view_, slot));
   }
 
   std::shared_ptr<const State> state_;
+  state::View view_;
   Globals globals_;
+  std::shared_ptr<const StoredConfig::Contents> contents_;
+  const ExchangeConfig& config_;
 };
 
 }  // namespace

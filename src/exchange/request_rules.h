@@ -12,13 +12,13 @@ namespace furrow::exchange {
 [[nodiscard]] inline bool is_system_request(const ExchangeConfig& config, const RequestBody& request) {
   return std::ranges::all_of(request.actions, [&](const Action& action) {
     if (!is_system_action(action)) return false;
-    if (!std::holds_alternative<UpdateOraclePrices>(action)) return request.signer == config.bridge_key;
+    if (!std::holds_alternative<UpdateOraclePrices>(action)) return config.is_bridge_key(request.signer);
     return std::ranges::find(config.oracle_keys, request.signer) != config.oracle_keys.end();
   });
 }
 
 [[nodiscard]] inline bool is_signed_by_owner(const RequestBody& request) {
-  return !request.owner || *request.owner == request.signer;
+  return !request.owner || are_keys_equal(*request.owner, request.signer);
 }
 
 template <typename Source>
@@ -26,72 +26,73 @@ template <typename Source>
   return is_signed_by_owner(request) || state.accounts.has_trade_key(source, id, request.signer);
 }
 
-// Returns the actions that `request` takes from the allowance, with those for its entry in a congested request log.
-[[nodiscard]] inline std::size_t compute_allowance_cost(const RequestBody& request, UnixTimeMs time_ms,
-                                                        bool is_request_log_congested) {
+// Returns the actions that `request` takes from the allowance, with those for its entries in congested tables.
+template <typename Source>
+[[nodiscard]] std::size_t compute_allowance_cost(const State& state, const Source& source, const RequestBody& request,
+                                                 UnixTimeMs time_ms, bool needs_session_record) {
   constexpr UnixTimeMs kFreeLifetimeMs = 20'000;
   constexpr UnixTimeMs kMaxLifetimeCost = 256;
-  const UnixTimeMs paid_lifetime_ms = request.expiry_ms - std::min(request.expiry_ms, time_ms + kFreeLifetimeMs);
-  return get_request_cost(request) +
-         (is_request_log_congested ? std::min(paid_lifetime_ms / kSecondMs, kMaxLifetimeCost) : 0);
+  constexpr std::size_t kSessionRecordCost = 8;
+  std::size_t cost = get_request_cost(request);
+  if (source.get(state.globals, 0).is_request_log_congested != 0) {
+    const UnixTimeMs paid_lifetime_ms = request.expiry_ms - std::min(request.expiry_ms, time_ms + kFreeLifetimeMs);
+    cost += std::min(paid_lifetime_ms / kSecondMs, kMaxLifetimeCost);
+  }
+  if (needs_session_record && state.sessions.is_congested(source)) cost += kSessionRecordCost;
+  return cost;
 }
 
-template <typename Source>
-[[nodiscard]] std::optional<LateCancel> find_late_cancel(const State& state, const Source& source, AccountId id,
-                                                         const RequestBody& request) {
-  const SessionNonce nonce = parse_session_nonce(request.nonce).value_or(SessionNonce{});
-  if (!nonce.is_ordered || std::ranges::none_of(request.actions, is_cancel)) return std::nullopt;
-  const PublicKey* trade_key = is_signed_by_owner(request) ? nullptr : &request.signer;
-  const OrderedNumbers numbers = state.cancel_barriers.get_ordered_numbers(source, id, nonce.session_id, trade_key);
-  return make_late_cancel(nonce, numbers.request_number, trade_key == nullptr);
-}
-
-// Returns whether a cancel-all would only visit a few exempt orders, none of which can pay for it.
-template <typename Source>
-[[nodiscard]] bool is_redundant_cancel(const State& state, const Source& source, AccountId id,
-                                       const std::optional<LateCancel>& late_cancel, std::optional<MarketId> market) {
-  if (!late_cancel) return false;
-  bool is_redundant = false;
-  std::uint32_t visit_count = 0;
-  state.orders.visit_cancel_scope(source, id, market, 0, [&](Slot slot) {
-    const OrderOrigin origin = state.order_origins.get_origin(source, slot);
-    is_redundant =
-        ++visit_count < kVisitsPerAction && origin.has_paid_cancel != 0 && late_cancel->exempts_order(origin);
-    return is_redundant;
+// The later requests of a session wait for its cancels, so those can use the overdraft.
+[[nodiscard]] inline Allowance::Access get_allowance_access(const RequestBody& request) {
+  const std::span<const Action> actions = get_payload_actions(request);
+  if (actions.empty()) return Allowance::Access::surplus_and_overdraft;
+  const bool has_only_cancels = std::ranges::all_of(actions, [](const Action& action) {
+    return is_cancel(action) || std::holds_alternative<RevokeTradeKey>(action);
   });
-  return is_redundant;
+  return has_only_cancels ? Allowance::Access::bucket_and_overdraft : Allowance::Access::bucket;
 }
 
 // Returns whether at least half of the actions remove an order or a trade key. Adding those took allowance, so the
 // request needs none. It has at most kMaxActionsPerRequest actions.
 template <typename Source>
 [[nodiscard]] bool releases_resources(const State& state, const Source& source, AccountId id,
-                                      const RequestBody& request, bool is_version3 = false) {
+                                      const RequestBody& request) {
   boost::container::static_vector<Slot, kMaxActionsPerRequest> slots;
+  constexpr Slot kTriggerSlotFlag = 1U << 31U;
+  const auto add_slot = [&](Slot slot) {
+    if (slot != kNoSlot && std::find(slots.begin(), slots.end(), slot) == slots.end()) slots.push_back(slot);
+  };
+  boost::container::static_vector<MarketId, kMaxActionsPerRequest> markets;
   bool cancels_all = false;
   bool revokes_key = false;
-  const std::optional<LateCancel> late_cancel = find_late_cancel(state, source, id, request);
-  for (const Action& action : request.actions) {
+  const std::span<const Action> actions = get_payload_actions(request);
+  for (const Action& action : actions) {
     Slot slot = kNoSlot;
     if (const auto* cancel = std::get_if<CancelOrder>(&action)) {
       slot = state.orders.find_by_client_id(source, id, cancel->client_order_id);
+    } else if (const auto* trigger = std::get_if<CancelTriggerOrder>(&action)) {
+      slot = state.trigger_orders.find_by_client_id(source, id, trigger->client_order_id);
+      slot = slot != kNoSlot ? slot | kTriggerSlotFlag
+                             : state.orders.find_by_client_id(source, id, trigger->client_order_id);
     } else if (const auto* cancel_by_id = std::get_if<CancelOrderById>(&action)) {
       slot = state.orders.find_own_order(source, id, cancel_by_id->order_id);
     } else if (const auto* in_market = std::get_if<CancelAllInMarket>(&action)) {
-      if (!is_version3 && in_market->market < state.config.get_end_market() &&
-          !is_redundant_cancel(state, source, id, late_cancel, in_market->market))
-        slot = state.orders.find_oldest_market_order(source, id, in_market->market);
+      if (in_market->market.value < kMaxMarketCount) markets.push_back(in_market->market);
     } else if (const auto* revocation = std::get_if<RevokeTradeKey>(&action)) {
       revokes_key |= is_signed_by_owner(request) && state.accounts.has_trade_key(source, id, revocation->trade_key);
     } else if (std::holds_alternative<CancelAll>(action)) {
-      cancels_all = state.accounts.get_account(source, id).order_count != 0 &&
-                    !is_redundant_cancel(state, source, id, late_cancel, {});
+      cancels_all = state.accounts.get_account(source, id).order_count != 0;
     } else if (!is_cancel(action)) {
       return false;
     }
-    if (slot != kNoSlot && std::find(slots.begin(), slots.end(), slot) == slots.end()) slots.push_back(slot);
+    add_slot(slot);
   }
-  return request.actions.size() <= 2 * (slots.size() + std::size_t{cancels_all} + std::size_t{revokes_key});
+  // Only a gateway leaves a market undecided, and it then admits the request.
+  const std::size_t undecided_count = markets.empty() ? 0
+                                                      : state.orders.get_account_orders().visit_oldest_orders(
+                                                            source, id, {markets.data(), markets.size()}, add_slot);
+  return !actions.empty() &&
+         actions.size() <= 2 * (slots.size() + undecided_count + std::size_t{cancels_all} + std::size_t{revokes_key});
 }
 
 }  // namespace furrow::exchange

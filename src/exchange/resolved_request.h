@@ -11,4 +11,9 @@ struct ResolvedRequest {
   std::optional<AccountId> account;
 };
 
+struct ClientOrderKey {
+  AccountId account;
+  ClientOrderId client_order_id;
+};
+
 }  // namespace furrow::exchange

@@ -18,8 +18,13 @@ struct Taker {
   bool is_post_only = false;  // It only cancels other accounts' orders that cannot fill.
   FillKind kind = FillKind::trade;
   // No step starts once the work has reached this. Each takes one unit, and a maker's first fill one more for each
-  // reduce-only order that its review visits.
+  // closing order that its review visits.
   std::uint32_t work_limit = UINT32_MAX;
+  Quantity excess_quantity;  // The part of a reduce-only order beyond the position.
+  bool is_from_trade_key = false;
+  bool can_rest = false;
+
+  [[nodiscard]] Quantity get_fillable_quantity() const { return remaining_quantity - excess_quantity.value; }
 };
 
 struct FillFees {

@@ -2,58 +2,43 @@
 
 #include "exchange/allowance.h"
 #include "exchange/block_options.h"
-#include "exchange/cancel_barriers.h"
-#include "exchange/cancel_scans.h"
+#include "exchange/bridge_records.h"
+#include "exchange/bulk_cancels.h"
+#include "exchange/deposit_approvals.h"
 #include "exchange/deposit_ids.h"
-#include "exchange/market_cancels.h"
-#include "exchange/order_origins.h"
+#include "exchange/market_streams.h"
 #include "exchange/orders.h"
 #include "exchange/portfolios.h"
+#include "exchange/provable_tables.h"
+#include "exchange/sessions.h"
+#include "exchange/stored_config.h"
+#include "exchange/trigger_orders.h"
 #include "exchange/waiting_accounts.h"
 #include "exchange/work_budget.h"
 
 namespace furrow::exchange {
 
-// The last of the exchange's own steps that the current block has run.
-enum class BlockStep : std::uint32_t { timed_cancels, oracle_prices, liquidations };
-
-struct Globals {
-  Int128 net_deposits;
-  Int128 insurance_fund_change;  // Since genesis.
-  Int128 funding_balance;
-  OrderId last_order_id;
-  OrderId previous_block_order_id;  // last_order_id before this block.
-  TradeId last_trade_id;
-  std::uint64_t recorded_cancel_number;
-  Height height;
-  std::uint64_t is_request_log_congested;
-  UnixTimeMs time_ms;
-  UnixTimeMs previous_time_ms;  // Of the previous block, or time_ms in the first one.
-  std::uint32_t bulk_cancel_budget;
-  BlockStep block_step;
-  AccountId cancel_all_cursor;  // Where the next turn of the unfinished cancel-alls starts.
-  Slot pass_cursor;             // The next portfolio of the liquidation pass; kNoSlot between passes.
-};
-
-// The configuration and the handles of all tables. The members never change after construction, so readers on other
-// threads share this object. Their order defines the layout of the hashed state.
+// The configuration and the handles of all tables. Readers on other threads share the members that never change.
+// Their order defines the positions of the hashed tables that are not provable.
 struct State {
   State(ExchangeConfig exchange_config, state::Store& store, const SeededHasher& hasher)
       : config{std::move(exchange_config)},
         amounts{config},
-        globals{store, 1},
-        markets{store, config, amounts, work, block_options, market_extensions},
+        globals{store, 1, kGlobalsTable.first_page},
+        markets{store, config, amounts, work},
         accounts{store, config.limits, hasher},
         orders{store, config, hasher},
-        positions{store, config},
+        positions{store, config, hasher},
         portfolios{store, config.limits, markets, positions, work},
         deposit_ids{store, config.limits.max_deposit_ids},
-        cancel_barriers{store, config.limits},
-        market_extensions{store, config},
+        book_headers{store, kBookHeaderTable.capacity, kBookHeaderTable.first_page},
+        book_levels{store, kBookLevelTable.capacity, kBookLevelTable.first_page},
         waiting_accounts{store},
-        market_cancels{store, config.limits},
-        order_origins{store, config.limits},
-        cancel_scans{store, config.limits, orders, order_origins} {}
+        bulk_cancels{store, config.limits, orders},
+        sessions{store, config.limits, hasher},
+        trigger_orders{store, config.limits},
+        deposit_approvals{store},
+        stored_config{store, config} {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -62,11 +47,14 @@ struct State {
     return config.initial_insurance_fund + current_globals.insurance_fund_change;
   }
 
-  // Only the store's thread uses the members before `config`.
+  // Only the store's thread uses the members before `amounts`.
   BlockOptions block_options;
   WorkBudget work_budget;
   WorkCounts work;
-  const ExchangeConfig config;
+  MarketStreamCounter stream_counter;
+  BridgeRecords bridge_records;
+  ExchangeConfig config;  // Of the open block. Only the markets and the keys change.
+  std::shared_ptr<const StoredConfig::Contents> config_source;
   const ResourceAmounts amounts;
   state::HashedTable<Globals> globals;
   Markets markets;
@@ -75,13 +63,14 @@ struct State {
   Positions positions;
   Portfolios portfolios;
   DepositIds deposit_ids;
-  // Rules version 3 leaves the tables from here on empty.
-  CancelBarriers cancel_barriers;
-  MarketExtensions market_extensions;
+  state::HashedTable<BookHeader> book_headers;
+  state::HashedTable<BookLevelRecord> book_levels;
   WaitingAccounts waiting_accounts;
-  MarketCancels market_cancels;
-  OrderOrigins order_origins;
-  CancelScans cancel_scans;
+  BulkCancels bulk_cancels;
+  Sessions sessions;
+  TriggerOrders trigger_orders;
+  DepositApprovals deposit_approvals;
+  StoredConfig stored_config;
 };
 
 // What the rules work on while a block executes.
@@ -89,7 +78,6 @@ struct BlockContext {
   BlockContext(State& exchange_state, std::vector<Event>& output_events)
       : state{exchange_state}, limits{state.config.limits}, globals{state.globals.mutate(0)}, events{output_events} {}
 
-  [[nodiscard]] bool is_version3() const { return state.block_options.is_version3; }
   // Returns this block's share of a rate of background work.
   [[nodiscard]] std::uint32_t compute_budget(std::uint64_t count_per_second) const {
     constexpr UnixTimeMs kMaxBudgetMs = 250;
@@ -99,16 +87,24 @@ struct BlockContext {
   [[nodiscard]] Allowance compute_allowance(const Account& account) const {
     return {state.amounts, account, state.portfolios.compute_risk(account).equity, globals.time_ms};
   }
-  // Returns whether a market's unfinished cancel-all or a scan covers the order in `slot`.
-  [[nodiscard]] bool is_order_covered(Slot slot) const {
-    return state.market_cancels.is_covered(state.orders.get_order(kNewestLayer, slot)) ||
-           state.cancel_scans.is_covered(slot);
+  // Cancels all of the account's orders, and leaves their removal for later.
+  void mark_orders_cancelled(AccountHandle account) const {
+    state.bulk_cancels.mark_account_orders(account, globals.last_order_id);
+  }
+  // Returns whether a bulk cancel's watermark covers `order`. Any other resting order is live.
+  [[nodiscard]] bool is_order_cancelled(const Order& order) const {
+    return state.accounts.get_account(kNewestLayer, order.account).cancelled_order_count != 0 &&
+           order.id <= state.bulk_cancels.get_watermark(order.account, order.get_market());
+  }
+  // Returns the live ones, by order id.
+  [[nodiscard]] std::vector<Slot> list_closing_orders(AccountId account, MarketId market) const {
+    return state.orders.list_closing_orders(account, market, state.bulk_cancels.get_watermark(account, market) + 1);
   }
   // Returns a reason if the order in `slot` only awaits its removal by the timed cancels.
   [[nodiscard]] std::optional<CancelReason> find_pending_cancel(Slot slot) const {
     const Order& order = state.orders.get_order(kNewestLayer, slot);
-    if (state.accounts.get_account(kNewestLayer, order.account).is_cancelling_all(globals.time_ms) ||
-        is_order_covered(slot)) {
+    if (state.accounts.get_account(kNewestLayer, order.account).is_cancel_all_due(globals.time_ms) ||
+        is_order_cancelled(order)) {
       return CancelReason::cancel_all;
     }
     return order.is_expired(globals.time_ms) ? std::optional{CancelReason::expired} : std::nullopt;
@@ -116,22 +112,6 @@ struct BlockContext {
   [[nodiscard]] std::uint32_t compute_work_limit(WorkKind kind, AccountHandle account) const {
     return state.work_budget.compute_limit(
         kind, account.id, [&] { return compute_allowance(*account.record).count_available_actions(); });
-  }
-  // Returns how many records an account can have without capital, in a table of max_orders that has `record_count`.
-  // Accounts can be free, so free records fill at most a quarter of it.
-  [[nodiscard]] std::int64_t get_free_record_count(std::uint64_t record_count) const {
-    return is_version3() || 4 * record_count < limits.max_orders ? kFreeRecordedCancelCount : 0;
-  }
-  // Returns the capital behind the account's recorded cancels or barriers, in a table that has no free records left.
-  [[nodiscard]] Int128 compute_cancel_capital(AccountId id) const {
-    std::int64_t count = 0;
-    if (get_free_record_count(state.orders.get_recorded_cancel_count()) == 0)
-      count = state.accounts.get_account(kNewestLayer, id).recorded_cancel_count;
-    if (get_free_record_count(state.cancel_barriers.get_shared_count(kAllOrdersScope)) == 0) {
-      const std::int64_t barrier_count = state.cancel_barriers.get_usage(id, kAllOrdersScope).own_count;
-      count = std::max(count, barrier_count - CancelBarriers::kReservedRecordCount);
-    }
-    return Int128{count} * state.amounts.equity_per_order;
   }
 
   State& state;
@@ -147,23 +127,8 @@ using Rejection = std::optional<RejectReason>;
 struct ActionContext {
   AccountHandle account;
   ActionIndex index = 0;
-  UnixTimeMs request_expiry_ms = 0;
-  std::optional<SessionNonce> session_nonce;
   Rejection schedule_rejection;          // Of the request's latest ScheduleCancelAll.
   const PublicKey* trade_key = nullptr;  // The signer, unless that is the owner key.
-  OrderedNumbers ordered_numbers;        // Of the request's session, this request included.
-
-  // Returns whether a request that the client sent later has executed first.
-  [[nodiscard]] bool is_late() const {
-    return session_nonce && session_nonce->request_number < ordered_numbers.request_number;
-  }
-  [[nodiscard]] std::optional<LateCancel> find_late_cancel() const {
-    return make_late_cancel(session_nonce.value_or(SessionNonce{}), ordered_numbers.request_number,
-                            trade_key == nullptr);
-  }
-  [[nodiscard]] OrderOrigin make_order_origin() const {
-    return {ordered_numbers.request_number, session_nonce.value_or(SessionNonce{}).session_id, trade_key == nullptr};
-  }
 };
 
 }  // namespace furrow::exchange

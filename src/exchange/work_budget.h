@@ -26,13 +26,14 @@ class WorkBudget {
   // Keeps a receipt below 3.5 MiB, so that it fits in one peer message.
   static constexpr std::uint32_t kMaxRequestWork = 16'000;
 
-  // Without `is_enforced`, every limit is UINT32_MAX.
-  void begin_block(const ExchangeLimits& limits, bool is_enforced) {
-    is_enforced_ = is_enforced;
+  void begin_block(const ExchangeLimits& limits) {
     max_request_work_ = std::min(get_max_step_count(limits), kMaxRequestWork);
     pools_.fill({kRequestsPerPool * max_request_work_, {}});
   }
-  void begin_request() { remaining_request_work_ = max_request_work_; }
+  void begin_request(bool is_cancel_only) {
+    remaining_request_work_ = max_request_work_;
+    is_cancel_only_ = is_cancel_only;
+  }
 
   // Returns the work that the request and the block leave the next action. count_available_actions() is called only if
   // needed.
@@ -40,12 +41,14 @@ class WorkBudget {
   [[nodiscard]] std::uint32_t compute_limit(WorkKind kind, AccountId account,
                                             const Counter& count_available_actions) const {
     const Pool& pool = pools_[static_cast<std::size_t>(kind)];
-    if (!is_enforced_) return UINT32_MAX;
-    if (pool.remaining_work >= remaining_request_work_) return kFreeWorkPerAction + remaining_request_work_;
+    // The orders that follow a bulk cancel need work to remove the cancelled orders that they cross.
+    const std::uint32_t reserved_work = kind == WorkKind::bulk_cancel && !is_cancel_only_ ? max_request_work_ / 2 : 0;
+    const std::uint32_t request_work = remaining_request_work_ - std::min(remaining_request_work_, reserved_work);
+    if (pool.remaining_work >= request_work) return kFreeWorkPerAction + request_work;
     std::uint32_t share = count_available_actions() / kActionsPerShareUnit;
     if (const auto used = pool.used_shares.find(account); used != pool.used_shares.end())
       share -= std::min(share, used->second);
-    return kFreeWorkPerAction + std::min(remaining_request_work_, pool.remaining_work + share);
+    return kFreeWorkPerAction + std::min(request_work, pool.remaining_work + share);
   }
 
   // `work` is the total of one action.
@@ -66,7 +69,7 @@ class WorkBudget {
     std::map<AccountId, std::uint32_t> used_shares;  // At most one entry for each request of the block.
   };
 
-  bool is_enforced_ = false;
+  bool is_cancel_only_ = false;  // Of the current request.
   std::uint32_t max_request_work_ = 0;
   std::uint32_t remaining_request_work_ = 0;
   std::array<Pool, 2> pools_;  // By WorkKind.

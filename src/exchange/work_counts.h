@@ -10,7 +10,6 @@ struct alignas(state::kCacheLineSize) WorkCounts {
   std::uint64_t level_count = 0;
   std::uint64_t portfolio_count = 0;
   std::uint64_t position_count = 0;
-  std::uint64_t order_count = 0;  // Those that late cancel-alls leave open.
 };
 
 }  // namespace furrow::exchange

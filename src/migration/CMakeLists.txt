@@ -1,1 +1,1 @@
-furrow_add_library(migration DEPENDS furrow_exchange furrow_json furrow_protocol)
+furrow_add_library(migration DEPENDS furrow_exchange furrow_json furrow_v2)

@@ -1,40 +1,22 @@
 #pragma once
 
 #include <functional>
-#include <span>
 
-#include "exchange_api/events.h"
-#include "migration/state_records.h"
+#include "common/task_runner.h"
+#include "exchange_api/queries.h"
 #include "protocol/block.h"
-#include "protocol/request.h"
 #include "state/store.h"
+#include "state_records/state_records.h"
 
 // The rules of earlier releases. They execute the blocks that those releases certified, and hand their state to the
 // current rules as logical records. docs/upgrading.md describes the mechanism.
 namespace furrow::migration {
 
-// The first page of the hashed state. `rules_version` is 0 before the first block and under kFirstRulesVersion.
-struct StateVersion {
-  std::uint64_t reserved;  // kFirstRulesVersion stores another record in these bytes.
-  std::uint64_t rules_version;
-};
-
-// A request that must not execute again. The expiry in `id` may be any time in the same bucket of the request log.
-struct ExecutedRequest {
-  RequestId id;
-  Height height;
-};
-
-struct ExportedState {
-  StateRecords exchange;
-  std::vector<ExecutedRequest> executed_requests;
-};
-
 // All mutable state is in the tables of one store, whose layers the caller opens, seals, discards and promotes. Only
 // the methods that take a view may be called on another thread than the store's, or after the store is destroyed.
 class LegacyRules {
  public:
-  using ReceiptConsumer = std::function<void(const std::optional<RequestId>&, std::span<const exchange::Event>)>;
+  using ReceiptConsumer = std::function<void(const std::optional<RequestId>&, ByteView encoded_events)>;
 
   virtual ~LegacyRules() = default;
 
@@ -49,12 +31,16 @@ class LegacyRules {
                                                                   const RequestId& request_id) const = 0;
 };
 
+// Returns the earliest rules version whose state has the layout of `version`.
+[[nodiscard]] constexpr RulesVersion get_layout_version(RulesVersion version) { return version == 4 ? 3 : version; }
+
 // Adds the tables of the rules of `version` to `store`, which has an open layer and holds a restored snapshot or
-// nothing. An empty store takes `imported_state` of the version before, unless that is null. `version` is at least
-// chain.get_initial_rules_version() and below kStateLayoutRulesVersion. `hash_seed` is a local secret that does not
+// nothing. An empty store takes `imported_state` of an earlier layout, unless that is null. `version` is at least
+// chain.get_initial_rules_version() and below kRulesVersion. `hash_seed` is a local secret that does not
 // affect results.
 [[nodiscard]] std::shared_ptr<LegacyRules> make_legacy_rules(RulesVersion version, const Chain& chain,
                                                              state::Store& store, std::uint64_t hash_seed,
+                                                             TaskRunner& runner,
                                                              const ExportedState* imported_state = nullptr);
 
 }  // namespace furrow::migration

@@ -1,5 +1,6 @@
 #include "migration/released_genesis.h"
 
+#include "migration/copy_members.h"
 #include "protocol/domain.h"
 
 namespace furrow::migration {
@@ -9,41 +10,17 @@ namespace {
 constexpr std::uint32_t kNominalBlocksPerSecond = 4;
 constexpr std::string_view kLocalnetChainName = "furrow-test";
 
-// What a parameter that has the default of its version becomes.
-enum class Defaults : std::uint8_t { keep_old, use_current };
-
-template <typename Old, typename New>
-void copy_parameters(const Old& old_value, New& new_value, Defaults defaults) {
-  if constexpr (Record<Old>) {
-    using boost::describe::describe_members;
-    using boost::describe::mod_public;
-    const Old old_defaults{};
-    boost::mp11::mp_for_each<describe_members<Old, mod_public>>([&]<typename From>(From) {
-      boost::mp11::mp_for_each<describe_members<New, mod_public>>([&]<typename To>(To) {
-        if constexpr (std::string_view{From::name} == To::name) {
-          if (defaults == Defaults::use_current && old_value.*From::pointer == old_defaults.*From::pointer) return;
-          copy_parameters(old_value.*From::pointer, new_value.*To::pointer, defaults);
-        }
-      });
-    });
-  } else if constexpr (json::detail::kIsInstance<Old, std::vector>) {
-    for (const auto& element : old_value) copy_parameters(element, new_value.emplace_back(), defaults);
-  } else {
-    new_value = old_value;
-  }
-}
-
 std::uint32_t convert_block_budget(std::uint32_t budget_per_block) {
-  return std::min(kNominalBlocksPerSecond * std::min(budget_per_block, exchange::kMaxLimit), exchange::kMaxLimit);
+  return std::min(kNominalBlocksPerSecond * std::min(budget_per_block, frozen::exchange::kMaxLimit),
+                  frozen::exchange::kMaxLimit);
 }
 
 v2::Genesis convert_to_version2(const v1::Genesis& genesis, Defaults defaults) {
-  v2::Genesis converted;
-  copy_parameters(genesis, converted, defaults);
+  auto converted = convert_record<v2::Genesis>(genesis, defaults);
   const v1::ExchangeLimits& old_limits = genesis.exchange.limits;
   v2::ExchangeLimits& limits = converted.exchange.limits;
   // Version 1 did not count cancels.
-  limits.max_actions_per_second = 2 * std::min(old_limits.max_actions_per_second, exchange::kMaxLimit / 2);
+  limits.max_actions_per_second = 2 * std::min(old_limits.max_actions_per_second, frozen::exchange::kMaxLimit / 2);
   limits.max_bulk_cancels_per_second = convert_block_budget(old_limits.max_bulk_cancels_per_block);
   limits.max_liquidation_steps_per_second = convert_block_budget(old_limits.max_liquidation_steps_per_block);
   converted.exchange.is_initial_price_tradable = genesis.chain_name == kLocalnetChainName;
@@ -51,19 +28,27 @@ v2::Genesis convert_to_version2(const v1::Genesis& genesis, Defaults defaults) {
 }
 
 // Sets each new parameter whose default is not right for an upgraded chain.
-Genesis convert_to_current(const v2::Genesis& genesis, Defaults defaults) {
-  Genesis converted;
-  copy_parameters(genesis, converted, defaults);
-  converted.format_version = kGenesisFormatVersion;
+v3::Genesis convert_to_version3(const v2::Genesis& genesis, Defaults defaults) {
+  auto converted = convert_record<v3::Genesis>(genesis, defaults);
   // A chain with the former default takes the present one, unless that gave it a fixed cadence.
   if (genesis.min_block_interval_ms == v2::Genesis{}.min_block_interval_ms &&
       genesis.min_block_interval_ms < genesis.block_interval_ms)
-    converted.min_block_interval_ms = kDefaultMinBlockIntervalMs;
+    converted.min_block_interval_ms = v3::Genesis{}.min_block_interval_ms;
   const bool is_test_network = genesis.exchange.is_initial_price_tradable;
   converted.exchange.allows_deposit_without_id = is_test_network;
   converted.exchange.resource_prices.min_notional_micros =
       is_test_network ? 0 : genesis.exchange.resource_prices.dust_notional_micros;
   return converted;
+}
+
+Genesis convert_to_current(const v3::Genesis& genesis, Defaults defaults) {
+  auto converted = convert_record<Genesis>(genesis, defaults);
+  converted.format_version = kGenesisFormatVersion;
+  return converted;
+}
+
+Genesis convert_to_current(const v2::Genesis& genesis, Defaults defaults) {
+  return convert_to_current(convert_to_version3(genesis, defaults), defaults);
 }
 
 v2::Genesis read_as_version2(const Chain& chain, Defaults defaults) {
@@ -109,10 +94,17 @@ Chain upgrade_chain(const v2::Genesis& genesis) {
           v2::kVersion};
 }
 
+Chain upgrade_chain(const v3::Genesis& genesis) {
+  const std::string document = json::format_record(genesis);
+  return {convert_to_current(genesis, Defaults::keep_old), compute_chain_id(v3::kVersion, document), document,
+          v3::kVersion};
+}
+
 Result<Chain> parse_genesis_document(const json::Object& document) {
   if (const json::Value* const version = document.if_contains("format_version")) {
     if (*version == v1::kVersion) return parse_released_document<v1::Genesis>(document);
     if (*version == v2::kVersion) return parse_released_document<v2::Genesis>(document);
+    if (*version == v3::kVersion) return parse_released_document<v3::Genesis>(document);
   }
   auto genesis = json::from_json<Genesis>(document);
   if (!genesis) return genesis.error();
@@ -124,9 +116,16 @@ v1::Genesis get_version1_genesis(const Chain& chain) { return *json::parse_recor
 
 v2::Genesis get_version2_genesis(const Chain& chain) { return read_as_version2(chain, Defaults::keep_old); }
 
+v3::Genesis get_version3_genesis(const Chain& chain) {
+  if (chain.get_initial_rules_version() == v3::kVersion) return *json::parse_record<v3::Genesis>(chain.get_document());
+  return convert_to_version3(get_version2_genesis(chain), Defaults::keep_old);
+}
+
 bool has_same_options(const Chain& existing, const Chain& requested) {
-  if (existing.get_initial_rules_version() == kStateLayoutRulesVersion) return existing.get_id() == requested.get_id();
+  if (existing.get_initial_rules_version() > v3::kVersion) return existing.get_id() == requested.get_id();
   const auto convert_existing = [&](Defaults defaults) {
+    if (existing.get_initial_rules_version() == v3::kVersion)
+      return json::to_json(convert_to_current(get_version3_genesis(existing), defaults));
     v2::Genesis genesis = read_as_version2(existing, defaults);
     // The command implies the parameters that the old version lacks.
     const exchange::ExchangeConfig& implied = requested.get_genesis().exchange;

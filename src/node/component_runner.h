@@ -9,6 +9,7 @@
 #include "messages/component.h"
 #include "network/event_loop.h"
 #include "network/receive_lease.h"
+#include "node/inbox_limit.h"
 
 namespace furrow::node {
 
@@ -16,8 +17,8 @@ using Leases = std::vector<network::ReceiveLease>;
 
 // The inbox of one kind of component, and the instances that read it: each on its own thread, or one on an event loop.
 //
-// The inbox never blocks or drops. Peers' messages are bounded by their leases, which are held until the messages are
-// handled; every other sender bounds its own outstanding work.
+// The inbox never blocks. Peers' messages are bounded by their leases, which are held until the messages are handled,
+// and the others by InboxLimit.
 template <typename Input>
 class ComponentRunner {
  public:
@@ -27,7 +28,8 @@ class ComponentRunner {
         queue_length_{metrics.get_gauge("component_queue_messages", "Messages in a component's inbox.", get_label())},
         queue_wait_{metrics.get_histogram("component_queue_wait_seconds",
                                           "The wait of the oldest message of each run in a component's inbox.",
-                                          get_label())} {}
+                                          get_label())},
+        limit_{get_label(), metrics} {}
   ~ComponentRunner() { join_threads(); }
 
   // These two are called before start_threads(). With several instances, each message goes to one of them.
@@ -68,6 +70,7 @@ class ComponentRunner {
   // Thread-safe.
   void push_message(Input message) {
     std::unique_lock lock{mutex_};
+    if (!limit_.admit_message(message)) return;
     const bool was_empty = messages_.empty();
     if (was_empty) oldest_push_time_ = read_monotonic_time();
     messages_.push_back(std::move(message));
@@ -157,6 +160,7 @@ class ComponentRunner {
       messages_.erase(messages_.begin(), share_end);
       condition_.notify_one();
     }
+    limit_.release_messages(messages_.size());
     queue_length_.set(std::ssize(messages_));
     lock.unlock();
     queue_wait_.record_duration(read_monotonic_time() - oldest_push_time);
@@ -173,6 +177,7 @@ class ComponentRunner {
   std::condition_variable condition_;
   std::atomic<bool> is_stopping_{false};
   std::vector<Input> messages_;
+  InboxLimit<Input> limit_;
   Leases leases_;
   MonotonicTime oldest_push_time_;
   std::vector<std::jthread> threads_;

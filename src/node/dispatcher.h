@@ -24,6 +24,7 @@ class Dispatcher final : public Outbox, public network::Listener {
              std::unique_ptr<network::Network> network, bool shares_network_thread);
   // Ends all delivery and joins every thread. The network must be able to call this object until then.
   void stop();
+  [[nodiscard]] network::Network& get_network() { return *network_; }
 
   void send_envelope(Envelope envelope) override;
   void send_to_peers(std::span<const PeerIndex> peers, PeerMessage message) override;

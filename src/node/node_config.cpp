@@ -87,6 +87,11 @@ Result<void> read_target(const toml::node& node, std::vector<gateway::AddressRan
                     make_error(R"(expected an array of IP addresses or networks, such as ["::1", "10.0.0.0/8"])"));
 }
 
+Result<void> read_target(const toml::node& node, std::vector<network::UpstreamFollower>* target) {
+  return read_array(node, *target, network::UpstreamFollower::parse_text,
+                    make_error(R"(expected an array of "PUBLIC_KEY@host:port", each key 64 hexadecimal digits)"));
+}
+
 template <typename T>
 std::string format_array(const std::vector<T>& elements, auto get_value) {
   std::vector<std::string> texts;
@@ -113,6 +118,9 @@ std::string format_target(const Setting& setting) {
                  [&](const LogLevel* level) { return quote(boost::describe::enum_to_string(*level, "")); },
                  [&](const network::Address* address) { return quote(network::format_address(*address)); },
                  [](const std::vector<PublicKey>* keys) { return format_array(*keys, std::identity{}); },
+                 [](const std::vector<network::UpstreamFollower>* upstreams) {
+                   return format_array(*upstreams, &network::UpstreamFollower::get_text);
+                 },
                  [](const std::vector<gateway::AddressRange>* ranges) {
                    return format_array(*ranges, &gateway::AddressRange::get_text);
                  }},

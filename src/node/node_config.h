@@ -15,6 +15,8 @@ struct NodeConfig {
   std::filesystem::path genesis_file = "genesis.json";
   std::filesystem::path peers_file = "peers.json";
   std::filesystem::path key_file = "validator.key";
+  std::int64_t validator_index = -1;
+  std::optional<std::filesystem::path> epochs_file;
   std::filesystem::path data_directory = "data";
   LogLevel log_level = LogLevel::info;
   std::optional<std::filesystem::path> trace_file;
@@ -24,6 +26,7 @@ struct NodeConfig {
   network::Address admin_address{"127.0.0.1", 7402};
   gateway::Options gateway;
   follower::Options follower;
+  std::vector<network::UpstreamFollower> upstream_followers;
   validator::Options components;
   crypto::Ed25519VerifierOptions verifier;
   // Saves seven thread wakeups in each round. See journal/traced-latency.md.

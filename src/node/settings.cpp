@@ -19,8 +19,13 @@ IntegerReference refer_to_integer(Integer& value, std::int64_t min = 1) {
 std::vector<Setting> list_general_settings(NodeConfig& config) {
   return {
       {"genesis_file", &config.genesis_file, "The chain's parameters and validators, from `furrow genesis`."},
-      {"peers_file", &config.peers_file, "The validators' addresses, from `furrow genesis`. Edit it when one moves."},
+      {"peers_file", &config.peers_file,
+       "The validators' addresses, from `furrow genesis`. An address in a change overrides it."},
       {"key_file", &config.key_file, "This node's private key. Keep it outside data_directory."},
+      {"validator_index", IntegerReference{&config.validator_index, -1, kMaxValidatorCount - 1},
+       "The index that a change gives or will give to key_file. With -1, the key must be in a known epoch."},
+      {"epochs_file", &config.epochs_file,
+       "If not empty, trusted epoch proofs from `furrow governance epochs`, which the node starts from."},
       {"data_directory", &config.data_directory, "The log and the snapshots."},
       {"log_level", &config.log_level, "One of debug, info, warning, error and off."},
       {"trace_file", &config.trace_file,
@@ -35,12 +40,16 @@ std::vector<Setting> list_network_settings(NodeConfig& config) {
       {"network.uplink_bytes_per_s", refer_to_integer(config.uplink_bytes_per_s, 100'000),
        "The speed of the link to the peers. It sets the size of proposals, the use of relays and the transfer "
        "timeouts."},
-      {"network.follower_keys", &network.follower_keys, "The public keys of the followers that may connect."},
+      {"network.follower_keys", &network.follower_keys,
+       "The public keys of the followers that may connect. SIGHUP reloads it."},
       {"network.follower_bytes_per_s",
        refer_to_integer(config.follower.forwarded_bytes_per_s, ForwardedRequests::kMaxBytes),
        "The rate of requests that one follower may forward. Further ones are refused."},
       {"network.upstream_keys", &config.follower.upstream_keys,
        "If not empty, this node is a follower of the validators with these public keys, in order of preference."},
+      {"network.upstream_followers", &config.upstream_followers,
+       "If not empty, this node is a follower of these followers, each as PUBLIC_KEY@host:port. It prefers them to "
+       "network.upstream_keys."},
       {"network.max_control_queue_bytes",
        refer_to_integer(network.max_control_queue_bytes, 2 * kMaxControlMessageBytes),
        "Unsent consensus messages for one peer. Beyond it the link is closed and dialled again."},
@@ -73,6 +82,8 @@ std::vector<Setting> list_consensus_settings(consensus::Options& consensus) {
   return {
       {"consensus.use_hand_over", &consensus.use_hand_over,
        "Whether this validator hands the rest of its term to a faster one while it is slow or distant."},
+      {"consensus.use_early_proposals", &consensus.use_early_proposals,
+       "Whether this validator, on a wide-area network, sends its next block before the previous one is certified."},
       {"consensus.max_round_processing_ms", refer_to_integer(consensus.max_round_processing_ms),
        "If rounds take longer than this beyond two round trips, this validator pauses for the excess between its "
        "proposals."},

@@ -4,9 +4,9 @@
 
 namespace furrow::node {
 
-// An unsigned member of NodeConfig with its permitted range.
+// An integer member of NodeConfig with its permitted range.
 struct IntegerReference {
-  std::variant<std::uint32_t*, std::uint64_t*> value;
+  std::variant<std::uint32_t*, std::uint64_t*, std::int64_t*> value;
   std::int64_t min = 1;
   std::int64_t max = std::int64_t{1} << 50U;
 };
@@ -15,7 +15,8 @@ struct IntegerReference {
 struct Setting {
   std::string_view key;  // "name" or "section.name".
   std::variant<IntegerReference, bool*, std::filesystem::path*, std::optional<std::filesystem::path>*, LogLevel*,
-               network::Address*, std::vector<PublicKey>*, std::vector<gateway::AddressRange>*>
+               network::Address*, std::vector<PublicKey>*, std::vector<gateway::AddressRange>*,
+               std::vector<network::UpstreamFollower>*>
       target;
   std::string_view description;
 };

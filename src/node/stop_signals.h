@@ -28,4 +28,23 @@ class StopSignals {
   bool has_arrived_ = false;
 };
 
+// The same for SIGHUP.
+class ReloadSignal {
+ public:
+  ReloadSignal() {
+    sigemptyset(&signals_);
+    sigaddset(&signals_, SIGHUP);
+    pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  // Returns true if it has arrived since the last call.
+  [[nodiscard]] bool take_signal() const {
+    const timespec timeout{};
+    return sigtimedwait(&signals_, nullptr, &timeout) > 0;
+  }
+
+ private:
+  sigset_t signals_{};
+};
+
 }  // namespace furrow::node

@@ -1,1 +1,1 @@
-furrow_add_library(protocol DEPENDS furrow_common furrow_crypto furrow_exchange_api furrow_json)
+furrow_add_library(protocol DEPENDS furrow_common furrow_crypto furrow_exchange_api furrow_json furrow_state)

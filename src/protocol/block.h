@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/genesis.h"
+#include "protocol/change.h"
 #include "protocol/hashed.h"
 
 namespace furrow {
@@ -58,8 +58,9 @@ struct BlockContent {
   // The validator that leads the rest of the term, or in a term's second-to-last block, the next term.
   std::optional<PeerIndex> successor;
   std::uint32_t self_demotion_term_count = 0;  // In blocks of rules version 2 only, in the place of `successor`.
+  std::optional<EpochEnd> epoch_end;           // Present in a closing block.
   FURROW_RECORD(BlockContent, rules_version, height, time_ms, proposer, parent_height, parent_id, batches, successor,
-                self_demotion_term_count)
+                self_demotion_term_count, epoch_end)
 
   [[nodiscard]] std::size_t get_payload_bytes() const {
     std::size_t total = 0;
@@ -74,13 +75,20 @@ struct BlockContent {
 };
 
 // A zero byte, then the members up to `successor`. A block of an earlier rules version keeps the encoding, and so the
-// id, of that version.
+// id, of that version. A closing block has a second zero byte and its EpochEnd before those members.
 template <>
 struct Codec<BlockContent> {
   static void write(Writer& writer, const BlockContent& block);
   static void read(Reader& reader, BlockContent& block);
 };
 using Block = Hashed<BlockContent>;
+
+// Ends an epoch: its closing block, and a certificate of that epoch that commits it.
+struct EpochProof {
+  Block block;
+  QuorumCertificate certificate;
+  FURROW_RECORD(EpochProof, block, certificate)
+};
 
 // `declared` is an element of block.batches, and `actual` is make_batch_reference() of the batch.
 [[nodiscard]] bool is_declared_correctly(const BlockContent& block, const BatchReference& declared,

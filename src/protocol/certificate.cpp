@@ -35,20 +35,25 @@ Height TimeoutCertificate::get_highest_qc_height() const {
 }
 
 Hash hash_proposal(const Chain& chain, Height height, const Hash& block_id) {
-  return hash_values(Domain::proposal, chain.get_id(), height, block_id);
+  return hash_values(Domain::proposal, chain.get_epoch().id, height, block_id);
 }
 
-Hash hash_vote(const Chain& chain, const VoteData& data) { return hash_values(Domain::vote, chain.get_id(), data); }
+Hash hash_vote(const Chain& chain, const VoteData& data) {
+  return hash_values(Domain::vote, chain.get_epoch().id, data);
+}
 
 Hash hash_timeout(const Chain& chain, Term term, Height highest_qc_height) {
-  return hash_values(Domain::timeout, chain.get_id(), term, highest_qc_height);
+  return hash_values(Domain::timeout, chain.get_epoch().id, term, highest_qc_height);
 }
 
 Hash hash_hand_over(const Chain& chain, Term term, PeerIndex successor) {
-  return hash_values(Domain::hand_over, chain.get_id(), term, successor);
+  return hash_values(Domain::hand_over, chain.get_epoch().id, term, successor);
 }
 
-QuorumCertificate make_genesis_certificate(const Chain& chain) { return {.data = {.block_id = chain.get_id()}}; }
+QuorumCertificate make_genesis_certificate(const Chain& chain) {
+  const Epoch& epoch = chain.get_epoch();
+  return {.data = {.height = epoch.root_height, .block_id = epoch.id, .demotions = epoch.demotions}};
+}
 
 Result<void> verify_certificate(const Chain& chain, const crypto::Verifier& verifier,
                                 const QuorumCertificate& certificate) {

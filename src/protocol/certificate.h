@@ -11,13 +11,9 @@ inline constexpr PeerIndex kAnySuccessor = std::numeric_limits<PeerIndex>::max()
 // As Demotion::validator, plus a validator's index: that validator is the successor for the term before `until_term`.
 inline constexpr PeerIndex kNextSuccessorBase = 32'768;
 static_assert(kNextSuccessorBase >= kMaxValidatorCount && kNextSuccessorBase + kMaxValidatorCount <= kAnySuccessor);
-
-// A validator that is left out of the leader schedule before `until_term`.
-struct Demotion {
-  PeerIndex validator = 0;
-  Term until_term;
-  FURROW_RECORD(Demotion, validator, until_term)
-};
+// As Demotion::validator, in the last entry: the block is a closing block or descends from one, whose height is in
+// `until_term`.
+inline constexpr PeerIndex kClosingMarker = kNextSuccessorBase - 1;
 
 // What a vote signs. Every field is a function of the block and its ancestors, so honest votes for a block are equal.
 struct VoteData {
@@ -28,6 +24,11 @@ struct VoteData {
   // Present if a certificate for this block satisfies the commit rule: the header of the block that it commits.
   std::optional<ExecutionHeader> committed_header;
   FURROW_RECORD(VoteData, height, block_id, proposer, demotions, committed_header)
+
+  [[nodiscard]] std::optional<Height> find_closing_height() const {
+    if (demotions.empty() || demotions.back().validator != kClosingMarker) return std::nullopt;
+    return Height{demotions.back().until_term.value};
+  }
 };
 
 struct ValidatorSignature {
@@ -41,6 +42,11 @@ struct QuorumCertificate {
   VoteData data;
   std::vector<ValidatorSignature> signatures;
   FURROW_RECORD(QuorumCertificate, data, signatures)
+
+  // Whether it commits a closing block, and so ends its epoch.
+  [[nodiscard]] bool is_closing() const {
+    return data.committed_header && data.find_closing_height() == data.committed_header->height;
+  }
 
   // The height that this certificate commits, or 0.
   [[nodiscard]] Height get_committed_height() const {
@@ -70,6 +76,7 @@ struct TimeoutCertificate {
 [[nodiscard]] Hash hash_timeout(const Chain& chain, Term term, Height highest_qc_height);
 [[nodiscard]] Hash hash_hand_over(const Chain& chain, Term term, PeerIndex successor);
 
+// The certificate without signatures for the block on which the epoch of `chain` starts.
 [[nodiscard]] QuorumCertificate make_genesis_certificate(const Chain& chain);
 
 [[nodiscard]] Result<void> verify_certificate(const Chain& chain, const crypto::Verifier& verifier,

@@ -3,6 +3,7 @@
 #include "exchange_api/queries.h"
 #include "protocol/error_code.h"
 #include "protocol/proof.h"
+#include "protocol/state_proof.h"
 
 // The messages of the client API. A binary WebSocket message holds one encoded ClientFrame or ServerFrame; text
 // messages and HTTP bodies hold their JSON form. docs/api.md specifies them. The variants are on the wire: append only.
@@ -55,7 +56,36 @@ struct PriceStream {
   FURROW_RECORD(PriceStream, market)
 };
 
-using Stream = std::variant<AccountStream, BookStream, TradeStream, PriceStream>;
+// A StateFrame at once, and then one per `interval_ms` of block time, rounded up to a multiple of 250.
+struct StateStream {
+  static constexpr std::string_view kName = "state";
+  exchange::StateQuery query;
+  std::uint32_t interval_ms = 0;
+  FURROW_RECORD(StateStream, query, interval_ms)
+};
+
+// A CandleFrame at once, and then one per 250 ms of block time.
+struct CandleStream {
+  static constexpr std::string_view kName = "candles";
+  exchange::MarketId market;
+  std::string interval = "1m";
+  FURROW_RECORD(CandleStream, market, interval)
+};
+
+// A StreamFrame for every block, with all its events, or else with the proof of all its pages.
+struct BlockStream {
+  static constexpr std::string_view kName = "blocks";
+  FURROW_RECORD(BlockStream)
+};
+
+// Every WithdrawalRecorded.
+struct WithdrawalStream {
+  static constexpr std::string_view kName = "withdrawals";
+  FURROW_RECORD(WithdrawalStream)
+};
+
+using Stream = std::variant<AccountStream, BookStream, TradeStream, PriceStream, StateStream, CandleStream, BlockStream,
+                            WithdrawalStream>;
 
 // Replaces the connection's subscription to the same stream, if it has one.
 struct SubscribeFrame {
@@ -216,8 +246,41 @@ struct FinalityFrame {
   FURROW_RECORD(FinalityFrame, finality)
 };
 
-using ServerFrame =
-    std::variant<AcceptedFrame, RefusedFrame, PendingFrame, RetractedFrame, CommittedFrame, ExpiredFrame, UnknownFrame,
-                 SubscribedFrame, StreamFrame, PendingStreamFrame, UnsubscribedFrame, FinalityFrame>;
+// One part of the proof of the answer to `query`, against the header that `finality` proves.
+struct StateFrame {
+  static constexpr std::string_view kName = "state";
+  exchange::StateQuery query;
+  FinalityProof finality;
+  StateProof proof;
+  FURROW_RECORD(StateFrame, query, finality, proof)
+};
+
+// The fills on one market's book in one interval. `notional` is the sum of price * quantity.
+struct Candle {
+  UnixTimeMs open_time_ms = 0;
+  exchange::Price open;
+  exchange::Price high;
+  exchange::Price low;
+  exchange::Price close;
+  exchange::Quantity volume;
+  exchange::Amount notional = 0;
+  std::uint64_t trade_count = 0;
+  FURROW_RECORD(Candle, open_time_ms, open, high, low, close, volume, notional, trade_count)
+};
+
+// Unverified: the candles of the previous and of the open interval, if they have trades.
+struct CandleFrame {
+  static constexpr std::string_view kName = "candles";
+  Stream stream;
+  Height height;
+  UnixTimeMs time_ms = 0;
+  bool is_complete = false;  // Otherwise a candle is omitted because the node cannot read all its blocks.
+  std::vector<Candle> candles;
+  FURROW_RECORD(CandleFrame, stream, height, time_ms, is_complete, candles)
+};
+
+using ServerFrame = std::variant<AcceptedFrame, RefusedFrame, PendingFrame, RetractedFrame, CommittedFrame,
+                                 ExpiredFrame, UnknownFrame, SubscribedFrame, StreamFrame, PendingStreamFrame,
+                                 UnsubscribedFrame, FinalityFrame, StateFrame, CandleFrame>;
 
 }  // namespace furrow

@@ -20,6 +20,7 @@ enum class Domain : std::uint8_t {
   leader_schedule = 25,
   batch_relay = 26,
   hand_over = 27,
+  change = 28,
 };
 
 [[nodiscard]] inline Hash hash_in_domain(Domain domain, ByteView encoded) {

@@ -14,6 +14,8 @@ BOOST_DEFINE_ENUM_CLASS(ErrorCode,
                         // The connection.
                         slow_reader, too_many_subscriptions,
                         // The validator's condition.
-                        clock_skew)
+                        clock_skew,
+                        // The input.
+                        superseded)
 
 }  // namespace furrow

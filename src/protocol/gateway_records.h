@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/bounded_vector.h"
+#include "protocol/consensus_records.h"
 #include "protocol/proof.h"
 
 // The records with which a node that is behind the chain gets its clients' results from a current validator.
@@ -45,11 +46,29 @@ struct HeightRequest {
 
 struct HeightResponse {
   std::uint64_t poll_id = 0;
-  // The highest commit of which the sender knows. Absent if the sender is not current.
+  // The highest commit of which the sender knows.
   std::optional<Height> committed_height;
-  FURROW_RECORD(HeightResponse, poll_id, committed_height)
+  // At least that, and the sender has voted to commit no later block with events. Absent during its start-up query.
+  // A follower gets the height of a state that a poll has confirmed in both fields, or neither.
+  std::optional<Height> executed_height;
+  FURROW_RECORD(HeightResponse, poll_id, committed_height, executed_height)
 };
 
-using GatewayPeerMessage = std::variant<ReceiptRequest, ReceiptResponse, ReceiptRefusal, HeightRequest, HeightResponse>;
+// Between validators, when a link opens and on each change: the sender's `voting` field of /v1/status.
+struct VotingStatus {
+  bool is_voting = false;
+  std::string version;  // Of the sender's program.
+  FURROW_RECORD(VotingStatus, is_voting, version)
+};
+
+// To every peer when the sender first holds it, and on each new link, until the accused key is replaced.
+struct EvidenceReport {
+  EpochNumber epoch = 0;  // In which the statements were signed.
+  Equivocation equivocation;
+  FURROW_RECORD(EvidenceReport, epoch, equivocation)
+};
+
+using GatewayPeerMessage = std::variant<ReceiptRequest, ReceiptResponse, ReceiptRefusal, HeightRequest, HeightResponse,
+                                        VotingStatus, EvidenceReport>;
 
 }  // namespace furrow

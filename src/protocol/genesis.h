@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,11 +25,9 @@ using Term = StrongInteger<struct TermTag, std::uint64_t>;
 // kRulesVersion only. docs/upgrading.md describes the mechanism.
 using RulesVersion = std::uint32_t;
 inline constexpr RulesVersion kFirstRulesVersion = 1;
-// The versions from this one on share the layout of the state and the genesis format, so they need no conversion.
-inline constexpr RulesVersion kStateLayoutRulesVersion = 3;
-inline constexpr RulesVersion kRulesVersion = 4;
+inline constexpr RulesVersion kRulesVersion = 5;
 
-inline constexpr std::uint32_t kGenesisFormatVersion = 3;
+inline constexpr std::uint32_t kGenesisFormatVersion = 4;
 inline constexpr std::uint32_t kDefaultMinBlockIntervalMs = 5;
 inline constexpr std::size_t kMinValidatorCount = 4;
 inline constexpr std::size_t kMaxValidatorCount = 1000;
@@ -39,7 +40,10 @@ BOOST_DEFINE_ENUM_CLASS(CommitRule, three_chain, two_chain)
 struct GenesisValidator {
   std::string name;
   PublicKey public_key;
-  FURROW_RECORD(GenesisValidator, name, public_key)
+  std::optional<PublicKey> operator_key;  // Signs changes. If absent, `public_key` does.
+  FURROW_RECORD(GenesisValidator, name, public_key, operator_key)
+
+  [[nodiscard]] const PublicKey& get_operator_key() const { return operator_key ? *operator_key : public_key; }
 };
 
 // Everything that all validators must agree on. Network addresses are node configuration, so they can change.
@@ -77,16 +81,46 @@ struct Genesis {
 // Hashes the canonical form of the JSON `document`, so that a client needs no schema of the parameters.
 [[nodiscard]] Hash compute_chain_id(std::uint32_t format_version, std::string_view document);
 
-// A valid genesis and the values derived from it. Immutable.
+// A validator that is left out of the leader schedule before `until_term`.
+struct Demotion {
+  PeerIndex validator = 0;
+  Term until_term;
+  FURROW_RECORD(Demotion, validator, until_term)
+};
+
+using EpochNumber = std::uint64_t;
+
+// Where an epoch starts, and what the earlier changes have set besides the members of Genesis.
+struct Epoch {
+  struct SoleChanges {
+    std::uint64_t count = 0;
+    UnixTimeMs refill_time_ms = 0;  // From then on, the operator has its whole burst of changes again.
+  };
+
+  EpochNumber number = 0;
+  // The id and height of the previous epoch's closing block. Epoch 0 has the chain id and height 0.
+  Hash id;
+  Height root_height;
+  Term first_term;
+  std::vector<Demotion> demotions;
+  std::uint64_t quorum_change_count = 0;
+  std::map<PeerIndex, SoleChanges> sole_changes;
+  std::map<PeerIndex, std::string> addresses;  // They override the peers file.
+};
+
+// A chain's configuration in one epoch: a valid genesis with all earlier changes applied, and the derived values.
 class Chain {
  public:
   explicit Chain(Genesis genesis);
   // A chain that an earlier release created. `genesis` holds its parameters in their current form.
   Chain(Genesis genesis, const Hash& id, std::string document, RulesVersion initial_rules_version);
+  // The chain of `earlier` in another epoch.
+  Chain(const Chain& earlier, Genesis configuration, Epoch epoch);
 
+  [[nodiscard]] const Epoch& get_epoch() const { return epoch_; }
   [[nodiscard]] const Genesis& get_genesis() const { return genesis_; }
   // The JSON text of the genesis file without "chain_id", in the format_version in which the chain was created.
-  [[nodiscard]] const std::string& get_document() const { return document_; }
+  [[nodiscard]] const std::string& get_document() const { return *document_; }
   // The rules version of the state at height 0.
   [[nodiscard]] RulesVersion get_initial_rules_version() const { return initial_rules_version_; }
   // The digest of the document, as in docs/encoding.md. It is also the block id of height 0.
@@ -96,6 +130,7 @@ class Chain {
   [[nodiscard]] std::size_t get_quorum_size() const { return get_validator_count() - get_max_faulty_count(); }
   [[nodiscard]] bool is_validator(PeerIndex index) const { return index < get_validator_count(); }
   [[nodiscard]] const PublicKey& get_public_key(PeerIndex index) const { return genesis_.validators[index].public_key; }
+  [[nodiscard]] std::optional<PeerIndex> find_validator(const PublicKey& public_key) const;
   [[nodiscard]] Duration get_block_interval() const { return std::chrono::milliseconds{genesis_.block_interval_ms}; }
   [[nodiscard]] Duration get_min_block_interval() const {
     return std::chrono::milliseconds{genesis_.min_block_interval_ms};
@@ -110,8 +145,9 @@ class Chain {
  private:
   Genesis genesis_;
   Hash id_;
-  std::string document_;
+  std::shared_ptr<const std::string> document_;
   RulesVersion initial_rules_version_;
+  Epoch epoch_;
 };
 
 }  // namespace furrow

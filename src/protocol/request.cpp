@@ -28,12 +28,14 @@ std::optional<RequestDefect> check_request_form(ByteView encoded_request, Signed
   read_value(reader, request);
   if (reader.has_failed() || reader.get_remaining_size() != 0) return RequestDefect::invalid_encoding;
   if (request.body.actions.empty()) return RequestDefect::no_actions;
-  if (request.body.actions.size() > exchange::kMaxActionsPerRequest) return RequestDefect::too_many_actions;
+  if (exchange::get_payload_actions(request.body).size() > exchange::kMaxActionsPerRequest)
+    return RequestDefect::too_many_actions;
+  if (exchange::has_invalid_sequence(request.body)) return RequestDefect::invalid_sequence;
   return std::nullopt;
 }
 
 bool is_system_key(const exchange::ExchangeConfig& config, const PublicKey& key) {
-  return key == config.bridge_key || std::ranges::find(config.oracle_keys, key) != config.oracle_keys.end();
+  return config.is_bridge_key(key) || std::ranges::find(config.oracle_keys, key) != config.oracle_keys.end();
 }
 
 Hash compute_request_digest(const Hash& chain_id, ByteView encoded_request) {

@@ -26,7 +26,7 @@ struct SignedRequest {
 
 // The rules of a request's validity that need no state. The gateway refuses what execution would skip.
 
-BOOST_DEFINE_ENUM_CLASS(RequestDefect, too_many_bytes, invalid_encoding, no_actions, too_many_actions)
+BOOST_DEFINE_ENUM_CLASS(RequestDefect, too_many_bytes, invalid_encoding, no_actions, too_many_actions, invalid_sequence)
 
 // Returns nothing if `encoded_request` is well-formed. Unless the defect is too_many_bytes or invalid_encoding,
 // `request` receives the decoded value.

@@ -18,8 +18,6 @@ struct CommittedBlock {
 
 inline constexpr std::size_t kMaxSyncResponseBytes = 2 * kMebibyte;
 inline constexpr std::size_t kMaxHeadersPerResponse = 16384;
-// A gap of fewer heights calls for a snapshot only by its bytes.
-inline constexpr std::uint64_t kMinSnapshotGapHeights = 512;
 inline constexpr std::size_t kMaxSpansPerRequest = 1024;
 inline constexpr std::size_t kMaxFollowingResults = 512;
 inline constexpr std::size_t kMaxHistoryRanges = 1024;
@@ -84,12 +82,15 @@ struct GapRequest {
   FURROW_RECORD(GapRequest, after_height)
 };
 
-// The maximum value if the peer lacks some of those blocks.
 struct GapResponse {
+  // The value of `gap_bytes` if the peer lacks some of those blocks.
+  static constexpr std::uint64_t kUnavailableBytes = std::numeric_limits<std::uint64_t>::max();
+
   std::uint64_t gap_bytes = 0;
   RetentionLimits retention;
-  bool is_snapshot_cheaper = false;  // Than the replay of those blocks.
-  FURROW_RECORD(GapResponse, gap_bytes, retention, is_snapshot_cheaper)
+  Height executed_height;
+  std::uint64_t snapshot_bytes = 0;  // The size of the peer's snapshot file, or 0 if it has none.
+  FURROW_RECORD(GapResponse, gap_bytes, retention, executed_height, snapshot_bytes)
 };
 
 // Asks which of the heights in `gaps` the peer can serve.
@@ -237,7 +238,22 @@ struct SyncResponse {
   FURROW_RECORD(SyncResponse, request_id, body)
 };
 
+// Asks for an EpochReport with the proofs that end `first_epoch` and the later epochs.
+struct EpochQuery {
+  EpochNumber first_epoch = 0;
+  FURROW_RECORD(EpochQuery, first_epoch)
+};
+
+// After epoch 0, it is also sent on each new link and at each epoch's start, before any certificate of that epoch.
+struct EpochReport {
+  static constexpr std::size_t kTargetBytes = 256 * kKibibyte;
+  EpochNumber latest_epoch = 0;
+  EpochNumber first_epoch = 0;  // The one that the first of `proofs` ends.
+  BoundedVector<EpochProof, 1024> proofs;
+  FURROW_RECORD(EpochReport, latest_epoch, first_epoch, proofs)
+};
+
 using SyncPeerMessage = std::variant<CommitQuery, CommitAnnouncement, SnapshotQuery, SnapshotOffer, SyncRequest,
-                                     SyncResponse, SnapshotRenewal, SnapshotWithdrawal>;
+                                     SyncResponse, SnapshotRenewal, SnapshotWithdrawal, EpochQuery, EpochReport>;
 
 }  // namespace furrow

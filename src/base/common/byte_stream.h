@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/describe/enum.hpp>
 #include <cstdint>
 #include <cstring>
@@ -24,6 +25,13 @@ class Writer {
     for (; value >= 0x80; value >>= 7U) *end++ = static_cast<std::uint8_t>(value | 0x80U);
     *end++ = static_cast<std::uint8_t>(value);
     size_ += static_cast<std::size_t>(end - begin);
+  }
+
+  // Inserts `value` before the bytes that were written from `offset` on.
+  void insert_varint(std::size_t offset, std::uint64_t value) {
+    const std::size_t previous_size = size_;
+    write_varint(value);
+    std::rotate(buffer_.data() + offset, buffer_.data() + previous_size, buffer_.data() + size_);
   }
 
   void write_bytes(ByteView bytes) {

@@ -54,6 +54,7 @@ template <typename T>
 }
 
 // Calls visit(const T&) for each value of a concatenation. Returns false if the bytes are malformed.
+// Skips the unknown alternatives of a variant with an ExtensibleVariantCodec.
 template <typename T, typename Visitor>
 bool for_each_encoded(ByteView bytes, Visitor&& visit) {
   // Each value's address depends on the previous value, so uncached bytes would cost one memory latency per value.
@@ -65,6 +66,9 @@ bool for_each_encoded(ByteView bytes, Visitor&& visit) {
     const std::uintptr_t address = std::bit_cast<std::uintptr_t>(reader.get_position()) + kPrefetchDistanceBytes;
     __builtin_prefetch(std::bit_cast<const void*>(address));
     __builtin_prefetch(std::bit_cast<const void*>(address + 64));
+    if constexpr (requires { Codec<T>::skip_unknown_value(reader); }) {
+      if (Codec<T>::skip_unknown_value(reader)) continue;
+    }
     read_value(reader, value);
     if (!reader.has_failed()) visit(std::as_const(value));
   }

@@ -16,6 +16,17 @@ namespace furrow {
 template <typename T>
 concept Record = boost::describe::has_describe_members<T>::value;
 
+template <typename T>
+struct MemberTypeOf {
+  template <typename Descriptor>
+  using Type = std::remove_cvref_t<decltype(std::declval<T>().*Descriptor::pointer)>;
+};
+
+// The list of the types of a record's serialized members, in order.
+template <Record T>
+using MemberTypes = boost::mp11::mp_transform<MemberTypeOf<T>::template Type,
+                                              boost::describe::describe_members<T, boost::describe::mod_public>>;
+
 // Calls visit(name, member) for each serialized member of `record`, in order.
 template <typename T, typename Visitor>
 constexpr void for_each_member(T& record, Visitor&& visit) {

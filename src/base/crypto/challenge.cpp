@@ -16,9 +16,13 @@ std::vector<Sha512Digest> hash_challenges(std::span<const SignatureCheck* const>
     std::memcpy(prefix.data() + kPointBytes, check->public_key->data(), kPointBytes);
     messages.push_back({prefix, check->message});
   }
-  std::vector<Sha512Digest> digests(checks.size());
+  return hash_messages(messages);
+}
+
+std::vector<Sha512Digest> hash_messages(std::span<const PrefixedMessage> messages) {
+  std::vector<Sha512Digest> digests(messages.size());
 #ifdef FURROW_KERNEL_AVX2
-  for (std::size_t index = 0; index < checks.size(); ++index) {
+  for (std::size_t index = 0; index < messages.size(); ++index) {
     SHA512_CTX context;
     SHA512_Init(&context);
     for (const ByteView part : {messages[index].prefix, messages[index].body})

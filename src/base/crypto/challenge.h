@@ -13,5 +13,6 @@ inline constexpr std::size_t kPointBytes = 32;
 
 // Returns SHA-512(R || A || M) of each check.
 [[nodiscard]] std::vector<Sha512Digest> hash_challenges(std::span<const SignatureCheck* const> checks);
+[[nodiscard]] std::vector<Sha512Digest> hash_messages(std::span<const PrefixedMessage> messages);
 
 }  // namespace furrow::crypto::FURROW_KERNEL

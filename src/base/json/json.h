@@ -52,6 +52,10 @@ class Parser {
       const auto parsed = json.is_string() ? T::parse_hex(json.get_string()) : std::nullopt;
       if (parsed) value = *parsed;
       return parsed || set_error(fmt::format("expected {} hexadecimal digits", 2 * T::size()));
+    } else if constexpr (InlineByteString<T>) {
+      Bytes bytes;
+      return read_value(json, bytes) &&
+             (value.try_assign(bytes) || set_error(fmt::format("expected at most {} bytes", T::kInlineCapacity)));
     } else if constexpr (kIsInstance<T, std::optional>) {
       value.reset();
       return json.is_null() || read_value(json, value.emplace());

@@ -30,6 +30,8 @@ inline constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
 
 template <typename T>
 concept HexadecimalArray = requires(std::string_view text) { T::parse_hex(text); };
+template <typename T>
+concept InlineByteString = requires { T::kInlineCapacity; };
 // A shared record with a digest, which is represented by the record alone.
 template <typename T>
 concept DigestWrapper = requires(const T& wrapper) { *wrapper, wrapper.get_digest(); };
@@ -54,7 +56,7 @@ class TextWriter {
       write_value(value.value);
     } else if constexpr (std::convertible_to<T, std::string_view>) {
       write_string(value);
-    } else if constexpr (detail::HexadecimalArray<T>) {
+    } else if constexpr (detail::HexadecimalArray<T> || detail::InlineByteString<T>) {
       write_hexadecimal(value.get_view());
     } else if constexpr (std::same_as<T, Bytes> || std::same_as<T, ByteView>) {
       write_hexadecimal(value);

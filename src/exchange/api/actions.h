@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <variant>
 #include <vector>
@@ -26,7 +27,6 @@ struct PlaceOrder {
   FURROW_RECORD(PlaceOrder, market, side, price, quantity, client_order_id, time_in_force, is_reduce_only, good_till_ms)
 };
 
-// If no such order is open, one that arrives before this request's expiry_ms is rejected.
 struct CancelOrder {
   static constexpr std::string_view kName = "cancel_order";
   ClientOrderId client_order_id;
@@ -75,6 +75,7 @@ struct Withdraw {
   FURROW_RECORD(Withdraw, amount)
 };
 
+// Creates the recipient's account if it has none.
 struct Transfer {
   static constexpr std::string_view kName = "transfer";
   PublicKey recipient;
@@ -131,10 +132,103 @@ struct FundInsurance {
   FURROW_RECORD(FundInsurance, amount)
 };
 
-using Action = std::variant<PlaceOrder, CancelOrder, ReplaceOrder, CancelOrderById, CancelAll, ScheduleCancelAll,
-                            Deposit, Withdraw, Transfer, AddTradeKey, RevokeTradeKey, UpdateOraclePrices,
-                            CancelAllInMarket, DepositOnce, FundInsurance>;
+// As a request's last action, makes it part of the session of its account, signer and nonce. The request executes only
+// if after <= the number of the session's last executed request < number.
+struct Sequence {
+  static constexpr std::string_view kName = "sequence";
+  std::uint64_t number = 0;
+  std::uint64_t after = 0;
+  FURROW_RECORD(Sequence, number, after)
+};
 
+inline constexpr std::uint32_t kDefaultLossLimitPpm = 100'000;
+inline constexpr std::uint32_t kNoLossLimitPpm = 1'000'000;
+
+// Signed by the owner key. Sets the share of the equity that the trade keys' fills may lose in a day, and refills their
+// budget.
+struct SetTradeKeyLossLimit {
+  static constexpr std::string_view kName = "set_trade_key_loss_limit";
+  std::uint32_t loss_limit_ppm = 0;
+  FURROW_RECORD(SetTradeKeyLossLimit, loss_limit_ppm)
+};
+
+// A Transfer that is rejected if the recipient has no account, so a mistyped key loses nothing.
+struct TransferToExistingAccount {
+  static constexpr std::string_view kName = "transfer_to_existing_account";
+  PublicKey recipient;
+  Amount amount = 0;
+  FURROW_RECORD(TransferToExistingAccount, recipient, amount)
+};
+
+// A Withdraw that names where the bridge pays. Signed by the owner key.
+struct WithdrawTo {
+  static constexpr std::string_view kName = "withdraw_to";
+  Amount amount = 0;
+  Bytes destination;  // From 1 to kMaxDestinationBytes, which only the bridge interprets.
+  FURROW_RECORD(WithdrawTo, amount, destination)
+};
+
+inline constexpr std::uint32_t kDefaultMaxSlippagePpm = 10'000;
+
+// Waits outside the book until the mark price reaches trigger_price. It then becomes a good_till_cancel order at
+// limit_price or, without that, an immediate_or_cancel order within max_slippage_ppm of the mark price.
+struct PlaceTriggerOrder {
+  static constexpr std::string_view kName = "place_trigger_order";
+  MarketId market;
+  Side side{};
+  TriggerKind kind{};
+  Price trigger_price;
+  ClientOrderId client_order_id;
+  std::optional<Quantity> quantity;  // If absent, the position when it fires. That needs is_reduce_only.
+  std::optional<Price> limit_price;
+  std::uint32_t max_slippage_ppm = kDefaultMaxSlippagePpm;
+  bool is_reduce_only = true;
+  FURROW_RECORD(PlaceTriggerOrder, market, side, kind, trigger_price, client_order_id, quantity, limit_price,
+                max_slippage_ppm, is_reduce_only)
+};
+
+// Cancels a trigger order, or the resting order that it has become. No other cancel removes a trigger order.
+struct CancelTriggerOrder {
+  static constexpr std::string_view kName = "cancel_trigger_order";
+  ClientOrderId client_order_id;
+  FURROW_RECORD(CancelTriggerOrder, client_order_id)
+};
+
+// A reduce-only trigger order for the lots that its entry order has filled.
+struct ExitOrder {
+  TriggerKind kind{};
+  Price trigger_price;
+  ClientOrderId client_order_id;
+  std::optional<Price> limit_price;
+  std::uint32_t max_slippage_ppm = kDefaultMaxSlippagePpm;
+  FURROW_RECORD(ExitOrder, kind, trigger_price, client_order_id, limit_price, max_slippage_ppm)
+};
+
+// An entry order with a stop-loss, a take-profit or one of each. Either all are placed, or none.
+struct PlaceBracketOrder {
+  static constexpr std::string_view kName = "place_bracket_order";
+  MarketId market;
+  Side side{};
+  TimeInForce time_in_force{};
+  Price price;
+  Quantity quantity;
+  ClientOrderId client_order_id;
+  UnixTimeMs good_till_ms = 0;
+  std::vector<ExitOrder> exits;
+  FURROW_RECORD(PlaceBracketOrder, market, side, price, quantity, client_order_id, exits, time_in_force, good_till_ms)
+
+  [[nodiscard]] PlaceOrder get_entry() const {
+    return {market, side, price, quantity, client_order_id, time_in_force, false, good_till_ms};
+  }
+};
+
+using Action =
+    std::variant<PlaceOrder, CancelOrder, ReplaceOrder, CancelOrderById, CancelAll, ScheduleCancelAll, Deposit,
+                 Withdraw, Transfer, AddTradeKey, RevokeTradeKey, UpdateOraclePrices, CancelAllInMarket, DepositOnce,
+                 FundInsurance, Sequence, SetTradeKeyLossLimit, TransferToExistingAccount, WithdrawTo,
+                 PlaceTriggerOrder, PlaceBracketOrder, CancelTriggerOrder>;
+
+// A Sequence does not count.
 inline constexpr std::size_t kMaxActionsPerRequest = 256;
 
 // The signed content of a request. Its actions run in order, and each succeeds or is rejected by itself.
@@ -152,14 +246,33 @@ struct RequestBody {
   return request.owner ? *request.owner : request.signer;
 }
 
+// Returns null if `request` belongs to no session.
+[[nodiscard]] inline const Sequence* find_sequence(const RequestBody& request) {
+  return request.actions.empty() ? nullptr : std::get_if<Sequence>(&request.actions.back());
+}
+
+// Returns the actions without the request's Sequence. A request of a session that has none is a no-op.
+[[nodiscard]] inline std::span<const Action> get_payload_actions(const RequestBody& request) {
+  return std::span{request.actions}.first(request.actions.size() - (find_sequence(request) != nullptr ? 1 : 0));
+}
+
+// Returns whether a Sequence is not the last action, or does not have after < number.
+[[nodiscard]] inline bool has_invalid_sequence(const RequestBody& request) {
+  const Sequence* const sequence = find_sequence(request);
+  return (sequence != nullptr && sequence->after >= sequence->number) ||
+         std::ranges::any_of(get_payload_actions(request),
+                             [](const Action& action) { return std::holds_alternative<Sequence>(action); });
+}
+
 [[nodiscard]] inline bool is_cancel(const Action& action) {
   return std::holds_alternative<CancelOrder>(action) || std::holds_alternative<CancelOrderById>(action) ||
          std::holds_alternative<CancelAll>(action) || std::holds_alternative<ScheduleCancelAll>(action) ||
-         std::holds_alternative<CancelAllInMarket>(action);
+         std::holds_alternative<CancelAllInMarket>(action) || std::holds_alternative<CancelTriggerOrder>(action);
 }
 
+// True for a no-op too.
 [[nodiscard]] inline bool is_cancel_only(const RequestBody& request) {
-  return std::ranges::all_of(request.actions, is_cancel);
+  return std::ranges::all_of(get_payload_actions(request), is_cancel);
 }
 
 // Returns whether `action` is one of the bridge or of an oracle.
@@ -170,14 +283,17 @@ struct RequestBody {
 
 // Returns how many actions of its account's allowance `action` uses before it executes.
 [[nodiscard]] inline std::size_t get_action_cost(const Action& action) {
+  // A trigger order also pays for the order that it becomes.
+  if (std::holds_alternative<PlaceTriggerOrder>(action)) return 2;
+  if (const auto* bracket = std::get_if<PlaceBracketOrder>(&action)) return 1 + (2 * bracket->exits.size());
   const auto* update = std::get_if<UpdateOraclePrices>(&action);
   return 1 + (update != nullptr ? update->prices.size() : 0);
 }
 
 [[nodiscard]] inline std::size_t get_request_cost(const RequestBody& request) {
   std::size_t cost = 0;
-  for (const Action& action : request.actions) cost += get_action_cost(action);
-  return cost;
+  for (const Action& action : get_payload_actions(request)) cost += get_action_cost(action);
+  return std::max<std::size_t>(cost, 1);
 }
 
 }  // namespace furrow::exchange

@@ -22,7 +22,6 @@ std::optional<Error> check_ranges(std::string_view prefix, std::initializer_list
 }
 
 std::optional<Error> validate_market(const MarketConfig& market, std::size_t index, int collateral_decimals) {
-  constexpr std::int64_t kMaxSymbolSize = 32;
   constexpr std::int64_t kMaxRatePpm = 100'000;
   const int quantity_decimals = collateral_decimals - market.price_decimals;
   return check_ranges(
@@ -37,6 +36,7 @@ std::optional<Error> validate_market(const MarketConfig& market, std::size_t ind
        {"liquidation_fee_ppm", market.liquidation_fee_ppm, market.taker_fee_ppm, kMaxRatePpm},
        {"maker_fee_ppm", market.maker_fee_ppm, -std::int64_t{market.taker_fee_ppm}, market.taker_fee_ppm},
        {"max_funding_rate_ppm", market.max_funding_rate_ppm, 0, kMaxRatePpm},
+       {"oracle_tolerance_ppm", market.oracle_tolerance_ppm, 1, kPartsPerMillion},
        {"price_band_ppm", market.price_band_ppm, 1, kPartsPerMillion},
        {"impact_notional_micros", market.impact_notional_micros, 1, kMaxMicros},
        {"max_open_interest", market.max_open_interest.value, 0, kMaxOpenInterest}});
@@ -77,6 +77,13 @@ std::optional<Error> validate_config(const ExchangeConfig& config) {
   std::set<PublicKey> oracle_keys;
   for (const PublicKey& key : config.oracle_keys) {
     if (!oracle_keys.insert(key).second) return make_error("oracle key={} is repeated", key);
+  }
+  const std::span<const PublicKey> bridge_keys = config.get_bridge_keys();
+  if (auto error = check_ranges("bridge.", {{"keys.size", std::ssize(bridge_keys), 1, kMaxBridgeKeyCount},
+                                            {"threshold", config.get_bridge_threshold(), 1, std::ssize(bridge_keys)}}))
+    return error;
+  for (const PublicKey& key : bridge_keys) {
+    if (std::ranges::count(bridge_keys, key) > 1) return make_error("bridge key={} is repeated", key);
   }
   if (auto error = check_members("resource_prices.", config.resource_prices, 0, kMaxMicros)) return error;
   return check_members("limits.", config.limits, 1, kMaxLimit);

@@ -2,7 +2,9 @@
 
 // The exchange's genesis parameters.
 
+#include <algorithm>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -14,6 +16,8 @@ namespace furrow::exchange {
 
 inline constexpr std::size_t kMaxMarketCount = 4096;
 inline constexpr std::size_t kMaxOracleCount = 32;
+inline constexpr std::size_t kMaxBridgeKeyCount = 32;
+inline constexpr std::size_t kMaxSymbolSize = 32;
 // The largest value of each member of ExchangeLimits. It keeps the tables within the store's address range.
 inline constexpr std::uint32_t kMaxLimit = 25'000'000;
 // The limit on deposits minus withdrawals, including the initial insurance fund.
@@ -38,16 +42,16 @@ struct MarketConfig {
   std::int32_t price_band_ppm = 100'000;           // No incoming order fills further from the oracle price.
   Micros impact_notional_micros = 10'000'000'000;  // The book depth at which the funding premium is measured.
   Quantity max_open_interest;                      // The limit on the sum of long positions; 0 for none.
+  std::int32_t oracle_tolerance_ppm = 50'000;      // A report further from the oracle price disputes it.
   FURROW_RECORD(MarketConfig, symbol, price_decimals, quantity_decimals, initial_price, initial_margin_ppm,
                 maintenance_margin_ppm, maker_fee_ppm, taker_fee_ppm, liquidation_fee_ppm, max_funding_rate_ppm,
-                price_band_ppm, impact_notional_micros, max_open_interest)
+                price_band_ppm, impact_notional_micros, max_open_interest, oracle_tolerance_ppm)
 };
 
 // Bounds on memory and on the work of one action and one second.
 struct ExchangeLimits {
   std::uint32_t max_accounts = 8'000'000;
-  std::uint32_t max_orders =
-      25'000'000;  // This and the next limit apply separately to resting orders and recorded cancels.
+  std::uint32_t max_orders = 25'000'000;
   std::uint32_t max_orders_per_account = 1'000'000;
   std::uint32_t max_positions = 25'000'000;
   std::uint32_t max_trade_keys_per_account = 16;
@@ -56,9 +60,10 @@ struct ExchangeLimits {
   std::uint32_t max_bulk_cancels_per_second = 200'000;
   std::uint32_t max_liquidation_steps_per_second = 32'768;
   std::uint32_t max_deposit_ids = 8'000'000;
+  std::uint32_t max_sessions = 1U << 24U;
   FURROW_RECORD(ExchangeLimits, max_accounts, max_orders, max_orders_per_account, max_positions,
                 max_trade_keys_per_account, max_actions_per_second, max_matches_per_order, max_bulk_cancels_per_second,
-                max_liquidation_steps_per_second, max_deposit_ids)
+                max_liquidation_steps_per_second, max_deposit_ids, max_sessions)
 };
 
 // The fee or the capital that an account needs for its share of each limit.
@@ -72,10 +77,18 @@ struct ResourcePrices {
                 collateral_per_action_rate_micros, min_notional_micros)
 };
 
+// A deposit is credited once `threshold` of the `keys` have signed it.
+struct Bridge {
+  std::vector<PublicKey> keys;
+  std::uint8_t threshold = 1;
+  FURROW_RECORD(Bridge, keys, threshold)
+};
+
 struct ExchangeConfig {
   std::uint8_t collateral_decimals = 6;  // One unit of collateral is 10^-collateral_decimals.
   std::vector<MarketConfig> markets;
-  PublicKey bridge_key;
+  PublicKey bridge_key;  // Without `bridge`, the only key that signs deposits.
+  std::optional<Bridge> bridge;
   std::vector<PublicKey> oracle_keys;
   std::uint32_t max_oracle_age_ms = 60'000;
   std::uint32_t funding_interval_ms = 3'600'000;
@@ -90,7 +103,14 @@ struct ExchangeConfig {
 
   // One past the last market of a valid configuration.
   [[nodiscard]] MarketId get_end_market() const { return MarketId{static_cast<std::uint16_t>(markets.size())}; }
-  FURROW_RECORD(ExchangeConfig, collateral_decimals, markets, bridge_key, oracle_keys, max_oracle_age_ms,
+  [[nodiscard]] std::span<const PublicKey> get_bridge_keys() const {
+    return bridge ? std::span{bridge->keys} : std::span{&bridge_key, 1};
+  }
+  [[nodiscard]] std::uint8_t get_bridge_threshold() const { return bridge ? bridge->threshold : 1; }
+  [[nodiscard]] bool is_bridge_key(const PublicKey& key) const {
+    return std::ranges::count(get_bridge_keys(), key) != 0;
+  }
+  FURROW_RECORD(ExchangeConfig, collateral_decimals, markets, bridge_key, bridge, oracle_keys, max_oracle_age_ms,
                 funding_interval_ms, max_stale_seconds, initial_insurance_fund, limits, resource_prices,
                 is_initial_price_tradable, allows_deposit_without_id)
 };

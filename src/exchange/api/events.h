@@ -1,18 +1,22 @@
 #pragma once
 
-// What execution reports. Each action ends with exactly one outcome event, which carries its action_index; the events
-// between two outcomes are effects of the later action. The exchange's own steps emit events without an action.
+// What execution reports. Each action except Sequence ends with exactly one outcome event, which carries its
+// action_index; the events between two outcomes are effects of the later action. The exchange's own steps emit events
+// without an action.
 
 #include <optional>
 #include <string_view>
 #include <variant>
 
 #include "common/bytes.h"
+#include "common/extensible_variant_codec.h"
+#include "common/inline_bytes.h"
 #include "exchange_api/types.h"
 
 namespace furrow::exchange {
 
-// open_interest_limit and withdrawals_suspended occur only in the history of earlier rules versions.
+// already_cancelled, cancel_all_in_progress, open_interest_limit and withdrawals_suspended occur only in the history of
+// earlier rules versions.
 BOOST_DEFINE_FIXED_ENUM_CLASS(RejectReason, std::uint8_t, too_many_actions, unknown_account, unauthorized, rate_limited,
                               unknown_market, invalid_price, invalid_quantity, invalid_time, invalid_amount,
                               duplicate_client_order_id, already_cancelled, cancel_all_in_progress, unknown_order,
@@ -20,17 +24,22 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(RejectReason, std::uint8_t, too_many_actions, unkn
                               insufficient_margin, account_order_limit, exchange_order_limit, open_interest_limit,
                               account_limit, trade_key_limit, duplicate_trade_key, unknown_trade_key, self_transfer,
                               too_many_prices, position_limit, market_stale, price_outside_band, duplicate_deposit,
-                              withdrawals_suspended, deposit_below_entry_fee, below_min_notional)
+                              withdrawals_suspended, deposit_below_entry_fee, below_min_notional, invalid_recipient,
+                              unknown_recipient, invalid_destination, invalid_slippage, invalid_exits,
+                              trigger_price_reached, trigger_order_limit, is_trigger_order, market_halted,
+                              market_delisted)
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(CancelReason, std::uint8_t, requested, replaced, cancel_all, expired, self_trade,
                               reduce_only, liquidation, insufficient_margin, price_outside_band, market_stale,
-                              match_limit, below_min_notional, open_interest_limit)
+                              match_limit, below_min_notional, open_interest_limit, trade_key_loss_limit, order_limit,
+                              entry_ended, exit_fired, market_delisted)
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(FillKind, std::uint8_t, trade, liquidation, deleverage)
 
 // A market that is not active is paused: orders rest, but do not match. It is `stale` without a current oracle price,
 // `mark_lagging` while its mark price is too far from that, and `disputed` while an unanswered oracle report is.
-BOOST_DEFINE_FIXED_ENUM_CLASS(MarketStatus, std::uint8_t, active, stale, mark_lagging, disputed)
+// The operators make it `halted` or `delisted`, and it then accepts no order.
+BOOST_DEFINE_FIXED_ENUM_CLASS(MarketStatus, std::uint8_t, active, stale, mark_lagging, disputed, halted, delisted)
 
 // An account and the number of this event among all events that name the account.
 struct AccountStamp {
@@ -39,7 +48,10 @@ struct AccountStamp {
   FURROW_RECORD(AccountStamp, id, sequence)
 };
 
-// The outcome of PlaceOrder, after its fills. What was neither filled nor left resting is cancelled.
+// The action_index of the OrderPlaced that follows a TriggerOrderFired.
+inline constexpr ActionIndex kNoActionIndex = UINT16_MAX;
+
+// The outcome of PlaceOrder and PlaceBracketOrder, after the fills.
 struct OrderPlaced {
   static constexpr std::string_view kName = "order_placed";
   ActionIndex action_index = 0;
@@ -128,7 +140,8 @@ struct ActionRejected {
   FURROW_RECORD(ActionRejected, action_index, account, reason)
 };
 
-// The outcome of a CancelOrder that found no open order: an order with this id is rejected until expiry_ms.
+// Only in the history of rules versions up to 4: a CancelOrder found no open order, and rejected its id until
+// expiry_ms.
 struct CancelRecorded {
   static constexpr std::string_view kName = "cancel_recorded";
   ActionIndex action_index = 0;
@@ -139,7 +152,6 @@ struct CancelRecorded {
 };
 
 // The outcome of CancelAll. The remaining orders can no longer fill, and later blocks report their cancellation.
-// For a late cancel that exempts orders, their count is an upper bound.
 struct CancelAllAccepted {
   static constexpr std::string_view kName = "cancel_all_accepted";
   ActionIndex action_index = 0;
@@ -215,12 +227,13 @@ struct FundingApplied {
 };
 
 // Follows the cancellations and fills that reduced one position. `equity` and `maintenance_margin` are those before.
+// The liquidation fee is the taker fee of those fills. Before rules version 5 it was a negative insurance_payment.
 struct AccountLiquidated {
   static constexpr std::string_view kName = "account_liquidated";
   AccountStamp account;
   Amount equity = 0;
   Amount maintenance_margin = 0;
-  Amount insurance_payment = 0;  // Added to the account's collateral; negative for the liquidation fee.
+  Amount insurance_payment = 0;  // Added to the account's collateral.
   FURROW_RECORD(AccountLiquidated, account, equity, maintenance_margin, insurance_payment)
 };
 
@@ -249,7 +262,7 @@ struct OrderReduced {
                 resting_quantity)
 };
 
-// A rule other than its price and time in force ended an incoming order. Precedes its OrderPlaced or OrderReplaced.
+// The quantity of an incoming order that neither filled nor rests. Precedes its OrderPlaced or OrderReplaced.
 struct RemainderCancelled {
   static constexpr std::string_view kName = "remainder_cancelled";
   AccountStamp account;
@@ -286,11 +299,127 @@ struct MarketStatusChanged {
   FURROW_RECORD(MarketStatusChanged, market, status, oracle_price)
 };
 
+// Ends the receipt of a request that has a Sequence. No other request of the session with a number above
+// previous_number, and up to that of this request, has executed or will execute.
+struct SessionAdvanced {
+  static constexpr std::string_view kName = "session_advanced";
+  std::uint64_t previous_number = 0;
+  FURROW_RECORD(SessionAdvanced, previous_number)
+};
+
+BOOST_DEFINE_FIXED_ENUM_CLASS(MarketStreamKind, std::uint8_t, trades, prices)
+
+// A block ends with one of these for each market stream that has events in it, so that a client can prove that it has
+// received them all. The stream of all markets has no `market`.
+struct MarketStreamAdvanced {
+  static constexpr std::string_view kName = "market_stream_advanced";
+  MarketStreamKind kind{};
+  std::optional<MarketId> market;
+  std::uint32_t event_count = 0;  // In this block.
+  Height previous_height;         // The latest earlier block with an event of the stream; 0 for none.
+  FURROW_RECORD(MarketStreamAdvanced, kind, market, event_count, previous_height)
+};
+
+struct TradeKeyLossLimitSet {
+  static constexpr std::string_view kName = "trade_key_loss_limit_set";
+  AccountStamp account;
+  ActionIndex action_index = 0;
+  std::uint32_t loss_limit_ppm = 0;
+  FURROW_RECORD(TradeKeyLossLimitSet, account, action_index, loss_limit_ppm)
+};
+
+// A block ends with one of these two for each Withdrawn, and for each Deposited of a DepositOnce. account_id and
+// account_sequence are the stamp of that event.
+struct WithdrawalRecorded {
+  static constexpr std::string_view kName = "withdrawal_recorded";
+  WithdrawalId withdrawal_id;
+  PublicKey owner;
+  InlineBytes<kMaxDestinationBytes> destination;  // `owner` for a Withdraw.
+  Amount amount = 0;
+  AccountId account_id;
+  AccountSequence account_sequence;
+  FURROW_RECORD(WithdrawalRecorded, withdrawal_id, owner, destination, amount, account_id, account_sequence)
+};
+
+struct DepositRecorded {
+  static constexpr std::string_view kName = "deposit_recorded";
+  std::uint64_t deposit_id = 0;
+  PublicKey owner;
+  Amount amount = 0;
+  AccountId account_id;
+  AccountSequence account_sequence;
+  FURROW_RECORD(DepositRecorded, deposit_id, owner, amount, account_id, account_sequence)
+};
+
+struct TriggerOrderInfo {
+  TriggerId trigger_id;
+  ClientOrderId client_order_id;
+  MarketId market;
+  Side side{};
+  TriggerKind kind{};
+  Price trigger_price;
+  std::optional<Quantity> quantity;  // Absent for the whole position. 0 while an exit awaits a fill of its entry.
+  std::optional<Price> limit_price;
+  std::uint32_t max_slippage_ppm = 0;
+  bool is_reduce_only = false;
+  std::optional<ClientOrderId> entry_client_order_id;  // Of an exit.
+  FURROW_RECORD(TriggerOrderInfo, trigger_id, client_order_id, market, side, kind, trigger_price, quantity, limit_price,
+                max_slippage_ppm, is_reduce_only, entry_client_order_id)
+};
+
+// The outcome of PlaceTriggerOrder. An exit's has no action_index, and precedes the fills of its entry.
+struct TriggerOrderPlaced {
+  static constexpr std::string_view kName = "trigger_order_placed";
+  AccountStamp account;
+  std::optional<ActionIndex> action_index;
+  TriggerOrderInfo order;
+  FURROW_RECORD(TriggerOrderPlaced, account, action_index, order)
+};
+
+// An exit's quantity grew with a fill of its entry, or returned to 0 because no position is left.
+struct TriggerOrderResized {
+  static constexpr std::string_view kName = "trigger_order_resized";
+  AccountStamp account;
+  TriggerOrderInfo order;
+  FURROW_RECORD(TriggerOrderResized, account, order)
+};
+
+// It is an outcome if and only if it has an action_index.
+struct TriggerOrderCancelled {
+  static constexpr std::string_view kName = "trigger_order_cancelled";
+  AccountStamp account;
+  std::optional<ActionIndex> action_index;
+  TriggerOrderInfo order;
+  CancelReason reason{};
+  FURROW_RECORD(TriggerOrderCancelled, account, action_index, order, reason)
+};
+
+// The trigger order became an order with its client_order_id. Unless that has a `rejection`, its events follow.
+struct TriggerOrderFired {
+  static constexpr std::string_view kName = "trigger_order_fired";
+  AccountStamp account;
+  TriggerOrderInfo order;
+  Price mark_price;
+  std::optional<RejectReason> rejection;
+  FURROW_RECORD(TriggerOrderFired, account, order, mark_price, rejection)
+};
+
+// The outcome of a DepositOnce that more bridge keys must sign.
+struct DepositApproved {
+  static constexpr std::string_view kName = "deposit_approved";
+  ActionIndex action_index = 0;
+  std::uint64_t deposit_id = 0;
+  std::uint8_t approval_count = 0;  // Including this one.
+  FURROW_RECORD(DepositApproved, action_index, deposit_id, approval_count)
+};
+
 using Event =
     std::variant<OrderPlaced, OrderCancelled, OrderReplaced, Fill, ActionRejected, CancelRecorded, CancelAllAccepted,
                  CancelAllScheduled, Deposited, Withdrawn, Transferred, TradeKeyChanged, OraclePricesAccepted,
                  MarkPriceUpdated, FundingApplied, AccountLiquidated, CancelAllInMarketAccepted, OrderReduced,
-                 RemainderCancelled, EntryFeePaid, InsuranceFunded, MarketStatusChanged>;
+                 RemainderCancelled, EntryFeePaid, InsuranceFunded, MarketStatusChanged, SessionAdvanced,
+                 MarketStreamAdvanced, TradeKeyLossLimitSet, WithdrawalRecorded, DepositRecorded, TriggerOrderPlaced,
+                 TriggerOrderResized, TriggerOrderCancelled, TriggerOrderFired, DepositApproved>;
 
 // Calls visit(stamp) for each AccountStamp of `event`, which is an Event or a const Event.
 template <typename AnyEvent, typename Visitor>
@@ -336,23 +465,43 @@ void for_each_book_change(const Event& event, Visitor&& visit) {
   }
 }
 
+struct MarketStream {
+  MarketStreamKind kind{};
+  MarketId market;
+};
+
+// Returns the stream of one market that `event` belongs to.
+[[nodiscard]] inline std::optional<MarketStream> find_market_stream(const Event& event) {
+  using enum MarketStreamKind;
+  if (const auto* fill = std::get_if<Fill>(&event)) return MarketStream{trades, fill->market};
+  if (const auto* mark = std::get_if<MarkPriceUpdated>(&event)) return MarketStream{prices, mark->market};
+  if (const auto* funding = std::get_if<FundingApplied>(&event)) return MarketStream{prices, funding->market};
+  if (const auto* change = std::get_if<MarketStatusChanged>(&event)) return MarketStream{prices, change->market};
+  return std::nullopt;
+}
+
 // Returns the index of the action whose outcome `event` is, or nothing if it is not an outcome.
 [[nodiscard]] inline std::optional<ActionIndex> get_action_index(const Event& event) {
   return std::visit(
       [](const auto& alternative) -> std::optional<ActionIndex> {
-        if constexpr (requires { alternative.action_index; }) return alternative.action_index;
+        if constexpr (requires { alternative.action_index; }) {
+          if (alternative.action_index != kNoActionIndex) return alternative.action_index;
+        }
         return std::nullopt;
       },
       event);
 }
 
-// Sets every OrderId, TradeId and AccountSequence to 0, for display as a pending result.
+// Sets every sequence number to 0, for display as a pending result.
 inline void clear_sequence_numbers(Event& event) {
   for_each_account_stamp(event, [](AccountStamp& stamp) { stamp.sequence = {}; });
   std::visit(
       [](auto& alternative) {
         if constexpr (requires { alternative.order_id; }) alternative.order_id = {};
         if constexpr (requires { alternative.old_order_id; }) alternative.old_order_id = {};
+        if constexpr (requires { alternative.order.trigger_id; }) alternative.order.trigger_id = {};
+        if constexpr (requires { alternative.withdrawal_id; }) alternative.withdrawal_id = {};
+        if constexpr (requires { alternative.account_sequence; }) alternative.account_sequence = {};
         if constexpr (requires { alternative.trade_id; }) {
           alternative.trade_id = {};
           alternative.maker.order_id = {};
@@ -363,3 +512,8 @@ inline void clear_sequence_numbers(Event& event) {
 }
 
 }  // namespace furrow::exchange
+
+// Events from index 22 on carry their length and start with their AccountStamp members. A decoder can therefore skip an
+// event that it does not know, and still check an account's sequence numbers.
+template <>
+struct furrow::Codec<furrow::exchange::Event> : ExtensibleVariantCodec<exchange::Event, 22, exchange::AccountStamp> {};

@@ -4,10 +4,14 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/result.h"
 #include "exchange_api/actions.h"
 #include "exchange_api/events.h"
+#include "exchange_api/state_queries.h"
 
 namespace furrow::exchange {
+
+struct ExchangeConfig;
 
 struct PositionInfo {
   MarketId market;
@@ -38,9 +42,14 @@ struct AccountInfo {
   std::uint32_t remaining_allowance = 0;  // This and the next two are numbers of actions.
   std::uint32_t allowance_capacity = 0;
   std::uint32_t allowance_per_minute = 0;
+  Amount withdrawable_amount = 0;  // The limit of a withdrawal or a transfer.
+  std::uint32_t trade_key_loss_limit_ppm = 0;
+  Amount trade_key_loss_budget = 0;              // What the fills of the trade keys' orders may still lose.
+  std::vector<TriggerOrderInfo> trigger_orders;  // By client_order_id.
   FURROW_RECORD(AccountInfo, id, owner, collateral, equity, initial_margin, maintenance_margin, order_margin,
                 open_order_count, cancel_all_deadline_ms, last_sequence, last_fill_height, positions, trade_keys,
-                remaining_allowance, allowance_capacity, allowance_per_minute)
+                remaining_allowance, allowance_capacity, allowance_per_minute, withdrawable_amount,
+                trade_key_loss_limit_ppm, trade_key_loss_budget, trigger_orders)
 };
 
 struct OrderInfo {
@@ -89,8 +98,9 @@ struct MarketInfo {
   MarketStatus status{};
   Price oracle_price;
   std::int32_t predicted_funding_rate_ppm = 0;  // The rate if the current funding interval ended now.
+  UnixTimeMs delisting_time_ms = 0;             // Unless it is 0, the market accepts only reduce-only orders.
   FURROW_RECORD(MarketInfo, market, mark_price, is_stale, funding_rate_ppm, funding_index, open_interest, status,
-                oracle_price, predicted_funding_rate_ppm)
+                oracle_price, predicted_funding_rate_ppm, delisting_time_ms)
 };
 
 struct ExchangeTotals {
@@ -102,8 +112,9 @@ struct ExchangeTotals {
   Amount insurance_fund = 0;
   Amount funding_balance = 0;    // Funding that payers have settled minus funding that receivers have settled.
   Amount uncovered_deficit = 0;  // Debt from earlier rules versions that no equity could cover. Fees repay it.
+  WithdrawalId last_withdrawal_id;
   FURROW_RECORD(ExchangeTotals, account_count, resting_order_count, last_order_id, last_trade_id, net_deposits,
-                insurance_fund, funding_balance, uncovered_deficit)
+                insurance_fund, funding_balance, uncovered_deficit, last_withdrawal_id)
 };
 
 // The retry_after_ms of a request that the account's allowance will never cover.
@@ -120,6 +131,9 @@ struct RequestAdmission {
   // A lower bound of the account's available actions, up to what its equity earns in a minute. Dividing capital among
   // accounts, or moving it between them, does not multiply these.
   std::uint32_t funded_action_count = 0;
+  // A request with either of these two is skipped, and has no `refusal`.
+  bool is_superseded = false;          // Its session has reached its number.
+  bool is_session_table_full = false;  // Its session has no record, and none is free.
 };
 
 // Reads the state at one height. Thread-safe. The work of a call is proportional to the size of its result.
@@ -138,6 +152,9 @@ class ExchangeReader {
   // Returns at most `limit` open orders whose client_order_id is `cursor` or above.
   [[nodiscard]] virtual OrderPage list_open_orders(AccountId account, ClientOrderId cursor,
                                                    std::size_t limit) const = 0;
+  [[nodiscard]] virtual bool has_open_orders(AccountId account) const {
+    return !list_open_orders(account, {}, 1).orders.empty();
+  }
   // Both find open orders only.
   [[nodiscard]] virtual std::optional<OrderInfo> find_order(OrderId order_id) const = 0;
   [[nodiscard]] virtual std::optional<OrderInfo> find_client_order(AccountId account, ClientOrderId id) const = 0;
@@ -145,6 +162,18 @@ class ExchangeReader {
   [[nodiscard]] virtual std::optional<BookInfo> find_book(MarketId market, std::size_t depth) const = 0;
   [[nodiscard]] virtual std::vector<MarketInfo> list_markets() const = 0;
   [[nodiscard]] virtual ExchangeTotals get_totals() const = 0;
+
+  // The defaults below are for the rules versions without changes and without state proofs.
+
+  // Returns this state's configuration, or null for that of the genesis.
+  [[nodiscard]] virtual const ExchangeConfig* find_config() const { return nullptr; }
+  // Returns the ascending indexes of the state pages that prove the answer to `query`.
+  [[nodiscard]] virtual Result<std::vector<std::uint32_t>, ProofRefusal> list_proof_pages(
+      const StateQuery& /*query*/) const {
+    return ProofRefusal::unsupported_rules;
+  }
+  // Returns the height at which the levels of a BookQuery were copied, or 0 if there is no such copy.
+  [[nodiscard]] virtual Height get_book_height(MarketId /*market*/) const { return {}; }
 };
 
 }  // namespace furrow::exchange

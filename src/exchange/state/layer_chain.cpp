@@ -2,39 +2,16 @@
 
 #include <utility>
 
-#include "common/assert.h"
-
 namespace furrow::state {
 
 LayerChain::LayerChain(std::shared_ptr<PageMap> page_map)
     : page_map_{std::move(page_map)}, committed_pin_{std::make_shared<const LayerPin>(page_map_, 0)} {}
 
-const SharedPin& LayerChain::add_layer(LayerNumber number, std::vector<PageChange> changes) {
-  return shadow_layers_.emplace_back(Layer{std::make_shared<const LayerPin>(page_map_, number), std::move(changes)})
-      .pin;
-}
-
-const std::vector<PageChange>& LayerChain::discard_layer() {
-  FURROW_ASSERT(!shadow_layers_.empty(), "no shadow layer exists");
-  const Layer& layer = discarded_layers_.emplace_back(std::move(shadow_layers_.back()));
-  shadow_layers_.pop_back();
-  page_map_->revert_changes(layer.changes);
-  return layer.changes;
-}
-
-void LayerChain::promote_layer() {
-  FURROW_ASSERT(!shadow_layers_.empty(), "no sealed shadow layer exists");
-  Layer& layer = shadow_layers_.front();
-  superseded_layers_.push_back({std::exchange(committed_pin_, std::move(layer.pin)), std::move(layer.changes)});
-  shadow_layers_.pop_front();
+void LayerChain::add_layer(SharedPin pin, std::vector<PageChange> changes) {
+  superseded_layers_.push_back({std::exchange(committed_pin_, std::move(pin)), std::move(changes)});
 }
 
 void LayerChain::collect_garbage() {
-  // A pinned discarded layer reads versions of its ancestors, which are discarded later or superseded.
-  for (; !discarded_layers_.empty(); discarded_layers_.pop_front()) {
-    if (!is_unreferenced(discarded_layers_.front().pin)) return;
-    for (const PageChange& change : discarded_layers_.front().changes) page_map_->free_version(change.new_handle);
-  }
   std::vector<Layer> pinned_layers;
   for (Layer& layer : superseded_layers_) {
     if (is_unreferenced(layer.pin)) {

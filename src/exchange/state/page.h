@@ -1,13 +1,16 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
 namespace furrow::state {
 
-// The unit of copy-on-write and of hashing. The page size and the tree shape are part of the state hash's definition.
+// The unit of hashing. The page size and the tree shape are part of the state hash's definition.
 inline constexpr std::size_t kPageSize = 256;
 inline constexpr std::size_t kCacheLineSize = 64;
+
+alignas(kCacheLineSize) inline constexpr std::array<std::byte, kPageSize> kZeroPage{};
 
 // The position of a page in the hashed state.
 using PageIndex = std::uint32_t;

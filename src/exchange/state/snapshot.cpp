@@ -15,8 +15,6 @@ constexpr std::uint32_t kChunkPositionCount = kHashedPageCount / kPagesPerChunk;
 constexpr std::size_t kGroupSize = 8;
 constexpr std::size_t kGroupsPerPage = kPageSize / kGroupSize;
 
-alignas(kCacheLineSize) constexpr std::array<std::byte, kPageSize> kZeroPage{};
-
 // Returns one bit for each byte of a cache line.
 std::uint64_t find_changed_bytes(const std::byte* line, const std::byte* base_line) {
   std::uint64_t equal_mask = 0;
@@ -55,14 +53,6 @@ void read_packed_page(Reader& reader, std::uint8_t* page) {
   }
 }
 
-std::vector<const std::byte*> list_pages(const LayerPin* pin, std::uint32_t position) {
-  std::vector<const std::byte*> pages(kPagesPerChunk, kZeroPage.data());
-  for (PageIndex offset = 0; pin != nullptr && offset < kPagesPerChunk; ++offset) {
-    pages[offset] = pin->get_page_data((position * kPagesPerChunk) + offset);
-  }
-  return pages;
-}
-
 }  // namespace
 
 Result<SnapshotManifest> verify_manifest(ByteView encoded_manifest, const Hash& state_hash) {
@@ -86,22 +76,19 @@ Result<SnapshotManifest> verify_manifest(ByteView encoded_manifest, const Hash& 
   return std::move(*manifest);
 }
 
-Bytes read_chunk(const LayerPin& hashed_pin, std::uint32_t position, const LayerPin* base_pin) {
-  constexpr std::size_t kPrefetchDistance = 8;
-  const std::vector<const std::byte*> pages = list_pages(&hashed_pin, position);
-  const std::vector<const std::byte*> base_pages = list_pages(base_pin, position);
-  std::vector<PageIndex> offsets;
-  for (PageIndex offset = 0; offset < kPagesPerChunk; ++offset) {
-    if (pages[offset] != base_pages[offset]) offsets.push_back(offset);
-  }
+Bytes read_chunk(const PagePin& hashed_pin, std::uint32_t position, const PagePin* base_pin) {
+  constexpr PageIndex kPagesPerRead = 16;
+  alignas(kCacheLineSize) std::array<std::byte, kPagesPerRead * kPageSize> pages;
+  alignas(kCacheLineSize) std::array<std::byte, kPagesPerRead * kPageSize> base_pages{};
   Writer writer;
-  for (std::size_t index = 0; const PageIndex offset : offsets) {
-    const PageIndex later_offset = offsets[std::min(index++ + kPrefetchDistance, offsets.size() - 1)];
-    prefetch_bytes<kPageSize>(pages[later_offset]);
-    prefetch_bytes<kPageSize>(base_pages[later_offset]);
-    if (std::memcmp(pages[offset], base_pages[offset], kPageSize) == 0) continue;
-    writer.write_varint(offset);
-    write_packed_page(writer, pages[offset], base_pages[offset]);
+  for (PageIndex first_offset = 0; first_offset < kPagesPerChunk; first_offset += kPagesPerRead) {
+    hashed_pin.read_pages((position * kPagesPerChunk) + first_offset, pages);
+    if (base_pin != nullptr) base_pin->read_pages((position * kPagesPerChunk) + first_offset, base_pages);
+    for (PageIndex index = 0; index < kPagesPerRead; ++index) {
+      if (std::memcmp(&pages[index * kPageSize], &base_pages[index * kPageSize], kPageSize) == 0) continue;
+      writer.write_varint(first_offset + index);
+      write_packed_page(writer, &pages[index * kPageSize], &base_pages[index * kPageSize]);
+    }
   }
   return writer.take_bytes();
 }
@@ -116,18 +103,13 @@ Result<void> restore_chunk(Store& store, const ChunkDescriptor& descriptor, Byte
   if (compute_subtree_digest(pages) != descriptor.digest) {
     return make_error("snapshot chunk at position={} does not match digest={}", descriptor.position, descriptor.digest);
   }
-  for (PageIndex offset = 0; offset < kPagesPerChunk; ++offset) {
-    if (is_zero_node(&pages[offset * kPageSize])) continue;
-    std::memcpy(store.mutate_page((descriptor.position * kPagesPerChunk) + offset).data(), &pages[offset * kPageSize],
-                kPageSize);
-  }
+  store.write_chunk(descriptor.position, ChunkPages{std::as_bytes(std::span{pages})});
   return {};
 }
 
 void clear_chunk(Store& store, std::uint32_t position) {
-  for (PageIndex page = position * kPagesPerChunk; page < (position + 1) * kPagesPerChunk; ++page) {
-    if (!is_zero_node(store.get_page(page).data())) std::ranges::fill(store.mutate_page(page), std::byte{});
-  }
+  const std::vector<std::byte> zero_pages(ChunkPages::extent);
+  store.write_chunk(position, ChunkPages{zero_pages});
 }
 
 }  // namespace furrow::state

@@ -30,7 +30,7 @@ struct SnapshotManifest {
 
 // Thread-safe. With `base_pin`, it returns only the bytes that differ from that state. Appended to an encoding of the
 // base's chunk, they give an encoding of this one.
-[[nodiscard]] Bytes read_chunk(const LayerPin& hashed_pin, std::uint32_t position, const LayerPin* base_pin = nullptr);
+[[nodiscard]] Bytes read_chunk(const PagePin& hashed_pin, std::uint32_t position, const PagePin* base_pin = nullptr);
 
 // Verifies untrusted bytes against `descriptor` and writes the pages to the open layer of `store`, in which they must
 // still be zero. After an error the store is unchanged.

@@ -1,111 +1,105 @@
 #include "state/state_hasher.h"
 
 #include <algorithm>
-#include <array>
-
-#include "state/tree_digest.h"
+#include <boost/sort/spreadsort/integer_sort.hpp>
 
 namespace furrow::state {
 namespace {
 
 // The nodes of one hashing call, which prefetches them.
 constexpr std::size_t kGroupSize = 256;
-constexpr unsigned kFlagsPerWord = 64;
 // About a millisecond of hashing.
 constexpr std::size_t kMinPagesPerPartition = 2048;
-
-// The index in the digest array at which `level` starts. Level 0 holds the pages' digests.
-constexpr std::size_t get_level_offset(unsigned level) {
-  std::size_t offset = 0;
-  for (std::size_t count = kHashedPageCount; level > 0; --level, count /= kTreeArity) offset += count;
-  return offset;
-}
-
-struct DirtyNode {
-  std::uint32_t index;
-  const void* data;
-};
+constexpr std::size_t kPrefetchDistance = 8;
 
 }  // namespace
 
-StateHasher::Partition::Partition() : dirty_flags{kHashedPageCount / kTreeArity / 8} {}
-
-StateHasher::StateHasher() : digests_{get_level_offset(kInnerLevelCount + 1) * Hash::size()} {}
-
-// Recomputes the digests of `node_count` nodes of `level`, and replaces partition.dirty_nodes with their parents.
-template <typename GetNode>
-void StateHasher::hash_level(Partition& partition, unsigned level, std::size_t node_count, const GetNode& get_node) {
-  Hash* const level_digests = digests_.get_array<Hash>() + get_level_offset(level);
-  auto* const flags = partition.dirty_flags.get_array<std::uint64_t>();
+// read_node(offset) returns the bytes of indexes[offset], which must stay valid for its group.
+template <typename ReadNode>
+StateHasher::NodeIndexes StateHasher::hash_level(unsigned level, std::span<const std::uint32_t> indexes,
+                                                 const ReadNode& read_node) {
+  const std::size_t node_count = indexes.size();
+  const PageIndex first_parent_page = get_first_node_page(level + 1);
+  const auto get_parent_page = [&](std::size_t offset) {
+    return first_parent_page + (indexes[std::min(offset, node_count - 1)] / kTreeArity);
+  };
+  NodeIndexes parents;
   std::vector<ByteView> nodes(std::min(kGroupSize, node_count));
   std::vector<Hash> digests(nodes.size());
   for (std::size_t begin = 0; begin < node_count; begin += kGroupSize) {
     const std::size_t count = std::min(kGroupSize, node_count - begin);
     for (std::size_t lane = 0; lane < count; ++lane) {
-      nodes[lane] = {static_cast<const std::uint8_t*>(get_node(begin + lane).data), kPageSize};
+      nodes[lane] = {reinterpret_cast<const std::uint8_t*>(read_node(begin + lane)), kPageSize};
+      prefetch_bytes<1>(nodes_->get_entries() + get_parent_page(begin + lane));
     }
     compute_node_digests({nodes.data(), count}, {digests.data(), count});
     for (std::size_t lane = 0; lane < count; ++lane) {
-      constexpr std::size_t kPrefetchDistance = 32;
-      __builtin_prefetch(level_digests + get_node(std::min(begin + lane + kPrefetchDistance, node_count - 1)).index, 1);
-      const std::uint32_t index = get_node(begin + lane).index;
-      level_digests[index] = digests[lane];
-      const std::uint32_t parent = index / kTreeArity;
-      const std::uint64_t flag = std::uint64_t{1} << (parent % kFlagsPerWord);
-      if ((flags[parent / kFlagsPerWord] & flag) == 0) partition.dirty_parents.push_back(parent);
-      flags[parent / kFlagsPerWord] |= flag;
+      prefetch_bytes<kPageSize>(nodes_->get_newest_page(get_parent_page(begin + lane + kPrefetchDistance)));
+      const std::uint32_t index = indexes[begin + lane];
+      const PageIndex parent_page = get_parent_page(begin + lane);
+      if (PageMap::Entry* const entry = nodes_->get_entries() + parent_page; (*entry & PageMap::kWritableFlag) == 0) {
+        std::ignore = nodes_->copy_page(entry);
+        parents.push_back(index / kTreeArity);
+      }
+      std::memcpy(nodes_->get_newest_page(parent_page) + (index % kTreeArity * Hash::size()), &digests[lane],
+                  Hash::size());
     }
   }
-  for (const std::uint32_t parent : partition.dirty_parents) flags[parent / kFlagsPerWord] = 0;
-  partition.dirty_nodes.swap(partition.dirty_parents);
-  partition.dirty_parents.clear();
+  return parents;
 }
 
-void StateHasher::hash_inner_level(Partition& partition, unsigned level) {
-  const Hash* const children = digests_.get_array<Hash>() + get_level_offset(level - 1);
-  const std::vector<std::uint32_t>& nodes = partition.dirty_nodes;
-  hash_level(partition, level, nodes.size(), [&](std::size_t index) {
-    return DirtyNode{nodes[index], children + (std::size_t{nodes[index]} * kTreeArity)};
-  });
+StateHasher::NodeIndexes StateHasher::hash_inner_level(unsigned level, const NodeIndexes& indexes) {
+  const PageIndex first_page = get_first_node_page(level);
+  return hash_level(level, indexes,
+                    [&](std::size_t offset) { return nodes_->get_newest_page(first_page + indexes[offset]); });
 }
 
-// Leaves the chunks of `pages` in partition.dirty_nodes.
-void StateHasher::hash_below_chunks(Partition& partition, const PageMap& page_map, std::span<const PageVersion> pages) {
-  hash_level(partition, 0, pages.size(), [&](std::size_t index) {
-    return DirtyNode{pages[index].page, page_map.get_page_data(pages[index].handle)};
+StateHasher::NodeIndexes StateHasher::hash_below_chunks(const LayerDelta& delta, std::span<const PageIndex> pages) {
+  const PageLog& log = delta.history->get_log();
+  alignas(kCacheLineSize) std::array<std::array<std::byte, kPageSize>, kGroupSize> copies;
+  NodeIndexes indexes = hash_level(0, pages, [&](std::size_t offset) {
+    log.prefetch_page(pages[std::min(offset + kPrefetchDistance, pages.size() - 1)]);
+    log.read_lines(pages[offset], delta.layer, PageLog::kAllLines, copies[offset % kGroupSize]);
+    return copies[offset % kGroupSize].data();
   });
-  for (unsigned level = 1; level < kChunkLevel; ++level) hash_inner_level(partition, level);
+  for (unsigned level = 1; level < kChunkLevel; ++level) indexes = hash_inner_level(level, indexes);
+  return indexes;
+}
+
+void StateHasher::defer_delta(const LayerDelta& delta) {
+  deferred_pages_.insert(deferred_pages_.end(), delta.pages.begin(), delta.pages.end());
 }
 
 Hash StateHasher::apply_delta(const LayerDelta& delta, TaskRunner& runner) {
-  const std::size_t partition_count =
-      std::clamp<std::size_t>(delta.hashed_pages.size() / kMinPagesPerPartition, 1, runner.get_thread_count());
-  while (partitions_.size() < partition_count) partitions_.emplace_back();
-  runner.run_tasks(partition_count, [&](std::size_t index) {
-    std::vector<PageVersion> pages;
-    std::ranges::copy_if(delta.hashed_pages, std::back_inserter(pages),
-                         [&](PageVersion version) { return version.page / kPagesPerChunk % partition_count == index; });
-    hash_below_chunks(partitions_[index], *delta.pin->page_map, pages);
-  });
-  std::vector<std::uint32_t> dirty_chunks;
-  for (std::size_t index = 0; index < partition_count; ++index) {
-    std::ranges::copy(partitions_[index].dirty_nodes, std::back_inserter(dirty_chunks));
-  }
-  partitions_.front().dirty_nodes = dirty_chunks;
-  for (unsigned level = kChunkLevel; level <= kInnerLevelCount; ++level) hash_inner_level(partitions_.front(), level);
-  for (const std::uint32_t chunk : dirty_chunks) {
-    chunk_digests_[chunk] = digests_.get_array<Hash>()[get_level_offset(kChunkLevel) + chunk];
-  }
-  return digests_.get_array<Hash>()[get_level_offset(kInnerLevelCount)];
+  if (deferred_pages_.empty()) return hash_pages(delta, delta.pages, runner);
+  defer_delta(delta);
+  std::vector<PageIndex> pages = std::exchange(deferred_pages_, {});
+  boost::sort::spreadsort::integer_sort(pages.begin(), pages.end());
+  pages.erase(std::ranges::unique(pages).begin(), pages.end());
+  return hash_pages(delta, pages, runner);
 }
 
-SnapshotManifest StateHasher::get_manifest() const {
-  SnapshotManifest manifest;
-  manifest.chunks.reserve(chunk_digests_.size());
-  for (const auto& [position, digest] : chunk_digests_) {
-    if (digest != Hash{}) manifest.chunks.push_back({position, digest});
-  }
-  return manifest;
+Hash StateHasher::hash_pages(const LayerDelta& delta, std::span<const PageIndex> changed_pages, TaskRunner& runner) {
+  versions_.collect_garbage();
+  nodes_->invalidate_traversals();
+  nodes_->open_layer(++version_count_);
+
+  // Each task hashes a set of whole chunks.
+  std::vector<NodeIndexes> partitions(
+      std::clamp<std::size_t>(changed_pages.size() / kMinPagesPerPartition, 1, runner.get_thread_count()));
+  runner.run_tasks(partitions.size(), [&](std::size_t index) {
+    std::vector<PageIndex> pages;
+    std::ranges::copy_if(changed_pages, std::back_inserter(pages),
+                         [&](PageIndex page) { return page / kPagesPerChunk % partitions.size() == index; });
+    partitions[index] = hash_below_chunks(delta, pages);
+  });
+  NodeIndexes indexes;
+  for (const NodeIndexes& chunks : partitions) std::ranges::copy(chunks, std::back_inserter(indexes));
+  for (unsigned level = kChunkLevel; level < kInnerLevelCount; ++level) indexes = hash_inner_level(level, indexes);
+
+  versions_.add_layer(std::make_shared<const LayerPin>(nodes_, version_count_), nodes_->seal_layer());
+  const std::byte* const root = nodes_->get_newest_page(get_first_node_page(kInnerLevelCount));
+  return compute_subtree_digest({reinterpret_cast<const std::uint8_t*>(root), kPageSize});
 }
 
 }  // namespace furrow::state

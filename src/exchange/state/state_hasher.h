@@ -1,49 +1,46 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
-#include <deque>
 #include <vector>
 
 #include "common/bytes.h"
-#include "state/snapshot.h"
+#include "state/state_tree.h"
 #include "state/store.h"
 
 namespace furrow::state {
 
-// Maintains the state hash (state/tree_digest.h) of one Store in time proportional to the changed pages. It holds one
-// tree, that of the last sealed layer; a discarded layer is undone by the next delta. It may run on another thread than
-// the store, one call at a time.
+// Maintains the state hash (state/tree_digest.h) of one Store in time proportional to the changed pages. Each delta
+// gives a copy-on-write version of the tree; a discarded layer is undone by the next delta. It may run on another
+// thread than the store, one call at a time.
 class StateHasher {
  public:
-  StateHasher();
-
-  // Returns the state hash as of the delta's layer. Every delta of the store must be passed, in order.
+  // Returns the state hash as of the delta's layer. Every delta of the store must be passed, in order. The result
+  // is unspecified for a layer that is discarded before this returns.
   [[nodiscard]] Hash apply_delta(const LayerDelta& delta, TaskRunner& runner);
   [[nodiscard]] Hash apply_delta(const LayerDelta& delta) {
     TaskRunner serial_runner;
     return apply_delta(delta, serial_runner);
   }
-  // The manifest of the state that apply_delta() last hashed: 36 bytes for each MiB of state.
-  [[nodiscard]] SnapshotManifest get_manifest() const;
+  // Replaces apply_delta(), and leaves the pages to its next call, which hashes each of them once.
+  void defer_delta(const LayerDelta& delta);
+  // The tree that apply_delta() last hashed.
+  [[nodiscard]] StateTree get_tree() const { return StateTree{versions_.get_committed_pin()}; }
+  [[nodiscard]] SnapshotManifest get_manifest() const { return get_tree().read_manifest(); }
 
  private:
-  // The work of one task, which hashes a set of whole chunks.
-  struct alignas(kCacheLineSize) Partition {
-    Partition();
+  using NodeIndexes = std::vector<std::uint32_t>;
 
-    VirtualMemory dirty_flags;  // One bit for each inner node of the level above the one being hashed.
-    std::vector<std::uint32_t> dirty_nodes;
-    std::vector<std::uint32_t> dirty_parents;
-  };
+  // Each stores the digests of its nodes in their parents, and returns the parents that it was the first to change.
+  template <typename ReadNode>
+  [[nodiscard]] NodeIndexes hash_level(unsigned level, std::span<const std::uint32_t> indexes,
+                                       const ReadNode& read_node);
+  [[nodiscard]] NodeIndexes hash_inner_level(unsigned level, const NodeIndexes& indexes);
+  [[nodiscard]] NodeIndexes hash_below_chunks(const LayerDelta& delta, std::span<const PageIndex> pages);
+  [[nodiscard]] Hash hash_pages(const LayerDelta& delta, std::span<const PageIndex> changed_pages, TaskRunner& runner);
 
-  template <typename GetNode>
-  void hash_level(Partition& partition, unsigned level, std::size_t node_count, const GetNode& get_node);
-  void hash_inner_level(Partition& partition, unsigned level);
-  void hash_below_chunks(Partition& partition, const PageMap& page_map, std::span<const PageVersion> pages);
-
-  VirtualMemory digests_;  // Level by level, from the pages' digests to the root's.
-  std::deque<Partition> partitions_;
-  boost::container::flat_map<std::uint32_t, Hash> chunk_digests_;
+  std::shared_ptr<PageMap> nodes_ = std::make_shared<PageMap>();
+  LayerChain versions_{nodes_};
+  LayerNumber version_count_ = 0;
+  std::vector<PageIndex> deferred_pages_;
 };
 
 }  // namespace furrow::state

@@ -5,9 +5,10 @@
 //
 // A table is a cheap handle: copy it freely. Only the store's thread and the tasks of its TaskRunner may call its
 // methods, while the store exists, and a task that mutates a table must be the only one that uses it. Other threads
-// pass it to a View. mutate() requires an open layer, and its result stays valid and current until the
-// layer is sealed. The prefetch methods ignore an index out of range.
+// pass it to a View. A reference to a record stays valid and current. mutate() requires an open layer, and its result
+// may be written until the layer is sealed. The prefetch methods ignore an index out of range.
 
+#include <cstring>
 #include <type_traits>
 
 #include "state/store.h"
@@ -31,52 +32,49 @@ inline void check_index(std::uint64_t index, std::uint64_t capacity) {
 template <bool CanStartMidLine, typename T>
 void prefetch_array_element(const T& record) {
   prefetch_bytes<sizeof(T)>(&record);
-  if constexpr (CanStartMidLine && kCacheLineSize % sizeof(T) != 0) {
+  if constexpr (CanStartMidLine && kCacheLineSize % sizeof(T) != 0 && sizeof(T) % kCacheLineSize != 0) {
     prefetch_bytes<1>(reinterpret_cast<const std::byte*>(&record + 1) - 1);
   }
 }
 
-// Copy-on-write pages that are part of the state hash and of snapshots. A record never spans two pages. The order of
-// construction, the record sizes and the capacities of a store's hashed tables are part of the state hash's definition,
-// and they can total 32 GiB.
+// `groups` is an array of pages or units. Skipping their tails takes fewer instructions than a remainder.
+template <typename T, std::uint64_t RecordsPerGroup, std::size_t GroupSize>
+[[nodiscard]] T& get_grouped_record(std::byte* groups, std::uint64_t index) {
+  constexpr std::size_t kTailSize = GroupSize - (RecordsPerGroup * sizeof(T));
+  return *reinterpret_cast<T*>(groups + (index * sizeof(T)) + (index / RecordsPerGroup * kTailSize));
+}
+
+// Records that are updated in place, and are part of the state hash and of snapshots. A record never spans two pages.
+// The order of construction, the record sizes and the capacities of a store's hashed tables are part of the state
+// hash's definition, and they can total 32 GiB.
 template <TableRecord T>
 class HashedTable {
  public:
   using Record = T;
   static constexpr std::uint64_t kRecordsPerPage = kPageSize / sizeof(T);
 
-  HashedTable(Store& store, std::uint64_t capacity)
-      : page_map_{&store.get_page_map()},
-        first_page_{store.reserve_pages((capacity + kRecordsPerPage - 1) / kRecordsPerPage)},
-        entries_{page_map_->get_entries() + first_page_},
-        pages_{page_map_->get_page_data(kZeroPageHandle)},
-        capacity_{capacity} {}
+  // With `first_page` the table's position depends on no other table, and the caller keeps such tables disjoint.
+  HashedTable(Store& store, std::uint64_t capacity, std::optional<PageIndex> first_page = {})
+      : memory_{store.add_hashed_table(sizeof(T), capacity, first_page)}, capacity_{capacity} {}
 
-  // The reference stays readable until the layer is sealed, but it may or may not show a later mutate() of this record:
-  // a layer's first mutate() of any record in a page moves the page.
   [[nodiscard]] const T& get(std::uint64_t index) const {
     check_index(index, capacity_);
-    return get_page_records(entries_[index / kRecordsPerPage])[index % kRecordsPerPage];
+    return get_record(index);
   }
 
-  // The first call for a page in a layer copies it, and causes it to be hashed.
+  // The first call for a record in a layer saves its cache lines in the undo log, and its page is hashed.
   [[nodiscard]] T& mutate(std::uint64_t index) {
     check_index(index, capacity_);
-    PageMap::Entry* const entry = entries_ + (index / kRecordsPerPage);
-    T* const records = (*entry & PageMap::kWritableFlag) != 0 ? get_page_records(*entry)
-                                                              : reinterpret_cast<T*>(page_map_->copy_page(entry));
-    return records[index % kRecordsPerPage];
+    memory_.change_log->save_lines(get_page(index), get_line_mask(index));
+    return get_record(index);
   }
 
-  // Prefetching has two stages: prefetch_handle() and, some actions later, one of the methods that read the handle.
-  void prefetch_handle(std::uint64_t index) const {
-    if (index < capacity_) prefetch_bytes<1>(entries_ + (index / kRecordsPerPage));
-  }
   void prefetch_for_read(std::uint64_t index) const {
-    if (index < capacity_) prefetch_array_element<(kRecordsPerPage > 1)>(get(index));
+    if (index < capacity_) prefetch_array_element<(kRecordsPerPage > 1)>(get_record(index));
   }
   void prefetch_for_write(std::uint64_t index) const {
-    if (index < capacity_) prefetch_bytes<kPageSize>(get_page_records(entries_[index / kRecordsPerPage]));
+    prefetch_for_read(index);
+    if (index < capacity_) prefetch_bytes<1>(memory_.links + (index / kRecordsPerPage));
   }
 
   [[nodiscard]] std::uint64_t get_capacity() const { return capacity_; }
@@ -84,19 +82,26 @@ class HashedTable {
  private:
   friend class View;
 
-  [[nodiscard]] T read_record(const LayerPin& pin, const UndoLog& /*undo_log*/, std::uint64_t index) const {
+  [[nodiscard]] T read_record(const PageLog& page_log, const UndoLog& /*undo_log*/, LayerNumber layer,
+                              std::uint64_t index) const {
     check_index(index, capacity_);
-    const auto page = static_cast<PageIndex>(first_page_ + (index / kRecordsPerPage));
-    return reinterpret_cast<const T*>(pin.get_page_data(page))[index % kRecordsPerPage];
+    std::array<std::byte, kPageSize> page;
+    page_log.read_lines(get_page(index), layer, get_line_mask(index), page);
+    T record;
+    std::memcpy(static_cast<void*>(&record), &page[index % kRecordsPerPage * sizeof(T)], sizeof(T));
+    return record;
   }
-  [[nodiscard]] T* get_page_records(PageMap::Entry entry) const {
-    return reinterpret_cast<T*>(pages_ + (std::size_t{entry & ~PageMap::kWritableFlag} * kPageSize));
+  [[nodiscard]] PageIndex get_page(std::uint64_t index) const {
+    return static_cast<PageIndex>(memory_.first_page + (index / kRecordsPerPage));
+  }
+  [[nodiscard]] static unsigned get_line_mask(std::uint64_t index) {
+    return PageLog::get_line_mask(index % kRecordsPerPage * sizeof(T), sizeof(T));
+  }
+  [[nodiscard]] T& get_record(std::uint64_t index) const {
+    return get_grouped_record<T, kRecordsPerPage, kPageSize>(memory_.pages, index);
   }
 
-  PageMap* page_map_;
-  PageIndex first_page_;
-  PageMap::Entry* entries_;
-  std::byte* pages_;
+  Store::TableMemory memory_;
   std::uint64_t capacity_;
 };
 
@@ -110,7 +115,7 @@ class HashedTable {
 }
 
 // UndoLog units that are updated in place and not hashed. A record never spans two units. The table is empty after a
-// snapshot restore, and its owner rebuilds it. A store's derived tables can total 64 GiB.
+// snapshot restore, and its owner rebuilds it. A store's derived tables can total 84 GiB.
 template <TableRecord T>
 class DerivedTable {
  public:
@@ -150,19 +155,18 @@ class DerivedTable {
  private:
   friend class View;
 
-  [[nodiscard]] T read_record(const LayerPin& pin, const UndoLog& undo_log, std::uint64_t index) const {
+  [[nodiscard]] T read_record(const PageLog& /*page_log*/, const UndoLog& undo_log, LayerNumber layer,
+                              std::uint64_t index) const {
     check_index(index, capacity_);
     T record;
-    undo_log.read_unit(get_unit(index), kUnitSize, pin.layer, index % kRecordsPerUnit * sizeof(T), sizeof(T), &record);
+    undo_log.read_unit(get_unit(index), kUnitSize, layer, index % kRecordsPerUnit * sizeof(T), sizeof(T), &record);
     return record;
   }
   [[nodiscard]] std::byte* get_unit(std::uint64_t index) const {
     return units_ + (index / kRecordsPerUnit * kUnitSize);
   }
-  // Skips the tails of the preceding units, which takes fewer instructions than a remainder.
   [[nodiscard]] T& get_record(std::uint64_t index) const {
-    constexpr std::size_t kTailSize = kUnitSize - (kRecordsPerUnit * sizeof(T));
-    return *reinterpret_cast<T*>(units_ + (index * sizeof(T)) + (index / kRecordsPerUnit * kTailSize));
+    return get_grouped_record<T, kRecordsPerUnit, kUnitSize>(units_, index);
   }
 
   UndoLog* undo_log_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 
 #include "common/bytes.h"
@@ -15,6 +16,12 @@ inline constexpr unsigned kInnerLevelCount = 9;
 inline constexpr unsigned kChunkLevel = 4;  // The level of the node that covers one snapshot chunk.
 static_assert(kPagesPerChunk == 1U << (3 * kChunkLevel));
 static_assert(kTreeArity == 8 && kHashedPageCount == 1U << (3 * kInnerLevelCount));
+
+using InnerNode = std::array<Hash, kTreeArity>;
+
+[[nodiscard]] inline ByteView get_node_bytes(const InnerNode& node) {
+  return {reinterpret_cast<const std::uint8_t*>(&node), kPageSize};
+}
 
 [[nodiscard]] bool is_zero_node(const void* node);
 

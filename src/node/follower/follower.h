@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "messages/component.h"
 
 // The two ends of request forwarding between a non-voting follower and its upstream validators.
@@ -15,9 +17,14 @@ struct Options {
 // The requests that a forwarder holds. At the limit it forgets acknowledged ones, and then refuses new ones.
 inline constexpr std::size_t kMaxRetainedBytes = 16 * kMebibyte;
 
-// Replaces the mempool on a follower. `upstreams` is in order of preference.
+// For the log, of the upstreams that are followers.
+using UpstreamNames = std::map<PeerIndex, std::string>;
+
+// Replaces the mempool on a follower, also for the requests of its own followers. `upstreams` is in order of
+// preference.
 [[nodiscard]] std::unique_ptr<Component<MempoolInput>> make_forwarder(const ComponentContext& context,
-                                                                      const std::vector<PeerIndex>& upstreams);
+                                                                      const std::vector<PeerIndex>& upstreams,
+                                                                      const UpstreamNames& names = {});
 
 // Replaces the authenticator and consensus on a follower.
 template <typename Input>
@@ -26,9 +33,9 @@ class Sink final : public Component<Input> {
   void handle_message(Input /*message*/, Instant /*now*/) override {}
 };
 
-using IngressInput = FromPeer<ForwardedRequests>;
+using IngressInput = std::variant<FromPeer<ForwardedRequests>, EpochStarted>;
 
-// Runs on a validator. It checks the rate, form, expiry and signatures of forwarded requests, and submits them.
+// Runs on an upstream. It checks the rate, form, expiry and signatures of forwarded requests, and submits them.
 [[nodiscard]] std::unique_ptr<Component<IngressInput>> make_ingress(const ComponentContext& context,
                                                                     const Options& options);
 

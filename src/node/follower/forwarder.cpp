@@ -31,8 +31,10 @@ constexpr int kForwardingIdShift = 20;
 // Whether `code` blames the request, so that a client would not try again.
 bool is_permanent(std::optional<ErrorCode> code) { return code && gateway::describe_error(*code).retry_after_ms == 0; }
 
-// The answer to one of the gateway's submissions. Its entries without a refusal are forwarded.
-using DeferredAnswer = RequestsAdmitted;
+// The answer to one submission. Its entries without a refusal are forwarded.
+struct DeferredAnswer : RequestsAdmitted {
+  std::optional<PeerIndex> follower;  // Absent if the submission is from this node's gateway.
+};
 
 struct Forwarding {
   std::vector<Entry> entries;
@@ -41,7 +43,6 @@ struct Forwarding {
   std::vector<DeferredAnswer> answers;
   // When it was last sent.
   MonotonicTime send_time;
-  bool has_result = false;  // The entries' refusals are the upstream's answer to that send.
 
   [[nodiscard]] std::size_t get_size_bytes() const {
     std::size_t size_bytes = sizeof *this + std::span{entries}.size_bytes();
@@ -52,8 +53,8 @@ struct Forwarding {
 
 class Forwarder final : public Component<MempoolInput> {
  public:
-  Forwarder(const ComponentContext& context, const std::vector<PeerIndex>& upstreams)
-      : context_{context}, upstreams_{context, upstreams} {}
+  Forwarder(const ComponentContext& context, const std::vector<PeerIndex>& upstreams, const UpstreamNames& names)
+      : context_{context}, upstreams_{context, upstreams, names} {}
 
   void start(Instant now) override { next_forwarding_id_ = now.unix_ms << kForwardingIdShift; }
 
@@ -61,10 +62,7 @@ class Forwarder final : public Component<MempoolInput> {
     handle_backward_clock_step(now.unix_ms);
     std::visit(Overloaded{[&](SubmitRequests& submission) { forward_requests(std::move(submission), now.monotonic); },
                           [&](FromPeer<MempoolPeerMessage>& input) { handle_peer_message(input, now.monotonic); },
-                          [&](LinkChanged& change) {
-                            if (change.peer == refusing_peer_) refusing_peer_.reset();
-                            upstreams_.set_refusal(change.peer, {ErrorCode::no_quorum});
-                          },
+                          [&](LinkChanged& change) { handle_link_change(change); },
                           [&](BlockCommitted& commit) { handle_commit(commit.header, now); },
                           [&](RequestsCommitted& committed) {
                             for (const RequestId& request_id : committed.request_ids) undecided_ids_.erase(request_id);
@@ -90,6 +88,7 @@ class Forwarder final : public Component<MempoolInput> {
     const std::optional<ErrorCode> refusal = find_refusal(RequestPriority::normal);
     if (reported_refusal_ != refusal) context_.outbox.send<GatewayInput>(AdmissionChanged{refusal});
     reported_refusal_ = refusal;
+    report_admission({refusal, find_refusal(RequestPriority::oracle) == ErrorCode::disk_full});
     if (status_.health == ChainHealth::healthy && deadline.poll_timer(commit_time_ + kStallTimeout)) {
       status_.health = ChainHealth::stalled;
       context_.outbox.send<GatewayInput>(status_);
@@ -100,6 +99,19 @@ class Forwarder final : public Component<MempoolInput> {
 
  private:
   using Forwardings = std::map<std::uint64_t, Forwarding>;
+
+  void handle_link_change(LinkChanged change) {
+    follower_reports_.erase(change.peer);
+    if (change.is_up && !context_.chain.is_validator(change.peer)) follower_reports_[change.peer];
+    if (change.peer == refusing_peer_) refusing_peer_.reset();
+    upstreams_.set_refusal(change.peer, {ErrorCode::no_quorum});
+  }
+
+  void report_admission(const AdmissionReport& report) {
+    for (auto& [follower, last_report] : follower_reports_) {
+      if (std::exchange(last_report, report) != report) context_.outbox.send_to_peer(follower, report);
+    }
+  }
 
   // The oldest unanswered forwarding sets it, so answers to later ones cannot postpone it.
   [[nodiscard]] MonotonicTime get_answer_deadline() const {
@@ -124,9 +136,10 @@ class Forwarder final : public Component<MempoolInput> {
       send_open_forwarding(now);
     reclaim_capacity();
     const std::size_t earlier_count = open_.entries.size();
-    DeferredAnswer answer{submission.submission_id};
+    DeferredAnswer answer{{submission.submission_id}, submission.follower};
     for (Entry& entry : submission.entries) {
-      std::optional<ErrorCode>& refusal = answer.refusals.emplace_back(find_refusal(entry.priority));
+      std::optional<ErrorCode>& refusal =
+          answer.refusals.emplace_back(entry.refusal ? entry.refusal : find_refusal(entry.priority));
       if (!refusal && !(has_capacity_for(entry) && fits_open_forwarding(1, entry.request.bytes.size())))
         refusal = ErrorCode::overloaded;
       if (refusal) continue;
@@ -136,7 +149,7 @@ class Forwarder final : public Component<MempoolInput> {
       undecided_ids_.insert(entry.request.id);
       open_.entries.push_back(std::move(entry));
     }
-    if (open_.entries.size() == earlier_count) return context_.outbox.send<GatewayInput>(std::move(answer));
+    if (open_.entries.size() == earlier_count) return send_answer(std::move(answer));
     open_.answers.push_back(std::move(answer));
   }
 
@@ -210,29 +223,10 @@ class Forwarder final : public Component<MempoolInput> {
     upstreams_.end_suspensions(ErrorCode::clock_skew);
   }
 
-  // Only the client may resend them, because they would execute after its later requests.
+  // The upstream has delivered them. Only the client knows whether they should still execute.
   void forget_skipped_requests(const RequestsSkipped& skipped) {
     for (const RequestsSkipped::BatchOutcomes& batch : skipped.batches) {
       for (const RequestId& request_id : batch.request_ids) undecided_ids_.erase(request_id);
-    }
-  }
-
-  // A resend must not execute after a later request of its signer that has committed, or that an upstream admitted
-  // after it had refused the resend. Cancels and prices are resent nevertheless, because their loss does more harm.
-  void forget_overtaken_requests() {
-    std::set<PublicKey> committed_signers;
-    std::set<PublicKey> admitted_signers;
-    for (auto position = forwardings_.rbegin(); position != forwardings_.rend(); ++position) {
-      const Forwarding& forwarding = position->second;
-      for (auto entry = forwarding.entries.rbegin(); entry != forwarding.entries.rend(); ++entry) {
-        const PublicKey signer = read_signer(entry->request.bytes);
-        const bool is_overtaken =
-            committed_signers.contains(signer) || (entry->refusal && admitted_signers.contains(signer));
-        if (is_overtaken && entry->priority == RequestPriority::normal) undecided_ids_.erase(entry->request.id);
-        if (entry->refusal) continue;
-        if (!is_undecided(*entry)) committed_signers.insert(signer);
-        if (forwarding.has_result) admitted_signers.insert(signer);
-      }
     }
   }
 
@@ -240,7 +234,6 @@ class Forwarder final : public Component<MempoolInput> {
     auto& [forwarding_id, forwarding] = retained;
     unanswered_ids_.insert(forwarding_id);
     forwarding.send_time = now;
-    forwarding.has_result = false;
     ForwardedRequests message{forwarding_id};
     for (Entry& entry : forwarding.entries) {
       entry.refusal.reset();
@@ -248,7 +241,6 @@ class Forwarder final : public Component<MempoolInput> {
       if (entry.is_from_small_client) message.small_client_indexes.push_back(message.requests.size());
       message.funded_action_counts.push_back(entry.is_optimistic ? std::nullopt
                                                                  : std::optional{entry.funded_action_count});
-      message.connection_ids.push_back(entry.connection_id);
       message.requests.push_back(entry.request.bytes);
     }
     context_.outbox.send_to_peer(*get_answering_peer(), std::move(message));
@@ -295,7 +287,6 @@ class Forwarder final : public Component<MempoolInput> {
   // A refused request is decided, so that no failover resends it. A resend has no answers left, so its refusals are
   // not reported: the first upstream may have admitted the requests.
   void report_result(Forwarding& forwarding, const ForwardingResult& result) {
-    forwarding.has_result = true;
     std::size_t index = 0;
     for (Entry& entry : forwarding.entries) entry.refusal = result.refusals[index++];
     index = 0;
@@ -310,10 +301,16 @@ class Forwarder final : public Component<MempoolInput> {
     send_answers(forwarding);
   }
 
+  // A ForwardingResult cannot be unconfirmed. It accepts the requests if another upstream has taken them over, and is
+  // otherwise omitted, so that the follower's own timeout reports them as unconfirmed.
+  void send_answer(DeferredAnswer answer) {
+    if (!answer.follower) return context_.outbox.send<GatewayInput>(static_cast<RequestsAdmitted&&>(answer));
+    if (answer.is_unconfirmed && !upstreams_.get_active_peer()) return;
+    context_.outbox.send_to_peer(*answer.follower, ForwardingResult{answer.submission_id, std::move(answer.refusals)});
+  }
+
   void send_answers(Forwarding& forwarding) {
-    for (DeferredAnswer& answer : std::exchange(forwarding.answers, {})) {
-      context_.outbox.send<GatewayInput>(std::move(answer));
-    }
+    for (DeferredAnswer& answer : std::exchange(forwarding.answers, {})) send_answer(std::move(answer));
   }
 
   void select_upstream(NextDeadline& deadline) {
@@ -329,10 +326,7 @@ class Forwarder final : public Component<MempoolInput> {
       send_answers(forwarding);
     }
     if (!has_new_upstream) return;
-    // An empty message ends the refusals that the upstream continues after a loss of its quorum.
-    context_.outbox.send_to_peer(*upstreams_.get_active_peer(), ForwardedRequests{});
-    forget_overtaken_requests();
-    // The retained requests precede all new ones, so an account's order holds whichever copy of a request executes.
+    // The retained requests precede all new ones, which would otherwise supersede them.
     for (auto position = forwardings_.begin(); position != forwardings_.end();)
       position = forget_decided_requests(position);
     // Each resend has a new id, because the upstream's result for an earlier copy may still arrive.
@@ -408,6 +402,7 @@ class Forwarder final : public Component<MempoolInput> {
   MonotonicTime commit_time_;
   DiskStatus disk_;
   std::optional<ErrorCode> reported_refusal_ = ErrorCode::recovering;
+  std::map<PeerIndex, std::optional<AdmissionReport>> follower_reports_;  // The last to each linked follower.
   Metric& retained_bytes_gauge_ =
       context_.metrics.get_gauge("follower_retained_bytes", "Forwarded requests that a failover would resend.");
 };
@@ -415,8 +410,9 @@ class Forwarder final : public Component<MempoolInput> {
 }  // namespace
 
 std::unique_ptr<Component<MempoolInput>> make_forwarder(const ComponentContext& context,
-                                                        const std::vector<PeerIndex>& upstreams) {
-  return std::make_unique<Forwarder>(context, upstreams);
+                                                        const std::vector<PeerIndex>& upstreams,
+                                                        const UpstreamNames& names) {
+  return std::make_unique<Forwarder>(context, upstreams, names);
 }
 
 }  // namespace furrow::follower

@@ -27,8 +27,6 @@ std::vector<SubmitRequests::Entry> make_claimed_entries(const exchange::Exchange
     entries[index].is_optimistic = !message.funded_action_counts[index];
     entries[index].funded_action_count = message.funded_action_counts[index].value_or(0);
   }
-  for (std::size_t index = 0; index < std::min(entries.size(), message.connection_ids.size()); ++index)
-    entries[index].connection_id = message.connection_ids[index];
   return entries;
 }
 
@@ -37,14 +35,18 @@ class Ingress final : public Component<IngressInput> {
   Ingress(const ComponentContext& context, const Options& options)
       : context_{context}, bytes_per_s_{static_cast<double>(options.forwarded_bytes_per_s)} {}
 
-  void handle_message(IngressInput input, Instant now) override {
+  void handle_message(IngressInput message, Instant now) override {
+    if (const auto* started = std::get_if<EpochStarted>(&message)) {
+      config_ = started->epochs->get_latest_chain().get_genesis().exchange;
+      return;
+    }
+    auto& input = std::get<FromPeer<ForwardedRequests>>(message);
     std::vector<Bytes>& requests = input.message.requests;
     if (context_.chain.is_validator(input.peer) || requests.size() > ForwardedRequests::kMaxCount) return;
     TokenBucket& limit =
         limits_.try_emplace(input.peer, bytes_per_s_, (kBurstSeconds + kReservedSeconds.front()) * bytes_per_s_)
             .first->second;
-    SubmitRequests submission{input.message.forwarding_id,
-                              make_claimed_entries(context_.chain.get_genesis().exchange, input.message), input.peer};
+    SubmitRequests submission{input.message.forwarding_id, make_claimed_entries(config_, input.message), input.peer};
     std::vector<gateway::Submission> parsed_requests;
     for (std::size_t index = 0; index < requests.size(); ++index) {
       auto parsed = parse_request(std::move(requests[index]), submission.entries[index], limit, now);
@@ -84,8 +86,7 @@ class Ingress final : public Component<IngressInput> {
     for (SubmitRequests::Entry& entry : entries) {
       if (entry.refusal) continue;
       entry.request = std::move(parsed->request);
-      entry.priority =
-          std::min(entry.priority, gateway::get_max_priority(context_.chain.get_genesis().exchange, parsed->body));
+      entry.priority = std::min(entry.priority, gateway::get_max_priority(config_, parsed->body));
       if (parsed->is_signature_valid == false) entry.refusal = ErrorCode::invalid_signature;
       ++parsed;
     }
@@ -96,6 +97,7 @@ class Ingress final : public Component<IngressInput> {
   }
 
   const ComponentContext context_;
+  exchange::ExchangeConfig config_ = context_.chain.get_genesis().exchange;
   double bytes_per_s_;
   // At most one entry for each of network.follower_keys.
   std::map<PeerIndex, TokenBucket> limits_;

@@ -15,13 +15,15 @@ constexpr std::size_t kMaxFailedDivisor = 10;
 
 }  // namespace
 
-UpstreamSelector::UpstreamSelector(const ComponentContext& context, const std::vector<PeerIndex>& peers)
-    : chain_{context.chain},
-      usable_count_gauge_{context.metrics.get_gauge("follower_usable_upstreams",
+UpstreamSelector::UpstreamSelector(const ComponentContext& context, const std::vector<PeerIndex>& peers,
+                                   const UpstreamNames& names)
+    : usable_count_gauge_{context.metrics.get_gauge("follower_usable_upstreams",
                                                     "Upstream validators that are connected and admit orders.")},
       failover_count_{
           context.metrics.get_counter("follower_failovers_total", "Times that the active upstream validator failed.")} {
-  for (const PeerIndex peer : peers) upstreams_.push_back({peer});
+  for (const PeerIndex peer : peers)
+    upstreams_.push_back(
+        {peer, names.contains(peer) ? names.at(peer) : context.chain.get_genesis().validators[peer].name});
 }
 
 std::optional<ErrorCode> UpstreamSelector::find_refusal() const {
@@ -77,7 +79,7 @@ void UpstreamSelector::suspend_active(Duration duration, ErrorCode code, std::st
 void UpstreamSelector::end_suspensions(ErrorCode code) {
   for (Upstream& upstream : upstreams_) {
     if (upstream.suspension_code == code)
-      upstream = {upstream.peer, upstream.refusal, upstream.is_disk_reserve_exhausted};
+      upstream = {upstream.peer, upstream.name, upstream.refusal, upstream.is_disk_reserve_exhausted};
   }
 }
 

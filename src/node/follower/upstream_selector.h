@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/deadline.h"
-#include "messages/component.h"
+#include "follower/follower.h"
 
 namespace furrow::follower {
 
@@ -9,7 +9,7 @@ namespace furrow::follower {
 class UpstreamSelector {
  public:
   // `peers` is in order of preference.
-  UpstreamSelector(const ComponentContext& context, const std::vector<PeerIndex>& peers);
+  UpstreamSelector(const ComponentContext& context, const std::vector<PeerIndex>& peers, const UpstreamNames& names);
 
   [[nodiscard]] std::optional<PeerIndex> get_active_peer() const {
     return active_ == nullptr ? std::nullopt : std::optional{active_->peer};
@@ -35,6 +35,7 @@ class UpstreamSelector {
  private:
   struct Upstream {
     PeerIndex peer = 0;
+    std::string name;
     std::optional<ErrorCode> refusal = ErrorCode::no_quorum;
     bool is_disk_reserve_exhausted = false;
     MonotonicTime suspension_end_time = MonotonicTime::min();
@@ -51,11 +52,8 @@ class UpstreamSelector {
 
   [[nodiscard]] bool has_healthy_upstream(MonotonicTime now) const;
   void release_active(std::string_view reason);
-  [[nodiscard]] const std::string& get_active_name() const {
-    return chain_.get_genesis().validators[active_->peer].name;
-  }
+  [[nodiscard]] const std::string& get_active_name() const { return active_->name; }
 
-  const Chain& chain_;
   std::vector<Upstream> upstreams_;
   Upstream* active_ = nullptr;  // Points into upstreams_.
   // The deliveries since the last review.

@@ -22,6 +22,7 @@ struct Options {
   std::vector<AddressRange> trusted_proxies;
   // On a follower, the only validators that it dials.
   std::vector<PeerIndex> upstreams;
+  std::map<PeerIndex, std::string> upstream_names;  // Of those that are followers.
   // The file descriptors that the peer listener can give to strangers and followers.
   std::size_t extra_peer_descriptor_count = 0;
 
@@ -62,7 +63,7 @@ class Gateway : public Component<GatewayInput> {
 // Binds the listeners, or returns an error that names the address. start() launches the gateway's own threads, and the
 // destructor joins them, so destroy the gateway before the objects of `context`.
 //
-// handle_message() is thread-safe and never blocks: it only queues the message for the gateway's I/O thread, so the
+// handle_message() is thread-safe and never blocks: it only queues the message in the gateway's Inbox, so the
 // runtime can call it on the sender's thread. advance() does nothing. The gateway calls `context.outbox` from its I/O
 // thread.
 [[nodiscard]] Result<std::unique_ptr<Gateway>> make_gateway(const ComponentContext& context, const Options& options);

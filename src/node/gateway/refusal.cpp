@@ -29,7 +29,7 @@ ErrorDescription describe_error(ErrorCode code) {
     case ErrorCode::expiry_too_soon:
       return {400, 0, "expiry_ms is too close to this validator's clock for the request to reach a block"};
     case ErrorCode::expiry_too_late:
-      return {400, 0, "expiry_ms is more than max_request_lifetime_ms after this validator's clock"};
+      return {400, 0, "expiry_ms is more than max_request_lifetime_ms after this node's clock or latest block"};
     case ErrorCode::unknown_account:
       return {400, 0, "the signer has no account in this validator's committed state"};
     case ErrorCode::not_found:
@@ -42,6 +42,8 @@ ErrorDescription describe_error(ErrorCode code) {
       return {429, 0, "the connection or this validator has reached its subscription limit"};
     case ErrorCode::clock_skew:
       return {503, 1'000, "this node's clock disagrees with the times of the committed blocks"};
+    case ErrorCode::superseded:
+      return {409, 0, "the request's session has already executed this number or a higher one"};
   }
   return {500, 0, "unknown error code"};
 }

@@ -21,6 +21,8 @@ constexpr std::uint64_t kMaxLevel = 3;
 // The work of one update.
 constexpr std::size_t kMaxNewRunCount = 4;
 constexpr std::size_t kMaxPagesPerMerge = 2'048;
+constexpr unsigned kMarketShift = std::bit_width(kHeightOffsetMask);
+constexpr Entry kMarketMask = (std::bit_ceil(exchange::kMaxMarketCount) - 1) << kMarketShift;
 
 bool has_stored_height(const CommittedHistory& history, const RunHeader& header) {
   return history.find_stored_height(header.last_height) >= header.first_height;
@@ -60,24 +62,75 @@ Index::Index(std::shared_ptr<storage::FileSystem> directory, std::uint64_t min_f
           metrics.get_counter("history_index_failures_total", "Index files that could not be read or written.")} {}
 
 Entry Index::compute_fingerprint(const Key& key) const {
-  const std::array words{static_cast<std::uint64_t>(key.kind), key.first_value, key.second_value};
-  return XXH3_64bits_withSeed(&words, sizeof words, fingerprint_seed_) & ~kHeightOffsetMask;
+  // A position's fingerprint ends with its market, so the entries of one account's positions are adjacent.
+  const bool is_position = key.kind == Key::Kind::position;
+  const std::array words{static_cast<std::uint64_t>(key.kind), key.first_value, is_position ? 0 : key.second_value};
+  const Entry hash = XXH3_64bits_withSeed(&words, sizeof words, fingerprint_seed_) & ~kHeightOffsetMask;
+  return is_position ? (hash & ~kMarketMask) | (key.second_value << kMarketShift) : hash;
+}
+
+const Run* Index::find_run(Height height) const {
+  const auto above = runs_.upper_bound(height);
+  if (above == runs_.begin()) return nullptr;
+  const Run& run = std::prev(above)->second;
+  return run.header.last_height < height || run.is_damaged ? nullptr : &run;
 }
 
 std::optional<Height> Index::find_candidate(const Key& key, Height min_height, Height max_height) const {
   min_height = std::max(min_height, Height{1});
   while (max_height >= min_height) {
     const std::shared_lock lock{mutex_};
-    const auto above = runs_.upper_bound(max_height);
-    if (above == runs_.begin()) return max_height;
-    const Run& run = std::prev(above)->second;
-    if (run.header.last_height < max_height || run.is_damaged) return max_height;
-    const auto height = RunReader{*directory_, run}.find_height(compute_fingerprint(key), max_height);
-    if (!height) return max_height;
-    if (*height) return *height >= min_height ? *height : std::nullopt;
-    max_height = run.header.first_height - 1;
+    const Run* run = find_run(max_height);
+    if (run == nullptr) return max_height;
+    const Height first_height = run->header.first_height;
+    const Entry fingerprint = compute_fingerprint(key);
+    const auto entries =
+        RunReader{*directory_, *run}.find_neighbors(fingerprint | (max_height.value - first_height.value));
+    if (!entries) return max_height;
+    if (const std::optional<Entry> entry = entries->at_or_below; entry && *entry >= fingerprint) {
+      const Height height = first_height + (*entry & kHeightOffsetMask);
+      return height >= min_height ? std::optional{height} : std::nullopt;
+    }
+    max_height = first_height - 1;
   }
   return std::nullopt;
+}
+
+std::optional<Height> Index::find_first_candidate(const Key& key, Height min_height, Height max_height) const {
+  min_height = std::max(min_height, Height{1});
+  while (min_height <= max_height) {
+    const std::shared_lock lock{mutex_};
+    const Run* run = find_run(min_height);
+    if (run == nullptr) return min_height;
+    const Entry target = compute_fingerprint(key) | (min_height.value - run->header.first_height.value);
+    const auto entries = RunReader{*directory_, *run}.find_neighbors(target);
+    if (!entries || entries->at_or_below == target) return min_height;
+    if (const std::optional<Entry> entry = entries->above; entry && *entry <= (target | kHeightOffsetMask)) {
+      const Height height = run->header.first_height + (*entry & kHeightOffsetMask);
+      return height <= max_height ? std::optional{height} : std::nullopt;
+    }
+    min_height = run->header.last_height + 1;
+  }
+  return std::nullopt;
+}
+
+std::optional<exchange::MarketId> Index::find_traded_market(exchange::AccountId account, exchange::MarketId max_market,
+                                                            Height max_height) const {
+  std::optional<exchange::MarketId> market;
+  while (max_height != Height{} && market != max_market) {
+    const std::shared_lock lock{mutex_};
+    const Run* run = find_run(max_height);
+    if (run == nullptr) return max_market;
+    const Entry fingerprint = compute_fingerprint(make_position_key(account, max_market));
+    const auto entries = RunReader{*directory_, *run}.find_neighbors(fingerprint | kHeightOffsetMask);
+    if (!entries) return max_market;
+    if (const std::optional<Entry> entry = entries->at_or_below; entry && *entry >= (fingerprint & ~kMarketMask)) {
+      const exchange::MarketId traded_market{static_cast<std::uint16_t>((*entry & kMarketMask) >> kMarketShift)};
+      market = std::max(market.value_or(traded_market), traded_market);
+    }
+    max_height = run->header.first_height - 1;
+  }
+  return market;
 }
 
 void Index::update_runs(const CommittedHistory& history, Height committed_height) {
@@ -160,12 +213,17 @@ bool Index::index_blocks(const CommittedHistory& history, Height min_height, Hei
   if (!last_block) return false;
   min_height = max_height - std::min(max_height.value - min_height.value, kMemoryRunHeightCount - 1);
   std::vector<Entry> entries;
+  std::vector<MarketRecord> records;
+  UnixTimeMs first_time_ms = last_block->time_ms;
   Height height = max_height;
   for (; height >= min_height && entries.size() < kMemoryRunEntryCount; height = height - 1) {
     const Result<ProvenResults> block = history.read_results(height);
     if (!block) break;
     if (block->header.height != height) continue;
-    for (const Key& key : list_keys(block->results->pages)) {
+    const IndexedBlock indexed = index_block(block->header, block->results->pages);
+    records.insert(records.end(), indexed.records.rbegin(), indexed.records.rend());
+    first_time_ms = block->header.time_ms;
+    for (const Key& key : indexed.keys) {
       entries.push_back(compute_fingerprint(key) | (height.value - min_height.value));
     }
   }
@@ -176,13 +234,17 @@ bool Index::index_blocks(const CommittedHistory& history, Height min_height, Hei
   sort_by_fingerprint(entries);
   entries.erase(std::ranges::unique(entries).begin(), entries.end());
   entries.shrink_to_fit();
+  std::ranges::reverse(records);
+  combine_records(records);
   const RunHeader header{.fingerprint_seed = fingerprint_seed_,
                          .first_height = first_height,
                          .last_height = max_height,
                          .block_id_prefix = last_block->block_id.get_prefix(),
-                         .entry_count = entries.size()};
+                         .entry_count = entries.size(),
+                         .record_count = records.size(),
+                         .first_time_ms = first_time_ms};
   const std::unique_lock lock{mutex_};
-  add_run(header, std::move(entries));
+  add_run(header, std::move(entries), std::move(records));
   return true;
 }
 
@@ -237,10 +299,11 @@ bool Index::continue_merge(RunMerger& merger) {
   return true;
 }
 
-void Index::add_run(const RunHeader& header, std::vector<Entry> entries) {
+void Index::add_run(const RunHeader& header, std::vector<Entry> entries, std::vector<MarketRecord> records) {
   Run& run = runs_[header.first_height];
   run.header = header;
   run.entries = std::move(entries);
+  run.records = std::move(records);
 }
 
 void Index::remove_file(const RunHeader& header) {

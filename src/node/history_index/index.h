@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <mutex>
 #include <shared_mutex>
 
 #include "common/metrics.h"
@@ -10,6 +11,16 @@
 #include "messages/committed_history.h"
 
 namespace furrow::history_index {
+
+struct RecordScan {
+  // Each market's records are in execution order. Several can have the same key.
+  std::vector<MarketRecord> records;
+  // No later block contributes. It exceeds the scan's max_height if a run ends above that.
+  Height height;
+  // The records cover every block from this time on.
+  UnixTimeMs covered_from_ms = 0;
+  bool is_history_missing = false;  // The scan ended at a block that this node lacks.
+};
 
 // Tells which committed blocks may have a key. It is derived from the history alone, and a part that is missing or
 // damaged only makes every block of its range a candidate, so the index cannot cause a wrong answer.
@@ -22,6 +33,17 @@ class Index {
 
   // The highest height from `min_height` to `max_height` whose block may have `key`. Thread-safe; blocks on the disk.
   [[nodiscard]] std::optional<Height> find_candidate(const Key& key, Height min_height, Height max_height) const;
+  // The same for the lowest such height.
+  [[nodiscard]] std::optional<Height> find_first_candidate(const Key& key, Height min_height, Height max_height) const;
+  // The highest market up to `max_market` in which the account may have a fill at or below `max_height`.
+  [[nodiscard]] std::optional<exchange::MarketId> find_traded_market(exchange::AccountId account,
+                                                                     exchange::MarketId max_market,
+                                                                     Height max_height) const;
+
+  // Reads the records of `range` from `max_height` backwards, until it has `min_record_count` of them, reaches its read
+  // limit or lacks a block. Thread-safe; blocks on the disk.
+  [[nodiscard]] RecordScan scan_records(const CommittedHistory& history, const RecordRange& range, Height max_height,
+                                        std::size_t min_record_count = SIZE_MAX) const;
 
   // Does a bounded amount of maintenance: indexes blocks, the latest first, merges runs, and removes those of pruned
   // history. For one thread at a time.
@@ -29,6 +51,14 @@ class Index {
 
  private:
   [[nodiscard]] Entry compute_fingerprint(const Key& key) const;
+  // The undamaged run that covers `height`, or null. Requires the lock.
+  [[nodiscard]] const Run* find_run(Height height) const;
+  // Returns nothing if a new run overlaps the heights that it has read.
+  [[nodiscard]] std::optional<RecordScan> try_scan_records(const CommittedHistory& history, const RecordRange& range,
+                                                           Height max_height, std::size_t min_record_count) const;
+  // A run with only the records of `height`. Adds the cost of the read to `used_bytes`.
+  [[nodiscard]] Result<std::shared_ptr<const Run>> summarize_block(const CommittedHistory& history, Height height,
+                                                                   std::size_t& used_bytes) const;
   void load_runs(const CommittedHistory& history);
   void remove_unusable_runs(const CommittedHistory& history);
   // Both return false if no unindexed block can be read.
@@ -38,7 +68,7 @@ class Index {
   // Returns whether the merge has ended.
   bool continue_merge(RunMerger& merger);
   // Requires the exclusive lock.
-  void add_run(const RunHeader& header, std::vector<Entry> entries = {});
+  void add_run(const RunHeader& header, std::vector<Entry> entries = {}, std::vector<MarketRecord> records = {});
   void remove_file(const RunHeader& header);
   void publish_metrics();
 
@@ -49,6 +79,8 @@ class Index {
   std::uint64_t fingerprint_seed_;
   std::map<Height, Run> runs_;  // By first height. They do not overlap.
   std::list<RunMerger> mergers_;
+  mutable std::mutex block_cache_mutex_;
+  mutable std::map<Height, std::shared_ptr<const Run>> block_cache_;  // The highest results of summarize_block().
   bool is_loaded_ = false;
   bool has_reported_failure_ = false;
   Metric& file_bytes_;

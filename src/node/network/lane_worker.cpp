@@ -48,6 +48,12 @@ void LaneWorker::send_frame(std::span<const PeerIndex> peers, Bytes frame, bool 
 
 void LaneWorker::submit_command(Command command) {
   std::unique_lock lock{mutex_};
+  // The other limits are enforced by the worker's thread, which may be stalled.
+  if (const auto* const send = std::get_if<SendFrame>(&command)) {
+    if (command_frame_bytes_ > max_total_queue_bytes_)
+      return overflowed_peers_.insert(send->peers.begin(), send->peers.end());
+    command_frame_bytes_ += send->frame->size();
+  }
   commands_.push_back(std::move(command));
   const bool is_first = commands_.size() == 1;
   lock.unlock();
@@ -58,9 +64,18 @@ void LaneWorker::submit_command(Command command) {
 void LaneWorker::run_commands() {
   std::unique_lock lock{mutex_};
   std::vector<Command> commands = std::exchange(commands_, {});
+  const std::set<PeerIndex> overflowed_peers = std::exchange(overflowed_peers_, {});
+  command_frame_bytes_ = 0;
   lock.unlock();
   for (const Command& command : commands) std::visit([this](const auto& body) { run_command(body); }, command);
   commands.clear();
+  for (const PeerIndex peer : overflowed_peers) {
+    if (peer >= connections_.size() || !connections_[peer] || !connections_[peer]->get_link().is_open()) continue;
+    queue_overflows_.add();
+    connections_[peer]->close();
+    connections_[peer]->get_link().close(make_error("over {} bytes of frames waited for the {} lane's thread",
+                                                    max_total_queue_bytes_, kLaneNames[resources_.lane]));
+  }
   flush_connections(due_peers_);
   enforce_total_queue_limit();
 }

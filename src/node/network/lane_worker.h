@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "network/connection.h"
 #include "network/handshake.h"
@@ -67,6 +68,8 @@ class LaneWorker {
   asio::steady_timer hold_timer_{loop_.get_context()};
   std::mutex mutex_;
   std::vector<Command> commands_;
+  std::size_t command_frame_bytes_ = 0;
+  std::set<PeerIndex> overflowed_peers_;  // A frame to each was dropped after those in `commands_`.
 };
 
 }  // namespace furrow::network

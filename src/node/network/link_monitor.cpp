@@ -26,7 +26,6 @@ Result<void> LinkMonitor::advance_tick(const PerLane<LaneActivity>& activity) {
   count_tick(stalled_ticks_.bulk, has_bulk_data || is_bulk_complete, bulk.is_reading_paused);
   idle_ticks_ = has_written ? 1 : idle_ticks_ + 1;
   ++ticks_since_heartbeat_;
-  max_heartbeat_age_ += kTickInterval;
 
   const auto round_trip_ticks = std::min<std::int64_t>(round_trip_ / kTickInterval, kMaxRoundTripTicks);
   if (silent_ticks_ >= kSilenceTimeoutTicks + round_trip_ticks) {
@@ -62,8 +61,8 @@ void LinkMonitor::handle_heartbeat(const Heartbeat& heartbeat, MonotonicTime now
 
   // The peer's figures are untrusted, and the two clocks can run at slightly different rates.
   const std::uint64_t elapsed_us = to_microseconds(now) - heartbeat.echoed_time_us;
-  max_heartbeat_age_ = Duration{elapsed_us - std::min(elapsed_us, heartbeat.echo_delay_us)};
-  const Duration sample = std::clamp<Duration>(max_heartbeat_age_, Duration{1}, kLaneTimeoutTicks * kTickInterval);
+  const Duration reported_sample{elapsed_us - std::min(elapsed_us, heartbeat.echo_delay_us)};
+  const Duration sample = std::clamp<Duration>(reported_sample, Duration{1}, kLaneTimeoutTicks * kTickInterval);
   // Delays only add to a sample, so the estimate falls faster than it rises.
   constexpr int kFallDivisor = 2;
   constexpr int kRiseDivisor = 4;

@@ -27,10 +27,6 @@ class LinkMonitor {
   static constexpr int kMaxRoundTripTicks = 4;
   // The link is dead after this long if a single lane fails, or if nothing has arrived since the handshake.
   static constexpr int kLaneTimeoutTicks = 60;
-  // What queues and retransmissions may add to a heartbeat's round trip before the link counts as delayed.
-  static constexpr std::chrono::seconds kDelayTolerance{1};
-  // A longer `max_round_trip` would let a link that is not delayed hide a lag of 3 s.
-  static constexpr std::chrono::milliseconds kMaxToleratedRoundTrip{350};
 
   // Returns an error if the link is dead.
   [[nodiscard]] Result<void> advance_tick(const PerLane<LaneActivity>& activity);
@@ -41,12 +37,6 @@ class LinkMonitor {
   [[nodiscard]] bool take_duplicate_key_notice() { return std::exchange(last_heartbeat_.is_key_duplicated, false); }
   // Zero until the first measurement.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
-  // Whether the peer may have sent its latest heartbeat earlier than `max_round_trip` and kDelayTolerance explain.
-  // Unlike get_round_trip(), it follows a rising delay at once.
-  [[nodiscard]] bool is_delayed(Duration max_round_trip) const {
-    return max_heartbeat_age_ > kMaxHeartbeatTicks * kTickInterval +
-                                    std::min<Duration>(max_round_trip, kMaxToleratedRoundTrip) + kDelayTolerance;
-  }
 
  private:
   PerLane<LaneActivity> activity_;
@@ -57,7 +47,6 @@ class LinkMonitor {
   Heartbeat last_heartbeat_;
   MonotonicTime last_heartbeat_time_;
   Duration round_trip_{};
-  Duration max_heartbeat_age_{};  // The round trip of the latest echo, plus the ticks since its arrival.
 };
 
 }  // namespace furrow::network

@@ -94,7 +94,9 @@ TlsStatus TlsSession::classify_result(int result) {
     case SSL_ERROR_SSL:
       rejection_reason_ = "TLS: " + take_openssl_error();
       if (SSL_get_verify_result(ssl_.get()) == X509_V_ERR_CERT_REJECTED) {
-        rejection_reason_ = "its key is neither in the genesis nor in network.follower_keys";
+        rejection_reason_ =
+            "its key is neither a validator's in this node's epoch nor in network.follower_keys; if this node has "
+            "missed changes of keys, set epochs_file";
       }
       return TlsStatus::rejected;
     default:

@@ -19,6 +19,9 @@ class TlsContext {
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
 
+  // Only the thread that performs the handshakes may call it.
+  void set_trusted_keys(std::set<PublicKey> keys) { trusted_keys_ = std::move(keys); }
+
  private:
   friend class TlsSession;
   std::set<PublicKey> trusted_keys_;

@@ -1,13 +1,10 @@
 #include "client/blocking_client.h"
 
-#include <atomic>
 #include <boost/describe/enum_to_string.hpp>
-#include <fstream>
 #include <random>
 
 #include "common/clock.h"
 #include "exchange_api/queries.h"
-#include "exchange_api/session_nonce.h"
 
 namespace furrow::client {
 namespace {
@@ -16,13 +13,10 @@ constexpr Duration kOrderLifetime = std::chrono::seconds{3};
 constexpr Duration kRequestLifetime = std::chrono::seconds{20};
 constexpr int kMinLifetimeIntervalCount = 4;
 
-constexpr Duration kTickDuration = std::chrono::microseconds{16};
-
-// The low 32 bits are the request number, which carries into the session id.
-std::optional<std::uint64_t> read_machine_counter() {
-  std::string boot_id;
-  if (!std::getline(std::ifstream{"/proc/sys/kernel/random/boot_id"}, boot_id)) return std::nullopt;
-  return (std::hash<std::string>{}(boot_id) << 32U) + (read_time_since_boot() / kTickDuration);
+EncodedRequest sign_with_nonce(const Chain& chain, const crypto::Signer& signer, std::vector<exchange::Action> actions,
+                               Duration lifetime, const std::optional<PublicKey>& owner, std::uint64_t nonce) {
+  const UnixTimeMs expiry_ms = read_unix_time_ms() + lifetime / std::chrono::milliseconds{1};
+  return sign_request(chain.get_id(), {signer.get_public_key(), owner, nonce, expiry_ms, std::move(actions)}, signer);
 }
 
 std::string describe_outcome(const RequestId& id, const Outcome& outcome) {
@@ -36,8 +30,11 @@ std::string describe_outcome(const RequestId& id, const Outcome& outcome) {
     return fmt::format("was refused: {}{}", enum_to_string(outcome.refusal_code, ""),
                        outcome.retry_after_ms > 0 ? fmt::format("; retry after {} ms", outcome.retry_after_ms) : "");
   }
+  if (outcome.status == FinalStatus::skipped) return "was skipped without executing";
   if (outcome.status != FinalStatus::expired) {
-    return fmt::format("has the status {}: it may have executed", enum_to_string(outcome.status, ""));
+    const bool is_unexpired = get_expiry_ms(id) > read_unix_time_ms();
+    return fmt::format("has the status {}: it may have executed{}", enum_to_string(outcome.status, ""),
+                       is_unexpired ? fmt::format(", or execute until Unix time {} ms", get_expiry_ms(id)) : "");
   }
   constexpr UnixTimeMs kMinReportedSkewMs = 2'000;
   return get_expiry_ms(id) > read_unix_time_ms() + kMinReportedSkewMs
@@ -47,6 +44,11 @@ std::string describe_outcome(const RequestId& id, const Outcome& outcome) {
 
 }  // namespace
 
+std::uint64_t draw_nonce() {
+  thread_local std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>{0, INT64_MAX}(device);
+}
+
 Duration get_default_lifetime(const Chain& chain, std::span<const exchange::Action> actions) {
   const Duration order_lifetime =
       std::max<Duration>(kOrderLifetime, kMinLifetimeIntervalCount * chain.get_block_interval());
@@ -55,42 +57,25 @@ Duration get_default_lifetime(const Chain& chain, std::span<const exchange::Acti
   return std::min(contains_order(actions) ? order_lifetime : std::max(order_lifetime, kRequestLifetime), max_lifetime);
 }
 
-std::uint64_t allocate_process_nonce() {
-  // The random request number keeps the nonces of two processes distinct even if they draw the same session id.
-  static std::atomic<std::uint64_t> counter{(std::uint64_t{std::random_device{}()} << 32U) +
-                                            (std::random_device{}() / 4)};
-  return exchange::make_session_nonce(counter++);
-}
-
-std::uint64_t allocate_machine_nonce() {
-  const auto counter = read_machine_counter();
-  return counter ? exchange::make_session_nonce(*counter) : allocate_process_nonce();
-}
-
-std::optional<std::uint64_t> find_previous_machine_nonce(Duration max_age) {
-  const auto counter = read_machine_counter();
-  if (!counter) return std::nullopt;
-  const auto request_number = static_cast<std::uint32_t>(*counter);
-  const bool is_first_session = read_time_since_boot() / kTickDuration <= std::numeric_limits<std::uint32_t>::max();
-  if (is_first_session || request_number * kTickDuration > max_age) return std::nullopt;
-  return exchange::make_session_nonce(*counter - request_number - 1);
-}
-
 EncodedRequest sign_actions(const Chain& chain, const crypto::Signer& signer, std::vector<exchange::Action> actions,
-                            Duration lifetime, const std::optional<PublicKey>& owner, std::uint64_t nonce) {
-  const UnixTimeMs expiry_ms = read_unix_time_ms() + lifetime / std::chrono::milliseconds{1};
-  return sign_request(chain.get_id(),
-                      {.signer = signer.get_public_key(),
-                       .owner = owner,
-                       .nonce = nonce,
-                       .expiry_ms = expiry_ms,
-                       .actions = std::move(actions)},
-                      signer);
+                            Duration lifetime, const std::optional<PublicKey>& owner) {
+  return sign_with_nonce(chain, signer, std::move(actions), lifetime, owner, draw_nonce());
+}
+
+SessionSigner::SessionSigner(const Chain& chain, const crypto::Signer& signer, const std::optional<PublicKey>& owner)
+    : chain_{chain}, signer_{signer}, owner_{owner}, nonce_{draw_nonce()} {}
+
+Submission SessionSigner::sign_submission(std::vector<exchange::Action> actions, Duration lifetime) {
+  actions.emplace_back(exchange::Sequence{++last_number_, 0});
+  return {.request = sign_with_nonce(chain_, signer_, std::move(actions), lifetime, owner_, nonce_),
+          .session_signer = &signer_};
 }
 
 std::vector<exchange::Event> decode_events(ByteView encoded_events) {
   std::vector<exchange::Event> events;
-  for_each_encoded<exchange::Event>(encoded_events, [&](const exchange::Event& event) { events.push_back(event); });
+  for_each_encoded<exchange::Event>(encoded_events, [&](const exchange::Event& event) {
+    if (!std::holds_alternative<exchange::SessionAdvanced>(event)) events.push_back(event);
+  });
   return events;
 }
 
@@ -105,6 +90,8 @@ Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options, con
     last_refusal =
         fmt::format("; the last refusal was {} from {}: {:?}", boost::describe::enum_to_string(frame.code, ""),
                     endpoint.get_url(), frame.message.substr(0, kMaxMessageLength));
+    if (result && sequence.stops_at_refusal)
+      result = make_error("stopped at a refusal, and the open requests may have executed{}", last_refusal);
   };
   handlers.on_outcome = [&](const Submission& submission, const Outcome& outcome) {
     if (!result) return;
@@ -113,7 +100,6 @@ Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options, con
                  : make_error("request {} {}{}", submission.request.id,
                               describe_outcome(submission.request.id, outcome), last_refusal);
   };
-  options.confirms_refusal_by_expiry = true;
   Client client{verifier, std::move(options), std::move(handlers)};
   result = client.connect_endpoints(sequence.max_extra_connect_wait);
   std::size_t next_index = 0;

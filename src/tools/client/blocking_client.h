@@ -4,24 +4,34 @@
 
 namespace furrow::client {
 
+// Returns 63 random bits, because a gateway refuses some values of the top byte in an unordered request.
+[[nodiscard]] std::uint64_t draw_nonce();
+
 // It is short if `actions` contain an order, whose price must not execute long after it was chosen.
 [[nodiscard]] Duration get_default_lifetime(const Chain& chain, std::span<const exchange::Action> actions);
 
-// Each returns a session nonce, so a cancel also rejects the orders with an earlier nonce that it overtakes. The first
-// session is this process's. The second is that of all processes on this machine that each sign a few requests.
-[[nodiscard]] std::uint64_t allocate_process_nonce();
-[[nodiscard]] std::uint64_t allocate_machine_nonce();
-// The machine's session changes every 19 hours. Returns the last nonce of the previous one, if that ended within
-// `max_age`.
-[[nodiscard]] std::optional<std::uint64_t> find_previous_machine_nonce(Duration max_age);
-
-// The request expires `lifetime` from now. `owner` is the account of a trade key.
+// Returns an unordered request that expires `lifetime` from now. `owner` is the account of a trade key.
 [[nodiscard]] EncodedRequest sign_actions(const Chain& chain, const crypto::Signer& signer,
                                           std::vector<exchange::Action> actions, Duration lifetime,
-                                          const std::optional<PublicKey>& owner = {},
-                                          std::uint64_t nonce = allocate_process_nonce());
+                                          const std::optional<PublicKey>& owner = {});
 
-// Decodes the events of a receipt, up to the first malformed one.
+// Numbers and signs the requests of a new session. Submit them to one Client in that order; it sets their `after`.
+class SessionSigner {
+ public:
+  SessionSigner(const Chain& chain, const crypto::Signer& signer, const std::optional<PublicKey>& owner = {});
+
+  // The request expires `lifetime` from now, but its cancels are signed again until their deadline.
+  [[nodiscard]] Submission sign_submission(std::vector<exchange::Action> actions, Duration lifetime);
+
+ private:
+  const Chain& chain_;
+  const crypto::Signer& signer_;
+  std::optional<PublicKey> owner_;
+  std::uint64_t nonce_;
+  std::uint64_t last_number_ = 0;
+};
+
+// Decodes the events of a receipt's actions, up to the first malformed one. It leaves out `session_advanced`.
 [[nodiscard]] std::vector<exchange::Event> decode_events(ByteView encoded_events);
 
 struct RequestSequence {
@@ -30,7 +40,9 @@ struct RequestSequence {
   std::size_t window_size = 1;
   // Optional. Whether a request is sent only once all earlier ones have committed.
   std::function<bool(std::size_t index)> needs_empty_window;
-  // How long the first request waits for the other connections once one is open.
+  // Whether the first refusal ends the sequence, without the outcomes of the open requests.
+  bool stops_at_refusal = false;
+  // How long the first request waits for the other connections and a verified block time, once a connection is open.
   Duration max_extra_connect_wait = std::chrono::milliseconds{100};
   // Called with the indexes in order, just before each request is sent. Sets every member but `tag`.
   std::function<Submission(std::size_t index)> make_submission;
@@ -39,7 +51,7 @@ struct RequestSequence {
 };
 
 // Connects, sends the requests and blocks until all have committed. Any other outcome is an error.
-// `handlers.on_outcome` is replaced, and `options.confirms_refusal_by_expiry` is set.
+// `handlers.on_outcome` is replaced.
 [[nodiscard]] Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options,
                                            const RequestSequence& sequence, ClientHandlers handlers = {});
 

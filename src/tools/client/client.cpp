@@ -8,19 +8,23 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMaintenanceInterval = 50ms;
+// A longer route is scanned once in each kMaintenanceInterval. A scan for each answer would take quadratic time.
+constexpr std::size_t kMaxPromptlyScannedCount = 64;
 // A commit takes at most this many block intervals while the leaders are correct.
 constexpr int kCommitIntervalCount = 4;
 // A route waits before each attempt once this many endpoints have declined it. The delay grows up to the maximum.
 constexpr int kMaxImmediateRetryCount = 3;
 constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kMaxRetryDelay = 1s;
-// Validators without commits report no expiry. After their refusal, a proof is awaited for this long beyond it.
-constexpr UnixTimeMs kStallGraceMs = 1'000;
-// Bounds the counts that double a timeout or a fan-out.
-constexpr int kMaxBackoffExponent = 10;
+// The verified block time, from which a request's deadline counts, lags by up to this interval.
+constexpr std::uint32_t kFinalityIntervalMs = 1'000;
+// For this long after a submission, a presigned request can name an executed number in `after` and still be sent as is.
+constexpr Duration kAccountRetention = 5s;
 
-void increment_backoff(std::uint8_t& count) {
-  if (count < kMaxBackoffExponent) ++count;
+std::vector<EndpointIndex> list_excluded_endpoints(const Route& route) {
+  std::vector<EndpointIndex> excluded = route.requests.front().list_reporting_endpoints();
+  excluded.insert(excluded.end(), route.failed_endpoints.begin(), route.failed_endpoints.end());
+  return excluded;
 }
 
 }  // namespace
@@ -36,15 +40,17 @@ Client::Client(ProofVerifier& verifier, ClientOptions options, ClientHandlers ha
             options_.response_timeout,
             std::min<std::size_t>(1 + verifier.get_chain().get_max_faulty_count(), options_.endpoints.size()),
             options_.history,
-            PoolHandlers{std::bind_front(&Client::handle_message, this),
-                         std::bind_front(&Client::handle_disconnect, this)}} {
+            PoolHandlers{std::bind_front(&Client::handle_connect, this), std::bind_front(&Client::handle_message, this),
+                         std::bind_front(&Client::handle_disconnect, this)}},
+      verified_time_ms_{verifier.find_highest_proven_header().value_or(ExecutionHeader{}).time_ms} {
   run_maintenance(true);
 }
 
 Result<void> Client::connect_endpoints(std::optional<Duration> max_extra_wait) {
   while (!pool_.has_tried_all_endpoints() && !is_connected()) io_context_.run_one();
   const MonotonicTime deadline = max_extra_wait ? read_monotonic_time() + *max_extra_wait : MonotonicTime::max();
-  while (!pool_.has_tried_all_endpoints() && read_monotonic_time() < deadline)
+  while ((!pool_.has_tried_all_endpoints() || (max_extra_wait && is_connected() && verified_time_ms_ == 0)) &&
+         read_monotonic_time() < deadline)
     io_context_.run_one_for(std::min<Duration>(deadline - read_monotonic_time(), kMaintenanceInterval));
   return pool_.check_connected();
 }
@@ -53,9 +59,9 @@ void Client::submit_request(Submission submission) {
   if (requests_.size() >= options_.max_open_requests &&
       (requests_.size() / 2 >= options_.max_open_requests || !is_cancel_only(submission.request))) {
     return handlers_.on_outcome(submission, {.status = FinalStatus::refused,
+                                             .first_refusal_code = ErrorCode::overloaded,
                                              .refusal_code = ErrorCode::overloaded,
-                                             .retry_after_ms = kRetryDelay / 1ms,
-                                             .first_refusal_code = ErrorCode::overloaded});
+                                             .retry_after_ms = kRetryDelay / 1ms});
   }
   const auto [entry, is_new_request] = requests_.try_emplace(submission.request.id, std::make_unique<OpenRequest>());
   FURROW_ASSERT(is_new_request, "request {} is already open", entry->first);
@@ -63,36 +69,111 @@ void Client::submit_request(Submission submission) {
   OpenRequest& request = *entry->second;
   request.submission = std::move(submission);
   request.start_time = now;
-  Route& route = routes_[request.submission.route_key];
+  request.versions.push_back({request.submission.request});
+  request.route_id = request.submission.route_key;
+  if (request.submission.session_signer != nullptr) join_session(request, now);
+  Route& route = routes_[request.route_id];
   if (route.requests.empty()) {
-    route.endpoint = pool_.choose_endpoint(request.submission.route_key, now);
+    route.key = request.submission.route_key;
+    route.endpoint = pool_.choose_endpoint(route.key, now);
     route.attempt_time = now;
   }
   route.requests.push_back(request);
-  if (route.endpoint && !route.has_declined_request) {
-    route.set_answer(request, Answer::awaited);
-    send_request(request, *route.endpoint, now);
+  if (route.can_send()) {
+    if (!send_if_due(request, route, now)) stop_sending(request, now);
   } else if (!route.has_unsent_cancel && is_cancel_only(request.submission.request)) {
     route.has_unsent_cancel = true;
-    if (!route.endpoint && route.is_cancel_due()) start_attempt(request.submission.route_key, now);
+    if (!route.endpoint && route.is_cancel_due()) start_attempt(request.route_id, now);
   }
+  if (!changed_routes_.empty()) update_routes(now);
+}
+
+void Client::join_session(OpenRequest& request, MonotonicTime now) {
+  auto decoded = decode<SignedRequest>(request.submission.request.bytes);
+  FURROW_ASSERT(decoded && exchange::find_sequence(decoded->body) != nullptr,
+                "request {} has a session_signer but no sequence", request.submission.request.id);
+  exchange::RequestBody& body = decoded->body;
+  // Two sessions with one route id would only share their endpoint.
+  request.route_id = body.signer.get_prefix() + body.nonce;
+  Account& account = accounts_[exchange::get_account_key(body)];
+  if (!account.sessions) {
+    account.sessions =
+        std::make_unique<AccountSessions>(verifier_.get_chain(), options_.retry_policy != RetryPolicy::none);
+  }
+  account.submission_time = now;
+  request.account = account.sessions.get();
+  request.account->add_request(request, std::move(body), *request.submission.session_signer, read_time());
+}
+
+SendStep Client::prepare_send(OpenRequest& request) {
+  const bool is_lost = request.answer == Answer::unsent;
+  if (request.account != nullptr) return request.account->prepare_send(request, read_time(), is_lost);
+  request.send_index = 1;
+  return is_lost ? SendStep::send : SendStep::keep;
+}
+
+bool Client::send_if_due(OpenRequest& request, Route& route, MonotonicTime now) {
+  const SendStep step = prepare_send(request);
+  if (step == SendStep::stop || step == SendStep::keep) return step == SendStep::keep;
+  if (&request == &route.requests.front()) route.attempt_time = now;
+  if (step == SendStep::wait) {
+    waiting_routes_.insert(request.route_id);
+  } else {
+    const RequestVersion& version = request.versions.back();
+    const bool is_new_version = version.request.id != request.submission.request.id &&
+                                requests_by_version_.emplace(version.request.id, &request).second;
+    if (is_new_version && version.kind != VersionKind::no_op) request.watch_round_count = 0;
+    request.endpoint = *route.endpoint;
+    route.set_answer(request, Answer::awaited);
+    // This endpoint reports the execution of an earlier version only if it is asked.
+    for (RequestVersion& earlier : std::span{request.versions}.first(request.versions.size() - 1))
+      watch_version(earlier, request.endpoint);
+    send_request(request, request.endpoint, now);
+  }
+  if (request.is_abandoned && request.watch_round_count == 0) watch_request(request, now);
+  return true;
 }
 
 void Client::send_request(OpenRequest& request, EndpointIndex endpoint, MonotonicTime now) {
   if (request.send_count > 0) ++counters_.resend_count;
   ++request.send_count;
   request.send_time = now;
-  pool_.get_connection(endpoint).send_request(request.submission.request.bytes,
-                                              request.submission.send_pending_results);
+  RequestVersion& version = request.versions.back();
+  version.unrefused_sends.push_back(endpoint);
+  pool_.get_connection(endpoint).send_request(version.request.bytes, request.submission.send_pending_results);
 }
 
-void Client::move_route(std::uint32_t route_key, MonotonicTime now) {
-  const auto entry = routes_.find(route_key);
+void Client::update_routes(MonotonicTime now) {
+  changed_routes_.merge(waiting_routes_);
+  while (!changed_routes_.empty()) {
+    const RouteId route_id = changed_routes_.extract(changed_routes_.begin()).value();
+    if (const Route* route = find_route(route_id); route != nullptr && route->is_declined()) {
+      move_route(route_id, now, false);
+    } else if (route != nullptr && route->requests.size() > kMaxPromptlyScannedCount) {
+      deferred_routes_.insert(route_id);
+    } else {
+      send_due_requests(route_id, now);
+    }
+  }
+}
+
+void Client::send_due_requests(RouteId route_id, MonotonicTime now) {
+  Route* route = find_route(route_id);
+  if (route == nullptr || !route->can_send()) return;
+  std::vector<OpenRequest*> stopped_requests;
+  for (OpenRequest& request : route->requests) {
+    if (!send_if_due(request, *route, now)) stopped_requests.push_back(&request);
+  }
+  for (OpenRequest* request : stopped_requests) stop_sending(*request, now);
+}
+
+void Client::move_route(RouteId route_id, MonotonicTime now, bool is_endpoint_lost) {
+  const auto entry = routes_.find(route_id);
   if (entry == routes_.end()) return;
   Route& route = entry->second;
-  const std::vector<OpenRequest*> overtaken_requests =
-      route.list_overtaken_requests(options_.retry_policy != RetryPolicy::none);
-  for (OpenRequest& request : route.requests) route.set_answer(request, Answer::unsent);
+  for (OpenRequest& request : route.requests) {
+    if (is_endpoint_lost || request.answer != Answer::accepted) route.set_answer(request, Answer::unsent);
+  }
   if (route.endpoint) route.failed_endpoints.push_back(*route.endpoint);
   ++route.failure_count;
   Duration delay{};
@@ -101,89 +182,70 @@ void Client::move_route(std::uint32_t route_key, MonotonicTime now) {
     delay = std::clamp((route.decline_count - kMaxImmediateRetryCount) * kRetryDelay, Duration{}, kMaxRetryDelay);
     // The endpoints so far may all be faulty. Only bulk traffic waits in spite of that, to spare an overloaded chain.
     if (route.failure_count < agreement_count_ && (route.has_refused_cancel || requests_.size() == 1)) delay = {};
-    if (!route.requests.front().confirming_endpoints.empty()) delay = kMaxRetryDelay;
+    if (route.unanswered_copy_count > 0) delay = kMaxRetryDelay;
     if (route.is_cancel_due()) delay = {};
   }
   route.has_declined_request = false;
   route.endpoint.reset();
   route.attempt_time = now + delay;
-  for (OpenRequest* request : overtaken_requests) {
-    if (request->may_execute()) {
-      watch_request(*request, now);
-    } else {
-      stop_refused_request(*request, now);
-    }
-  }
-  if (delay == Duration{}) return start_attempt(route_key, now);
-  for (OpenRequest* request : select_requests(route_key, std::bind_front(&Client::fails_before_delay, this))) {
-    stop_refused_request(*request, now);
-  }
+  if (delay == Duration{}) return start_attempt(route_id, now);
+  for (OpenRequest* request : select_requests(route_id, std::bind_front(&Client::fails_before_delay, this)))
+    abandon_refused_request(*request, now);
 }
 
-// A single endpoint's report of the expiry would be no more reliable than its refusal.
-bool Client::needs_expiry(const OpenRequest& request) const {
-  if (!options_.confirms_refusal_by_expiry || agreement_count_ == 1) return false;
-  return request.has_live_refusal ||
-         (request.has_stall_refusal && get_expiry_ms(request.get_id()) > read_unix_time_ms() - kStallGraceMs);
-}
-
-void Client::stop_refused_request(OpenRequest& request, MonotonicTime now) {
-  if (!needs_expiry(request)) return finish_request(request, {.status = FinalStatus::refused});
-  if (get_expiry_ms(request.get_id()) >
-      read_unix_time_ms() + verifier_.get_chain().get_genesis().max_request_lifetime_ms)
-    return finish_request(request, {.status = FinalStatus::unknown});
-  if (std::exchange(request.awaits_expiry, true)) return;
-  if (handlers_.on_expiry_wait) handlers_.on_expiry_wait(request.submission, *request.refusal);
-  watch_request(request, now);
-}
-
-std::vector<OpenRequest*> Client::select_requests(std::uint32_t route_key,
+std::vector<OpenRequest*> Client::select_requests(RouteId route_id,
                                                   const std::function<bool(const OpenRequest&)>& predicate) {
   std::vector<OpenRequest*> selected;
-  if (const auto entry = routes_.find(route_key); entry != routes_.end()) {
-    for (OpenRequest& request : entry->second.requests) {
+  if (Route* route = find_route(route_id)) {
+    for (OpenRequest& request : route->requests) {
       if (predicate(request)) selected.push_back(&request);
     }
   }
   return selected;
 }
 
-void Client::start_attempt(std::uint32_t route_key, MonotonicTime now) {
-  const UnixTimeMs cutoff_ms = read_unix_time_ms() - options_.expiry_grace / 1ms;
-  const auto is_unsendable = [&](const OpenRequest& request) {
-    return request.send_count > 0 ? is_near_expiry(request) : get_expiry_ms(request.get_id()) <= cutoff_ms;
-  };
-  for (OpenRequest* request : select_requests(route_key, is_unsendable)) watch_request(*request, now);
+void Client::start_attempt(RouteId route_id, MonotonicTime now) {
+  const auto is_expiring = [&](const OpenRequest& request) { return !request.is_watched() && is_near_expiry(request); };
+  for (OpenRequest* request : select_requests(route_id, is_expiring)) abandon_request(*request, now);
 
-  const auto entry = routes_.find(route_key);
-  if (entry == routes_.end()) return;
-  Route& route = entry->second;
-  OpenRequest& oldest = route.requests.front();
-  const auto list_excluded = [&] {
-    std::vector<EndpointIndex> excluded = oldest.list_reporting_endpoints();
-    excluded.insert(excluded.end(), route.failed_endpoints.begin(), route.failed_endpoints.end());
-    return excluded;
-  };
-  if (!route.failed_endpoints.empty() && pool_.choose_endpoints(route_key, now, list_excluded(), 1).empty())
-    route.failed_endpoints = {route.failed_endpoints.back()};
-  route.endpoint = pool_.choose_endpoint(route_key, now, list_excluded());
-  if (!route.endpoint) return;
-  if (std::ranges::count(oldest.refusing_endpoints, *route.endpoint) > 0 && !route.is_cancel_due() &&
+  Route* route = find_route(route_id);
+  if (route == nullptr) return;
+  const OpenRequest& oldest = route->requests.front();
+  if (!route->failed_endpoints.empty() &&
+      pool_.choose_endpoints(route->key, now, list_excluded_endpoints(*route), 1).empty())
+    route->failed_endpoints = {route->failed_endpoints.back()};
+  route->endpoint = pool_.choose_endpoint(route->key, now, list_excluded_endpoints(*route));
+  if (!route->endpoint) return;
+  if (std::ranges::count(oldest.refusing_endpoints, *route->endpoint) > 0 && !route->is_cancel_due() &&
       awaits_first_connection(oldest, now)) {
-    route.endpoint.reset();  // check_routes repeats the attempt.
+    route->endpoint.reset();  // check_routes repeats the attempt.
     return;
   }
-  route.attempt_time = now;
-  route.has_unsent_cancel = route.has_refused_cancel = false;
-  for (OpenRequest& request : route.requests) {
-    route.set_answer(request, Answer::awaited);
-    send_request(request, *route.endpoint, now);
+  route->attempt_time = oldest.answer == Answer::accepted ? oldest.send_time : now;
+  route->has_unsent_cancel = route->has_refused_cancel = false;
+  route->unanswered_copy_count = 0;
+  send_due_requests(route_id, now);
+  if (Route* remaining = find_route(route_id)) send_oldest_request_concurrently(*remaining, now);
+}
+
+// The oldest request of a route has no predecessor, so it can be sent to several endpoints at once.
+void Client::send_oldest_request_concurrently(Route& route, MonotonicTime now) {
+  OpenRequest& request = route.requests.front();
+  if (request.answer != Answer::awaited) return;
+  std::vector<EndpointIndex> endpoints;
+  if (needs_concurrent_attempt(request, now)) {
+    std::vector<EndpointIndex> excluded = list_excluded_endpoints(route);
+    excluded.push_back(request.endpoint);
+    endpoints = send_copies(request, std::move(excluded), agreement_count_ - 1, now);
+    std::ranges::copy(endpoints, std::back_inserter(route.failed_endpoints));
+  } else {
+    // After a temporary refusal, several validators could accept their copies.
+    std::vector<EndpointIndex> asked = request.list_reporting_endpoints();
+    if (asked.size() <= 1 || (request.refusal && !is_about_request(*request.refusal))) return;
+    asked.push_back(request.endpoint);
+    if (asked.size() < agreement_count_) endpoints = send_copies(request, asked, agreement_count_ - asked.size(), now);
   }
-  if (!needs_concurrent_attempt(oldest, now)) return collect_confirmations(oldest, *route.endpoint, now);
-  std::vector<EndpointIndex> excluded = list_excluded();
-  excluded.push_back(*route.endpoint);
-  std::ranges::copy(send_copies(oldest, std::move(excluded), agreement_count_ - 1, now),
-                    std::back_inserter(route.failed_endpoints));
+  route.unanswered_copy_count = endpoints.size();
 }
 
 // One timeout for each faulty endpoint would exceed any lifetime, so an overdue request goes to enough endpoints at
@@ -197,61 +259,8 @@ bool Client::needs_concurrent_attempt(const OpenRequest& request, MonotonicTime 
 std::vector<EndpointIndex> Client::send_copies(OpenRequest& request, std::vector<EndpointIndex> excluded,
                                                std::size_t count, MonotonicTime now) {
   auto endpoints = pool_.choose_endpoints(request.submission.route_key, now, std::move(excluded), count);
-  for (const EndpointIndex endpoint : endpoints) {
-    request.confirming_endpoints.push_back(endpoint);
-    send_request(request, endpoint, now);
-  }
+  for (const EndpointIndex endpoint : endpoints) send_request(request, endpoint, now);
   return endpoints;
-}
-
-// The oldest request of a route has no predecessor, so it can be sent to several endpoints at once.
-void Client::collect_confirmations(OpenRequest& request, EndpointIndex current_endpoint, MonotonicTime now) {
-  std::vector<EndpointIndex> asked = request.list_reporting_endpoints();
-  // After a temporary refusal, one validator could accept it while another accepts only its successors.
-  if (asked.size() <= 1 || (request.refusal && !is_about_request(*request.refusal))) return;
-  asked.push_back(current_endpoint);
-  if (asked.size() < agreement_count_) send_copies(request, asked, agreement_count_ - asked.size(), now);
-}
-
-// Asks for the missing `expired` reports, and asks twice as many endpoints in each further round.
-void Client::watch_request(OpenRequest& request, MonotonicTime now) {
-  if (request.watch_round_count == 0) {
-    remove_from_route(request);
-    watched_requests_.push_back(request);
-  }
-  const std::size_t count = (confirmation_count_ - request.expired_endpoints.size()) << request.watch_round_count;
-  for (const EndpointIndex endpoint :
-       pool_.choose_endpoints(request.submission.route_key, now, request.expired_endpoints, count)) {
-    ++counters_.watch_count;
-    pool_.get_connection(endpoint).watch_request(request.get_id());
-  }
-  request.send_time = now;
-  increment_backoff(request.watch_round_count);
-}
-
-void Client::remove_from_route(OpenRequest& request) {
-  const auto entry = routes_.find(request.submission.route_key);
-  FURROW_ASSERT(entry != routes_.end(), "request {} has no route", request.get_id());
-  entry->second.remove_request(request);
-  if (entry->second.requests.empty()) routes_.erase(entry);
-}
-
-void Client::finish_request(OpenRequest& request, Outcome outcome) {
-  outcome.refusal_code = request.refusal.value_or(ErrorCode{});
-  outcome.retry_after_ms = request.retry_after_ms;
-  if (request.awaits_expiry && outcome.retry_after_ms > 0 && outcome.retry_after_ms != exchange::kInfiniteWaitMs) {
-    const std::int64_t elapsed_ms = (read_monotonic_time() - request.start_time) / 1ms;
-    outcome.retry_after_ms = static_cast<std::uint32_t>(std::max<std::int64_t>(1, outcome.retry_after_ms - elapsed_ms));
-  }
-  outcome.first_refusal_code = request.first_refusal;
-  if (request.watch_round_count == 0) {
-    remove_from_route(request);
-  } else {
-    watched_requests_.erase(watched_requests_.iterator_to(request));
-  }
-  const Submission submission = std::move(request.submission);
-  requests_.erase(submission.request.id);
-  handlers_.on_outcome(submission, outcome);
 }
 
 void Client::run_maintenance(bool was_delayed) {
@@ -260,21 +269,36 @@ void Client::run_maintenance(bool was_delayed) {
   // After this thread was held up, the answers that arrived meanwhile are read before any timeout is judged.
   const bool is_delayed = !was_delayed && now > maintenance_timer_.expiry() + kMaintenanceInterval;
   if (!is_delayed) check_routes(now);
-  if (now >= next_watch_check_time_) check_watched_requests(now);
+  if (now >= next_watch_check_time_) {
+    next_watch_check_time_ = now + kRetryDelay;
+    check_watched_requests(now);
+    erase_if(accounts_, [&](const auto& entry) {
+      return now >= entry.second.submission_time + kAccountRetention && !entry.second.sessions->has_requests();
+    });
+  }
+  for (const RouteId route_id : std::exchange(deferred_routes_, {})) send_due_requests(route_id, now);
+  update_routes(now);
   maintenance_timer_.expires_after(kMaintenanceInterval);
   maintenance_timer_.async_wait([this, is_delayed](boost::system::error_code error) {
     if (!error) run_maintenance(is_delayed);
   });
 }
 
+// A block skips the request of a single session without any answer, so a session that retries has the measured timeout.
+// Any other route moves that early only with all routes of a slow endpoint, which limits the resends under overload.
+Duration Client::get_route_timeout(const Route& route) const {
+  if (!has_substitutes(route.requests.front())) return options_.resend_timeout;
+  return std::min(get_result_timeout(), options_.resend_timeout);
+}
+
 void Client::check_routes(MonotonicTime now) {
   const Duration result_timeout = get_result_timeout();
   std::vector<MonotonicTime> earliest_deadlines(options_.endpoints.size(), MonotonicTime::max());
-  std::vector<std::uint32_t> due_keys;
-  for (const auto& [key, route] : routes_) {
+  std::vector<RouteId> due_route_ids;
+  for (const auto& [route_id, route] : routes_) {
     const int backoff_factor = 1 << route.timeout_count;
-    if (now >= route.attempt_time + (route.endpoint ? options_.resend_timeout * backoff_factor : Duration{})) {
-      due_keys.push_back(key);
+    if (now >= route.attempt_time + (route.endpoint ? get_route_timeout(route) * backoff_factor : Duration{})) {
+      due_route_ids.push_back(route_id);
     } else if (route.endpoint) {
       MonotonicTime& deadline = earliest_deadlines[*route.endpoint];
       deadline = std::min(deadline, route.attempt_time + result_timeout * backoff_factor);
@@ -290,48 +314,38 @@ void Client::check_routes(MonotonicTime now) {
                                              latest_committed_start_time_ > deadline - result_timeout / 2);
     const bool is_silent = !pool_.probe_endpoint(endpoint, now, options_.min_resend_timeout);
     if (!(is_slow || is_silent) || !pool_.demote_endpoint(endpoint, now)) continue;
-    for (const auto& [key, route] : routes_) {
-      if (route.endpoint == endpoint) due_keys.push_back(key);
+    for (const auto& [route_id, route] : routes_) {
+      if (route.endpoint == endpoint) due_route_ids.push_back(route_id);
     }
   }
 
-  for (const std::uint32_t key : due_keys) {
-    const auto entry = routes_.find(key);
+  for (const RouteId route_id : due_route_ids) {
+    const auto entry = routes_.find(route_id);
     if (entry == routes_.end() || entry->second.attempt_time >= now) continue;
     if (entry->second.endpoint) {
       increment_backoff(entry->second.timeout_count);
-      move_route(key, now);
+      move_route(route_id, now, true);
     } else {
-      start_attempt(key, now);
+      start_attempt(route_id, now);
     }
   }
 }
 
-void Client::check_watched_requests(MonotonicTime now) {
-  next_watch_check_time_ = now + kRetryDelay;
-  const UnixTimeMs cutoff_ms = read_unix_time_ms() - options_.expiry_grace / 1ms;
-  for (auto entry = watched_requests_.begin(); entry != watched_requests_.end();) {
-    OpenRequest& request = *entry;
-    ++entry;
-    const bool is_refused = request.refusal && !request.may_execute() && !needs_expiry(request);
-    if (get_expiry_ms(request.get_id()) > cutoff_ms && !(is_refused && request.awaits_expiry)) {
-      if (now >= request.send_time + kMaxRetryDelay * (1 << request.watch_round_count)) watch_request(request, now);
-    } else if (is_refused) {
-      finish_request(request, {.status = FinalStatus::refused});
-    } else {
-      finish_request(request, {.status = request.is_unknown ? FinalStatus::unknown : FinalStatus::unanswered});
-    }
-  }
+void Client::handle_connect(EndpointIndex endpoint) {
+  pool_.get_connection(endpoint).send_configuration({.finality_interval_ms = kFinalityIntervalMs});
 }
 
 void Client::handle_disconnect(EndpointIndex endpoint) {
   ++counters_.disconnect_count;
-  std::vector<std::uint32_t> keys;
-  for (const auto& [key, route] : routes_) {
-    if (route.endpoint == endpoint) keys.push_back(key);
+  if (const auto download = epoch_downloads_.find(endpoint); download != epoch_downloads_.end())
+    download->second.request_stop();
+  std::vector<RouteId> route_ids;
+  for (const auto& [route_id, route] : routes_) {
+    if (route.endpoint == endpoint) route_ids.push_back(route_id);
   }
   const MonotonicTime now = read_monotonic_time();
-  for (const std::uint32_t key : keys) move_route(key, now);
+  for (const RouteId route_id : route_ids) move_route(route_id, now, true);
+  update_routes(now);
 }
 
 Duration Client::get_max_commit_latency() const {
@@ -342,20 +356,32 @@ Duration Client::get_result_timeout() const {
   return std::max(options_.min_resend_timeout, commit_latency_.get_upper_bound(2 * get_max_commit_latency()));
 }
 
+ClientTime Client::read_time() const {
+  const Duration result_timeout = std::min(get_result_timeout(), options_.resend_timeout);
+  return {read_unix_time_ms(), verified_time_ms_, static_cast<std::uint32_t>(result_timeout / 1ms)};
+}
+
 // Validators refuse a request that has less than one block interval left.
 bool Client::is_near_expiry(const OpenRequest& request) const {
-  return get_expiry_ms(request.get_id()) < read_unix_time_ms() + verifier_.get_chain().get_genesis().block_interval_ms;
+  const UnixTimeMs margin_ms = request.is_sent() ? verifier_.get_chain().get_genesis().block_interval_ms : 0;
+  return get_expiry_ms(request.submission.request.id) < read_unix_time_ms() + margin_ms;
 }
 
-OpenRequest* Client::find_request(const RequestId& id) {
-  const auto entry = requests_.find(id);
-  return entry == requests_.end() ? nullptr : entry->second.get();
+Client::OpenVersion Client::find_version(const RequestId& id) {
+  OpenRequest* request = nullptr;
+  if (const auto entry = requests_.find(id); entry != requests_.end()) {
+    request = entry->second.get();
+  } else if (const auto other_entry = requests_by_version_.find(id); other_entry != requests_by_version_.end()) {
+    request = other_entry->second;
+  }
+  if (request == nullptr || !request->is_sent()) return {};
+  const auto version = std::ranges::find(request->versions, id, [](const auto& entry) { return entry.request.id; });
+  return version == request->versions.end() ? OpenVersion{} : OpenVersion{request, &*version};
 }
 
-Route* Client::find_route(const OpenRequest& request, EndpointIndex endpoint) {
-  if (request.watch_round_count > 0) return nullptr;
-  Route& route = routes_.at(request.submission.route_key);
-  return route.endpoint == endpoint ? &route : nullptr;
+Route* Client::find_route(RouteId route_id) {
+  const auto entry = routes_.find(route_id);
+  return entry == routes_.end() ? nullptr : &entry->second;
 }
 
 }  // namespace furrow::client

@@ -2,6 +2,8 @@
 
 #include <boost/asio/steady_timer.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
+#include <thread>
 
 #include "client/connection_pool.h"
 #include "client/proof_verifier.h"
@@ -20,13 +22,13 @@ struct ClientHandlers {
   std::function<void(const Error&)> on_wrong_answer;
   // Called for each refusal, which is one validator's claim.
   std::function<void(const Endpoint&, const RefusedFrame&)> on_refusal;
-  // Called when refusals have ended the sending of a request whose outcome waits for its expiry.
-  std::function<void(const Submission&, ErrorCode)> on_expiry_wait;
+  // Called when refusals have ended the sending of a request whose outcome still needs a proof or its expiry.
+  std::function<void(const Submission&, ErrorCode)> on_abandoned;
 };
 
 // The requests that are resent until they expire while validators refuse them for a temporary cause, such as
-// `rate_limited` or `no_quorum`. Any other request tries the next endpoints at once, but never waits: it ends as
-// refused.
+// `rate_limited` or `no_quorum`. Any other request tries the next endpoints at once, but never waits: it is
+// abandoned. Unless the policy is `none`, a session then sends its cancels or a no-op in its place.
 enum class RetryPolicy : std::uint8_t { none, all_but_orders, all };
 
 struct ClientOptions {
@@ -40,11 +42,9 @@ struct ClientOptions {
   // How long after its expiry a request ends as unanswered.
   Duration expiry_grace = std::chrono::seconds{5};
   RetryPolicy retry_policy = RetryPolicy::all_but_orders;
-  // A refusal or an expiry needs one endpoint more than this. The default is the chain's f.
+  // An expiry needs the reports of one endpoint more than this. The default is the chain's f. A faulty validator can
+  // refuse a request and still propose it, so a refusal is an outcome only with 0.
   std::optional<std::size_t> max_faulty_endpoints;
-  // A faulty validator can refuse a request and still propose it. With this, a valid request that is refused ends
-  // only with a proof or its expiry.
-  bool confirms_refusal_by_expiry = false;
   // Submissions beyond this many without an outcome are refused locally as `overloaded`. Cancels get twice as many.
   std::size_t max_open_requests = 4'000'000;
   HistoryWriter* history = nullptr;
@@ -57,17 +57,19 @@ struct ClientCounters {
 };
 
 // Submits signed requests to a cluster and reports each one's outcome. A commit is reported only after its proof is
-// verified. When a validator fails, the same bytes go to another, which is safe because a request executes at most
-// once. Not thread-safe: everything runs on the thread that runs get_io_context().
+// verified. When a validator fails, its requests go to another, which is safe because each executes at most once.
+// AccountSessions orders the requests that have a session. Not thread-safe: everything runs on the thread that runs
+// get_io_context().
 //
-// client.cpp sends and moves the requests, and client_answers.cpp interprets the validators' frames.
+// client.cpp sends and moves the requests, client_answers.cpp interprets the validators' frames, and
+// client_outcomes.cpp ends the requests.
 class Client {
  public:
   Client(ProofVerifier& verifier, ClientOptions options, ClientHandlers handlers);
 
   [[nodiscard]] boost::asio::io_context& get_io_context() { return io_context_; }
-  // Runs the io_context until every endpoint has been tried once, or one has been connected for `max_extra_wait`. Fails
-  // if none is connected then.
+  // Runs the io_context until every endpoint has been tried once. With `max_extra_wait` it also waits for a verified
+  // block time, but for both only that long after the first connection. Fails if no endpoint is connected then.
   [[nodiscard]] Result<void> connect_endpoints(std::optional<Duration> max_extra_wait = {});
   [[nodiscard]] bool is_connected() const { return pool_.check_connected().has_value(); }
   // The request's id must differ from that of every open request.
@@ -76,51 +78,85 @@ class Client {
   [[nodiscard]] const ClientCounters& get_counters() const { return counters_; }
 
  private:
+  struct Account {
+    std::unique_ptr<AccountSessions> sessions;
+    MonotonicTime submission_time;  // The latest.
+  };
+
+  // Both are null if the id is not that of an open request.
+  struct OpenVersion {
+    OpenRequest* request = nullptr;
+    RequestVersion* version = nullptr;
+  };
+
+  void join_session(OpenRequest& request, MonotonicTime now);
+  // Sends the last version of `request` if that is due. Returns false if no version will be sent any more.
+  [[nodiscard]] bool send_if_due(OpenRequest& request, Route& route, MonotonicTime now);
+  [[nodiscard]] SendStep prepare_send(OpenRequest& request);
   void send_request(OpenRequest& request, EndpointIndex endpoint, MonotonicTime now);
-  // Each of the next six can erase the route, and does nothing if it is already erased.
-  void start_attempt(std::uint32_t route_key, MonotonicTime now);
-  void move_route(std::uint32_t route_key, MonotonicTime now);
-  void remove_from_route(OpenRequest& request);
-  void watch_request(OpenRequest& request, MonotonicTime now);
-  void finish_request(OpenRequest& request, Outcome outcome);
-  void stop_refused_request(OpenRequest& request, MonotonicTime now);
-  [[nodiscard]] bool needs_expiry(const OpenRequest& request) const;
-  [[nodiscard]] std::vector<OpenRequest*> select_requests(std::uint32_t route_key,
+  // Each of the next four can erase routes, and does nothing for one that is already erased.
+  void update_routes(MonotonicTime now);
+  void send_due_requests(RouteId route_id, MonotonicTime now);
+  void start_attempt(RouteId route_id, MonotonicTime now);
+  // Unless `is_endpoint_lost`, the requests that it has accepted stay there.
+  void move_route(RouteId route_id, MonotonicTime now, bool is_endpoint_lost);
+  [[nodiscard]] std::vector<OpenRequest*> select_requests(RouteId route_id,
                                                           const std::function<bool(const OpenRequest&)>& predicate);
-  void collect_confirmations(OpenRequest& request, EndpointIndex current_endpoint, MonotonicTime now);
+  void send_oldest_request_concurrently(Route& route, MonotonicTime now);
   // Sends `request` to up to `count` endpoints beside the route's, none of them in `excluded`.
   std::vector<EndpointIndex> send_copies(OpenRequest& request, std::vector<EndpointIndex> excluded, std::size_t count,
                                          MonotonicTime now);
   [[nodiscard]] bool needs_concurrent_attempt(const OpenRequest& request, MonotonicTime now) const;
   void run_maintenance(bool was_delayed);
   void check_routes(MonotonicTime now);
-  void check_watched_requests(MonotonicTime now);
+  [[nodiscard]] Duration get_route_timeout(const Route& route) const;
+  void handle_connect(EndpointIndex endpoint);
   void handle_disconnect(EndpointIndex endpoint);
   [[nodiscard]] Duration get_result_timeout() const;
   [[nodiscard]] Duration get_max_commit_latency() const;
   [[nodiscard]] bool is_near_expiry(const OpenRequest& request) const;
-  [[nodiscard]] OpenRequest* find_request(const RequestId& id);
-  // Returns the route of `request` if its current attempt is at `endpoint`.
-  [[nodiscard]] Route* find_route(const OpenRequest& request, EndpointIndex endpoint);
+  [[nodiscard]] ClientTime read_time() const;
+  [[nodiscard]] OpenVersion find_version(const RequestId& id);
+  [[nodiscard]] Route* find_route(RouteId route_id);
 
   void handle_message(EndpointIndex endpoint, ByteView message);
+  void dispatch_frame(EndpointIndex endpoint, const Result<ServerFrame>& frame);
+  // Pauses the connection, and dispatches `frame` once the endpoint has had the chance to prove a later epoch.
+  void await_epochs(EndpointIndex endpoint, ServerFrame frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const AcceptedFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const RefusedFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const PendingFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const CommittedFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const ExpiredFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const UnknownFrame& frame);
+  [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const FinalityFrame& frame);
   void handle_refusal(OpenRequest& request, EndpointIndex endpoint, const RefusedFrame& frame, MonotonicTime now);
-  // Offsets a send of `request` that awaits the answer of `endpoint`. Returns whether it was the route's attempt.
-  bool offset_send(OpenRequest& request, EndpointIndex endpoint);
   void handle_other_chain(EndpointIndex endpoint);
-  void record_answer(OpenRequest& request, EndpointIndex endpoint, Answer answer);
+  void record_answer(OpenVersion target, EndpointIndex endpoint, Answer answer);
   [[nodiscard]] bool is_retried(const OpenRequest& request) const;
-  // Whether `request` ends as refused instead of waiting for a later attempt.
+  // Whether `request` is abandoned instead of waiting for a later attempt.
   [[nodiscard]] bool fails_before_delay(const OpenRequest& request) const;
   // Whether `request`, which further refusals would end, waits for an endpoint's first connection attempt.
   [[nodiscard]] bool awaits_first_connection(const OpenRequest& request, MonotonicTime now) const;
-  [[nodiscard]] bool is_decisive_refusal(const OpenRequest& request, ErrorCode code, MonotonicTime now) const;
+  [[nodiscard]] bool is_decisive_refusal(const OpenRequest& request, const RefusedFrame& frame,
+                                         MonotonicTime now) const;
+
+  // Each of the next six can destroy `request` and erase its route.
+  void abandon_refused_request(OpenRequest& request, MonotonicTime now);
+  void abandon_request(OpenRequest& request, MonotonicTime now);
+  void stop_sending(OpenRequest& request, MonotonicTime now);
+  bool finish_if_unexecutable(OpenRequest& request);
+  void finish_executed_request(OpenRequest& request, VersionKind kind, Outcome outcome);
+  void finish_request(OpenRequest& request, Outcome outcome);
+  void remove_from_route(OpenRequest& request);
+  void watch_request(OpenRequest& request, MonotonicTime now);
+  void watch_version(RequestVersion& version, EndpointIndex endpoint);
+  void check_watched_requests(MonotonicTime now);
+  [[nodiscard]] bool has_substitutes(const OpenRequest& request) const;
+  [[nodiscard]] bool is_renewable(const OpenRequest& request) const;
+  [[nodiscard]] bool is_unexecutable(const RequestVersion& version) const;
+  // Returns why a request that is known not to execute has failed.
+  [[nodiscard]] FinalStatus get_failure_status(const OpenRequest& request) const;
 
   ProofVerifier& verifier_;
   ClientOptions options_;
@@ -131,15 +167,24 @@ class Client {
   boost::asio::io_context io_context_{1};
   ConnectionPool pool_;
   boost::asio::steady_timer maintenance_timer_{io_context_};
-  // Each request is in its route until it can no longer be sent, and in `watched_requests_` afterwards.
+  // By the submitted id, and by the id of each version that the client has signed.
   boost::unordered_flat_map<RequestId, std::unique_ptr<OpenRequest>> requests_;
-  boost::unordered_flat_map<std::uint32_t, Route> routes_;
-  boost::intrusive::list<OpenRequest> watched_requests_;
+  boost::unordered_flat_map<RequestId, OpenRequest*> requests_by_version_;
+  boost::unordered_flat_map<PublicKey, Account> accounts_;
+  boost::unordered_flat_map<RouteId, Route> routes_;
+  // update_routes visits both: the first after a change of their own, the second until their requests stop waiting.
+  std::set<RouteId> changed_routes_;
+  std::set<RouteId> waiting_routes_;
+  std::set<RouteId> deferred_routes_;  // Long ones, which the next maintenance visits.
+  boost::intrusive::list<OpenRequest, boost::intrusive::constant_time_size<false>> watched_requests_;
+  UnixTimeMs verified_time_ms_;
   std::vector<EndpointIndex> other_chain_endpoints_;
   LatencyEstimator commit_latency_;
   MonotonicTime latest_committed_start_time_;
   MonotonicTime next_watch_check_time_;
   ClientCounters counters_;
+  // Last, because the threads use the other members.
+  std::map<EndpointIndex, std::jthread> epoch_downloads_;
 };
 
 }  // namespace furrow::client

@@ -31,7 +31,7 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
         timeout_{timeout},
         handlers_{std::move(handlers)},
         resolver_timer_{io_context},
-        stream_{io_context} {}
+        stream_{io_context.get_executor(), endpoint_} {}
 
   void resolve_host() {
     addresses_ = start_host_lookup(endpoint_);
@@ -50,6 +50,8 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
 
   void subscribe_to_stream(const Stream& stream) override { reserve_frame(SubscribeFrame{stream}, sizeof stream); }
 
+  void send_configuration(const ConfigureFrame& frame) override { reserve_frame(frame, sizeof frame); }
+
   void send_ping() override {
     if (is_pinging_ || is_closed_) return;
     is_pinging_ = true;
@@ -58,10 +60,15 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
 
   void set_message_limit(std::size_t limit_bytes) override { message_limit_bytes_ = limit_bytes; }
 
+  void set_reading_paused(bool is_paused) override {
+    is_reading_paused_ = is_paused;
+    if (!is_paused && std::exchange(is_read_deferred_, false) && !is_closed_) read_next_message();
+  }
+
   void close_connection(Error cause) override {
     if (is_closed_) return;
     is_closed_ = true;
-    stream_.next_layer().close();
+    get_tcp_stream().close();
     asio::post(stream_.get_executor(),
                [self = shared_from_this(), cause = std::move(cause)] { self->handlers_.on_close(cause); });
   }
@@ -97,10 +104,12 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
   template <typename... Arguments>
   std::function<void(beast::error_code, Arguments...)> bind_step(void (WebSocketConnection::*step)(Arguments...)) {
     return [self = shared_from_this(), step](beast::error_code error, Arguments... arguments) {
-      if (error) self->close_connection({error.message()});
+      if (error) self->close_connection({self->stream_.next_layer().describe_error(error)});
       if (!self->is_closed_) (self.get()->*step)(arguments...);
     };
   }
+
+  beast::tcp_stream& get_tcp_stream() { return beast::get_lowest_layer(stream_); }
 
   void poll_resolver() {
     if (addresses_.wait_for(Duration{}) != std::future_status::ready) {
@@ -115,14 +124,19 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
   }
 
   void connect_socket(const tcp::resolver::results_type& addresses) {
-    stream_.next_layer().expires_after(timeout_);
-    stream_.next_layer().async_connect(addresses, bind_step(&WebSocketConnection::send_handshake));
+    get_tcp_stream().expires_after(timeout_);
+    get_tcp_stream().async_connect(addresses, bind_step(&WebSocketConnection::handle_connect));
   }
 
-  void send_handshake(const tcp::endpoint& /*address*/) {
-    stream_.next_layer().expires_never();
+  void handle_connect(const tcp::endpoint& /*address*/) {
     beast::error_code ignored_error;  // The handshake reports a broken socket.
-    std::ignore = stream_.next_layer().socket().set_option(tcp::no_delay{true}, ignored_error);
+    std::ignore = get_tcp_stream().socket().set_option(tcp::no_delay{true}, ignored_error);
+    if (!endpoint_.uses_tls) return send_handshake();
+    stream_.next_layer().async_handshake(bind_step(&WebSocketConnection::send_handshake));
+  }
+
+  void send_handshake() {
+    get_tcp_stream().expires_never();
     stream_.set_option(websocket::stream_base::timeout{timeout_, timeout_, true});
     stream_.set_option(websocket::stream_base::decorator{[](websocket::request_type& request) {
       request.set(beast::http::field::sec_websocket_protocol, kBinarySubprotocol);
@@ -155,7 +169,8 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
       return close_connection(make_error("a message exceeds {} bytes", message_limit_bytes_));
     }
     if (stream_.is_message_done()) handle_message(input_.size());
-    read_next_message();
+    is_read_deferred_ = is_reading_paused_;
+    if (!is_read_deferred_) read_next_message();
   }
 
   void handle_message(std::size_t size) {
@@ -188,6 +203,8 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
   std::deque<QueuedFrame> queue_;
   std::size_t queued_bytes_ = 0;
   bool is_writing_ = false;
+  bool is_reading_paused_ = false;
+  bool is_read_deferred_ = false;
   bool is_pinging_ = false;
   bool is_closed_ = false;
 };

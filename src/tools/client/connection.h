@@ -34,9 +34,13 @@ class Connection {
   virtual void watch_request(const RequestId& request_id) = 0;
   // Requires an open connection.
   virtual void subscribe_to_stream(const Stream& stream) = 0;
+  // Requires an open connection.
+  virtual void send_configuration(const ConfigureFrame& frame) = 0;
   // Requires an open connection. Does nothing while an earlier ping is unwritten.
   virtual void send_ping() = 0;
   virtual void set_message_limit(std::size_t limit_bytes) = 0;
+  // No further message is delivered while it is paused.
+  virtual void set_reading_paused(bool is_paused) = 0;
   // Calls on_close later, never from within this call.
   virtual void close_connection(Error cause) = 0;
 };

@@ -33,6 +33,7 @@ ConnectionHandlers ConnectionPool::make_handlers(EndpointIndex index) {
     links_[index].ping_time.reset();
     links_[index].end_silence();
     record_history(HistoryRecordKind::connected, index, as_byte_view(links_[index].endpoint.get_url()));
+    handlers_.on_connect(index);
   };
   handlers.on_message_sent = [this, index](ByteView message) {
     record_history(HistoryRecordKind::sent, index, message);

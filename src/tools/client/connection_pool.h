@@ -7,6 +7,7 @@
 namespace furrow::client {
 
 struct PoolHandlers {
+  std::function<void(EndpointIndex)> on_connect;
   std::function<void(EndpointIndex, ByteView message)> on_message;
   std::function<void(EndpointIndex)> on_disconnect;
 };

@@ -15,9 +15,7 @@ std::future<tcp::resolver::results_type> start_host_lookup(const Endpoint& endpo
     return tcp::resolver{io_context}.resolve(endpoint.host, endpoint.port);
   }};
   auto addresses = task.get_future();
-  boost::system::error_code address_error;
-  std::ignore = asio::ip::make_address(endpoint.host, address_error);
-  if (address_error) {
+  if (!endpoint.has_ip_address()) {
     std::thread{std::move(task)}.detach();
   } else {
     task();

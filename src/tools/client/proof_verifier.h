@@ -4,20 +4,31 @@
 #include <map>
 #include <mutex>
 
+#include "protocol/epoch_history.h"
 #include "protocol/proof.h"
 
 namespace furrow::client {
 
-// Verifies finality proofs from the genesis alone. Thread-safe: one instance serves a process, so the signatures of a
-// certificate are checked once, however many connections deliver it.
+// Verifies finality proofs from the genesis and the epoch proofs that it is given. Thread-safe: one instance serves a
+// process, so the signatures of a certificate are checked once, however many connections deliver it.
 class ProofVerifier {
  public:
   // Each cache drops its lowest height when it is full.
   static constexpr std::size_t kMaxCachedHeights = 4096;
 
-  explicit ProofVerifier(Chain chain);
+  // With `trusted_epoch_id`, no certificate is valid until the proofs lead to that epoch.
+  explicit ProofVerifier(Chain chain, std::optional<Hash> trusted_epoch_id = std::nullopt);
 
+  // Of epoch 0.
   [[nodiscard]] const Chain& get_chain() const { return chain_; }
+  [[nodiscard]] std::shared_ptr<const EpochHistory> get_epochs() const;
+  // `proofs` end the epoch `first_number`, which is a known one, and the next ones.
+  [[nodiscard]] Result<void> add_epoch_proofs(EpochNumber first_number, std::vector<EpochProof> proofs);
+  [[nodiscard]] Result<void> check_trusted_epoch() const;
+  // Held by a thread that downloads epoch proofs.
+  [[nodiscard]] std::timed_mutex& get_download_mutex() { return download_mutex_; }
+  // It fails for a certificate of an unknown epoch too.
+  [[nodiscard]] Result<void> verify_certificate(const QuorumCertificate& certificate);
   // Returns the proven header.
   [[nodiscard]] Result<ExecutionHeader> verify_finality(const FinalityProof& proof);
   // The first height for which two different headers were proven, which means that the chain's safety has failed.
@@ -31,7 +42,10 @@ class ProofVerifier {
   const Chain chain_;
   const std::unique_ptr<crypto::Verifier> signature_verifier_;
   std::atomic<std::uint64_t> wrong_answer_count_ = 0;
+  std::timed_mutex download_mutex_;
   mutable std::mutex mutex_;
+  std::shared_ptr<const EpochHistory> epochs_ = std::make_shared<const EpochHistory>(chain_);
+  std::optional<Hash> missing_epoch_id_;  // The trusted one, until `epochs_` has it.
   std::map<Height, VoteData> certified_votes_;
   std::map<Height, ExecutionHeader> proven_headers_;
   std::optional<Height> conflicting_height_;

@@ -1,280 +1,277 @@
 #include "client/state_query.h"
 
-#include <future>
-#include <set>
-
-#include "client/answer_tally.h"
+#include "client/endpoint_race.h"
+#include "client/epoch_download.h"
+#include "client/node_status.h"
 #include "client/proof_verifier.h"
-#include "client/route.h"
 #include "common/clock.h"
 #include "common/log.h"
-#include "protocol/client_frames.h"
+#include "protocol/state_proof.h"
 
 namespace furrow::client {
 namespace {
 
-using namespace std::chrono_literals;
+using enum QueryError::Kind;
 
-constexpr Duration kStatusTimeout = 2s;
-// A committed block of a current node is at most this old, plus the block intervals that an idle chain takes to commit.
-constexpr UnixTimeMs kMaxLagMs = 3'000;
-constexpr UnixTimeMs kCommitIntervalCount = 4;
-// How long a query waits for an endpoint that is behind, if it needs that endpoint.
-constexpr Duration kCatchUpTimeout = 3s;
-// The delay between rounds doubles from the first value to the second.
-constexpr Duration kInitialRetryDelay = 5ms;
-constexpr Duration kRetryDelay = 250ms;
-// State counts as changing too fast for an agreement after this many rounds.
-constexpr int kMinRoundCount = 6;
+// A new process has no verified height to pass as `min_height`.
+constexpr std::string_view kLatestParameters = "latest=true&allow_stalled=true";
+constexpr Duration kFurtherPartsTimeout = std::chrono::minutes{2};
 
-// The members of /v1/status that show whether a node is current.
-struct NodeStatus {
-  std::uint32_t validator = 0;
-  bool is_follower = false;
-  UnixTimeMs time_ms = 0;
-  Height committed_height;
-  UnixTimeMs committed_time_ms = 0;
-  std::optional<UnixTimeMs> last_commit_age_ms;
-  std::optional<ErrorCode> refusal;
-  FURROW_RECORD(NodeStatus, validator, is_follower, time_ms, committed_height, committed_time_ms, last_commit_age_ms,
-                refusal)
-};
-
-struct StateReport {
-  Endpoint endpoint;
-  std::optional<std::uint32_t> validator;  // Nothing for a follower.
-  Height height;
-  UnixTimeMs age_ms = 0;  // By the node's clock, because this machine's may be wrong.
-  bool is_current = false;
-  // A validator with old state and no quorum answers only if the validators that it has no link to are no quorum
-  // either.
-  bool reports_halt = false;
-  std::optional<json::Value> document;  // Nothing for `not_found`.
-};
-
-Result<std::optional<std::string>> compare_chain_ids(const Chain& chain, const Endpoint& endpoint,
-                                                     const Result<json::Value>& status) {
-  const auto chain_id = read_field<Hash>(status, "/chain_id");
-  if (!chain_id) return chain_id.error();
-  if (*chain_id == chain.get_id()) return std::optional<std::string>{};
-  return std::optional{fmt::format("{} reports chain_id {}, but the genesis file has chain_id {}", endpoint.get_url(),
-                                   *chain_id, chain.get_id())};
+// Parameters can be appended to the result.
+std::string format_proof_path(const exchange::StateQuery& state_query) {
+  using namespace exchange;
+  const Overloaded format_resource{
+      [](const AccountQuery& query) {
+        return fmt::format("accounts/{}?include_orders={}&", query.key, query.include_orders);
+      },
+      [](const OrderQuery& query) { return fmt::format("orders/{}?", query.order_id); },
+      [](const ClientOrderQuery& query) {
+        return fmt::format("accounts/{}/orders/{}?", query.key, query.client_order_id);
+      },
+      [](const MarketQuery& query) { return query.market ? fmt::format("markets/{}?", *query.market) : "markets?"; },
+      [](const BookQuery& query) { return fmt::format("markets/{}/book?", query.market); },
+      [](const TotalsQuery& /*query*/) { return std::string{"totals?"}; }};
+  return "/v1/proofs/" + std::visit(format_resource, state_query);
 }
 
-Result<StateReport> query_endpoint(const Chain& chain, const Endpoint& endpoint, const std::string& path,
-                                   Duration lookup_timeout) {
-  const auto status = fetch_json(endpoint, "/v1/status", kStatusTimeout, lookup_timeout);
-  const auto mismatch = compare_chain_ids(chain, endpoint, status);
-  if (!mismatch) return mismatch.error();
-  if (*mismatch) return Error{**mismatch};
-  const auto node = read_record<NodeStatus>(status);
-  if (!node) return node.error();
-  const UnixTimeMs age_ms =
-      std::max(node->time_ms - std::min(node->time_ms, node->committed_time_ms), node->last_commit_age_ms.value_or(0));
-  const bool is_old = age_ms > kMaxLagMs + kCommitIntervalCount * chain.get_genesis().block_interval_ms;
-  const bool has_quorum = node->refusal != ErrorCode::no_quorum;
-  const bool is_current = has_quorum && !is_old;
-  std::string target = path;
-  if (!is_current &&
-      (path.starts_with("/v1/accounts/") || path.starts_with("/v1/orders/") || path.starts_with("/v1/markets"))) {
-    target += path.find('?') == std::string::npos ? "?allow_stalled=true" : "&allow_stalled=true";
+std::vector<Endpoint> list_distinct_endpoints(std::span<const Endpoint> endpoints) {
+  std::vector<Endpoint> distinct_endpoints;
+  for (const Endpoint& endpoint : endpoints) {
+    if (std::ranges::count(distinct_endpoints, endpoint) == 0) distinct_endpoints.push_back(endpoint);
   }
-  auto document = find_json(endpoint, target);
-  if (!document) return document.error();
-  if (*document && !(*document)->is_object()) return make_error("{} gave no JSON object", endpoint.get_url());
-  return StateReport{endpoint,
-                     node->is_follower ? std::nullopt : std::optional{node->validator},
-                     node->committed_height,
-                     age_ms,
-                     is_current,
-                     is_old && !has_quorum && !node->is_follower,
-                     *std::move(document)};
+  return distinct_endpoints;
 }
 
-std::size_t count_distinct_urls(std::span<const Endpoint> endpoints) {
-  std::set<std::string> urls;
-  for (const Endpoint& endpoint : endpoints) urls.insert(endpoint.get_url());
-  return urls.size();
+QueryError make_false_answer_error(const Endpoint& endpoint, const Error& cause) {
+  return {false_answer, fmt::format("{} gave a false answer: {}", endpoint.get_url(), cause.message)};
 }
 
-// Asks the first f + 1 endpoints, and then all of them in each further round.
-class StateQuery {
+class ProofQuery {
  public:
-  StateQuery(const Chain& chain, std::span<const Endpoint> endpoints, std::string path, Duration lookup_timeout)
-      : chain_{chain},
-        endpoints_{endpoints},
-        path_{std::move(path)},
-        lookup_timeout_{lookup_timeout},
-        required_count_{std::min<std::size_t>(chain.get_max_faulty_count() + 1, count_distinct_urls(endpoints))},
-        tally_{required_count_} {}
+  ProofQuery(ProofVerifier& verifier, std::span<const Endpoint> endpoints, const exchange::StateQuery& query,
+             UnixTimeMs max_age_ms)
+      : finality_verifier_{verifier},
+        query_{query},
+        max_age_ms_{max_age_ms},
+        endpoints_{list_distinct_endpoints(endpoints)} {}
 
-  Result<std::optional<QueryAnswer>> find_answer() {
-    const MonotonicTime deadline = read_monotonic_time() + kCatchUpTimeout;
-    Duration delay = kInitialRetryDelay;
-    for (int round_count = 1;; ++round_count) {
-      ask_endpoints(round_count == 1 ? endpoints_.first(required_count_) : endpoints_);
-      for (const QueryAnswer& answer : answers_) {
-        if (auto document = tally_.confirm_answer(answer.document)) {
-          return std::optional{QueryAnswer{answer.endpoint, *std::move(document)}};
-        }
-      }
-      if (absence_urls_.size() >= required_count_) return std::optional<QueryAnswer>{};
-      // The first endpoint reported the previous command's result, so the others must not agree on an earlier state.
-      if (round_count == 1 && !answers_.empty()) min_height_ = fetch_proven_height(answers_.front().endpoint);
-      const bool needs_stale_endpoint = !stale_reports_.empty() && answers_.size() < 2 * required_count_ - 1;
-      if (round_count >= kMinRoundCount && !needs_stale_endpoint) break;
-      if (round_count > 1 && read_monotonic_time() >= deadline) break;
-      std::this_thread::sleep_for(delay);
-      delay = std::min(2 * delay, kRetryDelay);
+  Result<std::optional<VerifiedAnswer>, QueryError> find_answer() {
+    while (std::optional<Download> download = select_download()) {
+      auto answer = finish_download(*download);
+      if (answer) return VerifiedAnswer{download->endpoint, download->header, *std::move(answer), download->is_recent};
+      record_error(answer.error());
+      std::erase(endpoints_, download->endpoint);
     }
-    if (answers_.empty()) return find_answer_of_halted_chain();
-    return select_unconfirmed_answer();
+    if (absence_count_ != 0) return std::optional<VerifiedAnswer>{};
+    return QueryError{error_.kind, "no endpoint proves a current answer; " + error_.message};
   }
-
-  [[nodiscard]] bool needs_longer_lookups() const {
-    return has_lookup_timed_out_ && lookup_timeout_ < kDefaultLookupTimeout;
-  }
-
-  [[nodiscard]] const std::set<std::string>& get_silent_urls() const { return silent_urls_; }
 
  private:
-  void ask_endpoints(std::span<const Endpoint> endpoints) {
-    std::vector<std::pair<std::string, std::future<std::pair<Result<StateReport>, Duration>>>> responses;
-    for (const Endpoint& endpoint : endpoints) {
-      if (silent_urls_.contains(endpoint.get_url())) continue;
-      const auto ask_endpoint = [this, &endpoint, start_time = read_monotonic_time()] {
-        return std::pair{query_endpoint(chain_, endpoint, path_, lookup_timeout_),
-                         Duration{read_monotonic_time() - start_time}};
-      };
-      responses.emplace_back(endpoint.get_url(), std::async(std::launch::async, ask_endpoint));
-    }
-    answers_.clear();
-    stale_reports_.clear();
-    for (auto& [url, response] : responses) {
-      auto [report, duration] = response.get();
-      if (!report) {
-        last_error_ = report.error();
-        if (is_lookup_timeout(last_error_)) has_lookup_timed_out_ = true;
-        if (duration >= kStatusTimeout) silent_urls_.insert(url);
-      } else if (!report->is_current || report->height < min_height_) {
-        last_error_ = make_error("{} may be behind the chain: its state at height {} is {} ms old", url, report->height,
-                                 report->age_ms);
-        stale_reports_.push_back(*std::move(report));
-      } else if (report->document) {
-        tally_.add_answer(url, *report->document);
-        answers_.push_back({report->endpoint, *std::move(report->document)});
-      } else {
-        absence_urls_.insert(url);
+  // A proof whose first part is verified.
+  struct Download {
+    Endpoint endpoint;
+    ExecutionHeader header;
+    StateProofVerifier verifier;
+    bool is_recent = true;
+  };
+  // Nothing stands for an order that is not open.
+  using Response = Result<std::optional<Download>, QueryError>;
+
+  [[nodiscard]] std::optional<Download> select_download() {
+    std::optional<Download> highest;
+    std::size_t proof_count = 0;
+    UnixTimeMs age_ms = 0;
+    absence_count_ = 0;
+    const auto consume_response = [&](const Endpoint& /*endpoint*/, Response response) {
+      if (!response) {
+        record_error(response.error());
+        return false;
       }
+      if (!*response) return ++absence_count_ > chain_.get_max_faulty_count();
+      ++proof_count;
+      if (!highest || (*response)->header.height > highest->header.height) highest = *std::move(response);
+      age_ms = compute_clock_distance_ms(highest->header);
+      return age_ms <= max_age_ms_;
+    };
+    race_endpoints(endpoints_, 1, std::bind_front(&ProofQuery::start_download, this), consume_response);
+    if (!highest || age_ms <= max_age_ms_) return highest;
+
+    const std::string description =
+        fmt::format("the block time of height {} is {} ms from this machine's clock", highest->header.height, age_ms);
+    if (proof_count > chain_.get_max_faulty_count() && absence_count_ == 0) {
+      highest->is_recent = false;
+      log_message(LogLevel::warning, "the chain has halted, or the clock is wrong: {}", description);
+      return highest;
     }
+    record_error({unconfirmed, fmt::format("{} is behind, the chain has halted, or the clock is wrong: {}, and "
+                                           "max_age_ms is {}",
+                                           highest->endpoint.get_url(), description, max_age_ms_)});
+    return std::nullopt;
   }
 
-  // Returns height 0 without a valid proof.
-  [[nodiscard]] Height fetch_proven_height(const Endpoint& endpoint) const {
-    const auto proof = read_record<FinalityProof>(fetch_json(endpoint, "/v1/finality", kStatusTimeout));
-    if (!proof) return {};
-    const auto header = ProofVerifier{chain_}.verify_finality(*proof);
-    return header ? header->height : Height{};
+  // A block from the future shows a clock by which an old one would seem current.
+  [[nodiscard]] static UnixTimeMs compute_clock_distance_ms(const ExecutionHeader& header) {
+    const UnixTimeMs now_ms = read_clocks().unix_ms;
+    return std::max(now_ms, header.time_ms) - std::min(now_ms, header.time_ms);
   }
 
-  [[nodiscard]] Result<std::optional<QueryAnswer>> select_unconfirmed_answer() const {
-    if (needs_longer_lookups() && answers_.size() < 2 * required_count_ - 1) return make_failure();
-    // Any false endpoint could win a selection by content, by omitting members or copying those of other answers.
-    const QueryAnswer& answer = answers_.front();
-    std::vector<std::string> names = tally_.list_unconfirmed_members(answer.document);
-    names.emplace_back("height");
-    log_message(LogLevel::warning, "fewer than {} endpoints confirm these values of {}: {:.300}", required_count_,
-                answer.endpoint.get_url(), json::format_compact(json::to_json(names)));
-    return std::optional{answer};
-  }
-
-  // No quorum can commit without f + 1 validators, so that many stale ones show a halt and not their own isolation.
-  Result<std::optional<QueryAnswer>> find_answer_of_halted_chain() {
-    std::set<std::uint32_t> validators;
-    std::size_t absence_count = 0;
-    for (const StateReport& report : stale_reports_) {
-      if (report.validator) validators.insert(*report.validator);
-      if (report.document) tally_.add_answer(report.endpoint.get_url(), *report.document);
-      absence_count += report.document ? 0 : 1;
+  // Runs on several threads at once.
+  [[nodiscard]] Response start_download(const Endpoint& endpoint, const std::stop_token& stop_token) {
+    const auto document = find_json(endpoint, path_ + std::string{kLatestParameters}, kDefaultHttpTimeout,
+                                    kDefaultLookupTimeout, stop_token);
+    if (!document) return QueryError{unavailable, document.error().message};
+    if (!*document) {
+      if (std::holds_alternative<exchange::OrderQuery>(query_) ||
+          std::holds_alternative<exchange::ClientOrderQuery>(query_))
+        return std::optional<Download>{};
+      return QueryError{unavailable, fmt::format("{} has no proof of this query; upgrade the node if its release is "
+                                                 "older than this client's",
+                                                 endpoint.get_url())};
     }
-    const bool has_halted = validators.size() > chain_.get_max_faulty_count() ||
-                            std::ranges::any_of(stale_reports_, &StateReport::reports_halt);
-    if (!absence_urls_.empty() || !has_halted) return make_failure();
-    const StateReport& report = select_stale_report(absence_count >= required_count_);
-    if (!report.document && absence_count < required_count_) return make_failure();
-    log_message(LogLevel::warning, "the chain has halted: the answer is from height {}, which is {} ms old",
-                report.height, report.age_ms);
-    if (!report.document) return std::optional<QueryAnswer>{};
-    if (auto document = tally_.confirm_answer(*report.document)) {
-      return std::optional{QueryAnswer{report.endpoint, *std::move(document)}};
+    Result<Download> download = verify_first_part(endpoint, **document, stop_token);
+    if (download) return *std::move(download);
+    if (const auto mismatch = find_chain_mismatch(chain_, endpoint, stop_token); mismatch && *mismatch)
+      return QueryError{unavailable, **mismatch};
+    return make_false_answer_error(endpoint, download.error());
+  }
+
+  [[nodiscard]] Result<Download> verify_first_part(const Endpoint& endpoint, const Result<json::Value>& document,
+                                                   const std::stop_token& stop_token) {
+    const auto finality = read_field<FinalityProof>(document, "/finality");
+    FURROW_RETURN_IF_ERROR(finality);
+    download_epochs_of_certificate(finality_verifier_, endpoint, finality->certificate, stop_token);
+    const auto header = finality_verifier_.verify_finality(*finality);
+    FURROW_RETURN_IF_ERROR(header);
+    Download download{endpoint, *header, StateProofVerifier{header->state_hash}};
+    FURROW_RETURN_IF_ERROR(add_part(download.verifier, document));
+    return download;
+  }
+
+  [[nodiscard]] static Result<void> add_part(StateProofVerifier& verifier, const Result<json::Value>& document) {
+    auto part = read_field<StateProof>(document, "/proof");
+    FURROW_RETURN_IF_ERROR(part);
+    return verifier.add_part(*std::move(part));
+  }
+
+  [[nodiscard]] Result<exchange::StateAnswer, QueryError> finish_download(Download& download) const {
+    auto& [endpoint, header, verifier, is_recent] = download;
+    for (const MonotonicTime deadline = read_monotonic_time() + kFurtherPartsTimeout; !verifier.is_complete();) {
+      const std::uint32_t index = verifier.get_next_part_index();
+      const auto document =
+          fetch_json(endpoint, fmt::format("{}known_height={}&part_index={}", path_, header.height, index));
+      if (!document) return QueryError{unavailable, document.error().message};
+      // A node that no longer has the height sends part 0 of another one.
+      const auto received_index = read_field<std::uint32_t>(document, "/proof/part_index");
+      if ((received_index && *received_index == 0) || read_monotonic_time() >= deadline) {
+        return QueryError{unavailable, fmt::format("{} did not deliver part {} of its proof for height {} in time",
+                                                   endpoint.get_url(), index, header.height)};
+      }
+      if (const auto result = add_part(verifier, document); !result)
+        return make_false_answer_error(endpoint, result.error());
     }
-    answers_ = {{report.endpoint, *report.document}};
-    return select_unconfirmed_answer();
+    const Chain& chain = finality_verifier_.get_epochs()->find_chain(header.height);
+    auto answer = exchange::evaluate_query(chain.get_genesis().exchange, verifier.get_pages(), query_);
+    if (!answer) return make_false_answer_error(endpoint, answer.error());
+    return *std::move(answer);
   }
 
-  // Returns the highest confirmed report. A higher one needs a proof of its height, as when the last commit before the
-  // halt has reached only a few nodes.
-  const StateReport& select_stale_report(bool is_absence_confirmed) {
-    std::ranges::stable_sort(stale_reports_, std::greater{}, &StateReport::height);
-    const auto confirmed = std::ranges::find_if(stale_reports_, [&](const StateReport& report) {
-      return report.document ? tally_.confirm_answer(*report.document).has_value() : is_absence_confirmed;
-    });
-    if (confirmed == stale_reports_.end()) return stale_reports_.front();
-    return *std::find_if(stale_reports_.begin(), confirmed, [&](const StateReport& report) {
-      return report.height > confirmed->height && fetch_proven_height(report.endpoint) == report.height;
-    });
+  void record_error(const QueryError& error) {
+    if (error.kind == false_answer) log_message(LogLevel::warning, "{}", error.message);
+    if (error.kind >= error_.kind) error_ = error;
   }
 
-  [[nodiscard]] Error make_failure() const {
-    return make_error("none of {} endpoints has a current answer; {}", endpoints_.size(), last_error_.message);
-  }
-
-  const Chain& chain_;
-  std::span<const Endpoint> endpoints_;
-  std::string path_;
-  Duration lookup_timeout_;
-  bool has_lookup_timed_out_ = false;
-  std::size_t required_count_;
-  AnswerTally tally_;
-  Height min_height_;
-  std::set<std::string> absence_urls_;  // Of current endpoints.
-  std::set<std::string> silent_urls_;   // They have timed out, and are not asked again.
-  // Of the latest round.
-  std::vector<QueryAnswer> answers_;
-  std::vector<StateReport> stale_reports_;
-  Error last_error_;
+  ProofVerifier& finality_verifier_;
+  const Chain& chain_ = finality_verifier_.get_chain();
+  const exchange::StateQuery& query_;
+  UnixTimeMs max_age_ms_;
+  std::string path_ = format_proof_path(query_);
+  std::vector<Endpoint> endpoints_;
+  std::size_t absence_count_ = 0;
+  QueryError error_;
 };
+
+// Counts equal answers. An answer is a JSON object with a `height`, or nothing for `not_found`.
+class AnswerCounter {
+ public:
+  struct Group {
+    std::optional<json::Object> content;  // Without the height.
+    Endpoint first_endpoint;
+    Height lowest_height;  // A false endpoint cannot raise it.
+    std::size_t answer_count = 0;
+  };
+
+  // Returns the group of `document`, which is valid until the next call.
+  Result<const Group*> add_answer(const Endpoint& endpoint, const std::optional<json::Value>& document) {
+    Group answer{.first_endpoint = endpoint};
+    if (document) {
+      const auto height = read_field<Height>(*document, "/height");
+      if (!height) return make_error("the answer of {} has no valid height", endpoint.get_url());
+      answer.lowest_height = *height;
+      answer.content.emplace(document->get_object()).erase("height");
+    }
+    auto group = std::ranges::find(groups_, answer.content, &Group::content);
+    if (group == groups_.end()) group = groups_.insert(group, answer);
+    group->lowest_height = std::min(group->lowest_height, answer.lowest_height);
+    ++group->answer_count;
+    return &*group;
+  }
+
+  [[nodiscard]] std::span<const Group> get_groups() const { return groups_; }
+
+ private:
+  std::vector<Group> groups_;
+};
+
+std::optional<UnverifiedAnswer> make_unverified_answer(AnswerCounter::Group group, bool is_confirmed) {
+  if (!group.content) return std::nullopt;
+  (*group.content)["height"] = json::to_json(group.lowest_height);
+  return UnverifiedAnswer{group.first_endpoint, *std::move(group.content), is_confirmed};
+}
 
 }  // namespace
 
-Result<std::optional<std::string>> find_chain_mismatch(const Chain& chain, const Endpoint& endpoint) {
-  return compare_chain_ids(chain, endpoint, fetch_json(endpoint, "/v1/status", kStatusTimeout));
+UnixTimeMs get_default_max_age_ms(const Genesis& genesis) {
+  constexpr UnixTimeMs kMaxLagMs = 3'000;
+  constexpr UnixTimeMs kCommitIntervalCount = 4;  // An idle chain takes this many block intervals to commit.
+  return kMaxLagMs + (kCommitIntervalCount * genesis.block_interval_ms);
 }
 
-std::optional<ErrorCode> find_stall_refusal(const Chain& chain, std::span<const Endpoint> endpoints, Duration timeout) {
-  const MonotonicTime deadline = read_monotonic_time() + timeout;
-  std::optional<ErrorCode> code;
-  for (const Endpoint& endpoint : endpoints) {
-    const Duration remaining_time = deadline - read_monotonic_time();
-    const auto status = fetch_json(endpoint, "/v1/status", remaining_time, remaining_time);
-    if (read_monotonic_time() >= deadline) return std::nullopt;
-    const auto node = read_record<NodeStatus>(status);
-    const auto mismatch = compare_chain_ids(chain, endpoint, status);
-    if (!node || !mismatch) continue;
-    if (*mismatch || !node->refusal || !is_stall_refusal(*node->refusal)) return std::nullopt;
-    code = node->refusal;
-  }
-  return code;
+Result<std::optional<VerifiedAnswer>, QueryError> query_state(ProofVerifier& verifier,
+                                                              std::span<const Endpoint> endpoints,
+                                                              const exchange::StateQuery& query,
+                                                              UnixTimeMs max_age_ms) {
+  return ProofQuery{verifier, endpoints, query, max_age_ms}.find_answer();
 }
 
-Result<std::optional<QueryAnswer>> query_state(const Chain& chain, std::span<const Endpoint> endpoints,
-                                               const std::string& path) {
-  StateQuery query{chain, endpoints, path, kStatusTimeout};
-  auto answer = query.find_answer();
-  if (answer && *answer) (*answer)->silent_urls = query.get_silent_urls();
-  if (answer || !query.needs_longer_lookups()) return answer;
-  // Every lookup is slow while this machine's first name server is down.
-  return StateQuery{chain, endpoints, path, kDefaultLookupTimeout}.find_answer();
+Result<std::optional<UnverifiedAnswer>, QueryError> query_history(const Chain& chain,
+                                                                  std::span<const Endpoint> endpoints,
+                                                                  const std::string& path) {
+  const std::size_t required_count = chain.get_max_faulty_count() + 1;
+  const std::string target = fmt::format("{}?{}", path, kLatestParameters);
+  AnswerCounter counter;
+  const AnswerCounter::Group* confirmed_group = nullptr;
+  Error last_error;
+  race_endpoints(
+      list_distinct_endpoints(endpoints), required_count,
+      [&](const Endpoint& endpoint, const std::stop_token& stop_token) -> Result<std::optional<json::Value>> {
+        const auto mismatch = find_chain_mismatch(chain, endpoint, stop_token);
+        FURROW_RETURN_IF_ERROR(mismatch);
+        if (*mismatch) return Error{**mismatch};
+        return find_json(endpoint, target, kDefaultHttpTimeout, kDefaultLookupTimeout, stop_token);
+      },
+      [&](const Endpoint& endpoint, const Result<std::optional<json::Value>>& document) {
+        const auto group = document ? counter.add_answer(endpoint, *document) : document.error();
+        if (!group) last_error = group.error();
+        if (group && (*group)->answer_count == required_count) confirmed_group = *group;
+        return confirmed_group != nullptr;
+      });
+  if (confirmed_group != nullptr) return make_unverified_answer(*confirmed_group, true);
+
+  const std::span<const AnswerCounter::Group> groups = counter.get_groups();
+  if (groups.empty()) return QueryError{unavailable, "no endpoint has a current answer; " + last_error.message};
+  if (groups.size() == 1 && groups.front().content) return make_unverified_answer(groups.front(), false);
+  return QueryError{unconfirmed, fmt::format("the answer has no proof, and fewer than the required {} endpoints {}",
+                                             required_count, groups.size() == 1 ? "report not_found" : "agree on it")};
 }
 
 }  // namespace furrow::client

@@ -1,31 +1,53 @@
 #pragma once
 
-#include <set>
-
 #include "client/http_client.h"
-#include "protocol/client_frames.h"
+#include "client/proof_verifier.h"
+#include "exchange/proven_state.h"
+#include "protocol/execution_header.h"
 #include "protocol/genesis.h"
 
 namespace furrow::client {
 
-struct QueryAnswer {
-  Endpoint endpoint;
-  json::Value document;
-  std::set<std::string> silent_urls;  // Of the endpoints that timed out during the query.
+struct QueryError {
+  // In ascending order of precedence, if the endpoints failed in several ways.
+  enum class Kind : std::uint8_t { unavailable, unconfirmed, false_answer };
+
+  Kind kind{};
+  std::string message;
 };
 
-// Fails if the endpoint gives no status. Returns nothing if it serves `chain`, and otherwise names both chain ids.
-[[nodiscard]] Result<std::optional<std::string>> find_chain_mismatch(const Chain& chain, const Endpoint& endpoint);
+struct VerifiedAnswer {
+  Endpoint endpoint;
+  ExecutionHeader header;
+  exchange::StateAnswer answer;
+  bool is_recent = false;  // Otherwise only f + 1 endpoints confirm that no later state exists.
+};
 
-// Returns the answer that f + 1 endpoints with the current state of `chain` give, or all endpoints if there are fewer.
-// Returns nothing if that answer is `not_found`. If the state changes too fast or too few endpoints answer, it logs a
-// warning and returns the first current answer in `endpoints` order. If no endpoint is current and the validators show
-// that the chain has halted, it logs a warning and answers from the highest confirmed or proven height.
-[[nodiscard]] Result<std::optional<QueryAnswer>> query_state(const Chain& chain, std::span<const Endpoint> endpoints,
-                                                             const std::string& path);
+// The age that the committed block of a current node can have on a correct clock.
+[[nodiscard]] UnixTimeMs get_default_max_age_ms(const Genesis& genesis);
 
-// Returns a refusal code if the status of every reachable endpoint shows, within `timeout`, that it sees no commits.
-[[nodiscard]] std::optional<ErrorCode> find_stall_refusal(const Chain& chain, std::span<const Endpoint> endpoints,
-                                                          Duration timeout);
+// Returns the answer of the first endpoint that proves it for a block within `max_age_ms` of this machine's clock.
+//
+// If the chain has halted or the clock is wrong, there is none. One recent proof refutes that, so every endpoint is
+// asked. The highest of at least f + 1 proofs is then returned, with a logged warning.
+//
+// Returns nothing if the endpoints say that the queried order is not open, which is unverified.
+[[nodiscard]] Result<std::optional<VerifiedAnswer>, QueryError> query_state(ProofVerifier& verifier,
+                                                                            std::span<const Endpoint> endpoints,
+                                                                            const exchange::StateQuery& query,
+                                                                            UnixTimeMs max_age_ms);
+
+struct UnverifiedAnswer {
+  Endpoint endpoint;
+  json::Object document;
+  bool is_confirmed = false;  // By f + 1 endpoints.
+};
+
+// Queries a fact that has no proof and does not change, such as a closed order. Returns the answer that f + 1 endpoints
+// give, apart from its `height`; or else an unconfirmed one that no endpoint contradicts. Returns nothing if f + 1
+// endpoints report `not_found`.
+[[nodiscard]] Result<std::optional<UnverifiedAnswer>, QueryError> query_history(const Chain& chain,
+                                                                                std::span<const Endpoint> endpoints,
+                                                                                const std::string& path);
 
 }  // namespace furrow::client

@@ -1,27 +1,26 @@
 #pragma once
 
-#include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http/error.hpp>
 #include <boost/beast/websocket/error.hpp>
 
-#include "client/endpoint.h"
+#include "client/endpoint_stream.h"
 
 namespace furrow::client {
 
 // The transport of a WebSocket client. Beast 1.81 reads a handshake's response without a limit on its header, and
 // asserts on some splits of a chunked body. This stream passes on only a bounded response with the status 101, which
 // has no body.
-class UpgradeStream : public boost::beast::tcp_stream {
+class UpgradeStream : public EndpointStream {
  public:
-  using boost::beast::tcp_stream::basic_stream;
+  using EndpointStream::EndpointStream;
 
   void finish_handshake() { is_upgraded_ = true; }
 
   template <typename Buffers, typename Handler>
   void async_read_some(const Buffers& buffers, Handler handler) {
-    if (is_upgraded_) return basic_stream::async_read_some(buffers, std::move(handler));
-    basic_stream::async_read_some(buffers, [this, buffers, handler = std::move(handler)](boost::beast::error_code error,
-                                                                                         std::size_t size) mutable {
+    if (is_upgraded_) return EndpointStream::async_read_some(buffers, std::move(handler));
+    EndpointStream::async_read_some(buffers, [this, buffers, handler = std::move(handler)](
+                                                 boost::beast::error_code error, std::size_t size) mutable {
       boost::asio::buffer_copy(boost::asio::buffer(prefix_) + received_bytes_, buffers, size);
       received_bytes_ += size;
       if (prefix_ != kExpectedPrefix) error = boost::beast::websocket::error::upgrade_declined;
@@ -32,7 +31,7 @@ class UpgradeStream : public boost::beast::tcp_stream {
 
   template <typename Handler>
   friend void async_teardown(boost::beast::role_type role, UpgradeStream& stream, Handler&& handler) {
-    boost::beast::async_teardown(role, static_cast<boost::beast::tcp_stream&>(stream), std::forward<Handler>(handler));
+    boost::beast::async_teardown(role, stream.next_layer(), std::forward<Handler>(handler));
   }
 
  private:

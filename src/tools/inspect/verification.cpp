@@ -2,6 +2,7 @@
 
 #include "crypto/ed25519.h"
 #include "inspect/replay.h"
+#include "storage/epoch_file.h"
 #include "storage/statements.h"
 
 namespace furrow::inspect {
@@ -19,6 +20,7 @@ class DirectoryVerifier {
     for (const storage::SegmentDescription& segment : catalog_.get_view()->list_segments()) verify_segment(segment);
     for (const std::string& name : directory_.ignored_files)
       report_.damage.push_back({name, 0, storage::kFirstRecordOffset});
+    verify_epochs();
     verify_snapshot();
     for_each_commit(history_, kAllHeights, [this](const auto& blocks, const QuorumCertificate& certificate) {
       verify_commit(blocks, certificate);
@@ -114,6 +116,14 @@ class DirectoryVerifier {
     report_.errors.push_back(fmt::format("{} is damaged; remove it, and the next start rebuilds it", name));
   }
 
+  void verify_epochs() {
+    const auto stored = storage::read_stored_epochs(*catalog_.get_directory().file_system, chain_);
+    if (!check_result(stored)) return;
+    for (const EpochProof& proof : stored->list_proofs(0)) {
+      if (!check_result(epochs_.add_proof(*verifier_, proof))) return;
+    }
+  }
+
   void verify_snapshot() {
     if (directory_.snapshot_error) report_.errors.push_back(directory_.snapshot_error->message);
     if (!directory_.snapshot) return;
@@ -126,12 +136,12 @@ class DirectoryVerifier {
     }
     const QuorumCertificate& certificate = directory_.snapshot->get_header().certificate;
     report_.snapshot_height = certificate.get_committed_height();
-    check_result(verify_certificate(chain_, *verifier_, certificate));
+    check_result(epochs_.verify_commit_certificate(*verifier_, certificate));
     check_result(compute_state(chain_, directory_, get_snapshot_height()));
   }
 
   void verify_commit(const std::vector<CommittedBlock>& blocks, const QuorumCertificate& certificate) {
-    if (!check_result(verify_certificate(chain_, *verifier_, certificate))) return;
+    if (!check_result(epochs_.verify_commit_certificate(*verifier_, certificate))) return;
     for (const auto& [full_block, header, invalid_signature_indexes] : blocks) {
       const HeightRange heights{full_block.block->parent_height, header.height};
       const bool is_linked = !previous_header_ || previous_header_->height != heights.after ||
@@ -149,6 +159,7 @@ class DirectoryVerifier {
   }
 
   const Chain& chain_;
+  EpochHistory epochs_{chain_};
   const storage::RecoveredDirectory& directory_;
   const storage::History& history_ = *directory_.history;
   storage::Catalog& catalog_ = history_.get_catalog();

@@ -98,6 +98,8 @@ class Benchmark {
       const MonotonicTime start_time = read_monotonic_time();
       FURROW_RETURN_IF_ERROR(preload_population(cluster_, population_, keys_, options_.load.seed, preload_options_));
       preload_duration_ = read_monotonic_time() - start_time;
+    } else if (lacks_trade_keys()) {
+      FURROW_RETURN_IF_ERROR(add_trade_keys(cluster_, population_, keys_, preload_options_));
     }
     if (!options_.open_leveraged_positions) return {};
     return open_leveraged_positions(cluster_, population_, keys_, preload_options_);
@@ -130,6 +132,16 @@ class Benchmark {
   }
 
  private:
+  // A preload for the plain flow adds none.
+  bool lacks_trade_keys() {
+    const workload::AccountIndex account = options_.workload.shard_index;
+    if (!population_.has_trade_key(account)) return false;
+    const std::string path = fmt::format("/v1/accounts/{}", keys_.get_signer(account).get_public_key());
+    const auto trade_keys =
+        client::read_field<std::vector<PublicKey>>(fetch_from_any(cluster_.endpoints, path), "/trade_keys");
+    return trade_keys && trade_keys->empty();
+  }
+
   std::optional<StateHashCheck> check_final_state(Measurement& measurement) {
     measurement.counters["wrong_answer_count"] = cluster_.verifier->get_wrong_answer_count();
     std::ranges::copy(list_answer_violations(cluster_, options_), std::back_inserter(measurement.violations));

@@ -2,7 +2,10 @@
 
 #include <sstream>
 
+#include "client/endpoint_race.h"
+#include "client/epoch_download.h"
 #include "client/http_client.h"
+#include "client/market_lookup.h"
 #include "config/genesis_file.h"
 #include "config/json_file.h"
 #include "config/key_file.h"
@@ -38,14 +41,16 @@ Result<std::vector<std::string>> expand_endpoint_files(const std::vector<std::st
   return urls;
 }
 
-Result<crypto::Ed25519Signer> read_signer(const std::string& path, std::span<const PublicKey> expected_keys,
+Result<crypto::Ed25519Signer> read_signer(const Cluster& cluster, const std::string& path, const auto& get_keys,
                                           std::string_view role) {
   const auto private_key = config::read_key_file(path);
   if (!private_key) return private_key.error();
   crypto::Ed25519Signer signer{*private_key};
-  if (std::ranges::count(expected_keys, signer.get_public_key()) == 0) {
-    return make_error("{}: not {} key of the genesis", path, role);
-  }
+  const auto has_key = [&](const exchange::ExchangeConfig& config) {
+    return std::ranges::count(std::invoke(get_keys, config), signer.get_public_key()) != 0;
+  };
+  if (!has_key(cluster.get_chain().get_genesis().exchange) && !has_key(cluster.fetch_config(has_key)))
+    return make_error("{}: not {} key of the genesis or of the latest epoch", path, role);
   return signer;
 }
 
@@ -55,6 +60,26 @@ const T& choose_nonempty(const T& preferred, const T& fallback) {
 }
 
 }  // namespace
+
+const exchange::ExchangeConfig& Cluster::fetch_config(
+    const std::function<bool(const exchange::ExchangeConfig&)>& is_recent) const {
+  if (is_recent(get_config())) return get_config();
+  std::size_t answer_count = 0;
+  client::race_endpoints(
+      endpoints, 1,
+      [&](const client::Endpoint& endpoint, const std::stop_token& stop_token) {
+        return client::download_epochs(*verifier, endpoint, stop_token);
+      },
+      [&](const client::Endpoint& /*endpoint*/, const Result<void>& result) {
+        return is_recent(get_config()) || (result && ++answer_count > get_chain().get_max_faulty_count());
+      });
+  return get_config();
+}
+
+Result<exchange::MarketId> Cluster::find_market(std::string_view name) const {
+  const auto has_market = [&](const auto& config) { return client::find_market(config, name).has_value(); };
+  return client::find_market(fetch_config(has_market), name);
+}
 
 Result<std::vector<client::Endpoint>> read_endpoints(const ClusterOptions& options) {
   const auto localnet = read_localnet(options);
@@ -87,15 +112,17 @@ Result<Cluster> read_cluster(const ClusterOptions& options) {
   if (genesis_file.empty()) return make_error("verifying results requires --genesis or --localnet");
   auto chain = config::read_genesis_file(genesis_file);
   if (!chain) return chain.error();
-  Cluster cluster{*std::move(endpoints), std::make_unique<client::ProofVerifier>(*std::move(chain))};
-  const exchange::ExchangeConfig& exchange = cluster.get_chain().get_genesis().exchange;
+  const std::optional<Hash> trusted_epoch_id = Hash::parse_hex(options.trusted_epoch_id);
+  if (!trusted_epoch_id && !options.trusted_epoch_id.empty())
+    return make_error("--trusted-epoch is \"{}\"; expected 64 hexadecimal digits", options.trusted_epoch_id);
+  Cluster cluster{*std::move(endpoints), std::make_unique<client::ProofVerifier>(*std::move(chain), trusted_epoch_id)};
   if (const auto& path = choose_nonempty(options.bridge_key_file, localnet->bridge_key_file); !path.empty()) {
-    const auto signer = read_signer(path, {&exchange.bridge_key, 1}, "the bridge");
+    const auto signer = read_signer(cluster, path, &exchange::ExchangeConfig::get_bridge_keys, "the bridge");
     if (!signer) return signer.error();
     cluster.bridge_signer = *signer;
   }
   for (const std::string& path : choose_nonempty(options.oracle_key_files, localnet->oracle_key_files)) {
-    const auto signer = read_signer(path, exchange.oracle_keys, "an oracle");
+    const auto signer = read_signer(cluster, path, &exchange::ExchangeConfig::oracle_keys, "an oracle");
     if (!signer) return signer.error();
     cluster.oracle_signers.push_back(*signer);
   }

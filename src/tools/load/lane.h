@@ -7,6 +7,7 @@
 #include "load/recorder.h"
 #include "workload/account_keys.h"
 #include "workload/generator.h"
+#include "workload/session_numbers.h"
 
 namespace furrow::load {
 
@@ -43,18 +44,24 @@ class Lane {
   [[nodiscard]] std::uint64_t count_own_requests(double request_count) const;
   void append_oracle_updates(workload::Generator& generator, UnixTimeMs time_ms,
                              std::vector<client::Submission>& batch);
-  [[nodiscard]] EncodedRequest sign_actions(const crypto::Signer& signer, std::vector<exchange::Action> actions,
-                                            UnixTimeMs time_ms);
+  [[nodiscard]] exchange::RequestBody make_body(const crypto::Signer& signer, std::vector<exchange::Action> actions,
+                                                UnixTimeMs time_ms);
+  // Appends to signing_jobs_. The signature is zero until sign_encoded_requests().
+  [[nodiscard]] client::Submission encode_planned_request(workload::PlannedRequest plan, UnixTimeMs time_ms);
+  // Signs the last signing_jobs_.size() requests of `batch`.
+  void sign_encoded_requests(std::span<client::Submission> batch);
   void schedule_batch(MonotonicTime send_time, std::vector<client::Submission> batch);
 
   const LoadContext& context_;
   std::uint32_t lane_index_;
   std::uint32_t lane_count_;
   Progress& progress_;
-  std::uint64_t signed_request_count_ = 0;  // Producer thread.
-  std::int64_t scheduled_end_ms_ = 0;       // Producer thread.
-  std::optional<Recorder> recorder_;        // Client thread.
-  client::Client client_;                   // Client thread.
+  std::vector<crypto::SigningJob> signing_jobs_;  // Producer thread.
+  workload::SessionNumbers session_numbers_;      // Producer thread.
+  std::uint64_t signed_request_count_ = 0;        // Producer thread.
+  std::int64_t scheduled_end_ms_ = 0;             // Producer thread.
+  std::optional<Recorder> recorder_;              // Client thread.
+  client::Client client_;                         // Client thread.
   // The batches that are signed and unsent, plus one while the producer runs.
   std::atomic<std::size_t> unsent_batch_count_ = 1;
   std::atomic<bool> is_finished_ = false;

@@ -60,7 +60,7 @@ struct Measurement {
   NamedCounts first_refusals;           // The same, including the orders that committed when they were sent again.
   NamedCounts events;                   // In the committed receipts, by type.
   NamedCounts rejects;                  // By reason.
-  NamedCounts counters;                 // Not in orders: resends, disconnects, oracle updates and wrong answers.
+  NamedCounts counters;                 // Skipped orders, resends, disconnects, oracle updates and wrong answers.
   std::vector<std::string> violations;  // Each describes a wrong answer.
 
   // Requires time_ms >= 0. Extends the series if necessary.

@@ -15,14 +15,14 @@ using namespace std::chrono_literals;
 
 constexpr Duration kProgressInterval = 2s;
 constexpr unsigned kDepositIndexBits = std::bit_width(exchange::kMaxLimit);
+constexpr std::array kRepetitionRejects{
+    exchange::RejectReason::duplicate_client_order_id, exchange::RejectReason::already_cancelled,
+    exchange::RejectReason::duplicate_trade_key, exchange::RejectReason::post_only_would_cross};
 
 Result<void> check_rejects(ByteView encoded_events) {
   for (const exchange::Event& event : client::decode_events(encoded_events)) {
     const auto* reject = std::get_if<exchange::ActionRejected>(&event);
-    if (reject == nullptr || reject->reason == exchange::RejectReason::duplicate_client_order_id ||
-        reject->reason == exchange::RejectReason::already_cancelled) {
-      continue;
-    }
+    if (reject == nullptr || std::ranges::count(kRepetitionRejects, reject->reason) > 0) continue;
     return make_error("an action was rejected: {}", boost::describe::enum_to_string(reject->reason, ""));
   }
   return {};
@@ -112,9 +112,21 @@ Result<void> commit_deposits(Cluster& cluster, const std::vector<exchange::Depos
   return commit_in_bulk(cluster, requests, "deposits", options);
 }
 
+Result<void> add_trade_keys(Cluster& cluster, const workload::Population& population, workload::AccountKeys& keys,
+                            const PreloadOptions& options) {
+  std::vector<SignerActions> requests;
+  for (const workload::AccountIndex account : population.list_accounts()) {
+    if (!population.has_trade_key(account)) continue;
+    requests.push_back(
+        {&keys.get_signer(account), {exchange::AddTradeKey{keys.get_trade_signer(account).get_public_key()}}});
+  }
+  return commit_in_bulk(cluster, requests, "trade keys", options);
+}
+
 Result<void> preload_population(Cluster& cluster, workload::Population& population, workload::AccountKeys& keys,
                                 std::uint64_t seed, const PreloadOptions& options) {
   FURROW_RETURN_IF_ERROR(commit_deposits(cluster, make_deposits(population, keys), options));
+  FURROW_RETURN_IF_ERROR(add_trade_keys(cluster, population, keys, options));
   workload::Generator generator{population, {.seed = seed}};
   return commit_in_bulk(cluster, attach_signers(generator.generate_preload(), keys), "resting orders", options);
 }

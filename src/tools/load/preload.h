@@ -24,7 +24,7 @@ struct SignerActions {
                                                         workload::AccountKeys& keys);
 
 // Commits the requests in any order, as fast as the window allows, and logs progress under `label`. Refusals are
-// retried. A rejected action is an error, unless it places an order whose id is in use or blocked.
+// retried. A rejected action is an error, unless the state that an earlier run has left explains it.
 [[nodiscard]] Result<void> commit_in_bulk(Cluster& cluster, const std::vector<SignerActions>& requests,
                                           std::string_view label, const PreloadOptions& options);
 
@@ -32,7 +32,11 @@ struct SignerActions {
 [[nodiscard]] Result<void> commit_deposits(Cluster& cluster, const std::vector<exchange::Deposit>& deposits,
                                            const PreloadOptions& options);
 
-// Funds the shard's accounts and places its resting orders.
+// Adds the trade keys of the shard's funded accounts.
+[[nodiscard]] Result<void> add_trade_keys(Cluster& cluster, const workload::Population& population,
+                                          workload::AccountKeys& keys, const PreloadOptions& options);
+
+// Funds the shard's accounts, adds their trade keys and places its resting orders.
 [[nodiscard]] Result<void> preload_population(Cluster& cluster, workload::Population& population,
                                               workload::AccountKeys& keys, std::uint64_t seed,
                                               const PreloadOptions& options);

@@ -21,6 +21,11 @@ std::int64_t get_scheduled_ms(const client::Submission& submission) {
 // False for the warm-up and for oracle updates.
 bool is_measured(const client::Submission& submission) { return get_scheduled_ms(submission) >= 0; }
 
+// A `sequence` is no order.
+std::uint32_t count_orders(const client::Submission& submission) {
+  return count_request_actions(submission.request.bytes) - (submission.session_signer != nullptr ? 1 : 0);
+}
+
 std::vector<exchange::Action> decode_actions(const client::Submission& submission) {
   return std::move(decode<SignedRequest>(submission.request.bytes)->body.actions);
 }
@@ -37,7 +42,7 @@ Duration Recorder::get_age(const client::Submission& submission, MonotonicTime n
 
 void Recorder::record_submission(const client::Submission& submission, MonotonicTime now) {
   if (submission.tag == kOracleTag) return;
-  const std::uint32_t order_count = count_request_actions(submission.request.bytes);
+  const std::uint32_t order_count = count_orders(submission);
   progress_.offered_count += order_count;
   if (!is_measured(submission)) return;
   measurement_.get_interval(get_scheduled_ms(submission)).offered_count += order_count;
@@ -46,8 +51,7 @@ void Recorder::record_submission(const client::Submission& submission, Monotonic
 
 void Recorder::record_pending_result(const client::Submission& submission, MonotonicTime now) {
   if (is_measured(submission)) {
-    record_duration(measurement_.pending_latency, get_age(submission, now),
-                    count_request_actions(submission.request.bytes));
+    record_duration(measurement_.pending_latency, get_age(submission, now), count_orders(submission));
   }
 }
 
@@ -58,8 +62,7 @@ void Recorder::record_outcome(const client::Submission& submission, const client
     measurement_.blocks.try_emplace(outcome.header->height.value, ObservedBlock{time_ms, (now - start_time_) / 1ms});
   }
   if (outcome.first_refusal_code && is_measured(submission)) {
-    measurement_.first_refusals[enum_to_string(*outcome.first_refusal_code, "")] +=
-        count_request_actions(submission.request.bytes);
+    measurement_.first_refusals[enum_to_string(*outcome.first_refusal_code, "")] += count_orders(submission);
   }
   if (submission.tag == kOracleTag) {
     measurement_.counters["oracle_update_count"] += is_committed ? 1 : 0;
@@ -72,7 +75,7 @@ void Recorder::record_outcome(const client::Submission& submission, const client
 
 void Recorder::record_commit(const client::Submission& submission, const client::Outcome& outcome, MonotonicTime now) {
   const Duration latency = get_age(submission, now);
-  const std::uint32_t order_count = count_request_actions(submission.request.bytes);
+  const std::uint32_t order_count = count_orders(submission);
   progress_.committed_count += order_count;
   progress_.latency_sum_us += latency.count() * order_count;
   if (now >= start_time_) measurement_.get_interval((now - start_time_) / 1ms).arrived_count += order_count;
@@ -97,7 +100,7 @@ void Recorder::record_events(const client::Submission& submission, ByteView enco
       population_.record_failed_action(actions[reject->action_index], reject->reason);
     }
   });
-  const std::uint32_t order_count = count_request_actions(submission.request.bytes);
+  const std::uint32_t order_count = count_orders(submission);
   if (is_well_formed && is_in_order && outcome_count == order_count) return;
   if (++measurement_.counters["wrong_receipt_count"] <= kMaxLoggedWrongAnswers) {
     log_message(LogLevel::error, "the certified receipt of request {} does not hold one outcome for each of {} actions",
@@ -106,12 +109,14 @@ void Recorder::record_events(const client::Submission& submission, ByteView enco
 }
 
 void Recorder::record_failure(const client::Submission& submission, const client::Outcome& outcome, MonotonicTime now) {
-  const std::uint32_t order_count = count_request_actions(submission.request.bytes);
+  const std::uint32_t order_count = count_orders(submission);
   progress_.failed_count += order_count;
   for (const exchange::Action& action : decode_actions(submission)) population_.record_failed_action(action);
   if (!is_measured(submission)) return;
   Interval& interval = measurement_.get_interval(get_scheduled_ms(submission));
-  if (outcome.status == FinalStatus::expired) interval.expired_count += order_count;
+  if (outcome.status == FinalStatus::skipped) measurement_.counters["skipped_count"] += order_count;
+  if (outcome.status == FinalStatus::expired || outcome.status == FinalStatus::skipped)
+    interval.expired_count += order_count;
   if (outcome.status == FinalStatus::unknown) interval.unknown_count += order_count;
   if (outcome.status != FinalStatus::refused) return;
   interval.refused_count += order_count;
@@ -130,7 +135,7 @@ Measurement Recorder::take_measurement(const client::ClientCounters& counters) {
     using Event = std::variant_alternative_t<decltype(index)::value, exchange::Event>;
     if (event_counts_[index] > 0) measurement_.events[std::string{Event::kName}] = event_counts_[index];
   });
-  for (const char* name : {"oracle_update_count", "wrong_answer_count", "wrong_receipt_count"}) {
+  for (const char* name : {"oracle_update_count", "skipped_count", "wrong_answer_count", "wrong_receipt_count"}) {
     measurement_.counters.try_emplace(name, 0);
   }
   measurement_.counters["resend_count"] = counters.resend_count;

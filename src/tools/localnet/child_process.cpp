@@ -34,8 +34,20 @@ void set_batch_scheduling() {
 
 }  // namespace
 
+std::vector<int> list_allowed_cores() {
+  cpu_set_t core_set{};
+  sched_getaffinity(0, sizeof core_set, &core_set);
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &core_set)) cores.push_back(core);
+  }
+  return cores;
+}
+
 Result<pid_t> spawn_process(const std::vector<std::string>& command, const std::string& log_file,
-                            bool use_batch_scheduling) {
+                            const SchedulingOptions& scheduling) {
+  cpu_set_t core_set{};
+  for (const int core : scheduling.cores) CPU_SET(core, &core_set);
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(),
                          [](const std::string& text) { return const_cast<char*>(text.c_str()); });
@@ -43,7 +55,8 @@ Result<pid_t> spawn_process(const std::vector<std::string>& command, const std::
   if (log_descriptor < 0) return make_error("cannot write {}: {}", log_file, std::generic_category().message(errno));
   const pid_t parent_pid = getpid();
   const pid_t pid = fork();
-  if (pid == 0 && use_batch_scheduling) set_batch_scheduling();
+  if (pid == 0 && scheduling.use_batch_scheduling) set_batch_scheduling();
+  if (pid == 0 && !scheduling.cores.empty()) sched_setaffinity(0, sizeof core_set, &core_set);
   if (pid == 0) execute_child(arguments.data(), log_descriptor, parent_pid);
   const int fork_error = errno;
   close(log_descriptor);

@@ -10,11 +10,19 @@
 
 namespace furrow::localnet {
 
+struct SchedulingOptions {
+  bool use_batch_scheduling = false;  // SCHED_BATCH, at a lower priority than the caller's.
+  std::vector<int> cores;             // Empty means the caller's.
+};
+
+// Returns the cores on which the calling thread may run, in ascending order.
+[[nodiscard]] std::vector<int> list_allowed_cores();
+
 // Starts `command`, whose first element is a path, with its output appended to `log_file`. The child receives SIGKILL
 // when the calling thread exits. It has its own process group, so Ctrl-C reaches only the caller, which can still use
-// it. `use_batch_scheduling` runs it under SCHED_BATCH, at a lower priority than the caller.
+// it.
 [[nodiscard]] Result<pid_t> spawn_process(const std::vector<std::string>& command, const std::string& log_file,
-                                          bool use_batch_scheduling);
+                                          const SchedulingOptions& scheduling);
 
 // If the child has ended, reaps it and says how, as in "exited with code 3".
 [[nodiscard]] std::optional<std::string> reap_process(pid_t pid);

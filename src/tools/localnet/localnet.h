@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "localnet/child_process.h"
 #include "localnet/test_network.h"
 
 namespace furrow::storage {
@@ -15,6 +16,10 @@ struct LocalnetOptions {
   TestNetworkOptions network;
   // See assign_addresses. 0 picks free ports.
   std::uint16_t base_port = 0;
+  // Pins each validator to this many consecutive cores, so that its threads share caches and wake each other without
+  // an interrupt. With 25 validators on 8 cores, 1 lowered the median latency by 20 to 35%. It is 0, for no pinning,
+  // because a leader then cannot use idle cores. Set it if validators outnumber cores (journal/vector-signer.md).
+  std::uint32_t cores_per_validator = 0;
   // The program that runs `node`. Empty means the running executable.
   std::filesystem::path executable;
 };
@@ -26,7 +31,8 @@ struct LocalValidator {
   std::vector<std::string> command;  // Starts this validator again.
   std::string log_file;
   std::string admin_url;
-  FURROW_RECORD(LocalValidator, pid, api_url, data_directory, command, log_file, admin_url)
+  std::optional<std::string> operator_key_file;  // Absent in the file of an earlier release.
+  FURROW_RECORD(LocalValidator, pid, api_url, data_directory, command, log_file, admin_url, operator_key_file)
 };
 
 // The content of localnet.json. Paths are absolute.
@@ -62,7 +68,7 @@ class Localnet {
   class PortReservations;
   Localnet();
   Result<void> start_validator(const std::filesystem::path& executable, const TestValidator& files,
-                               bool use_batch_scheduling);
+                               const SchedulingOptions& scheduling);
   void remove_description_file();
 
   std::shared_ptr<storage::FileSystem> locked_directory_;

@@ -5,8 +5,8 @@
 #include "protocol/genesis.h"
 
 // A test network's keys are all generated on one machine. Its directory holds:
-//   genesis.json, peers.json, keys/bridge.key, keys/oracle-<i>.key, validator-<i>/{node.toml, node.generated.toml,
-//   validator.key, data/}
+//   genesis.json, peers.json, keys/bridge.key, keys/oracle-<i>.key, keys/operator-<i>.key,
+//   validator-<i>/{node.toml, node.generated.toml, validator.key, data/}
 namespace furrow::localnet {
 
 struct TestNetworkOptions {
@@ -45,7 +45,8 @@ struct TestValidator {
   std::string admin_url;  // On the loopback interface of `host`.
   std::string config_file;
   std::string data_directory;
-  FURROW_RECORD(TestValidator, host, api_url, admin_url, config_file, data_directory)
+  std::string operator_key_file;
+  FURROW_RECORD(TestValidator, host, api_url, admin_url, config_file, data_directory, operator_key_file)
 };
 
 // Paths are absolute.

@@ -103,11 +103,10 @@ Result<void> finish_cancel_all(load::Cluster& cluster, const client::ClientOptio
   return {};
 }
 
-// Until the orders of a cancel_all are removed, they block their account and use up the steps of takers.
+// Until the orders of a cancel_all are removed, they use up the steps of takers.
 bool can_result_from_unfinished_cancel(const exchange::Event& event) {
   if (const auto* reject = std::get_if<exchange::ActionRejected>(&event)) {
-    return reject->reason == exchange::RejectReason::cancel_all_in_progress ||
-           reject->reason == exchange::RejectReason::post_only_would_cross ||
+    return reject->reason == exchange::RejectReason::post_only_would_cross ||
            reject->reason == exchange::RejectReason::fill_or_kill_unfilled;
   }
   const auto* remainder = std::get_if<exchange::RemainderCancelled>(&event);
@@ -141,7 +140,8 @@ Result<void> record_events(RowSpan rows, Height height, ByteView encoded_events,
             "the work limit of height {} truncated line {}; replay on a fresh cluster with a smaller --window", height,
             rows[action_index].line_number);
       }
-      ++result.reject_counts[enum_to_string(remainder->reason, "")];
+      if (remainder->reason != exchange::CancelReason::expired)
+        ++result.reject_counts[enum_to_string(remainder->reason, "")];
     }
     ++step_count;
     if (exchange::get_action_index(event)) {
@@ -216,7 +216,7 @@ Result<ReplayResult> replay_actions(load::Cluster& cluster, const std::vector<Ac
   const std::set<std::size_t> cancel_lines = list_large_cancel_lines(rows, max_matches_per_order);
   const std::vector<RowSpan> groups = group_rows(rows, cancel_lines);
   std::size_t begin_index = 0;  // Of the segment that is being sent.
-  client::RequestSequence sequence{.window_size = options.window_size};
+  client::RequestSequence sequence{.window_size = options.window_size, .stops_at_refusal = options.window_size > 1};
   // No event shows whether a fill_or_kill order lacked liquidity or work, so no earlier row may share its block.
   sequence.needs_empty_window = [&](std::size_t index) {
     return std::ranges::any_of(groups[begin_index + index], is_fill_or_kill);

@@ -5,11 +5,23 @@
 
 namespace furrow::workload {
 
-const crypto::Signer& AccountKeys::get_signer(AccountIndex account) {
-  Entry& entry = entries_[account];
-  std::call_once(entry.derivation,
-                 [&] { entry.signer = std::make_unique<crypto::Ed25519Signer>(derive_test_key("workload", account)); });
-  return *entry.signer;
+const crypto::TestSigner& AccountKeys::Group::get_signer(std::string_view purpose, AccountIndex account) {
+  const std::size_t offset = account % kGroupSize;
+  std::call_once(derivation, [&] {
+    std::array<crypto::PrivateKey, kGroupSize> private_keys;
+    for (std::size_t index = 0; index < kGroupSize; ++index)
+      private_keys[index] = derive_test_key(purpose, account - offset + index);
+    signers = crypto::TestSigner::derive_signers(private_keys);
+  });
+  return signers[offset];
+}
+
+const crypto::TestSigner& AccountKeys::get_signer(AccountIndex account) {
+  return owner_keys_[account / kGroupSize].get_signer("workload", account);
+}
+
+const crypto::TestSigner& AccountKeys::get_trade_signer(AccountIndex account) {
+  return trade_keys_[account / kGroupSize].get_signer("workload trade key", account);
 }
 
 crypto::PrivateKey derive_test_key(std::string_view purpose, std::uint64_t index) {

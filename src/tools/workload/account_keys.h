@@ -2,26 +2,33 @@
 
 #include <mutex>
 
-#include "crypto/ed25519.h"
+#include "crypto/test_signer.h"
 #include "workload/population.h"
 
 namespace furrow::workload {
 
 // The keys of synthetic accounts. Anyone can derive them from the index, so they must never hold real funds.
-// A key is derived at its first use, which costs as much as a signature. Thread-safe.
+// Keys are derived in groups, at the first use of one. Thread-safe.
 class AccountKeys {
  public:
-  explicit AccountKeys(std::size_t account_count) : entries_(account_count) {}
+  explicit AccountKeys(std::size_t account_count)
+      : owner_keys_((account_count / kGroupSize) + 1), trade_keys_(owner_keys_.size()) {}
 
-  // Requires account < account_count.
-  [[nodiscard]] const crypto::Signer& get_signer(AccountIndex account);
+  // Both require account < account_count.
+  [[nodiscard]] const crypto::TestSigner& get_signer(AccountIndex account);
+  [[nodiscard]] const crypto::TestSigner& get_trade_signer(AccountIndex account);
 
  private:
-  struct Entry {
+  static constexpr std::size_t kGroupSize = 16;
+
+  struct Group {
     std::once_flag derivation;
-    std::unique_ptr<crypto::Ed25519Signer> signer;
+    std::vector<crypto::TestSigner> signers;
+
+    [[nodiscard]] const crypto::TestSigner& get_signer(std::string_view purpose, AccountIndex account);
   };
-  std::vector<Entry> entries_;
+  std::vector<Group> owner_keys_;
+  std::vector<Group> trade_keys_;
 };
 
 // `purpose` separates sets of accounts.

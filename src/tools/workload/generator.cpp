@@ -15,6 +15,8 @@ constexpr double kMaxMakerRequoteShare = 0.9;
 constexpr std::uint32_t kShortLivedPairWeight = 21;
 constexpr std::uint32_t kUncancelledPairWeight = 5;
 constexpr std::uint32_t kTakerPercent = 70;
+// In the client flow, this share of the 24 pairs replaces two standing orders instead, which is 12% of the actions.
+constexpr std::uint32_t kReplacePercent = 25;
 constexpr std::uint32_t kMaxFollowUpDelayMs = 249;
 
 // Distances from the mid price in ticks. Transient orders rest at the best price or within 10 ticks of it, and takers
@@ -72,8 +74,9 @@ void Generator::fill_request_pair(PlannedRequest& opening, PlannedRequest& follo
   const std::size_t action_count =
       is_large ? draw_integer(GeneratorOptions::kMinLargeActionCount, GeneratorOptions::kMaxLargeActionCount)
                : options_.actions_per_request;
-  opening.actions.reserve(action_count);
-  follow_up.actions.reserve(action_count);
+  const bool is_client_flow = population_.get_options().is_client_flow;
+  opening.actions.reserve(action_count + 1);  // With room for a `sequence`.
+  follow_up.actions.reserve(action_count + 1);
   // Only makers requote, so they do it more often than the overall share.
   const double requote_share = population_.get_slot_count(opening.account) == 0
                                    ? 0
@@ -95,6 +98,11 @@ void Generator::fill_request_pair(PlannedRequest& opening, PlannedRequest& follo
     (opening.actions.size() < action_count ? opening : follow_up).actions.push_back(std::move(action));
   };
   for (std::size_t index = 0; index < requote_count; ++index) {
+    if (is_client_flow && draw_integer(1, 100) <= kReplacePercent) {
+      append_action(make_replacement(opening.account));
+      append_action(make_replacement(opening.account));
+      continue;
+    }
     const exchange::ClientOrderId slot = population_.take_next_slot(opening.account);
     if (population_.take_vacancy(slot)) {
       append_action(make_uncancelled_order(now_ms));
@@ -139,8 +147,13 @@ std::uint32_t Generator::draw_integer(std::uint32_t minimum, std::uint32_t maxim
 }
 
 PlaceOrder Generator::make_order(exchange::ClientOrderId id, std::int32_t distance) {
-  PlaceOrder order{.market = population_.draw_market(random_), .client_order_id = id};
-  order.side = (random_() & 1U) == 0 ? exchange::Side::buy : exchange::Side::sell;
+  const exchange::MarketId market = population_.draw_market(random_);
+  return make_order(id, distance, market, (random_() & 1U) == 0 ? exchange::Side::buy : exchange::Side::sell);
+}
+
+PlaceOrder Generator::make_order(exchange::ClientOrderId id, std::int32_t distance, exchange::MarketId market,
+                                 exchange::Side side) {
+  PlaceOrder order{.market = market, .side = side, .client_order_id = id};
   const std::int64_t mid_price = prices_.get_mid_price(order.market.value);
   order.price = clamp_price(order.side == exchange::Side::buy ? mid_price - distance : mid_price + distance);
   order.quantity = {std::uint64_t{population_.get_options().quantity_step} *
@@ -152,7 +165,18 @@ PlaceOrder Generator::make_standing_order(exchange::ClientOrderId slot) {
   const bool is_far = draw_integer(1, kMiddleWeight + kFarWeight) > kMiddleWeight;
   const std::uint32_t distance =
       is_far ? draw_integer(kMiddleDistance + 1, kFarDistance) : draw_integer(kNearDistance + 1, kMiddleDistance);
-  return make_order(slot, distance * population_.get_options().standing_distance_factor);
+  const auto scaled_distance = static_cast<std::int32_t>(distance * population_.get_options().standing_distance_factor);
+  if (!population_.get_options().is_client_flow) return make_order(slot, scaled_distance);
+  const auto [market, side] = population_.get_slot_book(slot);
+  PlaceOrder order = make_order(slot, scaled_distance, market, side);
+  order.time_in_force = exchange::TimeInForce::post_only;
+  return order;
+}
+
+exchange::Action Generator::make_replacement(AccountIndex account) {
+  const PlaceOrder order = make_standing_order(population_.take_next_slot(account));
+  if (population_.take_vacancy(order.client_order_id)) return order;
+  return exchange::ReplaceOrder{order.client_order_id, order.price, order.quantity};
 }
 
 PlaceOrder Generator::make_idle_order(exchange::ClientOrderId id) {

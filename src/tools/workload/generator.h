@@ -8,7 +8,7 @@ namespace furrow::workload {
 
 struct PlannedRequest {
   AccountIndex account = 0;
-  // Requests with equal keys must go through the same validator, in order.
+  // Without a session, requests with equal keys must go through the same validator, in order.
   std::uint32_t route_key = 0;
   std::vector<exchange::Action> actions;
 };
@@ -58,6 +58,9 @@ class Generator {
   [[nodiscard]] std::uint32_t draw_integer(std::uint32_t minimum, std::uint32_t maximum);
   // A positive `distance` is in ticks behind the mid price; a negative one crosses it.
   [[nodiscard]] exchange::PlaceOrder make_order(exchange::ClientOrderId id, std::int32_t distance);
+  [[nodiscard]] exchange::PlaceOrder make_order(exchange::ClientOrderId id, std::int32_t distance,
+                                                exchange::MarketId market, exchange::Side side);
+  [[nodiscard]] exchange::Action make_replacement(AccountIndex account);
   [[nodiscard]] exchange::PlaceOrder make_standing_order(exchange::ClientOrderId slot);
   [[nodiscard]] exchange::PlaceOrder make_idle_order(exchange::ClientOrderId id);
   [[nodiscard]] exchange::PlaceOrder make_transient_order(UnixTimeMs now_ms);

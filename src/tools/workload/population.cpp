@@ -10,6 +10,8 @@ constexpr double kZipfExponent = 1.1;
 // Concentrating the book keeps the preload short: it takes at least one signature per maker.
 constexpr std::uint32_t kMeanSlotsPerMaker = 100;
 constexpr std::uint32_t kMinMakerCount = 16;
+// Each trade key takes a signature in the preload. With a million accounts, these keys sign 82% of the flow.
+constexpr std::uint32_t kAccountsPerTradeKey = 100;
 constexpr std::uint32_t kOrdersPerIdleAccount = 20;
 constexpr exchange::Amount kBaseDeposit = 20'000'000'000;
 constexpr double kBusiestAccountDeposit = 1e15;
@@ -98,6 +100,14 @@ Population::Population(const WorkloadOptions& options, const exchange::ExchangeC
   for (const AccountIndex account : list_accounts()) shard_weights.push_back(weights[account]);
   shard_share_ = options.shard_count == 1 ? 1 : std::accumulate(shard_weights.begin(), shard_weights.end(), 0.0);
   account_distribution_ = boost::random::discrete_distribution<std::uint32_t>{shard_weights};
+  Random random{slot_offsets_.back()};
+  slot_markets_.resize(options.is_client_flow ? slot_offsets_.back() : 0);
+  std::ranges::generate(slot_markets_, [&] { return draw_market(random); });
+}
+
+bool Population::has_trade_key(AccountIndex account) const {
+  return options_.is_client_flow &&
+         (get_slot_count(account) > 0 || account < options_.account_count / kAccountsPerTradeKey);
 }
 
 std::vector<AccountIndex> Population::list_accounts() const {
@@ -135,6 +145,11 @@ exchange::ClientOrderId Population::take_next_slot(AccountIndex account) {
   const exchange::ClientOrderId slot = get_slot(account, use_count * kStride % get_slot_count(account));
   const std::uint64_t generation = generations_[get_slot_index(slot)].load(std::memory_order_relaxed);
   return {slot.value + (generation << kGenerationShift)};
+}
+
+std::pair<exchange::MarketId, exchange::Side> Population::get_slot_book(exchange::ClientOrderId slot) const {
+  const std::uint64_t index = get_slot_index(slot);
+  return {slot_markets_[index], index % 2 == 0 ? exchange::Side::buy : exchange::Side::sell};
 }
 
 std::uint32_t Population::get_idle_order_count(AccountIndex account) const {

@@ -30,8 +30,10 @@ struct WorkloadOptions {
   std::uint32_t quantity_step = 1;            // Every order's quantity is a multiple of it.
   // Scales the standing orders' distance from the mid price, so that a moving price seldom reaches them.
   std::uint32_t standing_distance_factor = 1;
+  // The flow of real clients has sessions, trade keys, post-only orders and replaces. The plain flow has none of them.
+  bool is_client_flow = false;
   FURROW_RECORD(WorkloadOptions, account_count, resting_order_count, hot_market_share, shard_index, shard_count,
-                idle_order_share, leveraged_account_count, quantity_step, standing_distance_factor)
+                idle_order_share, leveraged_account_count, quantity_step, standing_distance_factor, is_client_flow)
 };
 
 // Returns `options` with mostly idle resting orders, leveraged positions, and orders of at least $15 at the default
@@ -40,8 +42,8 @@ struct WorkloadOptions {
 [[nodiscard]] Result<void> validate_options(const WorkloadOptions& options);
 
 // The accounts and markets of one shard. The busiest accounts are makers: they own the slots, which are the
-// client_order_id values from 1, and keep one standing order in each. A slot whose id a recorded cancel blocks changes
-// the id's high bits, its generation. Thread-safe.
+// client_order_id values from 1, and keep one standing order in each. Up to rules version 4, a cancel that finds no
+// order blocks its id. The slot then changes the id's high bits, its generation. Thread-safe.
 class Population {
  public:
   // `options` must be valid.
@@ -49,6 +51,8 @@ class Population {
 
   [[nodiscard]] const WorkloadOptions& get_options() const { return options_; }
   [[nodiscard]] std::vector<AccountIndex> list_accounts() const;
+  // In the client flow, the makers and the busiest hundredth of the accounts do.
+  [[nodiscard]] bool has_trade_key(AccountIndex account) const;
   // This shard's share of the flow of all shards.
   [[nodiscard]] double get_shard_share() const { return shard_share_; }
   // The makers' share of the flow of all shards.
@@ -68,6 +72,9 @@ class Population {
   // Cycles through the slots of a maker, and returns their present ids.
   [[nodiscard]] exchange::ClientOrderId take_next_slot(AccountIndex account);
 
+  // Requires the client flow, in which a slot keeps its market and side, so that any run can replace its order.
+  [[nodiscard]] std::pair<exchange::MarketId, exchange::Side> get_slot_book(exchange::ClientOrderId slot) const;
+
   [[nodiscard]] std::uint32_t get_idle_order_count(AccountIndex account) const;
   // The ids follow the slots.
   [[nodiscard]] exchange::ClientOrderId get_idle_order_id(std::uint32_t index) const {
@@ -75,7 +82,7 @@ class Population {
   }
 
   // Records that `action` was refused, expired or was rejected for `reason`. If it was to fill a slot, the next use of
-  // that slot omits the cancel, which would find no order and block the id.
+  // that slot omits the cancel, which would find no order.
   void record_failed_action(const exchange::Action& action, std::optional<exchange::RejectReason> reason = {});
   // Returns whether the slot was recorded as vacant, and clears the record.
   [[nodiscard]] bool take_vacancy(exchange::ClientOrderId slot);
@@ -93,6 +100,7 @@ class Population {
   std::vector<std::atomic<std::uint32_t>> slot_cursors_;
   std::vector<std::atomic<bool>> vacancies_;
   std::vector<std::atomic<std::uint8_t>> generations_;
+  std::vector<exchange::MarketId> slot_markets_;
 };
 
 }  // namespace furrow::workload

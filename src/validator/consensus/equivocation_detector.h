@@ -20,6 +20,11 @@ class EquivocationDetector {
   // Whether a verified proposal of the same block has been observed.
   [[nodiscard]] bool has_observed(const Proposal& proposal) const;
   void report_equivocation(Equivocation equivocation);
+  // Only statements of one epoch conflict.
+  void clear_statements() {
+    proposals_.clear();
+    reported_validators_.clear();
+  }
 
  private:
   Outbox& outbox_;

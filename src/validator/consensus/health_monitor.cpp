@@ -3,8 +3,8 @@
 namespace furrow::consensus {
 
 ChainHealth HealthMonitor::poll_health(NextDeadline& deadline) {
-  if (!replica_.links.has_quorum()) return ChainHealth::no_quorum;
-  if (replica_.safety.is_recovering()) return ChainHealth::recovering;
+  if (!replica_.links.has_quorum() || replica_.changes.is_draining(deadline.get_now())) return ChainHealth::no_quorum;
+  if (replica_.safety.is_starting()) return ChainHealth::recovering;
   const MonotonicTime start_time = replica_.height_start_time;
   // A view change waits for the timers of a quorum, and a faulty leader can make some of them start late.
   const Duration stall_timeout = std::max(kMinStallTimeout, 2 * replica_.timer.get_longest_idle_timeout());

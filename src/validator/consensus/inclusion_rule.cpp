@@ -1,14 +1,16 @@
 #include "consensus/inclusion_rule.h"
 
 #include "consensus/certificates.h"
+#include "consensus/closing_rules.h"
 #include "consensus/leader_schedule.h"
 
 namespace furrow::consensus {
 
 std::optional<Hash> find_omitted_batch(const Chain& chain, const RequiredBatches& required, const Proposal& proposal,
                                        const BlockTree& tree) {
-  if (required.entries.empty() || !may_have_payload(chain, proposal.block->height, proposal.block->parent_height))
+  if (required.digests.empty() || !may_have_payload(chain, proposal.block->height, proposal.block->parent_height))
     return std::nullopt;
+  if (find_closing_height(*proposal.block, proposal.certificates.highest_qc.data)) return std::nullopt;
   // A block that has committed since the mempool's report may list them too.
   const Height base_height =
       std::min(required.committed_height, get_commit_certificate(proposal.certificates).get_committed_height());
@@ -20,11 +22,8 @@ std::optional<Hash> find_omitted_batch(const Chain& chain, const RequiredBatches
   if (ancestor_bytes + required_bytes > genesis.max_uncommitted_bytes) return std::nullopt;
 
   const std::vector<Hash> digests = list_sorted_batch_digests(blocks);
-  const auto is_listed = [&](const Hash& digest) {
-    return digest == Hash{} || std::ranges::binary_search(digests, digest);
-  };
-  for (const RequiredBatches::Entry& entry : required.entries) {
-    if (!is_listed(entry.digest) && is_listed(entry.previous_digest)) return entry.digest;
+  for (const Hash& digest : required.digests) {
+    if (!std::ranges::binary_search(digests, digest)) return digest;
   }
   return std::nullopt;
 }

@@ -17,6 +17,12 @@ Duration RoundEstimator::get_round_time() const {
                     links_.get_round_trip_bound() + kMaxProcessingTime);
 }
 
+Duration RoundEstimator::get_round_bound(PeerIndex peer) const {
+  const Duration round_trip = links_.get_round_trip(peer);
+  const bool is_measured = round_trip > Duration{};
+  return is_measured ? std::clamp(round_trip, get_round_time(), get_round_bound()) : get_round_bound();
+}
+
 Duration RoundEstimator::get_overhead_time() const {
   constexpr Duration kTimePerAction = std::chrono::microseconds{5};
   // The tercile alone would take many slow rounds to notice that the shortage is over.

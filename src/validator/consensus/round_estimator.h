@@ -22,6 +22,8 @@ class RoundEstimator {
   [[nodiscard]] Duration get_round_time() const;
   // How long a round takes if it needs the farthest peer's vote.
   [[nodiscard]] Duration get_round_bound() const { return std::max(get_round_time(), links_.get_round_trip_bound()); }
+  // How long a round takes if it needs an answer of `peer`. No other peer outside the nearest quorum affects it.
+  [[nodiscard]] Duration get_round_bound(PeerIndex peer) const;
   // The part of a round that neither message delays, with relays, nor its block's actions explain. It can be negative.
   [[nodiscard]] Duration get_overhead_time() const;
 

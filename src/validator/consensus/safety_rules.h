@@ -32,6 +32,9 @@ struct Ancestry {
 [[nodiscard]] std::optional<Hash> find_block_to_commit(CommitRule rule, const BlockContent& block,
                                                        const BlockContent& parent);
 
+// Removes what `record` holds of an epoch before that of `chain`. What limits the heights that it signs remains.
+void reset_epoch_state(const Chain& chain, SafetyRecord& record);
+
 // The only code that signs consensus messages, and the whole of the voting rule. A vote or timeout may leave the
 // process only once the get_record() that followed its signing is durable.
 class SafetyRules {
@@ -53,6 +56,13 @@ class SafetyRules {
   // `certificates` are verified.
   void adopt_certificates(const Certificates& certificates);
 
+  // Call it after the chain has moved to a later epoch. `closing_height` ended the epoch that was current.
+  void start_epoch(Height closing_height);
+  // Whether the signer's key is this validator's in the current epoch. Otherwise the recovery must not finish.
+  [[nodiscard]] bool is_member() const { return chain_.get_public_key(self_) == signer_.get_public_key(); }
+  // Whether a certificate commits the epoch's closing block. No vote or proposal is signed then.
+  [[nodiscard]] bool is_epoch_closed() const { return get_commit_certificate(record_.certificates).is_closing(); }
+
   // Applies the start-up rule, once the answers' certificates are adopted. Nothing is signed before it.
   void finish_recovery();
   // A quorum - 1 of the answers have a max_opened_term of at most `term`, so no forgotten signature is in a later one.
@@ -60,6 +70,10 @@ class SafetyRules {
   // No certificate with this validator's signature opens a later term.
   [[nodiscard]] Term get_max_opened_term() const;
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
+  // The same, unless the query is only being repeated in a later epoch.
+  [[nodiscard]] bool is_starting() const { return is_recovering_ && (recovery_end_term_ == Term{} || !is_member()); }
+  // Whether the terms in which the start-up rule abstains have passed.
+  [[nodiscard]] bool has_resumed_voting() const { return !is_recovering_ && get_current_term() >= recovery_end_term_; }
   // Whether a timeout or the start-up rule forbids votes and proposals in the current term.
   [[nodiscard]] bool is_abstaining() const { return get_current_term() < record_.first_signing_term; }
 
@@ -70,6 +84,10 @@ class SafetyRules {
   [[nodiscard]] bool may_propose() const;
   // Sets the height, proposer and parent of `content`, and signs it. Requires may_propose() and is_term_reserved().
   [[nodiscard]] VerifiedProposal sign_proposal(BlockContent content, std::vector<Batch> inline_batches);
+  // This validator's own block of the current height, if it has voted for that and may extend it before its QC exists.
+  [[nodiscard]] const VoteData* find_early_parent() const;
+  // Signs a child of find_early_parent(). The result has no certificates, and must be verified with its parent's QC.
+  [[nodiscard]] Proposal sign_early_proposal(BlockContent content);
 
   // The three checks below make up the voting rule. They are public so that no work is spent on a block that fails.
   // `now_ms` is the earliest reading of this validator's clock at which a timely proposal can have been sent.
@@ -79,7 +97,10 @@ class SafetyRules {
   [[nodiscard]] Result<void, VoteRefusal> check_voting_state(const VerifiedProposal& proposal) const;
   // The reading of this validator's clock before which the block is too far in the future for a vote.
   [[nodiscard]] UnixTimeMs get_earliest_vote_time_ms(const BlockContent& block, const Ancestry& ancestry) const;
-  // `header` is the execution header of the block that find_block_to_commit() names.
+  // The block of find_block_to_commit(), or the closing block if that block descends from one.
+  [[nodiscard]] std::optional<Hash> find_header_to_sign(const VerifiedProposal& proposal,
+                                                        const Ancestry& ancestry) const;
+  // `header` is the execution header of the block that find_header_to_sign() names.
   [[nodiscard]] Result<Vote, VoteRefusal> sign_vote(const VerifiedProposal& proposal, const Ancestry& ancestry,
                                                     const std::optional<ExecutionHeader>& header, UnixTimeMs now_ms);
 
@@ -89,6 +110,7 @@ class SafetyRules {
   [[nodiscard]] HandOver sign_hand_over(Term term, PeerIndex successor) const;
 
  private:
+  [[nodiscard]] Proposal sign_block(BlockContent content, Height height, const VoteData& parent);
   [[nodiscard]] Result<void, VoteRefusal> check_successor(const Proposal& proposal) const;
 
   const Chain& chain_;
@@ -100,10 +122,13 @@ class SafetyRules {
   bool is_recovering_ = true;
   // first_signing_term without the start-up rule: that of the loaded record, or the term after the latest timeout.
   Term min_signing_term_;
+  // No signature that this validator has forgotten is in this term or a later one.
+  Term recovery_end_term_;
   Height durable_reserved_height_;
   // The last proposal. After a start it is unknown, and counts as being at the last reserved height.
   Height proposed_height_;
   Hash proposed_block_id_;
+  std::optional<VoteData> voted_block_;
 };
 
 }  // namespace furrow::consensus

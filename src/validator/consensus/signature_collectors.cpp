@@ -4,18 +4,35 @@ namespace furrow::consensus {
 
 std::optional<QuorumCertificate> VoteCollector::add_vote(PeerIndex signer, const Vote& vote) {
   if (votes_[signer] && votes_[signer]->data.height >= vote.data.height) return std::nullopt;
-  votes_[signer] = vote;
-  const auto is_equal = [&](const std::optional<Vote>& other) { return other && other->data == vote.data; };
-  if (std::cmp_not_equal(std::ranges::count_if(votes_, is_equal), chain_.get_quorum_size())) return std::nullopt;
-  QuorumCertificate certificate{.data = vote.data};
+  previous_votes_[signer] = std::exchange(votes_[signer], vote);
+  std::vector<std::pair<PeerIndex, const Vote*>> counted;
+  counted.reserve(votes_.size());
   for (PeerIndex voter = 0; chain_.is_validator(voter); ++voter) {
-    if (is_equal(votes_[voter])) certificate.signatures.push_back({voter, votes_[voter]->signature});
+    if (const Vote* other = find_vote(voter, vote.data.height)) counted.emplace_back(voter, other);
   }
+  if (counted.size() < chain_.get_quorum_size()) return std::nullopt;
+  std::erase_if(counted, [&](const auto& entry) { return entry.second->data != vote.data; });
+  if (counted.size() != chain_.get_quorum_size()) return std::nullopt;
+  QuorumCertificate certificate{.data = vote.data};
+  for (const auto& [voter, equal_vote] : counted) certificate.signatures.push_back({voter, equal_vote->signature});
   return certificate;
 }
 
 const Vote* VoteCollector::find_vote(PeerIndex signer, Height height) const {
-  return votes_[signer] && votes_[signer]->data.height == height ? &*votes_[signer] : nullptr;
+  for (const std::optional<Vote>* vote : {&votes_[signer], &previous_votes_[signer]}) {
+    if (*vote && (*vote)->data.height == height) return &**vote;
+  }
+  return nullptr;
+}
+
+bool VoteCollector::has_different_votes(Height height) const {
+  const VoteData* first = nullptr;
+  for (const std::optional<Vote>& vote : votes_) {
+    if (!vote || vote->data.height < height) continue;
+    if (first == nullptr) first = &vote->data;
+    if (vote->data != *first) return true;
+  }
+  return false;
 }
 
 std::optional<TimeoutCertificate> TimeoutCollector::add_timeout(PeerIndex signer, const Timeout& timeout) {

@@ -15,6 +15,11 @@ void StartupQuery::handle_link_change(LinkChanged change) {
   has_new_link_ = has_new_link_ || change.is_up;
 }
 
+void StartupQuery::repeat_query(PeerIndex peer) const {
+  if (!is_complete() && !queries_.empty() && queries_.at(nonce_).awaited_peers.contains(peer))
+    context_.outbox.send_to_peer(peer, CertificateQuery{nonce_});
+}
+
 bool StartupQuery::handle_answer(PeerIndex peer, const CertificateAnswer& answer) {
   const auto entry = queries_.find(answer.nonce);
   if (entry == queries_.end() || entry->second.awaited_peers.erase(peer) == 0) return false;

@@ -17,6 +17,8 @@ class StartupQuery {
       : context_{context}, links_{links}, nonce_{derive_secret(context.random_seed, "start-up query nonce")} {}
 
   void handle_link_change(LinkChanged change);
+  // Sends the latest query again to a peer that has dropped it, because it was in another epoch.
+  void repeat_query(PeerIndex peer) const;
   // The caller adopts the answer's certificates. Returns whether the answer counts.
   bool handle_answer(PeerIndex peer, const CertificateAnswer& answer);
   // Asks, or asks again with a fresh nonce if the earlier queries may never complete. Their answers still count.

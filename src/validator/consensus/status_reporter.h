@@ -9,7 +9,6 @@ class StatusReporter {
  public:
   explicit StatusReporter(const Replica& replica);
 
-  void lower_first_voting_term(Term term) { first_voting_term_ = std::min(term, first_voting_term_.value_or(term)); }
   // `branch` is the one that is being followed.
   void report_schedule(const BlockTree::Branch& branch);
   void report_status(NextDeadline& deadline);
@@ -32,7 +31,6 @@ class StatusReporter {
   HealthMonitor health_monitor_{replica_};
   Metric& current_height_gauge_;
   Metric& certified_height_gauge_;
-  std::optional<Term> first_voting_term_;
   std::optional<ScheduleKey> reported_schedule_;
   std::optional<ConsensusStatus> reported_status_;
 };

@@ -29,7 +29,7 @@ void ViewTimer::start_term(MonotonicTime now) {
 }
 
 void ViewTimer::start_term_after_view_change(MonotonicTime now) {
-  if (now >= get_expiry_time()) {
+  if (now >= get_delivery_deadline()) {
     // Up to f expired terms in a row can be faulty leaders, and two a needed voter's restart. More show that the
     // reserve is too small.
     ++expired_term_count_;
@@ -44,15 +44,24 @@ void ViewTimer::start_term_after_view_change(MonotonicTime now) {
 void ViewTimer::start_term_after_certificate(MonotonicTime now) {
   start_next_height(now);
   // The network is fast again, and a large reserve would only help faulty leaders.
-  if (max_overrun_ < get_base_reserve()) growth_step_count_ = 0;
+  if (max_overrun_ < kReserveSlack + get_certificate_transit_time()) growth_step_count_ = 0;
   start_term(now);
 }
 
 void ViewTimer::start_next_height(MonotonicTime now) {
   end_local_wait(now);
-  overrun_ = std::clamp(overrun_ + (now - get_allowance_end_time()), Duration{}, get_reserve() + catch_up_reserve_);
+  const MonotonicTime due_time = get_delivery_due_time();
+  if (height_.is_delivery_partial) height_.delivery_time = now;
+  // Only a late delivery spends the reserve, and only an early certificate repays it.
+  const MonotonicTime charged_time = std::min(std::max(due_time, height_.delivery_time.value_or(now)), now);
+  overrun_ = std::clamp(overrun_ + (charged_time - due_time), Duration{},
+                        get_reserve(get_delivery_transit_time()) + catch_up_reserve_);
   max_overrun_ = std::max(max_overrun_, overrun_);
   height_ = {now};
+}
+
+void ViewTimer::record_delivery(MonotonicTime now) {
+  if (!height_.delivery_time) height_.delivery_time = now;
 }
 
 void ViewTimer::set_work_pending(MonotonicTime now) {
@@ -85,30 +94,36 @@ void ViewTimer::end_local_wait(MonotonicTime now) {
   height_.local_wait_start_time.reset();
 }
 
-// One round trip for the vote, and one to fetch a batch that a faulty author withheld.
-Duration ViewTimer::get_allowance(Duration pacing_delay) const {
-  return std::max(pacing_delay, 2 * rounds_.get_round_bound()) + kHeightSlack;
+// One round trip to the leader for the proposal, and one round for a fetch from other voters.
+Duration ViewTimer::get_delivery_transit_time() const {
+  return rounds_.get_round_bound(height_.leader) + rounds_.get_round_time();
 }
 
-MonotonicTime ViewTimer::get_allowance_end_time() const {
+// One round trip for the vote, and one for the voter's fetch.
+Duration ViewTimer::get_certificate_transit_time() const { return 2 * rounds_.get_round_bound(); }
+
+// It lets a validator fetch a block and its batches that the previous leader withheld.
+Duration ViewTimer::get_reserve(Duration transit_time) const {
+  return (kReserveSlack + transit_time) * (2 + growth_step_count_) / 2;
+}
+
+MonotonicTime ViewTimer::get_due_time(Duration transit_time) const {
   const Duration pacing_delay = height_.work_start_time
                                     ? std::clamp(*height_.work_start_time - height_.start_time,
                                                  chain_.get_min_block_interval(), chain_.get_block_interval())
                                     : chain_.get_block_interval();
-  return height_.start_time + get_allowance(pacing_delay) + height_.transfer_allowance +
+  return height_.start_time + std::max(pacing_delay, transit_time) + kHeightSlack + height_.transfer_allowance +
          (height_.local_wait_start_time ? kMaxLocalWait : height_.local_wait);
 }
 
-// Two round trips let a voter fetch a block and its batches that the previous leader withheld.
-Duration ViewTimer::get_base_reserve() const { return kReserveSlack + 2 * rounds_.get_round_bound(); }
-
-Duration ViewTimer::get_reserve() const { return get_base_reserve() + get_base_reserve() * growth_step_count_ / 2; }
-
-MonotonicTime ViewTimer::get_expiry_time() const {
-  return get_allowance_end_time() + get_reserve() + catch_up_reserve_ - overrun_;
+MonotonicTime ViewTimer::get_deadline(Duration transit_time) const {
+  return get_due_time(transit_time) + std::max(get_reserve(transit_time) + catch_up_reserve_ - overrun_, Duration{});
 }
 
-Duration ViewTimer::get_idle_timeout() const { return get_allowance(chain_.get_block_interval()) + get_reserve(); }
+Duration ViewTimer::get_idle_timeout() const {
+  const Duration transit_time = get_certificate_transit_time();
+  return std::max(chain_.get_block_interval(), transit_time) + kHeightSlack + get_reserve(transit_time);
+}
 
 Duration ViewTimer::get_longest_idle_timeout() const {
   const Duration own_bound = rounds_.get_round_bound();

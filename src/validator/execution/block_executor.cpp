@@ -9,8 +9,8 @@ namespace {
 constexpr std::size_t kMaxSystemReceiptEventCount = 16;
 // A request executes only while the block's requests have fewer events than this times Genesis::max_block_actions.
 constexpr std::size_t kEventsPerBlockAction = 4;
-// The largest windows of a pipeline have this times Options::actions_per_window actions.
-constexpr std::size_t kMaxWindowGrowth = 8;
+// The publisher is woken for this many windows, and before the last one.
+constexpr std::size_t kWindowsPerWakeup = 4;
 // A reused body keeps at most this much unused capacity, in actions.
 constexpr std::size_t kMaxSpareActionCount = 16;
 // In requests.
@@ -24,9 +24,12 @@ BlockExecutor::BlockExecutor(const Genesis& genesis, exchange::Exchange& exchang
       filter_{filter},
       options_{std::move(options)},
       order_{exchange, filter, hash_seed},
-      index_pipeline_{exchange.get_indexes()},
       max_request_event_count_{kEventsPerBlockAction * genesis.max_block_actions},
-      barrier_lifetime_ms_{genesis.max_request_lifetime_ms + (2ULL * genesis.max_clock_skew_ms)} {}
+      session_lifetime_ms_{genesis.max_request_lifetime_ms},
+      admitter_{"admitter", options_.executor_runner->get_thread_count() > 2,
+                [this](std::size_t number) { decode_window(*pipeline_input_, get_window(number)); }},
+      publisher_{"publisher", options_.executor_runner->get_thread_count() > 1,
+                 [this](std::size_t number) { record_window(get_window(number)); }} {}
 
 void BlockExecutor::begin_block(const BlockContent& block) {
   FURROW_ASSERT(!is_ordered_, "the block before height {} is still open", block.height);
@@ -34,10 +37,13 @@ void BlockExecutor::begin_block(const BlockContent& block) {
   remaining_event_count_ = max_request_event_count_;
   filter_.begin_block(block.height, block.time_ms);
   Window& window = get_window(0);
-  exchange_.begin_block(block.height, block.time_ms, window.events,
-                        {.is_request_log_congested = filter_.is_congested(),
-                         .is_version3 = block.rules_version <= kStateLayoutRulesVersion,
-                         .barrier_lifetime_ms = barrier_lifetime_ms_});
+  exchange_.begin_block(
+      block.height, block.time_ms, window.events,
+      {.is_request_log_congested = filter_.is_congested(), .session_lifetime_ms = session_lifetime_ms_});
+  if (block.epoch_end) {
+    if (const auto* update = find_exchange_update(block.epoch_end->signed_change.change))
+      exchange_.schedule_update(*update);
+  }
   add_system_receipts(window);
   record_window(window);
 }
@@ -45,23 +51,17 @@ void BlockExecutor::begin_block(const BlockContent& block) {
 bool BlockExecutor::execute_step(const BlockInput& input, std::size_t action_limit) {
   if (!is_ordered_) order_requests(input);
   for (std::size_t action_count = 0; action_count < action_limit;) {
-    Window& window = get_window(0);
-    action_count += take_requests(window);
-    if (std::ranges::all_of(windows_, [](const Window& other) { return other.requests.empty(); })) return true;
-    if (is_parallel_) {
-      run_pipeline_step(input);
-    } else {
-      decode_window(input, window);
-      execute_window(window);
-      record_window(window);
-    }
+    if (finished_request_count_ == requests_.size()) return true;
+    action_count += pipeline_input_ ? run_window_in_pipeline() : run_window_inline(input);
   }
   return false;
 }
 
 ResultPages BlockExecutor::end_block() {
-  FURROW_ASSERT(is_ordered_ && taken_request_count_ == requests_.size(), "{} of {} requests have executed",
-                taken_request_count_, requests_.size());
+  FURROW_ASSERT(is_ordered_ && finished_request_count_ == requests_.size(), "{} of {} requests have executed",
+                finished_request_count_, requests_.size());
+  wait_for_publisher();
+  stop_pipeline();
   is_ordered_ = false;
   Window& window = get_window(0);
   enter_phase(window, Phase::taking);
@@ -72,58 +72,73 @@ ResultPages BlockExecutor::end_block() {
 }
 
 void BlockExecutor::discard_block() {
+  stop_pipeline();
   is_ordered_ = false;
   windows_ = {};
   results_.clear_pages();
 }
 
 void BlockExecutor::order_requests(const BlockInput& input) {
-  action_count_ = 0;
   std::size_t request_count = 0;
-  for (const auto& check : input.checks) {
-    action_count_ += check->action_count;
-    request_count += check->requests.size();
-  }
+  for (const auto& check : input.checks) request_count += check->requests.size();
   TaskRunner serial_runner;
-  is_parallel_ = input.is_parallel;
-  order_.order_requests(input, is_parallel_ ? *options_.executor_runner : serial_runner, requests_);
-  if (is_parallel_) index_pipeline_.clear_lookups();
+  order_.order_requests(input, input.is_parallel ? *options_.executor_runner : serial_runner, requests_);
+  if (input.is_parallel) pipeline_input_ = input;
   is_ordered_ = true;
   taken_request_count_ = 0;
-  taken_action_count_ = 0;
+  finished_request_count_ = 0;
   copy_states_.assign(request_count + 1, CopyState::not_executed);
 }
 
-// Returns the window's number of actions. A pipeline's first and last windows are small, because the rules wait for
-// their other stages.
-std::size_t BlockExecutor::take_requests(Window& window) {
-  const std::size_t min_count = options_.actions_per_window;
-  const std::size_t target_count = std::clamp(std::min(taken_action_count_, (action_count_ - taken_action_count_) / 3),
-                                              min_count, is_parallel_ ? kMaxWindowGrowth * min_count : min_count);
+void BlockExecutor::take_requests(Window& window) {
   const std::size_t begin = taken_request_count_;
-  std::size_t action_count = 0;
-  while (action_count < target_count && taken_request_count_ < requests_.size()) {
-    action_count += requests_[taken_request_count_++].action_count;
+  window.action_count = 0;
+  while (window.action_count < options_.actions_per_window && taken_request_count_ < requests_.size()) {
+    window.action_count += requests_[taken_request_count_++].action_count;
   }
   window.requests = std::span{requests_}.subspan(begin, taken_request_count_ - begin);
-  taken_action_count_ += action_count;
-  return action_count;
 }
 
-void BlockExecutor::run_pipeline_step(const BlockInput& input) {
-  index_pipeline_.begin_step(get_window(1).resolved_requests);
-  const auto execute = [&] { execute_window(get_window(2)); };
-  const auto look_up = [&] {
-    prefetch_requests(get_window(1), 0, get_window(1).requests.size());
-    index_pipeline_.update_client_ids();
-  };
-  const auto decode = [&] {
-    index_pipeline_.update_order_ids();
-    decode_window(input, get_window(0));
-  };
-  const auto record = [&] { record_window(get_window(3)); };
-  options_.executor_runner->run_functions(execute, look_up, decode, record);
-  ++step_count_;
+// This method and the next return the window's number of actions.
+std::size_t BlockExecutor::run_window_inline(const BlockInput& input) {
+  Window& window = get_window(0);
+  take_requests(window);
+  decode_window(input, window);
+  execute_window(window);
+  record_window(window);
+  return window.action_count;
+}
+
+std::size_t BlockExecutor::run_window_in_pipeline() {
+  const std::size_t number = publisher_.get_submitted_count();
+  if (admitter_.get_submitted_count() <= number + (kWindowCount / 4)) submit_windows();
+  admitter_.wait_for_items(number + 1);
+  Window& window = get_window(number);
+  execute_window(window);
+  publisher_.submit_item();
+  // end_block() records the last window itself, sooner than a sleeping thread could.
+  const std::size_t remaining_count = admitter_.get_submitted_count() - (number + 1);
+  if (remaining_count == 1 || publisher_.get_finished_count() + kWindowsPerWakeup <= number + 1)
+    publisher_.wake_thread();
+  return window.action_count;
+}
+
+// The admitter gets half of the ring of windows, and the publisher can lag by the other half.
+void BlockExecutor::submit_windows() {
+  if (taken_request_count_ == requests_.size()) return;
+  const std::size_t end_number = publisher_.get_submitted_count() + (kWindowCount / 2);
+  if (end_number > kWindowCount) publisher_.wait_for_items(end_number - kWindowCount);
+  while (admitter_.get_submitted_count() < end_number && taken_request_count_ < requests_.size()) {
+    take_requests(get_window(admitter_.get_submitted_count()));
+    admitter_.submit_item();
+  }
+  admitter_.wake_thread();
+}
+
+void BlockExecutor::stop_pipeline() {
+  admitter_.clear_items();
+  publisher_.clear_items();
+  pipeline_input_.reset();
 }
 
 void BlockExecutor::decode_window(const BlockInput& input, Window& window) {
@@ -157,6 +172,7 @@ void BlockExecutor::prefetch_requests(const Window& window, std::size_t begin, s
 }
 
 void BlockExecutor::execute_window(Window& window) {
+  finished_request_count_ += window.requests.size();
   for (std::size_t begin = 0; begin < window.requests.size();) {
     enter_phase(window, window.requests[begin].phase);
     const std::size_t end = find_run_end(window, begin);
@@ -184,7 +200,7 @@ std::size_t BlockExecutor::find_run_end(const Window& window, std::size_t begin)
 
 // A request without events was skipped by the exchange. It leaves neither a receipt nor an entry in the request log.
 void BlockExecutor::execute_run(Window& window, std::size_t begin, std::size_t end) {
-  if (is_parallel_) prefetch_requests(window, begin, end);
+  if (pipeline_input_) prefetch_requests(window, begin, end);
   std::size_t event_offset = window.events.size();
   event_end_offsets_.clear();
   exchange_.execute_requests(std::span{window.resolved_requests}.subspan(begin, end - begin), window.events,
@@ -219,19 +235,15 @@ void BlockExecutor::add_system_receipts(Window& window) {
 
 void BlockExecutor::record_window(Window& window) {
   for (const OrderedRequest& request : window.requests) state::prefetch_array_element<true>(request.checked->id);
-  std::size_t prefetched_count = 0;
+  for (const OrderedRequest& request : window.requests) filter_.prefetch_request(request.checked->id);
   std::size_t prefetched_event_count = 0;
   std::size_t event_offset = 0;
   for (const auto& [request, event_end_offset] : window.receipts) {
     while (prefetched_event_count < std::min(event_end_offset + kPrefetchDistance, window.events.size())) {
-      state::prefetch_bytes<sizeof(exchange::Event)>(&window.events[prefetched_event_count++]);
+      state::prefetch_bytes<state::kCacheLineSize + 1>(&window.events[prefetched_event_count++]);
     }
     std::optional<RequestId> request_id;
     if (request != nullptr) {
-      const auto index = static_cast<std::size_t>(request - window.requests.data());
-      while (prefetched_count < std::min(index + kPrefetchDistance, window.requests.size())) {
-        filter_.prefetch_request(window.requests[prefetched_count++].checked->id);
-      }
       request_id = request->checked->id;
       request->has_executed = true;
       filter_.record_request(*request_id);

@@ -42,7 +42,7 @@ class BlockOrder {
       : exchange_{exchange}, filter_{filter}, hasher_{hash_seed} {}
 
   // The exchange and the filter have begun the block and executed none of it. `output` then points into `input`, and
-  // lacks the requests that executed in an earlier block.
+  // lacks the requests that an earlier block has executed. Superseded requests can remain, but move no other.
   void order_requests(const BlockInput& input, TaskRunner& runner, std::vector<OrderedRequest>& output);
 
  private:
@@ -54,22 +54,25 @@ class BlockOrder {
   // What the state at the start of the block says about a request.
   struct Lookup {
     std::optional<exchange::AccountId> account;
-    bool is_replayed = false;
+    bool is_obsolete = false;  // It has executed, or its session has reached its number.
     bool replaces_taking_order = false;
   };
 
   void collect_requests(const BlockInput& input);
   void group_copies();
   void look_up_requests(const BlockInput& input, std::size_t begin, std::size_t end);
+  void look_up_replacements(const BlockInput& input, std::span<const std::uint32_t> request_indexes);
+  [[nodiscard]] bool drop_if_superseded(const BlockInput& input, std::size_t index);
+  [[nodiscard]] std::vector<std::uint32_t> list_unsorted_requests() const;
+  void sort_sessions(const BlockInput& input, std::span<const std::uint32_t> unsorted_indexes);
   [[nodiscard]] AccountPhases& get_account_phases(std::size_t index);
   void assign_phases(const BlockInput& input);
-  [[nodiscard]] bool is_authorized(const BlockInput& input, std::size_t index);
+  [[nodiscard]] bool is_authorized(const BlockInput& input, std::size_t index) const;
   void sort_by_phase(std::vector<OrderedRequest>& output) const;
 
   const exchange::Exchange& exchange_;
   const ReplayFilter& filter_;
   exchange::SeededHasher hasher_;
-  exchange::RequestBody body_;
   // By account id, and by key for those without one. Both are reset after each block.
   std::vector<AccountPhases> account_phases_;
   std::map<PublicKey, AccountPhases> unknown_account_phases_;
@@ -81,8 +84,10 @@ class BlockOrder {
   std::vector<Lookup> lookups_;
 };
 
-// Describes the batches of `input` in which some entry did not execute. `filter` has recorded the block's requests.
+// Describes the batches of `input` in which some entry did not execute. `filter` and `exchange` have executed the
+// block.
 [[nodiscard]] std::vector<RequestsSkipped::BatchOutcomes> list_skipped_requests(
-    const BlockInput& input, std::span<const OrderedRequest> requests, const ReplayFilter& filter);
+    const BlockInput& input, std::span<const OrderedRequest> requests, const ReplayFilter& filter,
+    const exchange::Exchange& exchange);
 
 }  // namespace furrow::execution

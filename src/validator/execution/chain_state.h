@@ -5,7 +5,7 @@
 
 namespace furrow::execution {
 
-// The state from kStateLayoutRulesVersion on: the exchange and the replay filter in one store.
+// The state of kRulesVersion: the exchange and the replay filter in one store.
 class ChainState final : public StateMachine {
  public:
   // `store` has its first layer open. Call one of the next two methods before any other.
@@ -22,7 +22,7 @@ class ChainState final : public StateMachine {
   [[nodiscard]] BlockOutput end_block(const BlockInput& input) override;
   void discard_block() override;
   void promote_block() override;
-  [[nodiscard]] SharedState create_view(const ExecutionHeader& header, state::SnapshotManifest manifest) const override;
+  [[nodiscard]] SharedState create_view(const ExecutionHeader& header, state::StateTree tree) const override;
   [[nodiscard]] std::size_t get_used_bytes() const override { return store_->store.get_used_bytes(); }
 
  private:

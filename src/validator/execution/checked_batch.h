@@ -10,8 +10,10 @@ struct CheckedBatch {
   struct Request {
     RequestId id;
     PublicKey account_key;
-    std::uint32_t entry_index = 0;  // Counts malformed entries too.
-    std::uint32_t body_offset = 0;  // In BatchContent::requests.
+    std::uint64_t nonce = 0;
+    std::uint64_t sequence_number = 0;  // 0 for a request without a session.
+    std::uint32_t entry_index = 0;      // Counts malformed entries too.
+    std::uint32_t body_offset = 0;      // In BatchContent::requests.
     std::uint16_t action_count = 0;
     Phase phase{};  // See classify_request().
     bool has_replacement : 1 = false;

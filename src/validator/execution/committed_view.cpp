@@ -7,7 +7,7 @@ namespace {
 
 class PinnedSnapshot final : public Snapshot {
  public:
-  PinnedSnapshot(state::SnapshotManifest manifest, state::SharedPin hashed_pin)
+  PinnedSnapshot(state::SnapshotManifest manifest, state::SharedPagePin hashed_pin)
       : manifest_{std::move(manifest)}, hashed_pin_{std::move(hashed_pin)} {}
 
   [[nodiscard]] Bytes read_manifest() const override { return encode(manifest_); }
@@ -31,15 +31,31 @@ class PinnedSnapshot final : public Snapshot {
 
  private:
   state::SnapshotManifest manifest_;
-  state::SharedPin hashed_pin_;
+  state::SharedPagePin hashed_pin_;
+};
+
+class PinnedProver final : public StateProver {
+ public:
+  PinnedProver(state::StateTree tree, state::SharedPagePin hashed_pin, std::vector<state::PageIndex> pages)
+      : tree_{std::move(tree)}, hashed_pin_{std::move(hashed_pin)}, pages_{std::move(pages)} {}
+
+  [[nodiscard]] std::uint32_t get_part_count() const override { return count_proof_parts(pages_.size()); }
+  [[nodiscard]] StateProof prove_part(std::uint32_t part_index) const override {
+    return make_state_proof(tree_, *hashed_pin_, pages_, part_index);
+  }
+
+ private:
+  state::StateTree tree_;
+  state::SharedPagePin hashed_pin_;
+  std::vector<state::PageIndex> pages_;
 };
 
 class CommittedView final : public CommittedState {
  public:
-  CommittedView(const ExecutionHeader& header, state::SnapshotManifest manifest, state::View view,
+  CommittedView(const ExecutionHeader& header, state::StateTree tree, state::View view,
                 std::shared_ptr<const exchange::ExchangeReader> exchange, RequestLookup find_request)
       : header_{header},
-        manifest_{std::move(manifest)},
+        tree_{std::move(tree)},
         view_{std::move(view)},
         exchange_{std::move(exchange)},
         find_request_{std::move(find_request)} {}
@@ -50,12 +66,17 @@ class CommittedView final : public CommittedState {
     return find_request_(view_, request_id);
   }
   [[nodiscard]] std::shared_ptr<const Snapshot> create_snapshot() const override {
-    return std::make_shared<const PinnedSnapshot>(manifest_, view_.get_hashed_pin());
+    return std::make_shared<const PinnedSnapshot>(tree_.read_manifest(), view_.get_hashed_pin());
+  }
+  [[nodiscard]] Result<SharedProver, ProofRefusal> create_prover(const exchange::StateQuery& query) const override {
+    auto pages = exchange_->list_proof_pages(query);
+    FURROW_RETURN_IF_ERROR(pages);
+    return std::make_shared<const PinnedProver>(tree_, view_.get_hashed_pin(), std::move(*pages));
   }
 
  private:
   ExecutionHeader header_;
-  state::SnapshotManifest manifest_;
+  state::StateTree tree_;
   state::View view_;
   std::shared_ptr<const exchange::ExchangeReader> exchange_;
   RequestLookup find_request_;
@@ -63,9 +84,9 @@ class CommittedView final : public CommittedState {
 
 }  // namespace
 
-SharedState make_committed_state(const ExecutionHeader& header, state::SnapshotManifest manifest, state::View view,
+SharedState make_committed_state(const ExecutionHeader& header, state::StateTree tree, state::View view,
                                  std::shared_ptr<const exchange::ExchangeReader> exchange, RequestLookup find_request) {
-  return std::make_shared<const CommittedView>(header, std::move(manifest), std::move(view), std::move(exchange),
+  return std::make_shared<const CommittedView>(header, std::move(tree), std::move(view), std::move(exchange),
                                                std::move(find_request));
 }
 

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "messages/committed_state.h"
-#include "state/snapshot.h"
+#include "state/state_tree.h"
 
 namespace furrow::execution {
 
@@ -11,8 +11,7 @@ namespace furrow::execution {
 using RequestLookup = std::function<std::optional<Height>(const state::View&, const RequestId&)>;
 
 // All arguments describe the same committed block.
-[[nodiscard]] SharedState make_committed_state(const ExecutionHeader& header, state::SnapshotManifest manifest,
-                                               state::View view,
+[[nodiscard]] SharedState make_committed_state(const ExecutionHeader& header, state::StateTree tree, state::View view,
                                                std::shared_ptr<const exchange::ExchangeReader> exchange,
                                                RequestLookup find_request);
 

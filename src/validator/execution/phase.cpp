@@ -18,13 +18,13 @@ bool is_passive(const exchange::Action& action) {
 
 }  // namespace
 
-Phase classify_request(const exchange::ExchangeConfig& config, const exchange::RequestBody& request) {
+Phase classify_request(const exchange::RequestBody& request) {
   if (std::ranges::all_of(request.actions, exchange::is_system_action) &&
-      exchange::get_account_key(request) == request.signer && is_system_key(config, request.signer)) {
+      exchange::get_account_key(request) == request.signer) {
     return Phase::system;
   }
   if (exchange::is_cancel_only(request)) return Phase::cancel;
-  return std::ranges::all_of(request.actions, is_passive) ? Phase::passive : Phase::taking;
+  return std::ranges::all_of(exchange::get_payload_actions(request), is_passive) ? Phase::passive : Phase::taking;
 }
 
 }  // namespace furrow::execution

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "exchange_api/actions.h"
-#include "exchange_api/config.h"
 
 namespace furrow::execution {
 
@@ -15,7 +14,8 @@ enum class Phase : std::uint8_t {
 inline constexpr std::size_t kPhaseCount = 4;
 
 // Returns the earliest phase that the request's content allows. A replacement counts as passive here: whether it can
-// take liquidity depends on the replaced order.
-[[nodiscard]] Phase classify_request(const exchange::ExchangeConfig& config, const exchange::RequestBody& request);
+// take liquidity depends on the replaced order. So does the system phase on the signer, which must be a key of the
+// block's configuration; without that the request is passive.
+[[nodiscard]] Phase classify_request(const exchange::RequestBody& request);
 
 }  // namespace furrow::execution

@@ -9,7 +9,11 @@ std::size_t ResultsBuilder::get_open_page_size() const {
 void ResultsBuilder::add_receipt(const std::optional<RequestId>& request_id, std::span<const exchange::Event> events) {
   events_.clear();
   for (const exchange::Event& event : events) write_value(events_, event);
-  write_value(pages_, Receipt{request_id, events_.get_view()});
+  add_encoded_receipt(request_id, events_.get_view());
+}
+
+void ResultsBuilder::add_encoded_receipt(const std::optional<RequestId>& request_id, ByteView encoded_events) {
+  write_value(pages_, Receipt{request_id, encoded_events});
   if (get_open_page_size() >= kResultPageTargetBytes) {
     page_end_offsets_.push_back(static_cast<std::uint32_t>(pages_.size()));
   }

@@ -10,6 +10,7 @@ namespace furrow::execution {
 class ResultsBuilder {
  public:
   void add_receipt(const std::optional<RequestId>& request_id, std::span<const exchange::Event> events);
+  void add_encoded_receipt(const std::optional<RequestId>& request_id, ByteView encoded_events);
   // Returns the pages of the receipts added since the last call.
   [[nodiscard]] ResultPages take_pages();
   void clear_pages();

@@ -22,17 +22,16 @@ class LegacyState final : public StateMachine {
     ResultsBuilder results;
     std::vector<std::uint32_t> invalid_signature_indexes = input.invalid_signature_indexes;
     rules_->execute_block(input.full_block, invalid_signature_indexes,
-                          std::bind_front(&ResultsBuilder::add_receipt, &results));
+                          std::bind_front(&ResultsBuilder::add_encoded_receipt, &results));
     return {store_->seal_block_layer(results.take_pages()), std::move(invalid_signature_indexes)};
   }
 
   void discard_block() override { store_->store.discard_layer(); }
   void promote_block() override { store_->store.promote_layer(); }
 
-  [[nodiscard]] SharedState create_view(const ExecutionHeader& header,
-                                        state::SnapshotManifest manifest) const override {
+  [[nodiscard]] SharedState create_view(const ExecutionHeader& header, state::StateTree tree) const override {
     const state::View view = store_->store.create_view();
-    return make_committed_state(header, std::move(manifest), view, rules_->create_reader(view),
+    return make_committed_state(header, std::move(tree), view, rules_->create_reader(view),
                                 std::bind_front(&migration::LegacyRules::find_request_height, rules_));
   }
   [[nodiscard]] std::size_t get_used_bytes() const override { return store_->store.get_used_bytes(); }
@@ -55,7 +54,7 @@ class UpgradingState final : public StateMachine {
 
   // No quorum certifies a block of an earlier version than its parent's, so the result of such a block is never used.
   void begin_block(const BlockContent& block) override {
-    const RulesVersion layout_version = std::min(block.rules_version, kStateLayoutRulesVersion);
+    const RulesVersion layout_version = migration::get_layout_version(block.rules_version);
     if (has_unused_conversion() && stages_.back().version != layout_version) stages_.pop_back();
     if (stages_.back().version < layout_version) convert_state(block.rules_version);
     ++stages_.back().block_count;
@@ -77,9 +76,8 @@ class UpgradingState final : public StateMachine {
     remove_block(stages_.front()).promote_block();
   }
 
-  [[nodiscard]] SharedState create_view(const ExecutionHeader& header,
-                                        state::SnapshotManifest manifest) const override {
-    return stages_.front().machine->create_view(header, std::move(manifest));
+  [[nodiscard]] SharedState create_view(const ExecutionHeader& header, state::StateTree tree) const override {
+    return stages_.front().machine->create_view(header, std::move(tree));
   }
   [[nodiscard]] std::size_t get_used_bytes() const override {
     std::size_t total = 0;
@@ -91,7 +89,7 @@ class UpgradingState final : public StateMachine {
   struct Stage {
     RulesVersion version;
     std::unique_ptr<StateMachine> machine;
-    std::shared_ptr<const migration::LegacyRules> rules;  // Null for kStateLayoutRulesVersion.
+    std::shared_ptr<const migration::LegacyRules> rules;  // Null for kRulesVersion.
     std::size_t block_count = 0;                          // Of uncommitted blocks.
   };
 
@@ -106,18 +104,20 @@ class UpgradingState final : public StateMachine {
 
   void add_legacy_stage(RulesVersion version, std::unique_ptr<HashedStore> store,
                         const migration::ExportedState* imported_state) {
-    const auto rules = migration::make_legacy_rules(version, chain_, store->store, hash_seed_, imported_state);
+    const auto rules = migration::make_legacy_rules(version, chain_, store->store, hash_seed_, *options_.restore_runner,
+                                                    imported_state);
     if (imported_state != nullptr) store->commit_first_layer(*options_.restore_runner);
-    stages_.push_back({version, std::make_unique<LegacyState>(std::move(store), rules), rules});
+    stages_.push_back(
+        {migration::get_layout_version(version), std::make_unique<LegacyState>(std::move(store), rules), rules});
   }
 
   void convert_state(RulesVersion version) {
     const migration::ExportedState exported = stages_.back().rules->export_state();
     auto store = std::make_unique<HashedStore>();
-    if (version >= kStateLayoutRulesVersion) {
+    if (version >= kRulesVersion) {
       auto machine = std::make_unique<ChainState>(chain_.get_genesis(), std::move(store), hash_seed_, options_);
       machine->import_state(exported);
-      stages_.push_back({kStateLayoutRulesVersion, std::move(machine)});
+      stages_.push_back({kRulesVersion, std::move(machine)});
     } else {
       add_legacy_stage(version, std::move(store), &exported);
     }

@@ -23,20 +23,33 @@ AuthorBudgets::AuthorBudgets(const ComponentContext& context)
       withheld_batch_count_{context.metrics.get_counter(
           "mempool_withheld_batches_total", "Committed batches that were fetched and never came from their author.")} {}
 
-void AuthorBudgets::start_budgets(MonotonicTime now) {
+AuthorBudgets::Author AuthorBudgets::make_author(MonotonicTime now) const {
   const std::size_t count = chain_.get_validator_count();
   const auto term_bytes = static_cast<double>(kMaxBatchBytes * chain_.get_genesis().term_length);
   const double vote_delay_us_per_s = kVoteDelayShare * Duration::period::den / static_cast<double>(count);
-  authors_.assign(count, {.unexecuted = {kUnexecutedLimits, now},
-                          .vote_delay_us = {vote_delay_us_per_s, kVoteDelayBurst.count()},
-                          .leader = {get_leader_limits(chain_), now},
-                          .repeated_batches = {kRepeatedBytesPerS, term_bytes},
-                          .reported_leader_debts = std::vector<bool>(count)});
+  return {.unexecuted = {kUnexecutedLimits, now},
+          .recent_usage = {kRecentUsageLimits, now},
+          .vote_delay_us = {vote_delay_us_per_s, kVoteDelayBurst.count()},
+          .leader = {get_leader_limits(chain_), now},
+          .repeated_batches = {kRepeatedBytesPerS, term_bytes},
+          .reported_leader_debts = std::vector<bool>(count)};
+}
+
+void AuthorBudgets::start_budgets(MonotonicTime now) {
+  authors_.assign(chain_.get_validator_count(), make_author(now));
+}
+
+void AuthorBudgets::reset_budgets(PeerIndex author, MonotonicTime now) {
+  Author previous = std::exchange(authors_[author], make_author(now));
+  authors_[author].reported_leader_debts = std::move(previous.reported_leader_debts);
+  authors_[author].leader_debt_report_count = previous.leader_debt_report_count;
 }
 
 void AuthorBudgets::record_usage(PeerIndex author, RequestUsage usage, MonotonicTime arrival_time, MonotonicTime now) {
   Author& entry = authors_[author];
   usage = usage.weight_invalid_bytes();
+  entry.recent_usage.apply_usage(usage, now);
+  if (usage.executed_bytes > 0) entry.executed_rate.add_count(usage.executed_bytes, now);
   entry.early_work.credit_tokens(kEarlyWorkCreditPerExecutedByte * usage.executed_bytes, 2 * kEarlyWorkBurstBytes, now);
   if (!is_warned(author, now)) entry.warning_time.reset();
   if (entry.warning_time && !entry.has_reduced_balance &&
@@ -60,6 +73,14 @@ std::size_t AuthorBudgets::get_unexecuted_balance(PeerIndex author, MonotonicTim
   const std::size_t balance_bytes = authors_[author].unexecuted.get_balance_bytes(now);
   const bool awaits_reduction = is_warned(author, now) && !authors_[author].has_reduced_balance;
   return awaits_reduction ? std::min(balance_bytes, kWarnedBalanceBytes) : balance_bytes;
+}
+
+std::vector<PeerIndex> AuthorBudgets::list_unproductive_authors(MonotonicTime now) const {
+  std::vector<PeerIndex> authors;
+  for (std::size_t author = 0; author < authors_.size(); ++author) {
+    if (authors_[author].recent_usage.is_in_debt(now)) authors.push_back(static_cast<PeerIndex>(author));
+  }
+  return authors;
 }
 
 bool AuthorBudgets::is_warned(PeerIndex author, MonotonicTime now) const {

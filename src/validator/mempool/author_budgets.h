@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "mempool/rate_meter.h"
 #include "mempool/usage_budget.h"
 #include "messages/component.h"
 
@@ -23,6 +24,11 @@ class AuthorBudgets {
   // batches that arrive later than kWarningGracePeriod after the warning.
   static constexpr std::size_t kWarnedBalanceBytes = 8 * kMebibyte;
   static constexpr Duration kWarningGracePeriod = std::chrono::seconds{1};
+  // The same usage over a short time. An author that is in debt here is *unproductive*; see AuthorThrottle.
+  static constexpr UsageBudget::Limits kRecentUsageLimits{.bytes_per_s = 8 * kKibibyte,
+                                                          .initial_bytes = 16 * kKibibyte,
+                                                          .max_bytes = 16 * kKibibyte,
+                                                          .max_debt_time = std::chrono::seconds{60}};
   // For writing, checking and relaying batches before a block lists them.
   static constexpr double kEarlyWorkBytesPerS = 4 * kKibibyte;
   static constexpr double kEarlyWorkBurstBytes = 16 * kMebibyte;
@@ -39,6 +45,8 @@ class AuthorBudgets {
   explicit AuthorBudgets(const ComponentContext& context);
   // Call it before any other function.
   void start_budgets(MonotonicTime now);
+  // For a validator whose key has been replaced. The reports of and about it stay.
+  void reset_budgets(PeerIndex author, MonotonicTime now);
 
   // `arrival_time` is that of the batch.
   void record_usage(PeerIndex author, RequestUsage usage, MonotonicTime arrival_time, MonotonicTime now);
@@ -47,6 +55,11 @@ class AuthorBudgets {
   // While it is, the author's batches are not listed.
   [[nodiscard]] bool is_exhausted(PeerIndex author, MonotonicTime now) const {
     return authors_[author].unexecuted.is_in_debt(now);
+  }
+  // In ascending order.
+  [[nodiscard]] std::vector<PeerIndex> list_unproductive_authors(MonotonicTime now) const;
+  [[nodiscard]] double get_executed_bytes_per_s(PeerIndex author, MonotonicTime now) const {
+    return authors_[author].executed_rate.get_rate(now);
   }
   // Returns false, and takes nothing, if `author` has less than `size_bytes` left.
   [[nodiscard]] bool take_early_work(PeerIndex author, std::size_t size_bytes, MonotonicTime now) {
@@ -89,6 +102,8 @@ class AuthorBudgets {
  private:
   struct Author {
     UsageBudget unexecuted;
+    UsageBudget recent_usage;
+    RateMeter executed_rate;
     std::optional<MonotonicTime> warning_time;
     bool has_reduced_balance = false;  // To kWarnedBalanceBytes, since warning_time.
     TokenBucket early_work{kEarlyWorkBytesPerS, kEarlyWorkBurstBytes};
@@ -102,6 +117,7 @@ class AuthorBudgets {
     std::size_t leader_debt_report_count = 0;
   };
 
+  [[nodiscard]] Author make_author(MonotonicTime now) const;
   [[nodiscard]] Duration get_withholding_retention() const;
 
   const Chain& chain_;

@@ -38,6 +38,11 @@ void BudgetReporter::handle_new_link(PeerIndex peer, MonotonicTime now) {
   record_report(peer, {}, now);
 }
 
+void BudgetReporter::forget_reports(PeerIndex peer, MonotonicTime now) {
+  reported_values_.drop_reports(peer);
+  if (peer != view_.context.self) record_report(peer, {}, now);
+}
+
 void BudgetReporter::send_reports(MonotonicTime now) {
   reported_values_.drop_expired_reports(now);
   BudgetReport report{.status = {.indebted_leaders = budgets_.list_indebted_leaders(now)}};

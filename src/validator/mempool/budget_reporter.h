@@ -20,6 +20,7 @@ class BudgetReporter {
 
   void record_report(PeerIndex peer, const BudgetReport& report, MonotonicTime now);
   void handle_new_link(PeerIndex peer, MonotonicTime now);
+  void forget_reports(PeerIndex peer, MonotonicTime now);
   // Sends each peer what has changed since its last report. Call it several times in each kConfirmationPeriod.
   void send_reports(MonotonicTime now);
 

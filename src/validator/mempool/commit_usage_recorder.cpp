@@ -19,6 +19,7 @@ RequestUsage measure_usage(const BatchContent& batch, const BatchOutcomes& skipp
 
 void CommitUsageRecorder::charge_block(const BlockContent& block, bool is_syncing, MonotonicTime now) {
   if (skipped_.height != block.height) skipped_ = {};
+  for (BatchOutcomes& batch : skipped_.batches) skips_.apply_funding(batch, block.time_ms);
   duplicates_.drop_expired_requests(block.time_ms);
   const BatchOutcomes all_executed;
   auto skipped = skipped_.batches.cbegin();

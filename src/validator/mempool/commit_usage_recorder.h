@@ -3,6 +3,7 @@
 #include "mempool/duplicate_ledger.h"
 #include "mempool/entry/signer_limiter.h"
 #include "mempool/leader/inline_collector.h"
+#include "mempool/skip_ledger.h"
 #include "mempool/voter/overdue_monitor.h"
 
 namespace furrow::mempool {
@@ -59,6 +60,7 @@ class CommitUsageRecorder {
   BudgetReporter& reporter_;
   const OverdueMonitor& overdue_;
   RequestsSkipped skipped_;
+  SkipLedger skips_{view_.context};
   DuplicateLedger duplicates_{view_.context};
   std::deque<BatchUsage> unattributed_batches_;
 };

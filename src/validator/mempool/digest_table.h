@@ -20,6 +20,11 @@ class DigestHasher {
       boost::hash_combine(hash, word);
     return hash;
   }
+  std::size_t operator()(const RequestId& request_id) const {
+    Hash padded_id;
+    std::ranges::copy(request_id.bytes, padded_id.bytes.begin());
+    return (*this)(padded_id);
+  }
 
  private:
   std::uint64_t seed_;

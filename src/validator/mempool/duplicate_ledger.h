@@ -23,9 +23,7 @@ class DuplicateLedger {
 
   // Returns the copy to charge, if any: `copy`, or a later arrival that was free until now.
   [[nodiscard]] std::optional<Copy> add_duplicate(const RequestId& request_id, Copy copy) {
-    Hash padded_id;
-    std::ranges::copy(request_id.bytes, padded_id.bytes.begin());
-    const std::size_t key = hasher_(padded_id);
+    const std::size_t key = hasher_(request_id);
     auto& free_copies = free_copies_[get_expiry_ms(request_id) / kExpiryGroupMs];
     if (const auto free_copy = free_copies.find(key); free_copy != free_copies.end()) {
       if (copy.arrival_time < free_copy->second.arrival_time) std::swap(copy, free_copy->second);

@@ -1,14 +1,12 @@
 #pragma once
 
 #include "mempool/author_budgets.h"
+#include "mempool/author_throttle.h"
 #include "mempool/batch_pool.h"
 #include "mempool/batch_requester.h"
 #include "mempool/round_tracker.h"
 
 namespace furrow::mempool {
-
-// How long a batch waits for a predecessor that may be lost, and a deferred author's batch for the last peers.
-inline constexpr Duration kLostBatchTimeout = std::chrono::seconds{1};
 
 inline constexpr Duration kBroadcastSpacingPerSender = std::chrono::microseconds{1500};
 inline constexpr Duration kMinBroadcastSpacing = std::chrono::milliseconds{50};
@@ -21,6 +19,7 @@ struct NetworkView {
   const RoundTracker& rounds;
   const BatchPool& pool;
   const AuthorBudgets& budgets;
+  const AuthorThrottle& throttle;
   const BatchRequester& requester;
 
   // The most that a block may make its leader upload to the voters: for the inline batch, and again for batches that
@@ -28,7 +27,14 @@ struct NetworkView {
   [[nodiscard]] std::size_t get_leader_upload_bytes() const {
     constexpr Duration kMaxCopyTime = std::chrono::milliseconds{2};
     return std::clamp<std::size_t>(context.uplink_bytes_per_s * kMaxCopyTime / std::chrono::seconds{1},
-                                   2 * kMaxRequestBytes, kMaxInlineBytes);
+                                   2 * kMaxRequestBytes, kMaxInlineBytes) /
+           options.request_weight;
+  }
+
+  // The round trip to a quorum, or zero on a local network, where a batch loses little by waiting for hints.
+  [[nodiscard]] Duration get_wide_area_round_trip() const {
+    constexpr Duration kMaxLocalRoundTrip = std::chrono::milliseconds{10};
+    return links.get_quorum_round_trip() > kMaxLocalRoundTrip ? links.get_quorum_round_trip() : Duration{};
   }
 
   // The least time between a validator's messages to all peers, unless latency needs more. Together they are n².

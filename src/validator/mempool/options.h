@@ -31,6 +31,9 @@ struct Options {
   std::size_t shared_check_threshold_per_s = 160'000;
   // Requested batches in flight to one peer. The node derives it from the limits of its send queues.
   std::size_t max_response_bytes_in_flight = 16 * kMebibyte;
+  // Not a setting. In the simulator each request can stand for this many, and the sizes that choose a route, a seal
+  // time or a block's contents shrink in proportion.
+  std::size_t request_weight = 1;
   FURROW_RECORD(Options, author_quota_bytes, capacity_bytes, target_queue_delay_ms, usual_load_bytes_per_s,
                 use_inline_route, prefer_inline_route, relay_threshold_bytes_per_s, shared_check_threshold_per_s,
                 max_response_bytes_in_flight)

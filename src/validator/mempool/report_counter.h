@@ -30,6 +30,10 @@ class ReportCounter {
     return count == counts_.end() ? 0 : count->second;
   }
 
+  void drop_reports(PeerIndex peer) {
+    while (!peers_[peer].order.empty()) drop_oldest_report(peers_[peer]);
+  }
+
   void drop_expired_reports(MonotonicTime now) {
     for (Peer& reports : peers_) {
       while (!reports.order.empty() && reports.order.front().first + kRetention < now) drop_oldest_report(reports);

@@ -18,12 +18,15 @@ class RoundTracker {
 
   // `schedule` must not list committed blocks.
   void apply_schedule(ProposalScheduled schedule, MonotonicTime now);
+  // A certificate has opened `height`.
+  void record_open_height(Height height, MonotonicTime now);
   // Call it after each measurement. While `is_congested`, a longer round trip is mostly queueing, and is adopted
   // slowly.
   void update_round_trip(bool is_congested);
 
   // Absent until consensus has started.
   [[nodiscard]] const std::optional<ProposalScheduled>& get_schedule() const { return schedule_; }
+  [[nodiscard]] Height get_open_height() const { return open_height_; }
   // The batches in the schedule's uncommitted blocks.
   [[nodiscard]] const DigestSet& get_listed_digests() const { return listed_digests_; }
 
@@ -36,6 +39,8 @@ class RoundTracker {
   [[nodiscard]] Duration get_listing_timeout() const;
   // A request that is unlisted for this long is overdue: it was lost or omitted.
   [[nodiscard]] Duration get_overdue_age() const;
+  // If the open height has no proposal yet, the time from which a leader with work is late.
+  [[nodiscard]] std::optional<MonotonicTime> find_proposal_due_time() const;
 
   // The remaining functions require a schedule.
 
@@ -53,6 +58,8 @@ class RoundTracker {
   std::optional<ProposalScheduled> schedule_;
   DigestSet listed_digests_;
   MonotonicTime height_start_time_;
+  Height open_height_;
+  MonotonicTime open_time_;
   Duration unloaded_round_trip_{};
 };
 

@@ -3,6 +3,7 @@
 #include "exchange_api/queries.h"
 #include "protocol/execution_header.h"
 #include "protocol/request.h"
+#include "protocol/state_proof.h"
 
 namespace furrow {
 
@@ -23,6 +24,18 @@ class Snapshot {
   [[nodiscard]] virtual ChunkDelta read_chunk_delta(std::uint32_t index, const Snapshot& base) const = 0;
 };
 
+// The proof of one query at one height. Thread-safe. Like a Snapshot, it retains far less memory than a CommittedState.
+class StateProver {
+ public:
+  virtual ~StateProver() = default;
+
+  [[nodiscard]] virtual std::uint32_t get_part_count() const = 0;
+  // `part_index` is below get_part_count().
+  [[nodiscard]] virtual StateProof prove_part(std::uint32_t part_index) const = 0;
+};
+using SharedProver = std::shared_ptr<const StateProver>;
+using exchange::ProofRefusal;
+
 // An immutable view of the whole state after one committed block. Thread-safe, and reading never blocks execution.
 // Only execution and the gateway hold one. Holding it retains the old page versions that it needs, so drop it promptly.
 class CommittedState {
@@ -35,6 +48,7 @@ class CommittedState {
   [[nodiscard]] virtual std::optional<Height> find_request_height(const RequestId& request_id) const = 0;
   // The snapshot retains far less memory than this object, so hold only the snapshot while writing it.
   [[nodiscard]] virtual std::shared_ptr<const Snapshot> create_snapshot() const = 0;
+  [[nodiscard]] virtual Result<SharedProver, ProofRefusal> create_prover(const exchange::StateQuery& query) const = 0;
 };
 using SharedState = std::shared_ptr<const CommittedState>;
 

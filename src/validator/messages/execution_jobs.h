@@ -11,8 +11,8 @@ struct CheckedBatch;
 }
 namespace state {
 struct LayerDelta;
-struct SnapshotManifest;
 class StateHasher;
+class StateTree;
 }  // namespace state
 
 struct BatchCheckJob {
@@ -43,12 +43,13 @@ struct HashingJob {
   std::shared_ptr<const state::LayerDelta> delta;
   std::shared_ptr<const ResultPages> pages;
   std::uint64_t number = 0;
+  bool is_state_hash_deferred = false;  // The answer then has neither a state hash nor a tree.
 };
 
 struct HashingFinished {
   std::uint64_t number = 0;
   Hash state_hash;
-  std::shared_ptr<const state::SnapshotManifest> manifest;
+  std::shared_ptr<const state::StateTree> tree;
   SharedResults results;
 };
 

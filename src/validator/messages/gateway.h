@@ -75,6 +75,6 @@ struct FromGatewayPeer {
 using GatewayInput =
     std::variant<RequestsAdmitted, AdmissionChanged, ShadowExecuted, ShadowDiscarded, StateCommitted, StoreCommit,
                  StoreRestoredState, HistoryOpened, BlockProposed, StoreEquivocation, ConsensusStatus, SyncStatus,
-                 LinkChanged, RoundTripsMeasured, FromGatewayPeer, CommitWithheld, RequestsIgnored>;
+                 LinkChanged, RoundTripsMeasured, FromGatewayPeer, CommitWithheld, RequestsIgnored, EpochStarted>;
 
 }  // namespace furrow

@@ -23,12 +23,20 @@ struct LinkChanged {
   bool is_up = false;  // Both lanes work in both directions.
 };
 
+class EpochHistory;
+using SharedEpochs = std::shared_ptr<const EpochHistory>;
+
+// From storage to the mempool, sync, the gateway and, through the authenticator, consensus: the proofs of one or more
+// further epochs are durable. At start it precedes storage's other messages, unless the chain is in epoch 0.
+// The links to replaced keys are down before it. ComponentContext::chain stays that of epoch 0.
+struct EpochStarted {
+  SharedEpochs epochs;
+};
+
 // From the network, about once a second: a smoothed round-trip time for each validator, indexed by PeerIndex.
 // Entries for this validator and for links that are down are zero.
 struct RoundTripsMeasured {
   std::vector<Duration> round_trips;
-  // The links to validators that are up but may deliver their messages seconds late. A change is reported at once.
-  std::size_t delayed_link_count = 0;
 };
 
 // From execution to consensus, mempool and sync, for each committed block in order, however it arrived. It is also sent

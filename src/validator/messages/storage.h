@@ -73,9 +73,15 @@ struct SpareSegmentPrepared {
   bool is_ready = false;
 };
 
-using StorageInput =
-    std::variant<StoreBatch, StoreBlock, PersistSafety, StoreEquivocation, StoreCommit, StoreRestoredState,
-                 DiscardStoredSnapshot, RetainHistory, SnapshotPinned, SnapshotFinished, SpareSegmentPrepared>;
+// From sync: verified epochs. Answered by EpochStarted if one is new. A StoreCommit of a closing block has that
+// effect too.
+struct StoreEpochs {
+  SharedEpochs epochs;
+};
+
+using StorageInput = std::variant<StoreBatch, StoreBlock, PersistSafety, StoreEquivocation, StoreCommit,
+                                  StoreRestoredState, DiscardStoredSnapshot, RetainHistory, SnapshotPinned,
+                                  SnapshotFinished, SpareSegmentPrepared, StoreEpochs>;
 
 // From sync: answer a peer's request for history. Answered by HistoryServed.
 struct ServeHistory {

@@ -76,6 +76,7 @@ struct MissingHistoryFound {
   std::vector<HeightRange> gaps;        // Ascending: the highest kMaxHistoryRanges.
   std::vector<HeightRange> block_gaps;  // The part of `gaps` that lacks the blocks too.
   bool is_disk_short = false;           // There is too little free space to download them.
+  bool is_reserve_exhausted = false;    // As in DiskStatus.
   Height pruned_height;  // A gap up to it is no loss, because the node has pruned it and still has a retention limit.
 };
 
@@ -85,6 +86,6 @@ struct BackfillStored {};
 using SyncInput = std::variant<FromPeer<SyncPeerMessage>, LinkChanged, CommitCertified, CommitSubmitted, BlockCommitted,
                                SnapshotManifestChecked, SnapshotChunkChecked, StorageOpened, CommitStored,
                                HistoryServed, StoredBlocksRead, StoredSnapshotChunkRead, MissingHistoryFound,
-                               BackfillStored, SnapshotPinned, SnapshotChunkRead>;
+                               BackfillStored, SnapshotPinned, SnapshotChunkRead, EpochStarted>;
 
 }  // namespace furrow

@@ -132,8 +132,9 @@ Result<void> Catalog::set_pruning_marker(Height height) {
   return {};
 }
 
-Result<void> Catalog::recycle_segment(SegmentId id) {
-  forget_segment(id.number, Height{});
+Result<void> Catalog::recycle_segment(SegmentId id, Height needed_height) {
+  FURROW_RETURN_IF_ERROR(raise_pruning_marker(needed_height));
+  forget_segment(id.number, needed_height);
   const bool is_first_name_used = directory_.file_system->open_file(kRecycledSegmentFileNames[0]).has_value();
   FURROW_RETURN_IF_ERROR(directory_.file_system->rename_file(format_segment_name(id),
                                                              kRecycledSegmentFileNames.at(is_first_name_used ? 1 : 0)));

@@ -53,8 +53,8 @@ class Catalog {
   [[nodiscard]] Result<void> raise_pruning_marker(Height height);
   // Moves the marker below the pruned heights that have been downloaded again.
   [[nodiscard]] Result<void> lower_pruning_marker();
-  // Removes a segment whose commits all have another copy, and keeps its file under one of kRecycledSegmentFileNames.
-  [[nodiscard]] Result<void> recycle_segment(SegmentId id);
+  // Like remove_segment() for a sealed segment, but keeps its file under one of kRecycledSegmentFileNames.
+  [[nodiscard]] Result<void> recycle_segment(SegmentId id, Height needed_height = {});
   // Forgets the commits of `segment` up to the last one with a batch in a segment that `remaining` lacks.
   void drop_orphaned_commits(const SegmentDescription& segment, const SegmentTable& remaining);
 

@@ -21,6 +21,10 @@ bool has_space_for(const FileSystem& file_system, const Options& options, std::u
   return free_bytes && *free_bytes >= 2 * options.min_free_bytes + byte_count;
 }
 
+bool is_reserve_exhausted(const Options& options, std::uint64_t free_bytes) {
+  return free_bytes < std::midpoint(options.min_free_bytes, options.nearly_full_free_bytes);
+}
+
 DiskSpaceMonitor::DiskSpaceMonitor(const ComponentContext& context, const Options& options,
                                    const FileSystem& file_system, std::optional<Height> pruning_snapshot_height)
     : outbox_{context.outbox},
@@ -45,9 +49,8 @@ Result<void> DiskSpaceMonitor::update_status(MonotonicTime now) {
         "storage.retention_bytes, and restart",
         *free_bytes, options_.min_free_bytes);
   }
-  const DiskStatus status{
-      .is_nearly_full = *free_bytes < options_.nearly_full_free_bytes,
-      .is_reserve_exhausted = *free_bytes < std::midpoint(options_.min_free_bytes, options_.nearly_full_free_bytes)};
+  const DiskStatus status{.is_nearly_full = *free_bytes < options_.nearly_full_free_bytes,
+                          .is_reserve_exhausted = is_reserve_exhausted(options_, *free_bytes)};
   if (status.is_nearly_full == status_.is_nearly_full && status.is_reserve_exhausted == status_.is_reserve_exhausted) {
     return {};
   }

@@ -9,6 +9,8 @@ namespace furrow::storage {
 
 // Whether background work may write `byte_count` bytes and still leave the log space above Options::min_free_bytes.
 [[nodiscard]] bool has_space_for(const FileSystem& file_system, const Options& options, std::uint64_t byte_count);
+// See DiskStatus.
+[[nodiscard]] bool is_reserve_exhausted(const Options& options, std::uint64_t free_bytes);
 
 // Tells the mempool which requests the disk still has space for. The space between Options::nearly_full_free_bytes and
 // Options::min_free_bytes is a reserve: its upper half for cancels and oracle prices, its lower half for the blocks

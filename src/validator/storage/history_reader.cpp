@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "common/token_bucket.h"
+#include "storage/disk_space.h"
 #include "storage/history_server.h"
 #include "storage/retention.h"
 
@@ -13,7 +14,7 @@ constexpr std::uint64_t kScrubStepBytes = 8 * kKibibyte;
 // A late wake-up does not lower the rate, up to this much.
 constexpr Duration kScrubBurst = std::chrono::milliseconds{100};
 // About the least that a block takes on disk without its batches and results.
-constexpr std::uint64_t kBlockRecordBytes = 512;
+constexpr std::uint64_t kBlockRecordBytes = 256;
 
 class HistoryReader final : public Component<HistoryReaderInput> {
  public:
@@ -60,6 +61,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
     if (found.gaps.empty()) return found;
     const auto free_bytes = history_->get_catalog().get_directory().file_system->get_free_bytes();
     found.is_disk_short = !free_bytes || *free_bytes / 2 < options_.nearly_full_free_bytes;
+    found.is_reserve_exhausted = !free_bytes || is_reserve_exhausted(options_, *free_bytes);
     // A raised limit downloads pruned heights again, but without space the node would wait for them for ever.
     if (found.is_disk_short)
       found.gaps = subtract_height_ranges(found.gaps, {HeightRange{.last = found.pruned_height}});

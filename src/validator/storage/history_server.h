@@ -37,7 +37,7 @@ class HistoryServer {
     return UnavailableResponse{};
   }
   [[nodiscard]] std::vector<FollowingResults> read_following_results(HeightRange heights, std::size_t max_bytes);
-  [[nodiscard]] bool is_snapshot_cheaper(std::uint64_t log_bytes, std::uint64_t height_count) const;
+  [[nodiscard]] std::uint64_t measure_snapshot_bytes() const;
   // Fails if the batches exceed `max_bytes`.
   [[nodiscard]] std::optional<std::vector<Batch>> read_batches(BatchSpan span, std::uint64_t max_bytes);
   // Removes them from the cache. Returns null if they are unavailable.

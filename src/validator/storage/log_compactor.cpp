@@ -209,9 +209,8 @@ Result<std::uint64_t> LogCompactor::remove_sources(const Job& job) {
       removed_bytes += segment.summary.size_bytes;
     }
   }
-  const bool is_reusable = options_.max_prezeroed_bytes_per_s > 0 && log_bytes <= 2 * get_max_spare_bytes(options_);
-  FURROW_RETURN_IF_ERROR(is_reusable ? catalog_.recycle_segment(job.source.id)
-                                     : catalog_.remove_segment(job.source.id, Height{}));
+  FURROW_RETURN_IF_ERROR(is_recyclable(options_, log_bytes) ? catalog_.recycle_segment(job.source.id)
+                                                            : catalog_.remove_segment(job.source.id, Height{}));
   return removed_bytes;
 }
 

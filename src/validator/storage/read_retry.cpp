@@ -27,6 +27,10 @@ bool restore_segment(Catalog& catalog, const SegmentDescription& segment) {
   std::erase_if(entries, [&](const IndexEntry& entry) { return !history.is_readable(entry.kind, entry.heights); });
   if (entries.empty()) return false;
   catalog.restore_entries(segment.id.number, entries, index.has_value());
+  // The caller repeats at once after progress, so an entry that adds no height to the catalog must not count.
+  std::erase_if(
+      entries, [&](const IndexEntry& entry) { return !catalog.get_view()->contains_range(entry.kind, entry.heights); });
+  if (entries.empty()) return false;
   log_message(LogLevel::info, "{} entries of {} are readable again", entries.size(), format_segment_name(segment.id));
   return true;
 }

@@ -7,7 +7,7 @@
 namespace furrow::storage {
 
 // Raise it with any change to the framing or to a record's encoding. Each version so far only adds records.
-inline constexpr std::uint32_t kDiskFormatVersion = 4;
+inline constexpr std::uint32_t kDiskFormatVersion = 5;
 static_assert(kDiskFormatVersion >= kRulesVersion, "an earlier release takes a block of later rules for damage");
 
 // Segments of all streams share one ascending sequence of numbers.
@@ -186,7 +186,7 @@ struct Padding {};
 using RecordTypes = boost::mp11::mp_list<Batch, BlockRecord, SafetyRecord, Equivocation, CommitRecord, ResultsRecord,
                                          SegmentSummary, SegmentIndex, SnapshotHeader, SnapshotChunk, ArchivedBlocks,
                                          ArchivedCommit, ArchivedStatements, ArchivedRun, CompressedSnapshotChunk,
-                                         SnapshotDelta, CommitReference, Padding>;
+                                         SnapshotDelta, CommitReference, Padding, EpochProof>;
 
 template <typename T>
   requires boost::mp11::mp_contains<RecordTypes, T>::value

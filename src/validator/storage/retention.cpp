@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "storage/spare_segment.h"
+
 namespace furrow::storage {
 namespace {
 
@@ -152,7 +154,11 @@ Result<bool> prune_history(const History& history, const Options& options, const
   }
   // The first removal raises the pruning marker for all, because an fsync for each would delay the log's.
   for (const SegmentDescription& segment : pruned_segments) {
-    FURROW_RETURN_IF_ERROR(catalog.remove_segment(segment.id, pruned_segments.back().needed_height));
+    const Height pruned_height = pruned_segments.back().needed_height;
+    const bool is_recycled = segment.id.stream == Stream::log && !segment.is_damaged &&
+                             is_recyclable(options, segment.summary.size_bytes) && !is_nearly_full(catalog, options);
+    FURROW_RETURN_IF_ERROR(is_recycled ? catalog.recycle_segment(segment.id, pruned_height)
+                                       : catalog.remove_segment(segment.id, pruned_height));
   }
   FURROW_RETURN_IF_ERROR(mark_omitted_history(history, options, request));
   return is_archive_due;

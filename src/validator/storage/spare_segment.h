@@ -12,6 +12,10 @@ namespace furrow::storage {
   return std::min<std::uint64_t>(options.segment_bytes, 32 * kMebibyte);
 }
 
+[[nodiscard]] inline bool is_recyclable(const Options& options, std::uint64_t log_segment_bytes) {
+  return options.max_prezeroed_bytes_per_s > 0 && log_segment_bytes <= 2 * get_max_spare_bytes(options);
+}
+
 // Prepares the file that becomes the next log segment: the recycled one, extended with zeros in paced steps. An fsync
 // after an append must also commit the file system's journal; one after an overwrite need not. See
 // journal/log-writes.md.

@@ -20,7 +20,9 @@ void Backfill::handle_missing_history(const MissingHistoryFound& found, Monotoni
   sources_.set_pruned_height(found.pruned_height, found.is_disk_short || !checked_.scope.empty());
   sources_.set_gaps(checked_.scope.empty() ? found.gaps : find_common_heights(found.gaps, checked_.scope), now);
   if (checked_.scope.empty()) block_sources_.set_gaps(found.block_gaps, now);
-  can_start_step_ = !found.is_disk_short && !sources_.get_gaps().empty();
+  // The results in a scope delay a snapshot download, and the replay that they replace would write more than they do.
+  const bool has_free_space = checked_.scope.empty() ? !found.is_disk_short : !found.is_reserve_exhausted;
+  can_start_step_ = has_free_space && !sources_.get_gaps().empty();
   if (!can_start_step_) step_heights_ = kInitialStepHeights;
 }
 

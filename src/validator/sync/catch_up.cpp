@@ -8,8 +8,8 @@ namespace {
 
 // One read of the stored log is at most this fraction of the window, so that reading overlaps with execution.
 constexpr std::uint64_t kLogReadsPerWindow = 8;
-// Above kMinSnapshotGapHeights, the first request for blocks waits up to this long for the gap poll. A snapshot would
-// queue behind the responses.
+// Above GapPoll::kMinSnapshotGapHeights, the first request for blocks waits up to this long for the gap poll. A
+// snapshot would queue behind the responses.
 constexpr Duration kGapPollTimeout = std::chrono::milliseconds{600};
 
 }  // namespace
@@ -30,9 +30,10 @@ void CatchUp::note_executed_height(Height height, MonotonicTime now) {
   progress_time_ = now;
 }
 
-void CatchUp::note_stored_height(Height height) {
+void CatchUp::note_stored_height(Height height, MonotonicTime now) {
   FURROW_ASSERT(height >= stored_height_, "height={} stored_height={}", height, stored_height_);
   stored_height_ = height;
+  estimator_.record_stored_height(height, now);
   for (; !unstored_commits_.empty() && unstored_commits_.front().height <= height; unstored_commits_.pop_front()) {
     unstored_bytes_ -= unstored_commits_.front().window_bytes;
   }
@@ -76,9 +77,10 @@ ResponseQuality CatchUp::handle_response(AnsweredRequest answered, MonotonicTime
 void CatchUp::advance(NextDeadline& deadline) {
   if (advance_snapshots(deadline)) return;
   if (!lag_.needs_blocks()) {
-    block_download_.reset();
+    stop_block_download();
     snapshot_download_.reset();
     snapshot_attempts_ = {};
+    estimator_ = {};
     gap_poll_.reset();
     first_request_time_.reset();
     progress_time_ = deadline.get_now();
@@ -86,8 +88,8 @@ void CatchUp::advance(NextDeadline& deadline) {
   }
   if (block_download_) progress_time_ = std::max(progress_time_, block_download_->get_progress_time());
   if (needs_snapshot(deadline) && !snapshot_download_ && !context_.links.get_connected_peers().empty()) {
-    block_download_.reset();
-    snapshot_download_.emplace(context_, snapshot_attempts_, applied_height_, deadline.get_now());
+    stop_block_download();
+    start_snapshot_download(executed_height_, deadline.get_now());
     if (advance_snapshots(deadline)) return;
   }
   advance_blocks(deadline);
@@ -107,8 +109,13 @@ bool CatchUp::advance_snapshots(NextDeadline& deadline) {
                                                      snapshot_attempts_.pin_class == PinClass::seconds);
   const bool is_restoring = candidate_snapshot_ || stored_snapshot_ || is_downloading;
   if (is_restoring || !snapshot_download_) progress_time_ = deadline.get_now();
-  if (is_restoring) block_download_.reset();
+  if (is_restoring) stop_block_download();
   return is_restoring;
+}
+
+void CatchUp::start_snapshot_download(Height after_height, MonotonicTime now) {
+  snapshot_download_.emplace(context_, snapshot_attempts_, after_height, now);
+  snapshot_start_time_ = now;
 }
 
 void CatchUp::advance_snapshot_download(NextDeadline& deadline) {
@@ -123,7 +130,7 @@ void CatchUp::advance_snapshot_download(NextDeadline& deadline) {
     gap_poll_.clear_answers();
     // A restore discards the blocks that await execution, also those above it. Execution ignores a repeated one.
     applied_height_ = executed_height_;
-    block_download_.reset();
+    stop_block_download();
     for (; !unstored_commits_.empty() && unstored_commits_.back().height > applied_height_;
          unstored_commits_.pop_back())
       unstored_bytes_ -= unstored_commits_.back().window_bytes;
@@ -131,6 +138,7 @@ void CatchUp::advance_snapshot_download(NextDeadline& deadline) {
     return;
   }
   snapshot_download_.reset();
+  estimator_.record_snapshot_attempt(deadline.get_now() - snapshot_start_time_);
   restored_height_ = executed_height_;
   next_snapshot_time_ = deadline.get_now() + kStallTimeout;
   if (candidate_snapshot_) choose_first_snapshot(deadline);
@@ -145,12 +153,12 @@ void CatchUp::choose_first_snapshot(NextDeadline& deadline) {
     stored_snapshot_.emplace(context_.component.outbox, *candidate_snapshot_, get_chunk_window(context_.options));
   }
   if (!is_replay_required() && !deadline.poll_timer(stored_snapshot_time_)) {
-    const std::optional<bool> is_gap_large = gap_poll_.is_gap_large(height, deadline);
+    const std::optional<bool> is_gap_large = gap_poll_.is_gap_large({.applied_height = height}, deadline);
     if (!is_gap_large) return;
     if (*is_gap_large) {
       stored_snapshot_time_ = deadline.get_now();  // It is the fallback.
       stored_snapshot_.reset();
-      snapshot_download_.emplace(context_, snapshot_attempts_, height, deadline.get_now());
+      start_snapshot_download(height, deadline.get_now());
       return;
     }
   }
@@ -173,14 +181,16 @@ bool CatchUp::check_stall(NextDeadline& deadline) {
 
 bool CatchUp::needs_snapshot(NextDeadline& deadline) {
   if (check_stall(deadline)) return true;
+  // A snapshot can be faster even than the execution of the blocks that are already downloaded.
+  const Height reached_height = estimator_.has_estimate() ? executed_height_ : applied_height_;
   // Restored states must not pile up in front of a stalled disk.
-  if (!lag_.is_syncing() || applied_height_ >= lag_.get_target_height() || stored_height_ < restored_height_ ||
+  if (!lag_.is_syncing() || reached_height >= lag_.get_target_height() || stored_height_ < restored_height_ ||
       !deadline.poll_timer(next_snapshot_time_)) {
     gap_poll_.clear_answers();
     return false;
   }
   gap_poll_.note_target_height(lag_.get_target_height());
-  const std::optional<bool> is_gap_large = gap_poll_.is_gap_large(applied_height_, deadline);
+  const std::optional<bool> is_gap_large = gap_poll_.is_gap_large({applied_height_, unstored_bytes_}, deadline);
   if (is_gap_large) first_request_time_ = deadline.get_now();
   if (!is_gap_large.value_or(false)) return false;
   is_snapshot_deferred_ = is_replay_required();
@@ -199,7 +209,13 @@ void CatchUp::advance_blocks(NextDeadline& deadline) {
       auto downloaded = block_download_->take_commit();
       if (!downloaded) break;
       ApplyCommittedBlocks commit{.certificate = std::move(downloaded->certificate)};
-      for (ExecutedBlock& block : downloaded->blocks) commit.blocks.push_back(std::move(block.committed));
+      std::uint64_t size_bytes = 0;
+      for (ExecutedBlock& executed : downloaded->blocks) {
+        const Block& block = commit.blocks.emplace_back(std::move(executed.committed)).full_block.block;
+        size_bytes += sizeof(ExecutionHeader) + block.get_encoded_size() + block->get_payload_bytes();
+      }
+      estimator_.record_downloaded_commit({applied_height_, commit.certificate->get_committed_height()}, size_bytes,
+                                          deadline.get_now());
       apply_commit(std::move(commit));
     }
   }
@@ -210,15 +226,22 @@ void CatchUp::advance_blocks(NextDeadline& deadline) {
     context_.component.outbox.send<HistoryReaderInput>(
         ReadStoredBlocks{applied_height_, context_.options.window_bytes / kLogReadsPerWindow});
   }
-  if (applied_height_ < stored_log_height_ && !is_log_gap_reached_) return block_download_.reset();
+  if (applied_height_ < stored_log_height_ && !is_log_gap_reached_) return stop_block_download();
   if (!block_download_) {
     if (!first_request_time_) first_request_time_ = deadline.get_now() + kGapPollTimeout;
-    const bool is_polled = lag_.is_syncing() && lag_.get_target_height() > applied_height_ + kMinSnapshotGapHeights;
+    const bool is_polled =
+        lag_.is_syncing() && lag_.get_target_height() > applied_height_ + GapPoll::kMinSnapshotGapHeights;
     if (is_polled && !deadline.poll_timer(*first_request_time_)) return;
     block_download_.emplace(context_, HeightRange{applied_height_, lag_.get_target_height()},
                             BlockDownload::Content::blocks);
+    estimator_.start_measurement(deadline.get_now());
   }
   block_download_->send_requests(context_.links.get_connected_peers(), get_free_window_bytes(), deadline);
+}
+
+void CatchUp::stop_block_download() {
+  block_download_.reset();
+  estimator_.stop_measurement();
 }
 
 void CatchUp::apply_commit(ApplyCommittedBlocks commit) {

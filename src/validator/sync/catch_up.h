@@ -9,7 +9,7 @@
 namespace furrow::sync {
 
 // Brings execution to the highest certified commit: from the stored snapshot and log as far as they reach, and then
-// from peers' blocks, or from their snapshot if that is shorter or the blocks cannot be had.
+// from peers' blocks, or from their snapshot if that is faster or the blocks cannot be had.
 class CatchUp {
  public:
   // After this long without progress, a snapshot is tried.
@@ -17,12 +17,13 @@ class CatchUp {
   // At start, the stored snapshot's last chunk waits this long for the gap poll, which may show that it is too old.
   static constexpr Duration kStoredSnapshotDelay = std::chrono::milliseconds{500};
 
-  CatchUp(const DownloadContext& context, const LagTracker& lag) : context_{context}, lag_{lag}, gap_poll_{context} {}
+  CatchUp(const DownloadContext& context, const LagTracker& lag)
+      : context_{context}, lag_{lag}, gap_poll_{context, estimator_} {}
 
   void open_storage(StorageOpened opened, MonotonicTime now);
   void note_executed_height(Height height, MonotonicTime now);
   // The window is released by storage, so that a slow disk slows the download too.
-  void note_stored_height(Height height);
+  void note_stored_height(Height height, MonotonicTime now);
   void handle_stored_blocks(StoredBlocksRead read);
   void handle_stored_chunk(StoredSnapshotChunkRead read);
   void handle_offer(PeerIndex peer, SnapshotOffer offer, MonotonicTime now);
@@ -57,6 +58,7 @@ class CatchUp {
   }
   // Returns whether a snapshot is being restored.
   bool advance_snapshots(NextDeadline& deadline);
+  void start_snapshot_download(Height after_height, MonotonicTime now);
   void advance_snapshot_download(NextDeadline& deadline);
   void choose_first_snapshot(NextDeadline& deadline);
   [[nodiscard]] Duration get_stall_timeout() const;
@@ -64,11 +66,13 @@ class CatchUp {
   bool check_stall(NextDeadline& deadline);
   [[nodiscard]] bool needs_snapshot(NextDeadline& deadline);
   void advance_blocks(NextDeadline& deadline);
+  void stop_block_download();
   void apply_commit(ApplyCommittedBlocks commit);
   [[nodiscard]] std::uint64_t get_free_window_bytes() const;
 
   DownloadContext context_;
   const LagTracker& lag_;
+  CatchUpEstimator estimator_;
   GapPoll gap_poll_;
   Metric& failed_snapshots_ = context_.component.metrics.get_counter(
       "sync_failed_snapshots_total", "Attempts to download a snapshot that were abandoned.");
@@ -100,6 +104,7 @@ class CatchUp {
   std::optional<StoredSnapshotRestore> stored_snapshot_;
   SnapshotAttemptHistory snapshot_attempts_;
   std::optional<SnapshotDownload> snapshot_download_;
+  MonotonicTime snapshot_start_time_;
   std::optional<BlockDownload> block_download_;
 };
 

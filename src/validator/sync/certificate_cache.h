@@ -2,7 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 
-#include "messages/component.h"
+#include "sync/epoch_exchange.h"
 
 namespace furrow::sync {
 
@@ -11,17 +11,18 @@ class CertificateCache {
  public:
   static constexpr std::size_t kCapacity = 32;
 
-  explicit CertificateCache(const ComponentContext& context) : chain_{context.chain}, verifier_{context.verifier} {}
+  CertificateCache(const ComponentContext& context, const EpochExchange& epochs)
+      : epochs_{epochs}, verifier_{context.verifier} {}
 
   [[nodiscard]] bool verify_certificate(const QuorumCertificate& certificate) {
     if (std::ranges::find(valid_certificates_, certificate) != valid_certificates_.end()) return true;
-    if (!furrow::verify_certificate(chain_, verifier_, certificate)) return false;
+    if (!epochs_.get_epochs()->verify_commit_certificate(verifier_, certificate)) return false;
     valid_certificates_.push_back(certificate);
     return true;
   }
 
  private:
-  const Chain& chain_;
+  const EpochExchange& epochs_;
   const crypto::Verifier& verifier_;
   boost::circular_buffer<QuorumCertificate> valid_certificates_{kCapacity};
 };

@@ -36,6 +36,14 @@ bool RequestPool::is_link_congested() const {
   return late_peers.size() >= congestion_peer_count_;
 }
 
+bool RequestPool::is_delayed_by_congestion(SyncRequestId request_id, NextDeadline& deadline) const {
+  const auto found = requests_.find(request_id);
+  if (found == requests_.end()) return false;
+  const SentRequest& request = found->second;
+  return is_bulk_request(request.body) && request.send_time > answered_send_time_ && is_link_congested() &&
+         !deadline.poll_timer(request.send_time + ResponseTimer::kMaxTimeout);
+}
+
 void RequestPool::expire_requests(NextDeadline& deadline) {
   const bool is_congested = is_link_congested();
   for (auto entry = requests_.begin(); entry != requests_.end();) {
@@ -62,7 +70,7 @@ bool RequestPool::is_awaited(std::optional<SyncRequestId> request_id) const {
 
 bool RequestPool::ensure_request(std::optional<SyncRequestId>& request_id, const SyncRequestBody& body,
                                  std::span<const PeerIndex> candidates, NextDeadline& deadline) {
-  if (is_awaited(request_id)) return true;
+  if (is_awaited(request_id) || (request_id && is_delayed_by_congestion(*request_id, deadline))) return true;
   if (awaited_count_ >= max_awaited_count_ && is_bulk_request(body)) return false;
   const auto peer = select_peer(candidates, deadline);
   if (!peer) return false;

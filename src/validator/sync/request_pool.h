@@ -98,6 +98,8 @@ class RequestPool {
 
   [[nodiscard]] std::optional<PeerIndex> select_peer(std::span<const PeerIndex> candidates, NextDeadline& deadline);
   [[nodiscard]] bool is_link_congested() const;
+  // Whether an overdue request is probably still on the node's own link, which a repetition would slow further.
+  [[nodiscard]] bool is_delayed_by_congestion(SyncRequestId request_id, NextDeadline& deadline) const;
   Requests::iterator erase_request(Requests::iterator request);
   void record_response_time(const SentRequest& request, MonotonicTime now);
   [[nodiscard]] ResponseTimer& get_timer(const SyncRequestBody& body) { return timers_.at(body.index()); }

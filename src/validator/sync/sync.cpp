@@ -31,6 +31,7 @@ class Sync final : public Component<SyncInput> {
   std::optional<MonotonicTime> advance(Instant now) override {
     if (!stored_header_) return std::nullopt;
     NextDeadline deadline{now.monotonic};
+    epochs_.advance(deadline);
     lag_.update_state(*stored_header_, catch_up_pool_.estimate_round_trip(), deadline);
     catch_up_pool_.expire_requests(deadline);
     backfill_pool_.expire_requests(deadline);
@@ -63,6 +64,8 @@ class Sync final : public Component<SyncInput> {
         server_.handle_message(peer, std::move(message));
       } else if constexpr (std::is_same_v<Message, SnapshotRenewal>) {
         server_.handle_renewal(peer, message, now_);
+      } else if constexpr (std::is_same_v<Message, EpochQuery> || std::is_same_v<Message, EpochReport>) {
+        epochs_.handle_message(peer, std::move(message), now_);
       } else if (context_.chain.is_validator(peer)) {  // Followers are never asked for anything.
         this->handle_answer(peer, std::move(message));
       }
@@ -71,7 +74,7 @@ class Sync final : public Component<SyncInput> {
   }
 
   void handle_answer(PeerIndex peer, const CommitAnnouncement& announcement) {
-    if (catch_up_pool_.is_banned(peer, now_)) return;
+    if (catch_up_pool_.is_banned(peer, now_) || epochs_.is_peer_ahead(peer)) return;
     const std::optional<QuorumCertificate>& certificate = announcement.certificate;
     if (certificate && certificate->get_committed_height() > lag_.get_target_height()) {
       if (!certificates_.verify_certificate(*certificate)) {
@@ -79,19 +82,24 @@ class Sync final : public Component<SyncInput> {
       }
       lag_.add_target(*certificate->data.committed_header, now_);
       // If its holders hid it from consensus, every honest validator could skip the block by their snapshot.
-      context_.outbox.send<AuthenticatorInput>(FromPeer<ConsensusPeerMessage>{peer, Certificates{*certificate}});
+      if (certificate->get_committed_height() > epochs_.get_epochs()->get_latest_chain().get_epoch().root_height)
+        context_.outbox.send<AuthenticatorInput>(FromPeer<ConsensusPeerMessage>{peer, Certificates{*certificate}});
     }
     lag_.add_startup_report(peer);
   }
 
   void handle_answer(PeerIndex peer, SnapshotWithdrawal withdrawal) { catch_up_.handle_withdrawal(peer, withdrawal); }
-  void handle_answer(PeerIndex peer, SnapshotOffer offer) { catch_up_.handle_offer(peer, std::move(offer), now_); }
+  void handle_answer(PeerIndex peer, SnapshotOffer offer) {
+    if (!epochs_.is_peer_ahead(peer)) catch_up_.handle_offer(peer, std::move(offer), now_);
+  }
 
   void handle_answer(PeerIndex peer, SyncResponse response) {
     if (response.request_id == GapPoll::kRequestId) {
       if (const auto* const gap = std::get_if<GapResponse>(&response.body)) catch_up_.handle_gap(peer, *gap);
       return;
     }
+    if (epochs_.is_peer_ahead(peer) && std::holds_alternative<HeadersResponse>(response.body))
+      response.body = UnavailableResponse{};
     if (deliver_response(catch_up_pool_, catch_up_, peer, response)) return;
     if (deliver_response(backfill_pool_, backfill_, peer, response)) return;
     if (const auto* const history = std::get_if<HistoryResponse>(&response.body)) {
@@ -109,6 +117,7 @@ class Sync final : public Component<SyncInput> {
 
   void handle_input(LinkChanged change) {
     links_.apply_change(change);
+    epochs_.handle_link_change(change);
     if (!change.is_up) {
       server_.remove_peer(change.peer);
       catch_up_.remove_peer(change.peer);
@@ -134,7 +143,7 @@ class Sync final : public Component<SyncInput> {
     stored_header_ = commit.header;
     restored_height_ = commit.restored_height;
     is_commit_withheld_ = commit.is_withheld;
-    catch_up_.note_stored_height(stored_header_->height);
+    catch_up_.note_stored_height(stored_header_->height, now_);
     server_.handle_commit(commit);
   }
 
@@ -144,6 +153,7 @@ class Sync final : public Component<SyncInput> {
   }
 
   void handle_input(const CommitCertified& input) { lag_.add_target(*input.certificate->data.committed_header, now_); }
+  void handle_input(EpochStarted started) { epochs_.adopt_epochs(std::move(started.epochs)); }
   void handle_input(CommitSubmitted input) { lag_.note_submitted_height(input.height); }
   void handle_input(SnapshotPinned pinned) { server_.get_snapshot_server().add_pin(std::move(pinned), now_); }
   void handle_input(SnapshotChunkRead read) { server_.handle_chunk(std::move(read), now_); }
@@ -204,7 +214,8 @@ class Sync final : public Component<SyncInput> {
   ComponentContext context_;
   Options options_;
   LinkTable links_{context_.chain};
-  CertificateCache certificates_{context_};
+  EpochExchange epochs_{context_};
+  CertificateCache certificates_{context_, epochs_};
   LagTracker lag_{context_.chain, context_.self};
   // Separate pools, so that peers that have pruned old history are still asked for recent blocks.
   RequestPool catch_up_pool_{context_, make_first_request_id(context_, "catch-up requests")};

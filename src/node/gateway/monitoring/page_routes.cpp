@@ -1,7 +1,10 @@
 #include "gateway/routes.h"
+#include "gateway/transport/compression.h"
 
 namespace furrow::gateway {
 namespace {
+
+using namespace std::string_view_literals;
 
 struct WebFile {
   std::string_view path;
@@ -18,13 +21,27 @@ std::string_view get_content_type(std::string_view path) {
   return path.ends_with(".svg") ? "image/svg+xml" : "text/javascript; charset=utf-8";
 }
 
+// The trading page fails over to the nodes that its user lists. No other site may frame its buttons.
+std::string_view get_content_security_policy(std::string_view path) {
+  if (path == "/trade.html") return "default-src 'self'; connect-src http: https: ws: wss:; frame-ancestors 'none'";
+  return path.ends_with(".html") ? "default-src 'self'" : "";
+}
+
+HttpResponse make_file_response(const WebFile& file) {
+  return add_gzip_body({.content_type = get_content_type(file.path),
+                        .body = std::string{file.content},
+                        .content_security_policy = get_content_security_policy(file.path)});
+}
+
 }  // namespace
 
 void add_page_routes(Router& router) {
   for (const WebFile& file : kWebFiles) {
-    router.add_immediate_route(file.path == "/index.html" ? "/" : file.path, [file] {
-      return HttpResponse{.content_type = get_content_type(file.path), .body = std::string{file.content}};
-    });
+    // Links to the page often gain parameters.
+    router.add_unparsed_route(
+        "GET", file.path == "/index.html" ? "/" : file.path,
+        [response = make_file_response(file)](const TargetValues& /*values*/, const HttpRequest& /*request*/,
+                                              const Responder& respond) { respond(response); });
   }
 }
 

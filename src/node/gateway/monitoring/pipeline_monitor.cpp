@@ -2,11 +2,14 @@
 
 namespace furrow::gateway {
 
-PipelineMonitor::PipelineMonitor(const Chain& chain, std::span<const PeerIndex> upstreams) : chain_{chain} {
+PipelineMonitor::PipelineMonitor(const Chain& chain, std::span<const PeerIndex> upstreams,
+                                 const std::map<PeerIndex, std::string>& upstream_names)
+    : chain_{chain} {
   for (const GenesisValidator& validator : chain.get_genesis().validators) {
     const bool is_dialled = upstreams.empty() || std::ranges::count(upstreams, peers_.size()) != 0;
     peers_.push_back({validator.name, is_dialled ? std::optional{false} : std::nullopt});
   }
+  for (const auto& [peer, name] : upstream_names) peers_[peer].name = name;
 }
 
 PipelineMonitor::Entry& PipelineMonitor::add_block(const Block& block) {
@@ -60,6 +63,7 @@ void PipelineMonitor::record_commit(const Block& block, MonotonicTime now) {
 void PipelineMonitor::record_totals(const StoreCommit& commit, const exchange::ExchangeTotals& totals, bool is_live,
                                     MonotonicTime now) {
   if (is_live && totals_) {
+    count_participation(commit);
     recent_commits_.push_back({now, commit.get_header().time_ms,
                                ChainRates{.block_count = commit.blocks.size(),
                                           .order_count = totals.last_order_id.value - totals_->last_order_id.value,
@@ -92,14 +96,49 @@ void PipelineMonitor::record_leader(const ConsensusStatus& status) {
   if (leaders_.size() > kMaxBlockCount) leaders_.erase(leaders_.begin());
 }
 
+void PipelineMonitor::record_epoch(const Chain& earlier, const Chain& later) {
+  for (PeerIndex index = 0; later.is_validator(index); ++index) {
+    PeerHealth& peer = peers_[index];
+    if (earlier.get_public_key(index) != later.get_public_key(index)) peer = {.is_link_up = peer.is_link_up};
+    peer.name = later.get_genesis().validators[index].name;
+  }
+}
+
+void PipelineMonitor::record_version(PeerIndex validator, std::string_view version) {
+  const auto is_printable = [](char character) { return character > ' ' && character <= '~'; };
+  if (validator < peers_.size() && !version.empty() && version.size() <= kMaxVersionBytes &&
+      std::ranges::all_of(version, is_printable))
+    peers_[validator].version = version;
+}
+
+void PipelineMonitor::count_participation(const StoreCommit& commit) {
+  for (const ExecutedBlock& block : commit.blocks) {
+    const PeerIndex proposer = block.committed.full_block.block->proposer;
+    if (proposer < peers_.size()) ++peers_[proposer].committed_block_count;
+  }
+  for (const ValidatorSignature& signature : commit.certificate->signatures) {
+    if (signature.signer < peers_.size()) ++peers_[signature.signer].signed_certificate_count;
+  }
+  for (const Demotion& demotion : commit.certificate->data.demotions) {
+    if (demotion.validator < peers_.size() && std::ranges::count(certificate_->data.demotions, demotion) == 0)
+      ++peers_[demotion.validator].demotion_count;
+  }
+}
+
 void PipelineMonitor::record_link(const LinkChanged& change, MonotonicTime now) {
   if (change.peer >= peers_.size()) return;
   peers_[change.peer].is_link_up = change.is_up;
   link_change_times_[change.peer] = now;
 }
 
-std::vector<PeerHealth> PipelineMonitor::list_peers(MonotonicTime now) const {
+std::vector<PeerHealth> PipelineMonitor::list_peers(const Environment& environment, MonotonicTime now) const {
   std::vector<PeerHealth> peers = peers_;
+  for (PeerIndex index = 0; chain_.is_validator(index); ++index) {
+    const bool is_self = index == environment.context.self;
+    if (is_self) peers[index].version = get_program_version();
+    peers[index].is_voting = is_self ? environment.is_voting() : environment.voting_peers.is_voting(index, now);
+    peers[index].has_equivocated = environment.evidence.has_equivocated(index);
+  }
   for (const auto& [peer, time] : link_change_times_)
     peers[peer].link_state_age_ms = (now - time) / std::chrono::milliseconds{1};
   if (!certificate_) return peers;
@@ -112,13 +151,6 @@ std::vector<PeerHealth> PipelineMonitor::list_peers(MonotonicTime now) const {
 void PipelineMonitor::record_round_trips(const RoundTripsMeasured& measurement) {
   for (std::size_t peer = 0; peer < std::min(peers_.size(), measurement.round_trips.size()); ++peer) {
     peers_[peer].round_trip_us = measurement.round_trips[peer].count();
-  }
-}
-
-void PipelineMonitor::record_equivocation(const Equivocation& equivocation) {
-  const std::size_t known_count = std::ranges::count(equivocations_, equivocation.validator, &Equivocation::validator);
-  if (known_count < kMaxEquivocationsPerValidator && std::ranges::count(equivocations_, equivocation) == 0) {
-    equivocations_.push_back(equivocation);
   }
 }
 

@@ -34,7 +34,16 @@ struct PeerHealth {
   Height last_committed_proposal;
   std::optional<std::int64_t> link_state_age_ms;  // Absent if the link has never been up.
   bool is_demoted = false;                        // Left out of the leader schedule.
-  FURROW_RECORD(PeerHealth, name, is_link_up, round_trip_us, last_committed_proposal, link_state_age_ms, is_demoted)
+  // Its own unverified word. A follower knows neither.
+  std::optional<std::string> version;
+  bool is_voting = false;
+  // Since this node's start or the replacement of its key, without the blocks that this node caught up on.
+  std::uint64_t signed_certificate_count = 0;
+  std::uint64_t committed_block_count = 0;
+  std::uint64_t demotion_count = 0;
+  bool has_equivocated = false;
+  FURROW_RECORD(PeerHealth, name, is_link_up, round_trip_us, last_committed_proposal, link_state_age_ms, is_demoted,
+                version, is_voting, signed_certificate_count, committed_block_count, demotion_count, has_equivocated)
 };
 
 // Heights that the committed chain skipped.
@@ -63,10 +72,11 @@ class PipelineMonitor {
   static constexpr std::size_t kMaxBlockCount = 32;
   static constexpr std::size_t kMaxIncidentCount = 16;
   static constexpr std::chrono::milliseconds kRateWindow{5'000};
-  static constexpr std::size_t kMaxEquivocationsPerValidator = 4;
+  static constexpr std::size_t kMaxVersionBytes = 32;
 
   // `upstreams` is empty on a validator.
-  PipelineMonitor(const Chain& chain, std::span<const PeerIndex> upstreams);
+  PipelineMonitor(const Chain& chain, std::span<const PeerIndex> upstreams,
+                  const std::map<PeerIndex, std::string>& upstream_names = {});
 
   void record_proposal(const Block& block, MonotonicTime now);
   void record_shadow_state(Height height, const Hash& block_id, bool exists);
@@ -75,9 +85,11 @@ class PipelineMonitor {
   void record_totals(const StoreCommit& commit, const exchange::ExchangeTotals& totals, bool is_live,
                      MonotonicTime now);
   void record_leader(const ConsensusStatus& status);
+  void record_epoch(const Chain& earlier, const Chain& later);
+  // `version` is untrusted.
+  void record_version(PeerIndex validator, std::string_view version);
   void record_link(const LinkChanged& change, MonotonicTime now);
   void record_round_trips(const RoundTripsMeasured& measurement);
-  void record_equivocation(const Equivocation& equivocation);
 
   // In ascending height.
   [[nodiscard]] std::vector<PipelineBlock> list_blocks(const ConsensusStatus& status) const;
@@ -88,11 +100,10 @@ class PipelineMonitor {
     return {view_changes_.begin(), view_changes_.end()};
   }
   [[nodiscard]] ChainRates sum_rates(MonotonicTime now) const;
-  [[nodiscard]] std::vector<PeerHealth> list_peers(MonotonicTime now) const;
+  [[nodiscard]] std::vector<PeerHealth> list_peers(const Environment& environment, MonotonicTime now) const;
   [[nodiscard]] std::uint32_t count_connected_peers() const {
     return std::ranges::count(peers_, std::optional{true}, &PeerHealth::is_link_up);
   }
-  [[nodiscard]] const std::vector<Equivocation>& get_equivocations() const { return equivocations_; }
 
  private:
   struct Entry {
@@ -109,6 +120,7 @@ class PipelineMonitor {
   Entry& add_block(const Block& block);
   // Records the heights and the blocks that the commit of `block` passes over.
   void record_incidents(const Block& block);
+  void count_participation(const StoreCommit& commit);
 
   const Chain& chain_;
   std::map<std::pair<Height, Hash>, Entry> entries_;
@@ -123,7 +135,6 @@ class PipelineMonitor {
   UnixTimeMs committed_time_ms_ = 0;
   Height committed_height_;
   std::vector<PeerHealth> peers_;
-  std::vector<Equivocation> equivocations_;
 };
 
 }  // namespace furrow::gateway

@@ -1,8 +1,9 @@
 #include "common/clock.h"
 #include "common/thread_watch.h"
-#include "gateway/monitoring/pipeline_monitor.h"
+#include "gateway/monitoring/validator_metrics.h"
 #include "gateway/requests/request_submitter.h"
 #include "gateway/routes.h"
+#include "gateway/transport/compression.h"
 
 namespace furrow::gateway {
 namespace {
@@ -31,6 +32,7 @@ struct NodeStatus {
   Height locked_height;
   std::optional<PeerIndex> leader;  // A follower sees only committed blocks, and does not know it.
   std::uint32_t connected_peer_count = 0;
+  std::uint32_t voting_peer_count = 0;
   exchange::ExchangeTotals totals;
   std::optional<std::int64_t> last_commit_age_ms;
   std::int64_t clock_skew_ms = 0;
@@ -38,8 +40,8 @@ struct NodeStatus {
   std::uint64_t missing_height_count = 0;
   FURROW_RECORD(NodeStatus, chain_id, validator, time_ms, committed_height, committed_time_ms, state_hash,
                 accepting_orders, refusal, syncing, sync_target_height, sync_progress, recovering, voting,
-                current_height, certified_height, locked_height, leader, connected_peer_count, totals,
-                last_commit_age_ms, clock_skew_ms, is_follower, missing_height_count)
+                current_height, certified_height, locked_height, leader, connected_peer_count, voting_peer_count,
+                totals, last_commit_age_ms, clock_skew_ms, is_follower, missing_height_count)
 };
 
 struct PipelineView {
@@ -65,6 +67,12 @@ struct HealthReport {
   FURROW_RECORD(HealthReport, ok, reason, message)
 };
 
+// Over links that have gained seconds of delay, certificates arrive without a gap, and only polls show the lag.
+bool is_lag_hidden(const Environment& environment, MonotonicTime now) {
+  return !environment.is_follower() && environment.consensus.health == ChainHealth::healthy &&
+         environment.height_poller.is_confirmation_overdue(now);
+}
+
 NodeStatus describe_status(const Environment& environment, const PipelineMonitor& monitor) {
   const ExecutionHeader header = environment.state ? environment.state->get_header() : ExecutionHeader{};
   const Instant now = read_clocks();
@@ -80,17 +88,18 @@ NodeStatus describe_status(const Environment& environment, const PipelineMonitor
           .state_hash = header.state_hash,
           .accepting_orders = !refusal,
           .refusal = refusal,
-          .syncing = environment.sync.is_syncing || environment.get_state_refusal() == ErrorCode::syncing,
+          .syncing = environment.sync.is_syncing || environment.get_state_refusal() == ErrorCode::syncing ||
+                     is_lag_hidden(environment, now.monotonic),
           .sync_target_height = environment.sync.target_height,
           .sync_progress = environment.sync.progress,
           .recovering = consensus.is_recovering,
-          // A validator votes only for blocks that it has executed.
-          .voting = consensus.is_voting && (!environment.sync.is_syncing || environment.sync.is_saving_state),
+          .voting = environment.is_voting(),
           .current_height = consensus.current_height,
           .certified_height = consensus.certified_height,
           .locked_height = consensus.locked_height,
           .leader = environment.is_follower() ? std::nullopt : std::optional{consensus.leader},
           .connected_peer_count = monitor.count_connected_peers(),
+          .voting_peer_count = environment.voting_peers.count_peers(now.monotonic),
           .totals = environment.state ? environment.state->get_exchange().get_totals() : exchange::ExchangeTotals{},
           .last_commit_age_ms = commit_age ? std::optional{*commit_age / std::chrono::milliseconds{1}} : std::nullopt,
           .clock_skew_ms = environment.commit_clock.get_skew_ms(),
@@ -125,6 +134,7 @@ HealthReport check_readiness(const Environment& environment, const RequestSubmit
   const Instant now = read_clocks();
   std::optional<ErrorCode> code = environment.get_order_refusal(now);
   if (!code) code = environment.get_state_refusal();
+  if (!code && is_lag_hidden(environment, now.monotonic)) code = ErrorCode::syncing;
   if (!code && (environment.consensus.health == ChainHealth::stalled || is_commit_overdue(environment, now.monotonic)))
     code = ErrorCode::consensus_stalled;
   if (!code && environment.sync.is_backfilling) {
@@ -157,6 +167,7 @@ void publish_status_metrics(const Environment& environment, const NodeStatus& st
   set_gauge("chain_validators", "Validators in the genesis.", context.chain.get_validator_count());
   set_gauge("chain_quorum_validators", "Validators that make a quorum.", context.chain.get_quorum_size());
   set_gauge("peer_connected_validators", "Other validators with a live link.", status.connected_peer_count);
+  set_gauge("peer_voting_validators", "Other validators that report that they vote.", status.voting_peer_count);
   set_gauge("sync_missing_heights", "Heights that this node should keep and lacks.", status.missing_height_count);
   set_gauge("sync_target_height", "The height that the latest sync aims for.", status.sync_target_height.value);
 }
@@ -170,55 +181,60 @@ HttpResponse make_health_response(const HealthReport& report) {
 HttpResponse make_genesis_response(const Chain& chain) {
   json::Value genesis = json::parse_own_text(chain.get_document());
   genesis.get_object().emplace("chain_id", json::to_json(chain.get_id()));
-  return make_json_response(genesis);
+  return add_gzip_body(make_json_response(genesis));
 }
 
-// Adds a route that reports the latest commit. It waits at the query barrier, but is never refused.
-void add_commit_route(Router& router, Environment& environment, std::string_view pattern,
-                      const std::function<HttpResponse()>& make_response) {
+// Adds a route that reports the latest commit. Only its own options can get it refused.
+void add_commit_route(const QueryRouter& router, std::string_view pattern,
+                      const std::function<QueryResult()>& answer_query) {
   router.add_route<NoParameters>(
-      "GET", pattern,
-      [&environment, make_response](NoParameters, const HttpRequest& request, const Responder& respond) {
-        if (!environment.must_delay_queries() || !environment.can_queue_job(*request.share))
-          return respond(make_response());
-        environment.query_barrier.add_query(
-            request.share, [=](bool /*has_timed_out*/) { respond(make_response()); }, request.time.monotonic);
+      pattern, [=](NoParameters, const QueryOptions& options, const HttpRequest& request, const Responder& respond) {
+        router.wait_for_options(request.share, options, Freshness::any, [=](std::optional<ErrorCode> refusal) {
+          respond(router.make_response(refusal ? make_refusal(*refusal) : answer_query()));
+        });
       });
 }
 
 }  // namespace
 
-void add_status_routes(Router& router, Environment& environment, const PipelineMonitor& monitor,
-                       const RequestMetrics& metrics) {
-  add_commit_route(router, environment, "/v1/status",
-                   [&] { return make_json_response(describe_status(environment, monitor)); });
+void add_status_routes(const QueryRouter& queries, const PipelineMonitor& monitor, const RequestMetrics& metrics) {
+  Router& router = queries.router;
+  const Environment& environment = queries.environment;
+  add_commit_route(queries, "/v1/status", [&] { return make_json_response(describe_status(environment, monitor)); });
   router.add_immediate_route("/v1/genesis",
                              [response = make_genesis_response(environment.context.chain)] { return response; });
-  router.add_immediate_route("/v1/equivocations",
-                             [&] { return make_json_response(EquivocationList{monitor.get_equivocations()}); });
-  add_commit_route(router, environment, "/v1/finality", [&] {
-    if (!environment.certificate) return make_error_response(ErrorCode::not_found, "no block has committed yet");
+  router.add_immediate_route("/v1/equivocations", [&] {
+    return make_json_response(EquivocationList{environment.evidence.list_equivocations()});
+  });
+  add_commit_route(queries, "/v1/finality", [&]() -> QueryResult {
+    if (!environment.certificate) return make_refusal(ErrorCode::not_found, "no block has committed yet");
     return make_response_at(environment.get_committed_height(), FinalityProof{{}, *environment.certificate});
   });
   router.add_immediate_route("/v1/pipeline", [&] {
     const MonotonicTime now = read_monotonic_time();
-    return make_json_response(PipelineView{describe_status(environment, monitor),
-                                           monitor.list_blocks(environment.consensus), monitor.list_peers(now),
-                                           metrics.summarize_latency(now), monitor.sum_rates(now),
-                                           monitor.list_view_changes(), monitor.list_discarded_blocks()});
+    return add_gzip_body(make_json_response(
+        PipelineView{describe_status(environment, monitor), monitor.list_blocks(environment.consensus),
+                     monitor.list_peers(environment, now), metrics.summarize_latency(now), monitor.sum_rates(now),
+                     monitor.list_view_changes(), monitor.list_discarded_blocks()}));
   });
 }
 
-void add_health_routes(Router& router, const Environment& environment, const RequestSubmitter& submitter) {
+void add_health_routes(Router& router, Environment& environment, const RequestSubmitter& submitter) {
   router.add_immediate_route("/livez", [&] { return make_health_response(check_liveness(environment, submitter)); });
-  router.add_immediate_route("/readyz", [&] { return make_health_response(check_readiness(environment, submitter)); });
+  router.add_immediate_route("/readyz", [&] {
+    const HealthReport report = check_readiness(environment, submitter);
+    if (report.ok && !environment.is_follower()) environment.refresh_confirmation(read_monotonic_time());
+    return make_health_response(report);
+  });
 }
 
 void add_metrics_route(Router& router, const Environment& environment, const PipelineMonitor& monitor,
                        const RequestSubmitter& submitter) {
   router.add_immediate_route("/metrics", [&] {
     publish_status_metrics(environment, describe_status(environment, monitor), check_readiness(environment, submitter));
-    return HttpResponse{.content_type = "text/plain; version=0.0.4", .body = environment.context.metrics.render_text()};
+    return HttpResponse{.content_type = "text/plain; version=0.0.4",
+                        .body = environment.context.metrics.render_text() +
+                                render_validator_metrics(monitor.list_peers(environment, read_monotonic_time()))};
   });
 }
 

@@ -5,8 +5,6 @@
 namespace furrow::gateway {
 namespace {
 
-// A search reads this many blocks however large they are.
-constexpr std::size_t kMinBlockCount = 8;
 // More than the blocks that can share a range of order ids, and the latest ones that the index lacks.
 constexpr std::size_t kMaxCandidateCount = 1'024;
 
@@ -57,14 +55,12 @@ Result<std::optional<ProvenResults>> BlockSearch::read_previous_block() {
                  .value_or(height);
     cursor_ = height;
     if (height == Height{}) return std::optional<ProvenResults>{};
-    if (budget_.is_exhausted()) {
-      return make_error("the search reached its read limit at height {}; the index may still be incomplete", height);
-    }
+    if (budget_.is_exhausted()) return report_read_limit(height);
     Result<ProvenResults> block = reader_.read_results(height);
     if (!block) return block.error();
     cursor_ = height - 1;
     if (block->header.height == height) {
-      budget_.charge_block(*block, ReadBudget::kQueryBytes / kMinBlockCount);
+      budget_.charge_block(*block, ReadBudget::kMaxBlockCostBytes);
       return std::optional{*std::move(block)};
     }
     // A view change skipped the height.

@@ -16,6 +16,12 @@ class BlockSearch {
   [[nodiscard]] bool skip_gap();
   // Also reads the block at or below the cursor that assigned `order_id`. It replaces the order of an earlier call.
   void include_creation(exchange::OrderId order_id);
+  void exclude_creation() {
+    created_order_id_ = {};
+    max_creation_height_ = {};
+  }
+  void set_keys(std::vector<history_index::Key> keys) { keys_ = std::move(keys); }
+  [[nodiscard]] const ReadBudget& get_budget() const { return budget_; }
   // Every block above it has been returned or has none of the keys.
   [[nodiscard]] Height get_cursor() const { return cursor_; }
 

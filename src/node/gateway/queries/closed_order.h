@@ -18,13 +18,16 @@ struct ClosedOrder {
   exchange::Price price;
   std::optional<exchange::Quantity> filled_quantity;  // Absent if the history does not reach back to the placement.
   exchange::Quantity resting_quantity;                // Always 0. An open order has the same field.
+  // What never filled under this order id. Absent if the history does not show it.
+  std::optional<exchange::Quantity> cancelled_quantity;
   std::optional<exchange::CancelReason> cancel_reason;
   std::optional<exchange::OrderId> next_order_id;
   Height closed_height;
   UnixTimeMs closed_time_ms = 0;
   std::optional<EventProof> proof;  // Of the event that closed the order.
   FURROW_RECORD(ClosedOrder, status, account, order_id, client_order_id, market, side, price, filled_quantity,
-                resting_quantity, cancel_reason, next_order_id, closed_height, closed_time_ms, proof)
+                resting_quantity, cancelled_quantity, cancel_reason, next_order_id, closed_height, closed_time_ms,
+                proof)
 };
 
 // The order has been closed at or below `height`. An error means that this node's history does not show how.

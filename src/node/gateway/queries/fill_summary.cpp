@@ -2,30 +2,30 @@
 
 #include <ranges>
 
-#include "gateway/committed_frames.h"
-#include "gateway/queries/block_search.h"
+#include "gateway/streams/event_filter.h"
 
 namespace furrow::gateway {
 namespace {
 
 // Accounts for an order's filled lots from its latest event to its earliest. A resting order fills at its own price, so
-// only the blocks that placed or replaced it are needed.
+// only the last fill and the creation of each order id with a fill are needed.
 class NotionalTrace {
  public:
-  NotionalTrace(exchange::OrderId order_id, exchange::Quantity filled_quantity)
-      : order_id_{order_id}, filled_lots_{filled_quantity.value}, remaining_lots_{filled_lots_} {}
+  NotionalTrace(const history_index::OrderIds& order, exchange::Quantity filled_quantity)
+      : order_{order},
+        awaited_order_id_{order.order_id},
+        filled_lots_{filled_quantity.value},
+        remaining_lots_{filled_lots_} {}
 
   [[nodiscard]] bool is_complete() const { return remaining_lots_ == 0; }
-  // The order whose creation comes next.
-  [[nodiscard]] exchange::OrderId get_order_id() const { return order_id_; }
+  // The order whose creation comes next. Without one, the next event is the last fill of an order that was replaced.
+  [[nodiscard]] std::optional<exchange::OrderId> get_awaited_order_id() const { return awaited_order_id_; }
 
-  void apply_event(const auto& /*other*/) {}
-  void apply_event(const exchange::OrderPlaced& placed) { apply_creation(placed, {}); }
-  void apply_event(const exchange::OrderReplaced& replaced) {
-    if (replaced.order_id != replaced.old_order_id) apply_creation(replaced, replaced.old_order_id);
-  }
-  void apply_event(const exchange::Fill& fill) {
-    if (fill.taker.order_id == taker_id_) add_lots(fill.price, fill.quantity.value);
+  void apply_events(std::span<const exchange::Event> events) {
+    for (const exchange::Event& event : std::views::reverse(events)) {
+      if (is_complete()) return;
+      std::visit([&](const auto& alternative) { apply_event(alternative); }, event);
+    }
   }
 
   [[nodiscard]] FillSummary make_summary() const {
@@ -38,12 +38,27 @@ class NotionalTrace {
  private:
   using Notional = __uint128_t;
 
+  void apply_event(const auto& /*other*/) {}
+  void apply_event(const exchange::OrderPlaced& placed) { apply_creation(placed); }
+  void apply_event(const exchange::OrderReplaced& replaced) {
+    if (replaced.order_id != replaced.old_order_id) apply_creation(replaced);
+  }
+
+  void apply_event(const exchange::Fill& fill) {
+    const auto is_order = [this](const exchange::FillParty& party) {
+      return party.account.id == order_.account && party.client_order_id == order_.client_order_id &&
+             party.order_id.value != 0;
+    };
+    if (awaited_order_id_ || !(is_order(fill.maker) || is_order(fill.taker))) return;
+    add_lots(fill.price, fill.quantity.value);
+    if (is_order(fill.maker)) awaited_order_id_ = fill.maker.order_id;
+  }
+
   // An order's fills as a taker precede the event that creates it.
-  void apply_creation(const auto& creation, exchange::OrderId previous_order_id) {
-    if (creation.order_id != order_id_) return;
+  void apply_creation(const auto& creation) {
+    if (creation.order_id != awaited_order_id_) return;
     add_lots(creation.price, remaining_lots_ - creation.filled_quantity.value);
-    taker_id_ = order_id_;
-    order_id_ = previous_order_id;
+    awaited_order_id_.reset();
   }
 
   void add_lots(exchange::Price price, std::uint64_t lots) {
@@ -51,8 +66,8 @@ class NotionalTrace {
     remaining_lots_ -= lots;
   }
 
-  exchange::OrderId order_id_;
-  std::optional<exchange::OrderId> taker_id_;
+  history_index::OrderIds order_;
+  std::optional<exchange::OrderId> awaited_order_id_;
   std::uint64_t filled_lots_;
   std::uint64_t remaining_lots_;
   Notional notional_ = 0;
@@ -60,20 +75,21 @@ class NotionalTrace {
 
 }  // namespace
 
-FillSummary read_fill_summary(ResultsReader& reader, exchange::OrderId order_id, exchange::Quantity filled_quantity,
-                              Height height) {
-  NotionalTrace trace{order_id, filled_quantity};
-  BlockSearch search{reader, {}, height};
+FillSummary read_fill_summary(BlockSearch& search, const history_index::OrderIds& order,
+                              exchange::Quantity filled_quantity, std::span<const exchange::Event> later_events) {
+  NotionalTrace trace{order, filled_quantity};
+  trace.apply_events(later_events);
   while (!trace.is_complete()) {
-    search.include_creation(trace.get_order_id());
+    if (const std::optional<exchange::OrderId> order_id = trace.get_awaited_order_id()) {
+      search.set_keys({});
+      search.include_creation(*order_id);
+    } else {
+      search.set_keys({history_index::make_client_order_key(order.account, order.client_order_id)});
+      search.exclude_creation();
+    }
     const auto block = search.read_previous_block();
     if (!block || !*block) return {};
-    std::vector<exchange::Event> events;
-    for_each_event((*block)->results->pages,
-                   [&](const exchange::Event& event, std::uint32_t /*page_index*/) { events.push_back(event); });
-    for (const exchange::Event& event : std::views::reverse(events)) {
-      std::visit([&](const auto& alternative) { trace.apply_event(alternative); }, event);
-    }
+    trace.apply_events(filter_events((*block)->results->pages, {StreamKey::Kind::account, order.account.value}).events);
   }
   return trace.make_summary();
 }

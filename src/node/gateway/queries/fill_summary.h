@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/queries/results_reader.h"
+#include "gateway/queries/block_search.h"
 
 namespace furrow::gateway {
 
@@ -11,8 +11,10 @@ struct FillSummary {
   FURROW_RECORD(FillSummary, filled_notional, average_fill_price)
 };
 
-// The order has `filled_quantity` at `height`. Blocks on the disk.
-[[nodiscard]] FillSummary read_fill_summary(ResultsReader& reader, exchange::OrderId order_id,
-                                            exchange::Quantity filled_quantity, Height height);
+// `search` starts at a height at which `order` has `filled_quantity`, or below the block of `later_events`, which
+// include the order's creation. Blocks on the disk.
+[[nodiscard]] FillSummary read_fill_summary(BlockSearch& search, const history_index::OrderIds& order,
+                                            exchange::Quantity filled_quantity,
+                                            std::span<const exchange::Event> later_events = {});
 
 }  // namespace furrow::gateway

@@ -1,3 +1,4 @@
+#include "gateway/queries/block_requests.h"
 #include "gateway/routes.h"
 
 namespace furrow::gateway {
@@ -5,12 +6,18 @@ namespace {
 
 constexpr std::size_t kMaxResultPagesPerResponse = 1'000;
 
-BOOST_DEFINE_ENUM_CLASS(ResponseFormat, json, binary)
-
 struct RecordParameters {
   Height height;
   ResponseFormat format{};
-  FURROW_RECORD(RecordParameters, height, format)
+  bool or_next = false;
+  FURROW_RECORD(RecordParameters, height, format, or_next)
+};
+
+struct RequestParameters {
+  Height height;
+  RequestId request_id;
+  ResponseFormat format{};
+  FURROW_RECORD(RequestParameters, height, request_id, format)
 };
 
 struct ResultParameters {
@@ -18,7 +25,8 @@ struct ResultParameters {
   ResponseFormat format{};
   std::uint32_t cursor = 0;
   std::uint32_t limit = kMaxResultPagesPerResponse;
-  FURROW_RECORD(ResultParameters, height, format, cursor, limit)
+  bool or_next = false;
+  FURROW_RECORD(ResultParameters, height, format, or_next, cursor, limit)
 };
 
 struct HeightSummary {
@@ -46,49 +54,64 @@ RefusalOr<ExecutionHeader> read_header(const QuerySource& source, Height height)
   return *header;
 }
 
-// Returns an error response unless `height` has a committed block.
-std::optional<HttpResponse> check_block_exists(const QuerySource& source, Height height) {
+// Returns `height` if it has a committed block, or else with `or_next` the next height that has one.
+RefusalOr<Height> find_block_height(const QuerySource& source, Height height, bool or_next) {
+  if (or_next) height = std::max(height, Height{1});
   const RefusalOr<ExecutionHeader> header = read_header(source, height);
-  if (!header) return make_frame_response(header.error());
-  if (header->height == height && height != Height{}) return std::nullopt;
-  return make_error_response(ErrorCode::not_found, fmt::format("height {} has no block", height));
+  if (!header) return header.error();
+  if (header->height == height && height != Height{}) return height;
+  if (!or_next) {
+    return make_refusal(ErrorCode::not_found,
+                        fmt::format("height {} has no block; or_next=true selects the next one", height));
+  }
+  const Result<ProvenResults> next = source.results->read_results(height);
+  if (!next) return report_unavailable(next.error());
+  return next->header.height;
 }
 
 template <typename T>
-HttpResponse make_binary_response(const T& record) {
-  BinaryMessageWriter writer;
-  writer.write_value(record);
-  return {.content_type = "application/octet-stream", .body = writer.take_message()};
-}
-
-template <typename T>
-HttpResponse make_record_response(const Result<T>& record, const RecordParameters& parameters) {
+QueryResult make_record_response(const Result<T>& record, Height height, ResponseFormat format) {
   if (!record) return report_unavailable(record.error());
-  if (parameters.format == ResponseFormat::binary) return make_binary_response(*record);
-  return make_response_at(parameters.height, *record);
+  if (format == ResponseFormat::binary) return make_binary_response(*record);
+  return make_response_at(height, *record);
 }
 
-HttpResponse get_block(const QuerySource& source, const HeightField& parameters) {
+QueryResult get_block(const QuerySource& source, const HeightField& parameters) {
   const RefusalOr<ExecutionHeader> header = read_header(source, parameters.height);
-  if (!header) return make_frame_response(header.error());
+  if (!header) return header.error();
   const auto block_id = header->height == parameters.height ? std::optional{header->block_id} : std::nullopt;
   return make_response_at(parameters.height, HeightSummary{block_id, header->state_hash, *header});
 }
 
-HttpResponse get_block_requests(const QuerySource& source, const RecordParameters& parameters) {
-  if (auto error = check_block_exists(source, parameters.height)) return *error;
-  return make_record_response(source.results->get_history().read_block(parameters.height), parameters);
+QueryResult get_block_requests(const QuerySource& source, const RecordParameters& parameters) {
+  const RefusalOr<Height> height = find_block_height(source, parameters.height, parameters.or_next);
+  if (!height) return height.error();
+  return make_record_response(source.results->get_history().read_block(*height), *height, parameters.format);
 }
 
-HttpResponse get_block_finality(const QuerySource& source, const RecordParameters& parameters) {
-  if (auto error = check_block_exists(source, parameters.height)) return *error;
-  return make_record_response(source.results->get_history().read_finality(parameters.height), parameters);
+QueryResult get_request_body(const QuerySource& source, const RequestParameters& parameters) {
+  const RefusalOr<Height> height = find_block_height(source, parameters.height, false);
+  if (!height) return height.error();
+  Result<FullBlock> block = source.results->get_history().read_block(*height);
+  if (!block) return report_unavailable(block.error());
+  const auto body = BlockRequests{source.chain.get_id(), *std::move(block)}.find_body(parameters.request_id);
+  if (!body)
+    return make_refusal(ErrorCode::not_found,
+                        fmt::format("block {} has no request {}", *height, parameters.request_id));
+  return make_record_response<exchange::RequestBody>(*body, *height, parameters.format);
 }
 
-HttpResponse get_block_results(const QuerySource& source, const ResultParameters& parameters) {
+QueryResult get_block_finality(const QuerySource& source, const RecordParameters& parameters) {
+  const RefusalOr<Height> height = find_block_height(source, parameters.height, parameters.or_next);
+  if (!height) return height.error();
+  return make_record_response(source.results->get_history().read_finality(*height), *height, parameters.format);
+}
+
+QueryResult get_block_results(const QuerySource& source, const ResultParameters& parameters) {
   if (auto error = check_count("limit", parameters.limit, kMaxResultPagesPerResponse)) return *error;
-  if (auto error = check_block_exists(source, parameters.height)) return *error;
-  const Result<ProvenResults> block = source.results->read_results(parameters.height);
+  const RefusalOr<Height> height = find_block_height(source, parameters.height, parameters.or_next);
+  if (!height) return height.error();
+  const Result<ProvenResults> block = source.results->read_results(*height);
   if (!block) return report_unavailable(block.error());
   const ResultPages& pages = block->results->pages;
   if (parameters.format == ResponseFormat::binary) return make_binary_response(pages);
@@ -99,17 +122,17 @@ HttpResponse get_block_results(const QuerySource& source, const ResultParameters
     append_receipts(list.pages.emplace_back(pages.get_page(index)), list.receipts);
   }
   if (end_index < pages.get_page_count()) list.next_cursor = end_index;
-  return make_response_at(parameters.height, list);
+  return make_response_at(*height, list);
 }
 
 }  // namespace
 
-void add_history_routes(Router& router, Environment& environment) {
-  const QueryRoutes routes{router, environment, QueryKind::history};
-  routes.add_route("/v1/blocks/{height}", get_block);
-  routes.add_route("/v1/blocks/{height}/requests", get_block_requests);
-  routes.add_route("/v1/blocks/{height}/results", get_block_results);
-  routes.add_route("/v1/blocks/{height}/finality", get_block_finality);
+void add_history_routes(const QueryRouter& router) {
+  router.add_history_route("/v1/blocks/{height}", get_block);
+  router.add_history_route("/v1/blocks/{height}/requests", get_block_requests);
+  router.add_history_route("/v1/blocks/{height}/requests/{request_id}", get_request_body);
+  router.add_history_route("/v1/blocks/{height}/results", get_block_results);
+  router.add_history_route("/v1/blocks/{height}/finality", get_block_finality);
 }
 
 }  // namespace furrow::gateway

@@ -1,7 +1,7 @@
-#include "gateway/committed_frames.h"
 #include "gateway/queries/block_search.h"
 #include "gateway/routes.h"
 #include "gateway/streams/event_filter.h"
+#include "gateway/transport/compression.h"
 
 namespace furrow::gateway {
 namespace {
@@ -11,22 +11,15 @@ using KeyKind = history_index::Key::Kind;
 constexpr std::size_t kMaxBookDepth = 10'000;
 constexpr std::size_t kMaxEventsPerPage = 1'000;
 
-struct MarketListParameters {
-  bool allow_stalled = false;
-  FURROW_RECORD(MarketListParameters, allow_stalled)
-};
-
 struct MarketParameters {
   exchange::MarketId market;
-  bool allow_stalled = false;
-  FURROW_RECORD(MarketParameters, market, allow_stalled)
+  FURROW_RECORD(MarketParameters, market)
 };
 
 struct BookParameters {
   exchange::MarketId market;
   std::uint32_t depth = 100;
-  bool allow_stalled = false;
-  FURROW_RECORD(BookParameters, market, depth, allow_stalled)
+  FURROW_RECORD(BookParameters, market, depth)
 };
 
 struct EventListParameters {
@@ -35,8 +28,7 @@ struct EventListParameters {
   std::uint32_t limit = 100;
   bool proofs = false;
   bool events = true;
-  bool allow_stalled = false;
-  FURROW_RECORD(EventListParameters, market, cursor, limit, proofs, events, allow_stalled)
+  FURROW_RECORD(EventListParameters, market, cursor, limit, proofs, events)
 };
 
 struct BlockEvents {
@@ -54,59 +46,60 @@ struct EventPage {
   FURROW_RECORD(EventPage, market, blocks, next_cursor)
 };
 
-HttpResponse report_missing_market(const QuerySource& source, exchange::MarketId market) {
+QueryResult report_missing_market(const QuerySource& source, exchange::MarketId market) {
   return source.report_missing(fmt::format("market {}", market));
 }
 
-HttpResponse list_markets(const QuerySource& source, const MarketListParameters& /*parameters*/) {
-  const auto& configs = source.chain.get_genesis().exchange.markets;
+QueryResult list_markets(const QuerySource& source, const NoParameters& /*parameters*/) {
+  const auto& configs = source.get_config().markets;
   std::vector<std::string> markets;
   for (const exchange::MarketInfo& info : source.get_exchange().list_markets()) {
     markets.push_back(json::format_merged(info, configs.at(info.market.value)));
   }
   const std::string height = json::format_record(source.get_height());
-  return {.body = fmt::format(R"({{"height":{},"markets":[{}]}})", height, fmt::join(markets, ","))};
+  return add_gzip_body(
+      {.body = fmt::format(R"({{"height":{},"is_verified":false,"markets":[{}]}})", height, fmt::join(markets, ","))});
 }
 
-HttpResponse get_market(const QuerySource& source, const MarketParameters& parameters) {
-  const auto& configs = source.chain.get_genesis().exchange.markets;
+QueryResult get_market(const QuerySource& source, const MarketParameters& parameters) {
+  const auto& configs = source.get_config().markets;
   const std::size_t index = parameters.market.value;
   if (index >= configs.size()) return report_missing_market(source, parameters.market);
   return source.make_response(source.get_exchange().list_markets().at(index), configs[index]);
 }
 
-HttpResponse get_book(const QuerySource& source, const BookParameters& parameters) {
+QueryResult get_book(const QuerySource& source, const BookParameters& parameters) {
   if (auto error = check_count("depth", parameters.depth, kMaxBookDepth)) return *error;
   const auto book = source.get_exchange().find_book(parameters.market, parameters.depth);
   return book ? source.make_response(*book) : report_missing_market(source, parameters.market);
 }
 
-StreamContent collect_events(const ProvenResults& block, const history_index::Key& key) {
-  StreamContent content;
-  for_each_event(block.results->pages, [&](const exchange::Event& event, std::uint32_t page_index) {
-    if (history_index::find_market_key(event) != key) return;
-    content.events.push_back(event);
-    content.add_page(page_index);
-  });
+// The pages are those of the whole stream, which prove that the block has no further event of `key`.
+StreamContent collect_events(const ProvenResults& block, const history_index::Key& key, StreamKey stream_key) {
+  StreamContent content = filter_events(block.results->pages, stream_key);
+  std::erase_if(content.events,
+                [&](const exchange::Event& event) { return history_index::find_market_key(event) != key; });
   return content;
 }
 
 template <KeyKind Kind>
-HttpResponse list_events(const QuerySource& source, const EventListParameters& parameters) {
+QueryResult list_events(const QuerySource& source, const EventListParameters& parameters) {
   if (auto error = check_count("limit", parameters.limit, kMaxEventsPerPage)) return *error;
-  if (parameters.market >= source.chain.get_genesis().exchange.get_end_market()) {
+  if (parameters.market >= source.get_config().get_end_market()) {
     return report_missing_market(source, parameters.market);
   }
   const Height cursor = parameters.cursor.value_or(source.get_height());
   if (cursor > source.get_height()) return source.report_missing(fmt::format("block for cursor {}", cursor));
   const history_index::Key key{Kind, parameters.market.value};
+  using enum exchange::MarketStreamKind;
+  const StreamKey stream_key = get_market_stream_key(Kind == KeyKind::trade ? trades : prices, parameters.market);
   BlockSearch search{*source.results, {key}, cursor};
   EventPage page{parameters.market};
   for (std::size_t event_count = 0; event_count < parameters.limit;) {
     const auto block = search.read_previous_block();
     if (!block && search.get_cursor() == cursor) return report_unavailable(block.error());
     if (!block || !*block) break;
-    StreamContent content = collect_events(**block, key);
+    StreamContent content = collect_events(**block, key, stream_key);
     if (content.is_empty()) continue;
     event_count += content.events.size();
     page.blocks.push_back({(*block)->header.height, (*block)->header.time_ms});
@@ -119,14 +112,13 @@ HttpResponse list_events(const QuerySource& source, const EventListParameters& p
 
 }  // namespace
 
-void add_market_routes(Router& router, Environment& environment) {
-  const QueryRoutes routes{router, environment, QueryKind::current_state};
-  routes.add_route("/v1/markets", list_markets);
-  routes.add_route("/v1/markets/{market}", get_market);
-  routes.add_route("/v1/markets/{market}/book", get_book);
-  routes.add_route("/v1/markets/{market}/trades", list_events<KeyKind::trade>);
-  routes.add_route("/v1/markets/{market}/mark-prices", list_events<KeyKind::mark_price>);
-  routes.add_route("/v1/markets/{market}/funding", list_events<KeyKind::funding>);
+void add_market_routes(const QueryRouter& router) {
+  router.add_state_route("/v1/markets", list_markets);
+  router.add_state_route("/v1/markets/{market}", get_market);
+  router.add_state_route("/v1/markets/{market}/book", get_book);
+  router.add_state_route("/v1/markets/{market}/trades", list_events<KeyKind::trade>);
+  router.add_state_route("/v1/markets/{market}/mark-prices", list_events<KeyKind::mark_price>);
+  router.add_state_route("/v1/markets/{market}/funding", list_events<KeyKind::funding>);
 }
 
 }  // namespace furrow::gateway

@@ -1,47 +1,57 @@
 #pragma once
 
-#include <deque>
+#include <list>
 
-#include "common/deadline.h"
-#include "gateway/transport/share.h"
+#include "gateway/environment.h"
 
 namespace furrow::gateway {
 
-// Keeps a query from reading a state that is older than a result which this node has already reported from a peer's
-// proof. For the I/O thread only.
+// Which events that have committed on other nodes a state must include.
+enum class Freshness : std::uint8_t {
+  any,
+  recent,  // Those from before the last Environment::get_max_lag().
+  latest   // Those from before the query.
+};
+
+struct StateRequirement {
+  Height min_height;
+  Freshness freshness{};
+  // The client checks itself whether the chain has halted. If it seems so here, HeightPoller::Rule::stalled suffices.
+  bool allow_stalled = false;
+};
+
+// Holds each query until the state meets its requirement and includes every result that this node has reported from a
+// peer's proof. For the I/O thread only.
 class QueryBarrier {
  public:
+  // Of the wait for a height.
   static constexpr Duration kTimeout = std::chrono::seconds{1};
-  using Continuation = std::function<void(bool has_timed_out)>;
+  // `refusal` is why the state does not meet the requirement.
+  using Continuation = std::function<void(std::optional<ErrorCode> refusal)>;
+
+  explicit QueryBarrier(Environment& environment) : environment_{environment} {}
 
   void record_reported_height(Height height) { reported_height_ = std::max(reported_height_, height); }
-  [[nodiscard]] Height get_reported_height() const { return reported_height_; }
-
-  // advance() calls `resume` once the state has the present reported height. It counts as Resource::queued_jobs.
-  void add_query(const SharePointer& share, Continuation resume, MonotonicTime now) {
-    queries_.push_back({reported_height_, now + kTimeout, {share, Resource::queued_jobs, 1}, std::move(resume)});
-  }
-
-  void advance(Height state_height, NextDeadline& deadline) {
-    while (!queries_.empty() &&
-           (queries_.front().height <= state_height || deadline.poll_timer(queries_.front().deadline))) {
-      queries_.front().resume(queries_.front().height > state_height);
-      queries_.pop_front();
-    }
-    // No query that is added before the next call times out earlier.
-    if (reported_height_ > state_height) deadline.schedule_wakeup(deadline.get_now() + kTimeout);
-  }
+  // Calls `resume`, possibly before it returns. A query that waits counts as Resource::queued_jobs.
+  void wait_for_state(const SharePointer& share, StateRequirement requirement, Continuation resume);
+  void advance(NextDeadline& deadline);
 
  private:
   struct Query {
-    Height height;
+    Height min_height;
     MonotonicTime deadline;
     Reservation reservation;
     Continuation resume;
   };
 
+  [[nodiscard]] HeightPoller::Rule select_rule(const StateRequirement& requirement) const;
+  [[nodiscard]] bool needs_poll(Freshness freshness, HeightPoller::Rule rule);
+  void wait_for_height(const SharePointer& share, Height min_height, Continuation resume);
+
+  Environment& environment_;
   Height reported_height_;
-  std::deque<Query> queries_;
+  Height examined_height_;  // Each of queries_ needs a later state.
+  std::list<Query> queries_;
 };
 
 }  // namespace furrow::gateway

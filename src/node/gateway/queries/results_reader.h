@@ -14,6 +14,10 @@ class ReadBudget {
   static constexpr std::size_t kSliceBytes = 2 * kMebibyte;
   // For a query that must be answered in one turn.
   static constexpr std::size_t kQueryBytes = 16 * kMebibyte;
+  // Such a query reads eight blocks however large they are.
+  static constexpr std::size_t kMaxBlockCostBytes = kQueryBytes / 8;
+  // A page of an account's history takes no further row after this.
+  static constexpr std::size_t kPageBytes = kMebibyte;
 
   explicit ReadBudget(std::size_t limit_bytes = kSliceBytes) : limit_bytes_{limit_bytes} {}
 
@@ -24,6 +28,7 @@ class ReadBudget {
     charge_bytes(std::min(max_bytes,
                           kReadOverheadBytes + block.results->pages.bytes.size() + (block.decoded_archive_bytes / 2)));
   }
+  [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] bool is_exhausted() const { return used_bytes_ >= limit_bytes_; }
 
  private:
@@ -31,6 +36,10 @@ class ReadBudget {
   std::size_t limit_bytes_;
   std::size_t used_bytes_ = 0;
 };
+
+[[nodiscard]] inline Error report_read_limit(Height height) {
+  return make_error("the search reached its read limit at height {}; the index may still be incomplete", height);
+}
 
 // The committed history, with the latest blocks in memory: the index reads each of them, and after a validator fails,
 // its clients all ask the others for them. Thread-safe.
@@ -76,6 +85,11 @@ class ResultsReader {
   [[nodiscard]] const history_index::Index& get_index() const { return index_; }
   // As CommittedHistory::read_results.
   [[nodiscard]] Result<ProvenResults> read_results(Height height);
+  // A height up to that of `committed` above which no block of that chain is earlier than `time_ms`.
+  [[nodiscard]] Height find_height_before(UnixTimeMs time_ms, const ExecutionHeader& committed) const {
+    if (time_ms > committed.time_ms) return committed.height;
+    return std::min(committed.height, history_.find_heights_at_time(time_ms).last);
+  }
 
  private:
   static constexpr std::size_t kCapacityBytes = 32 * kMebibyte;

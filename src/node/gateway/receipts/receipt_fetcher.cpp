@@ -1,6 +1,7 @@
 #include "gateway/receipts/receipt_fetcher.h"
 
 #include "common/log.h"
+#include "protocol/epoch_history.h"
 
 namespace furrow::gateway {
 namespace {
@@ -34,6 +35,7 @@ void append_ids(std::span<const RequestId> request_ids, ReceiptRequest& request)
 ReceiptFetcher::ReceiptFetcher(const ComponentContext& context, std::function<bool(const RequestId&)> is_awaited)
     : context_{context},
       is_awaited_{std::move(is_awaited)},
+      epochs_{std::make_shared<const EpochHistory>(context.chain)},
       links_{context.chain},
       generator_{derive_secret(context.random_seed, "receipt peers")},
       peers_(context.chain.get_validator_count()),
@@ -61,8 +63,8 @@ std::optional<ExecutionHeader> ReceiptFetcher::verify_response(PeerIndex peer, c
   }
   const Result<ExecutionHeader> header = verify_proofs(response);
   if (!header) {
-    log_message(LogLevel::warning, "{} sent an invalid receipt: {}", context_.chain.get_genesis().validators[peer].name,
-                header.error().message);
+    log_message(LogLevel::warning, "{} sent an invalid receipt: {}",
+                epochs_->get_latest_chain().get_genesis().validators[peer].name, header.error().message);
     invalid_response_count_.add();
     suspend_peer(peer, now + kInvalidProofSuspension);
     return std::nullopt;
@@ -114,7 +116,7 @@ Result<ExecutionHeader> ReceiptFetcher::verify_proofs(const ReceiptResponse& res
   }
   for (const PageProof& page : response.pages) FURROW_RETURN_IF_ERROR(verify_page(*header, page));
   if (response.certificate != verified_certificate_) {
-    FURROW_RETURN_IF_ERROR(verify_certificate(context_.chain, context_.verifier, response.certificate));
+    FURROW_RETURN_IF_ERROR(epochs_->verify_commit_certificate(context_.verifier, response.certificate));
     verified_certificate_ = response.certificate;
   }
   return header;
@@ -122,6 +124,12 @@ Result<ExecutionHeader> ReceiptFetcher::verify_proofs(const ReceiptResponse& res
 
 void ReceiptFetcher::handle_refusal(PeerIndex peer, MonotonicTime now) {
   if (context_.chain.is_validator(peer)) suspend_peer(peer, now + kRefusalSuspension);
+}
+
+// A peer that was ahead may have been suspended for a valid certificate.
+void ReceiptFetcher::start_epoch(SharedEpochs epochs) {
+  epochs_ = std::move(epochs);
+  for (Peer& peer : peers_) peer.suspension_end_time = MonotonicTime::min();
 }
 
 // A peer forgets what it was asked over an earlier link.

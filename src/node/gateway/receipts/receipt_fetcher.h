@@ -26,6 +26,7 @@ class ReceiptFetcher {
   [[nodiscard]] std::optional<ExecutionHeader> verify_response(PeerIndex peer, const ReceiptResponse& response,
                                                                MonotonicTime now);
   void handle_refusal(PeerIndex peer, MonotonicTime now);
+  void start_epoch(SharedEpochs epochs);
   void handle_link_change(LinkChanged change);
   void handle_round_trips(RoundTripsMeasured measurement) { links_.apply_measurement(std::move(measurement)); }
   [[nodiscard]] Duration get_median_round_trip() const { return links_.get_median_round_trip(); }
@@ -71,6 +72,7 @@ class ReceiptFetcher {
 
   const ComponentContext context_;
   std::function<bool(const RequestId&)> is_awaited_;
+  SharedEpochs epochs_;
   LinkTable links_;
   std::mt19937_64 generator_;
   std::vector<Peer> peers_;

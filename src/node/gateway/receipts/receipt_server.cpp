@@ -73,8 +73,10 @@ bool ReceiptServer::try_charge_bytes(Peer& peer, std::size_t size_bytes, Monoton
 void ReceiptServer::handle_request(PeerIndex peer, const ReceiptRequest& request, Instant now) {
   Peer& requester = get_peer(peer);
   const std::size_t id_count = request.request_ids.size();
-  if (environment_.needs_receipts_from_peers(now.monotonic) ||
-      requester.share->get_usage(Resource::tracked_requests) + id_count > kMaxWatchedCountPerPeer ||
+  // A follower always fetches receipts, but its own followers have no better source unless it is syncing.
+  const bool is_behind =
+      environment_.is_follower() ? environment_.sync.is_syncing : environment_.needs_receipts_from_peers(now.monotonic);
+  if (is_behind || requester.share->get_usage(Resource::tracked_requests) + id_count > kMaxWatchedCountPerPeer ||
       !try_charge_bytes(requester, id_count * kRequestIdCostBytes, now.monotonic)) {
     return environment_.context.outbox.send_to_peer(peer, ReceiptRefusal{});
   }
@@ -85,12 +87,6 @@ void ReceiptServer::handle_request(PeerIndex peer, const ReceiptRequest& request
   std::erase_if(replies.lookups, [](const DecidedRequest& decided) { return !decided.height; });
   if (replies.lookups.empty() || !requester.lookups.take_tokens(1, now.monotonic)) return;
   lookups_.start_lookups(requester.client, std::move(replies.lookups));
-}
-
-void ReceiptServer::handle_height_request(PeerIndex peer, HeightRequest request) const {
-  HeightResponse response{request.poll_id};
-  if (!environment_.get_state_refusal(true)) response.committed_height = environment_.lag.get_chain_height();
-  environment_.context.outbox.send_to_peer(peer, response);
 }
 
 void ReceiptServer::handle_link_change(LinkChanged change) {

@@ -16,7 +16,6 @@ class ReceiptServer {
   ReceiptServer(const Environment& environment, RequestTracker& tracker, LookupScheduler& lookups);
 
   void handle_request(PeerIndex peer, const ReceiptRequest& request, Instant now);
-  void handle_height_request(PeerIndex peer, HeightRequest request) const;
   void handle_link_change(LinkChanged change);
 
  private:

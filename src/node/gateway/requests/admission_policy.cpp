@@ -20,7 +20,7 @@ bool has_open_target(const exchange::ExchangeReader& exchange, exchange::Account
     const auto order = exchange.find_order(by_order_id->order_id);
     return order && order->account == account;
   }
-  return !exchange.list_open_orders(account, {}, 1).orders.empty();
+  return exchange.has_open_orders(account);
 }
 
 // Whether the connection and its address each have only a few of the tracked requests, or a small share of them.
@@ -61,9 +61,9 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::admit_requ
   remove_expired_entries(now.monotonic);
   const exchange::RequestAdmission verdict = check_account(submission.body, now.unix_ms);
   const bool is_stale = environment_.is_state_stale(now);
-  if (verdict.refusal && !is_stale) {
+  if (std::optional<RefusedFrame> refusal = find_state_refusal(submission.body, verdict); refusal && !is_stale) {
     if (environment_.get_committed_height() < submission.chain_height) return std::optional<Admission>{};
-    return describe_refusal(verdict);
+    return *std::move(refusal);
   }
 
   Share& share = *submission.client->get_share();
@@ -94,6 +94,27 @@ std::optional<ErrorCode> AdmissionPolicy::check_node_and_expiry(const Submission
   return submission.is_signature_valid ? std::nullopt : std::optional{ErrorCode::overloaded};
 }
 
+std::optional<RefusedFrame> AdmissionPolicy::find_state_refusal(const exchange::RequestBody& body,
+                                                                const exchange::RequestAdmission& verdict) const {
+  // The leader chooses the next block's time, so only an earlier block's is a lower bound of that.
+  const ExecutionHeader& header = environment_.state->get_header();
+  const UnixTimeMs max_expiry_ms = header.time_ms + environment_.get_genesis().max_request_lifetime_ms;
+  if (header.height != Height{} && body.expiry_ms > max_expiry_ms) {
+    RefusedFrame refusal = make_refusal(
+        ErrorCode::expiry_too_late,
+        fmt::format("expiry_ms is {}; expected at most {}, the latest block's time plus max_request_lifetime_ms",
+                    body.expiry_ms, max_expiry_ms));
+    refusal.retry_after_ms = static_cast<std::uint32_t>(body.expiry_ms - max_expiry_ms);
+    return refusal;
+  }
+  if (verdict.is_superseded) return make_refusal(ErrorCode::superseded);
+  if (verdict.is_session_table_full) {
+    return make_refusal(ErrorCode::overloaded,
+                        "the chain has max_sessions sessions; use an existing session or a request without one");
+  }
+  return verdict.refusal ? std::optional{describe_refusal(verdict)} : std::nullopt;
+}
+
 exchange::RequestAdmission AdmissionPolicy::check_account(const exchange::RequestBody& body, UnixTimeMs now_ms) const {
   const auto check_request = [&](std::size_t pending_cost) {
     return environment_.state->get_exchange().check_request(
@@ -122,7 +143,7 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::charge_sen
   const PublicKey& key = verdict.account ? exchange::get_account_key(body) : body.signer;
   SenderLoad& load = loads_.try_emplace(key, SenderLoad{{rate, rate}}).first->second;
   load.last_request_time = now;
-  const RequestPriority max_priority = get_max_priority(environment_.get_genesis().exchange, body);
+  const RequestPriority max_priority = get_max_priority(environment_.get_exchange_config(), body);
   const bool is_cancel_only = max_priority == RequestPriority::cancel;
   if (!load.requests.take_tokens(1, now) && !(is_cancel_only && load.extra_cancel_requests.take_tokens(1, now))) {
     return make_refusal(ErrorCode::rate_limited);
@@ -152,7 +173,7 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::charge_sen
 
 bool AdmissionPolicy::try_prioritize_cancel(const Submission& submission, exchange::AccountId account, SenderLoad& load,
                                             MonotonicTime now) const {
-  const std::vector<exchange::Action>& cancels = submission.body.actions;
+  const std::span<const exchange::Action> cancels = exchange::get_payload_actions(submission.body);
   const auto is_effective = [&](const exchange::Action& cancel) {
     return has_open_target(environment_.state->get_exchange(), account, cancel);
   };

@@ -77,6 +77,9 @@ class AdmissionPolicy {
   // budget that shrinks then leaves each reservation's share as it was.
   [[nodiscard]] std::size_t scale_optimistic_bytes(std::size_t size_bytes) const;
   [[nodiscard]] std::optional<ErrorCode> check_node_and_expiry(const Submission& submission, Instant now) const;
+  // The refusals that only a current state justifies.
+  [[nodiscard]] std::optional<RefusedFrame> find_state_refusal(const exchange::RequestBody& body,
+                                                               const exchange::RequestAdmission& verdict) const;
   [[nodiscard]] exchange::RequestAdmission check_account(const exchange::RequestBody& body, UnixTimeMs now_ms) const;
   [[nodiscard]] RefusalOr<std::optional<Admission>> charge_sender(const Submission& submission,
                                                                   const exchange::RequestAdmission& verdict,

@@ -22,11 +22,13 @@ struct RequestParameters {
   FURROW_RECORD(RequestParameters, request_id, wait)
 };
 
-// Answers an HTTP request with the first status of one request, or with its final status if `should_wait` is true.
+using StatusHandler = std::function<void(const ServerFrame&)>;
+
+// Passes on the first status of one request, or its final status if `should_wait` is true.
 class HttpClient final : public Client {
  public:
   static SharedClient create_client(boost::asio::io_context& context, SharePointer share, const RequestId& request_id,
-                                    bool should_wait, Responder respond) {
+                                    bool should_wait, StatusHandler respond) {
     const auto client =
         std::make_shared<HttpClient>(context, std::move(share), request_id, should_wait, std::move(respond));
     client->timer_.async_wait([client](boost::system::error_code) { client->send_latest_status(); });
@@ -34,7 +36,7 @@ class HttpClient final : public Client {
   }
 
   HttpClient(boost::asio::io_context& context, SharePointer share, const RequestId& request_id, bool should_wait,
-             Responder respond)
+             StatusHandler respond)
       : Client{std::move(share)},
         timer_{context, kMaxWaitTime},
         latest_status_{UnknownFrame{{request_id}}},
@@ -65,13 +67,13 @@ class HttpClient final : public Client {
   void send_latest_status() {
     if (!is_open()) return;
     timer_.cancel();
-    std::exchange(respond_, nullptr)(make_frame_response(std::exchange(latest_status_, {})));
+    std::exchange(respond_, nullptr)(std::exchange(latest_status_, {}));
   }
 
   boost::asio::steady_timer timer_;
   ServerFrame latest_status_;
   bool should_wait_;
-  Responder respond_;
+  StatusHandler respond_;
 };
 
 Result<Bytes> parse_body(std::string_view body) {
@@ -80,9 +82,39 @@ Result<Bytes> parse_body(std::string_view body) {
   return parse_signed_request(*value);
 }
 
-void submit_body(Environment& environment, RequestSubmitter& submitter, SubmitParameters parameters,
+void submit_once(Environment& environment, RequestSubmitter& submitter, const SharePointer& share,
+                 Submission submission, bool should_wait, StatusHandler handle_status) {
+  submission.client = HttpClient::create_client(environment.scheduler.get_context(), share, submission.request.id,
+                                                should_wait, std::move(handle_status));
+  submitter.submit_parsed_requests({std::move(submission)}, read_clocks());
+}
+
+// The account or the key can be in a block that only other nodes have committed so far, so `unknown_account` is
+// reported only from the latest state.
+void submit_with_retry(const QueryRouter& router, RequestSubmitter& submitter, const SharePointer& share,
+                       const Submission& submission, bool should_wait, const Responder& respond) {
+  const auto send_status = [=](const ServerFrame& status) {
+    respond(make_frame_response(status, router.environment.get_committed_height()));
+  };
+  submit_once(router.environment, submitter, share, submission, should_wait,
+              [=, &submitter](const ServerFrame& status) {
+                const auto* const refusal = std::get_if<RefusedFrame>(&status);
+                if (refusal == nullptr || refusal->code != ErrorCode::unknown_account) return send_status(status);
+                router.barrier.wait_for_state(
+                    share, {.freshness = Freshness::latest}, [=, &submitter](std::optional<ErrorCode> code) {
+                      if (!code)
+                        return submit_once(router.environment, submitter, share, submission, should_wait, send_status);
+                      RefusedFrame temporary = make_refusal(*code);
+                      temporary.request_ids = {submission.request.id};
+                      send_status(temporary);
+                    });
+              });
+}
+
+void submit_body(const QueryRouter& router, RequestSubmitter& submitter, SubmitParameters parameters,
                  const HttpRequest& request, const Responder& respond) {
-  auto submit_request = [&environment, &submitter, parameters, share = request.share, size_bytes = request.body.size(),
+  Environment& environment = router.environment;
+  auto submit_request = [router, &submitter, parameters, share = request.share, size_bytes = request.body.size(),
                          respond](Result<Bytes> encoded) {
     RefusalOr<Submission> submission = encoded ? submitter.parse_request(std::move(*encoded))
                                                : make_refusal(ErrorCode::malformed, encoded.error().message);
@@ -90,9 +122,7 @@ void submit_body(Environment& environment, RequestSubmitter& submitter, SubmitPa
       share->charge_invalid_input(size_bytes, read_monotonic_time());
       return respond(make_frame_response(submission.error()));
     }
-    submission->client = HttpClient::create_client(environment.scheduler.get_context(), share, submission->request.id,
-                                                   parameters.wait, respond);
-    submitter.submit_parsed_requests({std::move(*submission)}, read_clocks());
+    submit_with_retry(router, submitter, share, *submission, parameters.wait, respond);
   };
   if (request.body.size() <= kMaxInlineJsonBytes) return submit_request(parse_body(request.body));
   // The job outlives a connection that is closed for its input.
@@ -108,27 +138,41 @@ void submit_body(Environment& environment, RequestSubmitter& submitter, SubmitPa
                                std::move(submit_request));
 }
 
-void report_request(Environment& environment, RequestTracker& tracker, RequestParameters parameters,
-                    const HttpRequest& request, Responder respond) {
+void report_request(const QueryRouter& router, RequestTracker& tracker, const SharePointer& share,
+                    const RequestParameters& parameters, const Responder& respond) {
+  const Environment& environment = router.environment;
   const RequestId& request_id = parameters.request_id;
   // The rest of the log can hold the request, so `unknown` would be premature.
   if (!environment.is_open() || (environment.is_replaying() && !parameters.wait)) {
-    return respond(make_error_response(ErrorCode::recovering));
+    return respond(router.make_response(make_refusal(ErrorCode::recovering)));
   }
-  const SharedClient client = HttpClient::create_client(environment.scheduler.get_context(), request.share, request_id,
-                                                        parameters.wait, std::move(respond));
-  if (parameters.wait) return tracker.watch_requests(client, {&request_id, 1}, request.time.unix_ms);
-  tracker.report_status(client, request_id, request.time.unix_ms);
+  const SharedClient client = HttpClient::create_client(
+      environment.scheduler.get_context(), share, request_id, parameters.wait,
+      [=, &tracker](const ServerFrame& status) {
+        if (!parameters.wait || !std::holds_alternative<UnknownFrame>(status))
+          return respond(make_frame_response(status, router.environment.get_committed_height()));
+        // Only the present status is confirmed by a poll. A client must not re-enter the tracker.
+        boost::asio::post(router.environment.scheduler.get_context(),
+                          [=, &tracker] { report_request(router, tracker, share, {parameters.request_id}, respond); });
+      });
+  if (parameters.wait) return tracker.watch_requests(client, {&request_id, 1}, read_unix_time_ms());
+  tracker.report_status(client, request_id, read_unix_time_ms());
 }
 
 }  // namespace
 
-void add_request_routes(Router& router, Environment& environment, RequestSubmitter& submitter,
-                        RequestTracker& tracker) {
-  router.add_route<SubmitParameters>("POST", "/v1/requests",
-                                     std::bind_front(submit_body, std::ref(environment), std::ref(submitter)));
-  router.add_route<RequestParameters>("GET", "/v1/requests/{request_id}",
-                                      std::bind_front(report_request, std::ref(environment), std::ref(tracker)));
+void add_request_routes(const QueryRouter& router, RequestSubmitter& submitter, RequestTracker& tracker) {
+  router.router.add_route<SubmitParameters>("POST", "/v1/requests",
+                                            std::bind_front(submit_body, router, std::ref(submitter)));
+  router.add_route<RequestParameters>(
+      "/v1/requests/{request_id}", [router, &tracker](const RequestParameters& parameters, const QueryOptions& options,
+                                                      const HttpRequest& request, const Responder& respond) {
+        router.wait_for_options(request.share, options, std::nullopt,
+                                [=, &tracker, share = request.share](std::optional<ErrorCode> refusal) {
+                                  if (refusal) return respond(router.make_response(make_refusal(*refusal)));
+                                  report_request(router, tracker, share, parameters, respond);
+                                });
+      });
 }
 
 }  // namespace furrow::gateway

@@ -127,8 +127,7 @@ RefusalOr<std::optional<SubmitRequests::Entry>> RequestSubmitter::admit_new_requ
                                                .is_optimistic = admission->is_optimistic,
                                                .is_from_small_client = admission->is_from_small_client,
                                                .address_hash = submission.client->get_share()->get_address_hash(),
-                                               .funded_action_count = admission->funded_action_count,
-                                               .connection_id = submission.client->get_share()->get_connection_id()}};
+                                               .funded_action_count = admission->funded_action_count}};
   }
   if (!try_defer_submission(submission)) return make_refusal(ErrorCode::overloaded);
   return std::optional<SubmitRequests::Entry>{};

@@ -7,7 +7,6 @@
 #include "common/deadline.h"
 #include "gateway/committed_frames.h"
 #include "gateway/pending_blocks.h"
-#include "gateway/receipts/height_poller.h"
 #include "gateway/requests/admission_policy.h"
 #include "gateway/requests/proven_requests.h"
 #include "gateway/requests/replies.h"
@@ -22,7 +21,7 @@ namespace furrow::gateway {
 // that is tracked only for a delayed answer is exempt, so the history is searched at its expiry.
 class RequestTracker {
  public:
-  RequestTracker(const Environment& environment, PendingBlocks& pending_blocks, AdmissionPolicy& policy,
+  RequestTracker(Environment& environment, PendingBlocks& pending_blocks, AdmissionPolicy& policy,
                  LookupScheduler& lookups, RequestMetrics& metrics);
 
   // Reports the final status when it is known.
@@ -44,7 +43,6 @@ class RequestTracker {
   void answer_unless_committed(const SharedClient& client, const RequestId& request_id,
                                std::optional<RefusedFrame> refusal, ClientReplies& replies);
   void send_delayed_answers(NextDeadline& deadline);
-  [[nodiscard]] HeightPoller& get_height_poller() { return height_poller_; }
 
   void handle_shadow_block(const ShadowExecuted& block, MonotonicTime now);
   void handle_committed_block(const ProvenResults& block, MonotonicTime now);
@@ -117,6 +115,7 @@ class RequestTracker {
   [[nodiscard]] bool can_delay_answer(const SharedClient& client, const RequestId& request_id) const;
   [[nodiscard]] Duration get_answer_delay() const;
   void delay_answer(DelayedAnswer answer, bool should_fetch);
+  void release_after_poll(DelayedAnswer answer);
   // Returns null if a final status has replaced `answer`.
   [[nodiscard]] Waiter* find_waiter(const DelayedAnswer& answer);
   void release_answer(DelayedAnswer answer, MonotonicTime now, Replies& replies);
@@ -135,7 +134,7 @@ class RequestTracker {
   // `height` is absent if the request is not known to have executed.
   void finish_request(Requests::iterator tracked, std::optional<Height> height, MonotonicTime now);
 
-  const Environment& environment_;
+  Environment& environment_;
   PendingBlocks& pending_blocks_;
   AdmissionPolicy& policy_;
   LookupScheduler& lookups_;
@@ -146,8 +145,6 @@ class RequestTracker {
   ProvenRequests proven_requests_;
   std::deque<DelayedAnswer> delayed_refusals_;
   std::deque<DelayedAnswer> delayed_answers_;  // Each joins a poll at its `send_time`.
-  HeightPoller height_poller_{environment_};
-  std::map<std::uint64_t, std::vector<DelayedAnswer>> answers_by_poll_id_;
   bool is_fetching_ = false;
   std::vector<RequestId> ids_to_fetch_;
 };

@@ -29,18 +29,17 @@ void route_event(const exchange::Event& event, std::uint32_t page_index, const S
     }
   });
   if (const auto* fill = std::get_if<exchange::Fill>(&event)) {
-    add_event({Kind::market_trades, fill->market.value});
-    add_event({Kind::all_trades});
     add_event({Kind::account_fills, fill->maker.account.id.value});
     add_event({Kind::account_fills, fill->taker.account.id.value});
   }
-  const auto add_price_event = [&](exchange::MarketId market) {
-    add_event({Kind::market_prices, market.value});
-    add_event({Kind::all_prices});
-  };
-  if (const auto* mark = std::get_if<exchange::MarkPriceUpdated>(&event)) add_price_event(mark->market);
-  if (const auto* funding = std::get_if<exchange::FundingApplied>(&event)) add_price_event(funding->market);
-  if (const auto* change = std::get_if<exchange::MarketStatusChanged>(&event)) add_price_event(change->market);
+  if (const auto stream = exchange::find_market_stream(event)) {
+    add_event(get_market_stream_key(stream->kind, stream->market));
+    add_event(get_market_stream_key(stream->kind, std::nullopt));
+  }
+  if (std::holds_alternative<exchange::WithdrawalRecorded>(event)) add_event({Kind::withdrawals});
+  // Its page proves that the stream's content is complete.
+  if (const auto* advanced = std::get_if<exchange::MarketStreamAdvanced>(&event))
+    select_content(get_market_stream_key(advanced->kind, advanced->market));
 }
 
 }  // namespace
@@ -58,18 +57,27 @@ std::vector<BookChange> sum_by_level(std::vector<BookChange> changes) {
   return sums;
 }
 
+StreamKey get_market_stream_key(exchange::MarketStreamKind kind, std::optional<exchange::MarketId> market) {
+  const bool is_trades = kind == exchange::MarketStreamKind::trades;
+  if (!market) return {is_trades ? Kind::all_trades : Kind::all_prices};
+  return {is_trades ? Kind::market_trades : Kind::market_prices, market->value};
+}
+
 StreamKey resolve_stream(const Stream& stream, const exchange::ExchangeReader& exchange) {
-  const auto select_key = [](const auto& id, Kind present_kind, Kind absent_kind) {
-    return id ? StreamKey{present_kind, id->value} : StreamKey{absent_kind};
-  };
+  using exchange::MarketStreamKind;
   return std::visit(
       Overloaded{
           [&](const AccountStream& account) {
-            return select_key(exchange.find_account_id(account.key), Kind::account, Kind::missing_account);
+            const std::optional<exchange::AccountId> id = exchange.find_account_id(account.key);
+            return id ? StreamKey{Kind::account, id->value} : StreamKey{Kind::missing_account};
           },
           [](const BookStream& book) { return StreamKey{Kind::book, book.market.value}; },
-          [&](const TradeStream& trades) { return select_key(trades.market, Kind::market_trades, Kind::all_trades); },
-          [&](const PriceStream& prices) { return select_key(prices.market, Kind::market_prices, Kind::all_prices); }},
+          [](const TradeStream& trades) { return get_market_stream_key(MarketStreamKind::trades, trades.market); },
+          [](const PriceStream& prices) { return get_market_stream_key(MarketStreamKind::prices, prices.market); },
+          [](const BlockStream& /*blocks*/) { return StreamKey{Kind::blocks}; },
+          [](const WithdrawalStream& /*withdrawals*/) { return StreamKey{Kind::withdrawals}; },
+          [](const CandleStream& /*candles*/) { return StreamKey{Kind::state}; },
+          [](const StateStream& /*state*/) { return StreamKey{Kind::state}; }},
       stream);
 }
 
@@ -94,6 +102,7 @@ StreamContents filter_events(const ResultPages& pages, const StreamKeySet& keys)
   });
   for (auto& [key, content] : contents) content.book_changes = sum_by_level(std::move(content.book_changes));
   std::erase_if(contents, [](const auto& entry) { return entry.second.is_empty(); });
+  if (keys.contains({Kind::blocks})) contents.try_emplace({Kind::blocks});
   return contents;
 }
 

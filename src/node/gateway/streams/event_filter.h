@@ -18,17 +18,22 @@ struct StreamKey {
     market_trades,
     all_trades,
     market_prices,
-    all_prices
+    all_prices,
+    withdrawals,
+    blocks,  // Every block has content for it, which is empty because a frame reads the pages itself.
+    state    // A state or candle stream. It has no events.
   };
   Kind kind{};
   std::uint32_t id = 0;  // An AccountId, a MarketId, or 0.
 
   auto operator<=>(const StreamKey&) const = default;
   friend std::size_t hash_value(const StreamKey& key) {
-    return std::size_t{key.id} << 3U | static_cast<std::size_t>(key.kind);
+    return std::size_t{key.id} << 4U | static_cast<std::size_t>(key.kind);
   }
 };
 
+[[nodiscard]] StreamKey get_market_stream_key(exchange::MarketStreamKind kind,
+                                              std::optional<exchange::MarketId> market);
 // An account that does not exist in `exchange` gives Kind::missing_account, which has no content.
 [[nodiscard]] StreamKey resolve_stream(const Stream& stream, const exchange::ExchangeReader& exchange);
 

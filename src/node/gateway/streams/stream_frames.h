@@ -46,7 +46,7 @@ class StreamBlock {
   StreamContents contents_;
   // One frame per key and form, so that clients with different cursors cannot multiply the memory.
   boost::unordered_flat_map<std::pair<StreamKey, bool>, CachedFrame> frames_;
-  std::size_t cached_page_bytes_ = 0;
+  std::size_t cached_proof_bytes_ = 0;
   SharedFrame finality_frame_;
 };
 
@@ -56,6 +56,7 @@ struct CatchUp {
   FrameFormat format{};
   const void* connection_id = nullptr;
   std::size_t max_frame_bytes = 0;  // For all subscriptions of the connection together.
+  bool is_summed = false;           // Whether the book's changes in all blocks of the pass go into one frame.
   std::vector<SharedFrame> frames;  // Encoded in `format`.
   std::optional<Error> error;       // The block at position.cursor cannot be read.
   // The finality frames of the blocks of the first and the last of `frames`.

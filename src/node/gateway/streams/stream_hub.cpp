@@ -1,32 +1,16 @@
 #include "gateway/streams/stream_hub.h"
 
-#include "gateway/refusal.h"
+#include "gateway/market_check.h"
 
 namespace furrow::gateway {
 namespace {
 
-// The range of the block time between two checks for a subscriber's finality frame and heartbeats.
-constexpr std::uint32_t kMinHeartbeatCheckIntervalMs = 50;
-constexpr std::uint32_t kMaxHeartbeatCheckIntervalMs = Subscriber::kHeartbeatIntervalMs;
-constexpr std::uint32_t kDefaultHeartbeatCheckIntervalMs = 500;
 // Subscriptions to accounts that do not exist take turns in this many lookups per commit. Each also has one with its
 // heartbeat, at its own connection's cost.
 constexpr std::size_t kMaxAccountLookupCount = 64;
-// The blocks that are retained for subscriptions that read the history.
-constexpr std::size_t kMaxRecentBlockCount = 512;
-constexpr std::size_t kMaxRecentBytes = 4 * kMebibyte;
 
 bool needs_snapshot(const SubscribeFrame& frame) {
   return !frame.from_height && std::holds_alternative<BookStream>(frame.stream);
-}
-
-std::optional<exchange::MarketId> get_market(const Stream& stream) {
-  return std::visit(
-      [](const auto& alternative) -> std::optional<exchange::MarketId> {
-        if constexpr (requires { alternative.market; }) return alternative.market;
-        return std::nullopt;
-      },
-      stream);
 }
 
 SharedSubscription find_subscription(Subscriber& subscriber, const Stream& stream) {
@@ -38,9 +22,19 @@ SharedSubscription find_subscription(Subscriber& subscriber, const Stream& strea
 
 }  // namespace
 
-StreamHub::StreamHub(Environment& environment, PendingBlocks& pending_blocks)
+StreamHub::StreamHub(Environment& environment, QueryBarrier& barrier, PendingBlocks& pending_blocks)
     : environment_{environment},
-      pending_blocks_{pending_blocks},
+      barrier_{barrier},
+      restart_count_{environment.context.metrics.get_counter(
+          "gateway_stream_restarts_total", "Times that a live subscription had to continue from the history.")},
+      context_{environment,
+               pending_blocks,
+               BlockLog{environment.context.metrics},
+               {},
+               [this](const SharedSubscription& subscription) {
+                 restart_count_.add();
+                 continue_subscription(subscription);
+               }},
       scanner_{environment, [this](const SharedSubscription& subscription, const std::optional<Error>& error) {
                  if (!error) return finish_scan(subscription);
                  end_subscription(subscription, make_refusal(ErrorCode::history_unavailable, error->message));
@@ -58,13 +52,12 @@ StreamHub::~StreamHub() {
 const std::shared_ptr<Subscriber>& StreamHub::get_subscriber(const SharedClient& client) {
   std::shared_ptr<Subscriber>& subscriber = subscribers_[client];
   if (subscriber) return subscriber;
-  subscriber = std::make_shared<Subscriber>(client, environment_, pending_blocks_,
-                                            std::bind_front(&StreamHub::continue_subscription, this));
+  subscriber = std::make_shared<Subscriber>(client, context_);
   // Commits remove the entries of closed connections, but a halted chain has none.
-  if (heartbeat_schedule_.size() > 2 * subscribers_.size()) {
-    std::erase_if(heartbeat_schedule_, [](const auto& entry) { return entry.second.expired(); });
+  if (context_.heartbeat_schedule.size() > 2 * subscribers_.size()) {
+    std::erase_if(context_.heartbeat_schedule, [](const auto& entry) { return entry.second.expired(); });
   }
-  heartbeat_schedule_.emplace(0, subscriber);
+  subscriber->wait_for_blocks();
   return subscriber;
 }
 
@@ -83,14 +76,23 @@ void StreamHub::add_subscription(const SharedClient& client, const SubscribeFram
     return client->send_frame(UnsubscribedFrame{frame.stream, frame.from_height, refusal->code, refusal->message});
   }
   const bool send_proofs = frame.send_proofs || std::holds_alternative<AccountStream>(frame.stream);
-  const auto subscription =
-      std::make_shared<Subscription>(Subscription{subscriber,
-                                                  {client->get_share(), Resource::subscriptions, 1},
-                                                  {.stream = frame.stream, .send_proofs = send_proofs},
-                                                  frame.send_pending_results,
-                                                  environment_.state->get_header().time_ms});
+  const auto subscription = std::make_shared<Subscription>(
+      Subscription{subscriber,
+                   {client->get_share(), Resource::subscriptions, 1},
+                   {.stream = frame.stream, .send_proofs = send_proofs},
+                   frame.send_pending_results && !std::holds_alternative<BlockStream>(frame.stream),
+                   environment_.state->get_header().time_ms});
+  subscription->self = subscription;
   subscriber->get_subscriptions().push_back(subscription);
-  if (needs_snapshot(frame)) return send_book_snapshot(subscription);
+  if (StateStreamer::is_periodic(frame.stream))
+    return start_state_stream(*subscription, frame.from_height.value_or(Height{}));
+  if (needs_snapshot(frame)) {
+    return barrier_.wait_for_state(
+        client->get_share(), {.freshness = Freshness::recent}, [this, subscription](std::optional<ErrorCode> code) {
+          if (!subscription->subscriber) return;
+          code ? end_subscription(subscription, make_refusal(*code)) : queue_book_snapshot(subscription);
+        });
+  }
   const Height committed_height = environment_.get_committed_height();
   if (!frame.from_height) subscriber->prove_height(committed_height);
   subscription->position.cursor = std::max(Height{1}, frame.from_height.value_or(committed_height + 1));
@@ -100,13 +102,11 @@ void StreamHub::add_subscription(const SharedClient& client, const SubscribeFram
 }
 
 std::optional<RefusedFrame> StreamHub::check_subscription(Subscriber& subscriber, const SubscribeFrame& frame) const {
-  const std::size_t market_count = environment_.get_genesis().exchange.markets.size();
-  if (const auto market = get_market(frame.stream); market && market->value >= market_count) {
-    return make_refusal(ErrorCode::not_found,
-                        fmt::format("market is {}; expected less than {}", *market, market_count));
-  }
-  // A stream from a cursor is the same on every validator, however far behind it is.
-  if (const auto code = environment_.get_state_refusal(); code && (!frame.from_height || !environment_.is_open())) {
+  if (auto refusal = check_market(environment_.get_exchange_config(), find_market(frame.stream))) return refusal;
+  if (auto refusal = StateStreamer::check_stream(frame.stream)) return refusal;
+  // A stream from a cursor is the same on every validator, however far behind it is, and a proof shows its age.
+  const bool needs_current_state = !frame.from_height && !std::holds_alternative<StateStream>(frame.stream);
+  if (const auto code = environment_.get_state_refusal(); code && (needs_current_state || !environment_.is_open())) {
     return make_refusal(*code);
   }
   const Share& share = *subscriber.get_client()->get_share();
@@ -118,26 +118,52 @@ std::optional<RefusedFrame> StreamHub::check_subscription(Subscriber& subscriber
   return std::nullopt;
 }
 
-void StreamHub::send_book_snapshot(const SharedSubscription& subscription) {
+void StreamHub::start_state_stream(Subscription& subscription, Height min_height) {
+  subscription.position.cursor = min_height;
+  subscription.last_frame_time_ms = 0;
+  subscription.subscriber->get_client()->send_frame(SubscribedFrame{subscription.position.stream, min_height});
+  state_streamer_.add_subscriber(subscription.subscriber);
+}
+
+// Each subscription queues a job in its own share. The first of those jobs to start reads the book for all of them.
+void StreamHub::queue_book_snapshot(const SharedSubscription& subscription) {
   const SharedClient& client = subscription->subscriber->get_client();
+  const SnapshotKey key{*find_market(subscription->position.stream), client->get_format()};
+  auto& group = snapshot_groups_[key];
+  if (!group) group = std::make_shared<SnapshotGroup>();
+  group->push_back(subscription);
+  const auto receivers = std::make_shared<SnapshotGroup>();
   environment_.queries.queue_job(
       client->get_share(),
-      [this, subscription, format = client->get_format()] {
-        const std::size_t depth = subscription->subscriber ? std::numeric_limits<std::size_t>::max() : 1;
-        if (subscription->subscriber) subscription->subscriber->prove_height(environment_.get_committed_height());
-        return [state = environment_.state, stream = subscription->position.stream, format, depth] {
-          const auto book = state->get_exchange().find_book(*get_market(stream), depth);
-          return encode_frame(SubscribedFrame{stream, state->get_header().height + 1, book}, format);
+      [this, key, group, receivers] {
+        if (!group->empty()) snapshot_groups_.erase(key);
+        *receivers = std::exchange(*group, {});
+        std::erase_if(*receivers, [](const SharedSubscription& receiver) { return !receiver->subscriber; });
+        for (const SharedSubscription& receiver : *receivers)
+          receiver->subscriber->prove_height(environment_.get_committed_height());
+        return [state = receivers->empty() ? nullptr : environment_.state, key]() -> SharedFrame {
+          if (!state) return nullptr;
+          const auto book = state->get_exchange().find_book(key.first, std::numeric_limits<std::size_t>::max());
+          return std::make_shared<OutgoingFrame>(
+              encode_frame(SubscribedFrame{BookStream{key.first}, state->get_header().height + 1, book}, key.second));
         };
       },
-      [this, subscription](OutgoingFrame frame) {
-        if (!subscription->subscriber) return;
-        subscription->position.cursor = std::get<SubscribedFrame>(frame.get_frame()).from_height;
-        subscription->subscriber->prove_height(subscription->position.cursor - 1);
-        subscription->subscriber->get_client()->send_shared_frame(frame);
-        subscription->subscriber->restore_oldest_finality();
-        continue_subscription(subscription);
+      [this, receivers](const SharedFrame& frame) {
+        for (const SharedSubscription& receiver : *receivers) {
+          if (!receiver->subscriber) continue;
+          environment_.scheduler.run_function(receiver->subscriber->get_client()->get_share(),
+                                              [this, receiver, frame] { send_book_snapshot(receiver, *frame); });
+        }
       });
+}
+
+void StreamHub::send_book_snapshot(const SharedSubscription& subscription, OutgoingFrame& frame) {
+  if (!subscription->subscriber) return;
+  subscription->position.cursor = std::get<SubscribedFrame>(frame.get_frame()).from_height;
+  subscription->subscriber->prove_height(subscription->position.cursor - 1);
+  subscription->subscriber->get_client()->send_shared_frame(frame);
+  subscription->subscriber->restore_oldest_finality();
+  continue_subscription(subscription);
 }
 
 void StreamHub::resolve_key(Subscription& subscription) const {
@@ -150,36 +176,39 @@ void StreamHub::resolve_key(Subscription& subscription) const {
 void StreamHub::continue_subscription(const SharedSubscription& subscription) {
   remove_route(*subscription);
   resolve_key(*subscription);
-  add_route(subscription);
+  add_route(*subscription);
   const StreamPosition& position = subscription->position;
   const Height committed_height = environment_.get_committed_height();
   // An account that does not exist has had no event.
-  if (position.cursor > committed_height || position.key.kind == StreamKey::Kind::missing_account) return;
-  subscription->deferred = DeferredBlocks{committed_height + 1};
-  scanner_.add_subscription(subscription);
+  if (position.cursor > committed_height || position.key.kind == StreamKey::Kind::missing_account)
+    return subscription->subscriber->make_live(*subscription, context_.log.get_end_sequence());
+  subscription->scan.emplace();
+  finish_scan(subscription);
 }
 
 void StreamHub::finish_scan(const SharedSubscription& subscription) {
-  if (!subscription->subscriber->try_make_live(subscription)) scanner_.add_subscription(subscription);
+  const Height cursor = subscription->position.cursor;
+  const std::optional<std::uint64_t> sequence = context_.log.find_sequence(cursor);
+  if (!sequence || cursor < subscription->route->first_routed_height) return scanner_.add_subscription(subscription);
+  subscription->subscriber->make_live(*subscription, *sequence);
 }
 
-void StreamHub::add_route(const SharedSubscription& subscription) {
-  std::list<SharedSubscription>& subscriptions = routes_[subscription->position.key];
-  routed_keys_.insert(subscription->position.key);
-  subscription->route = subscriptions.insert(subscriptions.end(), subscription);
-  if (subscription->send_pending_results) ++pending_route_count_;
+void StreamHub::add_route(Subscription& subscription) {
+  subscription.route = &routes_[subscription.position.key];
+  if (++subscription.route->subscription_count == 1)
+    subscription.route->first_routed_height = environment_.get_committed_height() + 1;
+  routed_keys_.insert(subscription.position.key);
+  if (subscription.send_pending_results) ++pending_route_count_;
 }
 
 void StreamHub::remove_route(Subscription& subscription) {
-  if (!subscription.route) return;
-  const auto entry = routes_.find(subscription.position.key);
-  entry->second.erase(*subscription.route);
-  if (entry->second.empty()) {
-    routed_keys_.erase(entry->first);
-    routes_.erase(entry);
+  if (subscription.route == nullptr) return;
+  subscription.waiting_hook.unlink();
+  if (--std::exchange(subscription.route, nullptr)->subscription_count == 0) {
+    routed_keys_.erase(subscription.position.key);
+    routes_.erase(subscription.position.key);
   }
-  subscription.route.reset();
-  subscription.deferred.reset();
+  subscription.scan.reset();
   subscription.conflated_frame.reset();
   if (subscription.send_pending_results) --pending_route_count_;
 }
@@ -194,6 +223,7 @@ void StreamHub::remove_subscription(const SharedClient& client, const Stream& st
 void StreamHub::remove_client(const SharedClient& client, std::optional<ErrorCode> code) {
   const auto entry = subscribers_.extract(client);
   if (!entry) return;
+  state_streamer_.remove_subscriber(entry.mapped());
   for (const SharedSubscription& subscription : std::exchange(entry.mapped()->get_subscriptions(), {})) {
     end_subscription(subscription, code ? std::optional{make_refusal(*code)} : std::nullopt);
   }
@@ -210,43 +240,33 @@ void StreamHub::end_subscription(const SharedSubscription& subscription, const s
   subscriber->get_client()->send_frame(std::move(frame));
 }
 
-std::shared_ptr<StreamBlock> StreamHub::route_block(const ProvenResults& results, const ResultPages& pages,
-                                                    Subscribers& recipients) {
-  auto block =
-      std::make_shared<StreamBlock>(results, routes_.empty() ? StreamContents{} : filter_events(pages, routed_keys_));
-  bool is_deferred = false;
-  for (const auto& [key, content] : block->get_contents()) {
-    for (const SharedSubscription& subscription : routes_.at(key)) {
-      if (!block->is_committed() && !subscription->send_pending_results) continue;
-      subscription->subscriber->queue_block(block, subscription);
-      recipients.push_back(subscription->subscriber.get());
-      is_deferred = is_deferred || subscription->deferred;
-    }
+void StreamHub::route_block(const ProvenResults& results, const ResultPages& pages, Subscribers& woken) {
+  StreamBlock block{results, routes_.empty() ? StreamContents{} : filter_events(pages, routed_keys_)};
+  for (const auto& [key, content] : block.get_contents()) {
+    routes_.at(key).waiting.clear_and_dispose([&](const Subscription* subscription) {
+      if (subscription->subscriber->wake_at(context_.log.get_end_sequence()))
+        woken.push_back(subscription->subscriber.get());
+    });
   }
-  if (is_deferred && block->is_committed()) retain_block(block, pages);
-  return block;
-}
-
-void StreamHub::retain_block(const std::shared_ptr<StreamBlock>& block, const ResultPages& pages) {
-  recent_bytes_ += recent_blocks_.emplace_back(block, pages.bytes.size()).second;
-  for (; recent_bytes_ > kMaxRecentBytes || recent_blocks_.size() > kMaxRecentBlockCount; recent_blocks_.pop_front()) {
-    recent_bytes_ -= recent_blocks_.front().second;
-  }
+  context_.log.add_block(std::move(block), pages.bytes.size());
 }
 
 void StreamHub::handle_shadow_block(const ShadowExecuted& block) {
   if (pending_route_count_ == 0) return;
-  Subscribers recipients;
-  route_block({{block.height, block.block_id}}, *block.pages, recipients);
-  for (Subscriber* recipient : recipients) recipient->send_backlog();
+  Subscribers woken;
+  route_block({{block.height, block.block_id}}, *block.pages, woken);
+  for (Subscriber* subscriber : woken) subscriber->send_blocks();
 }
 
 void StreamHub::resolve_missing_accounts(Height previous_height) {
   const auto missing = routes_.find({StreamKey::Kind::missing_account});
   if (missing == routes_.end()) return;
+  // No block has content for these subscriptions, so all of them wait.
   std::vector<SharedSubscription> subscriptions;
-  std::copy_n(missing->second.begin(), std::min(missing->second.size(), kMaxAccountLookupCount),
-              std::back_inserter(subscriptions));
+  for (Subscription& subscription : missing->second.waiting) {
+    subscriptions.push_back(subscription.self.lock());
+    if (subscriptions.size() == kMaxAccountLookupCount) break;
+  }
   for (const SharedSubscription& subscription : subscriptions) {
     if (subscription->resolved_height < previous_height) {
       continue_subscription(subscription);
@@ -255,45 +275,39 @@ void StreamHub::resolve_missing_accounts(Height previous_height) {
     // The account's first event is in one of the new blocks at the earliest.
     remove_route(*subscription);
     resolve_key(*subscription);
-    add_route(subscription);
+    add_route(*subscription);
+    subscription->subscriber->make_live(*subscription, context_.log.get_end_sequence());
   }
 }
 
-void StreamHub::queue_heartbeats(const std::shared_ptr<StreamBlock>& block, Subscribers& recipients) {
-  const UnixTimeMs time_ms = block->get_header().time_ms;
-  while (!heartbeat_schedule_.empty() && heartbeat_schedule_.begin()->first <= time_ms) {
-    auto entry = heartbeat_schedule_.extract(heartbeat_schedule_.begin());
-    const std::shared_ptr<Subscriber> subscriber = entry.mapped().lock();
-    if (!subscriber) continue;
-    subscriber->queue_block(block, nullptr);
-    recipients.push_back(subscriber.get());
-    const std::uint32_t interval_ms = subscriber->get_client()->get_settings().finality_interval_ms;
-    entry.key() = time_ms + (interval_ms == 0
-                                 ? kDefaultHeartbeatCheckIntervalMs
-                                 : std::clamp(interval_ms, kMinHeartbeatCheckIntervalMs, kMaxHeartbeatCheckIntervalMs));
-    heartbeat_schedule_.insert(std::move(entry));
+void StreamHub::wake_for_heartbeats(UnixTimeMs time_ms, Subscribers& woken) {
+  HeartbeatSchedule& schedule = context_.heartbeat_schedule;
+  while (!schedule.empty() && schedule.begin()->first <= time_ms) {
+    const std::shared_ptr<Subscriber> subscriber = schedule.extract(schedule.begin()).mapped().lock();
+    if (subscriber && subscriber->get_client()->is_open() &&
+        subscriber->wake_for_heartbeat(context_.log.get_end_sequence() - 1))
+      woken.push_back(subscriber.get());
   }
 }
 
 void StreamHub::handle_committed_blocks(std::span<const ProvenResults> blocks, Height previous_height) {
-  if (subscribers_.empty() || blocks.empty()) return;
+  if (blocks.empty()) return;
+  if (subscribers_.empty()) return handle_skipped_blocks();
   resolve_missing_accounts(previous_height);
-  Subscribers recipients;
-  std::shared_ptr<StreamBlock> last_block;
-  for (const ProvenResults& block : blocks) last_block = route_block(block, block.results->pages, recipients);
-  queue_heartbeats(last_block, recipients);
-  for (Subscriber* recipient : recipients) recipient->send_backlog();
+  Subscribers woken;
+  for (const ProvenResults& block : blocks) route_block(block, block.results->pages, woken);
+  wake_for_heartbeats(blocks.back().header.time_ms, woken);
+  for (Subscriber* subscriber : woken) subscriber->send_blocks();
+  state_streamer_.handle_commit();
 }
 
 void StreamHub::handle_skipped_blocks() {
+  const std::uint64_t skipped_sequence = context_.log.get_end_sequence();
+  context_.log.skip_blocks(environment_.get_committed_height());
   for (const auto& [client, subscriber] : subscribers_) {
-    for (const SharedSubscription& subscription : subscriber->get_subscriptions()) {
-      if (std::optional<DeferredBlocks>& deferred = subscription->deferred) {
-        deferred = DeferredBlocks{environment_.get_committed_height() + 1, {}, deferred->scan_finality};
-      }
-      if (subscription->is_live()) continue_subscription(subscription);
-    }
+    if (subscriber->wake_at(skipped_sequence)) subscriber->send_blocks();
   }
+  state_streamer_.handle_commit();
 }
 
 }  // namespace furrow::gateway

@@ -2,15 +2,18 @@
 
 #include <unordered_map>
 
+#include "gateway/queries/query_barrier.h"
+#include "gateway/streams/state_streamer.h"
 #include "gateway/streams/stream_scanner.h"
 
 namespace furrow::gateway {
 
 // Serves subscriptions: from the history until their cursor passes the committed height, then from each new block. A
-// block costs time only for the subscriptions that it has content for. For the I/O thread only.
+// block only wakes the idle subscribers that it has content for, so all work that grows with the number of
+// subscriptions is paid for in their shares of the I/O thread. For that thread only.
 class StreamHub {
  public:
-  StreamHub(Environment& environment, PendingBlocks& pending_blocks);
+  StreamHub(Environment& environment, QueryBarrier& barrier, PendingBlocks& pending_blocks);
   StreamHub(const StreamHub&) = delete;
   StreamHub& operator=(const StreamHub&) = delete;
   ~StreamHub();
@@ -29,39 +32,40 @@ class StreamHub {
 
  private:
   using Subscribers = std::vector<Subscriber*>;
+  using SnapshotKey = std::pair<exchange::MarketId, FrameFormat>;
+  using SnapshotGroup = std::vector<SharedSubscription>;
 
   [[nodiscard]] const std::shared_ptr<Subscriber>& get_subscriber(const SharedClient& client);
   [[nodiscard]] std::optional<RefusedFrame> check_subscription(Subscriber& subscriber,
                                                                const SubscribeFrame& frame) const;
-  void send_book_snapshot(const SharedSubscription& subscription);
-  // Makes the subscription live, or passes it to the scanner if its cursor is behind.
+  void start_state_stream(Subscription& subscription, Height min_height);
+  void queue_book_snapshot(const SharedSubscription& subscription);
+  void send_book_snapshot(const SharedSubscription& subscription, OutgoingFrame& frame);
+  // Makes the subscription live, or passes it to the scanner if the BlockLog lacks its content.
   void continue_subscription(const SharedSubscription& subscription);
   // The same for a subscription that a scan has advanced.
   void finish_scan(const SharedSubscription& subscription);
-  void add_route(const SharedSubscription& subscription);
+  void add_route(Subscription& subscription);
   void remove_route(Subscription& subscription);
   void resolve_key(Subscription& subscription) const;
   void resolve_missing_accounts(Height previous_height);
   void end_subscription(const SharedSubscription& subscription, const std::optional<RefusedFrame>& refusal);
-  // Queues the block's content, and appends the subscribers that get any to `recipients`.
-  std::shared_ptr<StreamBlock> route_block(const ProvenResults& results, const ResultPages& pages,
-                                           Subscribers& recipients);
-  void retain_block(const std::shared_ptr<StreamBlock>& block, const ResultPages& pages);
-  void queue_heartbeats(const std::shared_ptr<StreamBlock>& block, Subscribers& recipients);
+  // Adds the block to the log, and appends the subscribers that it wakes to `woken`.
+  void route_block(const ProvenResults& results, const ResultPages& pages, Subscribers& woken);
+  void wake_for_heartbeats(UnixTimeMs time_ms, Subscribers& woken);
 
   Environment& environment_;
-  PendingBlocks& pending_blocks_;
+  QueryBarrier& barrier_;
+  Metric& restart_count_;
+  Subscriber::Context context_;
   StreamScanner scanner_;
+  StateStreamer state_streamer_{environment_, std::bind_front(&StreamHub::end_subscription, this)};
   std::map<SharedClient, std::shared_ptr<Subscriber>> subscribers_;
-  // The latest blocks, and the sizes of their results, for the DeferredBlocks of subscriptions.
-  std::deque<std::pair<std::shared_ptr<StreamBlock>, std::size_t>> recent_blocks_;
-  std::size_t recent_bytes_ = 0;
-  // The subscriptions that have a cursor. No list is empty.
-  std::unordered_map<StreamKey, std::list<SharedSubscription>, boost::hash<StreamKey>> routes_;
+  // The subscriptions whose book snapshot no job has started to read.
+  std::map<SnapshotKey, std::shared_ptr<SnapshotGroup>> snapshot_groups_;
+  std::unordered_map<StreamKey, Route, boost::hash<StreamKey>> routes_;
   StreamKeySet routed_keys_;             // The keys of routes_, which this finds faster.
   std::size_t pending_route_count_ = 0;  // Of the routed subscriptions with send_pending_results.
-  // By the block time of each subscriber's next finality frame and heartbeats.
-  std::multimap<UnixTimeMs, std::weak_ptr<Subscriber>> heartbeat_schedule_;
 };
 
 }  // namespace furrow::gateway

@@ -4,6 +4,8 @@ namespace furrow::gateway {
 namespace {
 
 constexpr std::size_t kMaxSubscriptionsPerScan = 1'024;
+// Under congestion a scan's frames wait for their connections' turns, which takes far longer than the scan.
+constexpr std::size_t kMaxUnsentScanCount = 16;
 // No ReadBudget covers more heights.
 constexpr std::uint64_t kMaxScanHeightCount = 256;
 
@@ -64,8 +66,10 @@ void StreamScanner::queue_scan(const std::shared_ptr<Subscriber>& subscriber) {
     std::vector<CatchUp> catch_ups;
     for (const SharedSubscription& subscription : *subscriptions) {
       const Client& client = *subscription->subscriber->get_client();
+      const bool is_summed =
+          subscription->allows_sums() && (subscription->was_overtaken || environment_.scheduler.is_congested());
       catch_ups.push_back({subscription->position, client.get_format(), subscription->subscriber.get(),
-                           get_max_frame_bytes(environment_, *client.get_share())});
+                           get_max_frame_bytes(environment_, *client.get_share()), is_summed});
     }
     return [reader = environment_.results, last_height = environment_.get_committed_height(),
             catch_ups = std::move(catch_ups)]() mutable {
@@ -73,9 +77,23 @@ void StreamScanner::queue_scan(const std::shared_ptr<Subscriber>& subscriber) {
       return std::move(catch_ups);
     };
   };
-  auto finish = [this, subscriptions](const std::vector<CatchUp>& results) {
-    for (std::size_t index = 0; index < results.size(); ++index)
-      finish_catch_up((*subscriptions)[index], results[index]);
+  // Each connection sends its frames in its own share of the I/O thread.
+  auto finish = [this, subscriptions](std::vector<CatchUp> results) {
+    if (results.empty()) return;
+    if (++unsent_scan_count_ == kMaxUnsentScanCount) environment_.scans.pause_jobs();
+    const auto unfinished_count = std::make_shared<std::size_t>(results.size());
+    for (std::size_t index = 0; index < results.size(); ++index) {
+      const SharedSubscription& subscription = (*subscriptions)[index];
+      auto send_frames = [this, subscription, unfinished_count, result = std::move(results[index])] {
+        finish_catch_up(subscription, result);
+        if (--*unfinished_count == 0 && unsent_scan_count_-- == kMaxUnsentScanCount) environment_.scans.resume_jobs();
+      };
+      if (!subscription->subscriber) {
+        send_frames();
+        continue;
+      }
+      environment_.scheduler.run_function(subscription->subscriber->get_client()->get_share(), std::move(send_frames));
+    }
   };
   // Deferred, so that the subscriptions that resume together join one scan.
   boost::asio::post(environment_.scheduler.get_context(), [=, this] {

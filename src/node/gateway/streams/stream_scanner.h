@@ -34,6 +34,7 @@ class StreamScanner {
   Receiver receiver_;
   std::map<Entry, std::uint64_t> waiting_;  // The values give the order of arrival.
   std::uint64_t arrival_count_ = 0;
+  std::size_t unsent_scan_count_ = 0;  // Of the finished scans that have frames left to send.
   std::set<const Subscriber*> queued_subscribers_;
 };
 

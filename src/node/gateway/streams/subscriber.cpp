@@ -1,14 +1,19 @@
 #include "gateway/streams/subscriber.h"
 
+#include <ranges>
+
 #include "common/assert.h"
 #include "common/clock.h"
 
 namespace furrow::gateway {
 namespace {
 
-// The backlog retains the results of its blocks.
-constexpr std::size_t kMaxDeliveriesPerSubscription = 64;
-constexpr Duration kMaxBacklogAge = std::chrono::seconds{2};
+// The frames of one step share system calls, so a subscriber that is behind needs less time for each.
+constexpr Duration kStepDuration = std::chrono::microseconds{50};
+// The range of the block time between two checks for a subscriber's finality frame and heartbeats.
+constexpr std::uint32_t kMinHeartbeatCheckIntervalMs = 50;
+constexpr std::uint32_t kMaxHeartbeatCheckIntervalMs = Subscriber::kHeartbeatIntervalMs;
+constexpr std::uint32_t kDefaultHeartbeatCheckIntervalMs = 500;
 // Finality frames follow a stream that is further behind the committed block than this.
 constexpr UnixTimeMs kMaxUnreportedLagMs = 1'000;
 constexpr std::chrono::milliseconds kMaxBookInterval{1'000};
@@ -17,103 +22,158 @@ constexpr std::size_t kMaxConflatedBytes = kMebibyte;
 
 }  // namespace
 
-Subscriber::Subscriber(SharedClient client, Environment& environment, PendingBlocks& pending_blocks,
-                       std::function<void(const SharedSubscription&)> restart_subscription)
+Subscriber::Subscriber(SharedClient client, Context& context)
     : client_{std::move(client)},
-      environment_{environment},
-      pending_blocks_{pending_blocks},
-      restart_subscription_{std::move(restart_subscription)},
+      environment_{context.environment},
+      context_{context},
       conflated_bytes_{client_->get_share(), Resource::output_bytes},
-      conflation_timer_{environment.scheduler.get_context()} {}
+      conflation_timer_{environment_.scheduler.get_context()} {}
 
-void Subscriber::queue_block(std::shared_ptr<StreamBlock> block, SharedSubscription subscription) {
-  if (subscription && subscription->deferred) {
-    if (!block->is_committed()) return;
-    auto& [first_height, blocks, scan_finality] = *subscription->deferred;
-    blocks.emplace_back(block->get_header().height, block);
-    if (blocks.size() <= kMaxDeliveriesPerSubscription / 2) return;
-    first_height = std::max(first_height, blocks.front().first + 1);
-    blocks.erase(blocks.begin());
-    return;
-  }
-  backlog_.push_back({std::move(block), std::move(subscription), environment_.last_message_time});
-}
-
-bool Subscriber::try_make_live(const SharedSubscription& subscription) {
-  const Height cursor = subscription->position.cursor;
-  const DeferredBlocks& deferred = subscription->deferred.value();
-  if (cursor < deferred.first_height) return false;
-  const MonotonicTime queue_time = backlog_.empty() ? environment_.last_message_time : backlog_.front().queue_time;
-  std::vector<Delivery> deliveries;
-  for (const auto& [height, block] : deferred.blocks) {
-    if (height < cursor) continue;
-    deliveries.push_back({block.lock(), subscription, queue_time});
-    if (!deliveries.back().block) return false;
-  }
-  subscription->deferred.reset();
-  // They must precede the queued heartbeats, which would move the cursor past them.
-  backlog_.insert(backlog_.begin(), deliveries.begin(), deliveries.end());
-  if (!backlog_.empty() && !std::exchange(is_sending_, true)) schedule_deliveries();
+bool Subscriber::wake_at(std::uint64_t sequence) {
+  if (sequence_) return false;
+  sequence_ = sequence;
   return true;
 }
 
-void Subscriber::send_backlog() {
-  if (backlog_.empty()) return;
-  if (backlog_.size() > kMaxDeliveriesPerSubscription * (subscriptions_.size() + 1) ||
-      backlog_.back().queue_time - backlog_.front().queue_time > kMaxBacklogAge) {
-    backlog_.clear();
-    for (const SharedSubscription& subscription : subscriptions_) {
-      if (subscription->is_live()) restart_subscription_(subscription);
-    }
-  }
-  if (!std::exchange(is_sending_, true)) schedule_deliveries();
+bool Subscriber::wake_for_heartbeat(std::uint64_t sequence) {
+  is_heartbeat_scheduled_ = false;
+  return wake_at(sequence);
 }
 
-void Subscriber::schedule_deliveries() {
+void Subscriber::make_live(Subscription& subscription, std::uint64_t sequence) {
+  subscription.scan.reset();
+  subscription.next_sequence = sequence;
+  subscription.route->waiting.push_back(subscription);
+  if (sequence == context_.log.get_end_sequence()) return;
+  if (wake_at(sequence)) return send_blocks();
+  if (sequence > *sequence_) return;
+  sequence_ = sequence;
+  deliveries_.reset();
+}
+
+void Subscriber::send_blocks() {
   environment_.scheduler.run_steps(client_->get_share(), [self = shared_from_this()] {
-    if (!self->client_->is_open()) self->backlog_.clear();
-    if (self->must_wait_for_output()) {
-      self->burst_block_id_ = {};
-      self->client_->wait_until_drained([self] { self->schedule_deliveries(); });
-      return true;
+    const MonotonicTime end_time = read_monotonic_time() + kStepDuration;
+    while (self->send_next_frames()) {
+      if (read_monotonic_time() >= end_time) return false;
     }
-    if (!self->backlog_.empty()) self->send_next_delivery();
-    self->is_sending_ = !self->backlog_.empty();
-    return !self->is_sending_;
+    return true;
   });
 }
 
+void Subscriber::wait_for_blocks() {
+  sequence_.reset();
+  for (const SharedSubscription& subscription : subscriptions_) {
+    if (subscription->is_live() && !subscription->waiting_hook.is_linked())
+      subscription->route->waiting.push_back(*subscription);
+  }
+  if (!std::exchange(is_heartbeat_scheduled_, true))
+    context_.heartbeat_schedule.emplace(heartbeat_time_ms_, weak_from_this());
+}
+
+bool Subscriber::send_next_frames() {
+  if (!client_->is_open()) return false;
+  if (sequence_.value() < context_.log.get_first_sequence()) restart_overtaken_subscriptions();
+  if (sequence_ == context_.log.get_end_sequence()) {
+    wait_for_blocks();
+    return false;
+  }
+  StreamBlock& block = context_.log.get_block(*sequence_);
+  if (!deliveries_) {
+    list_deliveries(block);
+  } else if (must_wait_for_output()) {
+    deliveries_.reset();
+    client_->wait_until_drained([self = shared_from_this()] { self->send_blocks(); });
+    return false;
+  }
+  if (!deliveries_->empty()) {
+    send_content(block, deliveries_->back());
+    deliveries_->pop_back();
+  }
+  if (!deliveries_->empty()) return true;
+  finish_block();
+  return true;
+}
+
+void Subscriber::finish_block() {
+  deliveries_.reset();
+  std::optional<std::uint64_t> needed_sequence;
+  for (const SharedSubscription& subscription : subscriptions_) {
+    if (!subscription->is_live()) continue;
+    needed_sequence = std::min(needed_sequence.value_or(UINT64_MAX), subscription->next_sequence);
+    if (needed_sequence <= sequence_.value() + 1) break;
+  }
+  sequence_ = std::max(sequence_.value() + 1, needed_sequence.value_or(0));
+  StreamBlock& block = context_.log.get_block(*sequence_ - 1);
+  if (block.is_committed() && block.get_header().time_ms >= heartbeat_time_ms_) send_heartbeats(block);
+}
+
+void Subscriber::restart_overtaken_subscriptions() {
+  deliveries_.reset();
+  sequence_ = context_.log.get_end_sequence();
+  for (const SharedSubscription& subscription : subscriptions_) {
+    if (!subscription->is_live()) continue;
+    if (subscription->next_sequence < context_.log.get_first_sequence()) {
+      subscription->was_overtaken = true;
+      context_.restart_subscription(subscription);
+    } else {
+      sequence_ = std::min(*sequence_, subscription->next_sequence);
+    }
+  }
+}
+
+void Subscriber::list_deliveries(const StreamBlock& block) {
+  burst_start_bytes_ = client_->get_share()->get_usage(Resource::unsent_bytes);
+  deliveries_.emplace();
+  if (block.get_contents().empty()) return;
+  for (const SharedSubscription& subscription : std::views::reverse(subscriptions_)) {
+    if (subscription->is_live() && subscription->next_sequence <= sequence_ &&
+        (block.is_committed() || subscription->send_pending_results) &&
+        block.get_contents().contains(subscription->position.key)) {
+      deliveries_->push_back(subscription);
+    }
+  }
+}
+
 bool Subscriber::must_wait_for_output() const {
-  if (backlog_.empty() || !backlog_.front().subscription) return false;
-  if (backlog_.front().block->get_header().block_id != burst_block_id_) return false;
   const std::size_t unsent_bytes = client_->get_share()->get_usage(Resource::unsent_bytes);
   if (environment_.is_output_scarce(*client_->get_share())) return unsent_bytes > 0;
   return unsent_bytes > burst_start_bytes_ + get_max_burst_bytes(environment_.options.max_connection_output_bytes);
 }
 
-void Subscriber::send_next_delivery() {
-  const auto [block, subscription, queue_time] = std::move(backlog_.front());
-  backlog_.pop_front();
-  if (std::exchange(burst_block_id_, block->get_header().block_id) != block->get_header().block_id) {
-    burst_start_bytes_ = client_->get_share()->get_usage(Resource::unsent_bytes);
-  }
-  if (!subscription) return send_heartbeats(*block);
-  const ExecutionHeader& header = block->get_header();
+void Subscriber::send_content(StreamBlock& block, const SharedSubscription& subscription) {
+  const ExecutionHeader& header = block.get_header();
   if (!subscription->is_live() || subscription->position.cursor > header.height) return;
-  if (!block->is_committed()) {
-    if (!pending_blocks_.add_recipient(header.height, header.block_id, client_)) return;
-    return client_->send_shared_frame(*block->get_pending_frame(subscription->position));
+  subscription->next_sequence = sequence_.value() + 1;
+  if (!block.is_committed()) {
+    if (!context_.pending_blocks.add_recipient(header.height, header.block_id, client_)) return;
+    return client_->send_shared_frame(*block.get_pending_frame(subscription->position));
   }
-  if (should_conflate(*subscription)) return conflate_changes(*block, subscription);
-  send_stream_frame(*subscription, *block->get_committed_frame(subscription->position));
+  StreamPosition position = subscription->position;
+  if (subscription->conflated_frame) position.cursor = subscription->conflated_frame->height + 1;
+  SharedFrame frame;
+  if (subscription->allows_sums() && environment_.scheduler.is_congested()) {
+    const BookSums::Sum sum = context_.book_sums.get_sum(context_.log, sequence_.value(), position);
+    environment_.scheduler.mark_step_deferrable();
+    frame = sum.frame;
+    subscription->next_sequence = sum.end_sequence;
+  } else {
+    frame = block.get_committed_frame(position);
+  }
+  if (should_conflate(*subscription)) return conflate_changes(std::get<StreamFrame>(frame->get_frame()), subscription);
+  send_stream_frame(*subscription, *frame);
 }
 
 void Subscriber::send_heartbeats(StreamBlock& block) {
   const ExecutionHeader& header = block.get_header();
+  const std::uint32_t interval_ms = client_->get_settings().finality_interval_ms;
+  heartbeat_time_ms_ = header.time_ms + (interval_ms == 0 ? kDefaultHeartbeatCheckIntervalMs
+                                                          : std::clamp(interval_ms, kMinHeartbeatCheckIntervalMs,
+                                                                       kMaxHeartbeatCheckIntervalMs));
   const bool has_old_stream = std::ranges::any_of(subscriptions_, [&](const SharedSubscription& subscription) {
-    return subscription->deferred && subscription->last_frame_time_ms + kMaxUnreportedLagMs < header.time_ms;
+    return subscription->scan && subscription->last_frame_time_ms + kMaxUnreportedLagMs < header.time_ms;
   });
-  if (client_->get_settings().finality_interval_ms != 0 && header.height > proven_height_ && !has_old_stream) {
+  if (interval_ms != 0 && header.height > proven_height_ && !has_old_stream) {
     send_finality(header.height, header.time_ms, *block.get_finality_frame());
   }
   for (const SharedSubscription& subscription : subscriptions_) {
@@ -123,7 +183,7 @@ void Subscriber::send_heartbeats(StreamBlock& block) {
       continue;
     if (position.key.kind == StreamKey::Kind::missing_account &&
         resolve_stream(position.stream, environment_.state->get_exchange()) != position.key) {
-      restart_subscription_(subscription);
+      context_.restart_subscription(subscription);
     } else {
       send_stream_frame(*subscription, *block.get_committed_frame(position));
     }
@@ -146,7 +206,7 @@ void Subscriber::send_catch_up(Subscription& subscription, const CatchUp& catch_
     send_stream_frame(subscription, *frame);
   }
   if (!needs_finality || catch_up.frames.empty()) return;
-  subscription.deferred.value().scan_finality = catch_up.last_finality;
+  subscription.scan.value().finality = catch_up.last_finality;
   restore_oldest_finality();
 }
 
@@ -155,11 +215,11 @@ void Subscriber::restore_oldest_finality() {
   const Subscription* oldest = nullptr;
   OutgoingFrame* finality = nullptr;
   for (const SharedSubscription& subscription : subscriptions_) {
-    const std::optional<DeferredBlocks>& deferred = subscription->deferred;
-    if (!deferred || !deferred->scan_finality) continue;
+    const std::optional<HistoryScan>& scan = subscription->scan;
+    if (!scan || !scan->finality) continue;
     if (oldest != nullptr && oldest->last_frame_time_ms <= subscription->last_frame_time_ms) continue;
     oldest = subscription.get();
-    finality = deferred->scan_finality.get();
+    finality = scan->finality.get();
   }
   if (oldest == nullptr || oldest->last_frame_time_ms + kMaxUnreportedLagMs >= proven_time_ms_) return;
   send_finality(oldest->position.cursor - 1, oldest->last_frame_time_ms, *finality);
@@ -189,19 +249,17 @@ void Subscriber::send_stream_frame(Subscription& subscription, OutgoingFrame& fr
 }
 
 bool Subscriber::should_conflate(const Subscription& subscription) const {
-  const StreamPosition& position = subscription.position;
-  if (position.key.kind != StreamKey::Kind::book || position.send_proofs || subscription.send_pending_results)
-    return false;
+  if (!subscription.allows_sums()) return false;
   return subscription.conflated_frame || client_->get_settings().book_interval_ms != 0 || !client_->is_drained();
 }
 
-void Subscriber::conflate_changes(const StreamBlock& block, const SharedSubscription& subscription) {
+void Subscriber::conflate_changes(const StreamFrame& addition, const SharedSubscription& subscription) {
   const StreamPosition& position = subscription->position;
   std::unique_ptr<StreamFrame>& frame = subscription->conflated_frame;
   if (!frame) frame = std::make_unique<StreamFrame>(StreamFrame{position.stream, position.cursor});
-  frame->height = block.get_header().height;
-  frame->time_ms = block.get_header().time_ms;
-  const std::span changes{block.get_contents().at(position.key).book_changes};
+  frame->height = addition.height;
+  frame->time_ms = addition.time_ms;
+  const std::span changes{addition.book_changes};
   frame->book_changes.insert(frame->book_changes.end(), changes.begin(), changes.end());
   const bool has_capacity = client_->get_share()->can_acquire(Resource::output_bytes, changes.size_bytes(),
                                                               environment_.options.max_total_output_bytes);

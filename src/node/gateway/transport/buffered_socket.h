@@ -21,7 +21,28 @@ class BufferedSocket {
       : socket_{std::move(socket)}, handle_input_{std::move(handle_input)}, handle_output_{std::move(handle_output)} {}
 
   [[nodiscard]] executor_type get_executor() { return socket_.get_executor(); }
-  [[nodiscard]] Socket& next_layer() { return socket_; }
+  [[nodiscard]] Socket& get_socket() { return socket_; }
+  [[nodiscard]] bool is_open() const { return !is_closed_; }
+
+  // Ends the pending operations. A descriptor that another thread may still use stays allocated, so that the kernel
+  // cannot assign it to another file.
+  void close_socket() {
+    is_closed_ = true;
+    boost::system::error_code ignored;
+    std::ignore = is_descriptor_shared_ ? socket_.shutdown(Socket::shutdown_both, ignored) : socket_.close(ignored);
+    std::ignore = socket_.cancel(ignored);
+  }
+  friend void beast_close_socket(BufferedSocket& socket) { socket.close_socket(); }
+
+  // The descriptor is valid until unshare_descriptor().
+  [[nodiscard]] int share_descriptor() {
+    is_descriptor_shared_ = true;
+    return socket_.native_handle();
+  }
+  void unshare_descriptor() {
+    is_descriptor_shared_ = false;
+    if (is_closed_) close_socket();
+  }
 
   template <typename Buffers, typename Handler>
   void async_read_some(const Buffers& buffers, Handler&& handler) {
@@ -97,6 +118,8 @@ class BufferedSocket {
   std::list<std::string> chunks_;
   std::size_t queued_bytes_ = 0;
   bool is_output_ended_ = false;
+  bool is_descriptor_shared_ = false;
+  bool is_closed_ = false;
 };
 
 }  // namespace furrow::gateway

@@ -20,7 +20,8 @@ QuorumCertificate* OutgoingFrame::find_certificate() {
   return std::visit(
       [](auto& frame) -> QuorumCertificate* {
         if constexpr (requires { frame.finality; }) return &frame.finality.certificate;
-        if constexpr (requires { frame.proof; }) return frame.proof ? &frame.proof->finality.certificate : nullptr;
+        if constexpr (requires { frame.proof->finality; })
+          return frame.proof ? &frame.proof->finality.certificate : nullptr;
         return nullptr;
       },
       frame_);

@@ -15,6 +15,7 @@ class FairQueue {
   FairQueue(SharePointer listener_share, QueueId id) : listener_share_{std::move(listener_share)}, id_{id} {}
 
   [[nodiscard]] bool is_empty() const { return items_.empty(); }
+  [[nodiscard]] std::size_t get_connection_count() const { return items_.size(); }
   [[nodiscard]] const Item* find_oldest_item(const SharePointer& share) const {
     const auto entry = items_.find(share);
     return entry == items_.end() ? nullptr : &entry->second.front();

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "gateway/queries/candles.h"
 #include "gateway/transport/message_writer.h"
 
 namespace furrow::gateway {
@@ -31,12 +32,19 @@ void write_fields(JsonMessageWriter& writer, const PendingFrame& frame) {
   writer.write_field("receipts", receipts);
 }
 
+void write_fields(JsonMessageWriter& writer, const CandleFrame& frame) {
+  writer.write_field("is_verified", false);
+  writer.write_fields(frame);
+}
+
 ExecutionHeader get_proven_header(const FinalityProof& finality) {
   if (!finality.headers.empty()) return finality.headers.front();
   return finality.certificate.data.committed_header.value_or(ExecutionHeader{});
 }
 
-void write_fields(JsonMessageWriter& writer, const FinalityFrame& frame) {
+template <typename Frame>
+  requires kIsOneOf<Frame, FinalityFrame, StateFrame>
+void write_fields(JsonMessageWriter& writer, const Frame& frame) {
   const ExecutionHeader header = get_proven_header(frame.finality);
   writer.write_field("height", header.height);
   writer.write_field("time_ms", header.time_ms);
@@ -83,12 +91,14 @@ Result<ClientFrame> decode_binary_frame(ByteView bytes) {
 
 }  // namespace
 
-Message encode_json_frame(const ServerFrame& frame) {
+Message encode_json_frame(const ServerFrame& frame, std::optional<Height> state_height) {
   JsonMessageWriter writer;
   const auto write_frame = [&]<typename Frame>(const Frame& alternative) {
     writer.write_field("type", Frame::kName);
     if (!get_status_label<Frame>().empty()) writer.write_field("status", get_status_label<Frame>());
     write_fields(writer, alternative);
+    if (state_height && kIsOneOf<Frame, AcceptedFrame, RefusedFrame, ExpiredFrame, UnknownFrame>)
+      writer.write_field("height", *state_height);
   };
   writer.write_object([&] { std::visit(write_frame, frame); });
   return writer.take_message();
@@ -105,6 +115,15 @@ Result<Bytes> parse_signed_request(const json::Value& value) {
 RefusalOr<ClientFrame> parse_client_frame(std::string_view message, bool is_binary) {
   Result<ClientFrame> frame = is_binary ? decode_binary_frame(as_byte_view(message)) : parse_json_frame(message);
   if (!frame) return make_refusal(ErrorCode::malformed, frame.error().message);
+  // The interval is a frame's only text. Answers repeat it, so it must not be arbitrary bytes.
+  const CandleStream* candles = nullptr;
+  if (const auto* subscribe = std::get_if<SubscribeFrame>(&*frame))
+    candles = std::get_if<CandleStream>(&subscribe->stream);
+  if (const auto* unsubscribe = std::get_if<UnsubscribeFrame>(&*frame))
+    candles = std::get_if<CandleStream>(&unsubscribe->stream);
+  if (candles != nullptr) {
+    if (const auto interval_ms = parse_candle_interval(candles->interval); !interval_ms) return interval_ms.error();
+  }
   return std::move(*frame);
 }
 

@@ -11,7 +11,8 @@ namespace furrow::gateway {
 inline constexpr std::size_t kMaxInlineJsonBytes = 8 * kKibibyte;
 inline constexpr std::size_t kMaxInlineBinaryBytes = 64 * kKibibyte;
 
-[[nodiscard]] Message encode_json_frame(const ServerFrame& frame);
+// A frame that has no height of its own gets `state_height`, if that is present.
+[[nodiscard]] Message encode_json_frame(const ServerFrame& frame, std::optional<Height> state_height = {});
 
 // Returns the encoded SignedRequest that `value` holds, as an object or as a hexadecimal string.
 [[nodiscard]] Result<Bytes> parse_signed_request(const json::Value& value);

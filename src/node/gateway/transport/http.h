@@ -15,6 +15,8 @@ struct HttpResponse {
   std::string_view content_type = "application/json";  // Refers to a literal.
   Message body;
   std::uint32_t retry_after_ms = 0;
+  std::string gzip_body;                     // Unless empty, it replaces `body` for a client that accepts gzip.
+  std::string_view content_security_policy;  // Refers to a literal.
 };
 
 // Must be called exactly once, on the I/O thread.
@@ -28,7 +30,8 @@ struct HttpRequest {
   Instant time;
 };
 
-[[nodiscard]] HttpResponse make_frame_response(const ServerFrame& frame);
+// `state_height` is as in encode_json_frame().
+[[nodiscard]] HttpResponse make_frame_response(const ServerFrame& frame, std::optional<Height> state_height = {});
 [[nodiscard]] inline HttpResponse make_error_response(ErrorCode code, std::string message = {}) {
   return make_frame_response(make_refusal(code, std::move(message)));
 }
@@ -38,10 +41,20 @@ template <typename T>
   return {.body = json::format_record(value)};
 }
 
+using TargetValues = std::vector<std::pair<std::string, std::string>>;
+
+// A request target, without percent-encoding.
+struct Target {
+  std::vector<std::string> segments;
+  TargetValues query;
+};
+
+// Accepts the origin form and the absolute form.
+[[nodiscard]] Result<Target> parse_target(std::string_view text);
+
 // Matches `target` against a pattern such as "/v1/blocks/{height}". Returns the values of the pattern's variables and
 // of the query string, or nothing if the path does not match.
-using TargetValues = std::vector<std::pair<std::string_view, std::string_view>>;
-[[nodiscard]] std::optional<TargetValues> match_target(std::string_view pattern, std::string_view target);
+[[nodiscard]] std::optional<TargetValues> match_target(std::string_view pattern, const Target& target);
 
 // Parses `values` as the members of the record T. An error names an unknown or invalid parameter.
 template <typename T>
@@ -52,6 +65,20 @@ template <typename T>
     object[name] = text == "true" || text == "false" ? json::Value(text == "true") : json::Value(text);
   }
   return json::from_json<T>(object, json::MissingFields::keep_default);
+}
+
+// The same for those of `values` that name a member of T, which it removes.
+template <typename T>
+[[nodiscard]] Result<T> take_parameters(TargetValues& values) {
+  const auto members = std::ranges::stable_partition(values, [](const auto& value) {
+    bool is_member = false;
+    const T defaults;
+    for_each_member(defaults, [&](const char* name, const auto& /*member*/) { is_member |= value.first == name; });
+    return !is_member;
+  });
+  Result<T> parameters = parse_parameters<T>({members.begin(), members.end()});
+  values.erase(members.begin(), members.end());
+  return parameters;
 }
 
 }  // namespace furrow::gateway

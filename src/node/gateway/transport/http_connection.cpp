@@ -7,6 +7,7 @@
 #include <boost/beast/websocket/rfc6455.hpp>
 
 #include "common/clock.h"
+#include "gateway/transport/compression.h"
 #include "gateway/transport/connection.h"
 #include "gateway/transport/request_parser.h"
 
@@ -20,6 +21,12 @@ constexpr auto kIdleTimeout = std::chrono::seconds{60};
 constexpr auto kTransferTimeout = std::chrono::seconds{30};
 constexpr auto kLingerTimeout = std::chrono::seconds{2};
 constexpr std::size_t kReadBufferBytes = 16 * kKibibyte;
+
+bool is_websocket_upgrade(const RequestParser::Request& request) {
+  if (!beast::websocket::is_upgrade(request)) return false;
+  const Result<Target> target = parse_target(request.target());
+  return target && match_target(kWebSocketPath, *target);
+}
 
 class HttpConnection final : public Connection, public std::enable_shared_from_this<HttpConnection> {
  public:
@@ -59,7 +66,9 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
   }
 
   void request_body() {
-    if (beast::iequals(parser_->get_request()[http::field::expect], "100-continue")) {
+    // An HTTP/1.0 client would take an interim response for the final one.
+    if (parser_->get_request().version() >= 11 &&
+        beast::iequals(parser_->get_request()[http::field::expect], "100-continue")) {
       constexpr std::string_view kContinue = "HTTP/1.1 100 Continue\r\n\r\n";
       return boost::asio::async_write(stream_, boost::asio::buffer(kContinue), bind_step(&HttpConnection::read_body));
     }
@@ -87,12 +96,12 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
   void dispatch_request() {
     if (!stream_.socket().is_open()) return;
     auto request = std::move(parser_->get_request());
-    if (get_server()->handlers.handle_message && beast::websocket::is_upgrade(request) &&
-        match_target(kWebSocketPath, request.target())) {
+    if (get_server()->handlers.handle_message && is_websocket_upgrade(request)) {
       release_resources();
       return serve_websocket(get_server(), get_share(), stream_.release_socket(), request);
     }
     version_ = request.version();
+    accepts_gzip_ = accepts_gzip(request[http::field::accept_encoding]);
     is_awaiting_response_ = true;
     auto respond = [self = shared_from_this(), keep_alive = request.keep_alive()](HttpResponse response) {
       self->write_response(std::move(response), keep_alive);
@@ -118,12 +127,17 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
     parser_.emplace();
     buffer_.shrink_to_fit();
     set_input_bytes(buffer_.size());
+    if (is_compressed(response)) response.body = response.gzip_body;
     const auto body = std::make_shared<const Message>(std::exchange(response.body, {}));
     // HTTP/1.0 has no chunks, so the close ends a body of unknown length.
     is_chunked_ = !body->is_size_exact && version_ >= 11;
     keep_alive_ = keep_alive && (body->is_size_exact || is_chunked_);
     get_output().push_message(body);
     write_piece(format_header(response, *body));
+  }
+
+  [[nodiscard]] bool is_compressed(const HttpResponse& response) const {
+    return accepts_gzip_ && !response.gzip_body.empty();
   }
 
   [[nodiscard]] std::string format_header(const HttpResponse& response, const Message& body) const {
@@ -134,7 +148,10 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
       header.set(http::field::access_control_allow_headers, "Content-Type");
     }
     header.set("X-Content-Type-Options", "nosniff");
-    if (response.content_type.starts_with("text/html")) header.set("Content-Security-Policy", "default-src 'self'");
+    if (!response.content_security_policy.empty())
+      header.set("Content-Security-Policy", response.content_security_policy);
+    if (!response.gzip_body.empty()) header.set(http::field::vary, "Accept-Encoding");
+    if (is_compressed(response)) header.set(http::field::content_encoding, "gzip");
     if (response.retry_after_ms != 0) {
       header.set(http::field::retry_after, std::to_string((response.retry_after_ms + 999) / 1000));
     }
@@ -188,6 +205,7 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
   beast::flat_buffer buffer_{kReadBufferBytes};
   std::optional<RequestParser> parser_;
   unsigned version_ = 11;
+  bool accepts_gzip_ = false;
   bool is_head_request_ = false;
   bool is_awaiting_response_ = false;
   bool keep_alive_ = false;

@@ -1,11 +1,18 @@
 #include "gateway/transport/io_scheduler.h"
 
 #include <boost/asio/post.hpp>
+#include <ctime>
 
 namespace furrow::gateway {
 namespace {
 
 constexpr std::chrono::microseconds kTimeSlice{500};
+
+std::chrono::nanoseconds read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
+}
 
 }  // namespace
 
@@ -24,7 +31,12 @@ bool IoScheduler::run_step(Share& share, const Step& step) {
   is_running_step_ = false;
   const std::chrono::nanoseconds duration = std::chrono::steady_clock::now() - start_time;
   used_time_ += duration;
-  queue_.charge_cost(share, duration.count());
+  std::chrono::nanoseconds cost = duration;
+  // A connection does not pay for the time in which the thread was preempted.
+  if (duration > kTimeSlice) cost = std::min(cost, read_thread_cpu_time() - slice_start_cpu_time_);
+  queue_.charge_cost(
+      share, (std::exchange(is_step_deferrable_, false) ? std::max<std::chrono::nanoseconds>(cost, kTimeSlice) : cost)
+                 .count());
   return is_finished;
 }
 
@@ -32,6 +44,7 @@ void IoScheduler::post_time_slice() {
   if (is_slice_posted_) return;
   is_slice_posted_ = true;
   boost::asio::post(context_, [this] {
+    slice_start_cpu_time_ = read_thread_cpu_time();
     for (used_time_ = {}; !queue_.is_empty() && used_time_ < kTimeSlice;) {
       auto [share, step] = queue_.pop_item();
       if (!run_step(*share, step)) queue_.push_item(share, std::move(step));

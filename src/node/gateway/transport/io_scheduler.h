@@ -28,15 +28,24 @@ class IoScheduler {
   }
 
   [[nodiscard]] boost::asio::io_context& get_context() const { return context_; }
+  // Whether so many connections wait that the cost of each matters more than the latency of one.
+  [[nodiscard]] bool is_congested() const { return queue_.get_connection_count() >= kCongestedConnectionCount; }
+  // Charges the running step at least a time slice. For work that gets no dearer by waiting: its connections then take
+  // equal turns, although one of them builds what the others reuse, and all other work overtakes them.
+  void mark_step_deferrable() { is_step_deferrable_ = true; }
 
  private:
+  static constexpr std::size_t kCongestedConnectionCount = 256;
+
   bool run_step(Share& share, const Step& step);
   void post_time_slice();
 
   boost::asio::io_context& context_;
   FairQueue<Step> queue_;
   std::chrono::nanoseconds used_time_{};  // Of the current time slice.
+  std::chrono::nanoseconds slice_start_cpu_time_{};
   bool is_running_step_ = false;
+  bool is_step_deferrable_ = false;
   bool is_slice_posted_ = false;
 };
 

@@ -5,6 +5,10 @@
 
 namespace furrow::gateway {
 
+// A worker is given one large job at a time, or several small ones, so that it does not sleep between those. No job
+// therefore waits behind a large one after its turn has come.
+enum class JobSize : std::uint8_t { small = 1, large = 16 };
+
 // Shares the time of a pool's threads among connections. For the I/O thread only.
 class JobQueue {
  public:
@@ -15,15 +19,18 @@ class JobQueue {
   // finish(result) on the I/O thread. The worker's function must not own a client or a share. The job holds
   // `reservation` until it starts.
   template <typename MakeWork, typename Finish>
-  void queue_job(const SharePointer& share, Reservation reservation, MakeWork make_work, Finish finish) {
-    auto start = [this, share, make_work = std::move(make_work), finish = std::move(finish)]() mutable {
+  void queue_job(const SharePointer& share, Reservation reservation, MakeWork make_work, Finish finish,
+                 JobSize size = JobSize::large) {
+    auto start = [this, share, size, make_work = std::move(make_work), finish = std::move(finish)]() mutable {
+      started_size_ += static_cast<std::size_t>(size);
       runner_.run_job(
           [work = make_work()]() mutable {
             const auto start_time = std::chrono::steady_clock::now();
             auto result = work();
             return std::pair{std::move(result), std::chrono::steady_clock::now() - start_time};
           },
-          [this, share, finish = std::move(finish)](auto timed_result) mutable {
+          [this, share, size, finish = std::move(finish)](auto timed_result) mutable {
+            started_size_ -= static_cast<std::size_t>(size);
             queue_.charge_cost(*share, timed_result.second.count());
             finish(std::move(timed_result.first));
             start_jobs();
@@ -35,8 +42,15 @@ class JobQueue {
 
   // The job counts as Resource::queued_jobs.
   template <typename MakeWork, typename Finish>
-  void queue_job(const SharePointer& share, MakeWork make_work, Finish finish) {
-    queue_job(share, {share, Resource::queued_jobs, 1}, std::move(make_work), std::move(finish));
+  void queue_job(const SharePointer& share, MakeWork make_work, Finish finish, JobSize size = JobSize::large) {
+    queue_job(share, {share, Resource::queued_jobs, 1}, std::move(make_work), std::move(finish), size);
+  }
+
+  // No job starts between the two calls, which can nest.
+  void pause_jobs() { ++pause_count_; }
+  void resume_jobs() {
+    --pause_count_;
+    start_jobs();
   }
 
  private:
@@ -46,11 +60,14 @@ class JobQueue {
   };
 
   void start_jobs() {
-    while (!queue_.is_empty() && runner_.has_idle_worker()) queue_.pop_item().second.start();
+    const std::size_t max_size = runner_.get_thread_count() * static_cast<std::size_t>(JobSize::large);
+    while (pause_count_ == 0 && !queue_.is_empty() && started_size_ < max_size) queue_.pop_item().second.start();
   }
 
   JobRunner runner_;
   FairQueue<Job> queue_;
+  std::size_t started_size_ = 0;  // Of the jobs that have not finished.
+  std::size_t pause_count_ = 0;
 };
 
 }  // namespace furrow::gateway

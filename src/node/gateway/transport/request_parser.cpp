@@ -24,6 +24,8 @@ beast::error_code RequestParser::parse_input(beast::flat_buffer& input) {
   if (!is_header_done_) return parse_header(input);
   beast::error_code error;
   while (!error && !is_done()) error = parse_body_part(input);
+  if (is_done() && header_without_trailer_)
+    get_request().base() = *std::exchange(header_without_trailer_, std::nullopt);
   return error;
 }
 
@@ -43,6 +45,10 @@ beast::error_code RequestParser::parse_header(beast::flat_buffer& input) {
     return http::error::bad_transfer_encoding;
   }
   is_header_done_ = true;
+  if (parser_.chunked()) {
+    header_without_trailer_ = get_request().base();
+    memory_bytes_ *= 2;
+  }
   if (!is_done()) memory_bytes_ += parser_.content_length().value_or(kMaxHttpBodyBytes);
   return {};
 }

@@ -3,6 +3,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <optional>
 
 #include "common/bytes.h"
 
@@ -34,6 +35,8 @@ class RequestParser {
   [[nodiscard]] boost::beast::error_code parse_body_part(boost::beast::flat_buffer& input);
 
   boost::beast::http::request_parser<boost::beast::http::string_body> parser_;
+  // Beast merges the trailer of a chunked body into the header, which RFC 9110 forbids.
+  std::optional<Request::header_type> header_without_trailer_;
   bool is_header_done_ = false;
   std::size_t header_bytes_ = 0;
   std::size_t encoded_body_bytes_ = 0;  // Including the chunk headers and the trailer.

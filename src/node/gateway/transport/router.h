@@ -11,15 +11,23 @@ struct NoParameters {
 // Dispatches HTTP requests by method and path.
 class Router {
  public:
-  // Calls handle(Parameters, const HttpRequest&, Responder) for requests that match `pattern`, a literal.
+  using ValueHandler = std::function<void(TargetValues, const HttpRequest&, Responder)>;
+
+  // Calls `handle` for requests that match `pattern`, a literal.
+  void add_unparsed_route(std::string_view method, std::string_view pattern, ValueHandler handle) {
+    routes_.push_back({method, pattern, std::move(handle)});
+  }
+
+  // The same with handle(Parameters, const HttpRequest&, Responder).
   template <typename Parameters, typename Handler>
   void add_route(std::string_view method, std::string_view pattern, Handler handle) {
-    routes_.push_back(
-        {method, pattern, [handle](const TargetValues& values, const HttpRequest& request, Responder respond) {
-           Result<Parameters> parameters = parse_parameters<Parameters>(values);
-           if (!parameters) return respond(make_error_response(ErrorCode::malformed, parameters.error().message));
-           handle(std::move(*parameters), request, std::move(respond));
-         }});
+    add_unparsed_route(method, pattern,
+                       [handle](const TargetValues& values, const HttpRequest& request, Responder respond) {
+                         Result<Parameters> parameters = parse_parameters<Parameters>(values);
+                         if (!parameters)
+                           return respond(make_error_response(ErrorCode::malformed, parameters.error().message));
+                         handle(std::move(*parameters), request, std::move(respond));
+                       });
   }
 
   // A GET route without parameters, which make_response() answers at once.
@@ -30,10 +38,12 @@ class Router {
   }
 
   void route_request(const HttpRequest& request, Responder respond) const {
+    const Result<Target> target = parse_target(request.target);
+    if (!target) return respond(make_error_response(ErrorCode::malformed, target.error().message));
     for (const Route& route : routes_) {
       if (route.method != request.method) continue;
-      if (const auto values = match_target(route.pattern, request.target)) {
-        return route.handle(*values, request, std::move(respond));
+      if (auto values = match_target(route.pattern, *target)) {
+        return route.handle(*std::move(values), request, std::move(respond));
       }
     }
     respond(make_error_response(ErrorCode::not_found, "no endpoint has this method and path"));
@@ -43,7 +53,7 @@ class Router {
   struct Route {
     std::string_view method;
     std::string_view pattern;
-    std::function<void(const TargetValues&, const HttpRequest&, Responder)> handle;
+    ValueHandler handle;
   };
   std::vector<Route> routes_;
 };

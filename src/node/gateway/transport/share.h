@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -30,6 +29,8 @@ enum class Resource : std::uint8_t {
   lookup_requests,
   queued_jobs,
   queued_scans,
+  queued_proofs,
+  provers,
   subscriptions,
 };
 inline constexpr std::size_t kResourceCount = static_cast<std::size_t>(Resource::subscriptions) + 1;
@@ -73,7 +74,6 @@ class Share : public std::enable_shared_from_this<Share> {
   // Of the peer's address together with the forwarded one.
   [[nodiscard]] std::size_t get_address_hash() const { return parent_->parent_->path_hash_; }
   // Unique among the last 2^32 nodes of this process.
-  [[nodiscard]] std::uint32_t get_connection_id() const { return id_; }
   // Only the first account counts.
   void set_account(std::uint64_t account);
 
@@ -127,8 +127,6 @@ class Share : public std::enable_shared_from_this<Share> {
   Share* root_;
   std::string key_;
   // Of the keys from the root to this node, when it was created.
-  static inline std::atomic<std::uint32_t> next_id_{1};
-  std::uint32_t id_ = next_id_++;
   std::size_t path_hash_ = std::hash<std::string>{}(std::to_string(parent_ ? parent_->path_hash_ : 0) + '/' + key_);
   std::map<std::string, Share*> children_;
   // The children that have connections. An entry's activity sequence can be out of date.

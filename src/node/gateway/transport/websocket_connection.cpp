@@ -5,6 +5,7 @@
 #include "common/clock.h"
 #include "common/token_bucket.h"
 #include "gateway/transport/buffered_socket.h"
+#include "gateway/transport/parallel_writer.h"
 
 namespace furrow::gateway {
 namespace {
@@ -49,7 +50,9 @@ class WebSocketClient final : public Client {
   FrameFormat format{};
 };
 
-class WebSocketConnection final : public Connection, public std::enable_shared_from_this<WebSocketConnection> {
+class WebSocketConnection final : public Connection,
+                                  public ParallelWriter::Source,
+                                  public std::enable_shared_from_this<WebSocketConnection> {
  public:
   WebSocketConnection(std::shared_ptr<ServerState> server, SharePointer share, Socket socket)
       : Connection{std::move(server), std::move(share)},
@@ -163,11 +166,10 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     drain_callbacks_.clear();
     render_output();
     get_server()->handlers.handle_close(client_, std::nullopt);
-    if (get_unsent_bytes() == 0 || !get_socket().is_open()) return close_socket();
+    if (get_unsent_bytes() == 0 || !stream_.next_layer().is_open()) return close_socket();
     start_closing();
   }
 
-  [[nodiscard]] Socket& get_socket() { return stream_.next_layer().next_layer(); }
   [[nodiscard]] std::size_t get_rendered_bytes() const {
     return written_chunk_.size() + stream_.next_layer().get_queued_bytes();
   }
@@ -194,22 +196,44 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
     write_output();
   }
 
-  // The first message of a burst is written at once, and those that follow it share the next write.
+  // While few connections wait for the thread, the first message of a burst is written at once, and those that follow
+  // it share the next write.
   void write_output() {
     set_output_bytes(get_rendered_bytes());
-    if (!written_chunk_.empty() || get_rendered_bytes() == 0) return;
+    if (is_writing_ || get_rendered_bytes() == 0) return;
+    is_writing_ = true;
+    const IoScheduler& scheduler = get_server()->scheduler;
+    if (scheduler.is_congested())
+      return boost::asio::use_service<ParallelWriter>(scheduler.get_context()).queue_write(shared_from_this());
     written_chunk_ = stream_.next_layer().take_chunk();
-    boost::asio::async_write(get_socket(), boost::asio::buffer(written_chunk_),
+    write_chunk(0);
+  }
+
+  std::pair<int, std::string_view> start_write() override {
+    written_chunk_ = stream_.next_layer().take_chunk();
+    if (!stream_.next_layer().is_open()) return {};
+    return {stream_.next_layer().share_descriptor(), written_chunk_};
+  }
+
+  void finish_write(std::size_t sent_bytes) override {
+    stream_.next_layer().unshare_descriptor();
+    sent_bytes == written_chunk_.size() ? finish_chunk() : write_chunk(sent_bytes);
+  }
+
+  void write_chunk(std::size_t offset) {
+    boost::asio::async_write(stream_.next_layer().get_socket(), boost::asio::buffer(written_chunk_) + offset,
                              [self = shared_from_this()](beast::error_code error, std::size_t) {
-                               if (error) return self->close_socket();
-                               if (self->get_unsent_bytes() == self->written_chunk_.size())
-                                 return self->handle_written();
-                               self->get_server()->scheduler.run_function(self->get_share(),
-                                                                          [self] { self->handle_written(); });
+                               error ? self->close_socket() : self->finish_chunk();
                              });
   }
 
+  void finish_chunk() {
+    if (get_unsent_bytes() == written_chunk_.size()) return handle_written();
+    get_server()->scheduler.run_function(get_share(), [self = shared_from_this()] { self->handle_written(); });
+  }
+
   void handle_written() {
+    is_writing_ = false;
     std::string{}.swap(written_chunk_);
     render_output();
     if (has_finished_reading_ && get_unsent_bytes() == 0) close_socket();
@@ -243,8 +267,7 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
   // The pending or next read then fails, which reports the close.
   void close_socket() override {
     client_->connection = nullptr;
-    beast::error_code ignored;
-    std::ignore = get_socket().close(ignored);
+    stream_.next_layer().close_socket();
     drain_timer_.cancel();
     if (is_handling_message_) input_ = {};
     release_resources();
@@ -255,12 +278,13 @@ class WebSocketConnection final : public Connection, public std::enable_shared_f
   std::shared_ptr<WebSocketClient> client_ = std::make_shared<WebSocketClient>(get_share());
   beast::flat_buffer input_;
   std::size_t unreported_input_bytes_ = 0;
-  std::string written_chunk_;  // Not empty while a write is in progress.
+  std::string written_chunk_;
   std::optional<VoteData> last_vote_data_;
   TokenBucket control_frame_limit_{kMaxControlFramesPerSecond, kMaxControlFrameBurst};
   std::vector<std::function<void()>> drain_callbacks_;
   bool is_discarding_message_ = false;
   bool is_handling_message_ = false;
+  bool is_writing_ = false;
   bool is_closing_ = false;
   bool is_close_frame_due_ = false;
   bool has_finished_reading_ = false;

@@ -58,6 +58,7 @@ class JobRunner {
 
   // The number of jobs that are queued or running.
   [[nodiscard]] std::size_t get_job_count() const { return job_count_; }
+  [[nodiscard]] std::size_t get_thread_count() const { return workers_.get_thread_count(); }
   [[nodiscard]] bool has_idle_worker() const { return job_count_ < workers_.get_thread_count(); }
 
  private:

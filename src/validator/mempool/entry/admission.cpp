@@ -10,8 +10,6 @@ constexpr std::array kQuotaShares{0.85, 0.92, 0.98};
 // The same two for the orders of small clients.
 constexpr double kSmallClientWindowScale = 1.05;
 constexpr double kSmallClientQuotaShare = 0.89;
-// A follower's resends arrive within this time of its restart.
-constexpr Duration kResendPeriod = std::chrono::milliseconds{250};
 
 double get_quota_share(const SubmitRequests::Entry& entry) {
   return std::max(kQuotaShares.at(static_cast<std::size_t>(entry.priority)),
@@ -44,15 +42,11 @@ std::optional<ErrorCode> Admission::find_refusal(const SubmitRequests::Entry& en
 
 std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
                                                   MonotonicTime now) {
-  std::optional<ErrorCode> refusal = find_refusal(entry, now);
-  if (follower) refusal = persist_refusal(*follower, refusal);
+  const std::optional<ErrorCode> refusal = find_refusal(entry, now);
   if (refusal == ErrorCode::overloaded) window_.record_submission(entry.request.bytes.size(), false, now);
   if (refusal) return refusal;
   if (!signer_limiter_.is_within_limit(entry, follower, now)) return ErrorCode::rate_limited;
-  // A short quorum loss looks like a saturated uplink. A resent cancel would then overtake the refused order before it.
-  const auto found = follower ? followers_.find(*follower) : followers_.end();
-  const bool is_resend = found != followers_.end() && now < found->second.resend_end_time;
-  const bool is_admitted = (is_resend && window_.fits_backlog(1)) || take_window_space(entry, now);
+  const bool is_admitted = take_window_space(entry, now);
   window_.record_submission(entry.request.bytes.size(), is_admitted, now);
   if (!is_admitted) return ErrorCode::overloaded;
   signer_limiter_.record_admission(entry, follower);
@@ -83,7 +77,10 @@ void Admission::report_change(NextDeadline& deadline) {
   if (!refusal && !window_.has_capacity(1)) refusal = ErrorCode::overloaded;
   if (std::exchange(reported_refusal_, refusal) != refusal)
     view_.context.outbox.send<GatewayInput>(AdmissionChanged{refusal});
-  for (auto& [peer, follower] : followers_) report_to_follower(peer, follower, make_report(refusal));
+  const AdmissionReport report = make_report(refusal);
+  for (auto& [peer, last_report] : follower_reports_) {
+    if (std::exchange(last_report, report) != report) view_.context.outbox.send_to_peer(peer, report);
+  }
 }
 
 // Overload starts and ends many times a second, so a follower learns of it only from each request's refusal.
@@ -92,34 +89,10 @@ AdmissionReport Admission::make_report(std::optional<ErrorCode> refusal) const {
           refusal == ErrorCode::disk_full && disk_.is_reserve_exhausted};
 }
 
-void Admission::report_to_follower(PeerIndex peer, Follower& follower, AdmissionReport report) const {
-  if (std::exchange(follower.last_report, report) != report) view_.context.outbox.send_to_peer(peer, report);
-}
-
-std::optional<ErrorCode> Admission::persist_refusal(PeerIndex peer, std::optional<ErrorCode> refusal) {
-  const auto found = followers_.find(peer);
-  if (found == followers_.end()) return refusal;
-  Follower& follower = found->second;
-  if (refusal == ErrorCode::no_quorum || refusal == ErrorCode::recovering || refusal == ErrorCode::consensus_stalled) {
-    follower.persistent_refusal = refusal;
-    report_to_follower(peer, follower, {refusal});
-  }
-  return refusal ? refusal : follower.persistent_refusal;
-}
-
-void Admission::restart_forwarding(PeerIndex follower, MonotonicTime now) {
-  const auto found = followers_.find(follower);
-  if (found == followers_.end()) return;
-  found->second.persistent_refusal.reset();
-  found->second.resend_end_time = now + kResendPeriod;
-}
-
 void Admission::update_follower_link(LinkChanged change) {
-  // Requests from the closed link may still wait for their answer.
-  followers_[change.peer].persistent_refusal = ErrorCode::no_quorum;
   if (!change.is_up) return;
   const AdmissionReport report = make_report(reported_refusal_);
-  followers_[change.peer].last_report = report;
+  follower_reports_[change.peer] = report;
   view_.context.outbox.send_to_peer(change.peer, report);
 }
 

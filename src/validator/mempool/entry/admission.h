@@ -20,12 +20,12 @@ class Admission {
   static constexpr Duration kResumeTimeout = std::chrono::seconds{1};
 
   Admission(const NetworkView& view, const OpenRequests& requests, AdmissionWindow& window,
-            const BudgetReporter& reporter, const EarlyRequests& early_requests)
+            const BudgetReporter& reporter)
       : view_{view},
         requests_{requests},
         window_{window},
         reporter_{reporter},
-        signer_limiter_{view, reporter, requests, early_requests} {}
+        signer_limiter_{view, reporter, requests} {}
 
   [[nodiscard]] SignerLimiter& get_signer_limiter() { return signer_limiter_; }
 
@@ -34,8 +34,6 @@ class Admission {
   void set_disk_status(DiskStatus status) { disk_ = status; }
   void handle_resumption(MonotonicTime now) { resume_end_time_ = now + kResumeTimeout; }
   void update_follower_link(LinkChanged change);
-  // The follower's next requests start with its oldest undecided one.
-  void restart_forwarding(PeerIndex follower, MonotonicTime now);
 
   // Whether answers should wait for the next health, which shows either a certificate or a reason to refuse.
   [[nodiscard]] bool is_health_uncertain(MonotonicTime now) const {
@@ -48,17 +46,7 @@ class Admission {
   void report_change(NextDeadline& deadline);
 
  private:
-  struct Follower {
-    AdmissionReport last_report;
-    // A refusal for the chain's health applies until restart_forwarding(). The follower may resend the refused requests
-    // elsewhere, so the later ones that are already in transit must not overtake them.
-    std::optional<ErrorCode> persistent_refusal;
-    MonotonicTime resend_end_time = MonotonicTime::min();
-  };
-
-  [[nodiscard]] std::optional<ErrorCode> persist_refusal(PeerIndex peer, std::optional<ErrorCode> refusal);
   [[nodiscard]] AdmissionReport make_report(std::optional<ErrorCode> refusal) const;
-  void report_to_follower(PeerIndex peer, Follower& follower, AdmissionReport report) const;
   // The refusals that no reserve overrides.
   [[nodiscard]] std::optional<ErrorCode> find_refusal(const SubmitRequests::Entry& entry, MonotonicTime now) const;
   [[nodiscard]] bool is_within_peer_quotas(double share, MonotonicTime now) const;
@@ -77,7 +65,7 @@ class Admission {
   TokenBucket small_client_reserve_us_ = cancel_reserve_us_;
   TokenBucket oracle_reserve_{kOracleReserveBytes, kOracleReserveBytes};
   std::optional<ErrorCode> reported_refusal_ = ErrorCode::recovering;
-  std::map<PeerIndex, Follower> followers_;  // Those that have ever had a link.
+  std::map<PeerIndex, AdmissionReport> follower_reports_;  // The last to each follower that has ever had a link.
 };
 
 }  // namespace furrow::mempool

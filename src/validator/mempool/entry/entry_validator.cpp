@@ -20,22 +20,17 @@ void EntryValidator::handle_submission(SubmitRequests submission, Instant now) {
 void EntryValidator::update_admission(Instant now) {
   if (admission_.get_health() == ChainHealth::stalled) window_.record_stall(now.monotonic);
   window_.update_size(now.monotonic);
-  while (std::optional<EncodedRequest> request = early_requests_.take_due_request(now.unix_ms))
-    add_request(*std::move(request), now.monotonic);
   if (admission_.is_health_uncertain(now.monotonic)) return;
   for (SubmitRequests& submission : waiting_submissions_.take_submissions())
     answer_submission(submission, now.monotonic);
 }
 
 void EntryValidator::answer_submission(SubmitRequests& submission, MonotonicTime now) {
-  if (submission.follower && submission.entries.empty()) admission_.restart_forwarding(*submission.follower, now);
   std::vector<std::optional<ErrorCode>> refusals;
   refusals.reserve(submission.entries.size());
   for (SubmitRequests::Entry& entry : submission.entries) {
     refusals.push_back(entry.refusal ? entry.refusal : admission_.admit_request(entry, submission.follower, now));
-    if (!refusals.back() &&
-        !early_requests_.try_hold_request(entry.request, {submission.follower, entry.connection_id}))
-      add_request(std::move(entry.request), now);
+    if (!refusals.back()) add_request(std::move(entry.request), now);
   }
   Outbox& outbox = view_.context.outbox;
   if (submission.follower) {
@@ -52,9 +47,7 @@ void EntryValidator::add_request(EncodedRequest request, MonotonicTime now) {
 }
 
 void EntryValidator::handle_commit(const Block& block, MonotonicTime now) {
-  record_certified_time(block->time_ms);
   const std::size_t open_bytes = requests_.get_size_bytes();
-  const Duration latency = window_.get_oldest_request_age(now);
   inline_sender_.remove_committed_requests(block);
   std::size_t own_bytes = open_bytes - requests_.get_size_bytes();
   for (const auto& [digest, size_bytes, action_count] : block->batches) {
@@ -63,7 +56,6 @@ void EntryValidator::handle_commit(const Block& block, MonotonicTime now) {
   }
   if (own_bytes > 0) admission_.get_signer_limiter().mark_outdated();
   window_.record_commit(block->get_payload_bytes(), own_bytes, now);
-  if (own_bytes > 0) window_.record_commit_latency(latency, now);
 }
 
 void EntryValidator::seal_due_batch(NextDeadline& deadline) {

@@ -2,7 +2,6 @@
 
 #include "mempool/entry/admission.h"
 #include "mempool/entry/batch_sealer.h"
-#include "mempool/entry/early_requests.h"
 #include "mempool/entry/inline_sender.h"
 #include "mempool/entry/route_chooser.h"
 #include "mempool/entry/submission_queue.h"
@@ -22,7 +21,7 @@ class EntryValidator {
         route_{route},
         on_sealed_batch_{std::move(on_sealed_batch)},
         window_{view, requests_, check_load, uplink_},
-        admission_{view, requests_, window_, reporter, early_requests_},
+        admission_{view, requests_, window_, reporter},
         inline_sender_{view, index, requests_} {}
 
   [[nodiscard]] Admission& get_admission() { return admission_; }
@@ -33,12 +32,10 @@ class EntryValidator {
   [[nodiscard]] std::size_t get_block_budget_bytes() const;
 
   void handle_submission(SubmitRequests submission, Instant now);
-  // Resizes the window, releases early requests, and answers the submissions that have waited for the chain's health.
+  // Resizes the window, and answers the submissions that have waited for the chain's health.
   void update_admission(Instant now);
   // A certificate commits `block`, which is above all earlier ones. Call it before the pool learns of that.
   void handle_commit(const Block& block, MonotonicTime now);
-  // Every later block has a time above `time_ms`.
-  void record_certified_time(UnixTimeMs time_ms) { early_requests_.record_certified_time(time_ms); }
   void seal_due_batch(NextDeadline& deadline);
   // Tells the gateway whether orders are refused, and consensus whether the leader is late with any.
   void report_changes(UnixTimeMs unix_ms, NextDeadline& deadline);
@@ -51,7 +48,6 @@ class EntryValidator {
   const NetworkView& view_;
   RouteChooser& route_;
   BatchHandler on_sealed_batch_;
-  EarlyRequests early_requests_{view_.context.chain.get_genesis()};
   OpenRequests requests_;
   UplinkMonitor uplink_{view_};
   AdmissionWindow window_;

@@ -105,7 +105,6 @@ void SignerLimiter::update_usage(std::size_t payer, Change change) {
 
 template <typename Visitor>
 void SignerLimiter::for_each_uncommitted_request(Visitor visit) const {
-  early_requests_.for_each_held_request(visit);
   for (const OpenRequests::Entry& entry : requests_.get_entries()) visit(ByteView{entry.request.bytes});
   for (const BatchPool::Candidate& candidate : view_.pool.get_candidates(view_.context.self))
     for_each_request(*candidate.batch, visit);
@@ -117,8 +116,7 @@ bool SignerLimiter::is_within_limit(const SubmitRequests::Entry& entry, std::opt
   if (!balance_bytes || entry.priority == RequestPriority::oracle) return true;
   if (!are_uncommitted_bytes_current_) recount_uncommitted_bytes();
 
-  const std::size_t uncommitted_bytes = early_requests_.get_size_bytes() + requests_.get_size_bytes() +
-                                        view_.pool.get_candidate_bytes(view_.context.self);
+  const std::size_t uncommitted_bytes = requests_.get_size_bytes() + view_.pool.get_candidate_bytes(view_.context.self);
   const std::size_t free_bytes = *balance_bytes - std::min(*balance_bytes, uncommitted_bytes + unused_credit_bytes_);
   const Payers payers = identify_payers(entry, follower);
   const std::size_t size_bytes = entry.request.bytes.size();

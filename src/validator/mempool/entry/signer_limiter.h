@@ -1,7 +1,6 @@
 #pragma once
 
 #include "mempool/budget_reporter.h"
-#include "mempool/entry/early_requests.h"
 #include "mempool/entry/open_requests.h"
 
 namespace furrow::mempool {
@@ -22,9 +21,8 @@ class SignerLimiter {
   // Beyond this many payers, a new one has no usage. Beyond half as many, a client gets no first credit.
   static constexpr std::size_t kPayerCapacity = 100'000;
 
-  SignerLimiter(const NetworkView& view, const BudgetReporter& reporter, const OpenRequests& requests,
-                const EarlyRequests& early_requests)
-      : view_{view}, reporter_{reporter}, requests_{requests}, early_requests_{early_requests} {}
+  SignerLimiter(const NetworkView& view, const BudgetReporter& reporter, const OpenRequests& requests)
+      : view_{view}, reporter_{reporter}, requests_{requests} {}
 
   [[nodiscard]] bool is_within_limit(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
                                      MonotonicTime now);
@@ -87,7 +85,6 @@ class SignerLimiter {
   const NetworkView& view_;
   const BudgetReporter& reporter_;
   const OpenRequests& requests_;
-  const EarlyRequests& early_requests_;
   DigestHasher hasher_{view_.context};
   boost::unordered_flat_map<std::size_t, Usage> usages_;
   std::vector<std::size_t> uncommitted_payers_;

@@ -36,8 +36,7 @@ class UplinkMonitor {
     // A link's queue ends with the link.
     if (!view_.links.has_quorum()) return discard_probe();
     if (reply_deadline_) {
-      if (!deadline.poll_timer(*reply_deadline_)) return;
-      is_saturated_ = true;
+      if (deadline.poll_timer(*reply_deadline_)) is_saturated_ = true;
       // A full queue may have dropped the probe or its replies.
       if (deadline.consume_period(next_probe_time_, kMaxQueueDelay)) send_probe();
       return;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "mempool/fair_share.h"
 #include "mempool/leader/sender_allowances.h"
 #include "mempool/network_view.h"
@@ -12,7 +10,9 @@ namespace furrow::mempool {
 // order.
 //
 // An honest author's batch reaches the voters before a proposal can, so waiting for their hints only loses a message
-// delay. A few bytes per block are therefore listed optimistically, unless their author has made voters wait.
+// delay. Batches are therefore listed optimistically, unless their author has made voters wait. Each author may have
+// what it usually sends while hints travel, and all share a few more bytes. So an author can force larger fetches only
+// by having more requests executed.
 class PayloadSelector {
  public:
   PayloadSelector(const NetworkView& view, SenderAllowances& allowances)
@@ -21,17 +21,14 @@ class PayloadSelector {
   void record_hint(PeerIndex peer, AvailabilityHint hint);
 
   // `listed_digests` are the batches of the uncommitted ancestors, and those that the block lists anyway. A batch that
-  // no quorum holds reserves its author's allowance.
+  // no quorum holds reserves its author's allowance. With `shared_optimistic_bytes` of 0, every batch needs hints.
   [[nodiscard]] std::vector<BatchReference> select_batches(DigestSet listed_digests, const BlockSpace& limit,
-                                                           Instant now) const;
+                                                           std::size_t shared_optimistic_bytes, Instant now) const;
   // Among the first unlisted batches of the authors.
   [[nodiscard]] std::size_t get_largest_first_batch_bytes(const DigestSet& listed_digests, UnixTimeMs unix_ms) const;
-  // Returns `batches` with the authors in a random order and each batch after its predecessor. Those whose predecessor
-  // still waits or is awaited are left out. `listed_digests` are the batches of the uncommitted ancestors, and receive
-  // the result.
-  [[nodiscard]] std::vector<BatchReference> order_batches(
-      std::vector<BatchReference> batches, DigestSet& listed_digests, std::mt19937_64& generator,
-      const std::function<bool(const Hash&)>& is_predecessor_awaited, UnixTimeMs unix_ms) const;
+  // Returns all of `batches`, with the authors in a random order and each batch after its predecessor.
+  [[nodiscard]] std::vector<BatchReference> order_batches(std::vector<BatchReference> batches,
+                                                          std::mt19937_64& generator) const;
 
  private:
   using HolderCounts = boost::unordered_flat_map<std::uint64_t, std::size_t>;
@@ -39,10 +36,13 @@ class PayloadSelector {
   struct Selection {
     HolderCounts holder_counts;
     DigestSet listed_digests;
-    std::size_t optimistic_bytes = 0;
+    std::size_t free_optimistic_bytes = 0;  // Shared by all authors.
+    bool allows_optimistic_batches = free_optimistic_bytes > 0;
+    std::size_t throttled_bytes = 0;
   };
 
   [[nodiscard]] HolderCounts count_holders() const;
+  [[nodiscard]] std::size_t compute_earned_optimistic_bytes(PeerIndex author, MonotonicTime now) const;
   [[nodiscard]] bool is_live_candidate(const Hash& digest, UnixTimeMs unix_ms) const;
   [[nodiscard]] std::vector<BatchReference> add_eligible_batches(PeerIndex author, Selection& selection,
                                                                  Instant now) const;

@@ -66,19 +66,22 @@ void BatchServer::answer_request(PeerIndex peer, const BatchRequest& request, Mo
 }
 
 void BatchServer::answer_offer(PeerIndex author, const BatchOffer& offer, MonotonicTime now) {
-  if (!view_.pool.has_capacity_for_offers(author) || !take_tokens(limits_[author].lookups, offer.digests.size(), now))
-    return;
+  if (!take_tokens(limits_[author].lookups, offer.digests.size(), now)) return;
   BatchRequest request;
+  CommittedBatches committed;
   for (const Hash& digest : offer.digests) {
     if (view_.pool.is_new(digest)) request.digests.push_back(digest);
+    if (const BatchPool::CommitRecord* record = view_.pool.find_commit_record(digest))
+      committed.entries.push_back({digest, record->height});
   }
-  if (!request.digests.empty()) view_.requester.send_request(author, std::move(request));
+  if (!request.digests.empty() && view_.pool.has_capacity_for_offers(author))
+    view_.requester.send_request(author, std::move(request));
+  if (!committed.entries.empty()) view_.context.outbox.send_to_peer(author, std::move(committed));
 }
 
-bool BatchServer::verify_author(PeerIndex relay, const RelayedBatch& message, MonotonicTime now) {
+bool BatchServer::verify_author(const Chain& chain, PeerIndex relay, const RelayedBatch& message, MonotonicTime now) {
   constexpr std::size_t kWrongSignatureLookups = 10 * kLookupsPerS;
   if (!take_tokens(limits_[relay].lookups, 1, now)) return false;
-  const Chain& chain = view_.context.chain;
   const bool is_valid =
       view_.context.verifier.verify_signature(chain.get_public_key(message.batch->author), message.signature,
                                               hash_batch_relay(chain, message.batch.get_digest()).bytes);

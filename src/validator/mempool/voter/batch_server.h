@@ -30,7 +30,7 @@ class BatchServer {
   void answer_offer(PeerIndex author, const BatchOffer& offer, MonotonicTime now);
   // An honest relay forwards only what it has verified, so a wrong signature uses up its lookups for some time, during
   // which it causes no check.
-  [[nodiscard]] bool verify_author(PeerIndex relay, const RelayedBatch& message, MonotonicTime now);
+  [[nodiscard]] bool verify_author(const Chain& chain, PeerIndex relay, const RelayedBatch& message, MonotonicTime now);
   // `message` came from its author. Each connected recipient gets it once.
   void forward_batch(RelayedBatch message, MonotonicTime now);
 

@@ -34,12 +34,17 @@ bool CheckSharer::needs_shared_checks(MonotonicTime now) const {
   return claim_requests_.size() + (is_sharing(now) ? 1 : 0) > view_.context.chain.get_max_faulty_count();
 }
 
-// Peers' checks queue about as long as this validator's. With a fixed timeout, a long queue would make every validator
-// check every batch, which lengthens the queue.
+// If many validators share checks, theirs queue about as long as this validator's. With a fixed timeout, a long queue
+// would make every validator check every batch, which lengthens the queue.
 void CheckSharer::check_unclaimed_batches(WaitQueue& queue, Duration min_wait, NextDeadline& deadline) {
   if (queue.empty()) return;
+  // The round trip to a quorum can be that of a faulty peer, if it was measured while another link was down.
+  const Duration round_trip =
+      std::min<Duration>(view_.links.get_quorum_round_trip(),
+                         std::chrono::milliseconds{view_.context.chain.get_genesis().max_round_trip_ms});
   const Duration timeout =
-      min_wait + view_.links.get_quorum_round_trip() + 2 * load_.get_peak_delay(deadline.get_now());
+      min_wait + round_trip +
+      (needs_shared_checks(deadline.get_now()) ? 2 * load_.get_peak_delay(deadline.get_now()) : Duration{});
   for (; !queue.empty(); queue.pop_front()) {
     const auto& [start_time, digest] = queue.front();
     const auto entry = claims_.find(digest);
@@ -112,6 +117,7 @@ void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now
   const auto threshold = static_cast<double>(view_.options.shared_check_threshold_per_s);
   if (threshold > 0 && (load_.get_request_rate(now) > threshold || load_.is_above_limit(now)))
     sharing_end_time_ = now + kMinSharingPeriod;
+  for (const Hash& digest : checked.valid_digests) recent_valid_digests_.push_back(digest);
   if (claim_requests_.empty()) return;
   if (unsent_claim_.digests.empty()) oldest_unsent_time_ = now;
   for (const Hash& digest : checked.valid_digests) {
@@ -140,8 +146,20 @@ void CheckSharer::record_claim(PeerIndex peer, const ValidityClaim& claim, Monot
   }
 }
 
+void CheckSharer::forget_claims(PeerIndex peer) {
+  for (auto& [digest, claims] : claims_) std::erase(claims.claimants, peer);
+}
+
 void CheckSharer::record_claim_request(PeerIndex peer, MonotonicTime now) {
-  claim_requests_[peer] = now + kMinSharingPeriod;
+  const bool is_new = claim_requests_.insert_or_assign(peer, now + kMinSharingPeriod).second;
+  // A slower peer is about to defer batches that this validator has checked already.
+  if (is_new && !recent_valid_digests_.empty())
+    view_.context.outbox.send_to_peer(peer,
+                                      ValidityClaim{{recent_valid_digests_.begin(), recent_valid_digests_.end()}});
+}
+
+void CheckSharer::handle_new_link(PeerIndex peer, MonotonicTime now) const {
+  if (is_sharing(now)) view_.context.outbox.send_to_peer(peer, ClaimRequest{});
 }
 
 ValidityClaim CheckSharer::take_broadcast_claim(MonotonicTime now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <deque>
 #include <map>
 
@@ -25,7 +26,10 @@ class CheckSharer {
   void limit_waits(const BlockContent& block, MonotonicTime now);
   void record_checks(const BatchesChecked& checked, MonotonicTime now);
   void record_claim(PeerIndex peer, const ValidityClaim& claim, MonotonicTime now);
+  void forget_claims(PeerIndex peer);
   void record_claim_request(PeerIndex peer, MonotonicTime now);
+  // A peer that has restarted sends no claims until it is asked again.
+  void handle_new_link(PeerIndex peer, MonotonicTime now) const;
   // The claim that travels with a batch to every peer. What it does not take, advance() sends.
   [[nodiscard]] ValidityClaim take_broadcast_claim(MonotonicTime now);
   void advance(NextDeadline& deadline);
@@ -66,6 +70,7 @@ class CheckSharer {
   // Deferred batches since the last adapt_checker_count(), and those of them whose claims did not come.
   std::size_t recent_settled_count_ = 0;
   std::size_t recent_unclaimed_count_ = 0;
+  boost::circular_buffer<Hash> recent_valid_digests_{ValidityClaim::kMaxCount};
   ValidityClaim unsent_claim_;
   MonotonicTime oldest_unsent_time_;
   MonotonicTime next_cleanup_time_;

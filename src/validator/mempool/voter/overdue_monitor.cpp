@@ -5,26 +5,8 @@
 namespace furrow::mempool {
 namespace {
 
-std::optional<std::size_t> find_batch_index(const OverdueReport& report, const Hash& digest) {
-  const auto position = std::ranges::lower_bound(report.batches, digest, {}, &BatchReference::digest);
-  if (position == report.batches.end() || position->digest != digest) return std::nullopt;
-  return static_cast<std::size_t>(position - report.batches.begin());
-}
-
 bool lists_batch(const OverdueReport& report, const Hash& digest) {
-  return find_batch_index(report, digest).has_value();
-}
-
-// Returns nothing unless `report` lists `digest`, and zero if it states no uncommitted predecessor.
-std::optional<Hash> find_reported_predecessor(const OverdueReport& report, const Hash& digest) {
-  const std::optional<std::size_t> batch_index = find_batch_index(report, digest);
-  if (!batch_index) return std::nullopt;
-  if (*batch_index >= report.predecessor_indexes.size()) return Hash{};
-  std::size_t index = report.predecessor_indexes[*batch_index];
-  if (index == *batch_index) return Hash{};
-  if (index < report.batches.size()) return report.batches[index].digest;
-  index -= report.batches.size();
-  return index < report.predecessor_digests.size() ? report.predecessor_digests[index] : Hash{};
+  return std::ranges::binary_search(report.batches, digest, {}, &BatchReference::digest);
 }
 
 void sort_report(OverdueReport& report) {
@@ -122,12 +104,6 @@ void OverdueMonitor::count_reports(MonotonicTime now) {
     attested.quorum_time =
         report_count < chain.get_quorum_size() ? std::nullopt : std::optional{attested.quorum_time.value_or(now)};
     attested.max_holder_count = std::max(attested.max_holder_count, holder_counts[reference.digest]);
-    attested.reported_predecessors.clear();
-    if (pool_.find_batch(reference.digest) != nullptr) continue;
-    for (const OverdueReport& report : reports_) {
-      if (const std::optional<Hash> previous_digest = find_reported_predecessor(report, reference.digest))
-        attested.reported_predecessors.push_back(*previous_digest);
-    }
   }
   for (auto position = attested_batches_.begin(); position != attested_batches_.end();) {
     auto& [digest, attested] = *position;
@@ -191,7 +167,10 @@ OverdueReport OverdueMonitor::list_overdue_batches(const std::function<bool(Peer
     std::vector<BatchReference>& queue = queues.emplace_back();
     for (const BatchPool::Candidate& candidate : pool_.get_candidates(author)) {
       if (candidate.arrival_time > overdue_time) break;
-      if (candidate.is_waiting(listed_digests, now.unix_ms)) queue.push_back(*pool_.find_reference(candidate.digest));
+      if (!candidate.is_waiting(listed_digests, now.unix_ms)) continue;
+      // A leader lists an attested batch even without its predecessor.
+      if (pool_.awaits_missing_predecessor(candidate, listed_digests, now.monotonic)) break;
+      queue.push_back(*pool_.find_reference(candidate.digest));
     }
   }
   truncate_to_fair_shares(queues, get_report_limit());
@@ -199,23 +178,6 @@ OverdueReport OverdueMonitor::list_overdue_batches(const std::function<bool(Peer
   for (const auto& queue : queues) report.batches.insert(report.batches.end(), queue.begin(), queue.end());
   sort_report(report);
   return report;
-}
-
-void OverdueMonitor::add_predecessors(OverdueReport& report) const {
-  static_assert(2 * OverdueReport::kMaxCount - 1 <= UINT8_MAX);
-  for (const BatchReference& reference : report.batches) {
-    // A list can outlast its batches.
-    const Batch* const batch = pool_.find_batch(reference.digest);
-    const Hash previous_digest =
-        batch == nullptr ? find_reported_predecessor(reports_[view_.context.self], reference.digest).value_or(Hash{})
-                         : (*batch)->previous_digest;
-    std::optional<std::size_t> index = find_batch_index(report, previous_digest);
-    if (!index && previous_digest != Hash{} && !pool_.is_committed(previous_digest)) {
-      index = report.batches.size() + report.predecessor_digests.size();
-      report.predecessor_digests.push_back(previous_digest);
-    }
-    report.predecessor_indexes.push_back(static_cast<std::uint8_t>(index.value_or(report.predecessor_indexes.size())));
-  }
 }
 
 void OverdueMonitor::send_report(const std::function<bool(PeerIndex)>& is_reportable, Instant now) {
@@ -234,10 +196,9 @@ void OverdueMonitor::send_report(const std::function<bool(PeerIndex)>& is_report
       report.held_digests.push_back(digest);
     }
   }
-  add_predecessors(report);
   // A digest that is no longer attested needs no message.
-  if (report.batches == own_report.batches && report.predecessor_digests == own_report.predecessor_digests &&
-      !report.held_digests.empty() && std::ranges::includes(own_report.held_digests, report.held_digests))
+  if (report.batches == own_report.batches && !report.held_digests.empty() &&
+      std::ranges::includes(own_report.held_digests, report.held_digests))
     return;
   if (report == own_report) return;
   view_.context.outbox.send_to_peers(view_.links.get_connected_peers(), report);
@@ -247,51 +208,19 @@ void OverdueMonitor::send_report(const std::function<bool(PeerIndex)>& is_report
 
 void OverdueMonitor::send_required_batches(MonotonicTime now) {
   RequiredBatches required{.committed_height = pool_.get_executed_height()};
-  for (auto& [digest, attested] : attested_batches_) {
-    const Batch* const batch = pool_.find_batch(digest);
-    if (batch == nullptr || pool_.is_committed(digest)) continue;
-    const Hash& previous_digest = (*batch)->previous_digest;
-    const bool is_predecessor_committed = pool_.is_committed(previous_digest);
-    if (!is_predecessor_committed) attested.has_old_predecessor = false;
-    // A leader that has restarted since the predecessor's commit awaits it, unless the reports confirm that commit.
-    const bool can_leader_wait = attested.has_old_predecessor &&
-                                 count_predecessor_commit_reports(*batch) < view_.context.chain.get_quorum_size();
-    const Duration delay = get_grace_period() + (can_leader_wait ? kLostBatchTimeout : Duration{});
-    if (attested.quorum_time.value_or(now) + delay <= now)
-      required.entries.push_back({digest, is_predecessor_committed ? Hash{} : previous_digest});
+  for (const auto& [digest, attested] : attested_batches_) {
+    if (pool_.find_batch(digest) != nullptr && !pool_.is_committed(digest) &&
+        attested.quorum_time.value_or(now) + get_grace_period() <= now) {
+      required.digests.push_back(digest);
+    }
   }
-  const bool had_required_batches = std::exchange(has_required_batches_, !required.entries.empty());
+  const bool had_required_batches = std::exchange(has_required_batches_, !required.digests.empty());
   if (had_required_batches || has_required_batches_) view_.context.outbox.send<ConsensusInput>(std::move(required));
 }
 
 // No voter requires a batch during the first two attempts to fetch it.
 bool OverdueMonitor::is_newly_attested(const AttestedBatch& batch, MonotonicTime now) const {
   return now < batch.first_time + 2 * kMinBroadcastSpacing + view_.links.get_quorum_round_trip();
-}
-
-std::size_t OverdueMonitor::count_predecessor_commit_reports(const Batch& batch) const {
-  return std::ranges::count_if(reports_, [&](const OverdueReport& report) {
-    return find_reported_predecessor(report, batch.get_digest()) == Hash{};
-  });
-}
-
-bool OverdueMonitor::is_predecessor_awaited(const Hash& digest, const DigestSet& listed_digests, Instant now) const {
-  const auto attested = attested_batches_.find(digest);
-  if (attested == attested_batches_.end()) return false;
-  const std::size_t max_faulty_count = view_.context.chain.get_max_faulty_count();
-  const Batch* const batch = pool_.find_batch(digest);
-  if (batch == nullptr) {
-    const auto is_listed = [&](const Hash& previous_digest) {
-      return pool_.is_listed_or_committed(previous_digest, listed_digests);
-    };
-    return std::cmp_less_equal(std::ranges::count_if(attested->second.reported_predecessors, is_listed),
-                               max_faulty_count);
-  }
-  if (pool_.is_listed_or_committed((*batch)->previous_digest, listed_digests)) return false;
-  const std::size_t report_count = count_predecessor_commit_reports(*batch);
-  if (now.monotonic <= attested->second.first_time + kLostBatchTimeout) return report_count <= max_faulty_count;
-  // One voter that knows of the commit is about to require the batch, and f faulty ones can join its refusal.
-  return report_count == 0 && !pool_.is_predecessor_obsolete(*batch, now.unix_ms);
 }
 
 std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(const std::function<bool(const Batch&)>& try_reserve,

@@ -39,9 +39,6 @@ class OverdueMonitor {
                                                                    MonotonicTime now) const;
   // Whether the reports prove that the batch came from its author, as one honest reporter or holder does.
   [[nodiscard]] bool is_authentic(const Hash& digest) const;
-  // Whether the batch is attested, and a leader omits it from a block that follows `listed_digests`. More than f
-  // reports state the predecessor of a batch that is not held.
-  [[nodiscard]] bool is_predecessor_awaited(const Hash& digest, const DigestSet& listed_digests, Instant now) const;
 
  private:
   // It is pinned in the pool, and kept for a grace period after its last attestation, because voters may lag.
@@ -51,17 +48,12 @@ class OverdueMonitor {
     MonotonicTime last_time;
     std::optional<MonotonicTime> quorum_time;  // Since when it has had a quorum of reports.
     std::size_t max_holder_count = 0;
-    std::vector<Hash> reported_predecessors;  // One for each report at last_time, unless the batch was held then.
-    bool has_old_predecessor = true;          // It had committed before the first review of the batch's content.
   };
 
   [[nodiscard]] BlockSpace get_report_limit() const;
   [[nodiscard]] Duration get_grace_period() const;
   [[nodiscard]] Duration get_report_spacing() const;
   [[nodiscard]] bool is_newly_attested(const AttestedBatch& batch, MonotonicTime now) const;
-  void add_predecessors(OverdueReport& report) const;
-  // The number of validators that report `batch` and know that its predecessor has committed.
-  [[nodiscard]] std::size_t count_predecessor_commit_reports(const Batch& batch) const;
   void count_reports(MonotonicTime now);
   void record_authentic_digest(const Hash& digest);
   [[nodiscard]] MonotonicTime get_overdue_arrival_time(MonotonicTime now) const;

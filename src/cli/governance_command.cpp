@@ -1,0 +1,225 @@
+#include <thread>
+
+#include "cli/change_file.h"
+#include "cli/cluster_options.h"
+#include "client/endpoint_race.h"
+#include "client/epoch_download.h"
+#include "client/http_client.h"
+#include "common/clock.h"
+#include "config/epochs_file.h"
+#include "config/json_file.h"
+#include "config/key_file.h"
+#include "protocol/change_rules.h"
+#include "protocol/evidence.h"
+
+namespace furrow::cli {
+namespace {
+
+using SharedEpochs = std::shared_ptr<const EpochHistory>;
+
+constexpr ExitCode kBadInput = ExitCode::configuration_error;
+constexpr Duration kPollInterval = std::chrono::milliseconds{50};
+// A change is submitted again after this long, to the next endpoint.
+constexpr Duration kResubmissionInterval = std::chrono::seconds{2};
+
+struct GovernanceArguments {
+  load::ClusterOptions cluster;
+  std::filesystem::path change_file;
+  std::filesystem::path proposal_file;
+  std::filesystem::path output_file;
+  std::filesystem::path evidence_file;
+  std::vector<std::filesystem::path> key_files;
+  std::uint32_t lifetime_s = 7 * 86'400;
+  std::uint32_t timeout_s = 60;
+};
+
+ChangeProposal read_proposal(const GovernanceArguments& arguments) {
+  return unwrap_or_fail(config::read_json_file<ChangeProposal>(arguments.proposal_file), kBadInput);
+}
+
+// Asks f + 1 endpoints, so that one of them is honest.
+SharedEpochs fetch_epochs(const load::Cluster& cluster) {
+  std::size_t answer_count = 0;
+  Error last_error;
+  const std::size_t expected_count = cluster.get_chain().get_max_faulty_count() + 1;
+  client::race_endpoints(
+      cluster.endpoints, expected_count,
+      [&](const client::Endpoint& endpoint, const std::stop_token& stop_token) {
+        return client::download_epochs(*cluster.verifier, endpoint, stop_token);
+      },
+      [&](const client::Endpoint& /*endpoint*/, const Result<void>& result) {
+        if (!result) last_error = result.error();
+        return result && ++answer_count == expected_count;
+      });
+  if (answer_count == 0) fail_command(ExitCode::resource_unavailable, last_error);
+  unwrap_or_fail(cluster.verifier->check_trusted_epoch(), ExitCode::verification_failure);
+  return cluster.verifier->get_epochs();
+}
+
+void propose_change(const GovernanceArguments& arguments) {
+  const load::Cluster cluster = read_running_cluster(arguments.cluster);
+  const SharedEpochs epochs = fetch_epochs(cluster);
+  const Chain& chain = epochs->get_latest_chain();
+  ChangeProposal proposal{chain.get_id(), unwrap_or_fail(read_change_file(arguments.change_file, chain), kBadInput)};
+  Change& change = proposal.change;
+  const UnixTimeMs now_ms = read_unix_time_ms();
+  change.sequence = get_next_sequence(chain, change.sole_operator);
+  change.deadline_ms = now_ms + UnixTimeMs{arguments.lifetime_s} * 1000;
+  if (const auto validity = validate_change(chain, change, now_ms); !validity)
+    fail_command(kBadInput, config::locate_error(arguments.change_file, validity.error()));
+  unwrap_or_fail(config::write_json_file(arguments.output_file, proposal, config::WriteMode::create),
+                 ExitCode::failure);
+  fmt::print("{}Wrote {}. It needs the signatures of {} and of {} new keys.\n", describe_proposal(proposal),
+             arguments.output_file.string(),
+             change.sole_operator ? "that operator" : fmt::format("{} operators", chain.get_quorum_size()),
+             list_new_keys(change).size());
+}
+
+void sign_proposal(const GovernanceArguments& arguments) {
+  ChangeProposal proposal = read_proposal(arguments);
+  std::string text = describe_proposal(proposal);
+  for (const std::filesystem::path& key_file : arguments.key_files) {
+    const crypto::Ed25519Signer signer{unwrap_or_fail(config::read_key_file(key_file), kBadInput)};
+    const PublicKey& key = signer.get_public_key();
+    std::erase_if(proposal.signatures, [&](const ChangeSignature& entry) { return entry.public_key == key; });
+    proposal.signatures.push_back({key, signer.sign_message(hash_change(proposal.chain_id, proposal.change).bytes)});
+    text += fmt::format("Signed with {}.\n", key);
+  }
+  unwrap_or_fail(config::write_json_file(arguments.proposal_file, proposal, config::WriteMode::replace),
+                 ExitCode::failure);
+  fmt::print("{}", text);
+}
+
+void show_proposal(const GovernanceArguments& arguments) {
+  const ChangeProposal proposal = read_proposal(arguments);
+  fmt::print("{}", describe_proposal(proposal));
+  const Hash digest = hash_change(proposal.chain_id, proposal.change);
+  const auto verifier = crypto::make_ed25519_verifier();
+  for (const auto& [key, signature] : proposal.signatures)
+    fmt::print("signature: {} ({})\n", key,
+               verifier->verify_signature(key, signature, digest.bytes) ? "valid" : "INVALID");
+  for (const PublicKey& key : list_new_keys(proposal.change)) {
+    if (std::ranges::count(proposal.signatures, key, &ChangeSignature::public_key) == 0)
+      fmt::print("missing: the signature of the new key {}\n", key);
+  }
+}
+
+// Returns the epoch that `change` has started.
+std::optional<EpochNumber> find_started_epoch(const EpochHistory& epochs, const Change& change) {
+  for (EpochNumber number = epochs.get_latest_number(); number > 0; --number) {
+    if (epochs.get_proof(number - 1).block->epoch_end->signed_change.change == change) return number;
+  }
+  return std::nullopt;
+}
+
+void submit_proposal(const GovernanceArguments& arguments) {
+  const ChangeProposal proposal = read_proposal(arguments);
+  const load::Cluster cluster = read_running_cluster(arguments.cluster);
+  if (proposal.chain_id != cluster.get_chain().get_id()) {
+    fail_command(kBadInput, make_error("the proposal is for chain {}; the genesis has chain_id {}", proposal.chain_id,
+                                       cluster.get_chain().get_id()));
+  }
+  const SignedChange signed_change{proposal.change, proposal.signatures};
+  const auto verifier = crypto::make_ed25519_verifier();
+  const MonotonicTime deadline = read_monotonic_time() + std::chrono::seconds{arguments.timeout_s};
+  MonotonicTime submission_time;
+  std::size_t attempt_count = 0;
+  std::string status = "no endpoint was asked";
+  SharedEpochs epochs = fetch_epochs(cluster);
+  for (; read_monotonic_time() < deadline; epochs = cluster.verifier->get_epochs()) {
+    if (const auto number = find_started_epoch(*epochs, proposal.change); number && attempt_count > 0) {
+      const Epoch& epoch = epochs->get_chain(*number).get_epoch();
+      return fmt::print("The change committed at height {}. Epoch {} has the id {}.\n", epoch.root_height, *number,
+                        epoch.id);
+    }
+    if (read_monotonic_time() >= submission_time) {
+      unwrap_or_fail(verify_change(epochs->get_latest_chain(), *verifier, signed_change, read_unix_time_ms()),
+                     ExitCode::request_rejected);
+      const auto answer = client::post_json(cluster.endpoints[attempt_count++ % cluster.endpoints.size()],
+                                            "/v1/changes", json::format_record(signed_change));
+      status = answer ? "a validator has accepted it" : answer.error().message;
+      if (answer) submission_time = read_monotonic_time() + kResubmissionInterval;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+    std::ignore =
+        client::download_epochs(*cluster.verifier, cluster.endpoints[(attempt_count - 1) % cluster.endpoints.size()]);
+  }
+  fail_command(ExitCode::resource_unavailable,
+               make_error("the change has not committed after {} s, and may still commit until its deadline: {}",
+                          arguments.timeout_s, status));
+}
+
+void print_epochs(const GovernanceArguments& arguments) {
+  const SharedEpochs epochs = fetch_epochs(read_running_cluster(arguments.cluster));
+  if (!arguments.output_file.empty())
+    unwrap_or_fail(config::write_epochs_file(arguments.output_file, *epochs), ExitCode::failure);
+  const Chain& chain = epochs->get_latest_chain();
+  const Epoch& epoch = chain.get_epoch();
+  fmt::print("epoch: {}\nepoch_id: {}\nroot_height: {}\n", epoch.number, epoch.id, epoch.root_height);
+  for (PeerIndex index = 0; chain.is_validator(index); ++index) {
+    const GenesisValidator& validator = chain.get_genesis().validators[index];
+    const auto address = epoch.addresses.find(index);
+    fmt::print("{} {}  key {}  operator {}  {}\n", index, json::format_compact(json::Value(validator.name)),
+               validator.public_key, validator.get_operator_key(),
+               address == epoch.addresses.end() ? "(address in peers.json)" : address->second);
+  }
+  const exchange::ExchangeConfig& config = chain.get_genesis().exchange;
+  for (const PublicKey& key : config.oracle_keys) fmt::print("oracle key {}\n", key);
+  for (const PublicKey& key : config.get_bridge_keys()) fmt::print("bridge key {}\n", key);
+  fmt::print("bridge_threshold: {}\n", config.get_bridge_threshold());
+}
+
+void verify_evidence(const GovernanceArguments& arguments) {
+  const load::Cluster cluster = read_running_cluster(arguments.cluster);
+  const SharedEpochs epochs = fetch_epochs(cluster);
+  const auto document = arguments.evidence_file.empty() ? load::fetch_from_any(cluster.endpoints, "/v1/equivocations")
+                                                        : config::read_json_file<json::Value>(arguments.evidence_file);
+  const auto equivocations =
+      unwrap_or_fail(client::read_field<std::vector<Equivocation>>(document, "/equivocations"),
+                     arguments.evidence_file.empty() ? ExitCode::resource_unavailable : kBadInput);
+  if (equivocations.empty()) fmt::print("There is no evidence of an equivocation.\n");
+  const auto verifier = crypto::make_ed25519_verifier();
+  for (const Equivocation& equivocation : equivocations) {
+    const EpochNumber number =
+        unwrap_or_fail(find_equivocation_epoch(*epochs, *verifier, equivocation), ExitCode::verification_failure);
+    const GenesisValidator& validator = epochs->get_chain(number).get_genesis().validators[equivocation.validator];
+    fmt::print("Validator {} {} signed two {} for height {} in epoch {}, with the {} key {}.\n", equivocation.validator,
+               json::format_compact(json::Value(validator.name)),
+               std::holds_alternative<Vote>(equivocation.first) ? "votes" : "proposals", get_height(equivocation.first),
+               number, epochs->get_latest_chain().find_validator(validator.public_key) ? "current" : "retired",
+               validator.public_key);
+  }
+}
+
+}  // namespace
+
+void add_governance_command(CLI::App& app) {
+  const auto arguments = std::make_shared<GovernanceArguments>();
+  CLI::App* group = app.add_subcommand("governance", "Change the chain's configuration")->require_subcommand(1);
+  const auto add_command = [&](const char* name, const char* description, void (*run)(const GovernanceArguments&)) {
+    return group->add_subcommand(name, description)->callback([arguments, run] { run(*arguments); });
+  };
+  CLI::App* propose = add_command("propose", "Check a change, and write an unsigned proposal", propose_change);
+  propose->add_option("--change", arguments->change_file, "The change file")->required();
+  propose->add_option("--output", arguments->output_file, "The proposal file to create")->required();
+  propose->add_option("--lifetime-s", arguments->lifetime_s, "The time until the proposal expires")
+      ->check(CLI::PositiveNumber);
+  CLI::App* sign = add_command("sign", "Add signatures to a proposal, offline, and print it", sign_proposal);
+  sign->add_option("--key", arguments->key_files, "The file of an operator key or of a new key; repeatable")
+      ->required()
+      ->allow_extra_args(false);
+  CLI::App* show = add_command("show", "Print a proposal and its signatures, offline", show_proposal);
+  CLI::App* submit = add_command("submit", "Submit a signed proposal, and wait for its epoch's proof", submit_proposal);
+  submit->add_option("--timeout-s", arguments->timeout_s, "The longest wait")->check(CLI::PositiveNumber);
+  CLI::App* epochs =
+      add_command("epochs", "Verify the epoch proofs, and print the current validators and keys", print_epochs);
+  epochs->add_option("--output", arguments->output_file, "Write the proofs, for a node's epochs_file");
+  CLI::App* evidence = add_command("evidence", "Verify and print the evidence of equivocations", verify_evidence);
+  evidence->add_option("--file", arguments->evidence_file,
+                       "A saved answer of /v1/equivocations; an endpoint's by default");
+  for (CLI::App* command : {sign, show, submit})
+    command->add_option("proposal", arguments->proposal_file, "The proposal file")->required();
+  for (CLI::App* command : {propose, submit, epochs, evidence}) add_cluster_options(*command, arguments->cluster);
+}
+
+}  // namespace furrow::cli

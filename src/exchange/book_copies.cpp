@@ -1,0 +1,88 @@
+// The books are derived, so a proof needs a hashed copy of their best levels.
+
+#include "exchange/provable_tables.h"
+#include "exchange/rules.h"
+
+namespace furrow::exchange {
+namespace {
+
+constexpr UnixTimeMs kCopyPeriodMs = 250;
+// Bounds the work of leaving out the orders that await their removal.
+constexpr std::uint32_t kMaxOrderVisitsPerSide = 256;
+
+class BookCopier {
+ public:
+  explicit BookCopier(const BlockContext& block)
+      : block_{block},
+        state_{block.state},
+        books_{state_.orders.get_books()},
+        has_pending_cancels_{!state_.bulk_cancels.is_empty() ||
+                             state_.accounts.find_due_cancel_all(block.globals.time_ms) ||
+                             !state_.orders.list_expired_orders(block.globals.time_ms, 1).empty()} {}
+
+  void copy_book(MarketId market) const {
+    BookHeader header{block_.globals.height, block_.globals.time_ms};
+    for (const Side side : {Side::buy, Side::sell}) {
+      const SideCopy copy = read_side(market, side);
+      if (!copy.is_exact) header.may_include_cancelled_orders = 1;
+      for (std::uint64_t index = get_first_level_index(market, side); const BookLevelRecord& level : copy.levels) {
+        if (state_.book_levels.get(index) != level) state_.book_levels.mutate(index) = level;
+        ++index;
+      }
+    }
+    state_.book_headers.mutate(market.value) = header;
+  }
+
+ private:
+  struct SideCopy {
+    std::array<BookLevelRecord, kProvenBookDepth> levels{};
+    bool is_exact = true;
+  };
+
+  [[nodiscard]] SideCopy read_side(MarketId market, Side side) const {
+    SideCopy copy;
+    std::size_t level_count = 0;
+    std::uint32_t visit_budget = kMaxOrderVisitsPerSide;
+    books_.prefetch_first_levels(market, side, copy.levels.size());
+    books_.visit_levels({market, side, books_.get_best_level(market, side).price}, [&](const Books::Level& level) {
+      BookLevelRecord record{level.quantity, level.price, level.order_count};
+      if (has_pending_cancels_ && !try_subtract_cancelled_orders(level, record, visit_budget)) copy.is_exact = false;
+      if (record.order_count != 0) copy.levels[level_count++] = record;
+      return level_count < copy.levels.size();
+    });
+    return copy;
+  }
+
+  // Returns false if `visit_budget` ends before the level does.
+  [[nodiscard]] bool try_subtract_cancelled_orders(const Books::Level& level, BookLevelRecord& record,
+                                                   std::uint32_t& visit_budget) const {
+    for (Slot slot = level.first_order; slot != kNoSlot; slot = books_.get_next_order(slot), --visit_budget) {
+      if (visit_budget == 0) return false;
+      if (!block_.find_pending_cancel(slot)) continue;
+      record.quantity.value -= state_.orders.get_order(kNewestLayer, slot).resting_lots;
+      --record.order_count;
+    }
+    return true;
+  }
+
+  const BlockContext& block_;
+  State& state_;
+  const Books& books_;
+  bool has_pending_cancels_;  // In any market.
+};
+
+}  // namespace
+
+void copy_books(const BlockContext& block) {
+  const BookCopier copier{block};
+  const UnixTimeMs time_ms = block.globals.time_ms;
+  const ExchangeConfig& config = block.state.config;
+  if (block.state.book_headers.get(config.markets.size() - 1).height == Height{}) {
+    for (MarketId id{0}; id < config.get_end_market(); ++id.value) copier.copy_book(id);
+    return;
+  }
+  visit_due_markets(config, kCopyPeriodMs, block.globals.previous_time_ms, time_ms,
+                    [&](MarketId id) { copier.copy_book(id); });
+}
+
+}  // namespace furrow::exchange

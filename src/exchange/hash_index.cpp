@@ -1,0 +1,65 @@
+#include "exchange/hash_index.h"
+
+#include <boost/container/small_vector.hpp>
+
+#include "common/assert.h"
+
+namespace furrow::exchange {
+
+HashIndex::HashIndex(state::Store& store, std::uint32_t max_slot_count)
+    : header_{store, 1},
+      buckets_{store, compute_last_bucket(max_slot_count) + 1},
+      overflow_buckets_{store, max_slot_count / (kBucketSize - 1)} {}
+
+void HashIndex::push_entry(Entry entry) {
+  Bucket* bucket = &buckets_.mutate(get_bucket_index(kNewestLayer, entry.tag));
+  while (const Slot slot = bucket->get_overflow_slot()) bucket = &overflow_buckets_.mutate(slot);
+  if (const unsigned unused_entries = bucket->match_tag(0); unused_entries != 0) {
+    const int index = std::countr_zero(unused_entries);
+    bucket->tags[index] = entry.tag;
+    bucket->slots[index] = entry.slot;
+    return;
+  }
+  bucket->slots.back() =
+      overflow_buckets_.add_record({{bucket->tags.back(), entry.tag}, {bucket->slots.back(), entry.slot}});
+  bucket->tags.back() = kOverflowTag;
+}
+
+void HashIndex::insert_slot(std::uint32_t hash, Slot slot) {
+  Header& header = header_.mutate(0);
+  if (header.last_bucket < compute_last_bucket(++header.slot_count)) {
+    header = make_header(header.slot_count, header.last_bucket + 1);
+    rehash_bucket(header.last_bucket - std::bit_floor(header.last_bucket), kNoSlot);
+    buckets_.prefetch_for_write(header.last_bucket + 1);
+    buckets_.prefetch_for_write(header.last_bucket + 1 - std::bit_floor(header.last_bucket + 1));
+  }
+  push_entry({hash | kUsedFlag, slot});
+}
+
+void HashIndex::erase_slot(std::uint32_t hash, Slot slot) {
+  --header_.mutate(0).slot_count;
+  const std::uint32_t bucket_index = get_bucket_index(kNewestLayer, hash);
+  Bucket& bucket = buckets_.mutate(bucket_index);
+  if (bucket.get_overflow_slot() != kNoSlot) return rehash_bucket(bucket_index, slot);
+  unsigned matches = bucket.match_tag(hash | kUsedFlag);
+  while (matches != 0 && bucket.slots[std::countr_zero(matches)] != slot) matches &= matches - 1;
+  FURROW_ASSERT(matches != 0, "slot={} is not in bucket_index={}", slot, bucket_index);
+  bucket.tags[std::countr_zero(matches)] = 0;
+}
+
+void HashIndex::rehash_bucket(std::uint32_t bucket_index, Slot erased_slot) {
+  boost::container::small_vector<Entry, std::size_t{4} * kBucketSize> entries;
+  for (Bucket bucket = std::exchange(buckets_.mutate(bucket_index), {});;) {
+    for (std::size_t index = 0; index < kBucketSize; ++index) {
+      if (bucket.tags[index] >= kUsedFlag && bucket.slots[index] != erased_slot)
+        entries.push_back({bucket.tags[index], bucket.slots[index]});
+    }
+    const Slot overflow_slot = bucket.get_overflow_slot();
+    if (overflow_slot == kNoSlot) break;
+    bucket = overflow_buckets_.get(overflow_slot);
+    overflow_buckets_.release_slot(overflow_slot);
+  }
+  for (const Entry entry : entries) push_entry(entry);
+}
+
+}  // namespace furrow::exchange

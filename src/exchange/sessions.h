@@ -1,0 +1,102 @@
+#pragma once
+
+#include "exchange/forest.h"
+#include "exchange/hash_index.h"
+#include "exchange_api/config.h"
+
+namespace furrow::exchange {
+
+struct SessionKey {
+  AccountId account;
+  PublicKey signer;
+  std::uint64_t nonce = 0;
+
+  bool operator==(const SessionKey& other) const {
+    return account == other.account && nonce == other.nonce && are_keys_equal(signer, other.signer);
+  }
+};
+
+// The number of each session's last executed request.
+class Sessions {
+ public:
+  // The result of a lookup. It is valid until the next change.
+  struct Session {
+    Slot slot = kNoSlot;
+    std::uint64_t current_number = 0;
+
+    [[nodiscard]] bool has_record() const { return slot != kNoSlot; }
+  };
+
+  Sessions(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher);
+
+  template <typename Source>
+  [[nodiscard]] Session find_session(const Source& source, const SessionKey& key) const {
+    const Slot slot = index_.find_slot(source, hash_key(key),
+                                       [&](Slot other) { return source.get(records_, other).get_key() == key; });
+    return {slot, source.get(records_, slot).current_number};
+  }
+  template <typename Source>
+  [[nodiscard]] bool can_add_record(const Source& source, AccountId account) const {
+    return records_.get_used_count(source) < max_count_ ||
+           source.get(record_counts_, account.value) < kReservedRecordCount;
+  }
+  // Returns whether a quarter of the table is in use.
+  template <typename Source>
+  [[nodiscard]] bool is_congested(const Source& source) const {
+    return 4ULL * records_.get_used_count(source) >= max_count_;
+  }
+
+  // `session` is that of `key`, and has a record or can get one. The record lasts beyond `min_expiry_ms`.
+  void advance_session(const SessionKey& key, Session session, std::uint64_t number, UnixTimeMs min_expiry_ms);
+  // Removes up to `max_count` records whose expiry is at or before `time_ms`, by expiry and then by creation.
+  void remove_expired_sessions(UnixTimeMs time_ms, std::uint32_t max_count);
+
+  [[nodiscard]] std::uint32_t hash_key(const SessionKey& key) const {
+    return hasher_.hash_pair((std::uint64_t{hasher_.hash_key(key.signer)} << 32U) | key.account.value, key.nonce);
+  }
+  // The two stages before find_session().
+  void prefetch_buckets(const PrefetchBatch<std::uint32_t>& hashes) const { index_.prefetch_buckets(hashes); }
+  void prefetch_record(std::uint32_t hash) const { records_.prefetch_for_write(index_.predict_slot(hash)); }
+
+  void rebuild_indexes();
+
+ private:
+  // Accounts without capital can fill the table, so each account can have this many records beyond max_sessions.
+  static constexpr std::uint32_t kReservedRecordCount = 2;
+
+  struct Record {
+    AccountId account;
+    std::uint32_t creation_number;  // Modulo 2^32. It orders records with equal expiry times.
+    PublicKey signer;
+    std::uint64_t nonce;
+    std::uint64_t current_number;  // 0 in a released slot.
+    UnixTimeMs expiry_ms;          // A whole second.
+
+    [[nodiscard]] bool is_used() const { return current_number != 0; }
+    [[nodiscard]] SessionKey get_key() const { return {account, signer, nonce}; }
+    [[nodiscard]] TreeEntry make_queue_entry(Slot slot) const {
+      return make_expiry_entry(expiry_ms, creation_number, slot);
+    }
+  };
+  static_assert(sizeof(Record) == state::kCacheLineSize);
+
+  [[nodiscard]] static std::uint32_t get_capacity(const ExchangeLimits& limits) {
+    return limits.max_sessions + (kReservedRecordCount * limits.max_accounts);
+  }
+
+  // Moves `entry` to its record's expiry time. Returns false if it is there already.
+  bool try_requeue_entry(TreeEntry entry);
+  // Visits up to `max_count` entries shortly before they are due, so that no block has to move a whole second's.
+  void requeue_upcoming_entries(UnixTimeMs time_ms, std::uint32_t max_count);
+
+  SeededHasher hasher_;
+  std::uint32_t max_count_;
+  HashedPool<Record> records_;
+  state::HashedTable<std::uint32_t> creation_count_;
+  HashIndex index_;
+  Forest expiry_queue_;  // A request does not move its entry, which can thus precede the record's expiry time.
+  state::DerivedTable<TreeEntry> requeue_cursor_;
+  state::DerivedTable<std::uint32_t> record_counts_;  // By account id.
+};
+
+}  // namespace furrow::exchange

@@ -1,0 +1,132 @@
+#include "state/page_log.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <utility>
+
+#include "common/assert.h"
+
+namespace furrow::state {
+namespace {
+
+constexpr std::size_t kPositionCount = std::size_t{1} << PageLog::kPositionBits;
+constexpr std::size_t kHugePageSize = VirtualMemory::kHugePageSize;
+constexpr PageIndex kPagesPerHugePage = kHugePageSize / kPageSize;
+// A table that reaches this page of a huge page gets huge pages from there on. A small table keeps small pages.
+constexpr PageIndex kGrowthPageOffset = kPagesPerHugePage / 4 * 3;
+// Its links do once it has this many huge pages.
+constexpr PageIndex kLinkGrowthPageCount = 4 * kPagesPerHugePage;
+
+std::size_t get_huge_page_offset(std::size_t offset_bytes) { return offset_bytes - (offset_bytes % kHugePageSize); }
+
+// The source can be changing. The race is intended, so the function is hidden from ThreadSanitizer.
+[[gnu::no_sanitize_thread]] void copy_racing_line(std::byte* output, const std::byte* line) {
+  for (std::size_t offset = 0; offset < kCacheLineSize; offset += sizeof(std::uint64_t)) {
+    const std::uint64_t word = __atomic_load_n(reinterpret_cast<const std::uint64_t*>(line + offset), __ATOMIC_ACQUIRE);
+    std::memcpy(output + offset, &word, sizeof word);
+  }
+}
+
+}  // namespace
+
+PageLog::PageLog()
+    : pages_{std::size_t{kHashedPageCount} * kPageSize},
+      links_{std::size_t{kHashedPageCount} * sizeof(Link)},
+      entries_{kPositionCount * sizeof(Entry)},
+      images_{kPositionCount * kCacheLineSize} {
+  entries_.enable_huge_pages(kHugePageSize);
+  images_.enable_huge_pages(kHugePageSize);
+  get_entries()[0].saved_lines = kAllLines;
+}
+
+// A sequence lock. The writer changes a page's link before a line that it has not saved, and increments epoch_ before
+// it restores a link or reuses an entry.
+[[gnu::no_sanitize_thread]] bool PageLog::try_read_lines(PageIndex page, LayerNumber layer, unsigned line_mask,
+                                                         PageSpan output, std::uint64_t epoch) const {
+  const Link newest_link = __atomic_load_n(get_links() + page, __ATOMIC_ACQUIRE);
+  bool is_zero = newest_link == 0;
+  for (unsigned lines = is_zero ? 0 : line_mask; lines != 0; lines &= lines - 1) {
+    const std::size_t offset = std::countr_zero(lines) * kCacheLineSize;
+    copy_racing_line(&output[offset], get_page(page) + offset);
+  }
+  if (__atomic_load_n(get_links() + page, __ATOMIC_ACQUIRE) != newest_link) return false;
+  for (Link link = newest_link; get_layer(link) > layer && get_epoch() == epoch;) {
+    const std::uint32_t position = get_position(link);
+    const std::uint32_t line_index = __atomic_load_n(&get_entries()[position].line_index, __ATOMIC_ACQUIRE);
+    is_zero = position == 0;
+    if ((line_mask >> line_index) % 2 != 0) copy_racing_line(&output[line_index * kCacheLineSize], get_image(position));
+    link = __atomic_load_n(&get_entries()[position].older_link, __ATOMIC_ACQUIRE);
+  }
+  if (is_zero) std::ranges::fill(output, std::byte{});
+  return get_epoch() == epoch;
+}
+
+std::uint32_t PageLog::allocate_block() {
+  const std::lock_guard lock{mutex_};
+  if (free_block_positions_.empty()) {
+    FURROW_ASSERT(block_count_ + 1 < kPositionCount / kEntriesPerBlock, "all {} undo blocks are in use", block_count_);
+    return block_count_++ * kEntriesPerBlock;
+  }
+  const std::uint32_t position = free_block_positions_.back();
+  free_block_positions_.pop_back();
+  return position;
+}
+
+void PageLog::release_blocks(std::span<const std::uint32_t> positions) {
+  epoch_.fetch_add(1);
+  const std::lock_guard lock{mutex_};
+  free_block_positions_.insert(free_block_positions_.end(), positions.rbegin(), positions.rend());
+}
+
+std::size_t PageLog::get_log_bytes() const {
+  const std::lock_guard lock{mutex_};
+  return (block_count_ - 1 - free_block_positions_.size()) * kEntriesPerBlock * (sizeof(Entry) + kCacheLineSize);
+}
+
+void PageLog::record_new_page(PageIndex page) {
+  if (page % kPagesPerHugePage != kGrowthPageOffset) return;
+  const std::lock_guard lock{mutex_};
+  growth_pages_.push_back(page);
+}
+
+void PageLog::enable_huge_page(PageIndex page) const {
+  const std::size_t offset = get_huge_page_offset(std::size_t{page} * kPageSize);
+  pages_.enable_huge_pages(offset, offset + kHugePageSize);
+}
+
+void PageLog::allocate_ahead() {
+  std::unique_lock lock{mutex_};
+  const std::vector<PageIndex> growth_pages = std::exchange(growth_pages_, {});
+  lock.unlock();
+  for (const PageIndex page : growth_pages) {
+    const std::size_t offset = get_huge_page_offset(std::size_t{page} * kPageSize);
+    pages_.collapse_huge_page(offset);
+    if (page >= kLinkGrowthPageCount &&
+        std::atomic_ref{get_links()[page - kLinkGrowthPageCount]}.load(std::memory_order_relaxed) != 0) {
+      links_.collapse_huge_page(get_huge_page_offset(page * sizeof(Link)));
+    }
+    if (page + kPagesPerHugePage >= kHashedPageCount) continue;
+    enable_huge_page(page + kPagesPerHugePage);
+    pages_.populate_page(offset + kHugePageSize);
+  }
+}
+
+void PageLog::revert_layer(LayerNumber layer, std::span<const PageIndex> pages) {
+  constexpr std::size_t kPrefetchDistance = 8;
+  epoch_.fetch_add(1);
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    prefetch_page(pages[std::min(index + kPrefetchDistance, pages.size() - 1)]);
+    std::byte* const page = get_page(pages[index]);
+    const std::atomic_ref newest_link{get_links()[pages[index]]};
+    Link link = newest_link.load(std::memory_order_relaxed);
+    for (; get_layer(link) == layer; link = get_entries()[get_position(link)].older_link) {
+      const std::uint32_t position = get_position(link);
+      std::memcpy(page + (get_entries()[position].line_index * kCacheLineSize), get_image(position), kCacheLineSize);
+    }
+    if (link == 0) std::memset(page, 0, kPageSize);
+    newest_link.store(link, std::memory_order_release);
+  }
+}
+
+}  // namespace furrow::state

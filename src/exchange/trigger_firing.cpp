@@ -1,0 +1,162 @@
+#include <deque>
+
+#include "exchange/rules.h"
+#include "exchange/settlement.h"
+
+namespace furrow::exchange {
+namespace {
+
+constexpr std::uint64_t kEventsPerLiquidationStep = 4;
+constexpr std::uint32_t kPositionsPerUnit = 32;
+
+PlaceOrder make_fired_order(const State& state, const TriggerOrder& order, Price mark_price) {
+  PlaceOrder action{order.get_market(),       order.get_side(),      order.limit_price,
+                    Quantity{order.lots},     order.client_order_id, TimeInForce::good_till_cancel,
+                    order.is_reduce_only != 0};
+  if (order.limit_price.value == 0) {
+    const std::int64_t slippage = std::int64_t{mark_price.value} * order.max_slippage_ppm / kPartsPerMillion;
+    action.price = clamp_price(mark_price.value + (get_sign(action.side) * slippage));
+    action.time_in_force = TimeInForce::immediate_or_cancel;
+  }
+  if (action.is_reduce_only) {
+    action.quantity = std::min(order.lots != 0 ? action.quantity : kMaxOrderQuantity,
+                               state.positions.get_reducible_quantity(order.account, action.market, action.side));
+  }
+  return action;
+}
+
+// The other exit keeps protecting the lots that the order of `exit` neither filled nor left in the book.
+void update_other_exit(BlockContext& block, AccountHandle account, const TriggerOrder& exit, std::uint64_t open_lots) {
+  const TriggerOrders& orders = block.state.trigger_orders;
+  for (const Slot slot : orders.list_market_orders(account.id, exit.get_market())) {
+    const TriggerOrder& other = orders.get_order(kNewestLayer, slot);
+    if (other.first_exit_id != exit.first_exit_id || other.lots == open_lots) continue;
+    if (open_lots == 0) return cancel_trigger_order(block, slot, CancelReason::exit_fired);
+    resize_exit(block, account, slot, open_lots);
+  }
+}
+
+bool is_blocked_by_loss_budget(const Event& event) {
+  const auto* remainder = std::get_if<RemainderCancelled>(&event);
+  return remainder != nullptr && remainder->reason == CancelReason::trade_key_loss_limit;
+}
+
+// At the same price it would fire in every block, and without a charge it would be a source of free events.
+void rearm_order(BlockContext& block, AccountHandle account, TriggerOrder order, std::uint64_t open_lots,
+                 Price mark_price) {
+  const Allowance allowance = block.compute_allowance(*account.record);
+  order.trigger_price = order.fires_on_rise() ? mark_price + 1 : mark_price - 1;
+  if (!is_valid_price(order.trigger_price) || allowance.count_available_actions() == 0) return;
+  allowance.charge_actions(*account.record, 1);
+  if (order.lots != 0) order.lots = open_lots;
+  order.has_open_entry = 0;
+  add_trigger_order(block, account, order);
+}
+
+void fire_order(BlockContext& block, Slot slot, Price mark_price) {
+  static constexpr PublicKey kAnyTradeKey;
+  State& state = block.state;
+  const AccountHandle account =
+      state.accounts.mutate_account(state.trigger_orders.get_order(kNewestLayer, slot).account);
+  apply_due_schedule(block, account);
+  const TriggerOrder order = state.trigger_orders.get_order(kNewestLayer, slot);
+  if (!order.is_used()) return;
+  const std::size_t event_index = block.events.size();
+  block.events.emplace_back(TriggerOrderFired{account.allocate_stamp(), describe_trigger_order(order), mark_price});
+  state.trigger_orders.remove_order(account, slot);
+  // Its later fills would have no exit.
+  if (order.has_open_entry != 0) {
+    cancel_order(block, state.orders.find_by_client_id(kNewestLayer, account.id, order.entry_client_order_id),
+                 CancelReason::exit_fired);
+  }
+
+  // The stage has its own budget, so each order gets the work of a whole request, and takes none from the takers.
+  state.work_budget.begin_block(block.limits);
+  state.work_budget.begin_request(false);
+  const PlaceOrder action = make_fired_order(state, order, mark_price);
+  const ActionContext context{account, kNoActionIndex, {}, order.is_from_trade_key != 0 ? &kAnyTradeKey : nullptr};
+  const Rejection rejection = place_order(block, context, action);
+  std::get<TriggerOrderFired>(block.events[event_index]).rejection = rejection;
+  const OrderPlaced placed = rejection ? OrderPlaced{} : std::get<OrderPlaced>(block.events.back());
+  const std::uint64_t open_lots = action.quantity.value - placed.filled_quantity.value - placed.resting_quantity.value;
+  if (order.is_exit != 0) update_other_exit(block, account, order, open_lots);
+  if (order.is_reduce_only != 0 &&
+      std::ranges::any_of(std::span{block.events}.subspan(event_index), is_blocked_by_loss_budget))
+    rearm_order(block, account, order, open_lots, mark_price);
+}
+
+// One unit is one event.
+class TriggerStage {
+ public:
+  explicit TriggerStage(BlockContext& block)
+      : block_{block},
+        state_{block.state},
+        orders_{state_.trigger_orders},
+        end_event_count_{block.events.size() + block.compute_budget(kEventsPerLiquidationStep *
+                                                                    block.limits.max_liquidation_steps_per_second)} {}
+
+  // The markets take turns, so that a crash in one does not delay the others.
+  void fire_due_orders() {
+    MarketId& cursor = block_.globals.trigger_market_cursor;
+    std::deque<MarketId> markets;
+    for (auto id = orders_.find_next_market({}); id; id = orders_.find_next_market(*id + 1)) {
+      if (find_due_order(*id) != kNoSlot && state_.markets.get_status(kNewestLayer, *id) == MarketStatus::active)
+        markets.push_back(*id);
+    }
+    if (markets.empty()) return;
+    std::ranges::rotate(markets, std::ranges::lower_bound(markets, cursor));
+    const WorkBudget taker_budget = state_.work_budget;
+    for (; !markets.empty() && has_budget(); markets.pop_front()) {
+      const MarketId id = markets.front();
+      if (const Slot slot = find_due_order(id); slot != kNoSlot) {
+        fire_order(block_, slot, get_mark_price(id));
+        cursor = id + 1;
+        markets.push_back(id);
+      }
+    }
+    state_.work_budget = taker_budget;
+  }
+
+  // Without this, accounts could fill the table and then trade their equity away to another account.
+  void cancel_unfunded_orders() {
+    if (4ULL * orders_.get_count() < block_.limits.max_orders) return;
+    AccountId& cursor = block_.globals.trigger_account_cursor;
+    while (has_budget()) {
+      const std::optional<AccountId> id = orders_.find_next_account(cursor);
+      cursor = id ? *id + 1 : AccountId{};
+      if (!id) return;
+      const Account& account = state_.accounts.get_account(kNewestLayer, *id);
+      visit_cost_ +=
+          1 + (state_.portfolios.get_portfolio(kNewestLayer, account.portfolio).position_count / kPositionsPerUnit);
+      const Int128 min_equity = ((Int128{account.trigger_order_count} * state_.amounts.equity_per_order) + 1) / 2;
+      if (state_.portfolios.has_free_equity(account, MarginLevel::none, min_equity)) continue;
+      std::vector<Slot> slots;
+      orders_.visit_account_orders(kNewestLayer, *id, [&](Slot slot) { slots.push_back(slot); });
+      for (const Slot slot : slots) cancel_trigger_order(block_, slot, CancelReason::insufficient_margin);
+    }
+  }
+
+ private:
+  [[nodiscard]] bool has_budget() const { return block_.events.size() + visit_cost_ < end_event_count_; }
+  [[nodiscard]] Price get_mark_price(MarketId id) const {
+    return state_.markets.get_market(kNewestLayer, id).mark_price;
+  }
+  [[nodiscard]] Slot find_due_order(MarketId id) const { return orders_.find_due_order(id, get_mark_price(id)); }
+
+  BlockContext& block_;
+  State& state_;
+  const TriggerOrders& orders_;
+  std::size_t end_event_count_;
+  std::size_t visit_cost_ = 0;
+};
+
+}  // namespace
+
+void fire_trigger_orders(BlockContext& block) {
+  if (block.state.trigger_orders.get_count() == 0) return;
+  TriggerStage stage{block};
+  stage.fire_due_orders();
+  stage.cancel_unfunded_orders();
+}
+
+}  // namespace furrow::exchange

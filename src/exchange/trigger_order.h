@@ -1,0 +1,33 @@
+#pragma once
+
+#include "exchange/records.h"
+#include "exchange_api/events.h"
+
+namespace furrow::exchange {
+
+// These bound the work after each fill, the size of an account's proof, and the work of a bulk cancel.
+inline constexpr std::size_t kMaxTriggerOrdersPerMarket = 32;
+inline constexpr std::size_t kMaxTriggerOrdersPerAccount = 1'024;
+inline constexpr std::size_t kMaxOpeningTriggerOrdersPerAccount = 128;
+
+// Returns whether `order` can open a position, or belongs to an entry that can. A bulk cancel visits only these.
+[[nodiscard]] inline bool is_opening(const TriggerOrder& order) {
+  return order.is_reduce_only == 0 || order.has_open_entry != 0;
+}
+
+[[nodiscard]] inline TriggerOrderInfo describe_trigger_order(const TriggerOrder& order) {
+  TriggerOrderInfo info{.trigger_id = order.id,
+                        .client_order_id = order.client_order_id,
+                        .market = order.get_market(),
+                        .side = order.get_side(),
+                        .kind = order.is_take_profit != 0 ? TriggerKind::take_profit : TriggerKind::stop_loss,
+                        .trigger_price = order.trigger_price,
+                        .max_slippage_ppm = order.max_slippage_ppm,
+                        .is_reduce_only = order.is_reduce_only != 0};
+  if (order.lots != 0 || order.is_exit != 0) info.quantity = Quantity{order.lots};
+  if (order.limit_price.value != 0) info.limit_price = order.limit_price;
+  if (order.is_exit != 0) info.entry_client_order_id = order.entry_client_order_id;
+  return info;
+}
+
+}  // namespace furrow::exchange

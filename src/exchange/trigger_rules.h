@@ -1,0 +1,48 @@
+#pragma once
+
+// The rules of trigger orders, by the file that defines them.
+
+#include "exchange/state.h"
+
+namespace furrow::exchange {
+
+// trigger_actions.cpp
+
+[[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context,
+                                       const PlaceTriggerOrder& action);
+[[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context,
+                                       const PlaceBracketOrder& action);
+[[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context,
+                                       const CancelTriggerOrder& action);
+
+// Assigns the trigger ids of an admitted entry's `exits`, and stores them.
+void add_exits(BlockContext& block, AccountHandle account, std::span<const TriggerOrder> exits);
+
+// Assigns the trigger id of `order`, which has passed its checks, and stores it.
+void add_trigger_order(BlockContext& block, AccountHandle account, TriggerOrder order,
+                       std::optional<ActionIndex> action_index = std::nullopt);
+
+// trigger_updates.cpp
+
+// Precedes a bulk cancel of one market or of all, and leaves only the trigger orders that protect a position. Returns
+// the number of those that it visited.
+std::uint32_t cancel_opening_trigger_orders(BlockContext& block, AccountHandle account,
+                                            std::optional<MarketId> market = std::nullopt);
+
+void cancel_trigger_order(BlockContext& block, Slot slot, CancelReason reason,
+                          std::optional<ActionIndex> action_index = std::nullopt);
+void resize_exit(BlockContext& block, AccountHandle account, Slot slot, std::uint64_t lots);
+
+// These two are for an order with `has_exits`.
+void record_entry_fill(BlockContext& block, AccountHandle account, const Order& entry, Quantity quantity);
+void end_entry(BlockContext& block, const Order& entry);
+
+// Follows the account's fills in `market`, so that no reduce-only trigger order outlasts the position that it protects.
+void review_trigger_orders(BlockContext& block, AccountHandle account, MarketId market);
+
+// trigger_firing.cpp
+
+// Fires the due trigger orders of the active markets while the block's budget lasts.
+void fire_trigger_orders(BlockContext& block);
+
+}  // namespace furrow::exchange

@@ -1,0 +1,1 @@
+furrow_add_library(state_records DEPENDS furrow_protocol)

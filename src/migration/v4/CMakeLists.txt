@@ -1,0 +1,1 @@
+furrow_add_library(v4 DEPENDS furrow_state_records furrow_state)

@@ -1,0 +1,173 @@
+#include "v4/rules.h"
+
+namespace furrow::frozen::exchange {
+namespace {
+
+// Deposits create accounts, and owners add trade keys, without a fee in the first quarter of each table.
+Amount get_table_entry_fee(const BlockContext& block, std::uint64_t entry_count) {
+  return 4 * entry_count >= block.limits.max_accounts ? block.state.amounts.entry_fee : 0;
+}
+
+bool is_account_table_full(const BlockContext& block) {
+  return block.state.accounts.get_count(kNewestLayer) >= block.limits.max_accounts;
+}
+
+enum class CreditKind { deposit, transfer };
+
+// `id` is the account of `key`, or nothing to create one.
+AccountHandle credit_account(BlockContext& block, const PublicKey& key, std::optional<AccountId> id, Amount amount,
+                             CreditKind kind) {
+  State& state = block.state;
+  const AccountHandle account = state.accounts.mutate_account(id ? *id : state.accounts.add_account(key));
+  // The amount earns no allowance for the time before it arrived, so moving collateral around gains nothing.
+  const auto old_allowance = id ? std::optional{block.compute_allowance(*account.record)} : std::nullopt;
+  account->collateral += amount;
+  block.compute_allowance(*account.record)
+      .apply_credit(state.amounts, *account.record, old_allowance, kind == CreditKind::deposit ? amount : 0);
+  return account;
+}
+
+bool can_debit(BlockContext& block, AccountHandle handle, Int128 amount) {
+  Portfolios& portfolios = block.state.portfolios;
+  const Account& account = *handle.record;
+  const Int128 entry_count = std::max<std::int64_t>(
+      account.order_count,
+      account.recorded_cancel_count - block.get_free_record_count(block.state.orders.get_recorded_cancel_count()));
+  const Int128 capital =
+      std::max(entry_count * block.state.amounts.equity_per_order, block.compute_cancel_capital(handle.id));
+  return amount <= account.collateral &&
+         portfolios.has_free_equity(account, MarginLevel::initial, amount + account.order_margin) &&
+         portfolios.has_free_equity(account, MarginLevel::none, amount + capital);
+}
+
+Rejection check_debit(BlockContext& block, AccountHandle account, Amount amount, Amount fee = 0) {
+  if (amount <= 0) return RejectReason::invalid_amount;
+  if (!can_debit(block, account, Int128{amount} + fee)) return RejectReason::insufficient_margin;
+  return std::nullopt;
+}
+
+void debit_account(BlockContext& block, AccountHandle account, Amount amount) {
+  account->collateral -= amount;
+  block.state.portfolios.request_margin_check(*account.record);
+}
+
+void pay_entry_fee(BlockContext& block, AccountHandle account, Amount fee) {
+  if (fee == 0) return;
+  debit_account(block, account, fee);
+  block.globals.insurance_fund_change += fee;
+  block.events.emplace_back(EntryFeePaid{account.allocate_stamp(), fee});
+}
+
+Rejection credit_deposit(BlockContext& block, ActionIndex index, const Deposit& action) {
+  State& state = block.state;
+  if (action.amount <= 0 ||
+      block.globals.net_deposits + state.config.initial_insurance_fund + action.amount > kMaxNetDeposits) {
+    return RejectReason::invalid_amount;
+  }
+  const std::optional<AccountId> id = state.accounts.find_by_owner_key(kNewestLayer, action.recipient);
+  if (!id && action.amount < state.amounts.entry_fee) return RejectReason::deposit_below_entry_fee;
+  if (!id && is_account_table_full(block)) return RejectReason::account_limit;
+  const Amount fee = id ? 0 : get_table_entry_fee(block, state.accounts.get_count(kNewestLayer));
+  const AccountHandle account = credit_account(block, action.recipient, id, action.amount, CreditKind::deposit);
+  block.globals.net_deposits += action.amount;
+  pay_entry_fee(block, account, fee);
+  block.events.emplace_back(Deposited{index, account.allocate_stamp(), action.amount});
+  return std::nullopt;
+}
+
+}  // namespace
+
+Rejection execute_action(BlockContext& block, const ActionContext& context, const Withdraw& action) {
+  if (const Rejection rejection = check_debit(block, context.account, action.amount)) return rejection;
+  debit_account(block, context.account, action.amount);
+  block.globals.net_deposits -= action.amount;
+  block.events.emplace_back(Withdrawn{context.index, context.account.allocate_stamp(), action.amount});
+  return std::nullopt;
+}
+
+Rejection execute_action(BlockContext& block, const ActionContext& context, const Transfer& action) {
+  const AccountHandle account = context.account;
+  const std::optional<AccountId> recipient_id = block.state.accounts.find_by_owner_key(kNewestLayer, action.recipient);
+  if (recipient_id == account.id) return RejectReason::self_transfer;
+  const Amount fee = recipient_id ? 0 : block.state.amounts.entry_fee;
+  if (const Rejection rejection = check_debit(block, account, action.amount, fee)) return rejection;
+  if (!recipient_id && is_account_table_full(block)) return RejectReason::account_limit;
+  pay_entry_fee(block, account, fee);
+  debit_account(block, account, action.amount);
+  const AccountHandle recipient =
+      credit_account(block, action.recipient, recipient_id, action.amount, CreditKind::transfer);
+  block.events.emplace_back(
+      Transferred{context.index, account.allocate_stamp(), recipient.allocate_stamp(), action.amount});
+  return std::nullopt;
+}
+
+Rejection execute_action(BlockContext& block, const ActionContext& context, const FundInsurance& action) {
+  if (const Rejection rejection = check_debit(block, context.account, action.amount)) return rejection;
+  debit_account(block, context.account, action.amount);
+  block.globals.insurance_fund_change += action.amount;
+  block.events.emplace_back(InsuranceFunded{context.index, context.account.allocate_stamp(), action.amount});
+  return std::nullopt;
+}
+
+Rejection execute_action(BlockContext& block, const ActionContext& context, const AddTradeKey& action) {
+  Accounts& accounts = block.state.accounts;
+  const AccountHandle account = context.account;
+  if (accounts.has_trade_key(kNewestLayer, account.id, action.trade_key)) return RejectReason::duplicate_trade_key;
+  if (account->trade_key_count >= block.limits.max_trade_keys_per_account ||
+      accounts.get_trade_key_count() >= block.limits.max_accounts) {
+    return RejectReason::trade_key_limit;
+  }
+  const Amount fee = get_table_entry_fee(block, accounts.get_trade_key_count());
+  if (fee != 0 && !can_debit(block, account, fee)) return RejectReason::insufficient_margin;
+  pay_entry_fee(block, account, fee);
+  accounts.add_trade_key(account, action.trade_key);
+  block.events.emplace_back(TradeKeyChanged{context.index, account.allocate_stamp(), action.trade_key, true});
+  return std::nullopt;
+}
+
+Rejection execute_action(BlockContext& block, const ActionContext& context, const RevokeTradeKey& action) {
+  Accounts& accounts = block.state.accounts;
+  if (!accounts.has_trade_key(kNewestLayer, context.account.id, action.trade_key))
+    return RejectReason::unknown_trade_key;
+  accounts.remove_trade_key(context.account, action.trade_key);
+  record_revocation(block, context, action.trade_key);
+  block.events.emplace_back(TradeKeyChanged{context.index, context.account.allocate_stamp(), action.trade_key, false});
+  return std::nullopt;
+}
+
+Rejection execute_system_action(BlockContext& block, const PublicKey& signer, ActionIndex index,
+                                const Deposit& action) {
+  const ExchangeConfig& config = block.state.config;
+  if (signer != config.bridge_key || !config.allows_deposit_without_id) return RejectReason::unauthorized;
+  return credit_deposit(block, index, action);
+}
+
+Rejection execute_system_action(BlockContext& block, const PublicKey& signer, ActionIndex index,
+                                const DepositOnce& action) {
+  if (signer != block.state.config.bridge_key) return RejectReason::unauthorized;
+  if (block.state.deposit_ids.is_duplicate(action.deposit_id)) return RejectReason::duplicate_deposit;
+  const Rejection rejection = credit_deposit(block, index, {action.recipient, action.amount});
+  if (!rejection) block.state.deposit_ids.add_id(action.deposit_id);
+  return rejection;
+}
+
+Rejection execute_system_action(BlockContext& block, const PublicKey& signer, ActionIndex index,
+                                const UpdateOraclePrices& action) {
+  const ExchangeConfig& config = block.state.config;
+  const auto oracle = std::ranges::find(config.oracle_keys, signer);
+  if (oracle == config.oracle_keys.end()) return RejectReason::unauthorized;
+  if (action.publish_time_ms > block.globals.time_ms + config.max_oracle_age_ms) return RejectReason::invalid_time;
+  if (action.prices.size() > config.markets.size()) return RejectReason::too_many_prices;
+  for (const OraclePrice& price : action.prices) {
+    if (price.market.value >= config.markets.size()) return RejectReason::unknown_market;
+    if (!is_valid_price(price.price)) return RejectReason::invalid_price;
+  }
+  for (const OraclePrice& price : action.prices) {
+    block.state.markets.record_oracle_price(oracle - config.oracle_keys.begin(), price, action.publish_time_ms,
+                                            block.globals.time_ms);
+  }
+  block.events.emplace_back(OraclePricesAccepted{index});
+  return std::nullopt;
+}
+
+}  // namespace furrow::frozen::exchange

@@ -1,0 +1,51 @@
+#include "v4/allowance.h"
+
+#include "v4/queries.h"
+
+namespace furrow::frozen::exchange {
+
+Allowance::Allowance(const ResourceAmounts& amounts, const Account& account, Int128 equity, UnixTimeMs time_ms)
+    : period_{static_cast<std::uint32_t>(get_period(time_ms))} {
+  constexpr std::int64_t kMinCapacity = kMaxActionsPerRequest * kPointsPerAction;
+  const std::int64_t max_capacity = amounts.max_actions_per_second * kPointsPerAction;
+  // An emptied account may have cost nothing. One with a position must be able to close it.
+  const std::int64_t base = account.has_position == 0 && account.collateral < amounts.entry_fee ? 0 : 1;
+  const std::int64_t earnings = compute_earnings(amounts, equity);
+  refill_ = std::min(base + earnings, max_capacity / kPeriodsPerSecond);
+  capacity_ =
+      std::min(std::max(kInitialPoints + kPeriodsPerMinute + compute_savings(earnings), kMinCapacity), max_capacity);
+  const std::int64_t refilled_points = refill_ * std::uint32_t{period_ - account.allowance_period};
+  points_ = std::min(std::max<std::int64_t>(capacity_ - account.allowance_points, 0) + refilled_points, capacity_);
+  holds_for_higher_equity_ =
+      account.allowance_points <= (period_ == account.allowance_period ? capacity_ : refilled_points);
+}
+
+std::int64_t Allowance::compute_earnings(const ResourceAmounts& amounts, Int128 equity) {
+  constexpr std::int64_t kUnitEarnings = kPointsPerAction / kPeriodsPerSecond;  // One action per second.
+  const std::int64_t max_earnings = kUnitEarnings * amounts.max_actions_per_second;
+  if (amounts.collateral_per_action_rate == 0) return max_earnings;
+  return static_cast<std::int64_t>(
+      std::clamp<Int128>(kUnitEarnings * equity / amounts.collateral_per_action_rate, 0, max_earnings));
+}
+
+std::int64_t Allowance::compute_savings(std::int64_t earnings) {
+  constexpr std::int64_t kBurstPerEarnedPoint = 100 * kPointsPerAction;
+  constexpr std::int64_t kMaxBurst = 950 * kPointsPerAction;
+  return std::min(kBurstPerEarnedPoint * earnings, kMaxBurst) + (kPeriodsPerMinute * earnings);
+}
+
+void Allowance::apply_credit(const ResourceAmounts& amounts, Account& account,
+                             const std::optional<Allowance>& old_allowance, Amount deposit) const {
+  const std::int64_t old_points = old_allowance ? old_allowance->points_ : kInitialPoints;
+  store_points(account, old_points + (deposit == 0 ? 0 : compute_savings(compute_earnings(amounts, deposit))));
+}
+
+std::uint32_t Allowance::compute_wait_ms(std::size_t action_count) const {
+  const std::int64_t missing_points = (static_cast<std::int64_t>(action_count) * kPointsPerAction) - points_;
+  if (missing_points <= 0) return 0;
+  if (refill_ == 0) return kInfiniteWaitMs;
+  return static_cast<std::uint32_t>(
+      std::min<std::int64_t>(divide_rounding_up(missing_points, refill_) * kPeriodMs, kInfiniteWaitMs));
+}
+
+}  // namespace furrow::frozen::exchange

@@ -1,0 +1,365 @@
+#pragma once
+
+// What execution reports. Each action ends with exactly one outcome event, which carries its action_index; the events
+// between two outcomes are effects of the later action. The exchange's own steps emit events without an action.
+
+#include <optional>
+#include <string_view>
+#include <variant>
+
+#include "common/bytes.h"
+#include "v4/types.h"
+
+namespace furrow::frozen::exchange {
+
+// open_interest_limit and withdrawals_suspended occur only in the history of earlier rules versions.
+BOOST_DEFINE_FIXED_ENUM_CLASS(RejectReason, std::uint8_t, too_many_actions, unknown_account, unauthorized, rate_limited,
+                              unknown_market, invalid_price, invalid_quantity, invalid_time, invalid_amount,
+                              duplicate_client_order_id, already_cancelled, cancel_all_in_progress, unknown_order,
+                              post_only_would_cross, fill_or_kill_unfilled, reduce_only_would_increase,
+                              insufficient_margin, account_order_limit, exchange_order_limit, open_interest_limit,
+                              account_limit, trade_key_limit, duplicate_trade_key, unknown_trade_key, self_transfer,
+                              too_many_prices, position_limit, market_stale, price_outside_band, duplicate_deposit,
+                              withdrawals_suspended, deposit_below_entry_fee, below_min_notional)
+
+BOOST_DEFINE_FIXED_ENUM_CLASS(CancelReason, std::uint8_t, requested, replaced, cancel_all, expired, self_trade,
+                              reduce_only, liquidation, insufficient_margin, price_outside_band, market_stale,
+                              match_limit, below_min_notional, open_interest_limit)
+
+BOOST_DEFINE_FIXED_ENUM_CLASS(FillKind, std::uint8_t, trade, liquidation, deleverage)
+
+// A market that is not active is paused: orders rest, but do not match. It is `stale` without a current oracle price,
+// `mark_lagging` while its mark price is too far from that, and `disputed` while an unanswered oracle report is.
+BOOST_DEFINE_FIXED_ENUM_CLASS(MarketStatus, std::uint8_t, active, stale, mark_lagging, disputed)
+
+// An account and the number of this event among all events that name the account.
+struct AccountStamp {
+  AccountId id;
+  AccountSequence sequence;
+  FURROW_RECORD(AccountStamp, id, sequence)
+};
+
+// The outcome of PlaceOrder, after its fills. What was neither filled nor left resting is cancelled.
+struct OrderPlaced {
+  static constexpr std::string_view kName = "order_placed";
+  ActionIndex action_index = 0;
+  AccountStamp account;
+  OrderId order_id;
+  ClientOrderId client_order_id;
+  MarketId market;
+  Side side{};
+  Price price;
+  Quantity filled_quantity;
+  Quantity resting_quantity;
+  FURROW_RECORD(OrderPlaced, action_index, account, order_id, client_order_id, market, side, price, filled_quantity,
+                resting_quantity)
+};
+
+// A resting order left the book. It is an outcome if and only if it has an action_index.
+struct OrderCancelled {
+  static constexpr std::string_view kName = "order_cancelled";
+  std::optional<ActionIndex> action_index;
+  AccountStamp account;
+  OrderId order_id;
+  ClientOrderId client_order_id;
+  MarketId market;
+  Side side{};
+  Price price;
+  Quantity cancelled_quantity;
+  CancelReason reason{};
+  FURROW_RECORD(OrderCancelled, action_index, account, order_id, client_order_id, market, side, price,
+                cancelled_quantity, reason)
+};
+
+// The outcome of ReplaceOrder, after its fills. order_id equals old_order_id if the order kept its time priority.
+struct OrderReplaced {
+  static constexpr std::string_view kName = "order_replaced";
+  ActionIndex action_index = 0;
+  AccountStamp account;
+  OrderId order_id;
+  ClientOrderId client_order_id;
+  MarketId market;
+  Side side{};
+  Price price;
+  Quantity filled_quantity;  // Since the order was first placed.
+  Quantity resting_quantity;
+  OrderId old_order_id;
+  Price old_price;
+  Quantity old_resting_quantity;
+  FURROW_RECORD(OrderReplaced, action_index, account, order_id, client_order_id, market, side, price, filled_quantity,
+                resting_quantity, old_order_id, old_price, old_resting_quantity)
+};
+
+// One side of a fill. The account's collateral changed by realized_profit - fee - funding_payment.
+struct FillParty {
+  AccountStamp account;
+  OrderId order_id;  // Both ids are 0 for a liquidated or deleveraged account.
+  ClientOrderId client_order_id;
+  Quantity remaining_quantity;  // Of the order, after this fill.
+  SignedQuantity position = 0;  // After this fill.
+  Amount fee = 0;
+  Amount realized_profit = 0;
+  Amount funding_payment = 0;
+  Height previous_fill_height;  // The latest earlier block with a fill of this account; 0 for none.
+  FURROW_RECORD(FillParty, account, order_id, client_order_id, remaining_quantity, position, fee, realized_profit,
+                funding_payment, previous_fill_height)
+};
+
+// In a liquidation or deleverage fill the taker is the liquidated account. A deleverage fill bypasses the book.
+struct Fill {
+  static constexpr std::string_view kName = "fill";
+  TradeId trade_id;
+  FillKind kind{};
+  MarketId market;
+  Side taker_side{};
+  Price price;
+  Quantity quantity;
+  FillParty maker;
+  FillParty taker;
+  FURROW_RECORD(Fill, trade_id, kind, market, taker_side, price, quantity, maker, taker)
+};
+
+// The outcome of an action that had no effect. `account` is absent unless the signer may act for an account.
+struct ActionRejected {
+  static constexpr std::string_view kName = "action_rejected";
+  ActionIndex action_index = 0;
+  std::optional<AccountStamp> account;
+  RejectReason reason{};
+  FURROW_RECORD(ActionRejected, action_index, account, reason)
+};
+
+// The outcome of a CancelOrder that found no open order: an order with this id is rejected until expiry_ms.
+struct CancelRecorded {
+  static constexpr std::string_view kName = "cancel_recorded";
+  ActionIndex action_index = 0;
+  AccountStamp account;
+  ClientOrderId client_order_id;
+  UnixTimeMs expiry_ms = 0;
+  FURROW_RECORD(CancelRecorded, action_index, account, client_order_id, expiry_ms)
+};
+
+// The outcome of CancelAll. The remaining orders can no longer fill, and later blocks report their cancellation.
+// For a late cancel that exempts orders, their count is an upper bound.
+struct CancelAllAccepted {
+  static constexpr std::string_view kName = "cancel_all_accepted";
+  ActionIndex action_index = 0;
+  AccountStamp account;
+  std::uint32_t remaining_order_count = 0;
+  FURROW_RECORD(CancelAllAccepted, action_index, account, remaining_order_count)
+};
+
+struct CancelAllScheduled {
+  static constexpr std::string_view kName = "cancel_all_scheduled";
+  ActionIndex action_index = 0;
+  AccountStamp account;
+  UnixTimeMs deadline_ms = 0;
+  FURROW_RECORD(CancelAllScheduled, action_index, account, deadline_ms)
+};
+
+struct Deposited {
+  static constexpr std::string_view kName = "deposited";
+  ActionIndex action_index = 0;
+  AccountStamp account;
+  Amount amount = 0;
+  FURROW_RECORD(Deposited, action_index, account, amount)
+};
+
+struct Withdrawn {
+  static constexpr std::string_view kName = "withdrawn";
+  ActionIndex action_index = 0;
+  AccountStamp account;
+  Amount amount = 0;
+  FURROW_RECORD(Withdrawn, action_index, account, amount)
+};
+
+struct Transferred {
+  static constexpr std::string_view kName = "transferred";
+  ActionIndex action_index = 0;
+  AccountStamp account;
+  AccountStamp recipient;
+  Amount amount = 0;
+  FURROW_RECORD(Transferred, action_index, account, recipient, amount)
+};
+
+// The outcome of AddTradeKey and RevokeTradeKey.
+struct TradeKeyChanged {
+  static constexpr std::string_view kName = "trade_key_changed";
+  ActionIndex action_index = 0;
+  AccountStamp account;
+  PublicKey trade_key;
+  bool is_active = false;
+  FURROW_RECORD(TradeKeyChanged, action_index, account, trade_key, is_active)
+};
+
+struct OraclePricesAccepted {
+  static constexpr std::string_view kName = "oracle_prices_accepted";
+  ActionIndex action_index = 0;
+  FURROW_RECORD(OraclePricesAccepted, action_index)
+};
+
+struct MarkPriceUpdated {
+  static constexpr std::string_view kName = "mark_price_updated";
+  MarketId market;
+  Price mark_price;
+  bool is_stale = false;
+  FURROW_RECORD(MarkPriceUpdated, market, mark_price, is_stale)
+};
+
+// Longs pay shorts when the rate is positive. A position settles its funding at its next fill.
+struct FundingApplied {
+  static constexpr std::string_view kName = "funding_applied";
+  MarketId market;
+  std::int32_t rate_ppm = 0;
+  std::int64_t funding_index = 0;  // Cumulative funding per lot, in millionths of a unit of collateral.
+  FURROW_RECORD(FundingApplied, market, rate_ppm, funding_index)
+};
+
+// Follows the cancellations and fills that reduced one position. `equity` and `maintenance_margin` are those before.
+struct AccountLiquidated {
+  static constexpr std::string_view kName = "account_liquidated";
+  AccountStamp account;
+  Amount equity = 0;
+  Amount maintenance_margin = 0;
+  Amount insurance_payment = 0;  // Added to the account's collateral; negative for the liquidation fee.
+  FURROW_RECORD(AccountLiquidated, account, equity, maintenance_margin, insurance_payment)
+};
+
+// The outcome of CancelAllInMarket. As after CancelAll, the remaining orders can no longer fill.
+struct CancelAllInMarketAccepted {
+  static constexpr std::string_view kName = "cancel_all_in_market_accepted";
+  ActionIndex action_index = 0;
+  AccountStamp account;
+  MarketId market;
+  std::uint32_t remaining_order_count = 0;
+  FURROW_RECORD(CancelAllInMarketAccepted, action_index, account, market, remaining_order_count)
+};
+
+// A resting reduce-only order shrank with its position. It keeps its priority.
+struct OrderReduced {
+  static constexpr std::string_view kName = "order_reduced";
+  AccountStamp account;
+  OrderId order_id;
+  ClientOrderId client_order_id;
+  MarketId market;
+  Side side{};
+  Price price;
+  Quantity cancelled_quantity;
+  Quantity resting_quantity;  // Afterwards; never 0.
+  FURROW_RECORD(OrderReduced, account, order_id, client_order_id, market, side, price, cancelled_quantity,
+                resting_quantity)
+};
+
+// A rule other than its price and time in force ended an incoming order. Precedes its OrderPlaced or OrderReplaced.
+struct RemainderCancelled {
+  static constexpr std::string_view kName = "remainder_cancelled";
+  AccountStamp account;
+  OrderId order_id;
+  ClientOrderId client_order_id;
+  MarketId market;
+  Quantity cancelled_quantity;
+  CancelReason reason{};
+  FURROW_RECORD(RemainderCancelled, account, order_id, client_order_id, market, cancelled_quantity, reason)
+};
+
+// The account paid the insurance fund for a new account or trade key. Precedes the action's outcome.
+struct EntryFeePaid {
+  static constexpr std::string_view kName = "entry_fee_paid";
+  AccountStamp account;
+  Amount amount = 0;
+  FURROW_RECORD(EntryFeePaid, account, amount)
+};
+
+struct InsuranceFunded {
+  static constexpr std::string_view kName = "insurance_funded";
+  ActionIndex action_index = 0;
+  AccountStamp account;
+  Amount amount = 0;
+  FURROW_RECORD(InsuranceFunded, action_index, account, amount)
+};
+
+// Follows a block's liquidations. The status holds for the block's takers, and until the next such event.
+struct MarketStatusChanged {
+  static constexpr std::string_view kName = "market_status_changed";
+  MarketId market;
+  MarketStatus status{};
+  Price oracle_price;
+  FURROW_RECORD(MarketStatusChanged, market, status, oracle_price)
+};
+
+using Event =
+    std::variant<OrderPlaced, OrderCancelled, OrderReplaced, Fill, ActionRejected, CancelRecorded, CancelAllAccepted,
+                 CancelAllScheduled, Deposited, Withdrawn, Transferred, TradeKeyChanged, OraclePricesAccepted,
+                 MarkPriceUpdated, FundingApplied, AccountLiquidated, CancelAllInMarketAccepted, OrderReduced,
+                 RemainderCancelled, EntryFeePaid, InsuranceFunded, MarketStatusChanged>;
+
+// Calls visit(stamp) for each AccountStamp of `event`, which is an Event or a const Event.
+template <typename AnyEvent, typename Visitor>
+void for_each_account_stamp(AnyEvent& event, Visitor&& visit) {
+  std::visit(
+      [&](auto& alternative) {
+        if constexpr (requires { alternative.account.id; }) visit(alternative.account);
+        if constexpr (requires { alternative.account->id; }) {
+          if (alternative.account) visit(*alternative.account);
+        }
+        if constexpr (requires { alternative.recipient; }) visit(alternative.recipient);
+        if constexpr (requires { alternative.maker; }) {
+          visit(alternative.maker.account);
+          visit(alternative.taker.account);
+        }
+      },
+      event);
+}
+
+// Calls visit(AccountId, AccountSequence) for each account that `event` names: at most two, and they differ.
+template <typename Visitor>
+void for_each_account(const Event& event, Visitor&& visit) {
+  for_each_account_stamp(event, [&](const AccountStamp& stamp) { visit(stamp.id, stamp.sequence); });
+}
+
+// Calls visit(MarketId, Side, Price, SignedQuantity) for each change that `event` makes to a book level's quantity.
+template <typename Visitor>
+void for_each_book_change(const Event& event, Visitor&& visit) {
+  const auto report_change = [&](MarketId market, Side side, Price price, Quantity quantity, SignedQuantity sign) {
+    if (quantity.value != 0) visit(market, side, price, sign * static_cast<SignedQuantity>(quantity.value));
+  };
+  if (const auto* placed = std::get_if<OrderPlaced>(&event)) {
+    report_change(placed->market, placed->side, placed->price, placed->resting_quantity, 1);
+  } else if (const auto* cancelled = std::get_if<OrderCancelled>(&event)) {
+    report_change(cancelled->market, cancelled->side, cancelled->price, cancelled->cancelled_quantity, -1);
+  } else if (const auto* reduced = std::get_if<OrderReduced>(&event)) {
+    report_change(reduced->market, reduced->side, reduced->price, reduced->cancelled_quantity, -1);
+  } else if (const auto* replaced = std::get_if<OrderReplaced>(&event)) {
+    report_change(replaced->market, replaced->side, replaced->old_price, replaced->old_resting_quantity, -1);
+    report_change(replaced->market, replaced->side, replaced->price, replaced->resting_quantity, 1);
+  } else if (const auto* fill = std::get_if<Fill>(&event); fill != nullptr && fill->kind != FillKind::deleverage) {
+    report_change(fill->market, get_opposite_side(fill->taker_side), fill->price, fill->quantity, -1);
+  }
+}
+
+// Returns the index of the action whose outcome `event` is, or nothing if it is not an outcome.
+[[nodiscard]] inline std::optional<ActionIndex> get_action_index(const Event& event) {
+  return std::visit(
+      [](const auto& alternative) -> std::optional<ActionIndex> {
+        if constexpr (requires { alternative.action_index; }) return alternative.action_index;
+        return std::nullopt;
+      },
+      event);
+}
+
+// Sets every OrderId, TradeId and AccountSequence to 0, for display as a pending result.
+inline void clear_sequence_numbers(Event& event) {
+  for_each_account_stamp(event, [](AccountStamp& stamp) { stamp.sequence = {}; });
+  std::visit(
+      [](auto& alternative) {
+        if constexpr (requires { alternative.order_id; }) alternative.order_id = {};
+        if constexpr (requires { alternative.old_order_id; }) alternative.old_order_id = {};
+        if constexpr (requires { alternative.trade_id; }) {
+          alternative.trade_id = {};
+          alternative.maker.order_id = {};
+          alternative.taker.order_id = {};
+        }
+      },
+      event);
+}
+
+}  // namespace furrow::frozen::exchange

@@ -1,0 +1,100 @@
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "v4/fill_check.h"
+#include "v4/rules.h"
+
+namespace furrow::frozen::exchange {
+namespace {
+
+constexpr std::uint32_t kMaxLevelCount = 1'000;
+constexpr std::uint32_t kMaxOrderCount = 2'000;
+
+// Visits the levels of one side of a book that are beyond the oracle price.
+class ImpactPriceSearch {
+ public:
+  ImpactPriceSearch(const BlockContext& block, MarketId market, Side side)
+      : block_{block},
+        state_{block.state},
+        books_{state_.orders.get_books()},
+        market_{market},
+        side_{side},
+        missing_notional_{convert_micros(state_.config, state_.config.markets[market.value].impact_notional_micros)} {}
+
+  [[nodiscard]] std::optional<Price> find_price() {
+    const Price oracle_price = state_.markets.get_market(kNewestLayer, market_).oracle_price;
+    std::uint32_t level_count = 0;
+    std::optional<Price> impact_price;
+    books_.visit_levels({market_, side_, books_.get_best_level(market_, side_).price}, [&](const Books::Level& level) {
+      if (!is_more_aggressive(side_, level.price, oracle_price) || order_count_ == kMaxOrderCount) return false;
+      const Int128 lots = block_.is_version3() ? count_resting_lots(level) : count_fillable_lots(level);
+      if (lots == 0) return true;
+      missing_notional_ -= lots * level.price.value;
+      if (++level_count == kMaxLevelCount || missing_notional_ <= 0) impact_price = level.price;
+      return !impact_price;
+    });
+    state_.work.level_count += level_count;
+    return impact_price;
+  }
+
+ private:
+  [[nodiscard]] const Order& get_order(Slot slot) const { return state_.orders.get_order(kNewestLayer, slot); }
+  // An order of this block may be cancelled before any taker can reach it, so it does not count.
+  [[nodiscard]] bool is_new(Slot slot) const { return get_order(slot).id > block_.globals.previous_block_order_id; }
+
+  [[nodiscard]] Int128 count_resting_lots(const Books::Level& level) const {
+    std::uint64_t lots = level.quantity.value;
+    for (Slot slot = level.last_order; is_new(slot); slot = books_.get_previous_order(slot))
+      lots -= get_order(slot).resting_lots;
+    return lots;
+  }
+
+  [[nodiscard]] Int128 count_fillable_lots(const Books::Level& level) {
+    const Int128 max_lots = divide_rounding_up(missing_notional_, level.price.value);
+    Int128 lots = 0;
+    for (Slot slot = level.first_order;
+         slot != kNoSlot && !is_new(slot) && lots < max_lots && order_count_ < kMaxOrderCount;
+         slot = books_.get_next_order(slot), ++order_count_) {
+      if (try_add_fill(slot)) lots += get_order(slot).resting_lots;
+    }
+    return lots;
+  }
+
+  // Returns whether the order's account could fill all of it together with its lots that count already.
+  [[nodiscard]] bool try_add_fill(Slot slot) {
+    const Order& order = get_order(slot);
+    const Account& account = state_.accounts.get_account(kNewestLayer, order.account);
+    if (block_.find_pending_cancel(slot)) return false;
+    const LotValues values = state_.markets.get_lot_values(kNewestLayer, market_);
+    FillTerms& counted = counted_fills_[order.account.value];
+    const Int128 lots = order.resting_lots;
+    const Int128 loss = (lots * get_sign(side_) * (order.price.value - values.mark_price)) +
+                        apply_rate(lots * order.price.value, state_.config.markets[market_.value].maker_fee_ppm);
+    const FillTerms terms{side_, counted.quantity + order.get_resting_quantity().value, counted.loss + loss, 0,
+                          block_.compute_cancel_capital(order.account)};
+    const auto get_size = [&] { return state_.positions.get_size(order.account, market_); };
+    if (order.is_reduce_only != 0 && terms.quantity > compute_reducible_quantity(get_size(), side_)) return false;
+    if (!state_.portfolios.has_free_equity(account, MarginLevel::initial, terms.compute_max_cost(values)) &&
+        !PartyRisk{state_.portfolios.compute_risk(account), get_size()}.can_fill(terms, values)) {
+      return false;
+    }
+    counted = terms;
+    return true;
+  }
+
+  const BlockContext& block_;
+  State& state_;
+  const Books& books_;
+  MarketId market_;
+  Side side_;
+  Int128 missing_notional_;
+  std::uint32_t order_count_ = 0;
+  boost::unordered_flat_map<std::uint32_t, FillTerms> counted_fills_;  // By account id.
+};
+
+}  // namespace
+
+std::optional<Price> find_impact_price(const BlockContext& block, MarketId market, Side side) {
+  return ImpactPriceSearch{block, market, side}.find_price();
+}
+
+}  // namespace furrow::frozen::exchange

@@ -1,0 +1,193 @@
+#include "v4/markets.h"
+
+namespace furrow::frozen::exchange {
+
+Markets::Markets(state::Store& store, const ExchangeConfig& config, const ResourceAmounts& amounts, WorkCounts& work,
+                 const BlockOptions& options, MarketExtensions& extensions)
+    : config_{&config},
+      work_{&work},
+      options_{&options},
+      extensions_{&extensions},
+      min_position_margin_{amounts.min_position_margin},
+      initial_status_{config.is_initial_price_tradable || config.oracle_keys.empty() ? MarketStatus::active
+                                                                                     : MarketStatus::stale},
+      markets_{store, config.markets.size()},
+      details_{store, config.markets.size()},
+      schedule_{store, 1},
+      reports_{store, config, options, extensions.report_histories},
+      reported_markets_{store, config.markets.size()},
+      changed_markets_{store, config.markets.size()},
+      lagging_markets_{store, config.markets.size()},
+      expired_markets_{store, config.markets.size()},
+      drift_{store, config.markets.size()} {}
+
+void Markets::import_market(const MarketInfo& info, UnixTimeMs time_ms) {
+  const MarketId id = info.market;
+  reported_markets_.erase_id(id);
+  markets_.mutate(id.value) = {info.funding_index, 0, info.oracle_price, info.oracle_price,
+                               static_cast<std::uint16_t>(info.is_stale)};
+  UnixTimeMs valid_until_ms = info.oracle_price.value == 0 ? 0 : 1;
+  if (!info.is_stale) valid_until_ms = std::max(reports_.update_agreement(id, {}, time_ms).valid_until_ms, time_ms);
+  const auto sample_count = static_cast<std::int64_t>(time_ms % config_->funding_interval_ms / kSecondMs);
+  Details& details = details_.mutate(id.value) = {valid_until_ms, time_ms, 0, sample_count, info.funding_rate_ppm};
+  details.premium_sum_ppm = sample_count * clamp_funding_rate(id, info.predicted_funding_rate_ppm);
+  details.status_number = static_cast<std::uint32_t>(get_status(kNewestLayer, id)) + 1;
+}
+
+MarketInfo Markets::describe_market(const state::View& view, MarketId id) const {
+  const Market market = get_market(view, id);
+  const Details& details = view.get(details_, id.value);
+  return {id,
+          market.mark_price,
+          market.is_stale != 0,
+          details.funding_rate_ppm,
+          market.funding_index,
+          Quantity{market.open_interest},
+          get_status(view, id),
+          market.oracle_price,
+          details.compute_funding_rate(market)};
+}
+
+void Markets::prefetch_markets(const PrefetchBatch<MarketId>& ids) const {
+  for (const MarketId id : ids) state::prefetch_bytes<1>(&config_->markets[id.value].initial_margin_ppm);
+  prefetch_reads(markets_, ids, &MarketId::value);
+}
+
+void Markets::store_market(MarketId id, const Market& market) {
+  drift_.record_change(id, get_lot_values(kNewestLayer, id), compute_lot_values(id, market));
+  markets_.mutate(id.value) = market;
+}
+
+void Markets::store_prices(MarketId id, Market market, std::vector<Event>& events) {
+  const Market old_market = get_market(kNewestLayer, id);
+  if (market.open_interest == 0) market.mark_price = market.oracle_price;
+  if (market.mark_price != old_market.mark_price || market.is_stale != old_market.is_stale) {
+    events.emplace_back(MarkPriceUpdated{id, market.mark_price, market.is_stale != 0});
+  }
+  store_market(id, market);
+  changed_markets_.insert_id(id);
+  lagging_markets_.erase_id(id);
+  if (market.mark_price != market.oracle_price) lagging_markets_.insert_id(id);
+}
+
+void Markets::record_oracle_price(std::size_t oracle_index, const OraclePrice& price, UnixTimeMs publish_time_ms,
+                                  UnixTimeMs time_ms) {
+  if (!reports_.add_report(price.market, oracle_index, price.price, publish_time_ms)) return;
+  reported_markets_.insert_id(price.market);
+  const OracleReports::Agreement agreement{get_market(kNewestLayer, price.market).oracle_price,
+                                           details_.get(price.market.value).valid_until_ms};
+  reports_.record_claim(price.market, oracle_index, agreement, time_ms);
+}
+
+void Markets::update_oracle_prices(UnixTimeMs time_ms, std::vector<Event>& events) {
+  std::vector<MarketId> ids;
+  if (time_ms <= schedule_.get(0).valid_until_ms) {
+    ids = reported_markets_.list_ids();
+  } else {
+    schedule_.mutate(0).valid_until_ms = UINT64_MAX;
+    for (MarketId id{0}; id < config_->get_end_market(); ++id.value) ids.push_back(id);
+  }
+  for (const MarketId id : ids) {
+    const Market old_market = get_market(kNewestLayer, id);
+    Market market = old_market;
+    OracleReports::Agreement agreement{market.oracle_price, details_.get(id.value).valid_until_ms};
+    const bool has_new_report = reported_markets_.has_id(id);
+    if (has_new_report) {
+      reported_markets_.erase_id(id);
+      agreement = reports_.update_agreement(id, agreement, time_ms);
+      details_.mutate(id.value).valid_until_ms = agreement.valid_until_ms;
+    }
+    const UnixTimeMs valid_until_ms = agreement.valid_until_ms;
+    if (valid_until_ms == 0) continue;
+    market.oracle_price = agreement.price;
+    market.is_stale = time_ms > valid_until_ms ? 1 : 0;
+    if (options_->is_version3) {
+      market.is_disputed = reports_.settle_disputes(id, agreement, time_ms) ? 1 : 0;
+    } else if (has_new_report) {
+      market.is_disputed = reports_.update_disputes(id, old_market.oracle_price, agreement.price, time_ms) ? 1 : 0;
+    }
+    if (market.is_stale == 0) {
+      market.stale_seconds = 0;
+      if (valid_until_ms < schedule_.get(0).valid_until_ms) schedule_.mutate(0).valid_until_ms = valid_until_ms;
+    }
+    if (market != old_market) store_prices(id, market, events);
+  }
+  drift_.finish_changes();
+  work_->market_count += ids.size();
+}
+
+// All markets move by the same fraction of their distance, so that a hedge across markets holds at every step.
+StepFraction Markets::compute_step_fraction() const {
+  StepFraction fraction;
+  for (const MarketId id : lagging_markets_.list_ids()) {
+    if (markets_.get(id.value).open_interest == 0) continue;
+    const LotValues values = get_lot_values(kNewestLayer, id);
+    if (values.get_max_step() * fraction.denominator < fraction.numerator * std::abs(values.get_distance()))
+      fraction = {values.get_max_step(), std::abs(values.get_distance())};
+  }
+  return fraction;
+}
+
+// Without the remainder, a mark price that is only a few ticks from its oracle price would not move with the others.
+std::int64_t Markets::compute_exact_step(MarketId id, StepFraction fraction) const {
+  const Int128 distance = Int128{get_lot_values(kNewestLayer, id).get_distance()} * kRemainderScale;
+  std::int64_t remainder = extensions_->mark_remainders.get(id.value);
+  if (remainder * distance <= 0) remainder = 0;
+  return static_cast<std::int64_t>(remainder + ((distance - remainder) * fraction.numerator / fraction.denominator));
+}
+
+std::int64_t Markets::move_mark_prices(StepFraction fraction, std::vector<Event>& events) {
+  const std::vector<MarketId> ids = lagging_markets_.list_ids();
+  for (const MarketId id : ids) {
+    Market market = get_market(kNewestLayer, id);
+    const std::int64_t step = compute_exact_step(id, market.open_interest == 0 ? StepFraction{} : fraction);
+    market.mark_price = clamp_price(market.mark_price.value + (step / kRemainderScale));
+    if (!options_->is_version3 && step % kRemainderScale != extensions_->mark_remainders.get(id.value))
+      extensions_->mark_remainders.mutate(id.value) = step % kRemainderScale;
+    store_prices(id, market, events);
+  }
+  drift_.finish_changes();
+  work_->market_count += ids.size();
+  return std::ssize(ids);
+}
+
+MarketStatus Markets::get_reported_status(MarketId id) const {
+  const std::uint32_t number = details_.get(id.value).status_number;
+  return number == 0 ? initial_status_ : static_cast<MarketStatus>(number - 1);
+}
+
+UnixTimeMs Markets::get_last_active_ms(MarketId id, UnixTimeMs previous_time_ms) const {
+  return get_reported_status(id) == MarketStatus::active ? previous_time_ms : details_.get(id.value).last_active_ms;
+}
+
+void Markets::report_status_changes(UnixTimeMs previous_time_ms, std::vector<Event>& events) {
+  for (const MarketId id : changed_markets_.list_ids()) {
+    changed_markets_.erase_id(id);
+    const MarketStatus status = get_status(kNewestLayer, id);
+    if (status == get_reported_status(id)) continue;
+    Details& details = details_.mutate(id.value);
+    details.last_active_ms = get_last_active_ms(id, previous_time_ms);
+    details.status_number = static_cast<std::uint32_t>(status) + 1;
+    events.emplace_back(MarketStatusChanged{id, status, get_market(kNewestLayer, id).oracle_price});
+  }
+}
+
+void Markets::count_stale_second(MarketId id) {
+  Market market = get_market(kNewestLayer, id);
+  if (market.open_interest == 0 || market.mark_price != market.oracle_price ||
+      market.stale_seconds == config_->max_stale_seconds)
+    return;
+  if (++market.stale_seconds == config_->max_stale_seconds) expired_markets_.insert_id(id);
+  store_market(id, market);
+}
+
+std::optional<MarketId> Markets::find_expired_market() {
+  for (const MarketId id : expired_markets_.list_ids()) {
+    const Market& market = markets_.get(id.value);
+    if (market.open_interest != 0 && market.stale_seconds == config_->max_stale_seconds) return id;
+    expired_markets_.erase_id(id);
+  }
+  return std::nullopt;
+}
+
+}  // namespace furrow::frozen::exchange

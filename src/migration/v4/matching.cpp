@@ -1,0 +1,175 @@
+#include "v4/matching.h"
+
+#include <map>
+#include <set>
+
+#include "v4/fill_check.h"
+
+namespace furrow::frozen::exchange {
+namespace {
+
+// What happens when a taker meets a resting order: a fill, unless one of the two reasons is present.
+struct MatchStep {
+  std::optional<CancelReason> maker_reason;  // The resting order is cancelled.
+  std::optional<CancelReason> taker_reason;  // Matching stops.
+  FillTerms maker;
+  FillTerms taker;
+};
+
+// Decides and counts the steps of one taker. It sees the newest layer plus the fills of assume_fill().
+class StepPlanner {
+ public:
+  StepPlanner(const BlockContext& block, const Taker& taker, std::uint32_t max_step_count = UINT32_MAX)
+      : block_{block},
+        state_{block.state},
+        taker_{taker},
+        values_{state_.markets.get_lot_values(kNewestLayer, taker.market)},
+        order_margin_{taker.account->order_margin},
+        max_step_count_{std::min(max_step_count, get_max_step_count(block.limits))} {}
+
+  [[nodiscard]] std::uint32_t get_step_count() const { return step_count_; }
+  [[nodiscard]] std::uint32_t get_work() const { return step_count_ + reviewed_order_count_; }
+  [[nodiscard]] Slot get_first_maker() const {
+    return state_.orders.get_books().get_best_level(taker_.market, get_opposite_side(taker_.side)).first_order;
+  }
+  [[nodiscard]] bool can_reach(const Order& order) const {
+    return order.is_used() && !is_more_aggressive(taker_.side, order.price, taker_.limit_price) &&
+           step_count_ < max_step_count_ && get_work() < taker_.work_limit &&
+           match_count_ < block_.limits.max_matches_per_order;
+  }
+
+  [[nodiscard]] MatchStep plan_step(Slot slot, const Order& order) {
+    ++step_count_;
+    if (const std::optional<CancelReason> reason = block_.find_pending_cancel(slot)) return {reason};
+    Quantity quantity = std::min(taker_.remaining_quantity, order.get_resting_quantity());
+    if (order.is_reduce_only != 0)
+      quantity.value = std::min(quantity.value, get_reducible_lots(order.account, order.get_side()));
+    if (quantity.value == 0) return {CancelReason::reduce_only};
+    if (order.account == taker_.account.id) return {CancelReason::self_trade};
+    const FillFees fees = compute_fees(state_, taker_, order.price, quantity);
+    const Int128 taker_loss =
+        Int128{quantity.value} * (get_sign(taker_.side) * (order.price.value - values_.mark_price));
+    const MatchStep step{.maker = {order.get_side(), quantity, fees.maker_fee - taker_loss},
+                         .taker = {taker_.side, quantity, fees.taker_fee + taker_loss, order_margin_}};
+    if (!can_fill(order.account, step.maker)) return {CancelReason::insufficient_margin};
+    if (taker_.kind != FillKind::trade || taker_.is_post_only) return step;
+    if (exceeds_open_interest_limit(order, quantity)) return {.taker_reason = CancelReason::open_interest_limit};
+    if (!can_fill(taker_.account.id, step.taker)) return {.taker_reason = CancelReason::insufficient_margin};
+    ++match_count_;
+    if (const std::size_t count = state_.orders.list_reduce_only_orders(order.account, taker_.market).size();
+        count != 0 && reviewed_makers_.insert(order.account).second) {
+      reviewed_order_count_ += static_cast<std::uint32_t>(count);
+    }
+    return step;
+  }
+
+  void assume_fill(AccountId id, const FillTerms& terms) {
+    const PartyRisk old_risk = compute_risk(id);
+    const PartyRisk& risk = assumed_risks_[id] = old_risk.compute_risk_after(terms, values_);
+    assumed_growth_ += std::max<SignedQuantity>(risk.size, 0) - std::max<SignedQuantity>(old_risk.size, 0);
+  }
+
+ private:
+  [[nodiscard]] const Account& get_account(AccountId id) const { return state_.accounts.get_account(kNewestLayer, id); }
+  [[nodiscard]] SignedQuantity get_size(AccountId id) const {
+    return assumed_risks_.contains(id) ? assumed_risks_.at(id).size : state_.positions.get_size(id, taker_.market);
+  }
+  [[nodiscard]] std::uint64_t get_reducible_lots(AccountId id, Side side) const {
+    return compute_reducible_quantity(get_size(id), side).value;
+  }
+  [[nodiscard]] PartyRisk compute_risk(AccountId id) const {
+    if (assumed_risks_.contains(id)) return assumed_risks_.at(id);
+    return {state_.portfolios.compute_risk(get_account(id)), get_size(id)};
+  }
+
+  [[nodiscard]] bool can_fill(AccountId id, FillTerms terms) const {
+    terms.cancel_capital = block_.compute_cancel_capital(id);
+    // Most accounts could afford the fill as a new position, which needs neither their size nor an exact valuation.
+    return (assumed_risks_.empty() && state_.portfolios.has_free_equity(get_account(id), MarginLevel::initial,
+                                                                        terms.compute_max_cost(values_))) ||
+           compute_risk(id).can_fill(terms, values_);
+  }
+
+  [[nodiscard]] bool exceeds_open_interest_limit(const Order& order, Quantity quantity) const {
+    const std::uint64_t limit = state_.config.markets[taker_.market.value].max_open_interest.value;
+    const std::uint64_t lots = state_.markets.get_market(kNewestLayer, taker_.market).open_interest + assumed_growth_;
+    const std::uint64_t max_growth = std::max(limit == 0 ? kMaxOpenInterest : limit, lots) - lots;
+    return quantity.value > max_growth &&
+           quantity.value - max_growth >
+               get_reducible_lots(order.account, order.get_side()) + get_reducible_lots(taker_.account.id, taker_.side);
+  }
+
+  const BlockContext& block_;
+  State& state_;
+  const Taker& taker_;
+  LotValues values_;
+  Amount order_margin_;  // The taker's, before the first step.
+  std::uint32_t max_step_count_;
+  std::uint32_t step_count_ = 0;
+  std::uint32_t match_count_ = 0;
+  std::uint32_t reviewed_order_count_ = 0;
+  std::set<AccountId> reviewed_makers_;  // Those with reduce-only orders.
+  std::map<AccountId, PartyRisk> assumed_risks_;
+  SignedQuantity assumed_growth_ = 0;  // Of the open interest.
+};
+
+void fill_order(BlockContext& block, Taker& taker, Slot slot, Quantity quantity) {
+  Orders& orders = block.state.orders;
+  const Order order = orders.get_order(kNewestLayer, slot);
+  const AccountHandle maker = block.state.accounts.mutate_account(order.account);
+  const Quantity remaining_quantity = order.get_resting_quantity() - quantity.value;
+  if (remaining_quantity.value == 0) {
+    orders.remove_order(maker, slot);
+  } else {
+    orders.reduce_order(maker, slot, quantity, true);
+  }
+  settle_fill(block, taker, {{maker.id}, order.id, order.client_order_id, remaining_quantity}, order.price, quantity);
+  if (remaining_quantity.value != 0 && block.state.amounts.is_below_min_notional(order.price, remaining_quantity))
+    cancel_order(block, slot, CancelReason::below_min_notional);
+}
+
+}  // namespace
+
+std::optional<CancelReason> match_taker(BlockContext& block, Taker& taker, std::uint32_t max_step_count) {
+  StepPlanner planner{block, taker, max_step_count};
+  std::optional<CancelReason> taker_reason;
+  while (taker.remaining_quantity.value != 0) {
+    const Slot slot = planner.get_first_maker();
+    const Order& order = block.state.orders.get_order(kNewestLayer, slot);
+    if (!planner.can_reach(order)) break;
+    const MatchStep step = planner.plan_step(slot, order);
+    taker_reason = step.taker_reason;
+    if (taker_reason) break;
+    if (taker.is_post_only && (!step.maker_reason || step.maker_reason == CancelReason::self_trade)) break;
+    if (step.maker_reason) {
+      cancel_order(block, slot, *step.maker_reason);
+    } else {
+      fill_order(block, taker, slot, step.taker.quantity);
+    }
+  }
+  if (taker.kind == FillKind::trade)
+    block.state.work_budget.charge_work(WorkKind::matching, taker.account.id, planner.get_work());
+  return taker_reason;
+}
+
+MatchPrediction predict_match(BlockContext& block, Taker taker, std::uint32_t max_step_count) {
+  const Orders& orders = block.state.orders;
+  StepPlanner planner{block, taker, max_step_count};
+  orders.get_books().visit_orders(taker.market, get_opposite_side(taker.side), [&](Slot slot) {
+    // A reduce-only order that outlasts its position takes a second step.
+    for (Order order = orders.get_order(kNewestLayer, slot); order.resting_lots != 0;) {
+      if (taker.remaining_quantity.value == 0 || !planner.can_reach(order)) return false;
+      const MatchStep step = planner.plan_step(slot, order);
+      if (step.maker_reason || step.taker_reason) return !step.taker_reason;
+      planner.assume_fill(order.account, step.maker);
+      planner.assume_fill(taker.account.id, step.taker);
+      order.resting_lots -= step.maker.quantity.value;
+      taker.remaining_quantity.value -= step.taker.quantity.value;
+      if (block.state.amounts.is_below_min_notional(order.price, order.get_resting_quantity())) break;
+    }
+    return true;
+  });
+  return {taker.remaining_quantity.value == 0, planner.get_step_count()};
+}
+
+}  // namespace furrow::frozen::exchange

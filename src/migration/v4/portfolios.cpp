@@ -1,0 +1,162 @@
+#include "v4/portfolios.h"
+
+namespace furrow::frozen::exchange {
+namespace {
+
+constexpr std::uint32_t kMinPrefetchedPositionCount = 16;
+
+}  // namespace
+
+void Portfolios::Valuation::add_position(const Position& position, const LotValues& values) {
+  risk.add_position(position, values);
+  const Int128 notional = Int128{get_magnitude(position.size)} * values.mark_price;
+  exposure = static_cast<std::uint64_t>(std::min<Int128>(exposure + notional, UINT64_MAX));
+}
+
+Int128 Portfolios::Valuation::estimate_surplus(Int128 collateral, MarginLevel level, Drift current_drift) const {
+  Int128 surplus = collateral + risk.equity;
+  if (level != MarginLevel::none)
+    surplus -= level == MarginLevel::initial ? risk.initial_margin : risk.maintenance_margin;
+  if (current_drift == drift) return surplus;
+  const Drift elapsed_drift = current_drift - drift + DriftTracker::kMaxError;
+  if (elapsed_drift >= kUnitDrift || exposure == UINT64_MAX) return -1;
+  // Prices compound, so over a drift d < 1 the surplus changes by at most exposure * (e^d - 1) < exposure * (d + d^2).
+  const Drift error_rate = elapsed_drift + (elapsed_drift * elapsed_drift / kUnitDrift);
+  return surplus - static_cast<Int128>(Uint128{exposure} * error_rate / kUnitDrift) - 1;
+}
+
+Portfolios::Portfolios(state::Store& store, const ExchangeLimits& limits, const Markets& markets,
+                       const Positions& positions, WorkCounts& work)
+    : markets_{&markets},
+      positions_{&positions},
+      work_{&work},
+      portfolios_{store, limits.max_accounts},
+      valuations_{store, limits.max_accounts + 1},
+      safety_bounds_{store, limits.max_accounts + 1} {}
+
+void Portfolios::add_portfolio(AccountHandle account, Height last_fill_height, Height previous_fill_height) {
+  account->portfolio = portfolios_.add_record({last_fill_height, previous_fill_height, account.id});
+}
+
+void Portfolios::record_change(AccountHandle account, const PositionChange& change, const LotValues& values) {
+  if (account->portfolio == kNoSlot) add_portfolio(account, {}, {});
+  request_margin_check(*account.record);
+  Valuation& valuation = valuations_.mutate(account->portfolio);
+  if (account->has_position == 0) valuation = {.drift = markets_->get_drift(kNewestLayer)};
+  std::uint32_t& position_count = portfolios_.mutate(account->portfolio).position_count;
+  if (change.old_position.is_used()) {
+    valuation.risk.add_position(change.old_position, values, -1);
+    --position_count;
+  }
+  if (change.new_position.is_used()) {
+    valuation.add_position(change.new_position, values);
+    ++position_count;
+  }
+  account->has_position = position_count != 0 ? 1 : 0;
+}
+
+Height Portfolios::record_fill(AccountHandle account, const PositionChange& change, const LotValues& values,
+                               Height height) {
+  record_change(account, change, values);
+  Portfolio& portfolio = portfolios_.mutate(account->portfolio);
+  if (portfolio.last_fill_height != height) {
+    portfolio.previous_fill_height = std::exchange(portfolio.last_fill_height, height);
+  }
+  return portfolio.previous_fill_height;
+}
+
+void Portfolios::refresh_valuation(const Account& account) {
+  const Drift drift = markets_->get_drift(kNewestLayer);
+  if (account.has_position == 0 || valuations_.get(account.portfolio).drift == drift) return;
+  const Portfolio& portfolio = portfolios_.get(account.portfolio);
+  if (portfolio.position_count >= kMinPrefetchedPositionCount) positions_->prefetch_positions({portfolio.account});
+  Valuation valuation{.drift = drift};
+  positions_->visit_positions(kNewestLayer, portfolio.account, [&](const Position& position) {
+    valuation.add_position(position, markets_->get_lot_values(kNewestLayer, position.get_market()));
+  });
+  valuations_.mutate(account.portfolio) = valuation;
+  work_->position_count += portfolio.position_count;
+}
+
+AccountRisk Portfolios::compute_risk(const Account& account) {
+  refresh_valuation(account);
+  AccountRisk risk = account.has_position == 0 ? AccountRisk{} : valuations_.get(account.portfolio).risk;
+  risk.equity += account.collateral;
+  return risk;
+}
+
+Drift Portfolios::compute_safe_drift_limit(const Account& account) const {
+  if (account.has_position == 0) return UINT64_MAX;
+  const Valuation& valuation = valuations_.get(account.portfolio);
+  if (valuation.exposure == UINT64_MAX) return 0;
+  const Int128 surplus =
+      saturate_amount(valuation.estimate_surplus(account.collateral, MarginLevel::maintenance, valuation.drift));
+  // With this d, exposure * (e^d - 1) <= exposure * d / (1 - d) = surplus.
+  const auto covered_drift = static_cast<Drift>(surplus * kUnitDrift / (surplus + valuation.exposure));
+  return valuation.drift + covered_drift - DriftTracker::kMaxError;
+}
+
+void Portfolios::prefetch_margin_checks(const Accounts& accounts, Slot slot, Drift coarse_drift,
+                                        MarginScan& scan) const {
+  constexpr Slot kMaxSlotCount = 4'096;
+  const Slot end_slot = std::min(get_end_slot(), slot + kMaxSlotCount);
+  PrefetchBatch<Slot> slots;
+  for (; slot < end_slot && slots.size() < kPrefetchActionCount; ++slot) {
+    if (coarse_drift >= safety_bounds_.get(slot).coarse_drift_limit) slots.push_back(slot);
+  }
+  prefetch_reads(portfolios_, slots);
+  prefetch_writes(valuations_, slots);
+  PrefetchBatch<AccountId> ids;
+  for (const Slot unsafe_slot : slots) ids.push_back(portfolios_.get(unsafe_slot).account);
+  accounts.prefetch_accounts_for_read(ids);
+  scan.undecided_ids = prefetch_revaluations(accounts, ids, MarginLevel::maintenance);
+  scan.prefetch_end = slot;
+}
+
+PrefetchBatch<AccountId> Portfolios::prefetch_revaluations(const Accounts& accounts, PrefetchBatch<AccountId> ids,
+                                                           MarginLevel level) const {
+  const auto has_margin = [&](AccountId id) {
+    return estimate_surplus(kNewestLayer, accounts.get_account(kNewestLayer, id), level) >= 0;
+  };
+  ids.erase(std::remove_if(ids.begin(), ids.end(), has_margin), ids.end());
+  positions_->prefetch_positions(ids);
+  return ids;
+}
+
+std::optional<AccountId> Portfolios::find_shortfall(const Accounts& accounts, MarginScan& scan) {
+  const Drift coarse_drift = markets_->get_drift(kNewestLayer) >> SafetyBound::kDriftShift;
+  const Slot end_slot = get_end_slot();
+  std::optional<AccountId> shortfall;
+  Slot slot = scan.cursor;
+  std::int64_t budget = scan.budget;
+  for (; slot < end_slot && budget > 0; budget -= safety_bounds_.get(slot++).visit_cost) {
+    if (coarse_drift < safety_bounds_.get(slot).coarse_drift_limit) [[likely]]
+      continue;
+    if (slot >= scan.prefetch_end) prefetch_margin_checks(accounts, slot, coarse_drift, scan);
+    const AccountId id = portfolios_.get(slot).account;
+    const Account& account = accounts.get_account(kNewestLayer, id);
+    if (!has_free_equity(account, MarginLevel::maintenance, 0)) {
+      shortfall = id;
+      break;
+    }
+    safety_bounds_.mutate(slot) = {compute_safe_drift_limit(account) >> SafetyBound::kDriftShift, get_visit_cost(slot)};
+  }
+  work_->portfolio_count += slot - std::exchange(scan.cursor, slot);
+  scan.budget = budget;
+  return shortfall;
+}
+
+void Portfolios::prefetch_valuations(const Accounts& accounts, const PrefetchBatch<AccountId>& ids) const {
+  prefetch_reads(valuations_, ids, [&](AccountId id) { return accounts.get_account(kNewestLayer, id).portfolio; });
+}
+
+void Portfolios::prefetch_portfolios(const Accounts& accounts, const PrefetchBatch<AccountId>& ids) const {
+  PrefetchBatch<Slot> slots;
+  for (const AccountId id : ids) slots.push_back(accounts.get_account(kNewestLayer, id).portfolio);
+  prefetch_writes(portfolios_, slots);
+  prefetch_writes(valuations_, slots);
+  prefetch_writes(safety_bounds_, slots);
+  prefetch_revaluations(accounts, ids, MarginLevel::initial);
+}
+
+}  // namespace furrow::frozen::exchange

@@ -1,0 +1,148 @@
+#include "v4/positions.h"
+
+namespace furrow::frozen::exchange {
+namespace {
+
+constexpr std::size_t kHintsPerMarket = 256;
+
+// The limit is checked when an order is placed, and each order that was resting then can still open one position.
+std::uint32_t get_position_capacity(const ExchangeLimits& limits) { return limits.max_positions + limits.max_orders; }
+
+TreeEntry make_account_entry(const Position& position, Slot slot) {
+  return {position.account.value, position.market_index, slot};
+}
+
+TreeIndex get_list_index(const Position& position) {
+  return get_side_index(position.get_market(), position.get_side());
+}
+
+PositionChange compute_change(const Position& old_position, const Trade& trade, const LotValues& values) {
+  Position position = old_position;
+  position.account = trade.account;
+  position.market_index = trade.market.value;
+  position.size += trade.size_change;
+  position.funding_index = values.funding_index;
+  const std::uint64_t old_lots = get_magnitude(old_position.size);
+  const std::uint64_t lots = get_magnitude(position.size);
+  const std::uint64_t kept_lots = position.get_side() == old_position.get_side() ? std::min(old_lots, lots) : 0;
+  const std::uint64_t closed_lots = old_lots - kept_lots;
+  const Int128 closed_cost = closed_lots == 0 ? 0 : compute_share(position.cost, closed_lots, old_lots);
+  position.cost += (Int128{lots - kept_lots} * trade.price.value) - closed_cost;
+  if (lots > kept_lots) position.increase_time_ms = trade.time_ms;
+  position.base_lots = std::min(position.base_lots, kept_lots);
+  if (lots >= 2 * position.base_lots) {
+    position.base_lots = lots;
+    position.renewal_trade_id = trade.id;
+  }
+  const Int128 realized_profit =
+      get_sign(old_position.get_side()) * ((Int128{closed_lots} * trade.price.value) - closed_cost);
+  return {old_position, position, realized_profit, old_position.compute_unsettled_funding(values)};
+}
+
+}  // namespace
+
+Positions::Positions(state::Store& store, const ExchangeConfig& config)
+    : positions_{store, get_position_capacity(config.limits)},
+      account_index_{store, count_account_trees(config.limits.max_accounts), get_position_capacity(config.limits)},
+      links_{store, get_position_capacity(config.limits) + 1},
+      last_slots_{store, 2 * config.markets.size()},
+      hints_{kHintsPerMarket * config.markets.size()} {}
+
+Slot Positions::find_slot(AccountId account, MarketId market) const {
+  Slot slot = hints_.find_slot(hash_key(account, market));
+  const Position& position = positions_.get(slot);
+  if (position.is_used() && position.account == account && position.get_market() == market) return slot;
+  slot = account_index_.find_slot(kNewestLayer, get_account_tree(account), {account.value, market.value});
+  hints_.store_slot(hash_key(account, market), slot);
+  return slot;
+}
+
+PositionChange Positions::apply_trade(const Trade& trade, const LotValues& values) {
+  const Slot slot = find_slot(trade.account, trade.market);
+  const PositionChange change = compute_change(positions_.get(slot), trade, values);
+  store_position(slot, change);
+  return change;
+}
+
+void Positions::store_position(Slot slot, const PositionChange& change) {
+  const Position& old_position = change.old_position;
+  const Position& position = change.new_position;
+  const bool is_renewed = slot == kNoSlot || position.renewal_trade_id != old_position.renewal_trade_id;
+  if (slot == kNoSlot) {
+    slot = positions_.allocate_slot();
+    positions_.prefetch_next_allocation();
+    account_index_.insert_entry(get_account_tree(position.account), make_account_entry(position, slot));
+  } else if (is_renewed || position.size == 0) {
+    remove_from_list(get_list_index(old_position), slot);
+  }
+  if (position.size == 0) {
+    account_index_.erase_entry(get_account_tree(position.account), make_account_entry(position, slot));
+    positions_.release_slot(slot);
+    return;
+  }
+  positions_.mutate(slot) = position;
+  if (is_renewed) append_to_list(get_list_index(position), slot);
+}
+
+void Positions::append_to_list(TreeIndex side_index, Slot slot) {
+  const Slot previous = std::exchange(last_slots_.mutate(side_index), slot);
+  if (previous != kNoSlot) links_.mutate(previous).next = slot;
+  links_.mutate(slot) = {previous, kNoSlot};
+}
+
+void Positions::remove_from_list(TreeIndex side_index, Slot slot) {
+  const auto [previous, next] = links_.get(slot);
+  if (previous != kNoSlot) links_.mutate(previous).next = next;
+  (next == kNoSlot ? last_slots_.mutate(side_index) : links_.mutate(next).previous) = previous;
+}
+
+void Positions::rebuild_indexes() {
+  account_index_.load_account_entries(positions_, make_account_entry);
+  const auto enumerate = [&](const auto& add) {
+    positions_.visit_records([&](Slot slot, const Position& position) {
+      const std::uint64_t trade_id = position.renewal_trade_id.value;
+      add(get_list_index(position),
+          TreeEntry{static_cast<std::uint32_t>(trade_id >> 32U), (trade_id << 32U) | position.account.value, slot});
+    });
+  };
+  visit_sorted_entries(enumerate, [&](TreeIndex side_index, std::span<const TreeEntry> entries) {
+    for (const TreeEntry entry : entries) append_to_list(side_index, entry.get_slot());
+  });
+}
+
+void Positions::prefetch_trades(const PrefetchBatch<Trade>& trades) const {
+  for (const Trade& trade : trades) hints_.prefetch_hint(hash_key(trade.account, trade.market));
+  PrefetchBatch<Slot> slots;
+  PrefetchBatch<Forest::Search> searches;
+  for (const Trade& trade : trades) {
+    if (slots.emplace_back(hints_.find_slot(hash_key(trade.account, trade.market))) == kNoSlot)
+      searches.push_back({{trade.account.value, trade.market.value}, get_account_tree(trade.account)});
+  }
+  account_index_.prefetch_searches(searches);
+  for (auto search = searches.begin(); Slot & slot : slots) {
+    if (slot == kNoSlot) slot = (search++)->slot;
+  }
+  prefetch_writes(links_, slots);
+  prefetch_writes(positions_, slots);
+  for (const Slot slot : slots) {
+    links_.prefetch_for_write(links_.get(slot).previous);
+    links_.prefetch_for_write(links_.get(slot).next);
+  }
+}
+
+void Positions::prefetch_positions(const PrefetchBatch<AccountId>& accounts) const {
+  PrefetchBatch<Forest::Search> searches;
+  for (const AccountId account : accounts) searches.push_back({{account.value, 0}, get_account_tree(account)});
+  account_index_.prefetch_searches(searches);
+  PrefetchBatch<Slot> slots;
+  for (const AccountId account : accounts) {
+    account_index_.visit_entries(kNewestLayer, get_account_tree(account), {account.value, 0}, [&](TreeEntry entry) {
+      if (entry.get_group() != account.value || slots.size() == kMaxPrefetchBatchSize) return false;
+      slots.push_back(entry.get_slot());
+      return true;
+    });
+  }
+  prefetch_reads(positions_, slots);
+}
+
+}  // namespace furrow::frozen::exchange

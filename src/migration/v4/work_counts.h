@@ -1,0 +1,16 @@
+#pragma once
+
+#include "state/page.h"
+
+namespace furrow::frozen::exchange {
+
+// The records that an Exchange has visited in loops that emit no event. No result depends on these counts.
+struct alignas(state::kCacheLineSize) WorkCounts {
+  std::uint64_t market_count = 0;
+  std::uint64_t level_count = 0;
+  std::uint64_t portfolio_count = 0;
+  std::uint64_t position_count = 0;
+  std::uint64_t order_count = 0;  // Those that late cancel-alls leave open.
+};
+
+}  // namespace furrow::frozen::exchange

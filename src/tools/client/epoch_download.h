@@ -1,0 +1,19 @@
+#pragma once
+
+#include <stop_token>
+
+#include "client/endpoint.h"
+#include "client/proof_verifier.h"
+
+namespace furrow::client {
+
+// Adds the epochs that `endpoint` proves to `verifier`. Blocks, and fails at the first page that adds none.
+[[nodiscard]] Result<void> download_epochs(ProofVerifier& verifier, const Endpoint& endpoint,
+                                           const std::stop_token& stop_token = {});
+
+// The same, unless `verifier` accepts `certificate` already, or after another thread's download. A failure leaves the
+// certificate invalid.
+void download_epochs_of_certificate(ProofVerifier& verifier, const Endpoint& endpoint,
+                                    const QuorumCertificate& certificate, const std::stop_token& stop_token);
+
+}  // namespace furrow::client

@@ -1,0 +1,88 @@
+#include "sync/gap_poll.h"
+
+namespace furrow::sync {
+namespace {
+
+// The round trips and the execution of one height cost about as much as this many bytes of requests.
+constexpr double kHeightCostBytes = 8.0 * kKibibyte;
+// The measured rates count from this fraction of Options::snapshot_sync_gap_bytes on, so a high value forces a replay.
+constexpr double kMinMeasuredGapFraction = 1.0 / 8;
+
+}  // namespace
+
+void GapPoll::add_answer(PeerIndex peer, const GapResponse& response) {
+  answers_[peer] = response;
+  block_holders_.erase(peer);
+  if (response.gap_bytes > 0 && !is_answer_large(response)) block_holders_.insert(peer);
+}
+
+std::optional<bool> GapPoll::is_gap_large(CatchUpPosition position, NextDeadline& deadline) {
+  position_ = position;
+  const std::vector<PeerIndex>& peers = context_.links.get_connected_peers();
+  // The first peer to connect after a start must not decide alone, nor become the snapshot's only source.
+  if (is_validator() ? !context_.links.has_quorum() : peers.empty()) return std::nullopt;
+  const bool is_poll_due = deadline.consume_period(next_poll_time_, kPollInterval);
+  const std::size_t sufficient_count = std::min(peers.size(), 2 * context_.component.chain.get_max_faulty_count());
+  std::optional<bool> is_large;
+  if (is_poll_due ? !answers_.empty() : answers_.size() >= sufficient_count) {
+    if (const auto send_time = std::exchange(undecided_poll_time_, {})) {
+      is_urgent_ = is_validator() && target_height_ > position.applied_height &&
+                   target_height_ == poll_target_height_ && deadline.get_now() >= *send_time + kDistantAnswerTime;
+    }
+    is_large = is_median_large();
+  }
+  if (is_poll_due) {
+    undecided_poll_time_ = deadline.get_now();
+    poll_target_height_ = target_height_;
+    answers_.clear();
+    const SyncRequest request{kRequestId, GapRequest{position.applied_height}};
+    context_.component.outbox.send_to_peers(peers, SyncPeerMessage{request});
+  }
+  return is_large;
+}
+
+bool GapPoll::is_answer_large(const GapResponse& answer) const {
+  if (answer.gap_bytes == GapResponse::kUnavailableBytes) return true;
+  // A follower that archives what its upstreams prune takes their blocks in order, however many. After a snapshot it
+  // would need their results too, and share its link with the new blocks. A validator must vote again soon instead.
+  if (!is_validator() && retention_.is_longer_than(answer.retention)) return false;
+  const std::uint64_t max_gap_bytes = std::max(context_.options.snapshot_sync_gap_bytes, snapshot_bytes_);
+  if (answer.gap_bytes > max_gap_bytes) return true;
+
+  const Height after_height = std::min(position_.applied_height, answer.executed_height);
+  const std::uint64_t height_count = count_heights({{after_height, answer.executed_height}});
+  const double cost_bytes =
+      static_cast<double>(answer.gap_bytes) + kHeightCostBytes * static_cast<double>(height_count);
+  // A smaller snapshot is faster on every link. A larger one is faster only if the link is not the limit.
+  const bool is_snapshot_smaller = height_count >= kMinSnapshotGapHeights && answer.snapshot_bytes <= answer.gap_bytes;
+  if (is_snapshot_smaller && (is_urgent_ || cost_bytes > static_cast<double>(max_gap_bytes))) return true;
+  const auto unstored_bytes = static_cast<double>(position_.unstored_bytes);
+  return cost_bytes + unstored_bytes >
+             kMinMeasuredGapFraction * static_cast<double>(context_.options.snapshot_sync_gap_bytes) &&
+         estimator_.is_snapshot_faster(answer.executed_height, static_cast<double>(answer.gap_bytes) + unstored_bytes,
+                                       answer.snapshot_bytes);
+}
+
+std::size_t GapPoll::count_large_answers() const {
+  return std::ranges::count_if(answers_, [&](const auto& entry) { return is_answer_large(entry.second); });
+}
+
+// A tie could be f false answers of 2f. A holder's previous answer stands until its next one arrives.
+bool GapPoll::is_median_large() const {
+  const auto late_count =
+      std::ranges::count_if(block_holders_, [&](PeerIndex peer) { return !answers_.contains(peer); });
+  return 2 * count_large_answers() > answers_.size() + late_count;
+}
+
+bool GapPoll::are_blocks_available() const {
+  return block_holders_.size() > (is_validator() ? context_.component.chain.get_max_faulty_count()
+                                                 : context_.links.get_connected_peers().size() / 3);
+}
+
+void GapPoll::reset() {
+  answers_.clear();
+  block_holders_.clear();
+  snapshot_bytes_ = 0;
+}
+
+}  // namespace furrow::sync
